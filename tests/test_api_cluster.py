@@ -32,6 +32,23 @@ def test_splits_reach_the_routing_table(live):
     wait_until(lambda: set(keys) <= {shard["keys"][0] for shard in live.get("/cluster/routes")["shards"]})
 
 
+def test_a_reply_names_the_leader_unless_it_comes_from_there(cluster, live):
+    def corrections():
+        near = {"Varde-Near": f"{1 << 40:016x}"}
+        return {
+            n.url: Service(n.url).call("GET", "/", 200, headers=near).headers.get("Varde-Route")
+            for n in cluster.nodes
+        }
+
+    def expected():
+        shard = cluster.status()["shards"][0]
+        leader = next(node.url for node in cluster.nodes if node.id == shard["leader"])
+        return {n.url: None if n.url == leader else " ".join([*shard["keys"], leader]) for n in cluster.nodes}
+
+    wait_until(lambda: corrections() == expected())
+    assert [node["url"] for node in live.get("/cluster/nodes")["nodes"]] == [n.url for n in cluster.nodes]
+
+
 def test_settings(cluster, live):
     changed = {**live.get("/cluster/settings"), "recentSeconds": 600}
     assert live.call("PATCH", "/cluster/settings", 200, json={"recentSeconds": 600}).json() == changed

@@ -18,7 +18,7 @@ CLIENT = ROOT / "clients/python"
 sys.path.insert(0, str(CLIENT))
 
 import varde  # noqa: E402
-from varde.routing import key_of  # noqa: E402
+from varde.routing import Routes, key_of  # noqa: E402
 
 TOWN = (9.0, 47.0, 10.0, 48.0)
 
@@ -101,6 +101,14 @@ def test_a_phantom_refuses_the_commit_and_is_named(db, layer):
     with pytest.raises(varde.Conflict) as refusal:
         transaction.commit()
     assert [(clash.id, clash.change) for clash in refusal.value.clashes] == [(intruder, "inserted")]
+
+
+def test_a_correction_replaces_only_its_own_keys():
+    routes = Routes(["http://seed"])
+    routes.learn_leader("0000000000000000 0000000000000100 http://a")
+    routes.learn_leader("0000000000000040 0000000000000080 http://b")
+    chosen = [routes.choose(key) for key in (0x3F, 0x40, 0x7F, 0x80, 0x100)]
+    assert chosen == ["http://a", "http://b", "http://b", "http://a", "http://seed"]
 
 
 def test_errors_name_the_cause(db, layer):
@@ -205,16 +213,18 @@ def test_a_search_goes_to_the_node_that_leads_its_area(make_cluster, monkeypatch
         lambda self, *rest: (asked.append(self.port), send(self, *rest)),
     )
 
-    def asks_only_the_leader():
+    def errs_at_most_once():
         shard = next((one for one in db.cluster()["shards"] if int(one["keys"][0], 16) == here), {})
         if not shard.get("features") or not shard["leader"]:
             return False
         fresh = varde.Client(cluster.url)
         for _ in range(20):
             fresh.search("points", (-9.5, 47.5, -9.5, 47.5))
-        return {f"http://127.0.0.1:{port}" for port in asked[-20:]} == {cluster.node(shard["leader"]).url}
+        return [f"http://127.0.0.1:{port}" for port in asked[-20:]].count(
+            cluster.node(shard["leader"]).url
+        ) >= 19
 
-    wait_until(asks_only_the_leader)
+    wait_until(errs_at_most_once)
 
 
 def test_tls_needs_the_authority_and_a_token(make_cluster):

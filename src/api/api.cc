@@ -3,6 +3,7 @@
 #include <simdjson.h>
 
 #include "api/routes.h"
+#include "catalog/admin.h"
 
 namespace varde {
 namespace {
@@ -119,6 +120,15 @@ Reply dispatch(Call& call) {
   co_return answer_without_route(call, path);
 }
 
+// Comes after the work, which has brought this host's own map up to date.
+void correct_route(const Call& call, HttpResponse& response) {
+  const std::optional<Key> near = parse_hex(call.header("varde-near").value_or(""));
+  if (const auto route = near ? call.admin.route_elsewhere(*near) : std::nullopt) {
+    response.headers.emplace_back(
+        "Varde-Route", fmt::format("{:016x} {:016x} {}", route->keys.begin, route->keys.end, route->url));
+  }
+}
+
 }  // namespace
 
 Task<HttpResponse> Api::handle(HttpRequest request) {
@@ -126,6 +136,7 @@ Task<HttpResponse> Api::handle(HttpRequest request) {
   Result<HttpResponse> result = co_await dispatch(call);
   HttpResponse response = result ? *std::move(result) : problem(result.error());
   response.headers.emplace_back("Varde-Session", services_.database.format_session(call.session));
+  correct_route(call, response);
   co_return std::move(response);
 }
 

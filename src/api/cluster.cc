@@ -49,6 +49,11 @@ JsonText describe(const NodeInfo& node, Members more) {
   return JsonText::object(more);
 }
 
+JsonText known_nodes(const Call& call) {
+  return JsonText::array_of(call.admin.known_nodes(),
+                            [](const NodeInfo& node) { return describe(node, {}); });
+}
+
 JsonText describe(const Pin& pin, const Box& plane) {
   constexpr std::array<std::string_view, 5> kKinds{"snapshot", "workspace", "review", "cursor", "backup"};
   return JsonText::object({{"kind", kKinds.at(static_cast<size_t>(pin.kind))},
@@ -155,14 +160,15 @@ Reply get_cluster(Call& call) {
                                            {"pins", pins}}));
 }
 
+Reply get_cluster_nodes(Call& call) {
+  co_return respond(200, JsonText::object({{"nodes", known_nodes(call)}}));
+}
+
 Reply get_cluster_routes(Call& call) {
-  const RoutingTable table = call.admin.routing_table();
   const Box plane = inhabited_plane(call.catalog.view());
-  const JsonText nodes =
-      JsonText::array_of(table.nodes, [](const NodeInfo& node) { return describe(node, {}); });
-  const JsonText shards =
-      JsonText::array_of(table.shards, [&](const ShardInfo& shard) { return describe(shard, plane); });
-  co_return respond(200, JsonText::object({{"nodes", nodes}, {"shards", shards}}));
+  const JsonText shards = JsonText::array_of(call.admin.known_shards(),
+                                             [&](const ShardInfo& shard) { return describe(shard, plane); });
+  co_return respond(200, JsonText::object({{"nodes", known_nodes(call)}, {"shards", shards}}));
 }
 
 Reply admit_node(Call& call) {

@@ -61,6 +61,7 @@ const std::vector<Route>& routes() {
       {"POST", "/commit", workspace, commit_workspace, "Commit the workspace", {}, "", 200, "Commit"},
 
       {"GET", "/cluster", live, get_cluster, "Nodes, shards and pins"},
+      {"GET", "/cluster/nodes", live, get_cluster_nodes, "Nodes, from this node's cache"},
       {"GET", "/cluster/routes", live, get_cluster_routes, "Nodes and shard leaders, from this node's cache"},
       {"GET", "/cluster/settings", live, get_settings, "The cluster's settings", {}, "", 200, "Settings"},
       {"PATCH", "/cluster/settings", live, patch_settings, "Change settings", {}, "Settings", 200, "Settings"},

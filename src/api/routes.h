@@ -97,6 +97,7 @@ Reply finish_restore(Call& call);
 // cluster.cc and metrics.cc
 Reply get_metrics(Call& call);
 Reply get_cluster(Call& call);
+Reply get_cluster_nodes(Call& call);
 Reply get_cluster_routes(Call& call);
 Reply admit_node(Call& call);
 Reply drain_node(Call& call);

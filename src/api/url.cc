@@ -51,10 +51,4 @@ std::string_view trim(std::string_view text) {
   return text;
 }
 
-std::string format_hex(uint64_t value) { return fmt::format("{:016x}", value); }
-
-std::optional<uint64_t> parse_hex(std::string_view text) {
-  return text.size() == 16 ? parse_number<uint64_t>(text, 16) : std::nullopt;
-}
-
 }  // namespace varde::api

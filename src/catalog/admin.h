@@ -37,9 +37,9 @@ struct ClusterStatus {
 };
 
 // What a client needs to go straight to leaders. Leaders are hints: any host serves any request.
-struct RoutingTable {
-  std::vector<NodeInfo> nodes;
-  std::vector<ShardInfo> shards;  // In key order.
+struct Lead {
+  KeyRange keys;
+  std::string_view url;  // Of the node that leads them.
 };
 
 struct NodeAddress {
@@ -60,8 +60,11 @@ class Admin {
   virtual ~Admin() = default;
 
   virtual Task<ClusterStatus> status(Instant deadline) = 0;
-  // From this host's cache, so it works while the catalogue is down.
-  [[nodiscard]] virtual RoutingTable routing_table() const = 0;
+  // These three are from this host's cache, so they work while the catalogue is down.
+  [[nodiscard]] virtual std::vector<NodeInfo> known_nodes() const = 0;
+  [[nodiscard]] virtual std::vector<ShardInfo> known_shards() const = 0;  // In key order.
+  // Nothing if this node leads the key's shard, or does not know who does.
+  [[nodiscard]] virtual std::optional<Lead> route_elsewhere(Key key) const = 0;
 
   // For a node that is about to start with an empty folder. It joins when its hosts first report.
   virtual Task<Result<Admission>> admit_node(Instant deadline) = 0;

@@ -27,10 +27,19 @@ Task<ClusterStatus> ClusterAdmin::status(Instant deadline) {
   co_return cached;
 }
 
-RoutingTable ClusterAdmin::routing_table() const {
-  RoutingTable table{.shards = router_.map().shards()};
-  for (const auto& [id, node] : catalog_.state().nodes) table.nodes.push_back(node);
-  return table;
+std::vector<NodeInfo> ClusterAdmin::known_nodes() const {
+  std::vector<NodeInfo> nodes;
+  for (const auto& [id, node] : catalog_.state().nodes) nodes.push_back(node);
+  return nodes;
+}
+
+std::optional<Lead> ClusterAdmin::route_elsewhere(Key key) const {
+  const ShardMap::Cell& cell = router_.map().at(key);
+  const HostId leader = cell.shard.leader;
+  if (leader == kNoHost || node_of(leader) == node_of(rpc_.self())) return std::nullopt;
+  const auto node = catalog_.state().nodes.find(node_of(leader));
+  if (node == catalog_.state().nodes.end() || node->second.url.empty()) return std::nullopt;
+  return Lead{cell.keys, node->second.url};
 }
 
 Task<Result<Admission>> ClusterAdmin::admit_node(Instant deadline) {

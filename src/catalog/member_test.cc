@@ -150,9 +150,9 @@ TEST_F(TestCluster, HotShardsPartAndThenRest) {
   load_ = [&](KeyRange keys) { return hot.contains(keys.begin) ? 0.4 : 0; };
   world_.run_for(15s);
   for (const NodeStatus& node : status().nodes) EXPECT_LE(node.load, 0.4);
-  const Bytes map = encode(admin(1).routing_table().shards);
+  const Bytes map = encode(admin(1).known_shards());
   world_.run_for(2min);
-  EXPECT_EQ(encode(admin(1).routing_table().shards), map);
+  EXPECT_EQ(encode(admin(1).known_shards()), map);
 }
 
 TEST_F(TestCluster, ALargeChangeLeavesTheLeaderOnlyAFewTimes) {

@@ -2,15 +2,13 @@
 
 #include <simdjson.h>
 
-#include <boost/asio/detached.hpp>
-#include <charconv>
 #include <random>
+
+#include "base/numbers.h"
 
 namespace varde {
 namespace {
 
-constexpr Duration kMapLifetime = 2s;
-constexpr Duration kMapLifetimeAfterFailure = 250ms;
 constexpr Duration kAvoidFailedNodeFor = 1s;
 constexpr Duration kFirstBackoff = 4ms, kLongestBackoff = 250ms;
 constexpr Duration kBackoffWhenOverloaded = 100ms, kLongestWhenOverloaded = 2s;
@@ -23,11 +21,7 @@ uint64_t entropy() {
   return uint64_t{device()} << 32 | device();
 }
 
-Key parse_key(std::string_view hex) {
-  Key key = 0;
-  std::from_chars(hex.data(), hex.data() + hex.size(), key, 16);
-  return key;
-}
+Key parse_key(std::string_view hex) { return parse_hex(hex).value_or(0); }
 
 Errc code_of(int status) {
   static const std::map<int, Errc> kCodes{
@@ -67,22 +61,26 @@ const ClusterMap::Shard* ClusterMap::shard_at(Key key) const {
 }
 
 Client::Client(boost::asio::io_context& io, ClientOptions options)
-    : io_(io), options_(std::move(options)), http_(io, options_.http), random_(entropy()) {
+    : options_(std::move(options)),
+      http_(io, options_.http),
+      random_(entropy()),
+      routes_(options_.urls, entropy()) {
   VARDE_CHECK(!options_.urls.empty());
-  for (const std::string& url : options_.urls) peer_at(url);
 }
 
 Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions options) {
   const bool repeatable = options.repeatable || request.method == "GET" ||
                           !find_header(request.headers, "idempotency-key").empty();
   if (options_.session && !token_.empty()) request.headers.emplace_back(kSessionHeader, token_);
-  refresh_in_background(kMapLifetime);
+  if (!options_.route) options.near.reset();
+  if (options.near) request.headers.emplace_back("varde-near", format_hex(*options.near));
 
   const Instant give_up = now() + options_.patience;
   bool maybe_done = false;
   for (Duration backoff = kFirstBackoff;; backoff *= 2) {
-    Peer& peer = choose(options.near);
+    Routes::Peer& peer = routes_.choose(options.near, now());
     Result<HttpResponse> reply = co_await http_.send(peer.url, request, options.timeout);
+    if (reply) routes_.learn(find_header(reply->headers, "varde-route"));
     if (reply && reply->status != 429 && reply->status != 503 && reply->status != 504) {
       // Tokens start with their timestamp, so the larger is the newer.
       if (const auto newer = find_header(reply->headers, kSessionHeader); newer > token_) token_ = newer;
@@ -91,7 +89,6 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
     Error error = reply ? error_of(*reply) : reply.error();
     if (error.code == Errc::invalid) co_return error;
     if (!reply) peer.avoid_until = now() + kAvoidFailedNodeFor;
-    if (error.code != Errc::overloaded) refresh_in_background(kMapLifetimeAfterFailure);
     maybe_done |= error.code == Errc::outcome_unknown;
     if ((maybe_done && !repeatable) || now() >= give_up) {
       if (maybe_done) error.code = Errc::outcome_unknown;
@@ -116,17 +113,18 @@ Async<Result<Bytes>> Client::fetch(HttpRequest request, CallOptions options) {
 Async<Status> Client::refresh() {
   const HttpRequest request{.method = "GET", .target = "/cluster/routes"};
   Error error;
-  for (size_t tries = 0; tries <= peers_.size(); ++tries) {
-    Peer& peer = choose({});
+  for (size_t tries = 0; tries <= routes_.peer_count(); ++tries) {
+    Routes::Peer& peer = routes_.choose({}, now());
     const Result<HttpResponse> reply = co_await http_.send(peer.url, request, 5s);
     if (reply && reply->status == 200) {
       map_ = CO_TRY(ClusterMap::parse(reply->body));
+      std::map<NodeId, Routes::Peer*> peers;
       for (const ClusterMap::Node& node : map_.nodes) {
-        if (node.url.empty()) continue;
-        Peer*& known = by_node_[node.id];
-        if (known == nullptr || known->url != node.url) known = &peer_at(node.url);
+        if (!node.url.empty()) peers[node.id] = &routes_.peer_at(node.url);
       }
-      refreshed_at_ = now();
+      for (const ClusterMap::Shard& shard : map_.shards) {
+        if (Routes::Peer* leader = peers[shard.leader]) routes_.learn(shard.keys, *leader);
+      }
       co_return Done{};
     }
     error = reply ? error_of(*reply) : reply.error();
@@ -136,38 +134,6 @@ Async<Status> Client::refresh() {
 }
 
 std::string Client::new_retry_key() { return fmt::format("{:016x}{:016x}", random_.next(), random_.next()); }
-
-Client::Peer& Client::choose(std::optional<Key> near) {
-  const Instant time = now();
-  if (const ClusterMap::Shard* shard = near && options_.route ? map_.shard_at(*near) : nullptr) {
-    const auto leader = by_node_.find(shard->leader);
-    if (leader != by_node_.end() && leader->second->avoid_until <= time) return *leader->second;
-  }
-  for (int draws = 0; draws < 8; ++draws) {
-    Peer& peer = *peers_[random_.below(peers_.size())];
-    if (peer.avoid_until <= time) return peer;
-  }
-  return **std::ranges::min_element(peers_, {}, [](const auto& peer) { return peer->avoid_until; });
-}
-
-Client::Peer& Client::peer_at(const std::string& url) {
-  const auto found = std::ranges::find(peers_, url, [](const auto& peer) { return peer->url; });
-  return found != peers_.end() ? **found : *peers_.emplace_back(std::make_unique<Peer>(url));
-}
-
-void Client::refresh_in_background(Duration max_age) {
-  if (refreshing_ || now() - refreshed_at_ < max_age) return;
-  refreshing_ = true;
-  boost::asio::co_spawn(
-      io_,
-      [this]() -> Async<> {
-        // If it fails the old map serves on: any node forwards a request to the right one.
-        (void)co_await refresh();
-        refreshed_at_ = now();
-        refreshing_ = false;
-      },
-      boost::asio::detached);
-}
 
 Error error_of(const HttpResponse& response) {
   simdjson::dom::parser parser;

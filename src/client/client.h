@@ -4,7 +4,7 @@
 
 #include "base/random.h"
 #include "client/http_client.h"
-#include "geo/grid.h"
+#include "client/routes.h"
 
 namespace varde {
 
@@ -49,31 +49,18 @@ class Client {
   // As send(), but a status of 400 or above becomes an error, and a success gives just the body.
   Async<Result<Bytes>> fetch(HttpRequest request, CallOptions options = {});
 
-  // send() keeps the map fresh by itself. This asks now, and fails if no node answers.
+  // Fetches all nodes and leaders at once, and fails if no node answers. send() learns them as it goes.
   Async<Status> refresh();
-  [[nodiscard]] const ClusterMap& map() const { return map_; }
+  [[nodiscard]] const ClusterMap& map() const { return map_; }  // As of the last refresh().
   [[nodiscard]] std::string new_retry_key();
   [[nodiscard]] uint64_t retries() const { return retries_; }
 
  private:
-  struct Peer {
-    std::string url;
-    Instant avoid_until;
-  };
-
-  Peer& choose(std::optional<Key> near);
-  Peer& peer_at(const std::string& url);
-  void refresh_in_background(Duration max_age);
-
-  boost::asio::io_context& io_;
   ClientOptions options_;
   HttpClient http_;
   Random random_;
   ClusterMap map_;
-  std::vector<std::unique_ptr<Peer>> peers_;  // Never shrinks: requests under way point into it.
-  std::map<NodeId, Peer*> by_node_;
-  Instant refreshed_at_;
-  bool refreshing_ = false;
+  Routes routes_;
   std::string token_;
   uint64_t retries_ = 0;
 };

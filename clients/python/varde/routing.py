@@ -2,6 +2,7 @@
 
 import bisect
 import math
+import operator
 import random
 import time
 from collections.abc import Iterable
@@ -9,6 +10,7 @@ from collections.abc import Iterable
 from .values import Json
 
 _AVOID_SECONDS = 3.0
+_first_key = operator.itemgetter(0)
 
 
 def key_of(x: float, y: float) -> int:
@@ -28,20 +30,29 @@ class Routes:
     def __init__(self, seeds: Iterable[str]) -> None:
         self._seeds = [url.rstrip("/") for url in seeds]
         self._urls = self._seeds
-        self._leaders: list[tuple[int, str | None]] = []  # By each shard's first key.
+        self._secure = any(url.startswith("https:") for url in self._seeds)
+        self._leaders: list[tuple[int, str | None]] = [(0, None)]  # Each holds until the next key.
         self._failed_at: dict[str, float] = {}
 
-    def learn(self, table: Json) -> None:
-        """From GET /cluster/routes. A client that began with TLS never leaves it."""
-        secure = any(url.startswith("https:") for url in self._seeds)
-        urls = {
-            node["id"]: node["url"]
-            for node in table["nodes"]
-            if node["url"].startswith("https:") or not secure
-        }
-        self._urls = list({*self._seeds, *urls.values()})
-        leaders = {int(shard["keys"][0], 16): urls.get(shard["leader"]) for shard in table["shards"]}
-        self._leaders = sorted(leaders.items())
+    def learn_nodes(self, table: Json) -> None:
+        """From GET /cluster/nodes."""
+        self._urls = list(
+            {*self._seeds, *(node["url"] for node in table["nodes"] if self._allows(node["url"]))}
+        )
+
+    def learn_leader(self, correction: str) -> None:
+        """From a reply's Varde-Route header."""
+        first, last, url = correction.split(" ", 2)
+        if not self._allows(url):
+            return
+        begin, end, leaders = int(first, 16), int(last, 16), self._leaders
+        low = bisect.bisect_left(leaders, begin, key=_first_key)
+        high = bisect.bisect_right(leaders, end, key=_first_key)
+        self._leaders = [*leaders[:low], (begin, url), (end, leaders[high - 1][1]), *leaders[high:]]
+
+    def _allows(self, url: str) -> bool:
+        """A client that began with TLS never leaves it."""
+        return url.startswith("https:" if self._secure else "http")
 
     def choose(self, key: int | None) -> str:
         leaders, urls, now = self._leaders, self._urls, time.monotonic()
@@ -49,8 +60,8 @@ class Routes:
         def rested(url: str) -> bool:
             return now - self._failed_at.get(url, -math.inf) > _AVOID_SECONDS
 
-        if key is not None and leaders:
-            leader = leaders[bisect.bisect_right(leaders, key, key=lambda shard: shard[0]) - 1][1]
+        if key is not None:
+            leader = leaders[bisect.bisect_right(leaders, key, key=_first_key) - 1][1]
             if leader and rested(leader):
                 return leader
         # A node that fails slowly must not keep its turn ahead of one that never has.

@@ -18,7 +18,7 @@ from .values import Json
 
 _CONNECT_SECONDS = 2.0
 _REPLY_SECONDS = 12.0  # A node answers within 10.
-_ROUTES_SECONDS = 10.0
+_NODES_SECONDS = 300.0
 
 
 @dataclass(frozen=True)
@@ -56,7 +56,8 @@ class Transport:
             raise ValueError(f"expected the http:// or https:// address of a node, not {urls!r}")
         self.session = ""
         self.routes = Routes(urls)
-        self._routes_due = 0.0 if route else float("inf")
+        self._route = route
+        self._nodes_due = 0.0
         self._headers = {"Content-Type": "application/json", **headers}
         self._tls = (
             ssl.create_default_context(cafile=ca_file) if any("https:" in url for url in urls) else None
@@ -90,12 +91,15 @@ class Transport:
         target = f"{path}?{urlencode(given)}" if given else path
         payload = None if body is None else json.dumps(body, allow_nan=False, separators=(",", ":")).encode()
         deadline = time.monotonic() + (self._patience if patience is None else patience)
+        headers = dict(headers or {})
+        if self._route and near is not None:
+            headers["Varde-Near"] = f"{near:016x}"
         in_doubt = False
         attempt = 0
         while True:
-            self._refresh_routes()
+            self._refresh_nodes()
             try:
-                return self._try(self.routes.choose(near), method, target, payload, headers or {}, repeatable)
+                return self._try(self.routes.choose(near), method, target, payload, headers, repeatable)
             except (Unavailable, OutcomeUnknown) as error:
                 in_doubt |= isinstance(error, OutcomeUnknown) and method != "GET"
                 if (in_doubt and not repeatable) or time.monotonic() >= deadline:
@@ -105,14 +109,13 @@ class Transport:
             back_off(attempt)
             attempt += 1
 
-    def _refresh_routes(self) -> None:
-        if time.monotonic() < self._routes_due:
+    def _refresh_nodes(self) -> None:
+        if not self._route or time.monotonic() < self._nodes_due:
             return
-        self._routes_due = time.monotonic() + _ROUTES_SECONDS
         with suppress(VardeError):
-            self.routes.learn(
-                self._try(self.routes.choose(None), "GET", "/cluster/routes", None, {}, True).checked()
-            )
+            reply = self._try(self.routes.choose(None), "GET", "/cluster/nodes", None, {}, True)
+            self._nodes_due = time.monotonic() + _NODES_SECONDS
+            self.routes.learn_nodes(reply.checked())
 
     def _try(
         self,
@@ -146,6 +149,8 @@ class Transport:
                 idle.append(connection)
             else:
                 connection.close()
+        if correction := response.headers.get("Varde-Route"):
+            self.routes.learn_leader(correction)
         if reply.status == 429 or reply.status >= 500:
             self.routes.failed(url)
             raise error_of(reply.status, reply.json)

@@ -1,0 +1,27 @@
+// Numbers in text.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <optional>
+
+namespace varde {
+
+// All of the text, as one number.
+template <class T, class... Base>
+std::optional<T> parse_number(std::string_view text, Base... base) {
+  T value{};
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value, base...);
+  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
+  return value;
+}
+
+// Keys, timestamps, and the ids of workspaces and snapshots are sixteen hex digits.
+inline std::string format_hex(uint64_t value) { return fmt::format("{:016x}", value); }
+
+inline std::optional<uint64_t> parse_hex(std::string_view text) {
+  return text.size() == 16 ? parse_number<uint64_t>(text, 16) : std::nullopt;
+}
+
+}  // namespace varde

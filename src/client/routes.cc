@@ -1,0 +1,42 @@
+#include "client/routes.h"
+
+#include <algorithm>
+
+#include "base/numbers.h"
+
+namespace varde {
+
+Routes::Routes(const std::vector<std::string>& seeds, uint64_t random_seed) : random_(random_seed) {
+  for (const std::string& url : seeds) peer_at(url);
+}
+
+Routes::Peer& Routes::peer_at(std::string_view url) {
+  if (const auto known = by_url_.find(url); known != by_url_.end()) return known->second;
+  return *peers_.emplace_back(&by_url_.emplace(url, Peer{std::string(url)}).first->second);
+}
+
+void Routes::learn(KeyRange keys, Peer& leader) {
+  const auto after = leaders_.try_emplace(keys.end, std::prev(leaders_.upper_bound(keys.end))->second).first;
+  leaders_.erase(leaders_.lower_bound(keys.begin), after);
+  leaders_[keys.begin] = &leader;
+}
+
+void Routes::learn(std::string_view correction) {
+  constexpr size_t kField = 17;  // A key's digits, and a space.
+  if (correction.size() <= 2 * kField) return;
+  const std::optional<Key> begin = parse_hex(correction.substr(0, kField - 1)),
+                           end = parse_hex(correction.substr(kField, kField - 1));
+  if (begin && end && *begin < *end) learn({*begin, *end}, peer_at(correction.substr(2 * kField)));
+}
+
+Routes::Peer& Routes::choose(std::optional<Key> near, Instant now) {
+  Peer* leader = near ? std::prev(leaders_.upper_bound(*near))->second : nullptr;
+  if (leader && leader->avoid_until <= now) return *leader;
+  for (int draws = 0; draws < 8; ++draws) {
+    Peer& peer = *peers_[random_.below(peers_.size())];
+    if (peer.avoid_until <= now) return peer;
+  }
+  return **std::ranges::min_element(peers_, {}, &Peer::avoid_until);
+}
+
+}  // namespace varde

@@ -1,0 +1,41 @@
+// Which node to ask. Any node answers anything, so a stale choice costs one hop, and the reply corrects it.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+#include "base/types.h"
+#include "geo/grid.h"
+
+namespace varde {
+
+class Routes {
+ public:
+  struct Peer {
+    std::string url;
+    Instant avoid_until;
+  };
+
+  Routes(const std::vector<std::string>& seeds, uint64_t random_seed);
+
+  // Peers are never forgotten, so requests under way may point to them.
+  Peer& peer_at(std::string_view url);
+  void learn(KeyRange keys, Peer& leader);
+  // From a reply's Varde-Route header, which may be empty.
+  void learn(std::string_view correction);
+
+  // The leader for the key if it is known and has not failed lately; otherwise any peer, sound ones first.
+  Peer& choose(std::optional<Key> near, Instant now);
+  [[nodiscard]] size_t peer_count() const { return peers_.size(); }
+
+ private:
+  Random random_;
+  std::map<std::string, Peer, std::less<>> by_url_;
+  std::vector<Peer*> peers_;
+  std::map<Key, Peer*> leaders_{{0, nullptr}};  // Each holds until the next key.
+};
+
+}  // namespace varde

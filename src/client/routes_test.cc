@@ -1,0 +1,42 @@
+#include "client/routes.h"
+
+#include <gtest/gtest.h>
+
+namespace varde {
+namespace {
+
+constexpr Instant kNow{1h};
+
+TEST(Routes, ACorrectionReplacesOnlyItsOwnKeys) {
+  Routes routes({"http://seed"}, 1);
+  routes.learn({0, 0x100}, routes.peer_at("http://a"));
+  routes.learn("0000000000000040 0000000000000080 http://b");
+  EXPECT_EQ(routes.choose(0x3f, kNow).url, "http://a");
+  EXPECT_EQ(routes.choose(0x40, kNow).url, "http://b");
+  EXPECT_EQ(routes.choose(0x7f, kNow).url, "http://b");
+  EXPECT_EQ(routes.choose(0x80, kNow).url, "http://a");
+
+  routes.learn("0000000000000020 0000000000000090 http://c");
+  EXPECT_EQ(routes.choose(0x1f, kNow).url, "http://a");
+  EXPECT_EQ(routes.choose(0x50, kNow).url, "http://c");
+  EXPECT_EQ(routes.choose(0x90, kNow).url, "http://a");
+}
+
+TEST(Routes, MalformedCorrectionsAreIgnored) {
+  Routes routes({"http://seed"}, 1);
+  for (const char* text : {"", "1 2 http://b", "0000000000000080 0000000000000040 http://b"})
+    routes.learn(text);
+  EXPECT_EQ(routes.peer_count(), 1);
+}
+
+TEST(Routes, AFailedLeaderIsAvoidedForAWhile) {
+  Routes routes({"http://seed"}, 1);
+  Routes::Peer& leader = routes.peer_at("http://a");
+  routes.learn({0, kEndKey}, leader);
+  leader.avoid_until = kNow + 1s;
+  EXPECT_EQ(routes.choose(5, kNow).url, "http://seed");
+  EXPECT_EQ(routes.choose(5, kNow + 1s).url, "http://a");
+}
+
+}  // namespace
+}  // namespace varde
