@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from cluster import Cluster, varde
+from service import Service
 
 CRASH = re.compile(r"^.*(check failed|Sanitizer|runtime error:|terminate called).*$", re.MULTILINE)
 
@@ -48,3 +49,14 @@ def make_module_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Ca
 def cluster(make_module_cluster: Callable[..., Cluster]) -> Cluster:
     """Three nodes that a module's tests share. Shards are small, so that modest data spans several."""
     return make_module_cluster(nodes=3, shard_features=500)
+
+
+@pytest.fixture
+def live(cluster: Cluster) -> Service:
+    return Service(cluster.url)
+
+
+@pytest.fixture
+def roads(live: Service) -> str:
+    """A new, empty collection."""
+    return str(live.collection())

@@ -1,9 +1,11 @@
 """TLS, accounts, and what a web page in the user's browser may do."""
 
 import os
+import shutil
 import socket
 import ssl
 import subprocess
+from contextlib import contextmanager
 
 import pytest
 import requests
@@ -40,7 +42,8 @@ def secured(make_module_cluster):
 
 
 def test_only_the_health_check_needs_no_token(secured):
-    assert secured.ask("GET", "/health").status_code == 200
+    health = secured.ask("GET", "/health")
+    assert health.status_code == 200 and health.headers["Varde-Session"]
     for path in (ITEMS, "/cluster", "/metrics", "/accounts"):
         for token in (None, "root", "root.wrong", "nobody.0", secured.root[:-1]):
             reply = secured.ask("GET", path, token)
@@ -130,18 +133,65 @@ def test_the_peer_port_wants_this_clusters_certificate(secured, tmp_path, certif
         link.recv(1)
 
 
-def test_a_node_joins_with_its_certificate_folder(secured, tmp_path):
-    varde("certs", "--dir", secured.tls, "localhost,127.0.0.1")
-    command = [VARDE, "node", "--data", tmp_path, f"--listen=127.0.0.1:{free_ports(2)}", "--threads=1"]
-    command += ["--tls", secured.tls / "localhost", "--join", secured.cluster.url]
-    with subprocess.Popen(command) as joiner:
+@contextmanager
+def tls_node(secured, data, keys):
+    command = [VARDE, "node", "--data", data, f"--listen=127.0.0.1:{free_ports(2)}", "--threads=1"]
+    command += ["--tls", keys, "--join", secured.cluster.url]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as node:
         try:
-            wait_until(
-                lambda: "varde_nodes_up 4" in secured.ask("GET", "/metrics?cluster=true", secured.root).text
-            )
-            secured.run("admin", "remove", 4)
+            yield node
         finally:
-            joiner.kill()
+            node.kill()
+
+
+def test_a_removed_node_and_its_certificate_are_barred(make_cluster, tmp_path):
+    secured = Secured(make_cluster(tls=True))
+
+    def members():
+        nodes = secured.ask("GET", "/cluster", secured.root).json()["nodes"]
+        return [node["id"] for node in nodes if node["up"]]
+
+    def new_keys(name):
+        varde("certs", "--dir", secured.tls, "127.0.0.1")
+        return shutil.move(secured.tls / "127.0.0.1", tmp_path / name)
+
+    def complaint(data, keys):
+        with tls_node(secured, data, keys) as node:
+            return node.communicate(timeout=30)[1]
+
+    first, renewed = new_keys("first"), new_keys("renewed")
+    assert not any(secured.root.encode() in file.read_bytes() for file in first.iterdir())
+    with tls_node(secured, tmp_path / "data", first):
+        wait_until(lambda: members() == [1, 2, 3, 4])
+    wait_until(lambda: members() == [1, 2, 3])
+    unaware = shutil.copytree(tmp_path / "data", tmp_path / "unaware")
+    with tls_node(secured, tmp_path / "data", renewed) as node:
+        wait_until(lambda: members() == [1, 2, 3, 4])
+        secured.run("admin", "remove", 4)
+        assert "has been removed" in node.communicate(timeout=30)[1] and node.returncode == 0
+    for keys in (first, renewed):
+        assert "certificate has been revoked" in complaint(tmp_path / "empty", keys)
+
+    # Those that know nothing of it are turned away by their peers, also after these have restarted.
+    with tls_node(secured, tmp_path / "fifth", new_keys("sound")):
+        wait_until(lambda: members() == [1, 2, 3, 5])
+    for folder in (unaware, tmp_path / "fifth"):
+        (folder / "lane-0/catalog.view").unlink()
+    secured.cluster.down()
+    secured.cluster.up()
+    assert "has been removed" in complaint(unaware, tmp_path / "sound")
+    assert "certificate has been revoked" in complaint(tmp_path / "fifth", renewed)
+    assert "node 5 has been removed, or its certificate revoked" in "".join(
+        node.log.read_text() for node in secured.cluster.nodes
+    )
+    assert members() == [1, 2, 3]
+
+
+def test_a_node_of_another_authority_cannot_join(secured, tmp_path):
+    varde("certs", "--dir", tmp_path, "127.0.0.1")
+    shutil.copy(secured.tls / "ca.crt", tmp_path / "127.0.0.1")
+    with tls_node(secured, tmp_path / "data", tmp_path / "127.0.0.1") as node:
+        assert "the token is wrong" in node.communicate(timeout=30)[1]
 
 
 def test_a_page_from_elsewhere_cannot_use_a_loopback_cluster(cluster):

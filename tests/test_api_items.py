@@ -22,16 +22,6 @@ GEOMETRIES = [
 ]
 
 
-@pytest.fixture
-def live(cluster):
-    return Service(cluster.url)
-
-
-@pytest.fixture
-def roads(live):
-    return live.collection()
-
-
 @pytest.mark.parametrize("geometry", GEOMETRIES)
 def test_features_come_back_unchanged(live, roads, geometry):
     properties = {

@@ -10,14 +10,16 @@ from service import Service, delete, insert, line, point, update
 BINARY = "application/vnd.varde.features"
 
 
-@pytest.fixture
-def live(cluster):
-    return Service(cluster.url)
-
-
-@pytest.fixture
-def roads(live):
-    return live.collection()
+def test_a_collection_is_made_once_for_a_retry_key(cluster, live):
+    wanted, keyed = {"id": "once", "title": "First"}, {"Idempotency-Key": "k"}
+    first = live.post("/collections", wanted, 201, headers=keyed)
+    live.call("PATCH", "/collections/once", 200, json={"title": "Later"})
+    assert live.post("/collections", wanted, 201, headers=keyed) == first
+    assert Service(cluster.nodes[2].url).post("/collections", wanted, 201, headers=keyed)["title"] == "First"
+    live.post("/collections", wanted, 409)
+    live.post("/collections", wanted, 409, headers={"Idempotency-Key": "other"})
+    live.post("/collections", {"id": "once"}, 409, headers=keyed)
+    assert live.get("/collections/once")["title"] == "Later"
 
 
 def test_writes_apply_in_order(live):

@@ -7,16 +7,6 @@ from cluster import wait_until
 from service import Service, delete, insert, line, next_link, point, update
 
 
-@pytest.fixture
-def live(cluster):
-    return Service(cluster.url)
-
-
-@pytest.fixture
-def roads(live):
-    return live.collection()
-
-
 def listed(live):
     return [one["id"] for one in live.get("/workspaces")["workspaces"]]
 

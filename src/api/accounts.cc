@@ -34,7 +34,7 @@ std::string token_in(std::string_view header) {
 
 Result<Role> role_of(const Call& call, std::string_view name, std::string_view token) {
   const auto digest = hash128(token);
-  if (name == kRoot && digest == hash128(call.root_token)) return Role::admin;
+  if (name == kRoot && digest == call.access->root_digest) return Role::admin;
   const auto& accounts = call.catalog.view().accounts;
   const auto account = accounts.find(name);
   if (account != accounts.end() && account->second.digest == digest) return account->second.role;
@@ -46,6 +46,14 @@ Role role_needed(const Route& route) {
   if (route.method == "GET") return Role::reader;
   // An import splits ahead of its data.
   return route.path.starts_with("/cluster") && route.handler != split_shards ? Role::admin : Role::editor;
+}
+
+Task<Status> authorize_node(Call& call, const Route& route, CertificateId certificate) {
+  if (route.handler != admit_node && route.handler != get_cluster)
+    co_return Error{Errc::forbidden, "a node's token serves only to join"};
+  co_await refresh_if_possible(call);
+  if (!call.catalog.view().barred.certificates.contains(certificate)) co_return Done{};
+  co_return Error{Errc::forbidden, "this node's certificate has been revoked; `varde certs` makes a new one"};
 }
 
 Status check_name(std::string_view name) {
@@ -72,6 +80,8 @@ Task<Status> authorize(Call& call, const Route& route) {
   if (token.empty()) {
     co_return Error{Errc::unauthenticated, "send a token: as a Bearer token, or as the password for Basic"};
   }
+  if (const auto certificate = call.access->certificate_behind(token))
+    co_return co_await authorize_node(call, route, *certificate);
   call.session.user = token.substr(0, token.rfind('.'));
   const Result<Role> role = co_await look_up(call, [&] { return role_of(call, call.session.user, token); });
   if (role.is(Errc::not_found)) co_return Error{Errc::unauthenticated, role.error().detail};
@@ -90,14 +100,13 @@ Reply list_accounts(Call& call) {
 }
 
 Reply issue_token(Call& call) {
-  if (call.root_token.empty()) {
+  if (!call.access) {
     co_return Error{Errc::unprocessable, "this node checks no accounts, because it runs without --tls"};
   }
   CO_TRY(check_name(call.id));
   const Role role = CO_TRY(parse_role(call.request.body));
-  // Ids give the host's random numbers away. The secrets are what make this unguessable.
-  const auto bits = hash128(fmt::format("token {} {} {} {}", call.catalog.view().secret, call.root_token,
-                                        call.env.random().next(), raw(call.env.wall_clock())));
+  // Ids give the host's random numbers away. The entropy is what makes this unguessable.
+  const auto bits = hash128(fmt::format("{} {}", call.access->entropy, call.env.random().next()));
   const std::string token = fmt::format("{}.{:016x}{:016x}", call.id, bits[0], bits[1]);
   CO_TRY(co_await call.admin.set_account(call.id, Account{role, hash128(token)}, call.deadline()));
   co_return respond(200, JsonText::object({{"name", call.id}, {"role", name_of(role)}, {"token", token}}));

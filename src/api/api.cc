@@ -102,7 +102,7 @@ Reply dispatch(Call& call) {
     if (route.method != method || !route.serves(call.workspace)) continue;
     const std::optional<Captures> captures = match(route.path, path);
     if (!captures) continue;
-    if (!call.root_token.empty()) CO_TRY(co_await authorize(call, route));
+    if (call.access) CO_TRY(co_await authorize(call, route));
     call.collection = CO_TRY(percent_decode(captures->collection, false));
     call.id = CO_TRY(percent_decode(captures->id, false));
     CO_TRY(read_parameters(call, route, query));

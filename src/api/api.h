@@ -1,6 +1,10 @@
 // The public HTTP interface (docs/api.md): OGC API - Features, with transactions and workspaces.
 #pragma once
 
+#include <array>
+#include <functional>
+#include <optional>
+
 #include "api/http.h"
 #include "base/task.h"
 
@@ -11,14 +15,21 @@ class Catalog;
 class Database;
 class Env;
 
+// What checks the tokens that belong to no account.
+struct Access {
+  std::array<uint64_t, 2> root_digest{};  // Of the built-in admin's token.
+  // For the token with which a node of this cluster's authority asks to join.
+  std::function<std::optional<CertificateId>(std::string_view token)> certificate_behind;
+  std::string entropy;  // Known to this process alone. It makes new tokens unguessable.
+};
+
 // What the routes work with. All of it outlives the Api.
 struct Services {
   Env& env;
   Database& database;
   Catalog& catalog;
   Admin& admin;
-  // The token of the built-in admin. If there is one, every request needs an account; else none does.
-  std::string_view root_token;
+  const Access* access;  // Null if no request needs a token.
 };
 
 class Api {

@@ -2,6 +2,7 @@
 #include "api/dataset.h"
 #include "api/json_object.h"
 #include "api/routes.h"
+#include "base/hash.h"
 
 namespace varde::api {
 namespace {
@@ -146,9 +147,14 @@ Reply list_collections(Call& call) {
 
 Reply create_collection(Call& call) {
   Collection wanted = CO_TRY(parse_collection(call.request.body));
-  const Collection collection =
-      CO_TRY(co_await call.catalog.create_collection(std::move(wanted), call.deadline()));
-  co_return created(call.collection_url(collection.name), describe(call, collection, CollectionSummary{}));
+  if (const std::string key = CO_TRY(call.retry_key_with_body()); !key.empty())
+    wanted.request = hash128(key + call.session.user)[0];
+  const Result<Collection> made = co_await call.catalog.create_collection(wanted, call.deadline());
+  if (!made) {
+    const Result<Collection> earlier = find_collection(call, wanted.name);
+    if (wanted.request == 0 || !earlier || earlier->request != wanted.request) co_return made.error();
+  }
+  co_return created(call.collection_url(wanted.name), describe(call, wanted, CollectionSummary{}));
 }
 
 Reply get_collection(Call& call) {

@@ -33,4 +33,10 @@ struct HttpResponse {
   Bytes tail;  // Sent after `body`, so that a page's rows need not be copied behind their header.
 };
 
+// For a reply that no route made. This token is older than every other, and counts as none.
+inline HttpResponse with_blank_session(HttpResponse response) {
+  response.headers.emplace_back("Varde-Session", std::string(32, '0'));
+  return response;
+}
+
 }  // namespace varde

@@ -29,6 +29,7 @@ constexpr Timestamp operator-(Timestamp t, Duration d) { return Timestamp{raw(t)
 // A node is one server process. It runs one host per core; a host is a single-threaded event loop with
 // its own log, files and replicas. Node ids start at 1.
 using NodeId = uint32_t;
+using CertificateId = uint64_t;  // A hash of the public key in a node's certificate. Zero without TLS.
 enum class HostId : uint32_t {};
 inline constexpr HostId kNoHost{0};
 constexpr HostId host_id(NodeId node, uint8_t lane) { return HostId{node << 8 | lane}; }

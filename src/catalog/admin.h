@@ -15,6 +15,7 @@ struct NodeInfo {
   std::string url, peer_address, zone;  // Empty until the node has first started.
   uint8_t lanes = 1;                    // How many hosts it runs.
   State state{};
+  CertificateId certificate = 0;
 };
 
 struct NodeStatus {
@@ -70,7 +71,8 @@ class Admin {
   virtual Task<Result<Admission>> admit_node(Instant deadline) = 0;
   // Starts or cancels draining, and returns at once. Errc::unprocessable if too few nodes would be left.
   virtual Task<Status> drain_node(NodeId node, bool drain, Instant deadline) = 0;
-  // Forgets a node for good. Errc::conflict while it has replicas: drain it first, also if it is dead.
+  // Bars a node and its certificate for good. Errc::conflict while it has replicas: drain it first, also if
+  // it is dead.
   virtual Task<Status> remove_node(NodeId node, Instant deadline) = 0;
   // Errc::unprocessable, naming the field, if a value is out of range.
   virtual Task<Status> change_settings(Settings settings, Instant deadline) = 0;

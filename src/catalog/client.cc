@@ -64,6 +64,7 @@ void CatalogClient::accept(const CatalogUpdate& update) {
   for (const NodeInfo& node : news->nodes) {
     if (!node.peer_address.empty()) env_.network().set_address(node.id, node.peer_address);
   }
+  if (news->more_than_time) env_.network().bar(view().barred);
   for (const ShardInfo& shard : news->shards) router_.learn(shard);
   if (reports_ && (news->more_than_time || news->pins))
     file_.save_within(news->more_than_time ? 0s : kPinSavingDelay);

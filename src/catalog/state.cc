@@ -197,6 +197,13 @@ Made run(CatalogState& state, const DrainNode& drain) {
   return 0;
 }
 
+// A machine that joins again under a new id keeps its certificate.
+void revoke_if_unused(CatalogState& state, CertificateId certificate) {
+  const auto shows_it = [&](const auto& node) { return node.second.certificate == certificate; };
+  if (certificate != 0 && std::ranges::none_of(state.nodes, shows_it))
+    state.view.barred.certificates.insert(certificate);
+}
+
 Made run(CatalogState& state, const RemoveNode& remove) {
   const NodeInfo& node = *TRY(find_node(state, remove.node));
   const auto is_here = [&](HostId host) { return node_of(host) == remove.node; };
@@ -205,17 +212,17 @@ Made run(CatalogState& state, const RemoveNode& remove) {
   if (held > 0)
     return fail(Errc::conflict, "node {} still has {} replicas; drain it first", remove.node, held);
   TRY(check_dispensable(state, node));
-  state.nodes.erase(remove.node);
-  state.removed_nodes.insert(remove.node);
+  revoke_if_unused(state, state.nodes.extract(remove.node).mapped().certificate);
+  state.view.barred.nodes.insert(remove.node);
   return 0;
 }
 
 Made run(CatalogState& state, const Observe& observe) {
   for (NodeInfo node : observe.nodes) {
-    if (state.removed_nodes.contains(node.id)) continue;
+    if (state.view.barred.covers(node.id, node.certificate)) continue;
     NodeInfo& known = state.nodes[node.id];
     node.state = known.state;
-    known = std::move(node);
+    revoke_if_unused(state, std::exchange(known, std::move(node)).certificate);
     state.last_node = std::max(state.last_node, known.id);
   }
   for (const ShardInfo& shard : observe.shards) state.shards.learn(shard);

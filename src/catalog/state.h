@@ -2,8 +2,6 @@
 // the catalogue's replicas and every host's cache run the same commands and reach the same editions.
 #pragma once
 
-#include <set>
-
 #include "catalog/admin.h"
 #include "catalog/shard_map.h"
 
@@ -104,7 +102,6 @@ struct CatalogState {
   CatalogView view;
   ShardMap shards;
   std::map<NodeId, NodeInfo> nodes;
-  std::set<NodeId> removed_nodes;
   std::vector<HostId> catalog_replicas;
   NodeId last_node = 0;
   CollectionId last_collection = 0;

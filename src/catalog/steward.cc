@@ -16,8 +16,8 @@ Duration batching_time(const CatalogState& state) {
 }
 
 bool describes(const NodeInfo& known, const NodeInfo& heard) {
-  return std::tie(known.url, known.peer_address, known.zone, known.lanes) ==
-         std::tie(heard.url, heard.peer_address, heard.zone, heard.lanes);
+  return std::tie(known.url, known.peer_address, known.zone, known.lanes, known.certificate) ==
+         std::tie(heard.url, heard.peer_address, heard.zone, heard.lanes, heard.certificate);
 }
 
 }  // namespace
@@ -45,8 +45,8 @@ Result<Heartbeat::Reply> Steward::hear(HostId from, Heartbeat heartbeat) {
   }
   if (census_.hear(from, heartbeat, env_.now())) look_again();
   const auto known = state_.nodes.find(node_of(from));
-  if (known == state_.nodes.end() ? !state_.removed_nodes.contains(node_of(from))
-                                  : !describes(known->second, heartbeat.node)) {
+  if ((known == state_.nodes.end() || !describes(known->second, heartbeat.node)) &&
+      !state_.view.barred.covers(node_of(from), heartbeat.node.certificate)) {
     new_nodes_[node_of(from)] = std::move(heartbeat.node);
   }
   for (const LedShard& led : heartbeat.shards) {

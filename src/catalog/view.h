@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "env/env.h"
 #include "geo/grid.h"
 
 namespace varde {
@@ -14,7 +15,8 @@ struct Collection {
   CollectionId id = 0;
   std::string name;
   bool client_ids = false;
-  Bytes description;  // Owned by api/: title, storage CRS, schema.
+  Bytes description;     // Owned by api/: title, storage CRS, schema.
+  uint64_t request = 0;  // A digest of the request that made it, if that had a retry key.
 };
 
 struct Pin {
@@ -81,6 +83,7 @@ struct CatalogView {
   std::multimap<Timestamp, Pin> pins;
   std::map<std::string, Account, std::less<>> accounts;
   std::optional<Restore> restore;
+  Barred barred;
 
   [[nodiscard]] bool restoring() const { return restore && !restore->finished; }
 };

@@ -44,7 +44,7 @@ Status drain(const Options& options) {
 Status remove(const Options& options) {
   TRY(drain(options));
   TRY(options.remote.call("DELETE", options.node_path()));
-  fmt::print("Node {} is removed. Stop it, and delete its data folder.\n", options.node);
+  fmt::print("Node {} is removed, and stops by itself. Delete its data folder.\n", options.node);
   return Done{};
 }
 
@@ -94,7 +94,7 @@ void add_admin_command(CLI::App& app) {
   };
   of_node("drain", "Move a node's replicas away, and wait until they have gone", drain)
       ->add_flag("--cancel", options.cancel, "Let it take replicas again");
-  of_node("remove", "Drain a node, alive or dead, and forget it", remove);
+  of_node("remove", "Drain a node, alive or dead, and bar it and its certificate", remove);
   of_node("trust-disk", "Let a node's waiting replicas go on with the data that they have", trust_disk)
       ->add_flag("--accept-loss", options.accept_loss, "Even if that loses acknowledged commits");
   options.settings.add_options(*admin.add("settings", "Show or change the cluster's settings", settings));

@@ -7,6 +7,8 @@
 
 #include <boost/algorithm/string/trim.hpp>
 
+#include "base/codec.h"
+#include "base/hash.h"
 #include "cli/commands.h"
 #include "cli/process.h"
 #include "runtime/posix_disk.h"
@@ -104,8 +106,8 @@ Result<std::string> alternative_name(const std::string& name) {
 
 }  // namespace
 
-Status issue_certificate(const fs::path& folder, const std::vector<std::string>& names, int days) {
-  if (names.empty()) return Error{Errc::invalid, "a node needs a name"};
+Status issue_certificate(const fs::path& folder, const std::string& node,
+                         const std::vector<std::string>& names, int days) {
   std::vector<std::string> alternatives;
   alternatives.reserve(names.size());
   for (const std::string& name : names) alternatives.push_back(TRY(alternative_name(name)));
@@ -114,11 +116,16 @@ Status issue_certificate(const fs::path& folder, const std::vector<std::string>&
                               {NID_key_usage, "critical,digitalSignature"},
                               {NID_ext_key_usage, "serverAuth,clientAuth"},
                               {NID_subject_alt_name, fmt::to_string(fmt::join(alternatives, ","))}};
-  const fs::path own = folder / names.front();
+  const fs::path own = folder / node;
   TRY(save(TRY(make("Varde node", days, extensions, &authority)), own / "node"));
-  for (const char* shared : {"ca.crt", "root.token"})
-    TRY(replace_file(own / shared, TRY(read_whole_file(folder / shared))));
-  return Done{};
+  TRY(replace_file(own / "ca.crt", TRY(read_whole_file(folder / "ca.crt"))));
+  return replace_file(own / "root.digest", encode(hash128(TRY(read_root_token(folder)))));
+}
+
+Result<std::array<uint64_t, 2>> read_root_digest(const fs::path& node_folder) {
+  const auto digest = decode<std::array<uint64_t, 2>>(TRY(read_whole_file(node_folder / "root.digest")));
+  if (!digest) return fail(Errc::invalid, "{}/root.digest is damaged", node_folder.native());
+  return digest;
 }
 
 Result<std::string> read_root_token(const fs::path& folder) {
@@ -146,7 +153,7 @@ void add_certs_command(CLI::App& app) {
   certs.callback([options] {
     for (const std::string& node : options->nodes) {
       const std::vector<std::string> names = CLI::detail::split(node, ',');
-      exit_on_error(issue_certificate(options->dir, names, options->days));
+      exit_on_error(issue_certificate(options->dir, names.front(), names, options->days));
       fmt::print("Copy {} to that node, and give it as --tls.\n", (options->dir / names.front()).native());
     }
     fmt::print("Clients need {0}/ca.crt. The first admin's token is in {0}/root.token.\n",

@@ -69,7 +69,6 @@ Result<LocalCluster> LocalCluster::found(const fs::path& folder, size_t nodes, L
   std::vector<NodeId> ids(nodes);
   std::iota(ids.begin(), ids.end(), 1);
   TRY(cluster.list_nodes(ids));
-  if (options.tls) TRY(issue_certificate(cluster.tls_folder(), {"127.0.0.1", "localhost"}, kCertificateDays));
 
   ids.resize(nodes < 3 ? 1 : 3);
   std::vector<std::string> founding = settings.arguments();
@@ -164,7 +163,12 @@ Status LocalCluster::spawn(Node& node, const std::vector<std::string>& founding)
                                      fmt::format("--peer-listen={}", node.peer),
                                      fmt::format("--threads={}", options_.threads),
                                      fmt::format("--memory={}", memory)};
-  if (options_.tls) arguments.insert(arguments.end(), {"--tls", tls_folder() / "127.0.0.1"});
+  if (options_.tls) {
+    const std::string own = fmt::format("node-{}", node.id);
+    if (!fs::exists(tls_folder() / own))
+      TRY(issue_certificate(tls_folder(), own, {"127.0.0.1", "localhost"}, kCertificateDays));
+    arguments.insert(arguments.end(), {"--tls", tls_folder() / own});
+  }
   if (options_.zones != 0)
     arguments.push_back(fmt::format("--zone=zone-{}", (node.id - 1) % options_.zones + 1));
   for (const Node& seed : std::span(nodes_).first(std::min(nodes_.size(), kSeeds))) {

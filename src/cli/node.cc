@@ -104,9 +104,10 @@ Result<Identity> taken_over(const Options& options, const Remote& remote) {
   return identity;
 }
 
-Result<Identity> join(const Options& options, const HostConfig& config) {
+Result<Identity> join(const Options& options) {
   HttpOptions http;
-  if (!options.tls.empty()) http = {.token = config.root_token, .ca_file = options.tls / "ca.crt"};
+  if (!options.tls.empty())
+    http = {.token = TRY(TRY(Tls::load(options.tls)).token()), .ca_file = options.tls / "ca.crt"};
   const Instant deadline = Loop::now() + kJoinPatience;
   for (size_t attempt = 0;; ++attempt) {
     const Remote remote{options.join[attempt % options.join.size()], http};
@@ -130,7 +131,7 @@ Result<Identity> first_identity(const Options& options, HostConfig& config) {
       config.founding = {options.founders, options.settings.over_defaults(), options.secret};
     return identity;
   }
-  if (!options.join.empty()) return join(options, config);
+  if (!options.join.empty()) return join(options);
   if (!options.found) {
     return fail(Errc::invalid,
                 "{} holds no data: give --join URL to join a cluster, or --found to start a new one",
@@ -199,8 +200,10 @@ Status run(const Options& options) {
   NodeSetup setup;
   HostConfig config{.zone = options.zone};
   if (!options.tls.empty()) {
-    setup.peers.tls = TRY(Tls::load(options.tls));
-    config.root_token = TRY(read_root_token(options.tls));
+    const Tls& tls = setup.peers.tls.emplace(TRY(Tls::load(options.tls)));
+    config.certificate = tls.certificate();
+    config.access = {TRY(read_root_digest(options.tls)),
+                     [tls](std::string_view token) { return tls.certificate_behind(token); }, new_secret()};
   }
   const DataFolder folder = TRY(DataFolder::lock(options.data));
   TRY(claim_addresses(options, setup, config));

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/random.h"
@@ -38,6 +39,16 @@ class Disk {
   [[nodiscard]] virtual uint64_t free_bytes() = 0;
 };
 
+// Who may never take part in the cluster again.
+struct Barred {
+  std::set<NodeId> nodes;
+  std::set<CertificateId> certificates;
+  [[nodiscard]] bool covers(NodeId node, CertificateId certificate) const {
+    return nodes.contains(node) || certificates.contains(certificate);
+  }
+  bool operator==(const Barred&) const = default;
+};
+
 // Messages arrive whole and uncorrupted, but may be lost, repeated or reordered. Those sent to one peer
 // in one turn of the loop leave together.
 class Network {
@@ -55,6 +66,9 @@ class Network {
   // A node that has sent us a message can be answered without this.
   virtual void set_address(NodeId node, const std::string& address) = 0;
   virtual void send(HostId to, Bytes message) = 0;
+  // Within seconds, nothing more passes to or from them. Does nothing where nobody is a stranger, as in
+  // simulation.
+  virtual void bar(const Barred& /*barred*/) {}
 };
 
 enum class Work : uint8_t {

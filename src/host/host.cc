@@ -1,6 +1,5 @@
 #include "host/host.h"
 
-#include "api/api.h"
 #include "api/call.h"
 #include "db/database.h"
 #include "shard/shards.h"
@@ -17,7 +16,8 @@ uint64_t cache_bytes(const HostConfig& config) { return config.memory_bytes / 2;
 catalog::Member::Config member_config(const HostConfig& config) {
   ReplicaOptions replicas = config.replicas.value_or(ReplicaOptions{.memory_bytes = config.memory_bytes / 4});
   replicas.verify_file = verify_file;
-  return {.node = {node_of(config.id), config.url, config.peer_address, config.zone, config.lanes},
+  return {.node = {node_of(config.id), config.url, config.peer_address, config.zone, config.lanes,
+                   NodeInfo::State::active, config.certificate},
           .seeds = config.seeds,
           .founding = config.founding,
           .replicas = std::move(replicas)};
@@ -39,7 +39,7 @@ class Counted {
 struct Host::Parts {
   Parts(Env& env, const HostConfig& config)
       : env(env),
-        root_token(config.root_token),
+        access(config.access),
         rpc(env, config.id),
         files(env),
         member(rpc, files, member_config(config)),
@@ -64,12 +64,12 @@ struct Host::Parts {
         .split_at = [this](Key key, Instant deadline) { return shards.split_at(key, deadline); },
     }));
     database.emplace(rpc, member.router(), member.catalog());
-    api.emplace(Services{env, *database, member.catalog(), member.admin(), root_token});
+    api.emplace(Services{env, *database, member.catalog(), member.admin(), access ? &*access : nullptr});
     return Done{};
   }
 
   Env& env;
-  std::string root_token;
+  std::optional<Access> access;
   Rpc rpc;
   FilePool files;
   catalog::Member member;
@@ -93,7 +93,7 @@ Task<HttpResponse> Host::handle(HttpRequest request) {
   const Counted in_progress(parts_->requests);
   auto& catalog = parts_->member.catalog();
   if (catalog.view().edition == 0 && !co_await catalog.await_view(parts_->env.now() + kJoiningTime)) {
-    co_return api::problem(Error{Errc::unavailable, catalog.link().why_unreachable()});
+    co_return with_blank_session(api::problem(Error{Errc::unavailable, catalog.link().why_unreachable()}));
   }
   co_return co_await parts_->api->handle(std::move(request));
 }

@@ -1,7 +1,7 @@
 // One event loop's whole share of a node: replicas, catalogue cache, coordinator and routes.
 #pragma once
 
-#include "api/http.h"
+#include "api/api.h"
 #include "catalog/member.h"
 #include "env/async.h"
 
@@ -16,7 +16,8 @@ struct HostConfig {
   // Lane 0 of each founder holds a replica of the catalogue and of the first two shards.
   using Founding = catalog::Founding;
   std::optional<Founding> founding;
-  std::string root_token;  // See Services::root_token.
+  CertificateId certificate = 0;
+  std::optional<Access> access;  // With it, every request needs a token.
   uint64_t memory_bytes = 1ULL << 30;
   // By default these follow from `memory_bytes`.
   std::optional<ReplicaOptions> replicas;

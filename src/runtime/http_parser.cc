@@ -96,7 +96,7 @@ HttpResponse Refusal::response() const {
   if (status == 429 || status == 503) response.headers.emplace_back("Retry-After", "1");
   response.body = fmt::format(R"({{"title":"{}","status":{},"code":"{}","detail":"{}"}})", reason_for(status),
                               status, code, detail);
-  return response;
+  return with_blank_session(std::move(response));
 }
 
 Bytes format_head(const HttpResponse& response, bool keep_alive) {

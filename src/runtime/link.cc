@@ -36,11 +36,14 @@ Task<> Link::run_dialled(Task<Result<Connection>> connecting) {
   const Instant deadline = Loop::now() + kPatience;
   if (const Io status = co_await stream_->handshake(deadline); status != Io::ok) co_return end(status);
   open_ = true;
+  close_if_barred();
+  if (ended_) co_return;
   flush();
   const Result<Hello> hello = co_await read_hello(*stream_, hello_.cluster, deadline);
   if (!hello) co_return end(hello.is(Errc::io) ? Io::failed : Io::closed);
   if (hello->from != peer()) co_return end(Io::closed);
   owner_.greeted(*hello);
+  if (hello->barred) co_return end(Io::closed);
   co_await read_frames();
 }
 
@@ -124,6 +127,10 @@ Duration Link::backlog_age() const {
 void Link::close_if_idle() {
   if (std::exchange(used_, false)) return;
   leaving_ ? end(Io::timed_out) : say_goodbye();
+}
+
+void Link::close_if_barred() {
+  if (open_ && owner_.bars(peer(), stream_->peer_certificate())) end(Io::closed);
 }
 
 // Each side reads on until the other's goodbye, so closing an idle link loses nothing.

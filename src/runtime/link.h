@@ -12,6 +12,7 @@ class Link {
   class Owner {
    public:
     virtual ~Owner() = default;
+    [[nodiscard]] virtual bool bars(HostId peer, CertificateId certificate) const = 0;
     virtual void greeted(const Hello& theirs) = 0;
     virtual void deliver(HostId from, BytesView message) = 0;
     // The last call. The status is Io::ok after a goodbye.
@@ -31,6 +32,7 @@ class Link {
   void flush();
   // Call it now and then. A link that has carried nothing since the last call says goodbye.
   void close_if_idle();
+  void close_if_barred();
 
  private:
   Task<> run_dialled(Task<Result<Connection>> connecting);

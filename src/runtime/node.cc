@@ -63,13 +63,20 @@ class Node {
   std::deque<Running> lanes_;
   std::vector<const Metrics*> metrics_;
   size_t next_lane_ = 0;
-  std::atomic<bool> stopping_ = false;
+  std::atomic<bool> stopping_ = false, expelled_ = false;
   std::atomic<size_t> stopped_lanes_ = 0;
   std::optional<Scope> http_port_{std::in_place};
   Scope tasks_;
 };
 
 Status Node::start() {
+  setup_.peers.expelled = [this] {
+    if (expelled_.exchange(true)) return;
+    spdlog::error(
+        "this node has been removed from its cluster, or its certificate has been revoked. To join again it "
+        "needs an empty data folder and, with TLS, a new certificate from `varde certs`");
+    if (!stopping_) kill(getpid(), SIGQUIT);
+  };
   for (const auto& folder : setup_.lane_folders) {
     auto lane = std::make_unique<Lane>(TRY(open_disk(folder)), background_, setup_.peers, lanes_.size());
     setup_.peers.lanes.push_back(&lane->network());
@@ -121,11 +128,12 @@ Task<HttpResponse> Node::answer(Running& running, HttpRequest request) {
   if (const auto refusal = setup_.origins.check(request)) co_return refusal->response();
   const Headers cors = setup_.origins.cors_headers(request);
   if (!cors.empty() && !find_header(request.headers, "access-control-request-method").empty()) {
-    co_return HttpResponse{.status = 204, .headers = cors};
+    co_return with_blank_session({.status = 204, .headers = cors});
   }
   if (request.method == "GET" && request.target == "/health") {
     if (stopping_) co_return Refusal{503, "unavailable", "this node is stopping"}.response();
-    co_return HttpResponse{.headers = {{"Content-Type", "application/json"}}, .body = R"({"status":"ok"})"};
+    co_return with_blank_session(
+        {.headers = {{"Content-Type", "application/json"}}, .body = R"({"status":"ok"})"});
   }
   const bool metrics = request.method == "GET" && request.target.starts_with("/metrics");
   HttpResponse response = co_await running.service.handle(std::move(request));

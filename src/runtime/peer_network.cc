@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kExpressBytes = 4 << 10;
 constexpr Duration kLongBacklog = 50ms;
 constexpr size_t kMaxInboxBytes = 256 << 20;
-constexpr size_t kMostMoved = 8;
+constexpr size_t kMostMoved = 8, kMostTurnedAway = 64;
 constexpr Duration kRedialPause = 25ms;
 // After a partition a new connection works at once, while an old one may back off for minutes.
 constexpr Duration kUnacknowledged = 4s;
@@ -73,7 +73,33 @@ void PeerNetwork::hand_to_lane(uint8_t lane, std::vector<Bytes> messages) {
   });
 }
 
+void PeerNetwork::bar(const Barred& barred) {
+  if (barred == soon_barred_) return;
+  soon_barred_ = barred;
+  if (barred.covers(context_.node, context_.tls ? context_.tls->certificate() : 0)) context_.expelled();
+  tasks_.spawn(bar_after_grace(barred));
+}
+
+Task<> PeerNetwork::bar_after_grace(Barred barred) {
+  if (!peers_.empty()) co_await sleep(env_, context_.grace);  // A host that has just started owes nobody.
+  barred_.nodes.merge(barred.nodes);
+  barred_.certificates.merge(barred.certificates);
+  for (const auto& [key, link] : links_) link->close_if_barred();
+}
+
+bool PeerNetwork::bars(HostId peer, CertificateId certificate) const {
+  return barred_.covers(node_of(peer), certificate);
+}
+
+Task<> PeerNetwork::turn_away(HostId peer, Connection connection) {
+  log_refusal(fmt::format("node {} has been removed, or its certificate revoked", node_of(peer)));
+  Stream stream(loop_, std::move(connection));
+  const Bytes answer = encode_hello({.cluster = context_.cluster, .from = self_, .to = peer, .barred = true});
+  if (co_await stream.write(answer, 1s) == Io::ok) co_await stream.linger(Loop::now() + 1s);
+}
+
 void PeerNetwork::greeted(const Hello& theirs) {
+  if (theirs.barred) return context_.expelled();
   const NodeId node = node_of(theirs.from);
   const std::string known = std::exchange(addresses_[node], theirs.address);
   if (!known.empty() && known != theirs.address) {
@@ -150,6 +176,10 @@ Task<> PeerNetwork::admit(Loop& loop, const PeerContext& context, Fd socket) {
 }
 
 void PeerNetwork::adopt(const Hello& hello, Connection connection) {
+  if (bars(hello.from, connection.peer_certificate())) {
+    if (tasks_.size() < kMostTurnedAway) tasks_.spawn(turn_away(hello.from, std::move(connection)));
+    return;
+  }
   Link& link = add_link(hello.from, hello.express);
   Peer& peer = peers_[hello.from];
   Link*& slot = hello.express ? peer.express : peer.main;

@@ -16,6 +16,9 @@ struct PeerContext {
   NodeId node = 0;
   std::optional<Tls> tls;
   Duration idle = 30s;  // A link closes after one to two of these without a message.
+  // For this long after a node is barred, it may still finish the requests that it had begun.
+  Duration grace = 5s;
+  std::function<void()> expelled = [] {};  // This node is barred. Any lane may call it, and more than once.
   std::vector<PeerNetwork*> lanes;
 };
 
@@ -29,6 +32,7 @@ class PeerNetwork final : public Network, Link::Owner {
   void listen(Receiver* receiver) override { receiver_ = receiver; }
   void set_address(NodeId node, const std::string& address) override { addresses_[node] = address; }
   void send(HostId to, Bytes message) override;
+  void bar(const Barred& barred) override;
 
   // Greets a connection to the node's peer port on `loop`, and hands it to the lane that it asks for.
   static Task<> admit(Loop& loop, const PeerContext& context, Fd socket);
@@ -42,6 +46,7 @@ class PeerNetwork final : public Network, Link::Owner {
     bool lost = false;  // The log says so.
   };
 
+  [[nodiscard]] bool bars(HostId peer, CertificateId certificate) const override;
   void greeted(const Hello& theirs) override;
   void deliver(HostId from, BytesView message) override;
   void ended(Link& link, Io status) override;
@@ -50,9 +55,11 @@ class PeerNetwork final : public Network, Link::Owner {
   Link& dialled(Link*& slot, HostId to, bool express);
   Task<Result<Connection>> connect(HostId to);
   void adopt(const Hello& hello, Connection connection);
+  Task<> turn_away(HostId peer, Connection connection);
   void flush();
   void hand_to_lane(uint8_t lane, std::vector<Bytes> messages);
   void close_idle_links();
+  Task<> bar_after_grace(Barred barred);
 
   Env& env_;
   Loop& loop_;
@@ -68,7 +75,9 @@ class PeerNetwork final : public Network, Link::Owner {
   std::atomic<size_t> inbox_bytes_ = 0;  // Sent by this node's lanes, and not yet delivered here.
   std::optional<Workers> resolver_;
   std::map<Link*, std::unique_ptr<Link>> links_;
+  Barred barred_, soon_barred_;
   Timer idle_timer_;
+  Scope tasks_;
 };
 
 }  // namespace varde

@@ -79,6 +79,24 @@ TEST(PeerNetwork, DeliversToTheNamedLaneWhichAnswersOnTheSameLink) {
   EXPECT_EQ(one.links(), 1);
 }
 
+TEST(PeerNetwork, CutsOffABarredNodeAndTellsItSo) {
+  TestNode one(1), two(2);
+  bool expelled = false;
+  one.context.expelled = [&] { expelled = true; };
+  two.context.grace = 0s;
+  one.know(two);
+  one.network().send(kTwo, "before");
+  run_until({&one, &two}, [&] { return !two.inboxes[0].messages.empty(); });
+
+  two.network().bar({.nodes = {1}});
+  run_until({&one, &two}, [&] { return one.links() == 0; });
+  one.network().send(kTwo, "after");
+  two.network().send(kOne, "after");
+  run_until({&one, &two}, [&] { return expelled && one.links() + two.links() == 0; });
+  EXPECT_THAT(two.inboxes[0].messages, ElementsAre("before"));
+  EXPECT_THAT(one.inboxes[0].messages, IsEmpty());
+}
+
 TEST(PeerNetwork, DeliversWithinANodeWithoutSockets) {
   TestNode one(1);
   one.network().send(kOne, "self");

@@ -13,6 +13,8 @@ namespace varde {
 struct Connection {
   Fd socket;
   std::unique_ptr<TlsSession> tls;  // Null for plain TCP.
+
+  [[nodiscard]] CertificateId peer_certificate() const { return tls ? tls->peer_certificate() : 0; }
 };
 
 enum class Io : uint8_t {
@@ -34,6 +36,7 @@ class Stream {
   Connection release() &&;
 
   [[nodiscard]] bool secure() const { return connection_.tls != nullptr; }
+  [[nodiscard]] CertificateId peer_certificate() const { return connection_.peer_certificate(); }
   Task<Io> handshake(Instant deadline);  // Nothing to do without TLS.
   // Some bytes, at most `limit`. They lie in the thread's one read buffer: use them before suspending.
   Task<Input> read(Instant deadline, size_t limit = SIZE_MAX);

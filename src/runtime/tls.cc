@@ -3,8 +3,23 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <boost/algorithm/hex.hpp>
+
+#include "base/hash.h"
+
 namespace varde {
 namespace {
+
+constexpr std::string_view kTokenPrefix = "node:";  // No account's name has a colon.
+constexpr std::array<unsigned char, 11> kSignedText{"varde node"};
+
+using Digest = std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)>;
+
+// Of the key alone, since anyone can alter a certificate's signature without spoiling it.
+CertificateId id_of(const X509* certificate) {
+  const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(certificate);
+  return hash128({reinterpret_cast<const char*>(key->data), static_cast<size_t>(key->length)})[0];
+}
 
 // Appends what is written to the Bytes in its data pointer.
 const BIO_METHOD* collector() {
@@ -86,6 +101,8 @@ TlsSession::Step TlsSession::read(std::span<char> into, size_t& size) {
   return step(SSL_read_ex(ssl_, into.data(), into.size(), &size));
 }
 
+CertificateId TlsSession::peer_certificate() const { return id_of(SSL_get0_peer_certificate(ssl_)); }
+
 bool TlsSession::seal(BytesView plain) {
   output_.reserve(output_.size() + plain.size() + plain.size() / 256 + 64);
   size_t written = 0;
@@ -113,6 +130,46 @@ std::unique_ptr<TlsSession> Tls::for_client(int socket) const {
 
 std::unique_ptr<TlsSession> Tls::for_peer(int socket, bool accepted) const {
   return std::make_unique<TlsSession>(peers_.get(), socket, accepted);
+}
+
+CertificateId Tls::certificate() const { return id_of(SSL_CTX_get0_certificate(peers_.get())); }
+
+Result<std::string> Tls::token() const {
+  const X509* own = SSL_CTX_get0_certificate(peers_.get());
+  EVP_PKEY* key = SSL_CTX_get0_privatekey(peers_.get());
+  size_t signature_size = EVP_PKEY_get_size(key);
+  std::vector<unsigned char> bytes(i2d_X509(own, nullptr) + signature_size);
+  unsigned char* signature = bytes.data();
+  i2d_X509(own, &signature);
+  const Digest digest(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  if (EVP_DigestSignInit(digest.get(), nullptr, nullptr, nullptr, key) != 1 ||
+      EVP_DigestSign(digest.get(), signature, &signature_size, kSignedText.data(), kSignedText.size()) != 1) {
+    return fail(Errc::invalid, "cannot sign with node.key: {}", tls_failure());
+  }
+  std::string token(kTokenPrefix);
+  boost::algorithm::hex(bytes.data(), signature + signature_size, std::back_inserter(token));
+  return token;
+}
+
+std::optional<CertificateId> Tls::certificate_behind(std::string_view token) const {
+  if (!token.starts_with(kTokenPrefix)) return std::nullopt;
+  const std::string digits(token.substr(kTokenPrefix.size()));
+  std::vector<unsigned char> bytes(digits.size());
+  size_t size = 0;
+  if (OPENSSL_hexstr2buf_ex(bytes.data(), bytes.size(), &size, digits.c_str(), '\0') != 1)
+    return std::nullopt;
+  const unsigned char* signature = bytes.data();
+  const std::shared_ptr<X509> shown(d2i_X509(nullptr, &signature, static_cast<long>(size)), X509_free);
+  const std::shared_ptr<X509_STORE_CTX> chain(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  const Digest digest(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  const bool genuine =
+      shown &&
+      X509_STORE_CTX_init(chain.get(), SSL_CTX_get_cert_store(peers_.get()), shown.get(), nullptr) == 1 &&
+      X509_verify_cert(chain.get()) == 1 &&
+      EVP_DigestVerifyInit(digest.get(), nullptr, nullptr, nullptr, X509_get0_pubkey(shown.get())) == 1 &&
+      EVP_DigestVerify(digest.get(), signature, bytes.data() + size - signature, kSignedText.data(),
+                       kSignedText.size()) == 1;
+  return genuine ? std::optional(id_of(shown.get())) : std::nullopt;
 }
 
 }  // namespace varde

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/result.h"
@@ -28,6 +29,7 @@ class TlsSession {
   Step handshake();
   Step read(std::span<char> into, size_t& size);
   [[nodiscard]] bool has_input() const { return has_input_; }  // Buffered, so the socket will not say so.
+  [[nodiscard]] CertificateId peer_certificate() const;        // After the handshake.
   [[nodiscard]] bool seal(BytesView plain);
   Bytes take_output() { return std::exchange(output_, {}); }
 
@@ -48,6 +50,12 @@ class Tls {
   [[nodiscard]] std::unique_ptr<TlsSession> for_client(int socket) const;
   // Both ends must show a certificate that ca.crt signed.
   [[nodiscard]] std::unique_ptr<TlsSession> for_peer(int socket, bool accepted) const;
+
+  [[nodiscard]] CertificateId certificate() const;
+  // A bearer token that only the holder of this node's key can make: its certificate and a signature.
+  [[nodiscard]] Result<std::string> token() const;
+  // Absent unless a node that ca.crt vouches for made the token.
+  [[nodiscard]] std::optional<CertificateId> certificate_behind(std::string_view token) const;
 
  private:
   std::shared_ptr<SSL_CTX> clients_, peers_;
