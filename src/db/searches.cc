@@ -64,8 +64,9 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
       found = co_await reader.page(read, view, cursor.from, search.limit);
     }
     // The workspace was read so long ago that its state of that moment is gone, but not its base.
-    if (found.is(Errc::history_gone) && draft && search.cursor.empty() && context.env.now() < deadline &&
+    if (found.is(Errc::history_gone) && draft && search.cursor.empty() &&
         draft->at() + context.catalog.view().settings.recent_window / 2 < context.clock.now()) {
+      if (context.env.now() >= deadline) co_return Error{Errc::unavailable, "the search took too long"};
       again = true;
       continue;
     }
