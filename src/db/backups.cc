@@ -85,11 +85,10 @@ Task<Status> Backups::begin_restore(Manifest manifest) {
     co_return Error{Errc::unprocessable,
                     "the backup's time is more than a year ahead of this cluster's clock"};
   }
-  const Instant deadline = context_.deadline();
-  CO_TRY(
-      co_await context_.catalog.begin_restore(manifest.id, manifest.at, std::move(manifest.pins), deadline));
-  context_.clock.observe(manifest.at);
-  co_return Done{};
+  // First, because the horizon moves up to that time, and the catalogue ignores requests from below it.
+  if (context_.catalog.view().collections.empty()) context_.clock.observe(manifest.at);
+  co_return co_await context_.catalog.begin_restore(manifest.id, manifest.at, std::move(manifest.pins),
+                                                    context_.deadline());
 }
 
 Task<Status> Backups::restore(uint64_t backup, BytesView page) {
