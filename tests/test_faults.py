@@ -3,13 +3,16 @@
 FAULT_SECONDS lengthens each run, and FAULT_SEED chooses other faults.
 """
 
+import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -22,8 +25,12 @@ WINDOW = "10s"
 
 
 @contextmanager
-def checked(cluster: Cluster, folder: Path, *options: str) -> Iterator[None]:
-    """Two client processes work throughout the block, and their merged history is checked after it."""
+def checked(cluster: Cluster, folder: Path, *options: str) -> Iterator[list[str]]:
+    """Two client processes work throughout the block, and their merged history is checked after it.
+
+    The block may add arguments for that check to the list.
+    """
+    more: list[str] = []
     urls = ",".join(node.url for node in cluster.nodes)
     files = [folder / f"history-{index}" for index in range(2)]
     command = [str(VARDE), "check", f"--url={urls}", "--seconds=1e6", f"--recent-window={WINDOW}", *options]
@@ -33,7 +40,7 @@ def checked(cluster: Cluster, folder: Path, *options: str) -> Iterator[None]:
     try:
         for client in clients:
             assert client.stdout and client.stdout.readline().startswith("running")
-        yield
+        yield more
         cluster.up()
         for client in clients:
             client.send_signal(signal.SIGINT)
@@ -41,7 +48,7 @@ def checked(cluster: Cluster, folder: Path, *options: str) -> Iterator[None]:
     finally:
         for client in clients:
             client.kill()
-    verdict = varde("check", *files).stdout
+    verdict = varde("check", *files, *more).stdout
     print(verdict)
     assert " 0 commits" not in verdict
 
@@ -121,6 +128,35 @@ def test_promises_hold_under_faults(make_cluster, tmp_path, nodes, faults):
     cluster = make_cluster(nodes=nodes, shard_features=100, recent_window=WINDOW)
     with checked(cluster, tmp_path):
         Nemesis(cluster, tmp_path).rage(faults)
+
+
+def test_a_backup_taken_under_faults_restores_one_snapshot(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=4, shard_features=100, recent_window=WINDOW)
+    with checked(cluster, tmp_path, "--editors=8") as more, ThreadPoolExecutor() as pool:
+        rage = pool.submit(Nemesis(cluster, tmp_path).rage, [Nemesis.kill, Nemesis.pause])
+        taken = []
+        while not rage.done():
+            folder = tmp_path / f"backup-{len(taken)}"
+            taken.append((folder, varde("backup", "--url", cluster.url, "--threads=1", folder).stdout))
+            time.sleep(SECONDS / 4)
+        rage.result()
+        for folder, report in taken:
+            copy = make_cluster(nodes=1)
+            varde("restore", "--url", copy.url, folder)
+            more += ["--restored", copy.url, re.findall(r"snapshot (\w{16})", report)[0]]
+
+
+def test_promises_hold_under_overload_and_faults(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=4, threads=1, shard_features=2000, recent_window=WINDOW)
+    varde("generate", "--url", cluster.url, "--features=20k")
+    flood = ["--url", cluster.url, "--rate=60000", "--edits=10", "--warm-up=0", f"--seconds={SECONDS}"]
+    with checked(cluster, tmp_path, "--crowd=1500"), ThreadPoolExecutor() as pool:
+        bench = pool.submit(varde, "bench", *flood, f"--json={tmp_path}/report", check=False, cwd=tmp_path)
+        time.sleep(2)
+        Nemesis(cluster, tmp_path).rage([Nemesis.kill, Nemesis.pause])
+        print(bench.result().stdout, bench.result().stderr)
+    report = json.loads((tmp_path / "report").read_text())
+    assert report["checked"] > 0 and report["wrong"] == 0
 
 
 def test_planned_stops_fail_no_request(make_cluster, tmp_path):

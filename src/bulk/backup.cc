@@ -9,7 +9,7 @@
 #include "bulk/backup_folder.h"
 #include "bulk/loader.h"
 #include "bulk/progress.h"
-#include "shard/archive.h"
+#include "db/backup_pages.h"
 
 namespace varde {
 namespace {
@@ -44,22 +44,13 @@ bool is_live_feature(const LayerVersion& version) {
          version.end == kForever;
 }
 
-ArchiveRequest request_for(const Manifest& manifest) {
-  ArchiveRequest request{.edition = manifest.edition, .at = manifest.at};
-  for (const Pin& pin : manifest.pins) {
-    if (pin.kind == Pin::Kind::workspace) request.workspaces.push_back(pin.owner);
-  }
-  std::ranges::sort(request.workspaces);
-  return request;
-}
-
 // Copies ranges of homes into one part.
 class Copier {
  public:
   Copier(const BackupOptions& options, const Manifest& manifest, PartWriter& part, Progress& progress)
       : line_(options.cluster),
         path_(fmt::format("/cluster/backups/{:016x}", manifest.id)),
-        blank_(request_for(manifest)),
+        blank_(first_request(manifest)),
         part_(part),
         progress_(progress) {}
 
@@ -70,12 +61,7 @@ class Copier {
     while (!left.empty()) {
       const ArchiveRequest request = std::move(left.back());
       left.pop_back();
-      const ArchiveRequest::Reply reply = TRY(copy_page(request));
-      // If the shard has split, its other half goes on from the same mark.
-      if (reply.end < request.end) left.emplace_back(request).key = reply.end;
-      if (!reply.next) continue;
-      left.emplace_back(request).end = reply.end;
-      left.back().from = *reply.next;
+      add_remainder(request, TRY(copy_page(request)), left);
     }
     return Done{};
   }
@@ -143,7 +129,7 @@ Status check(const fs::path& folder, const BackupIndex& index) {
     });
   }));
   std::ranges::sort(workspaces);
-  if (workspaces != request_for(manifest).workspaces) {
+  if (workspaces != first_request(manifest).workspaces) {
     return Error{Errc::invalid, "the backup's workspaces are not those that its index lists"};
   }
 

@@ -1,1 +1,1 @@
-varde_library(check varde_client simdjson)
+varde_library(check varde_client varde_feature simdjson)

@@ -36,23 +36,24 @@ Task<> read_a_pin(User& user, Duration span) {
   for (int reads = 0; reads < kReads && !recorder.stopping; ++reads) {
     co_await recorder.gateway.sleep(random.between(span / kReads, 3 * span / kReads / 2));
     const bool inside = random.chance(0.8);
-    const SearchPlan plan = draw_search(random, inside ? area.value_or(map) : map, {});
+    const SearchPlan plan = draw_search(user, inside ? area.value_or(map) : map, {});
     co_await read_at(user, plan, at, !area || (inside && !plan.query.id) ? kPinned : kLongAgo);
   }
   co_await user.ask({"DELETE", "/snapshots/" + pin.document.id}, {200, 204, 404});
-  co_await read_at(user, draw_search(random, map, {}), at, kLongAgo);
+  co_await read_at(user, draw_search(user, map, {}), at, kLongAgo);
 }
 
 Task<> follow_changes(User& user) {
   Random& random = user.random();
   Recorder& recorder = user.recorder();
-  SearchPlan plan = draw_search(random, draw_area(random, whole_map(recorder.options), 32), {});
+  SearchPlan plan = draw_search(user, draw_area(random, whole_map(recorder.options), 32), {});
   plan.query.fields = kAllFields;
   const std::optional<Evidence> first = co_await user.search(plan);
-  if (!first || !first->read.snapshot || !first->read.complete) co_return;
+  if (!first || plan.query.id || !first->read.complete) co_return;
 
   Read copy = first->read;
   copy.of_the_past = true;
+  copy.versions.clear();
   const auto claim = [&](Timestamp at) {
     if (at < copy.snapshot) user.complain("session", "the change feed went back to " + describe(at));
     copy.snapshot = at;
@@ -91,7 +92,7 @@ Task<> revisit(User& user) {
       co_await read_at(user, {read.query}, *read.snapshot, was_recent ? read.call.sent : kLongAgo);
   } else if (const Timestamp at = history.transactions[draw_index(random, history.transactions.size())].at;
              at != kNever) {
-    co_await read_at(user, draw_search(random, whole_map(user.recorder().options), {}),
+    co_await read_at(user, draw_search(user, whole_map(user.recorder().options), {}),
                      at - Duration(random.below(2)), kLongAgo);
   }
 }

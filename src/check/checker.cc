@@ -6,6 +6,7 @@
 
 #include "check/edit_checker.h"
 #include "check/refusal_checker.h"
+#include "check/restore_checker.h"
 #include "check/session_checker.h"
 
 namespace varde::check {
@@ -50,6 +51,24 @@ Timeline replay_commits(const History& history, std::vector<Violation>& found) {
   return timeline;
 }
 
+void check_reads(const std::string& promise, std::span<const Read> reads, const Timeline& timeline,
+                 std::vector<Violation>& found) {
+  for (const Read& read : reads) {
+    if (!read.snapshot) continue;
+    const auto report = [&](const std::string& detail) {
+      found.push_back({promise, fmt::format("at {}, {}", describe(*read.snapshot), detail)});
+    };
+    const std::string wrong = discrepancy(read, timeline.answer(read.query, *read.snapshot));
+    if (!wrong.empty()) report(wrong);
+    for (const auto& [id, told] : read.versions) {
+      const Timestamp written = timeline.life({read.query.layer, id}).since(*read.snapshot).front().at;
+      if (told == written) continue;
+      report(fmt::format("{} saw {} with version {}, but it was written at {}", describe(read.call), id,
+                         describe(told), describe(written)));
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<Violation> find_violations(const History& history) {
@@ -59,11 +78,10 @@ std::vector<Violation> find_violations(const History& history) {
     return found;
   }
   const Timeline timeline = replay_commits(history, found);
-  for (const Read& read : history.reads) {
-    if (!read.snapshot) continue;
-    const std::string wrong = discrepancy(read, timeline.answer(read.query, *read.snapshot));
-    if (!wrong.empty())
-      found.push_back({"snapshot", fmt::format("at {}, {}", describe(*read.snapshot), wrong)});
+  check_reads("snapshot", history.reads, timeline, found);
+  for (const Restored& restored : history.restores) {
+    check_reads("backup", restored.reads, timeline, found);
+    check_workspaces(restored, history.edits, timeline, found);
   }
   check_sessions(history, timeline, found);
   for (const Transaction& transaction : history.transactions) check_refusal(transaction, timeline, found);

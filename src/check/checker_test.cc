@@ -99,7 +99,7 @@ TEST_F(Checker, GoingBackwards) {
     search(call(1, token), kWest, 10, {{"w", point_in(kWest)}});
     search(call(2, token), kWest, 5, {});
     EXPECT_THAT(broken(), IsEmpty());
-    history_.reads.push_back({call(1, token), {.id = "w"}});
+    history_.reads.push_back({call(1, token), {.id = "w"}, Timestamp{5}});
     EXPECT_THAT(broken(), ElementsAre("session"));
   }
 }
@@ -138,6 +138,26 @@ TEST_F(Checker, ARebaseMustShowEveryClash) {
   std::get<Edit::Rebase>(landed.steps.back()).listed[{Layer::roads, "w"}] = {.change = "inserted",
                                                                              .theirs = point_in(kWest)};
   EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checker, AVersionIsTheTimestampOfTheLastCommit) {
+  commit(10, {insert("w", point_in(kWest))});
+  search(call(), kWest, 12, {{"w", point_in(kWest)}});
+  history_.reads.back().versions["w"] = Timestamp{10};
+  EXPECT_THAT(broken(), IsEmpty());
+  history_.reads.back().versions["w"] = Timestamp{11};
+  EXPECT_THAT(broken(), ElementsAre("snapshot"));
+}
+
+TEST_F(Checker, ABackupHoldsAWorkspaceAsItWasThen) {
+  edit(1, {insert("w", point_in(kWest)), insert("w2", point_in(kWest))}, 10).written_at = {Timestamp{2},
+                                                                                           Timestamp{6}};
+  Restored& restored = history_.restores.emplace_back(Timestamp{5});
+  EXPECT_THAT(broken(), ElementsAre("backup"));
+  restored.workspaces["w"] = {Timestamp{1}, {{.answer = {{"w", point_in(kWest)}}}}};
+  EXPECT_THAT(broken(), IsEmpty());
+  restored.at = Timestamp{7};
+  EXPECT_THAT(broken(), ElementsAre("backup"));
 }
 
 TEST_F(Checker, AHistorySurvivesItsFileAndDamageIsNoticed) {

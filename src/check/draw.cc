@@ -41,7 +41,8 @@ Area draw_area(Random& random, const Area& within, int32_t longest_side) {
 
 Area whole_map(const WorkloadOptions& options) { return {0, 0, options.map_size, options.map_size}; }
 
-SearchPlan draw_search(Random& random, const Area& district, const std::vector<Ref>& known) {
+SearchPlan draw_search(User& user, const Area& district, const std::vector<Ref>& known) {
+  Random& random = user.random();
   if (random.chance(0.15)) {
     const Ref ref = known.empty() || random.chance(0.3) ? draw_parcel(random, district)
                                                         : known[random.below(known.size())];
@@ -51,14 +52,30 @@ SearchPlan draw_search(Random& random, const Area& district, const std::vector<R
                    .area = random.chance(0.5) ? district : draw_area(random, district, INT32_MAX)}};
   if (random.chance(0.4)) plan.query.fields = random.below(kAllFields + 1);
   if (random.chance(0.2)) plan.query.filtered = 1 << random.below(kFieldNames.size());
-  if (random.chance(0.25)) plan.limit = 1 + random.below(4);
+  if (random.chance(0.25)) plan.limit = user.small_limit();
   return plan;
 }
 
 Write draw_insert(Random& random, const Area& district) {
   const Layer layer = draw_layer(random);
-  return {Write::Op::insert, layer == Layer::parcels ? draw_parcel(random, district) : Ref{layer},
+  if (layer != Layer::parcels) return {Write::Op::insert, {layer}, draw_item(random, district)};
+  return {random.chance(0.3) ? Write::Op::upsert : Write::Op::insert, draw_parcel(random, district),
           draw_item(random, district)};
+}
+
+Write draw_road(Random& random, const Area& district) {
+  return {Write::Op::insert, {Layer::roads}, draw_item(random, district)};
+}
+
+std::vector<Write> draw_redrawing(Random& random, const Area& district, const std::vector<Ref>& known) {
+  std::vector<Write> writes;
+  for (const Ref& ref : std::set(known.begin(), known.end())) {
+    const bool goes = random.chance(0.2);
+    const auto parts = static_cast<Parts>(goes ? kAllParts : 1 << random.below(4));
+    writes.push_back({goes ? Write::Op::erase : Write::Op::update, ref, draw_item(random, district), parts});
+    if (goes) writes.push_back(draw_road(random, district));
+  }
+  return writes;
 }
 
 Write draw_write(Random& random, const Area& district, const std::vector<Ref>& known) {

@@ -9,8 +9,11 @@ namespace {
 
 class Workspace {
  public:
-  Workspace(const Edit& edit, Timeline& timeline, std::vector<Violation>& found)
-      : edit_(edit), timeline_(timeline), found_(found), base_(edit.base) {}
+  // Plays the edit's steps.
+  Workspace(const Edit& edit, const Timeline& timeline, std::vector<Violation>& found)
+      : edit_(edit), timeline_(timeline), found_(found), base_(edit.base) {
+    for (const Edit::Step& step : edit.steps) std::visit(*this, step);
+  }
 
   void operator()(const Edit::Search& search) {
     const Query& query = search.read.query;
@@ -53,7 +56,7 @@ class Workspace {
 
   void operator()(Edit::DropDependencies /*step*/) { dependencies_.clear(); }
 
-  void commit(Timestamp at) {
+  void commit(Timestamp at, Timeline& timeline) {
     std::erase_if(writes_, [&](const auto& entry) { return cancels_out(entry.first); });
     if (writes_.empty()) return;
     if (at <= base_) report("serializable", "it committed below its base");
@@ -62,7 +65,7 @@ class Workspace {
              fmt::format("it committed at {} over {}", describe(at), change_of(ref, kLatest)));
     }
     for (const auto& [ref, writes] : writes_)
-      timeline_.write(ref, {at, view(ref, kLatest), edit_.commit_call});
+      timeline.write(ref, {at, view(ref, kLatest), edit_.commit_call});
   }
 
  private:
@@ -138,10 +141,11 @@ class Workspace {
   // The server does not keep the order of reads and writes, so it may judge a read under any of them.
   void check_listed(const Ref& ref, const Clash& clash, Timestamp at) {
     const auto affected = [&](const Dependency& dependency) {
-      for (size_t steps = 0; steps <= steps_; ++steps) {
-        if (affects(dependency.query, ref, at, steps)) return true;
-      }
-      return false;
+      const auto after = [&](const auto& write) {
+        return affects(dependency.query, ref, at, write.first + 1);
+      };
+      return affects(dependency.query, ref, at, 0) ||
+             (writes_.contains(ref) && std::ranges::any_of(writes_.at(ref), after));
     };
     if (!overwritten(ref, at) && std::ranges::none_of(dependencies_, affected)) {
       report("conflicts", "it needlessly listed " + change_of(ref, at));
@@ -161,7 +165,7 @@ class Workspace {
   }
 
   const Edit& edit_;
-  Timeline& timeline_;
+  const Timeline& timeline_;
   std::vector<Violation>& found_;
   Timestamp base_;
   size_t steps_ = 0;
@@ -171,10 +175,13 @@ class Workspace {
 
 }  // namespace
 
+void check_steps(const Edit& edit, const Timeline& timeline, std::vector<Violation>& found) {
+  const Workspace played(edit, timeline, found);
+}
+
 void replay_edit(const Edit& edit, Timeline& timeline, std::vector<Violation>& found) {
   Workspace workspace(edit, timeline, found);
-  for (const Edit::Step& step : edit.steps) std::visit(workspace, step);
-  if (edit.commit) workspace.commit(*edit.commit);
+  if (edit.commit) workspace.commit(*edit.commit, timeline);
 }
 
 }  // namespace varde::check

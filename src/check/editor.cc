@@ -26,6 +26,7 @@ Task<> Editor::step() {
   const size_t doubts = doubts_.size();
   if (co_await work()) co_await land();
   if (doubts_.size() > doubts) co_return;
+  open_.edit.abandoned = !open_.edit.commit;
   if (!open_.edit.commit && user_.random().chance(0.8))
     co_await user_.ask({"DELETE", path()}, {200, 204, 404});
   user_.recorder().history.edits.push_back(std::move(open_.edit));
@@ -61,7 +62,7 @@ Task<bool> Editor::work() {
 }
 
 Task<bool> Editor::search() {
-  SearchPlan plan = draw_search(user_.random(), open_.district, open_.known);
+  SearchPlan plan = draw_search(user_, open_.district, open_.known);
   plan.root = path();
   plan.tracked = user_.random().chance(open_.tracked_share);
   // A feature that is sought by id may have lain outside the district.
@@ -77,23 +78,24 @@ Task<bool> Editor::search() {
 Task<bool> Editor::write(User& author) {
   Random& random = user_.random();
   std::vector<Write> writes;
-  for (uint64_t left = 1 + random.below(3); left > 0; --left) {
+  if (user_.recorder().options.crowd > 0 && random.chance(0.3))
+    writes = draw_redrawing(random, open_.district, open_.known);
+  for (uint64_t left = writes.empty() ? 1 + random.below(3) : 0; left > 0; --left) {
     writes.push_back(draw_write(random, open_.district, open_.known));
   }
-  std::vector<int> expected{200, 404, 409};
+  std::vector<int> expected{200, 201, 204, 404, 409};
   if (open_.edit.bbox) expected.push_back(410);
-  const Reply reply = co_await author.ask(
-      with_retry_key(post(path("/transactions"), transaction_body({}, writes)), random), expected);
+  const Reply reply =
+      co_await author.ask(with_retry_key(author.write_request(path(), {}, writes), random), expected);
   if (&author == &user_ && reply.document.code == "conflict")
     user_.complain("conflicts", "a lone editor got " + reply.response.body);
-  if (reply.status != 200) co_return !reply.in_doubt;
-  open_.written_at = reply.document.commit.value_or(kNever);
-  for (size_t index = 0; index < std::min(writes.size(), reply.document.ids.size()); ++index) {
-    Write& write = writes[index];
-    write.ref.id = reply.document.ids[index];
+  if (!reply.succeeded()) co_return !reply.in_doubt;
+  if (!author.take_ids(reply, writes)) co_return false;
+  for (const Write& write : writes) {
     write.op == Write::Op::erase ? void(std::erase(open_.known, write.ref))
                                  : open_.known.push_back(write.ref);
     open_.edit.steps.emplace_back(write);
+    open_.edit.written_at.push_back(*reply.document.commit);
   }
   co_return true;
 }
@@ -107,7 +109,7 @@ Task<> Editor::write_as_colleague() {
 // A commit may move the base past changes that merge, and a write that races it may come after that.
 Task<> Editor::note_base_before(size_t step) {
   const std::optional<Timestamp> base = (co_await user_.ask(get(path()), {200})).document.base;
-  if (!base || *base >= open_.written_at) co_return;
+  if (!base || *base >= open_.edit.written_at.back()) co_return;
   open_.edit.steps.emplace(open_.edit.steps.begin() + static_cast<ptrdiff_t>(step),
                            Edit::Rebase{.base = *base});
 }
@@ -142,7 +144,9 @@ Task<bool> Editor::rebase(std::optional<Reply> refusal) {
   bool in_doubt = false;  // A listing that straggles in becomes the newest, and may unpin this one.
   Reply page = refusal ? *std::move(refusal)
                        : co_await user_.ask(
-                             get(path(random.chance(0.5) ? "/conflicts?limit=2" : "/conflicts")), {200});
+                             get(path("/conflicts") +
+                                 (random.chance(0.5) ? fmt::format("?limit={}", user_.small_limit()) : "")),
+                             {200});
   const Duration listed_at = page.last_sent;
   const auto recent = [&](const Reply& reply) {
     return reply.call.answered - listed_at < user_.recorder().options.recent_window / 2;

@@ -36,7 +36,6 @@ class Editor {
     Area district;
     double tracked_share = 1;  // Of its searches.
     std::vector<Ref> known;
-    Timestamp written_at{};   // Of its latest write.
     bool stragglers = false;  // A try that went unanswered may yet arrive.
   };
 

@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include "check/draw.h"
-#include "client/http_client.h"
 
 namespace varde::check {
 namespace {
 
-const std::vector<int> kOutcomes{200, 404, 409, 412};
+const std::vector<int> kOutcomes{200, 201, 204, 404, 409, 412};
 
 // What the live map allows and a workspace's model cannot tell apart: absent shapes and cleared fields.
 void thin_out(Write& write, Random& random) {
@@ -29,17 +28,18 @@ Task<> Fixer::step() {
   std::vector<std::string> receipts;
   std::vector<Ref> known;
   for (uint64_t left = 1 + random.below(3); left > 0; --left) {
-    SearchPlan plan = draw_search(random, district, known);
+    SearchPlan plan = draw_search(user_, district, known);
     if (random.chance(0.03)) plan.query.area.reset();
     if (random.chance(0.3) || !plan.query.area) plan.most_pages = 1 + random.below(3);
-    const std::optional<Evidence> evidence = co_await user_.search(plan);
+    std::optional<Evidence> evidence = co_await user_.search(plan);
     if (!evidence) continue;
     recorder.history.reads.push_back(evidence->read);
     add_refs(evidence->read, known);
     if (plan.query.id && !evidence->etag.empty() && transaction.writes.empty() && random.chance(0.5)) {
       Write write = draw_write(random, district, {known.back()});
-      if (write.op == Write::Op::insert) continue;
+      if (write.creates()) continue;
       write.if_match = evidence->etag;
+      evidence->read.snapshot.reset();  // An ETag does not carry it, and its clash is not listed.
       transaction.writes.push_back(write);
     } else if (random.chance(0.85)) {
       receipts.push_back(evidence->receipt);
@@ -51,7 +51,7 @@ Task<> Fixer::step() {
   if (only_looks) co_return;
 
   co_await user_.think(random.chance(0.01) ? 60 : random.chance(0.5) ? 1 : 0.02);
-  for (uint64_t left = 1 + random.below(3); left > 0; --left) {
+  for (uint64_t left = random.below(3) + (transaction.writes.empty() ? 1 : 0); left > 0; --left) {
     // Reading here and writing elsewhere invites write skew between shards.
     transaction.writes.push_back(
         draw_write(random, random.chance(0.2) ? draw_area(random, map, 24) : district, known));
@@ -78,44 +78,38 @@ Task<bool> Fixer::commit(Transaction transaction, std::vector<std::string> recei
   if (mark)
     marks.push_back(
         {Shape{.bounds = transaction.writes.front().item.shape.value_or(Shape{}).bounds}, {*mark}});
-  HttpRequest request = post("/transactions", transaction_body(receipts, transaction.writes, marks));
+  HttpRequest request = user_.write_request({}, receipts, transaction.writes, marks);
   if (keyed) request = with_retry_key(request, random);
 
   const Reply reply =
       co_await user_.ask(request, kOutcomes, keyed ? User::Repeat::always : User::Repeat::only_if_refused);
   transaction.call = reply.call;
-  if (reply.status != 200 && reply.in_doubt) {
+  if (!reply.succeeded() && reply.in_doubt) {
     doubts_.push_back({std::move(transaction), request, mark});
     co_return false;
   }
   record(std::move(transaction), reply);
-  if (keyed && reply.status == 200 && random.chance(0.1)) {
+  if (keyed && reply.succeeded() && random.chance(0.1)) {
     co_await user_.think(random.chance(0.1) ? 20 : 1);
     const Reply again = co_await user_.ask(request, kOutcomes);
-    if (again.status != 0 && again.response.body != reply.response.body) {
-      user_.complain("once",
-                     fmt::format("{} was repeated, and got {}", reply.response.body, again.response.body));
+    if (again.status != 0 &&
+        (again.document.commit != reply.document.commit || again.document.ids != reply.document.ids)) {
+      user_.complain("once", fmt::format("{} {} got {:?}, then {:?}", request.method, request.target,
+                                         reply.response.body, again.response.body));
     }
   }
-  co_return reply.status == 200;
+  co_return reply.succeeded();
 }
 
 void Fixer::record(Transaction transaction, const Reply& reply) {
   Recorder& recorder = user_.recorder();
   const Document& document = reply.document;
-  if (reply.status == 200) {
-    if (!document.commit || document.ids.size() < transaction.writes.size()) {
-      return user_.complain("interface", "a commit got " + reply.response.body);
-    }
+  if (reply.succeeded()) {
+    if (!user_.take_ids(reply, transaction.writes)) return;
     transaction.outcome = Transaction::Outcome::committed;
     transaction.at = *document.commit;
     last_written_.clear();
-    for (size_t index = 0; index < transaction.writes.size(); ++index) {
-      std::string& id = transaction.writes[index].ref.id;
-      if (id.empty()) id = document.ids[index];
-      last_written_.push_back(transaction.writes[index].ref);
-      if (id != document.ids[index]) user_.complain("interface", "wrong ids in " + reply.response.body);
-    }
+    for (const Write& write : transaction.writes) last_written_.push_back(write.ref);
   } else if (reply.status != 0) {
     transaction.outcome =
         document.code == "conflict" ? Transaction::Outcome::conflict : Transaction::Outcome::rejected;
@@ -152,11 +146,9 @@ Task<bool> Fixer::settle_by_mark(Transaction transaction, uint64_t mark) {
         co_await stranger.ask(get(fmt::format("/collections/{}/items/{}", collection_name(kMarks),
                                               found.document.features[0].first)),
                               {200});
-    const std::string_view etag = find_header(version.response.headers, "etag");
-    const std::optional<Timestamp> at = parse_stamp(etag.substr(etag.find('"') + 1, 16));
-    if (!at) co_return false;
+    if (version.document.versions.empty()) co_return false;
     transaction.outcome = Transaction::Outcome::committed;
-    transaction.at = *at;
+    transaction.at = version.document.versions[0];
   }
   transaction.call.answered = user_.recorder().gateway.now();
   user_.recorder().history.transactions.push_back(std::move(transaction));

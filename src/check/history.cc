@@ -8,7 +8,7 @@
 namespace varde::check {
 namespace {
 
-constexpr std::string_view kMagic = "varde history 1\n";
+constexpr std::string_view kMagic = "varde history 2\n";
 
 template <class T>
 void append(std::vector<T>& to, std::vector<T>& from) {
@@ -22,6 +22,7 @@ void History::merge(History other) {
   append(transactions, other.transactions);
   append(pins, other.pins);
   append(edits, other.edits);
+  append(restores, other.restores);
   append(complaints, other.complaints);
   requests += other.requests;
   failed_requests += other.failed_requests;

@@ -24,10 +24,11 @@ struct Call {
 struct Read {
   Call call;
   Query query;
-  std::optional<Timestamp> snapshot;  // A read by id is not told.
+  std::optional<Timestamp> snapshot;  // None in a workspace.
   bool of_the_past = false;           // The client named the snapshot.
   bool complete = true;
   Answer answer;
+  std::map<std::string, Timestamp> versions;  // Of some of the features: an ETag, or a binary row's.
 };
 
 // A short transaction, from its first try to the answer that settled it.
@@ -73,7 +74,20 @@ struct Edit {
   std::vector<Step> steps;
   Call commit_call;
   std::optional<Timestamp> commit;
-  std::optional<Area> bbox;  // History is kept here only.
+  std::optional<Area> bbox;           // History is kept here only.
+  std::vector<Timestamp> written_at;  // One for each Write among the steps.
+  bool abandoned = false;             // One more step may have happened.
+};
+
+// What a cluster held when it had been restored from a backup.
+struct Restored {
+  struct Workspace {
+    Timestamp base{};
+    std::vector<Read> reads;
+  };
+  Timestamp at{};           // The backup's snapshot.
+  std::vector<Read> reads;  // Of the map, as of `at`, and of the pins.
+  std::map<std::string, Workspace> workspaces;
 };
 
 struct Violation {
@@ -86,6 +100,7 @@ struct History {
   std::vector<Transaction> transactions;
   std::vector<Pin> pins;
   std::vector<Edit> edits;
+  std::vector<Restored> restores;
   std::vector<Violation> complaints;  // What was wrong on its face, such as a status that the API rules out.
   uint64_t requests = 0, failed_requests = 0;
   bool settled = false;  // Every unknown outcome was found out in the end.

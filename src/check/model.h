@@ -14,6 +14,7 @@ namespace varde::check {
 // Clients choose the ids of parcels only.
 enum class Layer : uint8_t { roads, buildings, parcels };
 inline constexpr std::array<std::string_view, 3> kLayerNames{"roads", "buildings", "parcels"};
+inline constexpr std::array kLayers{Layer::roads, Layer::buildings, Layer::parcels};
 
 struct Ref {
   Layer layer{};
@@ -71,14 +72,17 @@ struct Query {
 };
 
 struct Write {
-  enum class Op : uint8_t { insert, replace, update, erase };
+  enum class Op : uint8_t { insert, replace, update, erase, upsert };
   Op op{};
   Ref ref;  // The id of a server-made feature is filled in from the reply.
   Item item;
   Parts parts = kAllParts;  // Fewer for an update only.
   std::string if_match;
 
-  [[nodiscard]] bool applies_to(const Image& image) const { return image.has_value() != (op == Op::insert); }
+  [[nodiscard]] bool creates() const { return op == Op::insert || op == Op::upsert; }
+  [[nodiscard]] bool applies_to(const Image& image) const {
+    return op == Op::upsert || image.has_value() != creates();
+  }
   [[nodiscard]] Image applied_to(const Image& image) const;
 };
 

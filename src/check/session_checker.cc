@@ -7,31 +7,17 @@
 namespace varde::check {
 namespace {
 
-// A call that named a place in the serial order. A read by id names none, so its answer only bounds it.
+// A call that named a place in the serial order.
 struct Sighting {
   Call call;
-  Timestamp earliest{}, latest{};
+  Timestamp at{};
   std::vector<Query> queries;  // Empty for a commit.
 };
-
-std::optional<Sighting> locate(const Read& read, const Timeline& timeline) {
-  if (read.snapshot) return Sighting{read.call, *read.snapshot, *read.snapshot, {read.query}};
-  const Image seen = read.answer.empty() ? std::nullopt : Image(read.answer.begin()->second);
-  const std::span<const Version> versions = timeline.life({read.query.layer, *read.query.id}).since(kNever);
-  std::optional<Sighting> sighting;
-  for (size_t index = 0; index < versions.size(); ++index) {
-    if (index > 0 && read.call.precedes(versions[index].call)) break;
-    if (read.query.shows(versions[index].image) != seen) continue;
-    if (!sighting) sighting = {read.call, versions[index].at, {}, {read.query}};
-    sighting->latest = index + 1 < versions.size() ? versions[index + 1].at - 1ns : kLatest;
-  }
-  return sighting;
-}
 
 // Whether one of these, which are one client's earlier sightings, showed the change to `after`.
 bool was_shown(std::span<const Sighting> earlier, const Ref& ref, const Image& before, const Version& after) {
   return std::ranges::any_of(earlier, [&](const Sighting& sighting) {
-    return sighting.earliest >= after.at && std::ranges::any_of(sighting.queries, [&](const Query& query) {
+    return sighting.at >= after.at && std::ranges::any_of(sighting.queries, [&](const Query& query) {
              return query.concerns(ref) && query.shows(before) != query.shows(after.image);
            });
   });
@@ -41,7 +27,7 @@ void check_fresh(const Sighting& sighting, std::span<const Sighting> earlier, Ti
                  const Timeline& timeline, std::vector<Violation>& found) {
   for (const Query& query : sighting.queries) {
     timeline.visit(query, [&](const Ref& ref, const Life& life) {
-      const std::span<const Version> versions = life.since(sighting.latest);
+      const std::span<const Version> versions = life.since(sighting.at);
       for (size_t index = 1; index < versions.size(); ++index) {
         const Image& before = versions[index - 1].image;
         const Version& missed = versions[index];
@@ -51,7 +37,7 @@ void check_fresh(const Sighting& sighting, std::span<const Sighting> earlier, Ti
           continue;
         found.push_back({acknowledged ? "fresh" : "session",
                          fmt::format("{} read {} at {}, without the change of {} at {} by {}",
-                                     describe(sighting.call), describe(query), describe(sighting.latest),
+                                     describe(sighting.call), describe(query), describe(sighting.at),
                                      describe(ref), describe(missed.at), describe(missed.call))});
       }
     });
@@ -61,7 +47,7 @@ void check_fresh(const Sighting& sighting, std::span<const Sighting> earlier, Ti
 void check_client(std::vector<Sighting> sightings, const Timeline& timeline, std::vector<Violation>& found) {
   std::ranges::sort(sightings, {}, [](const Sighting& sighting) { return sighting.call.answered; });
   std::vector<Timestamp> highest{kNever};  // Among the first so many sightings.
-  for (const Sighting& sighting : sightings) highest.push_back(std::max(highest.back(), sighting.earliest));
+  for (const Sighting& sighting : sightings) highest.push_back(std::max(highest.back(), sighting.at));
 
   for (const Sighting& sighting : sightings) {
     const std::span<const Sighting> earlier(
@@ -71,9 +57,9 @@ void check_client(std::vector<Sighting> sightings, const Timeline& timeline, std
     const Timestamp floor = highest[earlier.size()];
     if (!sighting.call.token) {
       check_fresh(sighting, earlier, floor, timeline, found);
-    } else if (sighting.latest < floor) {
+    } else if (sighting.at < floor) {
       found.push_back({"session", fmt::format("{} went back from {} to {}", describe(sighting.call),
-                                              describe(floor), describe(sighting.latest))});
+                                              describe(floor), describe(sighting.at))});
     }
   }
 }
@@ -86,24 +72,17 @@ void check_sessions(const History& history, const Timeline& timeline, std::vecto
     clients[{sighting.call.recorder, sighting.call.client}].push_back(std::move(sighting));
   };
   for (const Read& read : history.reads) {
-    if (read.of_the_past) continue;
-    if (std::optional<Sighting> sighting = locate(read, timeline)) {
-      add(*std::move(sighting));
-    } else {
-      found.push_back(
-          {"snapshot", discrepancy(read, timeline.answer(read.query, kLatest)) + ", and never was"});
-    }
+    if (read.snapshot && !read.of_the_past) add({read.call, *read.snapshot, {read.query}});
   }
   for (const Transaction& transaction : history.transactions) {
-    if (transaction.outcome == Transaction::Outcome::committed)
-      add({transaction.call, transaction.at, transaction.at});
+    if (transaction.outcome == Transaction::Outcome::committed) add({transaction.call, transaction.at});
   }
   for (const Edit& edit : history.edits) {
-    if (edit.commit) add({edit.commit_call, *edit.commit, *edit.commit});
+    if (edit.commit) add({edit.commit_call, *edit.commit});
   }
   for (const Pin& pin : history.pins) {
     const auto all_of = [&](Layer layer) { return Query{.layer = layer, .area = pin.area}; };
-    add({pin.call, pin.at, pin.at, {all_of(Layer::roads), all_of(Layer::buildings), all_of(Layer::parcels)}});
+    add({pin.call, pin.at, {all_of(Layer::roads), all_of(Layer::buildings), all_of(Layer::parcels)}});
   }
   for (auto& [client, sightings] : clients) check_client(std::move(sightings), timeline, found);
 }

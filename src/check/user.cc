@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "check/binary_wire.h"
 #include "check/timeline.h"
 #include "client/http_client.h"
 
@@ -34,6 +35,29 @@ void User::complain(std::string promise, const std::string& detail) {
       {std::move(promise),
        fmt::format("client {} at {:.6f} s: {}", id_, recorder_.gateway.now() / 1.0s, detail)});
 }
+
+HttpRequest User::write_request(const std::string& root, const std::vector<std::string>& receipts,
+                                const std::vector<Write>& writes, const std::vector<Item>& marks) {
+  const bool alone = receipts.empty() && marks.empty() && writes.size() == 1;
+  if (alone && writes[0].op != Write::Op::upsert && random_.chance(0.7)) return single_write(root, writes[0]);
+  const std::string target = root + "/transactions";
+  return random_.chance(0.5) ? binary_transaction(target, receipts, writes, marks)
+                             : post(target, transaction_body(receipts, writes, marks));
+}
+
+bool User::take_ids(const Reply& reply, std::vector<Write>& writes) {
+  const std::vector<std::string>& ids = reply.document.ids;
+  bool fits = reply.document.commit && ids.size() >= writes.size();
+  for (size_t index = 0; fits && index < writes.size(); ++index) {
+    std::string& id = writes[index].ref.id;
+    if (id.empty()) id = ids[index];
+    fits = is_listed_as(id, ids[index]);
+  }
+  if (!fits) complain("interface", fmt::format("a commit got {:?}", reply.response.body));
+  return fits;
+}
+
+uint32_t User::small_limit() { return 1 + random_.below(4 + recorder_.options.crowd / 2); }
 
 Task<> User::think(double scale) {
   const auto longest = std::chrono::duration_cast<Duration>(2 * scale * recorder_.options.think_time);
@@ -87,7 +111,7 @@ Task<Reply> User::ask(HttpRequest request, std::vector<int> expected, Repeat rep
         random_.between(0ns, 1ms + std::min<Duration>(gateway.now() - reply.call.sent, 400ms)));
   }
 
-  Result<Document> document = parse_document(reply.response.body);
+  Result<Document> document = parse_reply(request, reply.response);
   const std::string_view token = find_header(reply.response.headers, "varde-session");
   const bool is_expected = std::ranges::count(expected, reply.response.status) > 0;
   // A request that outlasts a very short recent window loses the history that it is working on. A caller that
@@ -96,8 +120,8 @@ Task<Reply> User::ask(HttpRequest request, std::vector<int> expected, Repeat rep
       reply.call.answered - reply.last_sent > recorder_.options.recent_window / 2)
     co_return reply;
   if (!document || token.empty() || !is_expected) {
-    complain("interface", fmt::format("{} {} {} got {} {}", request.method, request.target, request.body,
-                                      reply.response.status, reply.response.body));
+    complain("interface", fmt::format("{} {} got {} {:?} for {:.2000?}", request.method, request.target,
+                                      reply.response.status, reply.response.body, request.body));
     reply.in_doubt = true;
     co_return reply;
   }
@@ -110,11 +134,15 @@ Task<Reply> User::ask(HttpRequest request, std::vector<int> expected, Repeat rep
 void User::add_page(Evidence& evidence, const Reply& page, const SearchPlan& plan) {
   Read& read = evidence.read;
   const Document& document = page.document;
-  if (plan.root.empty() && !plan.query.id) {
+  if (plan.root.empty()) {
     if (!document.snapshot || read.snapshot.value_or(*document.snapshot) != document.snapshot) {
       complain("snapshot", fmt::format("a page of {} is from another snapshot", describe(plan.query)));
     }
     read.snapshot = document.snapshot;
+    if (!document.versions.empty()) {
+      const size_t row = random_.below(document.versions.size());
+      read.versions[document.features.at(row).first] = document.versions[row];
+    }
   }
   if (document.features.size() > plan.limit) complain("interface", "a page is longer than its limit");
   for (const auto& [id, item] : document.features) {
@@ -124,7 +152,7 @@ void User::add_page(Evidence& evidence, const Reply& page, const SearchPlan& pla
   }
   read.call.answered = page.call.answered;
   read.complete = document.next.empty();
-  evidence.receipt = plan.query.id ? find_header(page.response.headers, "varde-receipt") : document.receipt;
+  evidence.receipt = document.receipt;
   evidence.etag = find_header(page.response.headers, "etag");
 }
 
@@ -135,11 +163,11 @@ Task<std::optional<Evidence>> User::search(SearchPlan plan) {
   std::vector<int> expected{200, 410};
   if (plan.query.id) expected.push_back(404);
 
-  const bool calm = recorder_.options.calm;
+  const bool calm = recorder_.options.calm, binary = random_.chance(0.5);
   std::optional<Evidence> evidence;
   for (uint32_t pages = 0; pages < plan.most_pages && !target.empty(); ++pages) {
     if (pages > 0) co_await think(random_.chance(0.02) ? 20 : 0.2);
-    Reply page = co_await ask(get(target), expected);
+    Reply page = co_await ask(binary ? accepting_binary(get(target)) : get(target), expected);
     const Duration age = page.call.answered - plan.recent_at.value_or(page.last_sent);
     const bool recent = age < recorder_.options.recent_window / 2;
     if (page.status == 410 && recent) {

@@ -13,6 +13,7 @@ struct WorkloadOptions {
   uint32_t fixers = 6, editors = 2, archivists = 1;
   int32_t map_size = 48;  // The side of the lattice. A small map is a contended one.
   uint32_t ballast = 0;   // Marks that nobody reads. They make shards large enough to split by load.
+  uint32_t crowd = 0;     // Roads to start with. Thousands make for long answers, conflict lists and edits.
   Duration think_time = 50ms;
   Duration recent_window = 5min;  // The cluster's setting.
   bool calm = false;              // No faults are planned, so no request may fail.
@@ -34,6 +35,8 @@ struct Reply {
   Duration last_sent{};
   Document document;
   HttpResponse response;
+
+  [[nodiscard]] bool succeeded() const { return status / 100 == 2; }
 };
 
 // A read, with what a transaction needs in order to depend on it.
@@ -63,6 +66,13 @@ class User {
   Task<Reply> ask(HttpRequest request, std::vector<int> expected, Repeat repeat = Repeat::always);
   // Nothing if the first page could not be had.
   Task<std::optional<Evidence>> search(SearchPlan plan);
+  // In GeoJSON, in binary or, where it can be, by the route for a single feature.
+  HttpRequest write_request(const std::string& root, const std::vector<std::string>& receipts,
+                            const std::vector<Write>& writes, const std::vector<Item>& marks = {});
+  // Gives the writes the ids that the server made. False, with a complaint, if the reply does not fit them.
+  bool take_ids(const Reply& reply, std::vector<Write>& writes);
+  // A limit that makes a search take several pages.
+  uint32_t small_limit();
   Task<> think(double scale = 1);
   void complain(std::string promise, const std::string& detail);
 

@@ -16,8 +16,6 @@ constexpr std::string_view kPrefix = "check-";
 // Lattice points are exact in binary, so touching is exact too.
 constexpr double kOriginX = 9.75, kOriginY = 59.75, kStep = 1.0 / 128;
 
-std::string name_of(Layer layer) { return collection_name(kLayerNames[static_cast<size_t>(layer)]); }
-
 std::string format_geometry(const std::optional<Shape>& shape) {
   if (!shape) return "null";
   const auto at = [&](int32_t x, int32_t y) {
@@ -39,32 +37,32 @@ std::string format_geometry(const std::optional<Shape>& shape) {
                      at(east, south), at(east, north), at(west, north));
 }
 
+std::string format_id_member(const std::string& id) {
+  return id.empty() ? "" : fmt::format(R"("id":"{}",)", id);
+}
+
 std::string format_parts(const Item& item, Parts parts) {
-  std::vector<std::string> fields;
-  for (size_t field = 0; field < item.fields.size(); ++field) {
-    if ((parts >> field & 1) == 0) continue;
-    const uint64_t value = item.fields[field];
-    fields.push_back(
-        fmt::format(R"("{}":{})", kFieldNames[field], value == 0 ? "null" : std::to_string(value)));
-  }
   const std::string geometry =
       (parts & kShape) != 0 ? fmt::format(R"("geometry":{},)", format_geometry(item.shape)) : "";
-  return fmt::format(R"({}"properties":{{{}}})", geometry, fmt::join(fields, ","));
+  return fmt::format(R"({}"properties":{})", geometry, format_fields(item, parts));
+}
+
+// The patch or the feature, or nothing for a delete.
+std::string format_content(const Write& write) {
+  if (write.op == Write::Op::update) return '{' + format_parts(write.item, write.parts) + '}';
+  return write.op == Write::Op::erase ? "" : format_feature(write.item, kAllParts, write.ref.id);
 }
 
 std::string format_write(const Write& write) {
-  static constexpr std::array kOps{"insert", "replace", "update", "delete"};
-  const std::string id = write.ref.id.empty() ? "" : fmt::format(R"("id":"{}",)", write.ref.id);
+  static constexpr std::array kOps{"insert", "replace", "update", "delete", "upsert"};
   std::string json = "{";
-  if (write.op != Write::Op::insert) json += id;
-  if (write.op == Write::Op::update) {
-    json += fmt::format(R"("patch":{{{}}},)", format_parts(write.item, write.parts));
-  } else if (write.op != Write::Op::erase) {
-    json += fmt::format(R"("feature":{{"type":"Feature",{}{}}},)", id, format_parts(write.item, kAllParts));
-  }
+  if (!write.creates()) json += format_id_member(write.ref.id);
+  if (write.op != Write::Op::erase)
+    json += fmt::format(R"("{}":{},)", write.op == Write::Op::update ? "patch" : "feature",
+                        format_content(write));
   if (!write.if_match.empty()) json += fmt::format(R"("ifMatch":{:?},)", write.if_match);
   return json + fmt::format(R"("op":"{}","collection":"{}"}})", kOps[static_cast<size_t>(write.op)],
-                            name_of(write.ref.layer));
+                            collection_name(write.ref.layer));
 }
 
 std::string format_search(const Query& query, uint32_t limit) {
@@ -131,10 +129,19 @@ void for_each(simdjson::simdjson_result<Json> array, const std::function<void(Js
 }
 
 Layer layer_named(std::string_view name) {
-  for (const Layer layer : {Layer::roads, Layer::buildings, Layer::parcels}) {
-    if (name == name_of(layer)) return layer;
+  for (const Layer layer : kLayers) {
+    if (name == collection_name(layer)) return layer;
   }
   throw simdjson::simdjson_error(simdjson::NO_SUCH_FIELD);
+}
+
+Listed parse_listed(Json json, std::string_view time) {
+  Listed listed{text(json["id"]), parse_stamp(text(json[time])).value_or(kNever)};
+  if (const auto box = json["bbox"]; box.is_array()) {
+    listed.bbox = {to_lattice(box.at(0), kOriginX), to_lattice(box.at(1), kOriginY),
+                   to_lattice(box.at(2), kOriginX), to_lattice(box.at(3), kOriginY)};
+  }
+  return listed;
 }
 
 Document to_document(Json json) {
@@ -151,6 +158,8 @@ Document to_document(Json json) {
   if (text(json["type"]) == "Feature") add_feature(json);
   for_each(json["features"], add_feature);
   for_each(json["ids"], [&](Json id) { document.ids.emplace_back(std::string_view(id)); });
+  for_each(json["snapshots"], [&](Json pin) { document.listed.push_back(parse_listed(pin, "snapshot")); });
+  for_each(json["workspaces"], [&](Json open) { document.listed.push_back(parse_listed(open, "base")); });
   for_each(json["conflicts"], [&](Json clash) {
     document.conflicts.emplace_back(Ref{layer_named(clash["collection"]), text(clash["id"])},
                                     Clash{text(clash["change"]), parse_feature(clash["base"]),
@@ -196,19 +205,36 @@ double latitude(int32_t y) { return kOriginY + y * kStep; }
 
 std::string collection_name(std::string_view layer) { return fmt::format("{}{}", kPrefix, layer); }
 
+std::string collection_name(Layer layer) { return collection_name(kLayerNames[static_cast<size_t>(layer)]); }
+
+std::string format_fields(const Item& item, Parts parts) {
+  std::vector<std::string> fields;
+  for (size_t field = 0; field < item.fields.size(); ++field) {
+    if ((parts >> field & 1) == 0) continue;
+    const uint64_t value = item.fields[field];
+    fields.push_back(
+        fmt::format(R"("{}":{})", kFieldNames[field], value == 0 ? "null" : std::to_string(value)));
+  }
+  return fmt::format("{{{}}}", fmt::join(fields, ","));
+}
+
+std::string format_feature(const Item& item, Parts parts, const std::string& id) {
+  return fmt::format(R"({{"type":"Feature",{}{}}})", format_id_member(id), format_parts(item, parts));
+}
+
 std::string format_bbox(const Area& area) {
   return fmt::format("{},{},{},{}", longitude(area.west), latitude(area.south), longitude(area.east),
                      latitude(area.north));
 }
 
 std::string items_target(const Query& query, uint32_t limit) {
-  const std::string items = fmt::format("/collections/{}/items", name_of(query.layer));
+  const std::string items = fmt::format("/collections/{}/items", collection_name(query.layer));
   return query.id ? fmt::format("{}/{}?f=json", items, *query.id) : items + format_search(query, limit);
 }
 
 std::string changes_target(const Query& query, Timestamp since, uint32_t limit) {
   return fmt::format("/changes{}&collections={}&since={:016x}", format_search(query, limit),
-                     name_of(query.layer), raw(since));
+                     collection_name(query.layer), raw(since));
 }
 
 std::string marks_target(uint64_t mark) {
@@ -220,10 +246,21 @@ std::string transaction_body(const std::vector<std::string>& receipts, const std
   std::vector<std::string> parts;
   std::ranges::transform(writes, std::back_inserter(parts), format_write);
   for (const Item& mark : marks) {
-    parts.push_back(fmt::format(R"({{"op":"insert","collection":"{}","feature":{{"type":"Feature",{}}}}})",
-                                collection_name(kMarks), format_parts(mark, kShape | 1)));
+    parts.push_back(fmt::format(R"({{"op":"insert","collection":"{}","feature":{}}})",
+                                collection_name(kMarks), format_feature(mark, kMarkParts)));
   }
   return fmt::format(R"({{"reads":[{:?}],"writes":[{}]}})", fmt::join(receipts, ","), fmt::join(parts, ","));
+}
+
+HttpRequest single_write(const std::string& root, const Write& write) {
+  static constexpr std::array kMethods{"POST", "PUT", "PATCH", "DELETE"};
+  HttpRequest request{kMethods.at(static_cast<size_t>(write.op)),
+                      fmt::format("{}/collections/{}/items", root, collection_name(write.ref.layer)),
+                      {{"content-type", "application/json"}},
+                      format_content(write)};
+  if (!write.creates()) request.target += '/' + write.ref.id;
+  if (!write.if_match.empty()) request.headers.emplace_back("if-match", write.if_match);
+  return request;
 }
 
 std::string rebase_body(std::string_view up_to, const std::map<Ref, bool>& keep_theirs,
@@ -232,8 +269,8 @@ std::string rebase_body(std::string_view up_to, const std::map<Ref, bool>& keep_
   std::vector<std::string> answers;
   answers.reserve(keep_theirs.size());
   for (const auto& [ref, theirs] : keep_theirs) {
-    answers.push_back(fmt::format(R"({{"collection":"{}","id":"{}","keep":"{}"}})", name_of(ref.layer),
-                                  ref.id, side(theirs)));
+    answers.push_back(fmt::format(R"({{"collection":"{}","id":"{}","keep":"{}"}})",
+                                  collection_name(ref.layer), ref.id, side(theirs)));
   }
   return fmt::format(R"({{"upTo":"{}","resolve":[{}]{}}})", up_to, fmt::join(answers, ","),
                      others_keep_theirs ? fmt::format(R"(,"others":"{}")", side(*others_keep_theirs)) : "");

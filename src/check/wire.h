@@ -1,6 +1,7 @@
 // The model in the words of the public API: GeoJSON, URLs and replies.
 #pragma once
 
+#include "api/http.h"
 #include "base/result.h"
 #include "check/history.h"
 
@@ -12,13 +13,22 @@ struct FeedCommit {
   std::vector<std::pair<std::string, Image>> changes;
 };
 
-// Whatever a JSON reply may hold that the workload cares about.
+// A pin or an open workspace.
+struct Listed {
+  std::string id;
+  Timestamp at{};
+  std::optional<Area> bbox;
+};
+
+// Whatever a reply may hold that the workload cares about.
 struct Document {
   std::string id, code, receipt, up_to;
   std::string next;  // The target of the `next` link.
   std::optional<Timestamp> snapshot, commit, base;
   std::vector<std::pair<std::string, Item>> features;  // Of a page, or the one that the reply is.
+  std::vector<Timestamp> versions;                     // Of the features, if the reply tells them.
   std::vector<std::string> ids;
+  std::vector<Listed> listed;
   std::vector<std::pair<Ref, Clash>> conflicts;
   std::vector<FeedCommit> commits;
   double seconds = 0;
@@ -29,16 +39,22 @@ std::optional<Timestamp> parse_stamp(std::string_view hex);
 // Beside the layers: a transaction without a retry key inserts a mark, which shows later whether it
 // committed.
 inline constexpr std::string_view kMarks = "marks";
+inline constexpr Parts kMarkParts = kShape | 1;
 
 double longitude(int32_t x);
 double latitude(int32_t y);
 std::string collection_name(std::string_view layer);
+std::string collection_name(Layer layer);
+std::string format_fields(const Item& item, Parts parts);
+std::string format_feature(const Item& item, Parts parts, const std::string& id = {});
 std::string format_bbox(const Area& area);
 std::string items_target(const Query& query, uint32_t limit);
 std::string changes_target(const Query& query, Timestamp since, uint32_t limit);
 std::string marks_target(uint64_t mark);
 std::string transaction_body(const std::vector<std::string>& receipts, const std::vector<Write>& writes,
                              const std::vector<Item>& marks = {});
+// By the routes of OGC API - Features Part 4, which have no upsert. `root` is empty or a workspace's path.
+HttpRequest single_write(const std::string& root, const Write& write);
 std::string rebase_body(std::string_view up_to, const std::map<Ref, bool>& keep_theirs,
                         std::optional<bool> others_keep_theirs);
 

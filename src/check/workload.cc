@@ -35,6 +35,9 @@ Task<bool> Workload::set_up() {
     }
     co_await fixer.commit(std::move(transaction), {});
   }
+  Transaction crowd;
+  while (crowd.writes.size() < recorder_.options.crowd) crowd.writes.push_back(draw_road(user.random(), map));
+  if (!crowd.writes.empty()) co_await fixer.commit(std::move(crowd), {});
   std::vector<Item> ballast;
   while (ballast.size() < recorder_.options.ballast)
     ballast.push_back({Shape{.bounds = draw_area(user.random(), map, 1)}});
@@ -73,7 +76,7 @@ void Workload::start() {
 
 // A feature that covers the map needs the vote of every shard on it, and a new parcel that of one off it.
 Task<> Workload::demand_progress(User& user) {
-  Write write = draw_insert(user.random(), whole_map(recorder_.options));
+  Write write = draw_road(user.random(), whole_map(recorder_.options));
   write.ref = {Layer::parcels, fmt::format("probe-{:x}", user.random().next())};
   write.item.shape = {Shape::Kind::rectangle, whole_map(recorder_.options), 1};
   Write beside = write;
@@ -99,7 +102,7 @@ Task<Done> Workload::finish() {
   for (Editor& editor : editors_) {
     if (!co_await editor.settle()) co_return Done{};
   }
-  for (const Layer layer : {Layer::roads, Layer::buildings, Layer::parcels}) {
+  for (const Layer layer : kLayers) {
     const std::optional<Evidence> all = co_await auditor.search({{layer}});
     if (!all) co_return Done{};
     recorder_.history.reads.push_back(all->read);

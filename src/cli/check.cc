@@ -6,6 +6,7 @@
 
 #include "check/checker.h"
 #include "check/http_gateway.h"
+#include "check/inspector.h"
 #include "check/workload.h"
 #include "cli/commands.h"
 
@@ -17,6 +18,7 @@ constexpr size_t kViolationsShown = 20;
 struct CheckOptions {
   std::vector<std::string> urls, files;
   std::string out;
+  std::vector<std::pair<std::string, std::string>> restored;  // URLs and snapshots.
   double seconds = 60, think_ms = 20;
   check::WorkloadOptions workload{
       .seed = std::random_device()(), .fixers = 12, .editors = 3, .map_size = 128};
@@ -58,10 +60,19 @@ Result<check::History> load(const std::string& path) {
   return *std::move(history);
 }
 
+Result<check::History> inspect(const std::string& url, const std::string& snapshot,
+                               const check::History& source) {
+  const std::optional<Timestamp> at = check::parse_stamp(snapshot);
+  if (!at) return fail(Errc::invalid, "'{}' is not a snapshot as `varde backup` prints it", snapshot);
+  check::HttpGateway gateway({url});
+  return gateway.run(check::inspect_restored(gateway, *at, source));
+}
+
 Status run_check(const CheckOptions& options) {
   check::History history{.settled = true};
   for (const std::string& path : options.files) history.merge(TRY(load(path)));
   if (!options.urls.empty()) history.merge(TRY(record(options)));
+  for (const auto& [url, snapshot] : options.restored) history.merge(TRY(inspect(url, snapshot, history)));
   fmt::print("{}\n", history.summary());
   if (!options.out.empty()) {
     if (std::ofstream(options.out, std::ios::binary) << check::to_bytes(history) << std::flush) return Done{};
@@ -92,6 +103,11 @@ void add_check_command(CLI::App& app) {
       ->allow_extra_args(false);
   sources->add_option("histories", options->files, "Saved histories to check")->check(CLI::ExistingFile);
   command->add_option("--out", options->out, "Save the history here instead of checking it");
+  command
+      ->add_option("--restored", options->restored,
+                   "Also check a cluster that was restored from a backup of this run")
+      ->type_name("URL SNAPSHOT")
+      ->allow_extra_args(false);
   command->add_option("--seconds", options->seconds, "How long to work")->capture_default_str();
   command->add_option("--seed", options->workload.seed, "Must differ between runs; random by default");
   command->add_option("--fixers", options->workload.fixers, "Clients of short transactions")
@@ -100,6 +116,10 @@ void add_check_command(CLI::App& app) {
   command->add_option("--map-size", options->workload.map_size, "Smaller is more contended")
       ->check(CLI::Range(4, 3000))
       ->capture_default_str();
+  command
+      ->add_option("--crowd", options->workload.crowd,
+                   "Roads to start with, for long answers and large edits")
+      ->check(CLI::Range(0, 10'000));
   command->add_option("--think-ms", options->think_ms, "Each client's mean pause")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();

@@ -4,6 +4,7 @@
 
 #include "check/checker.h"
 #include "check/workload.h"
+#include "sim/backup.h"
 
 namespace varde::sim {
 namespace {
@@ -11,6 +12,11 @@ namespace {
 template <class T>
 T one_of(Random& random, std::initializer_list<T> choices) {
   return choices.begin()[random.below(choices.size())];
+}
+
+Task<Result<Backup>> back_up_after(Cluster& cluster, Duration delay) {
+  co_await cluster.sleep(delay);
+  co_return co_await take_backup(cluster);
 }
 
 }  // namespace
@@ -47,6 +53,13 @@ Scenario Scenario::draw(uint64_t seed) {
   for (size_t fault = 0; fault < kFaultNames.size(); ++fault) {
     if (random.chance(share)) scenario.plan.faults.push_back(static_cast<Fault>(fault));
   }
+  if (random.chance(0.3)) scenario.backup_after = random.between(0s, scenario.duration);
+  if (scenario.cluster.memory_bytes >= 1 << 20 && random.chance(0.02)) {
+    scenario.workload.crowd = 2500;
+    scenario.workload.editors = std::max(scenario.workload.editors, 1U);
+    scenario.workload.think_time = std::max<Duration>(scenario.workload.think_time, scenario.duration / 40);
+    scenario.cluster.settings.shard_features = one_of(random, {2000U, 100'000U});
+  }
   return scenario;
 }
 
@@ -70,17 +83,28 @@ Verdict play(const Scenario& scenario) {
   check::Workload workload(cluster, options);
   Nemesis nemesis(cluster, world.random().next());
 
+  Scope scope;
+  std::optional<Future<Result<Backup>>> backup;
+
   world.run_for(1s);  // As `varde cluster up` waits until every node serves.
   if (cluster.run(workload.set_up()) == true) {
     workload.start();
+    if (scenario.backup_after)
+      backup = start(cluster.clients(), scope, back_up_after(cluster, *scenario.backup_after));
     nemesis.rage(scenario.plan, scenario.duration);
     workload.stop();
     world.run_for(scenario.lull);
     nemesis.heal();
     cluster.run(workload.finish());
   }
-  Verdict verdict{check::find_violations(workload.history()), workload.history(), world.trace_hash(),
-                  world.events(), world.now()};
+  check::History history = workload.history();
+  if (backup) {
+    const Result<Backup> taken = world.run(*backup).value_or(Error{Errc::unavailable, "it hangs"});
+    if (taken) restore_and_inspect(*taken, scenario.seed, {.settings = scenario.cluster.settings}, history);
+    if (!taken) history.complaints.push_back({"progress", "the backup failed: " + taken.error().detail});
+  }
+  Verdict verdict{check::find_violations(history), std::move(history), world.trace_hash(), world.events(),
+                  world.now()};
   verdict.violations.insert(verdict.violations.end(), cluster.complaints().begin(),
                             cluster.complaints().end());
   return verdict;

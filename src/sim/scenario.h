@@ -13,6 +13,7 @@ struct Scenario {
   Duration latency = 100us;
   FaultPlan plan;
   Duration duration = 10s;
+  std::optional<Duration> backup_after;  // It is restored to another cluster in the end.
   Duration lull{};  // The clients stop, and the faults of that moment stay for so much longer.
 
   // Each seed leaves out most faults, so that those it has meet each other often.

@@ -1,0 +1,21 @@
+// Backups of a simulated cluster, by the routes that `varde backup` and `varde restore` use.
+#pragma once
+
+#include "db/manifest.h"
+#include "sim/cluster.h"
+
+namespace varde::sim {
+
+struct Backup {
+  Manifest manifest;
+  std::vector<Bytes> pages;
+};
+
+// Goes on asking, at any node, until it has the whole backup.
+Task<Result<Backup>> take_backup(Cluster& cluster);
+
+// Restores it to a new cluster in a world of its own, and adds what clients find there to the history.
+void restore_and_inspect(const Backup& backup, uint64_t seed, const ClusterOptions& options,
+                         check::History& history);
+
+}  // namespace varde::sim
