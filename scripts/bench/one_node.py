@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from servers import PROGRAMS, Report, Setup, Varde, run, running, scratch_folder
+from servers import Report, Setup, Varde, run, running, scratch_folder
 
 WARM_UP = 5
 RECENT_SECONDS = 10  # Instead of five minutes, so that a run need not wait for versions to grow old.
@@ -80,7 +80,7 @@ class OneNode(Varde):
             return json.loads(reply.read() or "null")
 
     def probe(self, *options: object) -> dict[str, Any]:
-        command = self.setup.as_client(PROGRAMS / "store_probe", "--url", self.url, *options)
+        command = self.setup.as_client(self.program, "probe", "--url", self.url, *options)
         return dict(json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout))
 
     def renew(self, share: float = 1, seed: int = 1) -> None:

@@ -1,5 +1,6 @@
-// varde generate and varde bench.
+// varde generate, varde bench and varde probe.
 #include "bench/options.h"
+#include "bench/probe.h"
 #include "cli/remote.h"
 
 namespace varde {
@@ -84,6 +85,26 @@ void add_bench_command(CLI::App& app) {
     target.cluster.http = options->remote.http;
     if (*features) target.map = options->map;
     exit_on_error(bench::run_benchmark(benchmark, std::bind_front(bench::run_on_cluster, target)));
+  });
+}
+
+void add_probe_command(CLI::App& app) {
+  auto options = std::make_shared<bench::ProbeOptions>();
+  auto remote = std::make_shared<Remote>();
+  CLI::App& command = *app.add_subcommand("probe", "Pile up old versions of a generated map, or time its searches");
+  remote->add_options(command);
+  command.require_subcommand(1)->option_defaults()->always_capture_default();
+  command.add_option("--seed", options->seed, "Chooses the areas");
+  CLI::App& renew = *command.add_subcommand("renew", "Give features a new version with the same content");
+  renew.add_option("--share", options->share, "Of the map")->check(CLI::Range(0.0, 1.0));
+  renew.add_option("--threads", options->threads)->check(CLI::Range(1, 256));
+  bench::add_part_option(renew, options->part);
+  CLI::App& search = *command.add_subcommand("search", "Search for about 100 features at a time, and digest the answers");
+  search.add_option("--searches", options->searches)->check(CLI::PositiveNumber);
+  search.add_option("--snapshot", options->snapshot, "Read at this timestamp [the present]");
+  command.callback([options, remote, &renew] {
+    options->cluster = {.urls = {remote->url}, .http = remote->http, .patience = 2min};
+    exit_on_error(renew.parsed() ? bench::renew_map(*options) : bench::probe_searches(*options));
   });
 }
 

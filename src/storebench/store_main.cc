@@ -7,7 +7,7 @@
 #include "runtime/posix_disk.h"
 #include "store/block_cache.h"
 #include "store/store.h"
-#include "storebench/areas.h"
+#include "bench/areas.h"
 #include "storebench/inline_env.h"
 
 namespace varde {
@@ -81,7 +81,7 @@ class Benchmark {
     for (int i = 0; i < kColdSearches; ++i) {
       const auto cache = reopen(kAmpleCache);
       empty_page_cache();
-      cold += microseconds([&] { count(any_area(map_, random), kLatest); }, CLOCK_MONOTONIC);
+      cold += microseconds([&] { count(bench::any_area(map_, random), kLatest); }, CLOCK_MONOTONIC);
       loaded += static_cast<double>(cache->bytes());
     }
     print("search, from the disk (wall time)", cold / kColdSearches, "us");
@@ -177,7 +177,7 @@ class Benchmark {
     const auto pass = [&] {
       Random random(1);
       found = 0;
-      for (int i = 0; i < kSearches; ++i) found += count(any_area(map_, random), at);
+      for (int i = 0; i < kSearches; ++i) found += count(bench::any_area(map_, random), at);
     };
     const double best = std::min({microseconds(pass), microseconds(pass), microseconds(pass)});
     VARDE_CHECK(found == found_.value_or(found));
