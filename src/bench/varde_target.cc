@@ -35,10 +35,13 @@ class VardeTarget final : public Target {
  public:
   VardeTarget(boost::asio::io_context& io, Record& record, const Map& map, const ClientOptions& cluster,
               bool geojson)
-      : tablet_(io, map, cluster, geojson), record_(record), with_token_(cluster.session) {}
-  ~VardeTarget() override { record_.retries += tablet_.client().retries(); }
+      : tablet_(io, map, cluster, geojson), cartographer_(io, map, cluster, geojson), record_(record), with_token_(cluster.session) {}
+  ~VardeTarget() override { record_.retries += tablet_.client().retries() + cartographer_.client().retries(); }
 
-  Async<Status> connect() override { return tablet_.client().refresh(); }
+  Async<Status> connect() override {
+    if (const Status known = co_await tablet_.client().refresh(); !known) co_return known;
+    co_return co_await cartographer_.client().refresh();
+  }
 
   Async<Result<uint32_t>> search(Box box, bool sample) override {
     const Result<Answer> answer =
@@ -71,7 +74,7 @@ class VardeTarget final : public Target {
   }
 
   Async<Status> edit(EditPlan plan, Traffic& traffic, EditHost& host) override {
-    return run_long_edit(plan, tablet_, traffic, host, record_);
+    return run_long_edit(plan, cartographer_, traffic, host, record_);
   }
 
  private:
@@ -84,6 +87,7 @@ class VardeTarget final : public Target {
   }
 
   Tablet tablet_;
+  Tablet cartographer_;  // On shared connections, an edit would queue behind the fixes that it holds.
   Record& record_;
   bool with_token_;
   Timestamp newest_ = kNever;  // That the session has seen or written.
