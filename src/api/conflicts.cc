@@ -6,6 +6,8 @@
 namespace varde::api {
 namespace {
 
+constexpr size_t kConflictsPerSlice = 64;
+
 Result<JsonText> describe(const Conflict& conflict, const Collection& collection, bool with_features) {
   constexpr std::array<std::string_view, 3> kChanges{"inserted", "updated", "deleted"};
   std::vector<JsonText::Member> members{{"collection", collection.name},
@@ -23,27 +25,30 @@ Result<JsonText> describe(const Conflict& conflict, const Collection& collection
   return JsonText::object(members);
 }
 
-Result<std::vector<JsonText::Member>> describe(const Call& call, const Conflicts& conflicts) {
-  std::vector<JsonText> list;
-  Collection collection;
+}  // namespace
+
+Task<Result<std::vector<JsonText::Member>>> describe_conflicts(Call& call, const Conflicts& conflicts) {
+  std::map<CollectionId, Collection> collections;
   for (const Conflict& conflict : conflicts.list) {
-    if (collection.id != conflict.collection) collection = TRY(find_collection(call, conflict.collection));
-    list.push_back(TRY(describe(conflict, collection, !conflicts.up_to.empty())));
+    if (collections.contains(conflict.collection)) continue;
+    const auto find = [&] { return find_collection(call, conflict.collection); };
+    collections[conflict.collection] = CO_TRY(co_await look_up(call, find));
   }
+  std::vector<JsonText> list;
+  const auto add = [&](size_t i) -> Status {
+    const Conflict& conflict = conflicts.list[i];
+    list.push_back(TRY(describe(conflict, collections.at(conflict.collection), !conflicts.up_to.empty())));
+    return Done{};
+  };
+  CO_TRY(co_await in_slices(call.env, conflicts.list.size(), kConflictsPerSlice, add));
   std::vector<JsonText> links;
   if (!conflicts.next.empty()) {
     std::string url = call.service_url() + "/conflicts?cursor=" + conflicts.next;
     if (const auto limit = call.parameter("limit")) url += "&limit=" + percent_encode(*limit);
     links.push_back(link("next", kJson, url));
   }
-  return std::vector<JsonText::Member>{
+  co_return std::vector<JsonText::Member>{
       {"upTo", unless_empty(conflicts.up_to)}, {"conflicts", list}, {"links", links}};
-}
-
-}  // namespace
-
-Task<Result<std::vector<JsonText::Member>>> describe_conflicts(Call& call, const Conflicts& conflicts) {
-  return look_up(call, [&] { return describe(call, conflicts); });
 }
 
 Reply refuse(Call& call, const Conflicts& conflicts) {

@@ -9,6 +9,16 @@ namespace varde::api {
 namespace {
 
 constexpr uint32_t kDefaultLimit = 10;
+constexpr size_t kRowsPerSlice = 256;
+
+// Most pages are shown at once. A large one gives way to other requests as it goes.
+Task<Status> for_each_in(Env& env, const Page& page, FunctionRef<Status(Feature, Timestamp)> visit) {
+  std::vector<std::pair<Feature, Timestamp>> rows;
+  rows.reserve(page.count);
+  for_each_row(page.rows, [&](Feature feature, Timestamp version) { rows.emplace_back(feature, version); });
+  co_return co_await in_slices(env, rows.size(), kRowsPerSlice,
+                               [&](size_t i) { return visit(rows[i].first, rows[i].second); });
+}
 
 // How the rows of a page are to be shown.
 struct Presentation {
@@ -21,21 +31,19 @@ struct Presentation {
     return Presentation{query.fields, crs, TRY(Conversion::between(dataset.storage.as_stored(), crs))};
   }
 
-  Status apply(Bytes& rows) const {
-    if (!fields && conversion.changes_nothing()) return Done{};
+  [[nodiscard]] bool as_stored() const { return !fields && conversion.changes_nothing(); }
+
+  Task<Status> apply(Env& env, Page& page) const {
     Bytes shown;
-    shown.reserve(rows.size());
-    Status status = Done{};
-    for_each_row(rows, [&](Feature feature, Timestamp version) {
-      const Result<Bytes> converted = conversion.apply(feature);
-      if (!converted) {
-        status = converted.error();
-      } else {
-        append_row(shown, Feature(fields ? project(Feature(*converted), *fields) : *converted), version);
-      }
-    });
-    rows = std::move(shown);
-    return status;
+    shown.reserve(page.rows.size());
+    const auto show = [&](Feature feature, Timestamp version) -> Status {
+      const Bytes converted = TRY(conversion.apply(feature));
+      append_row(shown, Feature(fields ? project(Feature(converted), *fields) : converted), version);
+      return Done{};
+    };
+    CO_TRY(co_await for_each_in(env, page, show));
+    page.rows = std::move(shown);
+    co_return Done{};
   }
 };
 
@@ -62,7 +70,7 @@ HttpResponse geojson(Bytes body, Crs crs) {
   return response;
 }
 
-Bytes feature_collection(const Call& call, const Page& page) {
+Task<Result<Bytes>> feature_collection(const Call& call, const Page& page) {
   const std::string_view cursor = call.parameter("cursor").value_or("");
   const bool whole = cursor.empty() && page.next.empty();
   const JsonText next = page.next.empty() ? JsonText() : link("next", kGeoJson, call.page_url(page.next));
@@ -77,13 +85,15 @@ Bytes feature_collection(const Call& call, const Page& page) {
   body.pop_back();
   body.reserve(body.size() + 3 * page.rows.size() + 64);
   body += R"(,"features":[)";
-  for_each_row(page.rows, [&](Feature feature, Timestamp /*version*/) {
+  const auto append = [&](Feature feature, Timestamp /*version*/) -> Status {
     append_geojson(body, feature);
     body += ',';
-  });
+    return Done{};
+  };
+  CO_TRY(co_await for_each_in(call.env, page, append));
   if (page.count > 0) body.pop_back();
   body += "]}";
-  return body;
+  co_return body;
 }
 
 Bytes linked_feature(const Call& call, Feature feature) {
@@ -104,9 +114,9 @@ Reply search_items(Call& call) {
   Search search = CO_TRY(parse_search(call, dataset));
   const Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
-  CO_TRY(presentation.apply(page.rows));
+  if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
   if (call.wants_binary()) co_return binary_page(std::move(page));
-  co_return geojson(feature_collection(call, page), presentation.crs);
+  co_return geojson(CO_TRY(co_await feature_collection(call, page)), presentation.crs);
 }
 
 Reply get_item(Call& call) {
@@ -115,7 +125,7 @@ Reply get_item(Call& call) {
   search.query.id = dataset.feature_id(call.id);
   const Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
-  CO_TRY(presentation.apply(page.rows));
+  if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
 
   HttpResponse response;
   if (page.count == 0) {

@@ -31,7 +31,7 @@ Task<Result<Timestamp>> Committer::commit(Planner planner, Instant deadline) {
   std::optional<Vote::Kind> refusal;
   for (Duration backoff = 250us;; backoff = std::min(2 * backoff, kLongestBackoff)) {
     Plan plan = CO_TRY(co_await planner(refusal));
-    if (plan.changes.size() >= kManyWrites) co_await sleep(env, 0ns);
+    if (plan.changes.size() >= kManyWrites) co_await give_way(env);
     const Timestamp after = plan.after;
     std::vector<Part> parts = CO_TRY(divide(std::move(plan), first_tried));
     if (parts.empty()) co_return after;

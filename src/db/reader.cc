@@ -10,10 +10,11 @@ namespace {
 
 constexpr size_t kPageBytes = 32 << 20;
 constexpr size_t kFirstWave = 3, kWidestWave = 64;  // Shards asked at once.
-constexpr size_t kFetchRows = 3000;                 // In one request.
+constexpr uint32_t kSearchRows = 1024;  // From one shard at a time, so that a large page comes in slices.
+constexpr size_t kFetchRows = 768;                 // In one request.
 
 constexpr size_t kMostFetchedBytes = 128 << 20;
-constexpr size_t kBatch = 512;
+constexpr size_t kBatch = 256;
 
 Position after_last(const Predicate& read, BytesView rows) {
   for_each_row(rows, [&](Feature feature, Timestamp /*version*/) { rows = feature.bytes(); });
@@ -95,7 +96,7 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
       const auto room = static_cast<uint32_t>(kPageBytes - std::min(kPageBytes, answer.rows.size()));
       calls.push_back(context_.router.call(
           SearchRequest{key, key == from.key ? from.id : FeatureId{}, asked.back().end, kind, read.query(),
-                        view.time, view.overlay, limit - answer.count, room},
+                        view.time, view.overlay, std::min(limit - answer.count, kSearchRows), room, answer.count >= kSearchRows},
           deadline_));
       return calls.size() < wave;
     });
@@ -119,19 +120,27 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
       answer.count += reply.count;
       answer.digest += reply.digest;
       answer.stubs |= reply.stubs;
+      const size_t last_part = reply.count > 0 ? answer.rows.size() : 0;
       if (answer.rows.empty()) {
         answer.rows = std::move(reply.rows);
       } else {
         answer.rows += reply.rows;
       }
       if (reply.more) {
-        answer.next = answer.count > 0 ? after_last(read, answer.rows) : from;
-        co_return answer;
+        if (answer.count > 0) from = after_last(read, BytesView(answer.rows).substr(last_part));
+        if (answer.count == limit || answer.rows.size() >= kPageBytes) {
+          answer.next = from;
+          co_return answer;
+        }
+        view.time = ReadTime::exactly(answer.at);
+        next = from.key;
+        wave = 1;
+        break;
       }
       next = reply.end;
       if (next < asked[i].end) break;
     }
-    if (next < end) CO_TRY(co_await pause());
+    if (next < end && (wave > 2 * kFirstWave || answer.count >= kSearchRows)) CO_TRY(co_await pause());
   }
   co_return answer;
 }
@@ -227,7 +236,7 @@ Task<Result<Reader::Lookups>> Reader::look_up(std::span<const FeatureKey> featur
 }
 
 Task<Status> Reader::pause() {
-  co_await sleep(context_.env, 0ns);
+  co_await give_way(context_.env);
   if (context_.env.now() < deadline_) co_return Done{};
   co_return Error{Errc::unavailable, "the request has more to read than it has time for"};
 }

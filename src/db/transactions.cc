@@ -30,7 +30,7 @@ class ShortTransaction {
 
   Task<Result<Outcome>> run(Committer& committer, Workspaces& workspaces) {
     CO_TRY(verify_receipts());
-    if (transaction_.writes.size() >= kManyWrites) co_await sleep(context_.env, 0ns);
+    if (transaction_.writes.size() >= kManyWrites) co_await give_way(context_.env);
     const Result<Timestamp> at =
         transaction_.workspace == kLiveMap
             ? co_await committer.commit([this](auto refusal) { return plan(refusal); }, deadline_)

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/function_ref.h"
 #include "base/task.h"
 #include "env/env.h"
 
@@ -77,6 +78,12 @@ Task<T> within(Env& env, Duration timeout, Future<T> future, std::type_identity_
 }
 
 Task<> sleep(Env& env, Duration delay);
+
+// Bulky work calls this before each slice of well under a millisecond, so that searches and fixes wait for
+// one slice at most, however much such work there is.
+Task<> give_way(Env& env);
+// Calls step(0) to step(count - 1) until one fails, and gives way after every `slice` of them.
+Task<Status> in_slices(Env& env, size_t count, size_t slice, FunctionRef<Status(size_t)> step);
 
 // Wakes every coroutine that is waiting for something to change.
 class Signal {

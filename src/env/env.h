@@ -97,6 +97,9 @@ class Env {
   // Runs in a later turn, so a zero delay lets waiting input go first.
   virtual TimerId start_timer(Duration delay, Callback callback) = 0;
   virtual void cancel_timer(TimerId timer) = 0;  // Harmless once it has fired.
+  // For a slice of bulky work. Slices run in order, each when nothing else is waiting; a loop that is never
+  // idle gives them a small share of its time. Where work takes no time, that is the next turn.
+  virtual void when_idle(Callback slice) { start_timer({}, std::move(slice)); }
   // Runs `job` on another thread, then `done` on this one. Both are destroyed on this one.
   virtual void offload(Work kind, Callback job, Callback done) = 0;
 

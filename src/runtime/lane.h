@@ -23,6 +23,7 @@ class Lane final : public Env {
     return loop_.start_timer(delay, std::move(callback));
   }
   void cancel_timer(TimerId timer) override { loop_.cancel_timer(timer); }
+  void when_idle(Callback slice) override { loop_.when_idle(std::move(slice)); }
   void offload(Work kind, Callback job, Callback done) override;
   Disk& disk() override { return *disk_; }
   PeerNetwork& network() override { return network_; }

@@ -13,6 +13,7 @@ namespace {
 namespace asio = boost::asio;
 
 constexpr int kSerialBits = 12;
+constexpr int kTurnTimePerSliceTime = 4;  // While both are waiting.
 constexpr Duration kLongestDelay = 24h * 365 * 10;
 
 }  // namespace
@@ -40,27 +41,52 @@ Loop::~Loop() {
   // Destroying one callback may cancel a timer or post another.
   while (!timers_.empty()) timers_.extract(timers_.begin());
   for (auto* queue : {&mailbox_, &input_, &turn_end_, &flushes_, &posted_}) std::exchange(*queue, {});
+  std::exchange(slices_, {});
 }
 
 void Loop::run() {
   while (!stopped_) {
     wait_for_input();
+    if (!slices_.empty() && !has_work()) {
+      run_slice();
+      continue;
+    }
     turn_began_ = now();
     run_all(input_);
     run_timers(turn_began_);
-    while (!posted_.empty() || !turn_end_.empty() || !flushes_.empty()) {
-      run_all(!posted_.empty() ? posted_ : !turn_end_.empty() ? turn_end_ : flushes_);
-    }
-    if (observer_) observer_(now() - turn_began_);
+    const Duration took = finish_turn();
+    owed_to_slices_ += took / kTurnTimePerSliceTime;
+    while (!slices_.empty() && owed_to_slices_ > 0ns && !stopped_) owed_to_slices_ -= run_slice();
+    if (slices_.empty()) owed_to_slices_ = std::min(owed_to_slices_, 0ns);
   }
   stopped_ = false;
 }
 
+Duration Loop::finish_turn() {
+  while (!posted_.empty() || !turn_end_.empty() || !flushes_.empty()) {
+    run_all(!posted_.empty() ? posted_ : !turn_end_.empty() ? turn_end_ : flushes_);
+  }
+  const Duration took = now() - turn_began_;
+  if (observer_) observer_(took);
+  return took;
+}
+
+Duration Loop::run_slice() {
+  turn_began_ = now();
+  post(std::move(slices_.front()));
+  slices_.pop_front();
+  return finish_turn();
+}
+
+bool Loop::has_work() const {
+  return !input_.empty() || !posted_.empty() || !turn_end_.empty() || !flushes_.empty() ||
+         (!timers_.empty() && due(timers_.begin()->first) <= now());
+}
+
 void Loop::wait_for_input() {
-  const Instant next = timers_.empty() ? Instant::max() : due(timers_.begin()->first);
-  if (posted_.empty() && turn_end_.empty() && flushes_.empty() && next > now()) {
+  if (slices_.empty() && !has_work()) {
     const Instant idle_from = now();
-    reactor_->ring_by(next);
+    reactor_->ring_by(timers_.empty() ? Instant::max() : due(timers_.begin()->first));
     reactor_->io.run_one();
     idle_time_ += now() - idle_from;
   }

@@ -1,9 +1,11 @@
 // A single-threaded event loop that works in turns. One turn takes in all the input that is ready, runs
 // the timers that are due and everything that those post, then the turn-end callbacks, and last the
 // flushes. So work batches by itself: the busier the loop, the more each turn carries.
+// Slices of bulky work run between turns, each like a turn of its own.
 #pragma once
 
 #include <coroutine>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -34,6 +36,7 @@ class Loop {
   void post_from_any_thread(Callback callback);
   void at_turn_end(Callback callback) { turn_end_.push_back(std::move(callback)); }
   void at_flush(Callback callback) { flushes_.push_back(std::move(callback)); }
+  void when_idle(Callback slice) { slices_.push_back(std::move(slice)); }
   TimerId start_timer(Duration delay, Callback callback);
   void cancel_timer(TimerId timer) { timers_.erase(timer); }
 
@@ -47,6 +50,9 @@ class Loop {
   struct Reactor;
 
   void wait_for_input();
+  [[nodiscard]] bool has_work() const;
+  Duration finish_turn();
+  Duration run_slice();
   void run_timers(Instant until);
   void run_all(std::vector<Callback>& queue);
   [[nodiscard]] Instant due(TimerId timer) const;
@@ -57,6 +63,8 @@ class Loop {
   Duration idle_time_{};
   bool stopped_ = false;
   std::vector<Callback> posted_, turn_end_, flushes_, input_, running_;
+  std::deque<Callback> slices_;
+  Duration owed_to_slices_{};
   // An id is its deadline followed by a serial number, so the map is also the queue.
   std::map<TimerId, Callback> timers_;
   uint64_t timers_started_ = 0;

@@ -30,6 +30,36 @@ TEST(Loop, RunsATurnInOrder) {
   EXPECT_THAT(ran, ElementsAre("post", "end", "late post", "second end", "flush", "next turn"));
 }
 
+TEST(Loop, LetsWaitingWorkGoBetweenSlices) {
+  Loop loop;
+  std::vector<std::string> ran;
+  loop.when_idle([&] {
+    ran.emplace_back("slice");
+    loop.post_from_any_thread([&] { ran.emplace_back("input"); });
+  });
+  loop.when_idle([&] {
+    ran.emplace_back("second slice");
+    loop.stop();
+  });
+  loop.run();
+  EXPECT_THAT(ran, ElementsAre("slice", "input", "second slice"));
+}
+
+TEST(Loop, RunsSlicesThoughItIsNeverIdle) {
+  Loop loop;
+  int turns = 0, slices = 0;
+  Loop::Callback turn = [&] {
+    ++turns;
+    loop.post_from_any_thread(turn);
+  };
+  Loop::Callback slice = [&] { ++slices < 100 ? loop.when_idle(slice) : loop.stop(); };
+  loop.post(turn);
+  loop.when_idle(slice);
+  loop.run();
+  EXPECT_EQ(slices, 100);
+  EXPECT_GT(turns, 0);
+}
+
 TEST(Loop, FiresTimersByDeadlineAndNeverEarly) {
   Loop loop;
   std::vector<int> fired;

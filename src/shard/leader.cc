@@ -93,11 +93,13 @@ Status Leader::owns(Key key) const {
 }
 
 Task<Status> Leader::wait_for_change(Key key, Instant until) {
-  if (until > env_.now()) {
-    co_await changed_.wait_until(until);
-  } else {
-    co_await sleep(env_, 0ns);
-  }
+  if (until <= env_.now()) co_return co_await pause(key);
+  co_await changed_.wait_until(until);
+  co_return owns(key);
+}
+
+Task<Status> Leader::pause(Key key) {
+  co_await give_way(env_);
   co_return owns(key);
 }
 

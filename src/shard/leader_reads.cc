@@ -50,7 +50,7 @@ Task<Status> Leader::admit(Key key, Timestamp at, Blocks blocks, FunctionRef<boo
     const bool covered = at >= kLatest || under_ceiling(at);
     if (blocker == pending_.end() && covered) {
       if (!state_.folding() || fold()) co_return Done{};
-      CO_TRY(co_await wait_for_change(key, env_.now()));
+      CO_TRY(co_await pause(key));
     } else if (env_.now() < deadline) {
       CO_TRY(co_await wait_for_change(
           key, env_.now() < paused_until_ ? std::min(paused_until_, deadline) : deadline));
@@ -96,6 +96,7 @@ Status Leader::check_open(WorkspaceId space) const {
 }
 
 Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
+  if (request.bulky) CO_TRY(co_await pause(request.key));
   const Predicate read = CO_TRY(Predicate::compile(request.query));
   const CollectionId collection = request.query.collection;
   const Region map = Region::of({kLiveMap, request.kind, collection}, read);
@@ -127,7 +128,7 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
     CO_TRY(check_history(at, read.area()));
     from = search_slice(state_.store(), request, read, *from, reply);
     if (!from) break;
-    CO_TRY(co_await wait_for_change(request.key, env_.now()));
+    CO_TRY(co_await pause(request.key));
     CO_TRY(owns(reply.end - 1));
   }
   demand_.note_read(request.key, reply.rows.size());
@@ -163,7 +164,7 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
   reply.found.reserve(wanted.size());
   for (const Wanted& one : wanted) {
     if (reply.found.size() % kFetchSlice == kFetchSlice - 1)
-      CO_TRY(co_await wait_for_change(request.key, env_.now()));
+      CO_TRY(co_await pause(request.key));
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     const Timestamp at = one.at.value_or(reply.at);
     CO_TRY(check_open(one.row.layer.space));
@@ -205,13 +206,13 @@ Task<Result<ReviewRequest::Reply>> Leader::serve(const ReviewRequest& request) {
 
   Review review(state_.store(), ledger().keys, request);
   while (true) {
+    CO_TRY(co_await pause(request.key));
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     CO_TRY(check_open(request.space));
     for (const Timestamp at : {request.since, request.up_to, request.overlay_at}) {
       CO_TRY(check_history(at, std::nullopt));
     }
     if (!review.step()) co_return review.reply();
-    CO_TRY(co_await wait_for_change(request.key, env_.now()));
   }
 }
 

@@ -6,7 +6,7 @@ namespace varde {
 namespace {
 
 constexpr size_t kReviewSlice = 256;
-constexpr size_t kMissesPerSlice = 4096;
+constexpr size_t kCostlySlice = 384;  // Rows that must each be parsed or looked up.
 
 struct Hit {
   Position position;
@@ -29,16 +29,9 @@ class Lowest {
     if (hits_.size() >= 2 * keep_) trim();
   }
 
-  // Notes a row that was examined in vain. Once there are many, keys() ends near the highest of them.
-  void miss(Key key) {
-    if (!keys_.contains(key)) return;
-    misses_.push_back(key);
-    if (misses_.size() < kMissesPerSlice) return;
-    const auto last = misses_.begin() + kMissesPerSlice * 7 / 8;
-    std::ranges::nth_element(misses_, last);
-    keys_.end = std::min(keys_.end, *last + 1);
-    misses_.erase(last, misses_.end());
-    std::erase_if(hits_, [&](const Hit& hit) { return hit.position.key >= keys_.end; });
+  Key trimmed_end() {
+    if (hits_.size() > keep_) trim();
+    return keys_.end;
   }
 
   std::vector<Hit> sorted() && {
@@ -62,8 +55,34 @@ class Lowest {
   KeyRange keys_;
   size_t keep_;
   std::vector<Hit> hits_;
-  std::vector<Key> misses_;
 };
+
+// Visits what a search sees in the store, and what its workspace's edits may hide.
+template <class Visit>
+void scan_view(const Store& store, const SearchRequest& request, const GridBox& area, Timestamp at,
+               const KeyRange& keys, Visit visit) {
+  const CollectionId collection = request.query.collection;
+  const auto scan = [&](Layer layer, Timestamp when, bool of_base) {
+    store.scan(layer, area, Lifetimes::visible_at(when), keys, [&](const Version& version) {
+      visit(version, of_base);
+      return true;
+    });
+  };
+  if (!request.overlay) return scan({kLiveMap, request.kind, collection}, at, false);
+  scan(image_layer(request.overlay->space, collection), at, false);
+  scan(live_layer(collection), request.overlay->base, true);
+}
+
+// Boxes alone tell how far a slice may reach, before any row is paid for.
+Key end_of_slice(const Store& store, const SearchRequest& request, const GridBox& area, Timestamp at,
+                 KeyRange keys) {
+  if (request.query.filter.empty() && !request.query.fields && !request.overlay) return keys.end;
+  Lowest lowest({keys.begin}, keys.end, kCostlySlice);
+  scan_view(store, request, area, at, lowest.keys(), [&](const Version& version, bool /*of_base*/) {
+    lowest.offer({first_key(version.feature.box().clipped(area))}, version);
+  });
+  return lowest.trimmed_end();
+}
 
 }  // namespace
 
@@ -72,27 +91,15 @@ std::optional<Key> search_slice(const Store& store, const SearchRequest& request
   const CollectionId collection = request.query.collection;
   const Timestamp at = reply.at;
   const size_t limit = request.limit - reply.count;
-  Lowest lowest({from, from == request.key ? request.first_id : FeatureId{}}, reply.end, limit);
-  const auto scan = [&](Layer layer, Timestamp when, const Overlay* mask) {
-    store.scan(layer, read.area(), Lifetimes::visible_at(when), lowest.keys(), [&](const Version& version) {
-      if (read.matches(version.feature) && !(mask && mask->writes(collection, version.feature.id()))) {
-        lowest.offer(read.position(version.feature), version);
-      } else {
-        lowest.miss(first_key(version.feature.box().clipped(read.area())));
-      }
-      return true;
-    });
-  };
-  if (request.overlay) {
-    const Overlay overlay(store, request.overlay->space, at);
-    scan(image_layer(request.overlay->space, collection), at, nullptr);
-    scan(live_layer(collection), request.overlay->base,
-         overlay.writes(collection, read.area()) ? &overlay : nullptr);
-  } else {
-    scan({kLiveMap, request.kind, collection}, at, nullptr);
-  }
+  const Key reached = end_of_slice(store, request, read.area(), at, {from, reply.end});
+  Lowest lowest({from, from == request.key ? request.first_id : FeatureId{}}, reached, limit);
+  const Overlay overlay(store, request.overlay ? request.overlay->space : kLiveMap, at);
+  const bool edited = request.overlay && overlay.writes(collection, read.area());
+  scan_view(store, request, read.area(), at, lowest.keys(), [&](const Version& version, bool of_base) {
+    if (read.matches(version.feature) && !(of_base && edited && overlay.writes(collection, version.feature.id())))
+      lowest.offer(read.position(version.feature), version);
+  });
 
-  const Key reached = lowest.keys().end;
   const std::vector<Hit> hits = std::move(lowest).sorted();
   size_t count = 0, bytes = reply.rows.size();
   while (count < std::min(hits.size(), limit) && bytes < request.max_bytes) {

@@ -5,8 +5,8 @@
 
 namespace varde {
 
-// Adds the matches at reply.at from `from` to reply.end, up to the request's limits. After a few thousand
-// rows that do not match it stops early, and returns the key at which to go on.
+// Adds the matches at reply.at from `from` to reply.end, up to the request's limits. If rows are costly to
+// examine it stops after a few hundred, and returns the key at which to go on.
 std::optional<Key> search_slice(const Store& store, const SearchRequest& request, const Predicate& read,
                                 Key from, SearchReply& reply);
 

@@ -15,8 +15,7 @@ constexpr size_t kTicksToOutliveRequests = 24;
 Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, StoreContext stores)
     : context_{rpc.env(), rpc.clock(), router, catalog},
       stores_(std::move(stores)),
-      timer_(rpc.env()),
-      fold_timer_(rpc.env()) {
+      timer_(rpc.env()) {
   [&]<class... Requests>(std::type_identity<std::variant<Requests...>>) {
     (router.serve<Requests>([this](const Requests& request) { return dispatch(request); }), ...);
   }(std::type_identity<std::variant<SearchRequest, FetchRequest, StampRequest, VoteRequest, FinishRequest,
@@ -62,11 +61,13 @@ void Shards::stop_serving(Shard& shard) {
 
 // One slice at a time for the whole host, however many of its shards a workspace landed on.
 void Shards::fold_soon() {
-  if (std::exchange(fold_scheduled_, true)) return;
-  fold_timer_.start(1ms, [this] {
-    fold_scheduled_ = false;
-    if (std::ranges::any_of(replicas_, &Shard::fold_some)) fold_soon();
-  });
+  if (folder_ && folder_->size() == 0) folder_->spawn(fold());
+}
+
+Task<> Shards::fold() {
+  do {
+    co_await give_way(context_.env);
+  } while (std::ranges::any_of(replicas_, &Shard::fold_some));
 }
 
 template <class Request>

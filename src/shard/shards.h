@@ -21,7 +21,7 @@ class Shards {
   }
   void stop() {
     timer_.cancel();
-    fold_timer_.cancel();
+    folder_.reset();
   }
 
  private:
@@ -31,6 +31,7 @@ class Shards {
   void changed(Shard& shard);
   void stop_serving(Shard& shard);
   void fold_soon();
+  Task<> fold();
 
   template <class Request>
   Task<Result<typename Request::Reply>> dispatch(const Request& request);
@@ -44,8 +45,8 @@ class Shards {
   std::deque<Timestamp> ticks_;    // Cluster time at the recent ticks.
   Duration busy_time_{};
   double busy_share_ = 0;
-  Timer timer_, fold_timer_;
-  bool fold_scheduled_ = false;
+  Timer timer_;
+  std::optional<Scope> folder_{std::in_place};
 };
 
 }  // namespace varde
