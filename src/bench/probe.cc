@@ -34,7 +34,8 @@ class Probe {
         fmt::format("/collections/{}/items?limit=10000&bbox={},{},{},{}{}{}", kCollection, box.min_x,
                     box.min_y, box.max_x, box.max_y, snapshot.empty() ? "" : "&snapshot=", snapshot);
     for (std::string target = first;;) {
-      const Bytes body = TRY(block_on(io_, client_.fetch({"GET", target, {{"accept", kBinary}}}, {.near = centre_key(box)})));
+      const Bytes body = TRY(
+          block_on(io_, client_.fetch({"GET", target, {{"accept", kBinary}}}, {.near = centre_key(box)})));
       const binary::Page page = TRY(binary::read_page(body));
       for_each_row(page.rows, visit);
       if (page.header.next.empty()) return Done{};
@@ -57,10 +58,11 @@ class Probe {
       uint64_t number = 0;
       std::from_chars(digits.begin(), digits.end(), number);
       if (!std::ranges::binary_search(numbers, number)) return;
-      transaction.writes.push_back({.op = binary::Write::Op::update,
-                                    .collection = kCollection,
-                                    .id = feature.id(),
-                                    .properties = patches.emplace_back(fmt::format(R"({{"n":{}}})", number))});
+      transaction.writes.push_back(
+          {.op = binary::Write::Op::update,
+           .collection = kCollection,
+           .id = feature.id(),
+           .properties = patches.emplace_back(fmt::format(R"({{"n":{}}})", number))});
     }));
     if (transaction.writes.empty()) return 0;
     const HttpRequest request{"POST",

@@ -35,8 +35,13 @@ class VardeTarget final : public Target {
  public:
   VardeTarget(boost::asio::io_context& io, Record& record, const Map& map, const ClientOptions& cluster,
               bool geojson)
-      : tablet_(io, map, cluster, geojson), cartographer_(io, map, cluster, geojson), record_(record), with_token_(cluster.session) {}
-  ~VardeTarget() override { record_.retries += tablet_.client().retries() + cartographer_.client().retries(); }
+      : tablet_(io, map, cluster, geojson),
+        cartographer_(io, map, cluster, geojson),
+        record_(record),
+        with_token_(cluster.session) {}
+  ~VardeTarget() override {
+    record_.retries += tablet_.client().retries() + cartographer_.client().retries();
+  }
 
   Async<Status> connect() override {
     if (const Status known = co_await tablet_.client().refresh(); !known) co_return known;

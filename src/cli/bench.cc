@@ -91,7 +91,8 @@ void add_bench_command(CLI::App& app) {
 void add_probe_command(CLI::App& app) {
   auto options = std::make_shared<bench::ProbeOptions>();
   auto remote = std::make_shared<Remote>();
-  CLI::App& command = *app.add_subcommand("probe", "Pile up old versions of a generated map, or time its searches");
+  CLI::App& command =
+      *app.add_subcommand("probe", "Pile up old versions of a generated map, or time its searches");
   remote->add_options(command);
   command.require_subcommand(1)->option_defaults()->always_capture_default();
   command.add_option("--seed", options->seed, "Chooses the areas");
@@ -99,7 +100,8 @@ void add_probe_command(CLI::App& app) {
   renew.add_option("--share", options->share, "Of the map")->check(CLI::Range(0.0, 1.0));
   renew.add_option("--threads", options->threads)->check(CLI::Range(1, 256));
   bench::add_part_option(renew, options->part);
-  CLI::App& search = *command.add_subcommand("search", "Search for about 100 features at a time, and digest the answers");
+  CLI::App& search =
+      *command.add_subcommand("search", "Search for about 100 features at a time, and digest the answers");
   search.add_option("--searches", options->searches)->check(CLI::PositiveNumber);
   search.add_option("--snapshot", options->snapshot, "Read at this timestamp [the present]");
   command.callback([options, remote, &renew] {

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kPageBytes = 32 << 20;
 constexpr size_t kFirstWave = 3, kWidestWave = 64;  // Shards asked at once.
 constexpr uint32_t kSearchRows = 1024;  // From one shard at a time, so that a large page comes in slices.
-constexpr size_t kFetchRows = 768;                 // In one request.
+constexpr size_t kFetchRows = 768;      // In one request.
 
 constexpr size_t kMostFetchedBytes = 128 << 20;
 constexpr size_t kBatch = 256;
@@ -96,7 +96,8 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
       const auto room = static_cast<uint32_t>(kPageBytes - std::min(kPageBytes, answer.rows.size()));
       calls.push_back(context_.router.call(
           SearchRequest{key, key == from.key ? from.id : FeatureId{}, asked.back().end, kind, read.query(),
-                        view.time, view.overlay, std::min(limit - answer.count, kSearchRows), room, answer.count >= kSearchRows},
+                        view.time, view.overlay, std::min(limit - answer.count, kSearchRows), room,
+                        answer.count >= kSearchRows},
           deadline_));
       return calls.size() < wave;
     });

@@ -70,7 +70,7 @@ class Leader {
   [[nodiscard]] const Ledger& ledger() const { return state_.ledger(); }
   [[nodiscard]] Status owns(Key key) const;
   Task<Status> wait_for_change(Key key, Instant until);  // Timing out is not an error.
-  Task<Status> pause(Key key);  // Between slices.
+  Task<Status> pause(Key key);                           // Between slices.
   Task<Status> await(Future<Status> future);
   Task<Status> replicate(Command command);
   void spawn(Task<> task);

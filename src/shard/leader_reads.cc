@@ -163,8 +163,7 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
   size_t bytes = 0;
   reply.found.reserve(wanted.size());
   for (const Wanted& one : wanted) {
-    if (reply.found.size() % kFetchSlice == kFetchSlice - 1)
-      CO_TRY(co_await pause(request.key));
+    if (reply.found.size() % kFetchSlice == kFetchSlice - 1) CO_TRY(co_await pause(request.key));
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     const Timestamp at = one.at.value_or(reply.at);
     CO_TRY(check_open(one.row.layer.space));

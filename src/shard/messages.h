@@ -50,7 +50,7 @@ struct SearchRequest {
   std::optional<OverlayView> overlay;
   uint32_t limit = 0;
   uint32_t max_bytes = 0;  // The row that passes this is the last.
-  bool bulky = false;  // It continues a large answer, and lets other requests go first.
+  bool bulky = false;      // It continues a large answer, and lets other requests go first.
 };
 
 struct RowKey {

@@ -96,7 +96,8 @@ std::optional<Key> search_slice(const Store& store, const SearchRequest& request
   const Overlay overlay(store, request.overlay ? request.overlay->space : kLiveMap, at);
   const bool edited = request.overlay && overlay.writes(collection, read.area());
   scan_view(store, request, read.area(), at, lowest.keys(), [&](const Version& version, bool of_base) {
-    if (read.matches(version.feature) && !(of_base && edited && overlay.writes(collection, version.feature.id())))
+    if (read.matches(version.feature) &&
+        !(of_base && edited && overlay.writes(collection, version.feature.id())))
       lowest.offer(read.position(version.feature), version);
   });
 

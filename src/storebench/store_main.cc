@@ -4,10 +4,10 @@
 
 #include <CLI/CLI.hpp>
 
+#include "bench/areas.h"
 #include "runtime/posix_disk.h"
 #include "store/block_cache.h"
 #include "store/store.h"
-#include "bench/areas.h"
 #include "storebench/inline_env.h"
 
 namespace varde {
