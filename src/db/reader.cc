@@ -49,6 +49,7 @@ Task<Result<Answer>> Reader::page(const Predicate& read, View view, Position fro
 Task<Status> Reader::append_whole(const Predicate& read, View view, const Answer& part, Answer& answer) {
   std::vector<std::pair<Feature, Timestamp>> rows;
   for_each_row(part.rows, [&](Feature feature, Timestamp version) { rows.emplace_back(feature, version); });
+  std::ranges::sort(rows, {}, [&](const auto& row) { return read.position(row.first); });
   answer.next = part.next;
   for (auto [feature, version] : rows) {
     if (answer.rows.size() >= kPageBytes) {

@@ -88,12 +88,21 @@ inline constexpr size_t kIdChars = 22;
 void write_id(char* out, FeatureId id);  // The characters of format_id().
 
 // Features with their versions, back to back: a 4-byte size, an 8-byte Timestamp, the feature.
-inline void append_row(Bytes& rows, Feature feature, Timestamp version) {
-  put_fixed(rows, static_cast<uint32_t>(feature.bytes().size()));
-  put_fixed(rows, version);
-  rows.append(feature.bytes());
-}
 inline constexpr size_t kRowHeaderBytes = sizeof(uint32_t) + sizeof(Timestamp);
+
+// Returns the row's end.
+inline char* write_row(char* out, Feature feature, Timestamp version) {
+  const auto size = static_cast<uint32_t>(feature.bytes().size());
+  std::memcpy(out, &size, sizeof size);
+  std::memcpy(out + sizeof size, &version, sizeof version);
+  return std::ranges::copy(feature.bytes(), out + kRowHeaderBytes).out;
+}
+
+inline void append_row(Bytes& rows, Feature feature, Timestamp version) {
+  const size_t start = rows.size();
+  rows.resize(start + kRowHeaderBytes + feature.bytes().size());
+  write_row(&rows[start], feature, version);
+}
 
 template <class Visit>
 void for_each_row(BytesView rows, Visit visit) {

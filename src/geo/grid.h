@@ -18,7 +18,10 @@ struct BoxOf {
   Coordinate min_x = 0, min_y = 0, max_x = 0, max_y = 0;
 
   [[nodiscard]] bool touches(const BoxOf& other) const {
-    return min_x <= other.max_x && other.min_x <= max_x && min_y <= other.max_y && other.min_y <= max_y;
+    // Without branches: a search tests hundreds of boxes, and no outcome can be predicted.
+    return int{min_x <= other.max_x} + int{other.min_x <= max_x} + int{min_y <= other.max_y} +
+               int{other.min_y <= max_y} ==
+           4;
   }
   [[nodiscard]] bool contains(const BoxOf& other) const {
     return min_x <= other.min_x && other.max_x <= max_x && min_y <= other.min_y && other.max_y <= max_y;

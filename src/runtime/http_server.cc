@@ -129,6 +129,9 @@ Task<bool> HttpServer::reply(Stream& stream, HttpResponse response, bool with_bo
   const Charge buffered(metrics_.buffered_bytes, size);
   metrics_.replies.at(response.status).add(1);
   metrics_.reply_bytes.add(static_cast<int64_t>(size));
+  // Replies that leave together wake their readers less often, and the kernel stays in the processor's
+  // caches.
+  co_await stream.flush_time();
   const Io sent = co_await stream.write(std::span(pieces).first(with_body ? 3 : 1), limits_.patience);
   co_return sent == Io::ok&& keep_alive;
 }

@@ -1,16 +1,17 @@
 #include "runtime/loop.h"
 
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
 #include <array>
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <span>
+
+#include "runtime/posix.h"
 
 namespace varde {
 namespace {
-
-namespace asio = boost::asio;
 
 constexpr int kSerialBits = 12;
 constexpr int kTurnTimePerSliceTime = 4;  // While both are waiting.
@@ -18,22 +19,37 @@ constexpr Duration kLongestDelay = 24h * 365 * 10;
 
 }  // namespace
 
-// Asio only reports what is ready. Its handlers run none of our code, so that a turn has an end.
+// Only reports what is ready, and runs none of our code, so that a turn has an end.
 struct Loop::Reactor {
-  asio::io_context io{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO};
-  asio::executor_work_guard<asio::io_context::executor_type> keep_running{io.get_executor()};
-  asio::steady_timer alarm{io};
-  Instant alarm_at = Instant::max();
+  Reactor() {
+    VARDE_CHECK(epoll && bell && alarm);
+    // Edge-triggered, so neither is ever read.
+    for (Fd* fd : {&bell, &alarm}) control(EPOLL_CTL_ADD, fd->get(), {EPOLLIN | EPOLLET, {fd}});
+  }
+
+  void control(int operation, int fd, epoll_event event) const {
+    VARDE_CHECK(epoll_ctl(epoll.get(), operation, fd, &event) == 0);
+  }
 
   // Most timers are cancelled, so the alarm is only ever moved forward when it rings.
   void ring_by(Instant deadline) {
     if (deadline >= alarm_at) return;
     alarm_at = deadline;
-    alarm.expires_at(deadline);
-    alarm.async_wait([this](boost::system::error_code cancelled) {
-      if (!cancelled) alarm_at = Instant::max();
-    });
+    const Duration since_boot = deadline.time_since_epoch();
+    const itimerspec when{.it_value = {since_boot / 1s, (since_boot % 1s).count()}};
+    VARDE_CHECK(timerfd_settime(alarm.get(), TFD_TIMER_ABSTIME, &when, nullptr) == 0);
   }
+
+  std::span<const epoll_event> poll(bool wait) {
+    const int count = epoll_wait(epoll.get(), events.data(), static_cast<int>(events.size()), wait ? -1 : 0);
+    return std::span(events).first(std::max(count, 0));
+  }
+
+  Fd epoll{epoll_create1(EPOLL_CLOEXEC)};
+  Fd bell{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};  // For the mailbox.
+  Fd alarm{timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)};
+  Instant alarm_at = Instant::max();
+  std::array<epoll_event, 1024> events{};
 };
 
 Loop::Loop() : reactor_(std::make_unique<Reactor>()) {}
@@ -83,16 +99,6 @@ bool Loop::has_work() const {
          (!timers_.empty() && due(timers_.begin()->first) <= now());
 }
 
-void Loop::wait_for_input() {
-  if (slices_.empty() && !has_work()) {
-    const Instant idle_from = now();
-    reactor_->ring_by(timers_.empty() ? Instant::max() : due(timers_.begin()->first));
-    reactor_->io.run_one();
-    idle_time_ += now() - idle_from;
-  }
-  reactor_->io.poll();
-}
-
 void Loop::run_all(std::vector<Callback>& queue) {
   running_.swap(queue);
   for (Callback& callback : running_) std::exchange(callback, nullptr)();
@@ -121,11 +127,7 @@ void Loop::post_from_any_thread(Callback callback) {
     mailbox_.push_back(std::move(callback));
     if (mailbox_.size() > 1) return;
   }
-  asio::post(reactor_->io, [this] {
-    const std::lock_guard lock(mailbox_mutex_);
-    std::ranges::move(mailbox_, std::back_inserter(input_));
-    mailbox_.clear();
-  });
+  eventfd_write(reactor_->bell.get(), 1);
 }
 
 struct Watch::State : std::enable_shared_from_this<State> {
@@ -135,7 +137,13 @@ struct Watch::State : std::enable_shared_from_this<State> {
     bool armed = false, ready = false;
   };
 
-  State(Loop& loop, int fd) : loop(loop), descriptor(loop.reactor_->io.get_executor(), fd) {}
+  State(Loop& loop, int fd) : loop(loop), fd(fd) { control(EPOLL_CTL_ADD); }
+
+  void control(int operation) {
+    const uint32_t wanted = (sides[0].armed ? EPOLLIN : 0U) | (sides[1].armed ? EPOLLOUT : 0U);
+    // A hang-up is reported even unasked, and once is enough.
+    loop.reactor_->control(operation, fd, {wanted == 0 ? EPOLLONESHOT : wanted, {this}});
+  }
 
   void wake(bool write, bool ready) {
     Side& side = sides[write];
@@ -144,14 +152,25 @@ struct Watch::State : std::enable_shared_from_this<State> {
   }
 
   void arm(bool write) {
-    if (std::exchange(sides[write].armed, true)) return;
-    descriptor.async_wait(write ? Descriptor::wait_write : Descriptor::wait_read,
-                          [self = shared_from_this(), write](boost::system::error_code) {
-                            self->loop.input_.emplace_back([self, write] {
-                              self->sides[write].armed = false;
-                              self->wake(write, true);
-                            });
-                          });
+    if (!std::exchange(sides[write].armed, true)) control(EPOLL_CTL_MOD);
+  }
+
+  void wake_from(std::vector<Loop::Callback>& queue, bool write) {
+    queue.emplace_back([self = shared_from_this(), write] { self->wake(write, true); });
+  }
+
+  // A side stays armed between waits, until an event finds nobody waiting.
+  void report(uint32_t events) {
+    for (const bool write : {false, true}) {
+      Side& side = sides[write];
+      if (!side.armed || (events & ((write ? EPOLLOUT : EPOLLIN) | EPOLLERR | EPOLLHUP)) == 0) continue;
+      if (side.waiter) {
+        wake_from(loop.input_, write);
+      } else {
+        side.armed = false;
+        control(EPOLL_CTL_MOD);
+      }
+    }
   }
 
   void check_by(Instant deadline) {
@@ -168,19 +187,36 @@ struct Watch::State : std::enable_shared_from_this<State> {
     });
   }
 
-  using Descriptor = asio::posix::basic_stream_descriptor<asio::io_context::executor_type>;
   Loop& loop;
-  Descriptor descriptor;
+  int fd;
   std::array<Side, 2> sides;
   Instant check_at = Instant::max();
   Loop::TimerId timer = 0;
 };
 
+void Loop::wait_for_input() {
+  const bool idle = slices_.empty() && !has_work();
+  const Instant from = now();
+  if (idle) reactor_->ring_by(timers_.empty() ? Instant::max() : due(timers_.begin()->first));
+  for (const epoll_event& event : reactor_->poll(idle)) {
+    if (event.data.ptr == &reactor_->alarm) {
+      reactor_->alarm_at = Instant::max();
+    } else if (event.data.ptr == &reactor_->bell) {
+      const std::lock_guard lock(mailbox_mutex_);
+      std::ranges::move(mailbox_, std::back_inserter(input_));
+      mailbox_.clear();
+    } else {
+      static_cast<Watch::State*>(event.data.ptr)->report(event.events);
+    }
+  }
+  if (idle) idle_time_ += now() - from;
+}
+
 Watch::Watch(Loop& loop, int fd) : state_(std::make_shared<State>(loop, fd)) {}
 
 Watch::~Watch() {
   state_->loop.cancel_timer(state_->timer);
-  state_->descriptor.release();
+  state_->control(EPOLL_CTL_DEL);
 }
 
 Watch::Wait::~Wait() { state_.sides[write_].waiter = {}; }
@@ -188,6 +224,7 @@ Watch::Wait::~Wait() { state_.sides[write_].waiter = {}; }
 void Watch::Wait::await_suspend(std::coroutine_handle<> waiter) {
   state_.sides[write_].waiter = waiter;
   state_.sides[write_].deadline = deadline_;
+  if (deadline_ == kFlush) return state_.wake_from(state_.loop.flushes_, write_);
   state_.arm(write_);
   state_.check_by(deadline_);
 }

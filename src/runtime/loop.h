@@ -77,6 +77,7 @@ class Loop {
 // Lets one coroutine wait to read a descriptor, and another to write it. The descriptor outlives it, and
 // it outlives the waiting coroutines.
 class Watch {
+  friend class Loop;
   struct State;
 
  public:
@@ -104,8 +105,12 @@ class Watch {
 
   Wait readable(Instant deadline = Instant::max()) { return {*state_, false, deadline}; }
   Wait writable(Instant deadline = Instant::max()) { return {*state_, true, deadline}; }
+  // The writer waits for this turn's flushes.
+  Wait flush() { return {*state_, true, kFlush}; }
 
  private:
+  static constexpr Instant kFlush = Instant::min();
+
   std::shared_ptr<State> state_;
 };
 

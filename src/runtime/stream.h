@@ -45,6 +45,8 @@ class Stream {
   // nothing for `patience`.
   Task<Io> write(std::span<BytesView> pieces, Duration patience);
   Task<Io> write(BytesView bytes, Duration patience);
+  // For the writer: waits until this turn of the loop has done its work, and sends what it has to send.
+  Watch::Wait flush_time() { return watch_->flush(); }
   // Ends our side, and discards input until the other side ends too. Closing with input unread would
   // reset the connection, and could destroy our last words.
   Task<> linger(Instant deadline);

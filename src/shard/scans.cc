@@ -14,6 +14,10 @@ struct Hit {
   Timestamp version;
 };
 
+constexpr auto kByPosition = [](const Hit& a, const Hit& b) {
+  return a.position.key != b.position.key ? a.position.key < b.position.key : a.position.id < b.position.id;
+};
+
 // Keeps the `limit` + 1 lowest positions offered, and narrows keys() so that scans skip the rest.
 class Lowest {
  public:
@@ -26,6 +30,7 @@ class Lowest {
   void offer(Position position, const Version& version) {
     if (position.key >= keys_.end || position < from_) return;
     hits_.push_back({position, version.feature, version.begin});
+    offered_bytes_ += kRowHeaderBytes + version.feature.bytes().size();
     if (hits_.size() >= 2 * keep_) trim();
   }
 
@@ -34,19 +39,26 @@ class Lowest {
     return keys_.end;
   }
 
+  // Whether all that was offered fits in a page with this much room.
+  [[nodiscard]] bool fits(size_t max_bytes) const {
+    return hits_.size() < keep_ && offered_bytes_ < max_bytes;
+  }
+
+  std::vector<Hit> highest_last() && {
+    if (!hits_.empty()) std::swap(*std::ranges::max_element(hits_, kByPosition), hits_.back());
+    return std::move(hits_);
+  }
+
   std::vector<Hit> sorted() && {
     if (hits_.size() > keep_) trim();
-    boost::sort::pdqsort_branchless(hits_.begin(), hits_.end(), [](const Hit& a, const Hit& b) {
-      return a.position.key != b.position.key ? a.position.key < b.position.key
-                                              : a.position.id < b.position.id;
-    });
+    boost::sort::pdqsort_branchless(hits_.begin(), hits_.end(), kByPosition);
     return std::move(hits_);
   }
 
  private:
   void trim() {
     const auto last = hits_.begin() + static_cast<ptrdiff_t>(keep_) - 1;
-    std::ranges::nth_element(hits_, last, {}, &Hit::position);
+    std::ranges::nth_element(hits_, last, kByPosition);
     keys_.end = last->position.key + 1;
     hits_.erase(last + 1, hits_.end());
   }
@@ -54,6 +66,7 @@ class Lowest {
   Position from_;
   KeyRange keys_;
   size_t keep_;
+  size_t offered_bytes_ = 0;
   std::vector<Hit> hits_;
 };
 
@@ -101,16 +114,19 @@ std::optional<Key> search_slice(const Store& store, const SearchRequest& request
       lowest.offer(read.position(version.feature), version);
   });
 
-  const std::vector<Hit> hits = std::move(lowest).sorted();
+  const bool fits = lowest.fits(request.max_bytes - std::min<size_t>(request.max_bytes, reply.rows.size()));
+  const std::vector<Hit> hits = fits ? std::move(lowest).highest_last() : std::move(lowest).sorted();
   size_t count = 0, bytes = reply.rows.size();
   while (count < std::min(hits.size(), limit) && bytes < request.max_bytes) {
     bytes += kRowHeaderBytes + hits[count++].feature.bytes().size();
   }
   reply.count += count;
   reply.more = count < hits.size();
-  reply.rows.reserve(bytes);
+  const size_t earlier = reply.rows.size();
+  reply.rows.resize(bytes);
+  char* out = &reply.rows[earlier];
   for (const Hit& hit : std::span(hits).first(count)) {
-    append_row(reply.rows, hit.feature, hit.version);
+    out = write_row(out, hit.feature, hit.version);
     reply.digest += read.fingerprint(hit.feature);
     reply.stubs |= hit.feature.is_stub();
   }

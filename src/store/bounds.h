@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 
 #include "base/prefetch.h"
 #include "store/store.h"
@@ -33,12 +34,31 @@ struct Bounds {
 // The most children that a branch of any R-tree has.
 inline constexpr size_t kMaxFanout = 32;
 
-// The arguments of Store::scan.
-struct Search {
-  GridBox area;
-  Lifetimes lifetimes;
+// One call of Store::scan.
+class Search {
+ public:
+  Search(const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
+         FunctionRef<bool(const Version&)> visit)
+      : area(area), lifetimes(lifetimes), keys(keys), visit_(visit) {}
+
+  const GridBox area;
+  const Lifetimes lifetimes;
   const KeyRange& keys;  // Its end may fall during any visit.
-  FunctionRef<bool(const Version&)> visit;
+
+  // Has a version visited, but only after a few more, by when its bytes have come from memory. False if the
+  // visitor has stopped the search.
+  bool offer(const Version& version) {
+    const BytesView bytes = version.feature.bytes();
+    prefetch(bytes.data(), std::min(bytes.size(), kFeatureHeadBytes));
+    const bool going = offered_ < kLag || visit_(waiting_[offered_ % kLag].version);
+    waiting_[offered_++ % kLag].version = version;
+    return going;
+  }
+  void finish() {
+    for (size_t next = offered_ - std::min(offered_, kLag); next < offered_; ++next) {
+      if (!visit_(waiting_[next % kLag].version)) return;
+    }
+  }
 
   [[nodiscard]] bool reaches(const Bounds& bounds) const {
     return bounds.box.touches(area) && bounds.may_hold(lifetimes);
@@ -62,9 +82,13 @@ struct Search {
     };
     std::array<Candidate, kMaxFanout> candidates;  // NOLINT(*-member-init): filled as far as it is read.
     size_t count = 0;
-    for (size_t index = 0; index < children; ++index) {
+    uint32_t touching = 0;  // No branch in this loop can be mispredicted.
+    for (size_t index = 0; index < children; ++index)
+      touching |= uint32_t{bounds_at(index).box.touches(area)} << index;
+    for (; touching != 0; touching &= touching - 1) {
+      const size_t index = std::countr_zero(touching);
       const Bounds& bounds = bounds_at(index);
-      if (!reaches(bounds)) continue;
+      if (!bounds.may_hold(lifetimes)) continue;
       const std::optional<Key> first = first_key_of(bounds.box);
       if (!first) continue;
       expect(index);
@@ -78,6 +102,17 @@ struct Search {
     }
     return true;
   }
+
+ private:
+  static constexpr size_t kLag = 16, kFeatureHeadBytes = 512;
+  union Place {
+    Place() {}
+    Version version;
+  };
+
+  FunctionRef<bool(const Version&)> visit_;
+  std::array<Place, kLag> waiting_;
+  size_t offered_ = 0;
 };
 
 }  // namespace varde::storage

@@ -9,7 +9,7 @@ constexpr size_t kIndexBytesPerRow =
 constexpr size_t kBytesPerTable = 512;
 constexpr size_t kFewRows = 32;  // Quicker to look through than to index.
 constexpr size_t kRowsIndexedPerScan = 1024;
-constexpr size_t kRowsPerVisit = 16, kRowHeadBytes = 320;
+constexpr size_t kRowsPerVisit = 16, kRowHeadBytes = 64;
 
 class SortedCursor final : public Cursor {
  public:
@@ -85,7 +85,7 @@ void Memtable::index_some(const Table& table, const Bitmap& dead) const {
   }
 }
 
-bool Memtable::scan(const Layer& layer, const Search& search, const Bitmap& dead) const {
+bool Memtable::scan(const Layer& layer, Search& search, const Bitmap& dead) const {
   const Table* table = table_of(layer);
   if (table == nullptr || !search.reaches(table->bounds)) return true;
   index_some(*table, dead);
@@ -98,7 +98,7 @@ bool Memtable::scan(const Layer& layer, const Search& search, const Bitmap& dead
     for (const RowNumber row : batch) prefetch(rows_[row], kRowHeadBytes);
     const bool going = std::ranges::all_of(batch, [&](RowNumber row) {
       const Version version = read(row);
-      return !search.lifetimes.admits(version.begin, version.end) || search.visit(version);
+      return !search.lifetimes.admits(version.begin, version.end) || search.offer(version);
     });
     batch.clear();
     return going;

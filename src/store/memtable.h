@@ -21,7 +21,7 @@ class Memtable final : public Run {
   [[nodiscard]] bool on_disk() const override { return false; }
   [[nodiscard]] std::vector<LayerPart> layers(const Bitmap& dead) const override;
   [[nodiscard]] std::unique_ptr<Cursor> cursor(const Layer& layer, const Bitmap& dead) const override;
-  bool scan(const Layer& layer, const Search& search, const Bitmap& dead) const override;
+  bool scan(const Layer& layer, Search& search, const Bitmap& dead) const override;
   [[nodiscard]] std::optional<Row> find(const Layer& layer, FeatureId id, Timestamp at,
                                         const Bitmap& dead) const override;
   [[nodiscard]] Version read(RowNumber row) const override;

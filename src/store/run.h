@@ -85,7 +85,7 @@ class Run {
   [[nodiscard]] virtual std::unique_ptr<Cursor> cursor(const Layer& layer, const Bitmap& dead) const = 0;
 
   // False if the visitor stopped it.
-  virtual bool scan(const Layer& layer, const Search& search, const Bitmap& dead) const = 0;
+  virtual bool scan(const Layer& layer, Search& search, const Bitmap& dead) const = 0;
   [[nodiscard]] virtual std::optional<Row> find(const Layer& layer, FeatureId id, Timestamp at,
                                                 const Bitmap& dead) const = 0;
   [[nodiscard]] virtual Version read(RowNumber row) const = 0;

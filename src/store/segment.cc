@@ -5,8 +5,6 @@
 namespace varde::storage {
 namespace {
 
-constexpr size_t kLeafHeadBytes = 256, kFeatureHeadBytes = 512;
-
 template <class Entry>
 std::span<const Entry> entries_of(Block& block) {
   return {reinterpret_cast<const Entry*>(block.data()), block.size / sizeof(Entry)};
@@ -112,12 +110,14 @@ Block& Segment::load_branch(const Node& node) const {
   return load(*node.slot, node.entry->extent(), node.entry->size / sizeof(Child));
 }
 
-void Segment::cache_leaf(Block*& slot, BytesView packed) const {
-  unpack_leaf(packed, cache_->add(slot, unpacked_size(packed), 0).data());
+void Segment::cache_leaf(const Node& node, BytesView packed) const {
+  const uint32_t rows = node.rows().size();
+  CachedLeaf::unpack(packed, rows, summary_.history,
+                     cache_->add(*node.slot, CachedLeaf::size_for(packed, rows), 0).data());
 }
 
 // Siblings lie side by side in the file, and a short gap is cheaper to read than to skip.
-void Segment::load_leaves(Block& branch, const Search& search) const {
+void Segment::load_leaves(const Node& parent, Block& branch, const Search& search) const {
   constexpr uint64_t kLongestGap = 8 << 10;
   const auto entries = entries_of<Child>(branch);
   boost::container::static_vector<size_t, kBranchFanout> wanted;
@@ -130,13 +130,14 @@ void Segment::load_leaves(Block& branch, const Search& search) const {
   for (auto next = wanted.begin(); next != wanted.end();) {
     const auto last = std::min(std::adjacent_find(next, wanted.end(), far_apart), wanted.end() - 1);
     const Stretch stretch(*file_->file, entries[*next].extent(), entries[*last].extent(), cache_->scratch());
-    for (; next <= last; ++next) cache_leaf(branch.children()[*next], stretch.block(entries[*next].extent()));
+    for (; next <= last; ++next)
+      cache_leaf(parent.child(branch, *next), stretch.block(entries[*next].extent()));
   }
 }
 
-Leaf Segment::load_leaf(const Node& node) const {
+CachedLeaf Segment::load_leaf(const Node& node) const {
   Block*& slot = *node.slot;
-  if (slot == nullptr) cache_leaf(slot, read_block(*file_->file, node.entry->extent(), cache_->scratch()));
+  if (slot == nullptr) cache_leaf(node, read_block(*file_->file, node.entry->extent(), cache_->scratch()));
   slot->used = true;
   return {slot->data(), node.rows().size(), summary_.history};
 }
@@ -154,46 +155,48 @@ std::unique_ptr<Cursor> Segment::cursor(const Layer& layer, const Bitmap& dead) 
   return std::make_unique<LeafCursor>(*this, *tree_of(layer), dead);
 }
 
-bool Segment::scan(const Layer& layer, const Search& search, const Bitmap& dead) const {
+bool Segment::scan(const Layer& layer, Search& search, const Bitmap& dead) const {
   OpenTree* tree = tree_of(layer);
   return tree == nullptr || !search.reaches(tree->root.bounds) || scan(Node::root_of(*tree), search, dead);
 }
 
-bool Segment::scan(const Node& node, const Search& search, const Bitmap& dead) const {
+bool Segment::scan(const Node& node, Search& search, const Bitmap& dead) const {
   if (dead.contains_all(node.rows())) return true;
-  if (node.height > 0) {
-    Block& branch = load_branch(node);
-    const auto entries = entries_of<Child>(branch);
-    return search.descend(
-        entries.size(), [&](size_t index) -> const Bounds& { return entries[index].bounds; },
-        [&](size_t index) {
-          if (const Block* child = branch.children()[index])
-            prefetch(child, node.height == 1 ? kLeafHeadBytes : entries[index].size);
-        },
-        [&](size_t index) {
-          const Node child = node.child(branch, index);
-          if (child.height == 0 && *child.slot == nullptr && !dead.contains_all(child.rows()))
-            load_leaves(branch, search);
-          return scan(child, search, dead);
-        });
-  }
-  // Testing every box before the first visit lets the leaf's cache misses overlap.
-  const Leaf leaf = load_leaf(node);
-  static_assert(kLeafRows <= 64);
-  uint64_t touching = 0;
-  for (size_t index = 0; index < node.rows().size(); ++index) {
-    touching |= static_cast<uint64_t>(leaf.feature(index).box().touches(search.area)) << index;
-  }
-  for (uint64_t rest = touching; rest != 0; rest &= rest - 1) {
-    const BytesView bytes = leaf.feature(std::countr_zero(rest)).bytes();
-    prefetch(bytes.data(), std::min(bytes.size() + 63, kFeatureHeadBytes));
+  if (node.height == 0) return scan_leaf(node, search, dead);
+  Block& branch = load_branch(node);
+  const auto entries = entries_of<Child>(branch);
+  return search.descend(
+      entries.size(), [&](size_t index) -> const Bounds& { return entries[index].bounds; },
+      [&](size_t index) {
+        const Node child = node.child(branch, index);
+        if (*child.slot == nullptr) return;
+        prefetch(
+            *child.slot,
+            sizeof(Block) + (child.height == 0 ? CachedLeaf::head_bytes(child.rows().size(), summary_.history)
+                                               : child.entry->size + kBranchFanout * sizeof(Block*)));
+      },
+      [&](size_t index) {
+        const Node child = node.child(branch, index);
+        if (child.height == 0 && *child.slot == nullptr && !dead.contains_all(child.rows()))
+          load_leaves(node, branch, search);
+        return scan(child, search, dead);
+      });
+}
+
+bool Segment::scan_leaf(const Node& node, Search& search, const Bitmap& dead) const {
+  const CachedLeaf leaf = load_leaf(node);
+  static_assert(kLeafRows <= 32);
+  uint32_t touching = 0;
+  for (uint32_t bit = 1; const GridBox& box : leaf.boxes()) {
+    touching |= box.touches(search.area) ? bit : 0;
+    bit <<= 1;
   }
   for (; touching != 0; touching &= touching - 1) {
     const int index = std::countr_zero(touching);
     const Version version = leaf.version(index);
     if (dead.contains(node.first_row + index) || !search.lifetimes.admits(version.begin, version.end))
       continue;
-    if (!search.visit(version)) return false;
+    if (!search.offer(version)) return false;
   }
   return true;
 }

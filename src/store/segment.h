@@ -19,7 +19,7 @@ class Segment final : public Run {
   [[nodiscard]] bool on_disk() const override { return true; }
   [[nodiscard]] std::vector<LayerPart> layers(const Bitmap& dead) const override;
   [[nodiscard]] std::unique_ptr<Cursor> cursor(const Layer& layer, const Bitmap& dead) const override;
-  bool scan(const Layer& layer, const Search& search, const Bitmap& dead) const override;
+  bool scan(const Layer& layer, Search& search, const Bitmap& dead) const override;
   [[nodiscard]] std::optional<Row> find(const Layer& layer, FeatureId id, Timestamp at,
                                         const Bitmap& dead) const override;
   [[nodiscard]] Version read(RowNumber row) const override;
@@ -51,11 +51,12 @@ class Segment final : public Run {
   [[nodiscard]] OpenTree* tree_of(const Layer& layer) const;
   [[nodiscard]] Block& load(Block*& slot, Extent extent, uint32_t child_count) const;
   [[nodiscard]] Block& load_branch(const Node& node) const;
-  void cache_leaf(Block*& slot, BytesView packed) const;
-  void load_leaves(Block& branch, const Search& search) const;
-  [[nodiscard]] Leaf load_leaf(const Node& node) const;
+  void cache_leaf(const Node& node, BytesView packed) const;
+  void load_leaves(const Node& parent, Block& branch, const Search& search) const;
+  [[nodiscard]] CachedLeaf load_leaf(const Node& node) const;
 
-  bool scan(const Node& node, const Search& search, const Bitmap& dead) const;
+  bool scan(const Node& node, Search& search, const Bitmap& dead) const;
+  bool scan_leaf(const Node& node, Search& search, const Bitmap& dead) const;
   // The leaf that holds the row, or the first node on the way to it that has nothing of `lifetimes`.
   [[nodiscard]] Node locate(OpenTree& tree, RowNumber row, const Lifetimes& lifetimes) const;
   // Visits the id entries from `first` on, a leaf at a time, until `visit` returns false.

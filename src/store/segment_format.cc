@@ -35,6 +35,17 @@ void unpack_leaf(BytesView packed, char* into) {
   }
 }
 
+uint32_t CachedLeaf::size_for(BytesView packed, uint32_t rows) {
+  return rows * sizeof(GridBox) + unpacked_size(packed);
+}
+
+void CachedLeaf::unpack(BytesView packed, uint32_t rows, bool history, char* into) {
+  unpack_leaf(packed, into + rows * sizeof(GridBox));
+  const CachedLeaf leaf(into, rows, history);
+  for (uint32_t index = 0; index < rows; ++index)
+    new (into + index * sizeof(GridBox)) GridBox(leaf.feature(index).box());
+}
+
 namespace {
 
 [[noreturn]] void throw_damaged(const File& file, uint64_t offset, std::string_view why) {

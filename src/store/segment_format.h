@@ -68,6 +68,27 @@ class Leaf {
   const char *limits_, *begins_, *ends_, *features_;
 };
 
+// A leaf in the block cache: first a copy of each row's box, so that a search reads only the features that it
+// finds.
+class CachedLeaf : public Leaf {
+ public:
+  CachedLeaf(const char* block, uint32_t rows, bool history)
+      : Leaf(block + rows * sizeof(GridBox), rows, history),
+        boxes_(reinterpret_cast<const GridBox*>(block), rows) {}
+
+  static uint32_t size_for(BytesView packed, uint32_t rows);
+  static void unpack(BytesView packed, uint32_t rows, bool history, char* into);
+  // Of all that comes before the features.
+  static size_t head_bytes(uint32_t rows, bool history) {
+    return rows * (sizeof(GridBox) + sizeof(uint32_t) + (history ? 2 : 1) * sizeof(Timestamp));
+  }
+
+  [[nodiscard]] std::span<const GridBox> boxes() const { return boxes_; }
+
+ private:
+  std::span<const GridBox> boxes_;
+};
+
 // On disk a leaf is packed: its bytes, as they are or as one LZ4 block, and then their plain size (4 bytes).
 // The packed bytes are shorter than that size exactly if they are compressed.
 void pack_leaf(BytesView leaf, uint32_t rows, Bytes& packed);

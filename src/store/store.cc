@@ -27,7 +27,7 @@ std::optional<Tier::Found> Tier::find(const Layer& layer, FeatureId id, Timestam
   return std::nullopt;
 }
 
-bool Tier::scan(const Layer& layer, const Search& search) const {
+bool Tier::scan(const Layer& layer, Search& search) const {
   return std::ranges::all_of(parts, [&](const Part& part) {
     return !search.reaches(part.run->summary().bounds) || part.run->scan(layer, search, part.dead);
   });
@@ -106,8 +106,8 @@ std::optional<Version> Store::find(Layer layer, FeatureId id, Timestamp at) cons
 
 void Store::scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
                  FunctionRef<bool(const Version&)> visit) const {
-  const storage::Search search{area, lifetimes, keys, visit};
-  if (impl_->live.scan(layer, search)) impl_->history.scan(layer, search);
+  storage::Search search(area, lifetimes, keys, visit);
+  if (impl_->live.scan(layer, search) && impl_->history.scan(layer, search)) search.finish();
 }
 
 const std::map<Layer, Store::LayerInfo>& Store::layers() const { return impl_->layers; }

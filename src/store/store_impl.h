@@ -20,7 +20,7 @@ struct Tier {
     Row row;
   };
   [[nodiscard]] std::optional<Found> find(const Layer& layer, FeatureId id, Timestamp at) const;
-  bool scan(const Layer& layer, const Search& search) const;
+  bool scan(const Layer& layer, Search& search) const;
 };
 
 // How far clean-up has gone.
