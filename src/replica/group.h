@@ -45,11 +45,12 @@ class Group {
   // If it is refused (Errc::moved, overloaded or disk_full) the future is already set on return, and the
   // command is in no log. Otherwise the only failure is Errc::outcome_unknown, together with follow().
   // An `urgent` command releases something, and is accepted under overload and on a nearly full disk.
+  // On a busy host any other may wait a few milliseconds for company.
   virtual Future<Status> propose(Bytes command, bool urgent = false) = 0;
   // An urgent command that nobody waits for. It may take a second, and so costs no message or sync of its
   // own.
   virtual Future<Status> propose_lazily(Bytes command) = 0;
-  virtual void hurry() = 0;  // Somebody waits for one after all. So does any later propose().
+  virtual void hurry() = 0;  // Whatever has been proposed leaves at once.
   // Succeeds if a majority still followed this leader at some time after the call; else Errc::moved.
   // Calls in one turn share one round, and nothing is written.
   virtual Future<Status> confirm() = 0;

@@ -33,6 +33,7 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
                   .disagrees = [this](HostId peer) { tell_following(peer); },
                   .vouched = [this] { vouched(); }}),
       budget(*this),
+      pacer(*this),
       snapshots(*this),
       yield_(env),
       hedge_timer_(env),
@@ -239,8 +240,7 @@ void Hub::remove(Replica& replica, Membership tombstone) {
   budget.review_soon();
 }
 
-void Hub::flush() {
-  flush_scheduled_ = false;
+void Hub::flush_replicas() {
   for (const GroupId id : std::exchange(to_flush_, {})) {
     Replica* replica = find(id);
     if (replica == nullptr) continue;
@@ -248,6 +248,13 @@ void Hub::flush() {
     replica->flush();
     schedule(*replica);
   }
+}
+
+void Hub::flush() {
+  flush_replicas();
+  pacer.release_if_due(wal.hurried());
+  flush_replicas();
+  flush_scheduled_ = false;
   wal.submit();
   if (!ticking_.empty() && !std::exchange(group_tick_scheduled_, true)) {
     group_timer_.start(kGroupTick, [this] { tick_groups(); });
@@ -289,6 +296,7 @@ void Hub::tick() {
   timer_.start(Peers::kTick, [this] { tick(); });
   if (std::exchange(survey_due_, false)) survey();
   budget.tick();
+  pacer.tick();
   update_fitness();
   peers.tick();
   snapshots.tick();

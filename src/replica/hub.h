@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replica/budget.h"
+#include "replica/pacer.h"
 #include "replica/peers.h"
 #include "replica/replica.h"
 #include "replica/replicas.h"
@@ -27,6 +28,7 @@ class Hub {
 
   void advance_soon(Replica& replica);
   void flush_soon(Replica& replica);
+  void schedule_flush();
   void survey_soon() { survey_due_ = true; }
 
   [[nodiscard]] Life life() const { return life_.life; }
@@ -49,6 +51,7 @@ class Hub {
   Wal wal;
   Peers peers;
   Budget budget;
+  Pacer pacer;
   Snapshots snapshots;
 
  private:
@@ -68,7 +71,7 @@ class Hub {
 
   void advance();
   void flush();
-  void schedule_flush();
+  void flush_replicas();
   void remove(Replica& replica, Membership tombstone);
   void schedule(Replica& replica);
   void hedge();

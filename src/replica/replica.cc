@@ -98,9 +98,15 @@ Status Replica::admit(size_t bytes, bool urgent) const {
 }
 
 Future<Status> Replica::propose(Bytes command, bool urgent) {
+  const bool paced = !urgent && command.size() < kBulkCommandBytes;
   Future<Status> done = append(std::move(command), urgent);
-  if (!done.ready()) core_.hurry();
+  if (!done.ready()) paced ? hub_.pacer.add(id_) : hurry();
   return done;
+}
+
+Future<Status> Replica::propose_lazily(Bytes command) {
+  hub_.flush_soon(*this);
+  return append(std::move(command), /*urgent=*/true);
 }
 
 void Replica::hurry() {
@@ -117,7 +123,6 @@ Future<Status> Replica::append(Bytes command, bool urgent) {
   }
   ++hub_.stats.proposals;
   proposals_.emplace_back(core_.propose(std::move(command)), done);
-  hub_.flush_soon(*this);
   return done;
 }
 

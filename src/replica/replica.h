@@ -34,9 +34,7 @@ class Replica final : public Group {
   [[nodiscard]] const Membership& members() const override { return members_; }
   [[nodiscard]] std::string trouble() const override;
   Future<Status> propose(Bytes command, bool urgent) override;
-  Future<Status> propose_lazily(Bytes command) override {
-    return append(std::move(command), /*urgent=*/true);
-  }
+  Future<Status> propose_lazily(Bytes command) override;
   void hurry() override;
   Future<Status> confirm() override;
   Future<Status> reconfigure(std::vector<HostId> voters) override;

@@ -62,6 +62,26 @@ TEST(Replicas, AWriteCostsTwoSyncsAndALazyOneAlmostNone) {
   EXPECT_LE(syncs() - before, 12);
 }
 
+TEST(Replicas, ABusyHostGathersProposalsUnlessSomebodyWaits) {
+  Cluster cluster(3, 3, 1, {});
+  ASSERT_TRUE(cluster.write());
+  cluster.env(1).looks_busy = true;
+  cluster.world.run_for(2s);
+  Group& group = *cluster.replicas(1).find(kGroup);
+  const auto syncs_for_writes = [&](bool hurried) {
+    const uint64_t before = cluster.replicas(1).stats().log_syncs;
+    for (int i = 0; i < 80; ++i) {
+      group.propose(encode(cluster.command()));
+      if (hurried) group.hurry();
+      cluster.world.run_for(2ms);
+    }
+    EXPECT_TRUE(cluster.finish(group.propose(encode(cluster.command())), 15ms));
+    return cluster.replicas(1).stats().log_syncs - before;
+  };
+  EXPECT_LE(syncs_for_writes(false), 23);
+  EXPECT_GE(syncs_for_writes(true), 60);
+}
+
 TEST(Replicas, ConfirmAsksOneFollowerAndFailsWhenCutOff) {
   Cluster cluster;
   ASSERT_TRUE(cluster.write());

@@ -38,6 +38,7 @@ class Wal {
 
   [[nodiscard]] BatchNumber open_batch() const { return open_.number; }  // The one that append() adds to.
   [[nodiscard]] BatchNumber durable() const { return durable_; }
+  [[nodiscard]] bool hurried() const { return hurried_; }
   [[nodiscard]] bool writing() const { return writing_ != nullptr; }
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
   [[nodiscard]] uint64_t backlog_bytes() const;

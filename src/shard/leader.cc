@@ -94,6 +94,7 @@ Status Leader::owns(Key key) const {
 
 Task<Status> Leader::wait_for_change(Key key, Instant until) {
   if (until <= env_.now()) co_return co_await pause(key);
+  group_.hurry();
   co_await changed_.wait_until(until);
   co_return owns(key);
 }

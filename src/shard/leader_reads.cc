@@ -71,7 +71,6 @@ bool Leader::under_ceiling(Timestamp at) {
       ceiling_asked_ = wanted;
     }
   }
-  if (at > ledger().ceiling) group_.hurry();
   return at <= ledger().ceiling;
 }
 

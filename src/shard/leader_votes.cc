@@ -184,7 +184,11 @@ Task<Result<Vote>> Leader::cast(VoteKey key, Vote vote, std::optional<Pending> p
     const Future<Status> done =
         group_.propose(encode_command(command::Accept{key.txn, vote.window, pending->part}));
     if (!done.ready()) {
-      if (pending->alone()) vote.kind = committed;
+      if (pending->alone()) {
+        vote.kind = committed;
+      } else {
+        group_.hurry();  // Its other parts are in the way of their own readers meanwhile.
+      }
       add_pending(*std::move(pending)).window = vote.window;
       CO_TRY(co_await await(done));
       co_return vote;

@@ -1,0 +1,12 @@
+// A quick look at an encoded feature from outside. Private to this folder.
+#pragma once
+
+#include "feature/feature.h"
+
+namespace varde {
+
+// True only of valid features, and of most: those with flat properties, no escapes in their text, and a small
+// geometry of short decimals. It takes any bytes that hold a header, and allocates nothing.
+bool is_plainly_valid(Feature feature);
+
+}  // namespace varde

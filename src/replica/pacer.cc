@@ -1,0 +1,52 @@
+#include "replica/pacer.h"
+
+#include "replica/hub.h"
+
+namespace varde::replica {
+namespace {
+
+constexpr Duration kLongestGap = 8ms;
+constexpr size_t kFullRound = 32;  // Its share of a round's cost is then small beside a proposal's own.
+// The gap grows from nothing to the longest between these shares of the loop's time.
+constexpr double kCalm = 0.3, kBusy = 0.8;
+
+}  // namespace
+
+Pacer::Pacer(Hub& hub)
+    : hub_(hub), ticked_at_(hub.env.now()), busy_time_(hub.env.busy_time()), timer_(hub.env) {}
+
+void Pacer::add(GroupId group) {
+  waiting_.push_back(group);
+  hub_.schedule_flush();
+}
+
+void Pacer::release_if_due(bool syncing) {
+  if (waiting_.empty()) return;
+  const Instant now = hub_.env.now();
+  const Instant due = released_at_ + (syncing ? gap_ / 2 : gap_);
+  if (now < due && waiting_.size() < kFullRound) {
+    if (std::exchange(timer_set_, true)) return;
+    return timer_.start(released_at_ + gap_ - now, [this] {
+      timer_set_ = false;
+      hub_.schedule_flush();
+    });
+  }
+  released_at_ = now;
+  timer_set_ = false;
+  timer_.cancel();
+  for (const GroupId group : waiting_) {
+    if (Replica* replica = hub_.find(group)) replica->hurry();
+  }
+  waiting_.clear();
+}
+
+void Pacer::tick() {
+  const Instant now = hub_.env.now();
+  const Duration passed = now - std::exchange(ticked_at_, now);
+  const Duration busy = hub_.env.busy_time() - busy_time_;
+  busy_time_ += busy;
+  const double share = busy * 1.0 / std::max<Duration>(passed, 1ms);
+  gap_ = std::chrono::duration_cast<Duration>(kLongestGap * std::clamp((share - kCalm) / (kBusy - kCalm), 0.0, 1.0));
+}
+
+}  // namespace varde::replica

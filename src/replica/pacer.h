@@ -1,0 +1,32 @@
+#pragma once
+
+#include "env/async.h"
+#include "raft/types.h"
+
+namespace varde::replica {
+
+class Hub;
+
+// Chooses when the proposals of all a host's groups leave. A round of replication costs two syncs and two
+// packets however much it carries, so a host that is short of CPU spaces its rounds out, and one that has
+// time to spare sends each proposal at once. This affects time only.
+class Pacer {
+ public:
+  explicit Pacer(Hub& hub);
+
+  void add(GroupId group);  // It has a new proposal, and is hurried when the round leaves.
+  // At the end of a turn. A round leaves early if the log is about to be synced anyway.
+  void release_if_due(bool syncing);
+  void tick();
+
+ private:
+  Hub& hub_;
+  std::vector<GroupId> waiting_;  // One for each proposal.
+  Duration gap_{};
+  Instant released_at_, ticked_at_;
+  Duration busy_time_;
+  Timer timer_;
+  bool timer_set_ = false;
+};
+
+}  // namespace varde::replica
