@@ -3,12 +3,14 @@
 // struct changes the format, and the version of the file or connection that carries it must rise.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <boost/pfr/core.hpp>
 #include <cstring>
 #include <memory>
 #include <optional>
 #include <variant>
+#include <vector>
 
 #include "base/result.h"
 #include "base/types.h"
@@ -32,6 +34,8 @@ struct Element<T> {
 };
 }  // namespace codec
 
+inline size_t varint_size(uint64_t value) { return (std::bit_width(value | 1) * 9 + 64) / 64; }
+
 inline void put_varint(Bytes& out, uint64_t value) {
   for (; value >= 0x80; value >>= 7) out.push_back(static_cast<char>(value | 0x80));
   out.push_back(static_cast<char>(value));
@@ -50,32 +54,69 @@ T load_fixed(const char* from) {
   return value;
 }
 
+namespace codec {
+// A value is walked twice, to count its bytes and then to write them, so its buffer grows only once.
+struct Counter {
+  size_t size = 0;
+  void varint(uint64_t value) { size += varint_size(value); }
+  void bytes(const void* /*start*/, size_t count) { size += count; }
+};
+struct Writer {
+  char* next;
+  void varint(uint64_t value) {
+    char* at = next;
+    for (; value >= 0x80; value >>= 7) *at++ = static_cast<char>(value | 0x80);
+    *at = static_cast<char>(value);
+    next = at + 1;
+  }
+  void bytes(const void* start, size_t count) {
+    next = std::copy_n(static_cast<const char*>(start), count, next);
+  }
+};
+
+template <class Out, class T>
+void walk(Out& out, const T& value) {
+  if constexpr (std::is_floating_point_v<T> || std::is_same_v<T, Timestamp>) {
+    out.bytes(&value, sizeof value);
+  } else if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+    out.varint(static_cast<uint64_t>(value));
+  } else if constexpr (kIs<T, std::chrono::duration>) {
+    walk(out, value.count());
+  } else if constexpr (std::is_same_v<T, Bytes> || std::is_same_v<T, BytesView>) {
+    out.varint(value.size());
+    out.bytes(value.data(), value.size());
+  } else if constexpr (kIs<T, std::optional> || kIs<T, std::shared_ptr>) {
+    out.varint(value ? 1 : 0);
+    if (value) walk(out, *value);
+  } else if constexpr (kIs<T, std::variant>) {
+    out.varint(value.index());
+    std::visit([&](const auto& held) { walk(out, held); }, value);
+  } else if constexpr (kIs<T, std::pair>) {
+    walk(out, value.first);
+    walk(out, value.second);
+  } else if constexpr (requires { value.begin() == value.end(); }) {
+    out.varint(value.size());
+    for (const auto& element : value) walk(out, element);
+  } else if constexpr (!std::is_empty_v<T>) {
+    boost::pfr::for_each_field(value, [&](const auto& field) { walk(out, field); });
+  }
+}
+}  // namespace codec
+
+template <class T>
+size_t encoded_size(const T& value) {
+  codec::Counter counter;
+  codec::walk(counter, value);
+  return counter.size;
+}
+
+// The value must not point into `out`.
 template <class T>
 void encode_to(Bytes& out, const T& value) {
-  if constexpr (std::is_floating_point_v<T> || std::is_same_v<T, Timestamp>) {
-    put_fixed(out, value);
-  } else if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
-    put_varint(out, static_cast<uint64_t>(value));
-  } else if constexpr (codec::kIs<T, std::chrono::duration>) {
-    encode_to(out, value.count());
-  } else if constexpr (std::is_same_v<T, Bytes> || std::is_same_v<T, BytesView>) {
-    put_varint(out, value.size());
-    out.append(value);
-  } else if constexpr (codec::kIs<T, std::optional> || codec::kIs<T, std::shared_ptr>) {
-    out.push_back(value ? 1 : 0);
-    if (value) encode_to(out, *value);
-  } else if constexpr (codec::kIs<T, std::variant>) {
-    put_varint(out, value.index());
-    std::visit([&](const auto& held) { encode_to(out, held); }, value);
-  } else if constexpr (codec::kIs<T, std::pair>) {
-    encode_to(out, value.first);
-    encode_to(out, value.second);
-  } else if constexpr (requires { value.begin() == value.end(); }) {
-    put_varint(out, value.size());
-    for (const auto& element : value) encode_to(out, element);
-  } else if constexpr (!std::is_empty_v<T>) {
-    boost::pfr::for_each_field(value, [&](const auto& field) { encode_to(out, field); });
-  }
+  const size_t start = out.size();
+  out.resize(start + encoded_size(value));
+  codec::Writer writer{out.data() + start};
+  codec::walk(writer, value);
 }
 
 // Reads values from the front of some bytes. After a malformed one, ok() is false and the rest are junk.
@@ -89,12 +130,15 @@ class Decoder {
 
   uint64_t varint() {
     uint64_t value = 0;
-    for (int shift = 0; shift < 64 && !rest_.empty(); shift += 7) {
-      const auto byte = static_cast<uint8_t>(rest_.front());
-      rest_.remove_prefix(1);
-      value |= static_cast<uint64_t>(byte & 0x7f) << shift;
-      if (byte < 0x80) return value;
+    const size_t most = std::min(rest_.size(), kLongestVarint);
+    for (size_t at = 0; at < most; ++at) {
+      const auto byte = static_cast<uint8_t>(rest_[at]);
+      value |= static_cast<uint64_t>(byte & 0x7f) << (7 * at);
+      if (byte >= 0x80) continue;
+      rest_.remove_prefix(at + 1);
+      return value;
     }
+    rest_.remove_prefix(most);
     ok_ = false;
     return 0;
   }
@@ -128,7 +172,7 @@ class Decoder {
       value = take(varint());
     } else if constexpr (codec::kIs<T, std::optional>) {
       value.reset();
-      if (varint() != 0) value = read<typename T::value_type>();
+      if (varint() != 0) read(value.emplace(typename T::value_type{}));
     } else if constexpr (codec::kIs<T, std::shared_ptr>) {
       value.reset();
       if (varint() != 0)
@@ -142,6 +186,11 @@ class Decoder {
     } else if constexpr (requires { value.fill({}); }) {
       if (varint() != value.size()) ok_ = false;
       for (auto& element : value) read(element);
+    } else if constexpr (codec::kIs<T, std::vector>) {
+      value.clear();
+      uint64_t left = varint();
+      value.reserve(std::min({left, rest_.size(), kMostReserved}));
+      for (; left > 0 && ok_; --left) read(value.emplace_back());
     } else if constexpr (requires { value.begin() == value.end(); }) {
       value.clear();
       for (uint64_t left = varint(); left > 0 && ok_; --left) {
@@ -153,6 +202,9 @@ class Decoder {
   }
 
  private:
+  static constexpr size_t kLongestVarint = 10;
+  static constexpr size_t kMostReserved = 8192;  // Elements, on the word of a length that may be false.
+
   template <size_t Index, class Variant>
   void read_alternative(Variant& value, uint64_t index) {
     if constexpr (Index == std::variant_size_v<Variant>) {
