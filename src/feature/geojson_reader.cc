@@ -5,6 +5,7 @@
 #include "feature/json.h"
 #include "feature/layout.h"
 #include "feature/packed_geometry.h"
+#include "feature/plain.h"
 
 namespace varde {
 namespace {
@@ -286,6 +287,7 @@ Result<Feature> Feature::validate(BytesView bytes) {
   if ((layout::flags(feature) & (layout::kVersionMask | layout::kNote | layout::kStub)) != layout::kVersion) {
     return fail(Errc::invalid, "the bytes are not a feature in encoding version 1");
   }
+  if (is_plainly_valid(feature)) return feature;
   const layout::Sections given = layout::split(feature);
   const Bytes fresh =
       TRY(make_feature(TRY(packed::unpack(given.shape.geometry)), given.properties, given.client_id));

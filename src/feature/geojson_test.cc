@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "feature/layout.h"
+#include "feature/packed_geometry.h"
+#include "feature/plain.h"
 #include "feature/samples.h"
 
 namespace varde {
@@ -119,6 +122,44 @@ TEST(Validate, AcceptsOnlyWhatWouldBeEncodedSo) {
     EXPECT_FALSE(Feature::validate(changed)) << at;
   }
   EXPECT_FALSE(Feature::validate(make_note({}, {}, "x")));
+}
+
+bool comes_back_when_made_afresh(Feature feature) {
+  const layout::Sections given = layout::split(feature);
+  const Result<Geometry> geometry = packed::unpack(given.shape.geometry);
+  if (!geometry) return false;
+  const Result<Bytes> fresh = make_feature(*geometry, given.properties, given.client_id);
+  return fresh && with_id(Feature(*fresh), given.id, Feature(*fresh).client_id()) == feature.bytes();
+}
+
+TEST(Validate, TheQuickLookAcceptsNothingThatTheFullCheckRefuses) {
+  constexpr std::string_view kTelling = "\"\\,:{}-+.e01239 \x80\xc3\n";
+  samples::Shapes shapes{Random(1)};
+  Random& random = shapes.random;
+  int whole = 0, damaged = 0;
+  for (int i = 0; i < 4000; ++i) {
+    shapes.steps_per_unit = std::pow(10, random.below(16));
+    shapes.origin = random.chance(0.5) ? 0 : std::pow(10, random.below(16));
+    Geometry geometry = shapes.any();
+    if (random.chance(0.3)) for_each_vertex(geometry, [&](Vertex& vertex) { vertex.z = -vertex.x; });
+    const Bytes good = *make_feature(geometry, R"({"a":-10,"b":"Øy","c":0.5,"d":true,"e":0,"f":1e+21})",
+                                     random.chance(0.5) ? "10" : R"("x")");
+    if (!is_plainly_valid(Feature(good))) continue;
+    ++whole;
+    for (int attempt = 0; attempt < 500; ++attempt) {
+      Bytes bytes = good;
+      for (uint64_t edits = 1 + random.below(2); edits > 0; --edits) {
+        char& byte = bytes[sizeof(FeatureId) + random.below(bytes.size() - sizeof(FeatureId))];
+        byte = random.chance(0.5) ? kTelling[random.below(kTelling.size())]
+                                  : static_cast<char>(byte ^ 1 << random.below(8));
+      }
+      if (!is_plainly_valid(Feature(bytes))) continue;
+      ++damaged;
+      ASSERT_TRUE(comes_back_when_made_afresh(Feature(bytes))) << testing::PrintToString(bytes);
+    }
+  }
+  EXPECT_GT(whole, 500);
+  EXPECT_GT(damaged, 5000);
 }
 
 TEST(Ids, SurviveTextAndPlaceAFeatureWithoutGeometry) {

@@ -26,6 +26,8 @@ inline double to_double(int64_t number, Scale scale) {
   return scale == kRaw ? std::bit_cast<double>(number) : kNoZ;
 }
 
+inline uint64_t from_zigzag(uint64_t zigzag) { return (zigzag >> 1) ^ -(zigzag & 1); }
+
 struct Scales {
   Scale xy = 0, z = kAbsent;
 };
@@ -92,7 +94,7 @@ void for_each_number(const Run& run, Scales scales, Visit&& visit) {
         zigzag |= static_cast<uint64_t>(byte & 0x7f) << shift;
         if (byte < 0x80) break;
       }
-      number += (zigzag >> 1) ^ -(zigzag & 1);
+      number += from_zigzag(zigzag);
     } else if (scale == kRaw) {
       number = load_fixed<uint64_t>(at);
       at += sizeof number;

@@ -4,6 +4,7 @@
 
 #include <boost/container/static_vector.hpp>
 #include <charconv>
+#include <cmath>
 
 #include "feature/json.h"
 #include "feature/layout.h"
