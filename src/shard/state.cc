@@ -108,11 +108,11 @@ void ShardState::commit(const Part& part, Timestamp at) {
   for (const RowWrite& write : part.writes) {
     fold(write.row);
     if (!write.image) {
-      store_->erase(write.row.layer, write.row.id, at);
+      store_->erase(write.row.layer, write.row.id, at, write.version);
     } else if (write.expect == RowWrite::Expect::new_id) {
       store_->insert(write.row.layer, Feature(*write.image), at);
     } else {
-      store_->put(write.row.layer, Feature(*write.image), at);
+      store_->put(write.row.layer, Feature(*write.image), at, write.version);
     }
   }
   if (!part.landing) return;

@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t kSmallestChunk = 512, kLargestChunk = size_t{256} << 10;
 constexpr size_t kIndexBytesPerRow =
-    112;  // Its slot, pointer, id entry and, if searched, part of a tree node.
+    124;  // Its slot, pointer, id entry and, if searched, part of a tree node.
 constexpr size_t kBytesPerTable = 512;
 constexpr size_t kFewRows = 32;  // Quicker to look through than to index.
 constexpr size_t kRowsIndexedPerScan = 1024;
@@ -39,15 +39,14 @@ void Memtable::add(const Layer& layer, const Version& version) {
   const BytesView bytes = version.feature.bytes();
   const FeatureId id = version.feature.id();
   const RowNumber row = summary_.rows++;
-  const Header header{version.begin, version.end, static_cast<uint32_t>(bytes.size()),
-                      std::exchange(table.newest.try_emplace(id, kNoRow).first->second, row)};
+  const Header header{version.begin, version.end, static_cast<uint32_t>(bytes.size())};
   char* stored = allocate(sizeof header + bytes.size());
   std::memcpy(stored, &header, sizeof header);
   std::ranges::copy(bytes, stored + sizeof header);
   rows_.push_back(stored);
 
   const Bounds bounds = Bounds::of(version);
-  table.slots.push_back({bounds.box, id.home, row});
+  table.slots.push_back({bounds.box, id, row});
   table.bounds.add(bounds);
   summary_.add(layer, bounds);
   summary_.bytes += sizeof header + bytes.size() + kIndexBytesPerRow + (is_new ? kBytesPerTable : 0);
@@ -114,16 +113,24 @@ bool Memtable::scan(const Layer& layer, Search& search, const Bitmap& dead) cons
          std::ranges::all_of(std::span(table->slots).subspan(table->indexed), offer_slot) && visit_batch();
 }
 
+void Memtable::index_ids(const Table& table) {
+  for (auto slot = static_cast<uint32_t>(table.previous.size()); slot < table.slots.size(); ++slot) {
+    uint32_t& newest = table.newest.try_emplace(table.slots[slot].id, kNoSlot).first->second;
+    table.previous.push_back(std::exchange(newest, slot));
+  }
+}
+
 std::optional<Row> Memtable::find(const Layer& layer, FeatureId id, Timestamp at, const Bitmap& dead) const {
   const Table* table = table_of(layer);
   if (table == nullptr) return std::nullopt;
+  index_ids(*table);
   const auto newest = table->newest.find(id);
   if (newest == table->newest.end()) return std::nullopt;
-  for (RowNumber row = newest->second; row != kNoRow;) {
+  for (uint32_t slot = newest->second; slot != kNoSlot; slot = table->previous[slot]) {
+    const RowNumber row = table->slots[slot].row;
     const auto header = load_fixed<Header>(rows_[row]);
     if (header.begin <= at && at < header.end && !dead.contains(row)) return Row{row, read(row)};
     if (!summary_.history) break;  // A live row's predecessors are all dead.
-    row = header.previous;
   }
   return std::nullopt;
 }
@@ -174,7 +181,7 @@ void Memtable::find_residents(std::span<Side> sides, const Bitmap& dead) const {
     for (const Slot& slot : table.slots) {
       if (dead.contains(slot.row)) continue;
       for (Side& side : sides) {
-        if (side.keys.contains(slot.home) ||
+        if (side.keys.contains(slot.id.home) ||
             (side.overlap(slot.box) != Side::Overlap::none && read(slot.row).feature.resides_in(side.keys))) {
           side.residents.add(slot.row);
         }

@@ -8,7 +8,8 @@
 namespace varde::storage {
 
 // The run that takes a store's new versions. Searches build its R-trees, a bounded piece each, and look
-// through the remainder row by row; so followers and bulk loads never pay for a tree that nobody reads.
+// through the remainder row by row, and look-ups build its indexes of ids. So followers and bulk loads never
+// pay for an index that nobody reads.
 class Memtable final : public Run {
  public:
   explicit Memtable(bool history) { summary_.history = history; }
@@ -30,17 +31,16 @@ class Memtable final : public Run {
   void find_residents(std::span<Side> sides, const Bitmap& dead) const override;
 
  private:
-  static constexpr RowNumber kNoRow = UINT32_MAX;
+  static constexpr uint32_t kNoSlot = UINT32_MAX;
 
   // In the arena, just before the feature.
   struct Header {
     Timestamp begin, end;
     uint32_t size;
-    RowNumber previous;  // With the same layer and id.
   };
   struct Slot {
     GridBox box;
-    Key home;
+    FeatureId id;
     RowNumber row;
   };
   struct IdHash {
@@ -49,13 +49,16 @@ class Memtable final : public Run {
   struct Table {
     Bounds bounds;
     std::vector<Slot> slots;
-    boost::unordered_flat_map<FeatureId, RowNumber, IdHash> newest;
     mutable RTree tree;
     mutable size_t indexed = 0;  // This many of the slots have been offered to the tree.
+    // The slots with one id form a chain, newest first. It covers as many slots as `previous` is long.
+    mutable boost::unordered_flat_map<FeatureId, uint32_t, IdHash> newest;
+    mutable std::vector<uint32_t> previous;
   };
 
   [[nodiscard]] const Table* table_of(const Layer& layer) const;
   char* allocate(size_t size);
+  static void index_ids(const Table& table);
   void index_some(const Table& table, const Bitmap& dead) const;
 
   std::map<Layer, Table> tables_;

@@ -77,13 +77,15 @@ void Store::Impl::recount() {
 Store::Store(StoreContext context) : impl_(std::make_shared<Impl>(std::move(context))) {}
 Store::~Store() = default;
 
-void Store::put(Layer layer, Feature feature, Timestamp at) {
-  erase(layer, feature.id(), at);
+void Store::put(Layer layer, Feature feature, Timestamp at, Timestamp guess) {
+  erase(layer, feature.id(), at, guess);
   insert(layer, feature, at);
 }
 
-void Store::erase(Layer layer, FeatureId id, Timestamp at) {
-  if (const auto found = impl_->live.find(layer, id, kLatest)) impl_->end(layer, *found, at);
+void Store::erase(Layer layer, FeatureId id, Timestamp at, Timestamp guess) {
+  auto found = guess == kNever ? std::nullopt : impl_->live.find(layer, id, guess);
+  if (!found) found = impl_->live.find(layer, id, kLatest);
+  if (found) impl_->end(layer, *found, at);
 }
 
 void Store::insert(Layer layer, Feature feature, Timestamp at) { impl_->add(layer, {feature, at, kForever}); }

@@ -99,8 +99,9 @@ class Store {
   ~Store();
 
   // Both end the id's live version, if there is one, at `at`. Timestamps rise for each id, but not overall.
-  void put(Layer layer, Feature feature, Timestamp at);
-  void erase(Layer layer, FeatureId id, Timestamp at);
+  // `guess` is when that version may have begun. If it is right, no newer file is looked in.
+  void put(Layer layer, Feature feature, Timestamp at, Timestamp guess = kNever);
+  void erase(Layer layer, FeatureId id, Timestamp at, Timestamp guess = kNever);
   // put() for an id that the caller knows has no live version here. Skips the lookup.
   void insert(Layer layer, Feature feature, Timestamp at);
   // Removes every layer of a workspace, and leaves no history.
