@@ -112,8 +112,8 @@ class PlainGeometry {
     if (!x_.exact() || !y_.exact() || (xy > 0 && !x_.needs_its_decimals && !y_.needs_its_decimals))
       return std::nullopt;
     if (z != packed::kAbsent && (!z_.exact() || (z > 0 && !z_.needs_its_decimals))) return std::nullopt;
-    return Box{packed::to_double(x_.least, xy), packed::to_double(y_.least, xy), packed::to_double(x_.most, xy),
-               packed::to_double(y_.most, xy)};
+    return Box{packed::to_double(x_.least, xy), packed::to_double(y_.least, xy),
+               packed::to_double(x_.most, xy), packed::to_double(y_.most, xy)};
   }
 
  private:
@@ -169,8 +169,8 @@ bool is_plainly_valid(Feature feature) {
   const auto [id, client_id, properties, shape] = layout::split(feature);
   const std::optional<Box> envelope = PlainGeometry(shape.geometry).envelope();
   return envelope && to_grid(*envelope) == feature.box() && !Cover::pays_off(feature.box()) &&
-         feature.bytes().size() ==
-             layout::kHeaderBytes + encoded_size(client_id) + encoded_size(properties) + shape.geometry.size() &&
+         feature.bytes().size() == layout::kHeaderBytes + encoded_size(client_id) + encoded_size(properties) +
+                                       shape.geometry.size() &&
          PlainJson(properties).is_properties() && (client_id.empty() || PlainJson(client_id).is_client_id());
 }
 

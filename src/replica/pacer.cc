@@ -46,7 +46,8 @@ void Pacer::tick() {
   const Duration busy = hub_.env.busy_time() - busy_time_;
   busy_time_ += busy;
   const double share = busy * 1.0 / std::max<Duration>(passed, 1ms);
-  gap_ = std::chrono::duration_cast<Duration>(kLongestGap * std::clamp((share - kCalm) / (kBusy - kCalm), 0.0, 1.0));
+  gap_ = std::chrono::duration_cast<Duration>(kLongestGap *
+                                              std::clamp((share - kCalm) / (kBusy - kCalm), 0.0, 1.0));
 }
 
 }  // namespace varde::replica
