@@ -1,4 +1,4 @@
-"""Real processes under `varde check` while they are killed, paused and robbed of their disks.
+"""Real processes under `varde check` while they are killed, paused, cut off and robbed of their disks.
 
 FAULT_SECONDS lengthens each run, and FAULT_SEED chooses other faults.
 """
@@ -14,18 +14,23 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from itertools import permutations
 from pathlib import Path
+from typing import Generic, Self, TypeVar
 
 import pytest
 from cluster import VARDE, Cluster, Node, varde
+from machines import Machine, Machines, machines, repeated_in_namespaces
 
 SECONDS = float(os.environ.get("FAULT_SECONDS", "20"))
 SEED = int(os.environ.get("FAULT_SEED", "1"))
 WINDOW = "10s"
 
+N = TypeVar("N", Node, Machine)
+
 
 @contextmanager
-def checked(cluster: Cluster, folder: Path, *options: str) -> Iterator[list[str]]:
+def checked(cluster: Cluster | Machines, folder: Path, *options: str) -> Iterator[list[str]]:
     """Two client processes work throughout the block, and their merged history is checked after it.
 
     The block may add arguments for that check to the list.
@@ -53,16 +58,14 @@ def checked(cluster: Cluster, folder: Path, *options: str) -> Iterator[list[str]
     assert " 0 commits" not in verdict
 
 
-class Nemesis:
-    """Each method is one fault, from its start to its end. Only one node ever loses data."""
+class Troublemaker(Generic[N]):
+    """Each method of a subclass is one fault, from its start to its end."""
 
-    def __init__(self, cluster: Cluster, folder: Path) -> None:
-        self.cluster = cluster
-        self.random = random.Random(SEED)
-        self.unlucky = self.random.choice(cluster.nodes)
-        self.backup = folder / "backup"
+    def __init__(self, nodes: list[N], seed: int = SEED) -> None:
+        self.nodes: list[N] = nodes
+        self.random = random.Random(seed)
 
-    def rage(self, faults: list[Callable[["Nemesis"], None]]) -> None:
+    def rage(self, faults: list[Callable[[Self], None]]) -> None:
         end = time.monotonic() + SECONDS
         while time.monotonic() < end:
             for fault in self.random.sample(faults, len(faults)):
@@ -72,27 +75,36 @@ class Nemesis:
     def wait(self) -> None:
         time.sleep(self.random.uniform(0.1, 2.5))
 
-    def outage(self, nodes: list[Node], begin: Callable[[Node], None], end: Callable[[Node], None]) -> None:
+    def outage(self, nodes: list[N], begin: Callable[[N], None], end: Callable[[N], None]) -> None:
         for node in nodes:
             begin(node)
         self.wait()
         for node in nodes:
             end(node)
 
-    def some_nodes(self) -> list[Node]:
-        return self.random.sample(self.cluster.nodes, self.random.choice([1, 1, 2]))
+    def some_nodes(self) -> list[N]:
+        return self.random.sample(self.nodes, self.random.choice([1, 1, 2]))
+
+
+class Nemesis(Troublemaker[Node]):
+    """Only one node ever loses data."""
+
+    def __init__(self, cluster: Cluster, folder: Path) -> None:
+        super().__init__(cluster.nodes)
+        self.unlucky = self.random.choice(cluster.nodes)
+        self.backup = folder / "backup"
 
     def kill(self) -> None:
         self.outage(self.some_nodes(), Node.kill, Node.start)
 
     def kill_all(self) -> None:
-        self.outage(self.cluster.nodes, Node.kill, Node.start)
+        self.outage(self.nodes, Node.kill, Node.start)
 
     def pause(self) -> None:
         self.outage(self.some_nodes(), Node.pause, Node.resume)
 
     def planned_stop(self) -> None:
-        self.outage([self.random.choice(self.cluster.nodes)], Node.stop, Node.start)
+        self.outage([self.random.choice(self.nodes)], Node.stop, Node.start)
 
     def wipe(self) -> None:
         self.outage([self.unlucky], Node.wipe, Node.start)
@@ -117,6 +129,35 @@ class Nemesis:
         self.unlucky.start()
 
 
+class MachineNemesis(Troublemaker[Machine]):
+    def pause(self) -> None:
+        self.outage(self.some_nodes(), Machine.pause, Machine.resume)
+
+    def vanish(self) -> None:
+        self.outage(self.some_nodes(), Machine.vanish, Machine.reappear)
+
+    def fill_disks(self) -> None:
+        self.outage(self.some_nodes(), Machine.fill_disk, Machine.free_disk)
+
+    def jump_clocks(self) -> None:
+        for node in self.some_nodes():
+            node.set_clock(self.random.uniform(-1, 1) * self.random.choice([1, 100, 86400]))
+
+    def partition(self) -> None:
+        side = self.some_nodes()
+        self.cut([(a, b) for a in self.nodes for b in self.nodes if (a in side) != (b in side)])
+
+    def cut_some_links(self) -> None:
+        self.cut(self.random.sample(list(permutations(self.nodes, 2)), len(self.nodes)))
+
+    def cut(self, links: list[tuple[Machine, Machine]]) -> None:
+        for receiver, sender in links:
+            receiver.ignore(sender)
+        time.sleep(self.random.choice([0.5, 2, 4, 15]))
+        for node in self.nodes:
+            node.listen()
+
+
 @pytest.mark.parametrize(
     ("nodes", "faults"),
     [
@@ -128,6 +169,23 @@ def test_promises_hold_under_faults(make_cluster, tmp_path, nodes, faults):
     cluster = make_cluster(nodes=nodes, shard_features=100, recent_window=WINDOW)
     with checked(cluster, tmp_path):
         Nemesis(cluster, tmp_path).rage(faults)
+
+
+def test_promises_hold_on_machines_with_bad_networks_disks_and_clocks(request, tmp_path):
+    if repeated_in_namespaces(f"{request.path}::{request.node.name}", tmp_path):
+        return
+    kinds = [
+        [MachineNemesis.partition, MachineNemesis.cut_some_links],
+        [MachineNemesis.vanish, MachineNemesis.pause, MachineNemesis.fill_disks],
+        [MachineNemesis.jump_clocks],
+    ]
+    with (
+        machines(tmp_path, 5, "--shard-features=100", f"--recent-window={WINDOW}") as cluster,
+        checked(cluster, tmp_path, "--fixers=40"),
+        ThreadPoolExecutor() as pool,
+    ):
+        nemeses = [MachineNemesis(cluster.nodes, 3 * SEED + index) for index in range(len(kinds))]
+        list(pool.map(MachineNemesis.rage, nemeses, kinds))
 
 
 def test_a_backup_taken_under_faults_restores_one_snapshot(make_cluster, tmp_path):
