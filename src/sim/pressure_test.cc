@@ -105,7 +105,7 @@ TEST(Transaction, OfSmallPatchesToHugeFeaturesIsTooLarge) {
   EXPECT_EQ(stage.commit(1, {patches[0], patches[1]}).status, 200);
 }
 
-TEST(Search, ThatRejectsMostOfAShardLetsOthersIn) {
+TEST(Search, ThatExaminesManyRowsLetsOthersIn) {
   Stage stage({.nodes = 1});
   for (int32_t x = 0; x < 6; ++x) {
     for (int32_t y = 0; y < 6; ++y) {
@@ -114,14 +114,15 @@ TEST(Search, ThatRejectsMostOfAShardLetsOthersIn) {
       ASSERT_EQ(stage.commit(1, houses).status, 200);
     }
   }
-  const auto turns_of = [&](const std::string& filter, size_t expected) {
+  const auto turns_of = [&](int place, const std::string& filter, size_t expected) {
     const uint64_t before = stage.world.events();
-    EXPECT_THAT(stage.search(1, town(0), filter).document.features, SizeIs(expected));
+    EXPECT_THAT(stage.search(1, town(place), filter).document.features, SizeIs(expected));
     return stage.world.events() - before;
   };
-  turns_of("", 10'000);
-  const uint64_t at_once = turns_of("", 10'000);
-  EXPECT_GE(turns_of("&filter=a%3D7", 36), at_once + 4);
+  turns_of(1, "", 0);
+  const uint64_t at_once = turns_of(1, "", 0);
+  EXPECT_GE(turns_of(0, "", 10'000), at_once + 20);
+  EXPECT_GE(turns_of(0, "&filter=a%3D7", 36), at_once + 20);
 }
 
 TEST(Searches, OfTheWholeMapShareTheirRounds) {
