@@ -31,6 +31,10 @@ def update(collection: str, feature_id: Json, **properties: Json) -> Json:
     return {"op": "update", "collection": collection, "id": feature_id, "patch": {"properties": properties}}
 
 
+def move(collection: str, feature_id: Json, x: float, y: float) -> Json:
+    return {**update(collection, feature_id), "patch": {"geometry": point(x, y)["geometry"]}}
+
+
 def delete(collection: str, feature_id: Json) -> Json:
     return {"op": "delete", "collection": collection, "id": feature_id}
 

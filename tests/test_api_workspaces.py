@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from cluster import wait_until
-from service import Service, delete, insert, line, next_link, point, update
+from service import Service, delete, insert, line, next_link, move, point, update
 
 
 def listed(live):
@@ -155,6 +155,33 @@ def test_hold_makes_only_clashing_writes_wait(live, roads, ending):
             edit.call("DELETE", "/hold", 204)
         made = fix.result()["ids"]
     assert [clash["id"] for clash in edit.post("/commit", status=409)["conflicts"]] == made
+
+
+def test_hold_stops_a_merge_only_if_it_would_alter_a_search(live, roads):
+    [road] = live.add(roads, point(5, 5, lanes=1))
+    edit = live.workspace()
+    edit.commit(move(roads, road, 1, 1))
+    assert edit.ids(roads, bbox="0,0,2,2", properties="lanes") == [road]
+    edit.post("/hold")
+    live.commit(update(roads, road, name="unread"))
+    with ThreadPoolExecutor(1) as pool:
+        fix = pool.submit(Service(live.url).commit, update(roads, road, lanes=2))
+        assert not wait([fix], 0.5).done
+        assert edit.post("/commit")["commit"] < fix.result()["commit"]
+
+
+def test_hold_stops_a_write_that_was_waiting_for_another(live, roads):
+    first, second = live.workspace(), live.workspace()
+    for edit in (first, second):
+        edit.search(roads, bbox="0,0,2,2")
+    first.post("/hold")
+    with ThreadPoolExecutor(1) as pool:
+        fix = pool.submit(Service(live.url).commit, insert(roads, point(1, 1)))
+        assert not wait([fix], 0.5).done
+        second.post("/hold")
+        first.call("DELETE", "/hold", 204)
+        assert not wait([fix], 0.3).done
+        assert second.post("/commit")["commit"] < fix.result()["commit"]
 
 
 def test_repeated_holds_cannot_starve_a_fix(live, roads):

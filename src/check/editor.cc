@@ -5,17 +5,6 @@
 #include "check/draw.h"
 
 namespace varde::check {
-namespace {
-
-bool only_other_fields_changed(const Edit& edit, const Ref& ref, const Clash& clash) {
-  const auto patches_it = [&](const Edit::Step& step) {
-    return std::holds_alternative<Write>(step) && std::get<Write>(step).ref == ref;
-  };
-  return clash.base && clash.mine && clash.theirs && std::ranges::any_of(edit.steps, patches_it) &&
-         (clash.base->differences(*clash.mine) & clash.base->differences(*clash.theirs)) == 0;
-}
-
-}  // namespace
 
 std::string Editor::path(std::string_view rest) const {
   return fmt::format("/workspaces/{}{}", open_.edit.id, rest);
@@ -114,22 +103,6 @@ Task<> Editor::note_base_before(size_t step) {
                            Edit::Rebase{.base = *base});
 }
 
-// A hold lets through a write that was under way when it was taken, and a change to the other fields of a
-// feature that the workspace has patched.
-Task<bool> Editor::hold_may_miss(Reply refusal, Duration taken) {
-  co_await user_.recorder().gateway.sleep(11s);  // Until such a write is in the history.
-  const auto was_under_way = [&](const Ref& ref) {
-    return std::ranges::any_of(user_.recorder().history.transactions, [&](const Transaction& fix) {
-      return fix.call.sent <= taken && fix.call.answered >= taken &&
-             std::ranges::count(fix.writes, ref, &Write::ref) > 0;
-    });
-  };
-  co_return std::ranges::all_of(refusal.document.conflicts, [&](const auto& conflict) {
-    return was_under_way(conflict.first) ||
-           only_other_fields_changed(open_.edit, conflict.first, conflict.second);
-  });
-}
-
 Task<bool> Editor::drop_dependencies() {
   if (open_.stragglers) co_return true;
   const Reply reply = co_await user_.ask({"DELETE", path("/dependencies")}, {200, 204});
@@ -195,13 +168,11 @@ Task<bool> Editor::rebase(std::optional<Reply> refusal) {
 Task<> Editor::land() {
   Random& random = user_.random();
   Recorder& recorder = user_.recorder();
-  int refusals_under_hold = 0;
   for (int tries = 0; tries < 5 && !recorder.stopping; ++tries) {
-    Duration held_from{}, held_until = kLongAgo;
-    if (random.chance(tries == 0 ? 0.2 : refusals_under_hold == 0 ? 0.6 : 1)) {
+    Duration held_until = kLongAgo;
+    if (random.chance(tries == 0 ? 0.2 : 0.6)) {
       const Reply hold = co_await user_.ask(post(path("/hold")), {200, 409, 422});
       if (hold.status == 200 && !hold.in_doubt) {
-        held_from = hold.call.answered;
         held_until = hold.last_sent + std::chrono::duration_cast<Duration>(hold.document.seconds * 1s);
       }
       const size_t steps = open_.edit.steps.size();
@@ -232,8 +203,7 @@ Task<> Editor::land() {
     }
     if (reply.in_doubt) co_return doubts_.push_back(std::move(open_.edit));
     if (reply.status == 0 || raced) co_return;
-    if (recorder.options.calm && recorder.options.editors == 1 && reply.call.answered < held_until &&
-        (++refusals_under_hold == 3 || !co_await hold_may_miss(reply, held_from))) {
+    if (recorder.options.calm && recorder.options.editors == 1 && reply.call.answered < held_until) {
       user_.complain("hold", fmt::format("{} was held and rebased, and got {}", path(), reply.response.body));
     }
     // Before it met the clash, the commit may have moved the base past changes that merge.

@@ -26,7 +26,6 @@ class Editor {
   Task<> land();
   Task<> write_as_colleague();
   Task<> note_base_before(size_t step);
-  Task<bool> hold_may_miss(Reply refusal, Duration taken);
 
   [[nodiscard]] std::string path(std::string_view rest = {}) const;
 

@@ -37,18 +37,15 @@ Result<bool> alters_a_search(std::span<const Predicate> searches, CollectionId c
                              const Lookup& theirs) {
   if (!mine.base || !mine.image || !theirs.base)
     return Error{Errc::history_gone, "that upTo is too old: list the conflicts again"};
-  Edit edit = decode_trusted<Edit>(mine.edit->feature().payload());
-  edit.earlier.emplace_back(edit.fields, mine.image->bytes);
-  return std::ranges::any_of(edit.earlier, [&](const auto& state) {
-    const auto& [fields, image] = state;
-    const Bytes seen = lay_over(mine.base->feature(), Feature(image), fields);
-    const Bytes merged = lay_over(theirs.base->feature(), Feature(image), fields);
-    const GridBox near = Feature(seen).box().merged(Feature(merged).box());
+  const auto alters = [&](Feature seen, Feature merged) {
+    const GridBox near = seen.box().merged(merged.box());
     return std::ranges::any_of(searches, [&](const Predicate& search) {
       return search.query().collection == collection && search.area().touches(near) &&
-             search.affected_by(Feature(seen), Feature(merged));
+             search.affected_by(seen, merged);
     });
-  });
+  };
+  return any_merged_state(decode_trusted<Edit>(mine.edit->feature().payload()), mine.image->feature(),
+                          mine.base->feature(), theirs.base->feature(), alters);
 }
 
 // The workspace's searches saw an edited feature with its own fields laid over the base, perhaps in

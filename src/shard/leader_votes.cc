@@ -16,8 +16,8 @@ constexpr Duration kPatienceAlone = 1s;
 constexpr Duration kPatienceOlder = 100ms;
 constexpr Duration kPatienceYounger = 3ms;
 
-// A write waits for the holds that it found, and not for their successors, so holds in turn cannot starve it.
-constexpr Duration kHoldGrace = 250ms;
+// Holds in turn cannot starve a write: once it has waited this long, it passes those that came after it.
+constexpr Duration kStarvation = 6s, kClockSlack = 250ms;
 
 Duration patience_of(const Pending& waiter, const Pending& blocker) {
   if (waiter.alone()) return kPatienceAlone;
@@ -108,11 +108,13 @@ std::optional<Leader::Obstacle> Leader::find_obstacle(const Pending& mine) {
       own_hold != holds.end() && own_hold->second.until > now ? own_hold->second.taken : kForever;
   for (const auto& [key, hold] : holds) {
     const auto [space, merges] = key;
-    if (space == own || hold.until <= now ||
-        std::min(seniority, mine.part->first_tried + kHoldGrace) < hold.taken)
-      continue;
-    if (mine.effect_on(space) == (merges ? Effect::merge : Effect::clash)) {
-      const Duration left(raw(hold.until) - raw(now));
+    const Timestamp first_tried = mine.part->first_tried;
+    const Timestamp until =
+        hold.taken > first_tried + kClockSlack ? std::min(hold.until, first_tried + kStarvation) : hold.until;
+    if (space == own || until <= now || seniority < hold.taken) continue;
+    const Effect effect = mine.effect_on(space);
+    if (effect == Effect::doubtful_merge || effect == (merges ? Effect::merge : Effect::clash)) {
+      const Duration left(raw(until) - raw(now));
       return Obstacle{mine.alone() ? std::min(left, kPatienceAlone) : 0ns, "a workspace holds this area",
                       /*hold=*/true};
     }

@@ -129,7 +129,7 @@ struct Landing {
 struct Part {
   KeyRange keys;  // The shard's extent as the coordinator knew it.
   Timestamp after{};
-  Timestamp first_tried{};  // A hold that is taken well after this does not stop it.
+  Timestamp first_tried{};  // Holds that are taken after this stop it for a limited time in all.
   std::vector<Premise> premises;
   std::vector<RowWrite> writes;  // Sorted by row, each row once.
   std::optional<Landing> landing;

@@ -4,6 +4,16 @@
 
 namespace varde {
 
+bool any_merged_state(Edit edit, Feature image, Feature base, Feature theirs,
+                      FunctionRef<bool(Feature, Feature)> test) {
+  edit.earlier.emplace_back(edit.fields, image.bytes());
+  return std::ranges::any_of(edit.earlier, [&](const auto& state) {
+    const auto& [fields, mine] = state;
+    return test(Feature(lay_over(base, Feature(mine), fields)),
+                Feature(lay_over(theirs, Feature(mine), fields)));
+  });
+}
+
 std::vector<std::pair<Layer, Store::LayerInfo>> Overlay::layers() const {
   const auto& all = store_.layers();
   const auto first = all.lower_bound({space_});
@@ -87,6 +97,19 @@ Effect Overlay::effect_of(CollectionId collection, FeatureId id, std::optional<F
   const bool merges =
       before && after && written.mergeable && !written.fields.overlaps(changed_fields(*before, *after));
   return merges ? Effect::merge : Effect::clash;
+}
+
+bool Overlay::merge_is_doubtful(CollectionId collection, Feature before, Feature after, KeyRange keys) {
+  const std::optional<Version> edit = store_.find(edit_layer(space_, collection), before.id(), at_);
+  const std::optional<Version> image = store_.find(image_layer(space_, collection), before.id(), at_);
+  const auto may_alter_a_search = [&](Feature seen, Feature merged) {
+    const GridBox near = seen.box().merged(merged.box());
+    if (!keys.contains(first_key(near)) || !keys.contains(last_key(near))) return true;
+    const auto affected = [&](const Predicate& read) { return read.affected_by(seen, merged); };
+    return any_dependency(collection, seen, affected) || any_dependency(collection, merged, affected);
+  };
+  return any_merged_state(decode_trusted<Edit>(edit.value().feature.payload()), image.value().feature, before,
+                          after, may_alter_a_search);
 }
 
 bool Overlay::any_dependency(CollectionId collection, Feature image,

@@ -36,8 +36,18 @@ inline std::optional<Feature> feature_of(const std::optional<Version>& version) 
   return version ? std::optional(version->feature) : std::nullopt;
 }
 
+// Calls `test` with the feature as the workspace's searches saw it, and as they would have seen it over
+// `theirs`, for each state that the edit has had. True if any call is.
+bool any_merged_state(Edit edit, Feature image, Feature base, Feature theirs,
+                      FunctionRef<bool(Feature seen, Feature merged)> test);
+
 // What a change to the live map means for a workspace.
-enum class Effect : uint8_t { none, merge, clash };
+enum class Effect : uint8_t {
+  none,
+  merge,
+  doubtful_merge,  // It may alter a search that saw the workspace's own version.
+  clash,
+};
 
 // A view, as of one time. It caches compiled dependencies, so keep it for a run of questions.
 class Overlay {
@@ -64,6 +74,8 @@ class Overlay {
   // Only a feature's home sees both images whole, so only there are they compared with an edit.
   Effect effect_of(CollectionId collection, FeatureId id, std::optional<Feature> before,
                    std::optional<Feature> after, bool at_home);
+  // At the home of a feature whose change merges. Doubtful too if other shards may have such a search.
+  bool merge_is_doubtful(CollectionId collection, Feature before, Feature after, KeyRange keys);
 
  private:
   bool any_dependency(CollectionId collection, Feature image, FunctionRef<bool(const Predicate&)> test);

@@ -74,7 +74,10 @@ Effect Pending::effect_on(WorkspaceId space) const {
   Effect worst = Effect::none;
   const auto consider = [&](CollectionId collection, FeatureId id, std::optional<Feature> after) {
     const auto before = feature_of(store.find(live_layer(collection), id));
-    worst = std::max(worst, theirs.effect_of(collection, id, before, after, part->keys.contains(id.home)));
+    Effect effect = theirs.effect_of(collection, id, before, after, part->keys.contains(id.home));
+    if (effect == Effect::merge && theirs.merge_is_doubtful(collection, *before, *after, part->keys))
+      effect = Effect::doubtful_merge;
+    worst = std::max(worst, effect);
     return worst != Effect::clash;
   };
   for (const RowWrite& write : part->writes) {
