@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import wait_until
-from service import Service, delete, insert, line, point, update
+from service import Service, delete, insert, line, move, point, update
 
 BINARY = "application/vnd.varde.features"
 
@@ -138,6 +138,39 @@ def test_history_after_clean_up(make_cluster):
     live.call("DELETE", f"/snapshots/{pin['id']}", 204)
     live.call("DELETE", f"/snapshots/{pin['id']}", 404)
     wait_until(lambda: gone(pin["snapshot"]), 60)
+
+
+def test_an_old_receipt_names_only_real_clashes(make_cluster):
+    live = Service(make_cluster(nodes=1).url)
+    live.call("PATCH", "/cluster/settings", 200, json={"recentSeconds": 1})
+    roads = live.collection()
+    gone, moved, changed, innocent = live.add(roads, *(point(1, 1, lanes=1) for _ in range(4)))
+    many = live.add(roads, *(point(5, 5, lanes=1) for _ in range(40)))
+    live.add(roads, *(point(9, 9, lanes=1) for _ in range(40)))
+    small, large, grown = (
+        live.search(roads, bbox=box, properties="lanes") for box in ("0,0,2,2", "4,4,6,6", "8,8,10,10")
+    )
+    live.commit(
+        delete(roads, gone),
+        move(roads, moved, 3, 3),
+        update(roads, changed, lanes=2),
+        update(roads, innocent, name="unread"),
+        delete(roads, many[0]),
+        update(roads, many[1], name="unread"),
+    )
+    new, arrived = live.add(roads, point(1, 1), point(9, 9))
+    old = f"/collections/{roads}/items?snapshot={grown['snapshot']}"
+    wait_until(lambda: live.call("GET", old, None).status_code == 410, 60)
+
+    def refusal(page):
+        problem = live.commit(insert(roads, point(0, 50)), reads=[page["receipt"]], status=409)
+        listed = {clash["id"]: clash["change"] for clash in problem["conflicts"]}
+        return listed, problem.get("incomplete"), [one["id"] for one in problem.get("suspects", [])]
+
+    exact = {gone: "deleted", moved: "updated", changed: "updated", new: "inserted"}
+    assert refusal(small) == (exact, None, [])
+    assert refusal(grown) == ({arrived: "inserted"}, None, [])
+    assert refusal(large) == ({}, True, [many[1]])
 
 
 @pytest.mark.parametrize("token", [False, True])

@@ -25,22 +25,28 @@ Result<JsonText> describe(const Conflict& conflict, const Collection& collection
   return JsonText::object(members);
 }
 
-}  // namespace
-
-Task<Result<std::vector<JsonText::Member>>> describe_conflicts(Call& call, const Conflicts& conflicts) {
+Task<Result<std::vector<JsonText>>> describe(Call& call, std::span<const Conflict> conflicts,
+                                             bool with_features) {
   std::map<CollectionId, Collection> collections;
-  for (const Conflict& conflict : conflicts.list) {
+  for (const Conflict& conflict : conflicts) {
     if (collections.contains(conflict.collection)) continue;
     const auto find = [&] { return find_collection(call, conflict.collection); };
     collections[conflict.collection] = CO_TRY(co_await look_up(call, find));
   }
   std::vector<JsonText> list;
   const auto add = [&](size_t i) -> Status {
-    const Conflict& conflict = conflicts.list[i];
-    list.push_back(TRY(describe(conflict, collections.at(conflict.collection), !conflicts.up_to.empty())));
+    list.push_back(TRY(describe(conflicts[i], collections.at(conflicts[i].collection), with_features)));
     return Done{};
   };
-  CO_TRY(co_await in_slices(call.env, conflicts.list.size(), kConflictsPerSlice, add));
+  CO_TRY(co_await in_slices(call.env, conflicts.size(), kConflictsPerSlice, add));
+  co_return list;
+}
+
+}  // namespace
+
+Task<Result<std::vector<JsonText::Member>>> describe_conflicts(Call& call, const Conflicts& conflicts) {
+  const std::vector<JsonText> list =
+      CO_TRY(co_await describe(call, conflicts.list, !conflicts.up_to.empty()));
   std::vector<JsonText> links;
   if (!conflicts.next.empty()) {
     std::string url = call.service_url() + "/conflicts?cursor=" + conflicts.next;
@@ -53,10 +59,17 @@ Task<Result<std::vector<JsonText::Member>>> describe_conflicts(Call& call, const
 
 Reply refuse(Call& call, const Conflicts& conflicts) {
   const size_t count = conflicts.list.size();
-  const std::string detail =
-      fmt::format("nothing was written: {}{} feature{} that it depends on changed meanwhile",
-                  conflicts.next.empty() ? "" : "more than ", count, count == 1 ? "" : "s");
-  co_return problem(409, "conflict", detail, CO_TRY(co_await describe_conflicts(call, conflicts)));
+  std::vector<JsonText::Member> members = CO_TRY(co_await describe_conflicts(call, conflicts));
+  std::string detail = fmt::format("nothing was written: {}{} feature{} that it depends on changed meanwhile",
+                                   conflicts.next.empty() ? "" : "more than ", count, count == 1 ? "" : "s");
+  if (conflicts.incomplete) {
+    detail =
+        "nothing was written: a search has another answer now, and its receipt is too old to tell which "
+        "features differ. Repeat the search, and compare";
+    members.emplace_back("incomplete", true);
+    members.emplace_back("suspects", CO_TRY(co_await describe(call, conflicts.suspects, false)));
+  }
+  co_return problem(409, "conflict", detail, std::move(members));
 }
 
 }  // namespace varde::api

@@ -114,6 +114,7 @@ void Fixer::record(Transaction transaction, const Reply& reply) {
     transaction.outcome =
         document.code == "conflict" ? Transaction::Outcome::conflict : Transaction::Outcome::rejected;
     for (const auto& [ref, clash] : document.conflicts) transaction.conflicts.insert(ref);
+    transaction.incomplete = document.incomplete;
     transaction.reads_expired = std::ranges::any_of(transaction.reads, [&](const Read& read) {
       return reply.call.answered - read.call.sent > recorder.options.recent_window / 2;
     });

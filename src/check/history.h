@@ -40,6 +40,7 @@ struct Transaction {
   Outcome outcome{};
   Timestamp at{};
   std::set<Ref> conflicts;
+  bool incomplete = false;     // The refusal said that it could not name them all.
   bool reads_expired = false;  // They may have left the recent window, after which clashes cannot be listed.
 };
 

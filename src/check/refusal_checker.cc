@@ -12,8 +12,6 @@ bool has_clashed(const Ref& ref, const Read& read, const Transaction& refused, c
   const std::span<const Version> versions = timeline.life(ref).since(read.snapshot.value_or(kNever));
   for (size_t index = 1; index < versions.size(); ++index) {
     if (refused.call.precedes(versions[index].call)) continue;
-    // Of an expired read only a digest is left, so any newer version in its answer is under suspicion.
-    if (refused.reads_expired && read.query.shows(versions[index].image)) return true;
     if (read.query.affected_by(versions[index - 1].image, versions[index].image)) return true;
   }
   return false;
@@ -27,7 +25,10 @@ void check_conflict(const Transaction& transaction, const Timeline& timeline, st
     const auto clashed = [&](const Read& read) { return has_clashed(ref, read, transaction, timeline); };
     if (std::ranges::none_of(transaction.reads, clashed)) report("needlessly, for " + describe(ref));
   }
-  if (transaction.reads_expired) return;
+  if (transaction.incomplete) {
+    if (!transaction.reads_expired) report("and its recent reads were said to be too old");
+    return;
+  }
   if (transaction.conflicts.empty()) report("and no clash was listed");
   for (const Read& read : transaction.reads) {
     if (!read.complete || !read.snapshot) continue;

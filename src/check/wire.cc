@@ -160,6 +160,7 @@ Document to_document(Json json) {
   for_each(json["ids"], [&](Json id) { document.ids.emplace_back(std::string_view(id)); });
   for_each(json["snapshots"], [&](Json pin) { document.listed.push_back(parse_listed(pin, "snapshot")); });
   for_each(json["workspaces"], [&](Json open) { document.listed.push_back(parse_listed(open, "base")); });
+  document.incomplete = json["incomplete"].error() == simdjson::SUCCESS;
   for_each(json["conflicts"], [&](Json clash) {
     document.conflicts.emplace_back(Ref{layer_named(clash["collection"]), text(clash["id"])},
                                     Clash{text(clash["change"]), parse_feature(clash["base"]),

@@ -30,6 +30,7 @@ struct Document {
   std::vector<std::string> ids;
   std::vector<Listed> listed;
   std::vector<std::pair<Ref, Clash>> conflicts;
+  bool incomplete = false;
   std::vector<FeedCommit> commits;
   double seconds = 0;
 };

@@ -63,6 +63,9 @@ struct Conflict {
 struct Conflicts {
   std::vector<Conflict> list;
   std::string up_to, next;  // Workspaces only.
+  // A large answer has changed whose history is gone. Its suspects were written since, perhaps harmlessly.
+  bool incomplete = false;
+  std::vector<Conflict> suspects;
 };
 
 // Of a commit or a rebase. If `refused` is set, nothing was written.

@@ -3,76 +3,109 @@
 namespace varde {
 namespace {
 
-struct Seen {
-  uint64_t fingerprint = 0;
-  Timestamp version{};
-  Bytes client_id;
-};
+constexpr size_t kRosterFeatures = 32, kRosterIdBytes = 2048;
+
+Seen seen_by(const Predicate& read, Feature feature) {
+  return {feature.id(), read.fingerprint(feature), Bytes(feature.client_id())};
+}
+
+using Features = std::map<FeatureId, Seen>;
 
 struct Reading {
-  std::map<FeatureId, Seen> features;
+  Features features;
+  std::vector<FeatureId> rewritten;  // Those with a version after `since`.
   uint64_t digest = 0;
   Timestamp at{};
 };
 
-Task<Result<Reading>> read_all(Reader& reader, const Predicate& read, View view) {
+Task<Result<Reading>> read_all(Reader& reader, const Predicate& read, View view, Timestamp since) {
   Reading reading;
   const auto note = [&](Feature feature, Timestamp version) {
-    const Seen& seen =
-        reading.features[feature.id()] = {read.fingerprint(feature), version, Bytes(feature.client_id())};
-    reading.digest += seen.fingerprint;
+    reading.digest += (reading.features[feature.id()] = seen_by(read, feature)).fingerprint;
+    if (version > since) reading.rewritten.push_back(feature.id());
   };
   reading.at = CO_TRY(co_await reader.for_each(read, view, note));
   co_return reading;
 }
 
+View view_of(const Receipt& receipt) { return {ReadTime::exactly(receipt.at), receipt.overlay}; }
+
+// The answer that the receipt was given for, unless nothing but its digest is left.
+Task<Result<std::optional<Features>>> recall(Reader& reader, const Predicate& read, const Receipt& receipt,
+                                             const Reading& now) {
+  Features features;
+  if (receipt.roster) {
+    for (const Seen& seen : *receipt.roster) features[seen.id] = seen;
+    co_return features;
+  }
+  Result<Reading> then = co_await read_all(reader, read, view_of(receipt), kForever);
+  if (!then.is(Errc::history_gone)) co_return CO_TRY(std::move(then)).features;
+
+  // If features have only arrived, the others still add up to the digest.
+  features = now.features;
+  uint64_t digest = now.digest;
+  for (const FeatureId& id : now.rewritten) digest -= features.extract(id).mapped().fingerprint;
+  co_return digest == receipt.digest ? std::optional(std::move(features)) : std::nullopt;
+}
+
+struct Differences {
+  std::map<FeatureKey, Conflict> certain, possible;
+  bool incomplete = false;
+};
+
 Task<Status> list_differences(Reader& reader, const Predicate& read, const Receipt& receipt,
-                              const Reading& now, View now_view, std::map<FeatureKey, Conflict>& conflicts) {
+                              const Reading& now, View now_view, Differences& differences) {
   const CollectionId collection = receipt.query.collection;
-  const auto list = [&](FeatureId id, const Seen& seen) {
-    conflicts.try_emplace({collection, id},
-                          Conflict{collection, id, seen.client_id, Conflict::Change::updated});
+  const auto list = [&](std::map<FeatureKey, Conflict>& conflicts, const Seen& seen) {
+    conflicts.try_emplace({collection, seen.id},
+                          Conflict{collection, seen.id, seen.client_id, Conflict::Change::updated});
   };
-  const View then_view{ReadTime::exactly(receipt.at), receipt.overlay};
-  const Result<Reading> then = co_await read_all(reader, read, then_view);
-  if (then.is(Errc::history_gone)) {
-    // Only a digest remains of the old answer. What is newer can be named, but not what has left it.
-    for (const auto& [id, seen] : now.features) {
-      if (seen.version > receipt.at) list(id, seen);
-    }
-    if (receipt.query.id && now.features.empty()) {
-      conflicts.try_emplace(
-          {collection, *receipt.query.id},
-          Conflict{collection, *receipt.query.id, receipt.client_id, Conflict::Change::deleted});
-    }
+  const std::optional<Features> then = CO_TRY(co_await recall(reader, read, receipt, now));
+  if (!then) {
+    differences.incomplete = true;
+    for (const FeatureId& id : now.rewritten) list(differences.possible, now.features.at(id));
     co_return Done{};
   }
-  if (!then) co_return then.error();
 
   std::vector<FeatureKey> came_or_went;
-  for (const auto& [one, other] : {std::pair(&*then, &now), std::pair(&now, &*then)}) {
-    for (const auto& [id, seen] : one->features) {
-      const auto twin = other->features.find(id);
-      if (twin == other->features.end()) came_or_went.push_back({collection, id});
-      if (twin == other->features.end() || twin->second.fingerprint != seen.fingerprint) list(id, seen);
+  for (const auto& [one, other] : {std::pair(&*then, &now.features), std::pair(&now.features, &*then)}) {
+    for (const auto& [id, seen] : *one) {
+      const auto twin = other->find(id);
+      if (twin == other->end()) came_or_went.push_back({collection, id});
+      if (twin == other->end() || twin->second.fingerprint != seen.fingerprint)
+        list(differences.certain, seen);
     }
   }
   const auto classify = [&](size_t first, size_t count) -> Task<Result<bool>> {
     const auto batch = std::span(came_or_went).subspan(first, count);
-    Result<Reader::Lookups> earlier = co_await reader.look_up(batch, then_view);
-    // The horizon may have passed the receipt since the search above.
+    Result<Reader::Lookups> earlier = co_await reader.look_up(batch, view_of(receipt));
     if (earlier.is(Errc::history_gone))
       earlier = Reader::Lookups{std::vector(count, Lookup{.unknown = true})};
     const Reader::Lookups before = CO_TRY(std::move(earlier));
     const Reader::Lookups after = CO_TRY(co_await reader.look_up(batch, now_view));
-    for (size_t i = 0; i < count; ++i)
-      conflicts.at(batch[i]).change = change_between(before.found[i], after.found[i]);
+    for (size_t i = 0; i < count; ++i) {
+      const Conflict::Change change = change_between(before.found[i], after.found[i]);
+      const bool left = change == Conflict::Change::inserted && then->contains(batch[i].id);
+      differences.certain.at(batch[i]).change = left ? Conflict::Change::updated : change;
+    }
     co_return true;
   };
   co_return co_await reader.in_batches(came_or_went.size(), classify);
 }
 
 }  // namespace
+
+std::optional<std::vector<Seen>> roster_of(const Predicate& read, const Answer& answer) {
+  if (answer.count > kRosterFeatures) return std::nullopt;
+  std::vector<Seen> roster;
+  roster.reserve(answer.count);
+  size_t id_bytes = 0;
+  for_each_row(answer.rows, [&](Feature feature, Timestamp /*version*/) {
+    id_bytes += roster.emplace_back(seen_by(read, feature)).client_id.size();
+  });
+  if (id_bytes > kRosterIdBytes && answer.count > 1) return std::nullopt;
+  return roster;
+}
 
 Conflict::Change change_between(const Lookup& before, const Lookup& after) {
   if (!after.visible() && !after.unknown) return Conflict::Change::deleted;
@@ -81,24 +114,27 @@ Conflict::Change change_between(const Lookup& before, const Lookup& after) {
 }
 
 Task<Result<std::optional<Conflicts>>> renew(Reader& reader, std::span<Receipt> receipts, View now) {
-  std::map<FeatureKey, Conflict> conflicts;
+  Differences differences;
   bool all_stand = true;
   for (Receipt& receipt : receipts) {
     if (&receipt != receipts.data()) CO_TRY(co_await reader.pause());
     const Predicate read = CO_TRY(Predicate::compile(receipt.query));
-    const Reading reading = CO_TRY(co_await read_all(reader, read, now));
+    const Reading reading = CO_TRY(co_await read_all(reader, read, now, receipt.at));
     if (reading.digest == receipt.digest) {
       receipt.at = reading.at;
       receipt.overlay = now.overlay;
     } else {
       all_stand = false;
       CO_TRY(co_await list_differences(reader, read, receipt, reading,
-                                       {ReadTime::exactly(reading.at), now.overlay}, conflicts));
+                                       {ReadTime::exactly(reading.at), now.overlay}, differences));
     }
   }
   if (all_stand) co_return std::nullopt;
-  Conflicts refusal;
-  for (auto& [key, conflict] : conflicts) refusal.list.push_back(std::move(conflict));
+  Conflicts refusal{.incomplete = differences.incomplete};
+  for (auto& [key, conflict] : differences.possible) {
+    if (!differences.certain.contains(key)) refusal.suspects.push_back(std::move(conflict));
+  }
+  for (auto& [key, conflict] : differences.certain) refusal.list.push_back(std::move(conflict));
   co_return refusal;
 }
 

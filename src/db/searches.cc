@@ -1,7 +1,7 @@
 #include "db/searches.h"
 
 #include "base/hash.h"
-#include "db/tokens.h"
+#include "db/receipts.h"
 
 namespace varde {
 namespace {
@@ -89,10 +89,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   advance(session, answer.at);
   cursor.digest += answer.digest;
   Receipt receipt{std::move(covered), answer.at, view.overlay, cursor.digest};
-  if (receipt.query.id) {
-    for_each_row(answer.rows,
-                 [&](Feature feature, Timestamp /*version*/) { receipt.client_id = feature.client_id(); });
-  }
+  if (search.cursor.empty()) receipt.roster = roster_of(read, answer);
   Page page{std::move(answer.rows), answer.count, view.overlay ? view.overlay->base : answer.at,
             sign(context, receipt)};
   if (answer.next) {

@@ -7,6 +7,13 @@
 
 namespace varde {
 
+// One feature of an answer.
+struct Seen {
+  FeatureId id;
+  uint64_t fingerprint = 0;
+  Bytes client_id;
+};
+
 // What a search read, and when.
 struct Receipt {
   static constexpr char kTag = 'r';
@@ -15,7 +22,7 @@ struct Receipt {
   Timestamp at{};
   std::optional<OverlayView> overlay;
   uint64_t digest = 0;
-  Bytes client_id;  // Of a feature read by id, to name it once it and its history are gone.
+  std::optional<std::vector<Seen>> roster;  // Of a small answer, to name its clashes when history is gone.
 };
 
 struct Cursor {

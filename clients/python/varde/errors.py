@@ -35,6 +35,7 @@ class OutcomeUnknown(VardeError):
 
 class Conflict(VardeError):
     clashes: list[Clash]  # For a workspace, the first page of them.
+    incomplete: bool  # An old read of many features has changed in ways that cannot be listed.
 
 
 def error_of(status: int, problem: Json) -> VardeError:
@@ -42,6 +43,7 @@ def error_of(status: int, problem: Json) -> VardeError:
     if code == "conflict":
         conflict = Conflict(code, detail)
         conflict.clashes = [Clash.parse(clash) for clash in problem.get("conflicts", [])]
+        conflict.incomplete = problem.get("incomplete", False)
         return conflict
     kinds = {404: NotFound, 410: HistoryGone, 429: Unavailable, 503: Unavailable}
     return kinds.get(status, OutcomeUnknown if status >= 500 else VardeError)(code, detail)
