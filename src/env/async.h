@@ -91,6 +91,7 @@ class Signal {
   explicit Signal(Env& env) : env_(env) {}
   Task<bool> wait_until(Instant deadline);  // False if the deadline came first.
   void notify();
+  [[nodiscard]] bool awaited() const { return !waiters_.empty(); }  // Or it was, since the last notify().
 
  private:
   Env& env_;

@@ -45,7 +45,7 @@ class Group {
   // If it is refused (Errc::moved, overloaded or disk_full) the future is already set on return, and the
   // command is in no log. Otherwise the only failure is Errc::outcome_unknown, together with follow().
   // An `urgent` command releases something, and is accepted under overload and on a nearly full disk.
-  // On a busy host any other may wait a few milliseconds for company.
+  // On a busy host a small command may wait a few milliseconds for company.
   virtual Future<Status> propose(Bytes command, bool urgent = false) = 0;
   // An urgent command that nobody waits for. It may take a second, and so costs no message or sync of its
   // own.

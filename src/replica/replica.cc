@@ -98,7 +98,7 @@ Status Replica::admit(size_t bytes, bool urgent) const {
 }
 
 Future<Status> Replica::propose(Bytes command, bool urgent) {
-  const bool paced = !urgent && command.size() < kBulkCommandBytes;
+  const bool paced = command.size() < kBulkCommandBytes;
   Future<Status> done = append(std::move(command), urgent);
   if (!done.ready()) paced ? hub_.pacer.add(id_) : hurry();
   return done;

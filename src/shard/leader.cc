@@ -112,7 +112,9 @@ Task<Status> Leader::await(Future<Status> future) {
 }
 
 Task<Status> Leader::replicate(Command command) {
-  return await(group_.propose(encode_command(command), /*urgent=*/true));
+  Future<Status> done = group_.propose(encode_command(command), /*urgent=*/true);
+  if (changed_.awaited()) group_.hurry();
+  return await(std::move(done));
 }
 
 void Leader::spawn(Task<> task) { scope_->spawn(guarded(std::move(task))); }

@@ -82,6 +82,7 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
 }
 
 std::optional<Vote> Leader::recorded_vote(const VoteKey& key) const {
+  if (ledger().votes.empty() || ledger().votes.rbegin()->first < key) return std::nullopt;
   const auto found = ledger().votes.find(key);
   if (found == ledger().votes.end()) return std::nullopt;
   return Vote{found->second.kind, found->second.window};
@@ -186,11 +187,8 @@ Task<Result<Vote>> Leader::cast(VoteKey key, Vote vote, std::optional<Pending> p
     const Future<Status> done =
         group_.propose(encode_command(command::Accept{key.txn, vote.window, pending->part}));
     if (!done.ready()) {
-      if (pending->alone()) {
-        vote.kind = committed;
-      } else {
-        group_.hurry();  // Its other parts are in the way of their own readers meanwhile.
-      }
+      if (pending->alone()) vote.kind = committed;
+      if (part.landing) group_.hurry();  // It is in many people's way, in all of its shards.
       add_pending(*std::move(pending)).window = vote.window;
       CO_TRY(co_await await(done));
       co_return vote;
