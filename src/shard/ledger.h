@@ -1,6 +1,8 @@
 // A shard's replicated state apart from its rows, and the commands of its log.
 #pragma once
 
+#include <boost/container/deque.hpp>
+#include <boost/container/flat_map.hpp>
 #include <set>
 
 #include "shard/archive.h"
@@ -23,6 +25,10 @@ struct VoteRecord {
   std::vector<Key> others;  // Of a committed part: the parts that may still ask.
 };
 
+// They come nearly in order and go from the front, and a busy shard has a hundred thousand.
+using Votes = boost::container::flat_map<VoteKey, VoteRecord, std::less<>,
+                                         boost::container::deque<std::pair<VoteKey, VoteRecord>>>;
+
 // Holds end by cluster time. A clock that leaps only cuts one short, which costs its owner a retry.
 struct Hold {
   Timestamp taken{}, until{};
@@ -36,7 +42,7 @@ struct Ledger {
   Timestamp ceiling{};  // No leader has served a read above this.
   Timestamp newest{};   // Of every commit that wrote or read here.
 
-  std::map<VoteKey, VoteRecord> votes;
+  Votes votes;
   std::map<TxnId, std::shared_ptr<const Part>> prepared;
   Timestamp forgotten_below{};  // A transaction that started earlier gets no new vote.
 

@@ -37,11 +37,12 @@ void leave_stubs(Store& store, KeyRange keys, const command::Split& split) {
 // Moves the entries for which `key_of` is at or above `at` into a new map.
 template <class Map, class KeyOf>
 Map take_upper(Map& map, Key at, KeyOf key_of) {
-  Map upper;
-  for (auto entry = map.begin(); entry != map.end();) {
-    const auto current = entry++;
-    if (key_of(*current) >= at) upper.insert(upper.end(), map.extract(current));
+  Map lower, upper;
+  for (auto& entry : map) {
+    Map& side = key_of(entry) >= at ? upper : lower;
+    side.insert(side.end(), std::move(entry));
   }
+  map = std::move(lower);
   return upper;
 }
 
@@ -126,10 +127,11 @@ void ShardState::commit(const Part& part, Timestamp at) {
 void ShardState::apply(const command::Forget& forget) {
   ledger_.forgotten_below = std::max(ledger_.forgotten_below, forget.below);
   auto& votes = ledger_.votes;
-  for (auto vote = votes.begin(); vote != votes.end() && vote->first.txn.started < forget.below;) {
-    const bool needed = vote->second.kind == Vote::Kind::accepted || forget.keep.contains(vote->first.txn);
-    vote = needed ? std::next(vote) : votes.erase(vote);
-  }
+  const auto recent = votes.lower_bound(VoteKey{{forget.below}});
+  const auto needless = [&](const auto& vote) {
+    return vote.second.kind != Vote::Kind::accepted && !forget.keep.contains(vote.first.txn);
+  };
+  votes.erase(std::remove_if(votes.begin(), recent, needless), recent);
 }
 
 void ShardState::apply(const command::SetHold& hold) {
@@ -179,7 +181,7 @@ void ShardState::apply(const command::Absorb& absorb) {
   ledger_.epoch = std::max(ledger_.epoch, other.epoch) + 1;
   ledger_.ceiling = std::max(ledger_.ceiling, other.ceiling);
   ledger_.newest = std::max(ledger_.newest, other.newest);
-  ledger_.votes.merge(other.votes);
+  ledger_.votes.insert(boost::container::ordered_unique_range, other.votes.begin(), other.votes.end());
   ledger_.holds.merge(other.holds);
   ledger_.forgotten_below = std::max(ledger_.forgotten_below, other.forgotten_below);
   for (const auto& landed : other.landed) {
