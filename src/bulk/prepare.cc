@@ -23,8 +23,11 @@ std::vector<Key> missing_cuts(const ClusterMap& map, std::vector<Key> cuts) {
   return cuts;
 }
 
-// How many shards lack a leader, or have one that leads more than its share.
+// How many shards lack a leader, or have one that leads more than its share. Leaders move as easily during
+// the load, so that matters only as a sign that replicas have yet to move.
 size_t misplaced_shards(const ClusterMap& map) {
+  if (std::ranges::all_of(map.shards, [&](const auto& shard) { return shard.replicas >= map.nodes.size(); }))
+    return 0;
   std::map<NodeId, size_t> led;
   for (const ClusterMap::Shard& shard : map.shards) ++led[shard.leader];
   const size_t share = map.shards.size() * 9 / (8 * map.nodes.size()) + 1;

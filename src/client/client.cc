@@ -47,7 +47,8 @@ Result<ClusterMap> ClusterMap::parse(BytesView json) try {
   for (const simdjson::dom::element shard : root["shards"]) {
     map.shards.push_back(
         {{parse_key(shard["keys"].at(0)), parse_key(shard["keys"].at(1))},
-         static_cast<NodeId>(shard["leader"].is_uint64() ? shard["leader"].get_uint64().value() : 0)});
+         static_cast<NodeId>(shard["leader"].is_uint64() ? shard["leader"].get_uint64().value() : 0),
+         shard["replicas"].get_array().value().size()});
   }
   std::ranges::sort(map.shards, {}, &Shard::keys);
   return map;

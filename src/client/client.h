@@ -25,6 +25,7 @@ struct ClusterMap {
   struct Shard {
     KeyRange keys;
     NodeId leader = 0;  // Zero if there is none.
+    size_t replicas = 0;
   };
   std::vector<Node> nodes;
   std::vector<Shard> shards;  // In key order.

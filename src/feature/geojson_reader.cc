@@ -272,6 +272,8 @@ Result<Patch> parse_patch(std::string_view text) {
 Result<Bytes> make_feature(const Geometry& geometry, std::string_view properties,
                            std::string_view client_id) {
   const Bytes stored_id = client_id.empty() ? Bytes() : TRY(read_text(client_id, read_client_id));
+  if (are_plain_properties(properties))
+    return layout::join_with_geometry({{}, stored_id, properties, {}}, geometry);
   const Bytes stored_properties = TRY(read_text(properties, read_properties));
   return layout::join_with_geometry({{}, stored_id, stored_properties, {}}, geometry);
 }

@@ -128,7 +128,8 @@ bool comes_back_when_made_afresh(Feature feature) {
   const layout::Sections given = layout::split(feature);
   const Result<Geometry> geometry = packed::unpack(given.shape.geometry);
   if (!geometry) return false;
-  const Result<Bytes> fresh = make_feature(*geometry, given.properties, given.client_id);
+  // The space takes the properties through the parser.
+  const Result<Bytes> fresh = make_feature(*geometry, Bytes(given.properties) + ' ', given.client_id);
   return fresh && with_id(Feature(*fresh), given.id, Feature(*fresh).client_id()) == feature.bytes();
 }
 

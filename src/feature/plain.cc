@@ -164,6 +164,8 @@ class PlainGeometry {
 
 }  // namespace
 
+bool are_plain_properties(BytesView text) { return PlainJson(text).is_properties(); }
+
 bool is_plainly_valid(Feature feature) {
   if (layout::flags(feature) != (layout::kVersion | layout::kHasGeometry)) return false;
   const auto [id, client_id, properties, shape] = layout::split(feature);
@@ -171,7 +173,7 @@ bool is_plainly_valid(Feature feature) {
   return envelope && to_grid(*envelope) == feature.box() && !Cover::pays_off(feature.box()) &&
          feature.bytes().size() == layout::kHeaderBytes + encoded_size(client_id) + encoded_size(properties) +
                                        shape.geometry.size() &&
-         PlainJson(properties).is_properties() && (client_id.empty() || PlainJson(client_id).is_client_id());
+         are_plain_properties(properties) && (client_id.empty() || PlainJson(client_id).is_client_id());
 }
 
 }  // namespace varde

@@ -84,7 +84,9 @@ void Wal::submit() {
   if (writing_ || !(forced_ || hurried_ || open_.framed.size() >= kLargeBatchBytes)) return;
   sealed_ = open_.framed.size() == kBatchHeaderBytes;
   forced_ = hurried_ = false;
-  writing_ = std::make_shared<Pending>(std::exchange(open_, {open_.number + 1, open_.oldest}));
+  spare_.assign(kBatchHeaderBytes, '\0');
+  writing_ =
+      std::make_shared<Pending>(std::exchange(open_, {open_.number + 1, open_.oldest, std::move(spare_)}));
   write();
 }
 
@@ -137,6 +139,7 @@ void Wal::finish() {
   segments_.back().bytes += batch->framed.size();
   disk_bytes_ += batch->framed.size();
   if (tail_->end >= segment_bytes_) tail_.reset();
+  if (batch->framed.capacity() <= segment_bytes_ / 2) spare_ = std::move(batch->framed);
   remove_released(batch->oldest);
   for (const Env::Callback& callback : std::exchange(batch->callbacks, {})) callback();
   on_progress_();

@@ -81,6 +81,7 @@ class Wal {
   std::shared_ptr<Tail> tail_;  // Of the last segment. Null when the next batch needs a new one.
   Pending open_;
   std::shared_ptr<Pending> writing_;
+  Bytes spare_;  // The buffer of the last batch, so that the next need not grow one.
   BatchNumber durable_ = 0;
   bool sealed_ = true, forced_ = false, hurried_ = false;
   std::optional<Error> failure_;

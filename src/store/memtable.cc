@@ -1,5 +1,7 @@
 #include "store/memtable.h"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 namespace varde::storage {
 namespace {
 
@@ -14,18 +16,25 @@ constexpr size_t kRowsPerVisit = 16, kRowHeadBytes = 64;
 class SortedCursor final : public Cursor {
  public:
   using Order = std::vector<std::pair<uint64_t, RowNumber>>;
-  SortedCursor(const Run& run, Order order) : run_(run), order_(std::move(order)) {
-    std::ranges::sort(order_);
+  SortedCursor(const Run& run, std::span<const char* const> rows, Order order)
+      : run_(run), rows_(rows), order_(std::move(order)) {
+    boost::sort::pdqsort_branchless(order_.begin(), order_.end(), [](const auto& one, const auto& other) {
+      return (one.first < other.first) | ((one.first == other.first) & (one.second < other.second));
+    });
   }
 
   std::optional<Row> next() override {
     if (next_ == order_.size()) return std::nullopt;
+    if (next_ + kRowsAhead < order_.size()) prefetch(rows_[order_[next_ + kRowsAhead].second], kRowHeadBytes);
     const RowNumber row = order_[next_++].second;
     return Row{row, run_.read(row)};
   }
 
  private:
+  static constexpr size_t kRowsAhead = 8;
+
   const Run& run_;
+  std::span<const char* const> rows_;
   Order order_;
   size_t next_ = 0;
 };
@@ -153,7 +162,7 @@ std::unique_ptr<Cursor> Memtable::cursor(const Layer& layer, const Bitmap& dead)
   for (const Slot& slot : tables_.at(layer).slots) {
     if (!dead.contains(slot.row)) order.emplace_back(packing_key(slot.box), slot.row);
   }
-  return std::make_unique<SortedCursor>(*this, std::move(order));
+  return std::make_unique<SortedCursor>(*this, rows_, std::move(order));
 }
 
 std::vector<Outline> Memtable::outlines() const {
