@@ -10,6 +10,7 @@ import tempfile
 import threading
 import time
 import urllib.request
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
@@ -144,6 +145,24 @@ class Varde(Database):
     def status(self) -> dict[str, Any]:
         with urllib.request.urlopen(f"{self.url}/cluster", timeout=15) as reply:
             return dict(json.load(reply))
+
+    def metrics(self) -> Counter[str]:
+        """Each node's figures, added up."""
+        sums: Counter[str] = Counter()
+        for node in self.listing():
+            with urllib.request.urlopen(f"{node['url']}/metrics", timeout=15) as reply:
+                samples = (line.split() for line in reply.read().decode().splitlines() if line[0] != "#")
+                sums.update({name: int(float(value)) for name, value in samples})
+        return sums
+
+    def give_each_node_a_core(self) -> None:
+        """As on one-core machines, where a node's loop shares the core with its log and its merges."""
+        for index, node in enumerate(nodes := self.listing()):
+            cores = sorted(os.sched_getaffinity(node["pid"]))
+            if len(cores) < len(nodes):
+                raise ValueError(f"{len(nodes)} nodes need as many processors, and have {len(cores)}")
+            for thread in Path(f"/proc/{node['pid']}/task").iterdir():
+                os.sched_setaffinity(int(thread.name), [cores[index]])
 
     def start(self) -> None:
         memory = f"{self.setup.memory_mb}MB"

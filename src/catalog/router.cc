@@ -84,7 +84,9 @@ std::optional<Error> Router::judge(Errand& errand, const Error& error) {
       errand.in_doubt = true;
       [[fallthrough]];
     case Errc::moved:
-      if (!error.detail.empty()) errand.excuse = error.detail;
+      // The last try is always cut short by the deadline, which says nothing about what is wrong.
+      if (!error.detail.empty() && (errand.excuse.empty() || env_.now() < errand.deadline))
+        errand.excuse = error.detail;
       return std::nullopt;
     case Errc::overloaded:
     case Errc::unavailable:

@@ -6,6 +6,7 @@
 
 #include "base/function_ref.h"
 #include "catalog/shard_map.h"
+#include "env/admission.h"
 #include "rpc/rpc.h"
 
 namespace varde {
@@ -48,7 +49,9 @@ class Router {
     co_return out_of_time(errand);
   }
 
-  // The request outlives the task that the server returns, so the server need not copy it.
+  // The request outlives the task that the server returns, so the server need not copy it. A request
+  // type that declares `kSheddable` waits behind the host's other work when it comes from a peer, and
+  // gets Errc::overloaded if too many do.
   template <class Request>
   using Server = std::function<Task<Result<typename Request::Reply>>(const Request&)>;
 
@@ -100,6 +103,10 @@ class Router {
 
   template <class Request, class Answer = typename Routed<Request>::Reply>
   Task<Result<Answer>> answer(const Server<Request>& server, Request request) {
+    if constexpr (requires { Request::kSheddable; }) {
+      if (!co_await admission_.wait())
+        co_return fail(Errc::overloaded, "node {} has too many searches waiting", node_of(rpc_.self()));
+    }
     Result<typename Request::Reply> reply = co_await server(request);
     if (reply) co_return Answer(std::in_place_index<0>, *std::move(reply));
     if (reply.is(Errc::moved)) co_return Answer(std::in_place_index<1>, locate_here(request.key));
@@ -155,6 +162,8 @@ class Router {
   std::set<HostId> suspects_;  // Until they answer a Locate.
   std::map<GroupId, Inquiry> inquiries_;
   Signal changed_;
+  // A longer slice than new requests get, since work has been spent on these. Refusing them costs little.
+  AdmissionQueue<Env> admission_{env_, {.slice = 4ms, .refusals_per_start = 100}};
   std::array<std::shared_ptr<void>, 256> servers_;
 };
 

@@ -99,6 +99,12 @@ TEST_F(RouterTest, AShardWithoutALeaderIsUnavailableAndSaysWhy) {
   EXPECT_THAT(reply.error().detail, HasSubstr("node 2 says: its disk may be old"));
 }
 
+TEST_F(RouterTest, TheLeadersReasonOutlivesTheLastTry) {
+  work_ = 300ms;
+  refusal_ = Error{Errc::outcome_unknown, "another commit is in the way"};
+  EXPECT_THAT(call().error().detail, HasSubstr("another commit is in the way"));
+}
+
 TEST_F(RouterTest, OnlyTheFirstRequestToADeadLeaderIsInDoubt) {
   nodes_[1]->env.crash(sim::Crash::process);
   EXPECT_TRUE(call().is(Errc::outcome_unknown));

@@ -180,6 +180,7 @@ std::vector<Figure> figures_of(const ReplicaStats& stats) {
       {"varde_log_bytes", stats.log_bytes, "The log on disk."},
       {"varde_proposals_total", stats.proposals, "Commands proposed by leaders here."},
       {"varde_elections_total", stats.elections, "Elections by replicas here."},
+      {"varde_peer_silences_total", stats.silences, "Times that a peer fell silent and was taken for dead."},
       {"varde_checkpoints_total", stats.checkpoints, "Checkpoints written."},
       {"varde_snapshots_sent_total", stats.snapshots_sent, "Copies of replicas sent to peers."},
       {"varde_snapshots_installed_total", stats.snapshots_installed, "Copies of replicas taken from peers."},

@@ -89,6 +89,7 @@ class Env {
   virtual Random& random() = 0;
   // How long the loop has spent working rather than waiting. Zero where work takes no time, as in simulation.
   [[nodiscard]] virtual Duration busy_time() { return {}; }
+  [[nodiscard]] virtual Instant turn_began() { return now(); }
 
   // Runs in this turn of the loop, in order.
   virtual void post(Callback callback) = 0;

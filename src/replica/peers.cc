@@ -61,7 +61,11 @@ void Peers::suspect_the_silent() {
   for (auto& [host, peer] : peers_) {
     if (!peer.audible() || peer.silent_ticks < kSilentTicks) continue;
     peer.silent = now >= peer.heard_at + kSilence;
-    if (!peer.silent) next = std::min(next, peer.heard_at + kSilence);
+    if (peer.silent) {
+      ++silences_;
+    } else {
+      next = std::min(next, peer.heard_at + kSilence);
+    }
     update(host, peer);
   }
   if (next != Instant::max()) suspicion_.start(next - now, [this] { suspect_the_silent(); });

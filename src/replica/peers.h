@@ -35,6 +35,7 @@ class Peers {
   [[nodiscard]] std::vector<std::pair<HostId, Duration>> silent() const;
   [[nodiscard]] bool has_testified(HostId peer) const;  // It has said what it knows of our last life.
   [[nodiscard]] bool rolled_back() const { return rolled_back_; }
+  [[nodiscard]] uint64_t silences() const { return silences_; }  // How often a peer has fallen silent.
 
  private:
   struct Peer {
@@ -68,6 +69,7 @@ class Peers {
   Life life_;
   std::optional<Testimony> last_life_;  // Until the peers have given their verdict.
   bool rolled_back_ = false;
+  uint64_t silences_ = 0;
   BatchNumber durable_ = 0;
   Fitness fitness_ = Fitness::fit;
   Instant durable_at_;

@@ -44,6 +44,7 @@ ReplicaStats Replicas::stats() const {
   stats.replicas = hub_->replicas().size();
   for (const auto& [id, replica] : hub_->replicas()) stats.leading += replica->core().leading() ? 1 : 0;
   stats.log_bytes = hub_->wal.disk_bytes();
+  stats.silences = hub_->peers.silences();
   stats.log_memory_bytes = hub_->budget.log_memory_bytes();
   stats.log_syncs = hub_->wal.syncs();
   return stats;

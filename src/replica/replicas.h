@@ -31,7 +31,7 @@ struct ReplicaOptions {
 struct ReplicaStats {
   uint64_t replicas = 0, leading = 0, log_bytes = 0, log_memory_bytes = 0;  // These four are as of now.
   uint64_t proposals = 0, log_syncs = 0, elections = 0, checkpoints = 0;
-  uint64_t snapshots_sent = 0, snapshots_installed = 0, damaged = 0;
+  uint64_t snapshots_sent = 0, snapshots_installed = 0, damaged = 0, silences = 0;
 };
 
 class Replicas {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/admission.h"
+#include "env/admission.h"
 #include "runtime/http_parser.h"
 #include "runtime/metrics.h"
 #include "runtime/stream.h"
@@ -46,7 +46,9 @@ class HttpServer {
   Handler handler_;
   bool winding_down_ = false;
   Throttle failures_;
-  AdmissionQueue admission_{loop_, metrics_.requests, limits_.requests};
+  // A request counts from its arrival, so the next to start is always among those counted.
+  AdmissionQueue<Loop> admission_{loop_, {.slice = 1ms, .refusals_per_start = 2}, [this] {
+    return metrics_.requests.get() - std::max<int64_t>(admission_.waiting(), 1) >= limits_.requests; }};
   Scope connections_;
 };
 

@@ -17,6 +17,7 @@ class Lane final : public Env {
   [[nodiscard]] Timestamp wall_clock() override;
   Random& random() override { return random_; }
   [[nodiscard]] Duration busy_time() override { return loop_.busy_time(); }
+  [[nodiscard]] Instant turn_began() override { return loop_.turn_began(); }
   void post(Callback callback) override { loop_.post(std::move(callback)); }
   void at_turn_end(Callback callback) override { loop_.at_turn_end(std::move(callback)); }
   TimerId start_timer(Duration delay, Callback callback) override {
