@@ -2,8 +2,13 @@
 """Offers one-core nodes twice what they can do. Fails if one is taken for dead, or an answer is wrong."""
 
 import argparse
+import random
+import statistics
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 
+import requests
 from servers import Report, Setup, Varde, varde
 
 CROWD = ["--most-connections", 2000]
@@ -13,14 +18,34 @@ CLIENTS: dict[str, list[object]] = {
     "crowd-retrying": CROWD,
     "crowd-any-node": [*CROWD, "--no-retry", "--any-node"],
 }
+WARM_UP = 5
 TURNS = "varde_loop_turn_seconds"
+
+
+def probe(url: str) -> tuple[int, float]:
+    """The status of a small request, and its milliseconds. The generator's times include its own backlog."""
+    reply = requests.get(f"{url}/conformance", timeout=15)
+    return reply.status_code, 1000 * reply.elapsed.total_seconds()
+
+
+def median_time(report: Report, wanted: int) -> str:
+    times = [milliseconds for status, milliseconds in report["probes"] if status == wanted]
+    return f"{statistics.median(times):.0f}" if times else "-"
 
 
 def measure(cluster: Varde, given: argparse.Namespace, *options: object) -> Report:
     """A run's report, with what the nodes counted meanwhile."""
     before = cluster.metrics()
-    [report] = cluster.bench("--seconds", given.seconds, "--warm-up", 5, "--edits", given.edits, *options)
-    return report | {"counted": cluster.metrics() - before}
+    with ThreadPoolExecutor(32) as pool:
+        common = ["--seconds", given.seconds, "--warm-up", WARM_UP, "--edits", given.edits]
+        load = pool.submit(cluster.bench, *common, *options)
+        time.sleep(WARM_UP + 1)
+        probes = []
+        for _ in range(20 * (given.seconds - 1)):
+            probes.append(pool.submit(probe, random.choice(cluster.listing())["url"]))
+            time.sleep(0.05)
+        [report] = load.result()
+    return report | {"counted": cluster.metrics() - before, "probes": [each.result() for each in probes]}
 
 
 def row(name: str, peak: float, report: Report) -> str:
@@ -28,9 +53,9 @@ def row(name: str, peak: float, report: Report) -> str:
     refused = counted['varde_http_replies_total{status="429"}']
     long_turns = counted[f"{TURNS}_count"] - counted[f'{TURNS}_bucket{{le="0.1"}}']
     return (
-        f"{name:24}{report['offered']:8.0f}{report['rate']:8.0f}{report['rate'] / peak:8.0%}"
-        f"{report['search']['p50']:9.0f}{report['search']['p99']:9.0f}{refused:9}{long_turns:8}"
-        f"{counted['varde_peer_silences_total']:9}"
+        f"{name:16}{report['offered']:8.0f}{report['rate']:8.0f}{report['rate'] / peak:8.0%}"
+        f"{report['search']['p99']:12.0f}{median_time(report, 200):>6}{median_time(report, 429):>6}"
+        f"{refused:9}{long_turns:8}{counted['varde_peer_silences_total']:9}"
     )
 
 
@@ -56,8 +81,8 @@ def main() -> None:
                 rows.append(row(name, peak, report))
         silences = cluster.metrics()["varde_peer_silences_total"]
 
-    print("                          operations a second    search, in ms            turns  taken for")
-    print("clients                  offered    done of peak      p50      p99     429s  >0.1 s     dead")
+    print("                     operations a second  search p99   probe's ms            turns    taken")
+    print("clients          offered    done of peak       in ms   200   429     429s  >0.1 s for dead")
     print(*rows, sep="\n")
     if silences:
         sys.exit(f"a live node was taken for dead {silences} times")

@@ -163,7 +163,7 @@ class Router {
   std::map<GroupId, Inquiry> inquiries_;
   Signal changed_;
   // A longer slice than new requests get, since work has been spent on these. Refusing them costs little.
-  AdmissionQueue<Env> admission_{env_, {.slice = 4ms, .refusals_per_start = 100}};
+  AdmissionQueue<Env> admission_{env_, {.slice = 4ms, .refusals_per_start = 20}};
   std::array<std::shared_ptr<void>, 256> servers_;
 };
 

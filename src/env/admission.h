@@ -12,13 +12,14 @@ namespace varde {
 
 struct AdmissionRules {
   Duration slice;  // Of each turn.
-  // Clients that retry at once could spend the host on refusals. Past this many, requests wait instead.
-  int64_t refusals_per_start;
+  // Refusing is work too. Beyond this rate a request waits longer for its refusal, which slows its client.
+  double refusals_per_start;
 };
 
 // Lets requests take only a slice of each turn, so that however many are ready, replication and pings are
-// never far behind. Requests start in order. Once the oldest has waited a tenth of a second, new ones are
-// refused as they arrive. `Loop` is an Env, or the real loop beneath one.
+// never far behind. Requests start in order until the oldest has waited a tenth of a second. Then the oldest
+// are refused and the newest start, so those that are served are still served promptly. None waits much
+// over a second, unless few wait. `Loop` is an Env, or the real loop beneath one.
 template <class Loop>
 class AdmissionQueue {
  public:
@@ -31,9 +32,10 @@ class AdmissionQueue {
     ~Wait() {
       if (request_) queue_.waiting_.erase(place_);
     }
-    [[nodiscard]] bool await_ready() { return queue_.decide(*this); }
+    [[nodiscard]] bool await_ready() const { return queue_.has_room(); }
     void await_suspend(std::coroutine_handle<> request) {
       request_ = request;
+      since_ = queue_.loop_.now();
       place_ = queue_.waiting_.insert(queue_.waiting_.end(), this);
       queue_.schedule(0s);
     }
@@ -41,15 +43,21 @@ class AdmissionQueue {
 
    private:
     friend AdmissionQueue;
+    void end(bool admitted) {
+      admitted_ = admitted;
+      queue_.waiting_.erase(place_);
+      std::exchange(request_, {}).resume();
+    }
+
     AdmissionQueue& queue_;
     std::coroutine_handle<> request_;
     typename std::list<Wait*>::iterator place_;
     Instant since_;
-    bool admitted_ = false;
+    bool admitted_ = true;
   };
 
   // `full` says that no request may start, whatever time there is. The queue outlives those that wait.
-  AdmissionQueue(Loop& loop, AdmissionRules rules, std::function<bool()> full = [] { return false; })
+  AdmissionQueue(Loop& loop, AdmissionRules rules, std::function<bool()> full = {})
       : loop_(loop), rules_(rules), full_(std::move(full)) {}
   AdmissionQueue(const AdmissionQueue&) = delete;
   AdmissionQueue& operator=(const AdmissionQueue&) = delete;
@@ -58,26 +66,15 @@ class AdmissionQueue {
   }
 
   Wait wait() { return Wait(*this); }
-  [[nodiscard]] int64_t waiting() const { return std::ssize(waiting_); }
 
  private:
   static constexpr Duration kLongWait = 100ms, kLongestWait = 1s;
   static constexpr size_t kShortQueue = 64;  // A few clients with heavy requests are slow, but no overload.
-  static constexpr int64_t kMostSavedRefusals = 4096;
+  static constexpr double kMostSavedRefusals = 4096;
 
-  // False if the request must wait for its verdict.
-  bool decide(Wait& wait) {
-    const Instant now = wait.since_ = loop_.now();
-    if (waiting_.empty() && now - loop_.turn_began() < rules_.slice && !full_()) return wait.admitted_ = admit();
-    if (waiting_.size() <= kShortQueue || now - waiting_.front()->since_ <= kLongWait || refusals_ == 0)
-      return false;
-    --refusals_;
-    return true;
-  }
-
-  bool admit() {
-    refusals_ = std::min(refusals_ + rules_.refusals_per_start, kMostSavedRefusals);
-    return true;
+  [[nodiscard]] bool is_full() const { return full_ && full_(); }
+  [[nodiscard]] bool has_room() const {
+    return waiting_.empty() && loop_.now() - loop_.turn_began() < rules_.slice && !is_full();
   }
 
   void schedule(Duration delay) {
@@ -88,12 +85,17 @@ class AdmissionQueue {
     timer_.reset();
     const Instant began = loop_.now();
     for (Instant now = began; !waiting_.empty() && now - began < rules_.slice; now = loop_.now()) {
-      Wait& wait = *waiting_.front();
-      const bool full = full_(), late = now - wait.since_ > kLongestWait;
-      if (full && !late) return schedule(rules_.slice);
-      wait.admitted_ = !full && (!late || waiting_.size() <= kShortQueue) && admit();
-      waiting_.pop_front();
-      std::exchange(wait.request_, {}).resume();
+      const Duration waited = now - waiting_.front()->since_;
+      const bool full = is_full(), standing = waiting_.size() > kShortQueue && waited > kLongWait;
+      if ((standing && refusals_ >= 1) || ((standing || full) && waited > kLongestWait)) {
+        refusals_ = std::max(refusals_ - 1, 0.0);
+        waiting_.front()->end(false);
+      } else if (full) {
+        return schedule(rules_.slice);
+      } else {
+        refusals_ = std::min(refusals_ + rules_.refusals_per_start, kMostSavedRefusals);
+        (standing ? waiting_.back() : waiting_.front())->end(true);
+      }
     }
     if (!waiting_.empty()) schedule(0s);
   }
@@ -102,7 +104,7 @@ class AdmissionQueue {
   AdmissionRules rules_;
   std::function<bool()> full_;
   std::list<Wait*> waiting_;
-  int64_t refusals_ = kMostSavedRefusals;  // That may be given at once.
+  double refusals_ = kMostSavedRefusals;  // That may be given early.
   std::optional<typename Loop::TimerId> timer_;
 };
 

@@ -103,9 +103,10 @@ Task<HttpResponse> HttpServer::answer(HttpRequest request) {
   const Instant began = Loop::now();
   const bool read = request.method == "GET";
   const Charge buffered(metrics_.buffered_bytes, request.body.size() + request.target.size());
-  if (!watches_the_node(request) && !co_await admission_.wait()) {
+  if (!watches_the_node(request) && !co_await (read ? reads_ : writes_).wait()) {
     co_return overloaded("requests waiting").response();
   }
+  const Charge started(started_, 1);
   HttpResponse response;
   try {
     response = co_await handler_(std::move(request));

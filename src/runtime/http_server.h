@@ -39,16 +39,19 @@ class HttpServer {
   Task<HttpResponse> answer(HttpRequest request);
   Task<bool> reply(Stream& stream, HttpResponse response, bool with_body, bool keep_alive);
   [[nodiscard]] bool can_buffer(uint64_t bytes) const;
+  [[nodiscard]] bool full() const { return started_.get() >= limits_.requests; }
 
   Loop& loop_;
   Metrics& metrics_;
   HttpLimits limits_;
   Handler handler_;
   bool winding_down_ = false;
+  Counter started_;  // Requests that were admitted and are not yet answered.
   Throttle failures_;
-  // A request counts from its arrival, so the next to start is always among those counted.
-  AdmissionQueue<Loop> admission_{loop_, {.slice = 1ms, .refusals_per_start = 2}, [this] {
-    return metrics_.requests.get() - std::max<int64_t>(admission_.waiting(), 1) >= limits_.requests; }};
+  // Writes queue apart, since most finish work that their clients' reads began.
+  static constexpr AdmissionRules kAdmission{.slice = 1ms, .refusals_per_start = 0.5};
+  AdmissionQueue<Loop> reads_{loop_, kAdmission, [this] { return full(); }};
+  AdmissionQueue<Loop> writes_{loop_, kAdmission, [this] { return full(); }};
   Scope connections_;
 };
 

@@ -187,9 +187,10 @@ TEST_F(HttpServerTest, SpreadsABurstOverTurnsAndShedsWhatWaitsTooLong) {
   }
   turn();
   EXPECT_LE(answered_, 2);
+  while (metrics_.replies[429].get() == 0) turn();
+  EXPECT_LE(answered_, 25) << "the first refusal comes after a tenth of a second of work";
   while (metrics_.requests.get() > 0) turn();
-  EXPECT_GT(metrics_.replies[429].get(), 0);
-  EXPECT_GE(answered_, 256);
+  EXPECT_GE(answered_, 64);
   EXPECT_EQ(answered_ + metrics_.replies[429].get(), clients.size());
 }
 
