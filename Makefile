@@ -6,7 +6,7 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" '/MemTotal/ { gb = int($$2 / 1e6) + 1; 
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 export JOBS
 
-.PHONY: build demo mutations test test-qgis lint sanitize dist deb clean compare
+.PHONY: build demo mutations test test-qgis test-guests lint sanitize dist deb clean compare
 .NOTPARALLEL:
 
 build: build/build.ninja
@@ -32,6 +32,13 @@ test-qgis: build
 	@scripts/install-packages test
 	test -d $(QGIS_PREFIX_PATH) || micromamba create -q -y -p $(QGIS_PREFIX_PATH) -c conda-forge qgis=3.44
 	/usr/bin/python3 -m pytest tests/test_api_qgis.py
+
+# Emulated machines that lose power, links and time. It needs root.
+test-guests: export GUEST_IMAGE = $(CURDIR)/.cache/guest
+test-guests: build
+	@scripts/install-packages test
+	@scripts/guest-image $(GUEST_IMAGE)
+	unshare --net /usr/bin/python3 -m pytest tests/test_guests.py
 
 lint: build
 	@scripts/install-packages lint test

@@ -1,0 +1,150 @@
+"""Nodes in virtual machines, each with its own kernel, clock and disk, run by systemd from the package.
+
+GUEST_IMAGE names the output of scripts/guest-image. The machines are emulated, so they are slow. Their
+network is made in the caller's namespace, which must be a new one: see `make test-guests`.
+"""
+
+import base64
+import json
+import os
+import socket
+import subprocess
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from signal import SIGCONT, SIGSTOP
+from typing import Any
+
+import requests
+from cluster import answers, wait_until
+
+IMAGE = Path(os.environ.get("GUEST_IMAGE", "/nonexistent"))
+SUBNET = "192.0.2"
+BOOT_SECONDS = 300
+
+
+def host(command: str, script: str | None = None) -> None:
+    subprocess.run(command.split(), input=script, text=True, check=True)
+
+
+class Guest:
+    def __init__(self, folder: Path, number: int) -> None:
+        self.number = number
+        self.address = f"{SUBNET}.{10 + number}"
+        self.url = f"http://{self.address}:7400"
+        self.tap = f"tap{number}"
+        self.disk = folder / f"disk-{number}.qcow2"
+        self.console = folder / f"console-{number}.log"
+        self.agent = folder / f"agent-{number}"
+        self.machine: subprocess.Popen[bytes] | None = None
+        host(f"ip tuntap add {self.tap} mode tap")
+        host(f"ip link set {self.tap} master guests up")
+        self.new_disk()
+
+    def new_disk(self) -> None:
+        """The machine must be off. Afterwards it needs configure() again."""
+        host(f"qemu-img create -q -f qcow2 -F raw -b {IMAGE / 'root.ext4'} {self.disk}")
+
+    def power_on(self) -> None:
+        """Returns when the machine takes commands."""
+        hardware = f"""qemu-system-x86_64 -accel tcg -cpu max -m 1024 -nodefaults -display none
+            -kernel {IMAGE / "vmlinuz"} -initrd {IMAGE / "initrd.img"} -drive file={self.disk},if=virtio
+            -nic tap,ifname={self.tap},script=no,downscript=no,model=virtio,mac=52:54:00:00:00:{self.number:02x}
+            -chardev file,id=console,path={self.console},append=on -serial chardev:console
+            -chardev socket,id=agent,path={self.agent},server=on,wait=off -device virtio-serial
+            -device virtserialport,chardev=agent,name=org.qemu.guest_agent.0 -device virtio-rng"""
+        kernel = "root=/dev/vda rw console=ttyS0 quiet mitigations=off systemd.journald.forward_to_console"
+        self.machine = subprocess.Popen([*hardware.split(), "-append", kernel])
+        wait_until(self._listens, BOOT_SECONDS)
+
+    def cut_power(self) -> None:
+        """What its kernel had not written to the disk is lost, and its connections are not closed."""
+        if self.machine:
+            self.machine.kill()
+            self.machine.wait()
+
+    def freeze(self) -> None:
+        assert self.machine
+        self.machine.send_signal(SIGSTOP)
+
+    def thaw(self) -> None:
+        assert self.machine
+        self.machine.send_signal(SIGCONT)
+
+    def configure(self, options: str) -> None:
+        """Gives it an address, and starts its node as the operations guide says. Both survive a power cut."""
+        network = f"[Match]\nType=ether\n[Network]\nAddress={self.address}/24"
+        self.run(f"""echo '{network}' > /etc/systemd/network/guest.network && systemctl restart systemd-networkd &&
+            /lib/systemd/systemd-networkd-wait-online --any &&
+            echo 'VARDE_OPTIONS="--listen {self.address}:7400 --insecure {options}"' > /etc/default/varde &&
+            systemctl enable --now varde && sync""")
+        self.await_node()
+
+    def await_node(self) -> None:
+        wait_until(lambda: answers(self.url), BOOT_SECONDS)
+
+    def run(self, script: str) -> str:
+        """As root in the machine. Returns its output."""
+        started = self._ask("guest-exec", {"path": "/bin/sh", "arg": ["-c", script], "capture-output": True})
+        done = wait_until(
+            lambda: (s := self._ask("guest-exec-status", started))["exited"] and s, BOOT_SECONDS
+        )
+        output, errors = (base64.b64decode(done.get(name, "")).decode() for name in ("out-data", "err-data"))
+        assert done.get("exitcode") == 0, f"{script}\n{output}{errors}"
+        return output
+
+    def _listens(self) -> bool:
+        with suppress(OSError):
+            return bool(self._ask("guest-ping", {}, timeout=2) == {})
+        return False
+
+    def _ask(self, command: str, arguments: dict[str, Any], timeout: float = 60) -> Any:
+        tag = os.urandom(4).hex()
+        with socket.socket(socket.AF_UNIX) as line:
+            line.settimeout(timeout)
+            line.connect(str(self.agent))
+            line.sendall(json.dumps({"execute": command, "arguments": arguments, "id": tag}).encode() + b"\n")
+            # Replies to questions that timed out may come first.
+            return next(json.loads(reply)["return"] for reply in line.makefile() if tag in reply)
+
+
+def partition(deaf: Sequence[Guest], unheard: Sequence[Guest], both_ways: bool = True) -> None:
+    """Drops what `unheard` send to `deaf`, until heal(). Clients still reach all of them."""
+    for to, sender in [(deaf, unheard), (unheard, deaf)][: 1 + both_ways]:
+        into, out_of = (", ".join(guest.tap for guest in side) for side in (sender, to))
+        host("nft -f -", f"add rule bridge guests cuts iifname {{ {into} }} oifname {{ {out_of} }} drop")
+
+
+def heal() -> None:
+    host("nft flush chain bridge guests cuts")
+
+
+def all_replicated(guests: Sequence[Guest]) -> bool:
+    status = requests.get(f"{guests[0].url}/cluster", timeout=15).json()
+    up = sum(node["up"] for node in status["nodes"])
+    return up == len(guests) and all(len(shard["replicas"]) == 3 for shard in status["shards"])
+
+
+@contextmanager
+def guest_cluster(folder: Path, count: int, settings: str = "") -> Iterator[list[Guest]]:
+    """`settings` are options of the founding node."""
+    assert [name for _, name in socket.if_nameindex() if name.startswith(("eth", "en", "wl"))] == []
+    host("ip link set lo up")
+    host("ip link add guests up type bridge")
+    host(f"ip address add {SUBNET}.1/24 dev guests")
+    host("nft -f -", "table bridge guests { chain cuts { type filter hook forward priority 0; }; }")
+    guests = [Guest(folder, number) for number in range(1, count + 1)]
+    try:
+        with ThreadPoolExecutor(count) as pool:
+            list(pool.map(Guest.power_on, guests))
+            guests[0].configure(f"--found {settings}")
+            list(pool.map(lambda guest: guest.configure(f"--join {guests[0].url}"), guests[1:]))
+        wait_until(lambda: all_replicated(guests), BOOT_SECONDS)
+        yield guests
+    finally:
+        for guest in guests:
+            guest.cut_power()
+            host(f"ip link delete {guest.tap}")
+        host("nft delete table bridge guests")
+        host("ip link delete guests")
