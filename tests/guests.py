@@ -75,8 +75,8 @@ class Guest:
     def configure(self, options: str) -> None:
         """Gives it an address, and starts its node as the operations guide says. Both survive a power cut."""
         network = f"[Match]\nType=ether\n[Network]\nAddress={self.address}/24"
-        self.run(f"""echo '{network}' > /etc/systemd/network/guest.network && systemctl restart systemd-networkd &&
-            /lib/systemd/systemd-networkd-wait-online --any &&
+        self.run(f"""echo '{network}' > /etc/systemd/network/guest.network &&
+            systemctl restart systemd-networkd && /lib/systemd/systemd-networkd-wait-online --any &&
             echo 'VARDE_OPTIONS="--listen {self.address}:7400 --insecure {options}"' > /etc/default/varde &&
             systemctl enable --now varde && sync""")
         self.await_node()
@@ -87,12 +87,14 @@ class Guest:
     def run(self, script: str) -> str:
         """As root in the machine. Returns its output."""
         started = self._ask("guest-exec", {"path": "/bin/sh", "arg": ["-c", script], "capture-output": True})
-        done = wait_until(
-            lambda: (s := self._ask("guest-exec-status", started))["exited"] and s, BOOT_SECONDS
-        )
+        done = wait_until(lambda: self._outcome(started), BOOT_SECONDS)
         output, errors = (base64.b64decode(done.get(name, "")).decode() for name in ("out-data", "err-data"))
         assert done.get("exitcode") == 0, f"{script}\n{output}{errors}"
         return output
+
+    def _outcome(self, started: dict[str, Any]) -> dict[str, Any]:
+        status = dict(self._ask("guest-exec-status", started))
+        return status if status["exited"] else {}
 
     def _listens(self) -> bool:
         with suppress(OSError):
@@ -139,7 +141,7 @@ def guest_cluster(folder: Path, count: int, settings: str = "") -> Iterator[list
         with ThreadPoolExecutor(count) as pool:
             list(pool.map(Guest.power_on, guests))
             guests[0].configure(f"--found {settings}")
-            list(pool.map(lambda guest: guest.configure(f"--join {guests[0].url}"), guests[1:]))
+            list(pool.map(Guest.configure, guests[1:], [f"--join {guests[0].url}"] * count))
         wait_until(lambda: all_replicated(guests), BOOT_SECONDS)
         yield guests
     finally:

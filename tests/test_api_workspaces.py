@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from cluster import wait_until
-from service import Service, delete, insert, line, next_link, move, point, update
+from service import Service, delete, insert, line, move, next_link, point, update
 
 
 def listed(live):
