@@ -40,7 +40,9 @@ Task<Result<Manifest>> Backups::begin() {
   const uint64_t id = context_.env.random().next();
   // Before the time is chosen: while this exists, shards keep the rows of workspaces that close.
   const Pin first{Pin::Kind::backup, id, context_.clock.now(), std::nullopt, kPinLifetime};
-  CO_TRY(harmless(co_await context_.catalog.add_pin(first, deadline)));
+  const Status pinned = harmless(co_await context_.catalog.add_pin(first, deadline));
+  if (pinned.is(Errc::history_gone)) co_return Error{Errc::unavailable, "this node's clock was behind"};
+  CO_TRY(pinned);
   while (true) {
     Result<Manifest> manifest = harmless(co_await try_to_pin(id, deadline));
     if (!manifest.is(Errc::history_gone)) co_return std::move(manifest);
