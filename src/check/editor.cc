@@ -29,7 +29,7 @@ Task<bool> Editor::open() {
   const std::string bbox = open_.edit.bbox ? fmt::format(R"(,"bbox":[{}])", format_bbox(open_.district)) : "";
   const HttpRequest request = post("/workspaces", fmt::format(R"({{"name":"edit"{}}})", bbox));
   const Reply reply =
-      co_await user_.ask(random.chance(0.5) ? with_retry_key(request, random) : request, {201});
+      co_await user_.ask(random.chance(0.5) ? with_retry_key(request, random.next()) : request, {201});
   if (reply.status == 0) co_return false;
   open_.edit.id = reply.document.id;
   open_.edit.base = reply.document.base.value_or(kNever);
@@ -75,7 +75,7 @@ Task<bool> Editor::write(User& author) {
   std::vector<int> expected{200, 201, 204, 404, 409};
   if (open_.edit.bbox) expected.push_back(410);
   const Reply reply =
-      co_await author.ask(with_retry_key(author.write_request(path(), {}, writes), random), expected);
+      co_await author.ask(with_retry_key(author.write_request(path(), {}, writes), random.next()), expected);
   if (&author == &user_ && reply.document.code == "conflict")
     user_.complain("conflicts", "a lone editor got " + reply.response.body);
   if (!reply.succeeded()) co_return !reply.in_doubt;

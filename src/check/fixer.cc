@@ -79,7 +79,9 @@ Task<bool> Fixer::commit(Transaction transaction, std::vector<std::string> recei
     marks.push_back(
         {Shape{.bounds = transaction.writes.front().item.shape.value_or(Shape{}).bounds}, {*mark}});
   HttpRequest request = user_.write_request({}, receipts, transaction.writes, marks);
-  if (keyed) request = with_retry_key(request, random);
+  // With another body, a used key makes a new request. Only deletes can have the same body twice.
+  if (transaction.writes.front().op == Write::Op::erase || random.chance(0.9)) retry_key_ = random.next();
+  if (keyed) request = with_retry_key(request, retry_key_);
 
   const Reply reply =
       co_await user_.ask(request, kOutcomes, keyed ? User::Repeat::always : User::Repeat::only_if_refused);

@@ -28,6 +28,7 @@ class Fixer {
   User& user_;
   std::vector<Doubt> doubts_;
   std::vector<Ref> last_written_;
+  uint64_t retry_key_ = 0;
 };
 
 }  // namespace varde::check

@@ -19,8 +19,8 @@ HttpRequest post(std::string target, Bytes body) {
   return {"POST", std::move(target), {{"content-type", "application/json"}}, std::move(body)};
 }
 
-HttpRequest with_retry_key(HttpRequest request, Random& random) {
-  request.headers.emplace_back("idempotency-key", fmt::format("{:x}", random.next()));
+HttpRequest with_retry_key(HttpRequest request, uint64_t key) {
+  request.headers.emplace_back("idempotency-key", fmt::format("{:x}", key));
   return request;
 }
 

@@ -93,6 +93,6 @@ class User {
 
 HttpRequest get(std::string target);
 HttpRequest post(std::string target, Bytes body = {});
-HttpRequest with_retry_key(HttpRequest request, Random& random);
+HttpRequest with_retry_key(HttpRequest request, uint64_t key);
 
 }  // namespace varde::check

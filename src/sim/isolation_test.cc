@@ -112,8 +112,8 @@ TEST_P(Across, AReceiptThatStillStandsIsGood) {
 }
 
 TEST_P(Across, ARetryAppliesOnce) {
-  const HttpRequest request = check::with_retry_key(
-      check::post("/transactions", check::transaction_body({}, {river()})), stage_.world.random());
+  const HttpRequest request =
+      check::with_retry_key(check::post("/transactions", check::transaction_body({}, {river()})), 1);
   const Answered first = stage_.ask(1, request);
   upheaval();
   EXPECT_EQ(stage_.ask(2, request).body, first.body);
