@@ -56,3 +56,27 @@ If two of three machines lose *power* and one returns, the shard waits for the o
 It cannot tell that from being cut off while the two went on committing, and one was then restored to an image from
 the moment of the cut. I looked for a way to tell them apart by what is on the disk, and there is none: the two
 disks are the same.
+
+### Trying it anyway
+
+Power cuts are common, so I later built the most cautious rule I could think of. A survivor that was never paused, and
+that had heard the returning host a second before it called it silent, vouches if the disk has about as many batches
+as it last heard of. The hope was a blind spot like testimony's: a second of rollback, stated in the guarantees.
+
+| With that rule | Result |
+| --- | --- |
+| Two lose power and one returns | Writes resume |
+| `LostData`: the third is cut off, 20 commits, a rollback to just before the cut | **All 20 acknowledged commits lost**, and searches answer 200 without them |
+| The same with a corrupt disk | It serves too |
+| 1,500 seeds | None failed, so only the scripted tests guard this |
+
+The two blind spots differ in kind. Testimony can lose what happened in the last second before a death that it saw.
+This rule needs the *image* to be from within a second of the silence, but then loses everything from the whole
+partition, which may be hours. And taking an image just before something risky is what operators do. A ticking counter
+does not help, since the image holds it too. `RestartRule.PowerLossOnTwoLooksLikeARollbackBehindAPartition` plays the
+two histories side by side.
+
+What would work is a witness outside the three: before committing without a replica, a majority records that in the
+catalogue, as Kafka does with its in-sync set. It puts the catalogue in the path of every failover, which must work
+without it, and in a cluster of three it is on the same machines. File times would expose a copied folder, but not a
+restored volume. So the shard still waits, and `trust-disk` is how a person who knows it was a power cut says so.

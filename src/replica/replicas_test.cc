@@ -438,6 +438,28 @@ TEST(RestartRule, AWitnessThatWasPausedDoesNotVouch) {
   EXPECT_EQ(cluster.await_leader(), 0);
 }
 
+// Node 3 hears the same in both histories, and node 2 returns with the same disk. So it must wait in both.
+TEST(RestartRule, PowerLossOnTwoLooksLikeARollbackBehindAPartition) {
+  for (const bool partition : {false, true}) {
+    Cluster cluster;
+    ASSERT_TRUE(cluster.write());
+    cluster.world.run_for(2s);
+    const sim::SimDisk::Image image = cluster.disk(2).image();
+    cluster.world.isolate(3);
+    if (partition) fill(cluster, 20);
+    for (const NodeId node : {1, 2}) cluster.crash(node, Crash::power);
+    cluster.disk(2).restore(image);
+    cluster.world.run_for(5s);
+    cluster.world.heal();
+    cluster.start(2);
+    EXPECT_EQ(cluster.await_leader(kGroup, 30s), 0) << partition;
+    cluster.start(1);
+    ASSERT_TRUE(cluster.write());
+    EXPECT_TRUE(cluster.catches_up(3));
+    EXPECT_EQ(cluster.machine(3)->values.size(), partition ? 22 : 2);
+  }
+}
+
 TEST(RestartRule, EverythingReturnsAfterAPowerCutEvenWithOneEmptyDisk) {
   Cluster cluster;
   fill(cluster, 20);
