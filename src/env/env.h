@@ -20,6 +20,8 @@ class File {
   virtual ~File() = default;
   [[nodiscard]] virtual uint64_t size() const = 0;
   virtual Status read(uint64_t offset, char* into, size_t size) const = 0;  // All of it, or an error.
+  // Reads only if that takes no wait for the disk. Otherwise it may set the disk going.
+  virtual bool read_if_cached(uint64_t offset, char* into, size_t size) const = 0;
   virtual Status write(uint64_t offset, BytesView bytes) = 0;
   virtual Status truncate(uint64_t size) = 0;
   virtual Status sync() = 0;  // After a failure, what was written since the last success is in doubt.
@@ -74,6 +76,7 @@ class Network {
 enum class Work : uint8_t {
   log,         // Short and urgent. Runs in order, and never behind background work.
   background,  // Long: flushes, merges, snapshots.
+  read,        // Waits for the disk on behalf of a request. Many run side by side.
 };
 
 // Only the host's own thread may call an Env, and all callbacks run there, never inside the call that

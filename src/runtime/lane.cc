@@ -22,6 +22,7 @@ Timestamp Lane::wall_clock() { return kNever + std::chrono::system_clock::now().
 
 void Lane::offload(Work kind, Callback job, Callback done) {
   if (kind == Work::background) return background_.submit(loop_, std::move(job), std::move(done));
+  if (kind == Work::read) return readers_.submit(loop_, std::move(job), std::move(done));
   log_.submit(loop_, std::move(job), [this, began = now(), done = std::move(done)] {
     metrics_.log_jobs.record(now() - began);
     done();

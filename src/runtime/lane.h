@@ -37,6 +37,7 @@ class Lane final : public Env {
   PeerNetwork network_;
   Workers& background_;
   Workers log_{"log", 1, 0};
+  Workers readers_{"read", 16, 0};
 };
 
 // From the operating system, and fit for secrets.

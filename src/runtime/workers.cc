@@ -6,16 +6,6 @@
 
 namespace varde {
 
-Workers::Workers(const char* name, unsigned threads, int niceness) {
-  for (unsigned i = 0; i < threads; ++i) {
-    threads_.emplace_back([this, name, niceness] {
-      pthread_setname_np(pthread_self(), name);
-      setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + niceness);
-      work();
-    });
-  }
-}
-
 Workers::~Workers() {
   const std::lock_guard lock(mutex_);
   stopping_ = true;
@@ -26,14 +16,19 @@ void Workers::submit(Loop& loop, Loop::Callback job, Loop::Callback done) {
   {
     const std::lock_guard lock(mutex_);
     queue_.push_back({&loop, std::move(job), std::move(done)});
+    if (queue_.size() > idle_ && threads_.size() < most_threads_) threads_.emplace_back([this] { work(); });
   }
   changed_.notify_one();
 }
 
 void Workers::work() {
+  pthread_setname_np(pthread_self(), name_);
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + niceness_);
   while (true) {
     std::unique_lock lock(mutex_);
+    ++idle_;
     changed_.wait(lock, [this] { return stopping_ || !queue_.empty(); });
+    --idle_;
     if (stopping_) return;
     Item item = std::move(queue_.front());
     queue_.pop_front();

@@ -8,10 +8,12 @@
 
 namespace varde {
 
-// Threads for blocking work. Jobs start in order. Callers bound the queue by waiting for their jobs.
+// Threads for blocking work, started as needed. Jobs start in order. Callers bound the queue by waiting for
+// their jobs.
 class Workers {
  public:
-  Workers(const char* name, unsigned threads, int niceness);
+  Workers(const char* name, unsigned most_threads, int niceness)
+      : name_(name), most_threads_(most_threads), niceness_(niceness) {}
   // Waits for the jobs that have started, and drops the rest.
   ~Workers();
 
@@ -25,9 +27,13 @@ class Workers {
   };
   void work();
 
+  const char* name_;
+  size_t most_threads_;
+  int niceness_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<Item> queue_;
+  size_t idle_ = 0;
   bool stopping_ = false;
   std::vector<std::jthread> threads_;
 };

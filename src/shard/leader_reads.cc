@@ -13,6 +13,7 @@ constexpr Duration kCeilingLead = 2s;
 constexpr Duration kReadPatience = 1s;  // Then the router looks for another leader, or asks again.
 constexpr size_t kFetchBytes = 16 << 20;
 constexpr size_t kFetchSlice = 256;  // Rows.
+constexpr size_t kFetchAhead = 32;
 
 Error history_gone() {
   return {Errc::history_gone, "the versions of that time are no longer kept for this area"};
@@ -119,15 +120,17 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
   }
 
   SearchReply reply{.at = at, .end = std::min(ledger().keys.end, request.end)};
+  PatientRead patient(env_, 2 * request.limit);
   for (std::optional<Key> from = request.key;;) {
     if (request.overlay) {
       CO_TRY(check_open(request.overlay->space));
       CO_TRY(check_history(request.overlay->base, read.area()));
     }
     CO_TRY(check_history(at, read.area()));
-    from = search_slice(state_.store(), request, read, *from, reply);
+    from = search_slice(state_.store(), request, read, *from, patient, reply);
     if (!from) break;
-    CO_TRY(co_await pause(request.key));
+    CO_TRY(co_await (patient.missed() ? patient.fetch() : pause(request.key)));
+    CO_TRY(owns(request.key));
     CO_TRY(owns(reply.end - 1));
   }
   demand_.note_read(request.key, reply.rows.size());
@@ -161,15 +164,31 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
 
   size_t bytes = 0;
   reply.found.reserve(wanted.size());
-  for (const Wanted& one : wanted) {
+  PatientRead patient(env_, SIZE_MAX);
+  while (reply.found.size() < wanted.size()) {
+    const auto rest = wanted.subspan(reply.found.size());
+    const Wanted& one = rest.front();
     if (reply.found.size() % kFetchSlice == kFetchSlice - 1) CO_TRY(co_await pause(request.key));
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     const Timestamp at = one.at.value_or(reply.at);
     CO_TRY(check_open(one.row.layer.space));
     if (at != kLatest) CO_TRY(check_history(at, std::nullopt));
     state_.fold(one.row);
+    std::optional<Version> version;
+    const auto find = [&] {
+      version = state_.store().find(one.row.layer, one.row.id, at);
+      // The next few are likely on the disk too, which can fetch them side by side.
+      for (const Wanted& next :
+           rest.subspan(1, patient.missed() ? std::min(kFetchAhead, rest.size() - 1) : 0))
+        std::ignore = state_.store().find(next.row.layer, next.row.id, next.at.value_or(reply.at));
+    };
+    if (!patient.attempt(state_.store(), find)) {
+      CO_TRY(co_await patient.fetch());
+      CO_TRY(owns(request.key));
+      continue;
+    }
     FetchRequest::Found& found = reply.found.emplace_back();
-    if (const std::optional<Version> version = state_.store().find(one.row.layer, one.row.id, at)) {
+    if (version) {
       found.row = Row{Bytes(version->feature.bytes()), version->begin};
       bytes += found.row->bytes.size();
     } else {

@@ -100,22 +100,28 @@ Key end_of_slice(const Store& store, const SearchRequest& request, const GridBox
 }  // namespace
 
 std::optional<Key> search_slice(const Store& store, const SearchRequest& request, const Predicate& read,
-                                Key from, SearchReply& reply) {
+                                Key from, PatientRead& patient, SearchReply& reply) {
   const CollectionId collection = request.query.collection;
   const Timestamp at = reply.at;
   const size_t limit = request.limit - reply.count;
-  const Key reached = end_of_slice(store, request, read.area(), at, {from, reply.end});
-  Lowest lowest({from, from == request.key ? request.first_id : FeatureId{}}, reached, limit);
-  const Overlay overlay(store, request.overlay ? request.overlay->space : kLiveMap, at);
-  const bool edited = request.overlay && overlay.writes(collection, read.area());
-  scan_view(store, request, read.area(), at, lowest.keys(), [&](const Version& version, bool of_base) {
-    if (read.matches(version.feature) &&
-        !(of_base && edited && overlay.writes(collection, version.feature.id())))
-      lowest.offer(read.position(version.feature), version);
-  });
+  Key reached = 0;
+  std::optional<Lowest> lowest;
+  const auto find_hits = [&] {
+    reached = end_of_slice(store, request, read.area(), at, {from, reply.end});
+    if (patient.missed()) return;
+    lowest.emplace(Position{from, from == request.key ? request.first_id : FeatureId{}}, reached, limit);
+    const Overlay overlay(store, request.overlay ? request.overlay->space : kLiveMap, at);
+    const bool edited = request.overlay && overlay.writes(collection, read.area());
+    scan_view(store, request, read.area(), at, lowest->keys(), [&](const Version& version, bool of_base) {
+      if (read.matches(version.feature) &&
+          !(of_base && edited && overlay.writes(collection, version.feature.id())))
+        lowest->offer(read.position(version.feature), version);
+    });
+  };
+  if (!patient.attempt(store, find_hits)) return from;
 
-  const bool fits = lowest.fits(request.max_bytes - std::min<size_t>(request.max_bytes, reply.rows.size()));
-  const std::vector<Hit> hits = fits ? std::move(lowest).highest_last() : std::move(lowest).sorted();
+  const bool fits = lowest->fits(request.max_bytes - std::min<size_t>(request.max_bytes, reply.rows.size()));
+  const std::vector<Hit> hits = fits ? std::move(*lowest).highest_last() : std::move(*lowest).sorted();
   size_t count = 0, bytes = reply.rows.size();
   while (count < std::min(hits.size(), limit) && bytes < request.max_bytes) {
     bytes += kRowHeaderBytes + hits[count++].feature.bytes().size();

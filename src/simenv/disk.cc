@@ -38,6 +38,10 @@ class SimDisk::Inode final : public File {
     return Done{};
   }
 
+  bool read_if_cached(uint64_t offset, char* into, size_t size) const override {
+    return !disk_.random_.chance(0.25) && read(offset, into, size);
+  }
+
   Status write(uint64_t offset, BytesView bytes) override {
     TRY(disk_.spend_change());
     // A write that does not fit leaves its beginning behind.

@@ -69,7 +69,7 @@ void SimEnv::offload(Work kind, Callback job, Callback done) {
 void SimEnv::start_job(Work kind) {
   if (worker(kind).busy || worker(kind).jobs.empty() || stuck_) return;
   worker(kind).busy = true;
-  const Duration longest = kind == Work::log ? job_time : 10 * job_time;
+  const Duration longest = kind == Work::background ? 10 * job_time : job_time;
   world_.agenda_.add(timing_.between(longest / 10, longest), this, [this, kind] { finish_job(kind); });
 }
 
@@ -78,9 +78,8 @@ void SimEnv::finish_job(Work kind) {
   std::deque<Job>& jobs = worker(kind).jobs;
   worker(kind).busy = false;
   if (stuck_) return;
-  // Background jobs share a pool of threads, so they may overtake each other.
-  if (kind == Work::background)
-    std::swap(jobs.front(), jobs[timing_.below(std::min<size_t>(jobs.size(), 2))]);
+  // Jobs that share a pool of threads may overtake each other.
+  if (kind != Work::log) std::swap(jobs.front(), jobs[timing_.below(std::min<size_t>(jobs.size(), 2))]);
   Job job = std::move(jobs.front());
   jobs.pop_front();
   job.run();
@@ -90,8 +89,7 @@ void SimEnv::finish_job(Work kind) {
 
 void SimEnv::stick_disk(bool stuck) {
   stuck_ = stuck;
-  start_job(Work::log);
-  start_job(Work::background);
+  for (const Work kind : {Work::log, Work::background, Work::read}) start_job(kind);
 }
 
 void SimEnv::send(HostId to, Bytes message) {

@@ -7,6 +7,9 @@
 #include "env/env.h"
 
 namespace varde {
+
+class PatientRead;
+
 namespace storage {
 
 // A verified block of a segment. A cached branch points straight at its cached children, so a hit costs
@@ -53,6 +56,8 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   Bytes& scratch() { return scratch_; }
 
   storage::MergeQueue& merges() { return merges_; }
+
+  PatientRead* patient = nullptr;  // Whose attempt is under way.
 
  private:
   void trim();

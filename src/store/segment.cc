@@ -2,6 +2,8 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "store/patient_read.h"
+
 namespace varde::storage {
 namespace {
 
@@ -97,17 +99,26 @@ Segment::OpenTree* Segment::tree_of(const Layer& layer) const {
   return found != all.end() && found->layer == layer ? &*found : nullptr;
 }
 
-Block& Segment::load(Block*& slot, Extent extent, uint32_t child_count) const {
+std::optional<Stretch> Segment::fetch(Extent first, Extent last, size_t rows) const {
+  if (cache_->patient == nullptr) return Stretch(*file_->file, first, last, cache_->scratch());
+  std::optional<Stretch> stretch = Stretch::if_cached(*file_->file, first, last, cache_->scratch());
+  if (!stretch) cache_->patient->note_miss(file_, last.end() - 1, rows);
+  return stretch;
+}
+
+Block* Segment::load(Block*& slot, Extent extent, uint32_t child_count, size_t rows) const {
   if (slot == nullptr) {
-    const BytesView block = read_block(*file_->file, extent, cache_->scratch());
+    const std::optional<Stretch> stretch = fetch(extent, extent, rows);
+    if (!stretch) return nullptr;
+    const BytesView block = stretch->block(extent);
     std::ranges::copy(block, cache_->add(slot, extent.size, child_count).data());
   }
   slot->used = true;
-  return *slot;
+  return slot;
 }
 
-Block& Segment::load_branch(const Node& node) const {
-  return load(*node.slot, node.entry->extent(), node.entry->size / sizeof(Child));
+Block* Segment::load_branch(const Node& node) const {
+  return load(*node.slot, node.entry->extent(), node.entry->size / sizeof(Child), node.rows().size());
 }
 
 void Segment::cache_leaf(const Node& node, BytesView packed) const {
@@ -117,29 +128,39 @@ void Segment::cache_leaf(const Node& node, BytesView packed) const {
 }
 
 // Siblings lie side by side in the file, and a short gap is cheaper to read than to skip.
-void Segment::load_leaves(const Node& parent, Block& branch, const Search& search) const {
+void Segment::load_leaves(const Node& parent, Block& branch, const Search& search, const Bitmap& dead) const {
   constexpr uint64_t kLongestGap = 8 << 10;
   const auto entries = entries_of<Child>(branch);
   boost::container::static_vector<size_t, kBranchFanout> wanted;
   for (size_t index = 0; index < entries.size(); ++index) {
-    if (branch.children()[index] == nullptr && search.reaches(entries[index].bounds)) wanted.push_back(index);
+    if (branch.children()[index] == nullptr && search.reaches(entries[index].bounds) &&
+        !dead.contains_all(parent.child(branch, index).rows()))
+      wanted.push_back(index);
   }
   const auto far_apart = [&](size_t one, size_t next) {
     return entries[next].offset - entries[one + 1].offset > kLongestGap;
   };
   for (auto next = wanted.begin(); next != wanted.end();) {
     const auto last = std::min(std::adjacent_find(next, wanted.end(), far_apart), wanted.end() - 1);
-    const Stretch stretch(*file_->file, entries[*next].extent(), entries[*last].extent(), cache_->scratch());
-    for (; next <= last; ++next)
-      cache_leaf(parent.child(branch, *next), stretch.block(entries[*next].extent()));
+    const RowRange rows{parent.child(branch, *next).first_row, entries[*last].end_row};
+    const std::optional<Stretch> stretch =
+        fetch(entries[*next].extent(), entries[*last].extent(), rows.size());
+    for (; next <= last; ++next) {
+      if (stretch) cache_leaf(parent.child(branch, *next), stretch->block(entries[*next].extent()));
+    }
   }
 }
 
-CachedLeaf Segment::load_leaf(const Node& node) const {
+std::optional<CachedLeaf> Segment::load_leaf(const Node& node) const {
   Block*& slot = *node.slot;
-  if (slot == nullptr) cache_leaf(node, read_block(*file_->file, node.entry->extent(), cache_->scratch()));
+  if (slot == nullptr) {
+    const Extent extent = node.entry->extent();
+    const std::optional<Stretch> stretch = fetch(extent, extent, node.rows().size());
+    if (!stretch) return std::nullopt;
+    cache_leaf(node, stretch->block(extent));
+  }
   slot->used = true;
-  return {slot->data(), node.rows().size(), summary_.history};
+  return CachedLeaf(slot->data(), node.rows().size(), summary_.history);
 }
 
 std::vector<Run::LayerPart> Segment::layers(const Bitmap& dead) const {
@@ -162,8 +183,12 @@ bool Segment::scan(const Layer& layer, Search& search, const Bitmap& dead) const
 
 bool Segment::scan(const Node& node, Search& search, const Bitmap& dead) const {
   if (dead.contains_all(node.rows())) return true;
+  if (cache_->patient != nullptr && cache_->patient->has_enough()) return false;
   if (node.height == 0) return scan_leaf(node, search, dead);
-  Block& branch = load_branch(node);
+  Block* loaded = load_branch(node);
+  if (loaded == nullptr) return true;
+  Block& branch = *loaded;
+  bool leaves_loaded = false;
   const auto entries = entries_of<Child>(branch);
   return search.descend(
       entries.size(), [&](size_t index) -> const Bounds& { return entries[index].bounds; },
@@ -177,23 +202,26 @@ bool Segment::scan(const Node& node, Search& search, const Bitmap& dead) const {
       },
       [&](size_t index) {
         const Node child = node.child(branch, index);
-        if (child.height == 0 && *child.slot == nullptr && !dead.contains_all(child.rows()))
-          load_leaves(node, branch, search);
+        if (child.height == 0 && *child.slot == nullptr) {
+          if (!std::exchange(leaves_loaded, true)) load_leaves(node, branch, search, dead);
+          if (*child.slot == nullptr) return true;
+        }
         return scan(child, search, dead);
       });
 }
 
 bool Segment::scan_leaf(const Node& node, Search& search, const Bitmap& dead) const {
-  const CachedLeaf leaf = load_leaf(node);
+  const std::optional<CachedLeaf> leaf = load_leaf(node);
+  if (!leaf) return true;
   static_assert(kLeafRows <= 32);
   uint32_t touching = 0;
-  for (uint32_t bit = 1; const GridBox& box : leaf.boxes()) {
+  for (uint32_t bit = 1; const GridBox& box : leaf->boxes()) {
     touching |= box.touches(search.area) ? bit : 0;
     bit <<= 1;
   }
   for (; touching != 0; touching &= touching - 1) {
     const int index = std::countr_zero(touching);
-    const Version version = leaf.version(index);
+    const Version version = leaf->version(index);
     if (dead.contains(node.first_row + index) || !search.lifetimes.admits(version.begin, version.end))
       continue;
     if (!search.offer(version)) return false;
@@ -201,13 +229,15 @@ bool Segment::scan_leaf(const Node& node, Search& search, const Bitmap& dead) co
   return true;
 }
 
-Segment::Node Segment::locate(OpenTree& tree, RowNumber row, const Lifetimes& lifetimes) const {
+std::optional<Segment::Node> Segment::locate(OpenTree& tree, RowNumber row,
+                                             const Lifetimes& lifetimes) const {
   Node node = Node::root_of(tree);
   while (node.height > 0 && node.entry->bounds.may_hold(lifetimes)) {
-    Block& branch = load_branch(node);
-    const auto entries = entries_of<Child>(branch);
+    Block* branch = load_branch(node);
+    if (branch == nullptr) return std::nullopt;
+    const auto entries = entries_of<Child>(*branch);
     prefetch(entries.data(), entries.size_bytes());
-    node = node.child(branch, std::ranges::upper_bound(entries, row, {}, &Child::end_row) - entries.begin());
+    node = node.child(*branch, std::ranges::upper_bound(entries, row, {}, &Child::end_row) - entries.begin());
   }
   return node;
 }
@@ -215,7 +245,9 @@ Segment::Node Segment::locate(OpenTree& tree, RowNumber row, const Lifetimes& li
 bool Segment::scan_ids(const IdChild& entry, Block*& slot, uint32_t height, IdKey first,
                        FunctionRef<bool(std::span<const IdEntry>)> visit) const {
   if (entry.key() < first) return true;
-  Block& block = load(slot, entry.extent(), height == 0 ? 0 : entry.size / sizeof(IdChild));
+  Block* loaded = load(slot, entry.extent(), height == 0 ? 0 : entry.size / sizeof(IdChild), 1);
+  if (loaded == nullptr) return false;
+  Block& block = *loaded;
   // Each probe of a binary search would wait for memory in turn.
   prefetch(&block, sizeof block + block.children().size_bytes() + block.size);
   if (height == 0) {
@@ -242,8 +274,11 @@ std::optional<Row> Segment::find(const Layer& layer, FeatureId id, Timestamp at,
       if (entry.key() != key) return false;
       if (dead.contains(entry.row)) continue;
       if (!node || entry.row >= node->rows().end) node = locate(*tree, entry.row, visible);
+      if (!node) return false;
       if (!node->entry->bounds.may_hold(visible)) continue;
-      const Version version = load_leaf(*node).version(entry.row - node->first_row);
+      const std::optional<CachedLeaf> leaf = load_leaf(*node);
+      if (!leaf) return false;
+      const Version version = leaf->version(entry.row - node->first_row);
       if (version.feature.id() == id && visible.admits(version.begin, version.end)) {
         found = Row{entry.row, version};
         return false;
@@ -257,9 +292,9 @@ std::optional<Row> Segment::find(const Layer& layer, FeatureId id, Timestamp at,
 Version Segment::read(RowNumber row) const {
   OpenTree& tree =
       *std::ranges::upper_bound(trees(), row, {}, [](const Tree& each) { return each.rows().end; });
-  const Node node = locate(tree, row, {});
+  const Node node = locate(tree, row, {}).value();
   VARDE_CHECK(node.height == 0);
-  return load_leaf(node).version(row - node.first_row);
+  return load_leaf(node).value().version(row - node.first_row);
 }
 
 std::vector<Outline> Segment::outlines() const { return read_directory(*file_->file).outlines; }
@@ -292,11 +327,11 @@ void Segment::find_covering(const Node& node, Side& side, const Bitmap& dead) co
   if (overlap == Side::Overlap::whole) {
     side.residents.add(node.rows());
   } else if (node.height > 0) {
-    Block& branch = load_branch(node);
+    Block& branch = *load_branch(node);
     for (size_t index = 0; index < branch.child_count; ++index)
       find_covering(node.child(branch, index), side, dead);
   } else {
-    const Leaf leaf = load_leaf(node);
+    const Leaf leaf = load_leaf(node).value();
     for (uint32_t index = 0; index < node.rows().size(); ++index) {
       if (leaf.feature(index).resides_in(side.keys)) side.residents.add(node.first_row + index);
     }

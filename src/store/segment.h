@@ -49,16 +49,18 @@ class Segment final : public Run {
 
   [[nodiscard]] std::span<OpenTree> trees() const;
   [[nodiscard]] OpenTree* tree_of(const Layer& layer) const;
-  [[nodiscard]] Block& load(Block*& slot, Extent extent, uint32_t child_count) const;
-  [[nodiscard]] Block& load_branch(const Node& node) const;
+  // These five come back empty only during the attempt of a PatientRead.
+  [[nodiscard]] std::optional<Stretch> fetch(Extent first, Extent last, size_t rows) const;
+  [[nodiscard]] Block* load(Block*& slot, Extent extent, uint32_t child_count, size_t rows) const;
+  [[nodiscard]] Block* load_branch(const Node& node) const;
+  [[nodiscard]] std::optional<CachedLeaf> load_leaf(const Node& node) const;
+  // The leaf that holds the row, or the first node on the way to it that has nothing of `lifetimes`.
+  [[nodiscard]] std::optional<Node> locate(OpenTree& tree, RowNumber row, const Lifetimes& lifetimes) const;
   void cache_leaf(const Node& node, BytesView packed) const;
-  void load_leaves(const Node& parent, Block& branch, const Search& search) const;
-  [[nodiscard]] CachedLeaf load_leaf(const Node& node) const;
+  void load_leaves(const Node& parent, Block& branch, const Search& search, const Bitmap& dead) const;
 
   bool scan(const Node& node, Search& search, const Bitmap& dead) const;
   bool scan_leaf(const Node& node, Search& search, const Bitmap& dead) const;
-  // The leaf that holds the row, or the first node on the way to it that has nothing of `lifetimes`.
-  [[nodiscard]] Node locate(OpenTree& tree, RowNumber row, const Lifetimes& lifetimes) const;
   // Visits the id entries from `first` on, a leaf at a time, until `visit` returns false.
   bool scan_ids(const IdChild& entry, Block*& slot, uint32_t height, IdKey first,
                 FunctionRef<bool(std::span<const IdEntry>)> visit) const;

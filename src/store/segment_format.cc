@@ -56,11 +56,18 @@ namespace {
 
 Stretch::Stretch(const File& file, Extent first, Extent last, Bytes& buffer)
     : file_(file), offset_(first.offset) {
-  const size_t size = last.offset + last.size + kChecksumBytes - offset_;
+  const size_t size = last.end() - offset_;
   if (buffer.size() < size) buffer.resize(size);
   if (const Status read = file.read(offset_, buffer.data(), size); !read)
     throw_damaged(file, offset_, read.error().detail);
   bytes_ = buffer.data();
+}
+
+std::optional<Stretch> Stretch::if_cached(const File& file, Extent first, Extent last, Bytes& buffer) {
+  const size_t size = last.end() - first.offset;
+  if (buffer.size() < size) buffer.resize(size);
+  if (!file.read_if_cached(first.offset, buffer.data(), size)) return std::nullopt;
+  return Stretch(file, first.offset, buffer.data());
 }
 
 BytesView Stretch::block(Extent extent) const {

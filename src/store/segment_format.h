@@ -27,6 +27,8 @@ inline uint32_t block_checksum(BytesView block, uint64_t offset) {
 struct Extent {
   uint64_t offset = 0;
   uint32_t size = 0;  // Without the checksum.
+
+  [[nodiscard]] uint64_t end() const { return offset + size + kChecksumBytes; }
 };
 
 // A branch is an array of these. A child's rows begin where its elder sibling's end.
@@ -161,9 +163,13 @@ static_assert(sizeof(Footer) == 16);
 class Stretch {
  public:
   Stretch(const File& file, Extent first, Extent last, Bytes& buffer);
+  static std::optional<Stretch> if_cached(const File& file, Extent first, Extent last, Bytes& buffer);
   [[nodiscard]] BytesView block(Extent extent) const;  // Verifies it.
 
  private:
+  Stretch(const File& file, uint64_t offset, const char* bytes)
+      : file_(file), offset_(offset), bytes_(bytes) {}
+
   const File& file_;
   uint64_t offset_;
   const char* bytes_;

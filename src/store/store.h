@@ -150,6 +150,7 @@ class Store {
   [[nodiscard]] uint64_t cleaned_edition() const;
 
  private:
+  friend class PatientRead;
   struct Impl;
   std::shared_ptr<Impl> impl_;  // Background work holds it weakly.
 };

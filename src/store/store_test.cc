@@ -1,3 +1,4 @@
+#include "store/patient_read.h"
 #include "store/run.h"
 #include "store/test_host.h"
 
@@ -54,6 +55,20 @@ TEST(PackingKey, FollowsAHilbertCurve) {
       ASSERT_EQ(std::abs(static_cast<int>(from.x - to.x)) + std::abs(static_cast<int>(from.y - to.y)), 1);
     }
   }
+}
+
+TEST_F(StoreTest, APatientReadSaysWhenItLeftRowsOut) {
+  write_and_flush(1);
+  const std::unique_ptr<Store> cold = restore(*checkpoint(store));
+  PatientRead patient(env, kRows);
+  Scope scope;
+  size_t found = 0, failures = 0;
+  for (; !patient.attempt(*cold, [&] { found = count(*cold, 1, 1); }); ++failures) {
+    EXPECT_LT(found, kRows);
+    ASSERT_TRUE(world.run(start(env, scope, patient.fetch())).value());
+  }
+  EXPECT_GT(failures, 0);
+  EXPECT_EQ(found, kRows);
 }
 
 TEST_F(StoreTest, AnEmptyStoreWritesNothing) {
