@@ -16,6 +16,11 @@ class Machine {
 
   // Committed commands, in order. After a restart, those since the last checkpoint come again.
   virtual void apply(BytesView command) = 0;
+  // apply(), unless that would wait for the disk. It then returns the wait, and is called again afterwards.
+  virtual std::optional<Task<Status>> try_apply(BytesView command) {
+    apply(command);
+    return std::nullopt;
+  }
   // This replica leads, and has applied everything that earlier leaders committed.
   virtual void lead() = 0;
   // It leads no more. Comes before any command of a later leader is applied.

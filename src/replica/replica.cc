@@ -226,11 +226,11 @@ bool Replica::advance(uint64_t& budget) {
     removal_ = Membership{};
   }
   const auto usable = [&] { return machine_ && damage_.empty() && !removal_; };
-  const auto behind = [&] { return usable() && applied_ < core_.commit(); };
+  const auto behind = [&] { return usable() && applied_ < core_.commit() && !awaiting_disk_; };
   if (checkpoint_requested_ && parent_token_) start_checkpoint();
   while (behind() && budget > 0) {
     budget -= std::min(budget, kCostOfAnEntry + core_.log().at(applied_ + 1).data.size());
-    guarded([&] { apply_next(); });
+    guarded([&] { apply_next(/*patiently=*/true); });
   }
   if (led_term_ && !(usable() && serving())) stop_leading();
   if (usable() && !led_term_ && core_.leading() && applied_ >= core_.term_start()) {
@@ -252,11 +252,24 @@ bool Replica::advance(uint64_t& budget) {
   return !behind();
 }
 
-void Replica::apply_next() {
+Task<> Replica::await_disk(Task<Status> wait) {
+  awaiting_disk_ = true;
+  std::ignore = co_await wait;
+  awaiting_disk_ = false;
+  hub_.advance_soon(*this);
+}
+
+void Replica::apply_next(bool patiently) {
   const raft::EntryView entry = core_.log().at(applied_ + 1);
   if (led_term_ && entry.term != *led_term_) stop_leading();
   if (!damage_.empty()) return;
-  if (entry.kind == raft::Kind::command) machine_->apply(entry.data);
+  if (entry.kind == raft::Kind::command) {
+    if (!patiently) {
+      machine_->apply(entry.data);
+    } else if (std::optional<Task<Status>> wait = machine_->try_apply(entry.data)) {
+      return machine_tasks_->spawn(await_disk(*std::move(wait)));
+    }
+  }
   applied_ = applied_ + 1;
   if (entry.kind == raft::Kind::members) adopt_members(core_.log().members_at(applied_));
   while (batches_.size() > 1 && batches_[1].first <= applied_ + 1) batches_.pop_front();
@@ -282,7 +295,7 @@ void Replica::drop_machine() {
   machine_tasks_.emplace();
   machine_.reset();
   core_.lose_state();
-  checkpointing_ = checkpoint_requested_ = false;
+  checkpointing_ = checkpoint_requested_ = awaiting_disk_ = false;
   parent_token_.reset();
   hub_.budget.count(-std::exchange(unflushed_bytes_, 0), 0);
   if (!damage_.empty()) abdicate();

@@ -120,7 +120,8 @@ class Replica final : public Group {
   Future<Status> append(Bytes command, bool urgent);
   void guarded(FunctionRef<void()> call);
   void brief_core();
-  void apply_next();
+  void apply_next(bool patiently = false);
+  Task<> await_disk(Task<Status> wait);
   void stop_leading();
   void drop_machine();
   void account();
@@ -145,7 +146,8 @@ class Replica final : public Group {
   GroupId id_;
   raft::Core core_;
   raft::Index applied_{};
-  Membership members_;  // As of applied_.
+  bool awaiting_disk_ = false;  // To apply the next entry.
+  Membership members_;          // As of applied_.
   Standing standing_;
   Instant heard_at_;
   uint64_t newest_roster_ = 0;

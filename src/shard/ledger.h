@@ -126,4 +126,10 @@ inline Bytes encode_command(const Command& command) {
   return bytes;
 }
 
+inline Command decode_command(BytesView bytes) {
+  auto [format, command] = decode_trusted<std::pair<uint32_t, Command>>(bytes);
+  VARDE_CHECK(format == kShardFormat);
+  return std::move(command);
+}
+
 }  // namespace varde

@@ -16,9 +16,16 @@ Shard::~Shard() {
   shards_.remove(*this);
 }
 
-void Shard::apply(BytesView bytes) {
-  const auto [format, command] = decode_trusted<std::pair<uint32_t, Command>>(bytes);
-  VARDE_CHECK(format == kShardFormat);
+void Shard::apply(BytesView command) { apply(decode_command(command)); }
+
+std::optional<Task<Status>> Shard::try_apply(BytesView command) {
+  const Command decoded = decode_command(command);
+  if (!patient_.attempt(state_.store(), [&] { state_.rehearse(decoded); })) return patient_.fetch();
+  apply(decoded);
+  return std::nullopt;
+}
+
+void Shard::apply(const Command& command) {
   const std::pair shape(ledger().epoch, ledger().frozen);
   std::visit(
       [&]<class Kind>(const Kind& held) {

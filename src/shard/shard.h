@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shard/leader.h"
+#include "store/patient_read.h"
 
 namespace varde {
 
@@ -13,6 +14,7 @@ class Shard : public Machine {
   ~Shard() override;
 
   void apply(BytesView command) override;
+  std::optional<Task<Status>> try_apply(BytesView command) override;
   void lead() override;
   void follow() override;
   Task<> prepare_handover() override;
@@ -28,11 +30,14 @@ class Shard : public Machine {
   [[nodiscard]] const std::shared_ptr<Leader>& leader() const { return leader_; }
 
  private:
+  void apply(const Command& command);
+
   Shards& shards_;
   ShardContext context_;
   Group& group_;
   ShardState state_;
   std::shared_ptr<Leader> leader_;
+  PatientRead patient_{context_.env, SIZE_MAX};
   bool damaged_ = false;
   Scope scope_;
 };

@@ -104,6 +104,16 @@ void ShardState::apply(const command::Finish& finish) {
   }
 }
 
+void ShardState::rehearse(const Command& command) const {
+  const auto* accept = std::get_if<command::Accept>(&command);
+  if (accept == nullptr) return;
+  for (const RowWrite& write : accept->part->writes) {
+    if (write.expect == RowWrite::Expect::new_id) continue;
+    std::ignore =
+        store_->find(write.row.layer, write.row.id, write.version == kNever ? kLatest : write.version);
+  }
+}
+
 void ShardState::commit(const Part& part, Timestamp at) {
   ledger_.newest = std::max(ledger_.newest, at);
   for (const RowWrite& write : part.writes) {
