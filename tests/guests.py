@@ -48,9 +48,10 @@ class Guest:
 
     def power_on(self) -> None:
         """Returns when the machine takes commands."""
+        mac = f"52:54:00:00:00:{self.number:02x}"
         hardware = f"""qemu-system-x86_64 -accel tcg -cpu max -m 1024 -nodefaults -display none
             -kernel {IMAGE / "vmlinuz"} -initrd {IMAGE / "initrd.img"} -drive file={self.disk},if=virtio
-            -nic tap,ifname={self.tap},script=no,downscript=no,model=virtio,mac=52:54:00:00:00:{self.number:02x}
+            -nic tap,ifname={self.tap},script=no,downscript=no,model=virtio,mac={mac}
             -chardev file,id=console,path={self.console},append=on -serial chardev:console
             -chardev socket,id=agent,path={self.agent},server=on,wait=off -device virtio-serial
             -device virtserialport,chardev=agent,name=org.qemu.guest_agent.0 -device virtio-rng"""

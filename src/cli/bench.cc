@@ -112,7 +112,7 @@ void add_probe_command(CLI::App& app) {
   search.add_option("--searches", options->searches)->check(CLI::PositiveNumber);
   search.add_option("--snapshot", options->snapshot, "Read at this timestamp [the present]");
   command.callback([options, remote, &renew] {
-    options->cluster = {.urls = {remote->url}, .http = remote->http, .patience = 2min};
+    options->cluster = {.urls = {remote->url}, .patience = 2min, .http = remote->http};
     exit_on_error(renew.parsed() ? bench::renew_map(*options) : bench::probe_searches(*options));
   });
 }
