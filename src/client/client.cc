@@ -9,7 +9,7 @@
 namespace varde {
 namespace {
 
-constexpr Duration kAvoidFailedNodeFor = 1s;
+constexpr Duration kAvoidFailedNodeFor = 1s, kAvoidDeposedNodeFor = 30s;
 constexpr Duration kFirstBackoff = 4ms, kLongestBackoff = 250ms;
 constexpr Duration kBackoffWhenOverloaded = 100ms, kLongestWhenOverloaded = 2s;
 constexpr std::string_view kSessionHeader = "varde-session";
@@ -79,9 +79,7 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
   const Instant give_up = now() + options_.patience;
   bool maybe_done = false;
   for (Duration backoff = kFirstBackoff;; backoff *= 2) {
-    Routes::Peer& peer = routes_.choose(options.near, now());
-    Result<HttpResponse> reply = co_await http_.send(peer.url, request, options.timeout);
-    if (reply) routes_.learn(find_header(reply->headers, "varde-route"));
+    Result<HttpResponse> reply = co_await try_once(request, options);
     if (reply && reply->status != 429 && reply->status != 503 && reply->status != 504) {
       // Tokens start with their timestamp, so the larger is the newer.
       if (const auto newer = find_header(reply->headers, kSessionHeader); newer > token_) token_ = newer;
@@ -89,7 +87,6 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
     }
     Error error = reply ? error_of(*reply) : reply.error();
     if (error.code == Errc::invalid) co_return error;
-    if (!reply) peer.avoid_until = now() + kAvoidFailedNodeFor;
     maybe_done |= error.code == Errc::outcome_unknown;
     if ((maybe_done && !repeatable) || now() >= give_up) {
       if (maybe_done) error.code = Errc::outcome_unknown;
@@ -104,6 +101,29 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
   }
 }
 
+Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const CallOptions& options) {
+  Routes::Peer& peer = routes_.choose(options.near, now());
+  Routes::Peer* const expected = routes_.leader_of(options.near);
+  if (peer.unanswered++ == 0) peer.owes_since = now();
+  Result<HttpResponse> reply = co_await http_.send(peer.url, request, options.timeout);
+  --peer.unanswered;
+  if (!reply) {
+    peer.avoid_until = std::max(peer.avoid_until, now() + kAvoidFailedNodeFor);
+    co_return reply;
+  }
+  peer.owes_since = now();
+  Routes::Peer* const leader = routes_.learn(find_header(reply->headers, "varde-route"));
+  if (reply->status >= 400) co_return reply;
+  if (leader) leader->avoid_until = {};
+  // The cluster has served this key without its silent leader, so the requests that wait there should move
+  // on.
+  if (expected && expected != leader && expected->silent(now())) {
+    expected->avoid_until = now() + kAvoidDeposedNodeFor;
+    http_.abandon(expected->url);
+  }
+  co_return reply;
+}
+
 Async<Result<Bytes>> Client::fetch(HttpRequest request, CallOptions options) {
   Result<HttpResponse> reply = co_await send(std::move(request), options);
   if (!reply) co_return reply.error();
@@ -115,8 +135,7 @@ Async<Status> Client::refresh() {
   const HttpRequest request{.method = "GET", .target = "/cluster/routes"};
   Error error;
   for (size_t tries = 0; tries <= routes_.peer_count(); ++tries) {
-    Routes::Peer& peer = routes_.choose({}, now());
-    const Result<HttpResponse> reply = co_await http_.send(peer.url, request, 5s);
+    const Result<HttpResponse> reply = co_await try_once(request, {.timeout = 5s});
     if (reply && reply->status == 200) {
       map_ = CO_TRY(ClusterMap::parse(reply->body));
       std::map<NodeId, Routes::Peer*> peers;
@@ -129,7 +148,6 @@ Async<Status> Client::refresh() {
       co_return Done{};
     }
     error = reply ? error_of(*reply) : reply.error();
-    if (!reply) peer.avoid_until = now() + kAvoidFailedNodeFor;
   }
   co_return error;
 }

@@ -57,6 +57,9 @@ class Client {
   [[nodiscard]] uint64_t retries() const { return retries_; }
 
  private:
+  // One try, and what it shows about routes and nodes.
+  Async<Result<HttpResponse>> try_once(const HttpRequest& request, const CallOptions& options);
+
   ClientOptions options_;
   HttpClient http_;
   Random random_;

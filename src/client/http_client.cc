@@ -13,6 +13,7 @@
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/beast/http/read.hpp>
 #include <deque>
+#include <list>
 
 namespace varde {
 namespace {
@@ -151,14 +152,14 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
     return ::recv(socket_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN;
   }
 
-  Instant last_used;
-
- private:
   void close() {
     error_code ignored;
     ignored = socket_.close(ignored);
   }
 
+  Instant last_used;
+
+ private:
   void close_after(Duration timeout) {
     timer_.expires_after(timeout);
     timer_.async_wait([weak = weak_from_this(), use = uses_](error_code cancelled) {
@@ -198,7 +199,9 @@ struct HttpClient::Origin {
   // Passes its place to the next exchange in line when it ends.
   struct Turn {
     std::shared_ptr<Origin> origin;
+    std::list<Connection*>::iterator connection = origin->busy.emplace(origin->busy.end());
     ~Turn() {
+      origin->busy.erase(connection);
       while (!origin->waiting.empty()) {
         const std::shared_ptr<asio::steady_timer> next = origin->waiting.front().lock();
         origin->waiting.pop_front();
@@ -209,6 +212,8 @@ struct HttpClient::Origin {
   };
 
   size_t exchanges = 0;
+  uint64_t abandonments = 0;
+  std::list<Connection*> busy;
   std::deque<std::weak_ptr<asio::steady_timer>> waiting;
   Address address;
   std::optional<asio::ssl::context> tls;
@@ -235,6 +240,7 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
   }
   Origin& origin = *known->second;
   const Duration limit = timeout.value_or(options_.timeout);
+  const uint64_t abandonments = origin.abandonments;
 
   if (origin.exchanges < options_.max_exchanges) {
     ++origin.exchanges;
@@ -246,8 +252,11 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
     }
   }
   const Origin::Turn turn{known->second};
+  if (origin.abandonments != abandonments)
+    co_return fail(Errc::unavailable, "{} has fallen silent", origin_url);
 
   std::shared_ptr<Connection> connection = origin.take_idle(options_.min_connections);
+  *turn.connection = connection.get();
   if (!connection) {
     error_code error;
     tcp::resolver::results_type endpoints = origin.endpoints;
@@ -257,6 +266,7 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
           co_await resolver.async_resolve(origin.address.host, origin.address.port, kAwait);
     }
     connection = std::make_shared<Connection>(io_);
+    *turn.connection = connection.get();
     if (!error) error = co_await connection->open(endpoints, std::min(limit, options_.connect_timeout));
     if (!error && origin.tls) error = co_await connection->secure(*origin.tls, origin.address.host, limit);
     if (error.category() == asio::error::get_ssl_category()) {
@@ -282,6 +292,17 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
   if (error) co_return fail(Errc::outcome_unknown, "no reply from {}: {}", origin_url, error.message());
   if (connection->is_open()) origin.idle.push_back(std::move(connection));
   co_return std::move(parser.response);
+}
+
+void HttpClient::abandon(std::string_view origin_url) {
+  const auto known = origins_.find(origin_url);
+  if (known == origins_.end()) return;
+  Origin& origin = *known->second;
+  ++origin.abandonments;
+  origin.idle.clear();
+  for (Connection* connection : origin.busy) {
+    if (connection) connection->close();
+  }
 }
 
 Result<HttpResponse> http_call(const std::string& origin, const HttpRequest& request, HttpOptions options) {

@@ -39,6 +39,8 @@ class HttpClient {
   // lower case. Errc::unavailable: nothing was sent. Errc::outcome_unknown: no complete reply came.
   Async<Result<HttpResponse>> send(std::string origin, const HttpRequest& request,
                                    std::optional<Duration> timeout = {});
+  // Fails every exchange that is under way with the origin, or waits for its turn.
+  void abandon(std::string_view origin);
 
  private:
   class Connection;

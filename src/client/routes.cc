@@ -21,20 +21,26 @@ void Routes::learn(KeyRange keys, Peer& leader) {
   leaders_[keys.begin] = &leader;
 }
 
-void Routes::learn(std::string_view correction) {
+Routes::Peer* Routes::learn(std::string_view correction) {
   constexpr size_t kField = 17;  // A key's digits, and a space.
-  if (correction.size() <= 2 * kField) return;
+  if (correction.size() <= 2 * kField) return nullptr;
   const std::optional<Key> begin = parse_hex(correction.substr(0, kField - 1)),
                            end = parse_hex(correction.substr(kField, kField - 1));
-  if (begin && end && *begin < *end) learn({*begin, *end}, peer_at(correction.substr(2 * kField)));
+  if (!begin || !end || *begin >= *end) return nullptr;
+  Peer& leader = peer_at(correction.substr(2 * kField));
+  learn({*begin, *end}, leader);
+  return &leader;
+}
+
+Routes::Peer* Routes::leader_of(std::optional<Key> key) const {
+  return key ? std::prev(leaders_.upper_bound(*key))->second : nullptr;
 }
 
 Routes::Peer& Routes::choose(std::optional<Key> near, Instant now) {
-  Peer* leader = near ? std::prev(leaders_.upper_bound(*near))->second : nullptr;
-  if (leader && leader->avoid_until <= now) return *leader;
+  if (Peer* leader = leader_of(near); leader && leader->sound(now)) return *leader;
   for (int draws = 0; draws < 8; ++draws) {
     Peer& peer = *peers_[random_.below(peers_.size())];
-    if (peer.avoid_until <= now) return peer;
+    if (peer.sound(now)) return peer;
   }
   return **std::ranges::min_element(peers_, {}, &Peer::avoid_until);
 }

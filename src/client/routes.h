@@ -17,6 +17,12 @@ class Routes {
   struct Peer {
     std::string url;
     Instant avoid_until;
+    size_t unanswered = 0;
+    Instant owes_since;  // Its last reply, or the first request after that.
+
+    // A machine without power or network closes no connection, and shows only this way.
+    [[nodiscard]] bool silent(Instant now) const { return unanswered > 0 && now - owes_since > 400ms; }
+    [[nodiscard]] bool sound(Instant now) const { return avoid_until <= now && !silent(now); }
   };
 
   Routes(const std::vector<std::string>& seeds, uint64_t random_seed);
@@ -24,10 +30,12 @@ class Routes {
   // Peers are never forgotten, so requests under way may point to them.
   Peer& peer_at(std::string_view url);
   void learn(KeyRange keys, Peer& leader);
-  // From a reply's Varde-Route header, which may be empty.
-  void learn(std::string_view correction);
+  // From a reply's Varde-Route header, which may be empty. Returns the peer that it names, or null.
+  Peer* learn(std::string_view correction);
 
-  // The leader for the key if it is known and has not failed lately; otherwise any peer, sound ones first.
+  [[nodiscard]] Peer* leader_of(std::optional<Key> key) const;  // Null if it is not known.
+
+  // The leader for the key if it is known and sound; otherwise any peer, sound ones first.
   Peer& choose(std::optional<Key> near, Instant now);
   [[nodiscard]] size_t peer_count() const { return peers_.size(); }
 

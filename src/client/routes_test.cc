@@ -38,5 +38,17 @@ TEST(Routes, AFailedLeaderIsAvoidedForAWhile) {
   EXPECT_EQ(routes.choose(5, kNow + 1s).url, "http://a");
 }
 
+TEST(Routes, ASilentLeaderIsAvoidedUntilItAnswers) {
+  Routes routes({"http://seed"}, 1);
+  Routes::Peer& leader = routes.peer_at("http://a");
+  routes.learn({0, kEndKey}, leader);
+  leader.unanswered = 2;
+  leader.owes_since = kNow;
+  EXPECT_EQ(routes.choose(5, kNow + 100ms).url, "http://a");
+  EXPECT_EQ(routes.choose(5, kNow + 1s).url, "http://seed");
+  leader.owes_since = kNow + 1s;
+  EXPECT_EQ(routes.choose(5, kNow + 1s).url, "http://a");
+}
+
 }  // namespace
 }  // namespace varde
