@@ -17,6 +17,7 @@ constexpr Duration kLease = 5s, kLongestHold = 7s, kShortestRenewal = 1s;
 // A review this quick leaves so little for the votes that nobody notices their pause.
 constexpr Duration kQuickReview = 20ms;
 constexpr int kMostReviews = 4;
+constexpr int kMergesWithoutHold = 2;    // Each leaves less for the next, so the hold is short.
 constexpr Duration kTimePerRow = 100us;  // What a large workspace's commit may take beyond other requests.
 
 std::optional<Bytes> bytes_of(const std::optional<Row>& row) {
@@ -232,8 +233,8 @@ Task<Status> Lander::hold_merges() {
   co_return Done{};
 }
 
-// Reviews until little is left. Edits that must be merged with newer fields take a rebase first, under a hold
-// on just those writes, so that busy traffic cannot outrun it.
+// Reviews until little is left. Edits that must be merged with newer fields take a rebase first. If busy
+// traffic outruns those, a hold stops just the writes that would need merging.
 Task<Result<Plan>> Lander::plan_landing() {
   merged_base_.reset();
   Draft draft = CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_)));
@@ -253,16 +254,14 @@ Task<Result<Plan>> Lander::plan_landing() {
       refused_ = std::move(listed);
       co_return Error{Errc::conflict};
     }
-    if (findings.empty()) {
-      reviewed_ = up_to;
-      if (context_.env.now() - began < kQuickReview || reviews >= kMostReviews) break;
-    } else if (!held_) {
-      held_ = draft.record.extent;
-    } else {
+    if (!findings.empty()) {
+      if (++merges_ == kMergesWithoutHold) held_ = draft.record.extent;
       CO_TRY(co_await move_base(draft, up_to, findings, {}));
       merged_base_ = up_to;
       co_return co_await std::move(draft).finish(context_, deadline_);
     }
+    reviewed_ = up_to;
+    if (context_.env.now() - began < kQuickReview || reviews >= kMostReviews) break;
   }
 
   const RowKey remains = committed_row(id_);

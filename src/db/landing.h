@@ -50,6 +50,7 @@ class Lander {
   std::optional<Timestamp> merged_base_;      // The last plan was a rebase that merges fields.
   std::optional<std::vector<GridBox>> held_;  // Where writes that would need merging are held back.
   Timestamp held_since_{};
+  int merges_ = 0;
   std::optional<Conflicts> refused_;
 };
 
