@@ -9,14 +9,14 @@ namespace varde::api {
 namespace {
 
 constexpr uint32_t kDefaultLimit = 10;
-constexpr size_t kRowsPerSlice = 256;
+constexpr size_t kRowsAtOnce = 1024, kRowsPerSlice = 256;
 
 // Most pages are shown at once. A large one gives way to other requests as it goes.
 Task<Status> for_each_in(Env& env, const Page& page, FunctionRef<Status(Feature, Timestamp)> visit) {
   std::vector<std::pair<Feature, Timestamp>> rows;
   rows.reserve(page.count);
   for_each_row(page.rows, [&](Feature feature, Timestamp version) { rows.emplace_back(feature, version); });
-  co_return co_await in_slices(env, rows.size(), kRowsPerSlice,
+  co_return co_await in_slices(env, rows.size(), rows.size() <= kRowsAtOnce ? kRowsAtOnce : kRowsPerSlice,
                                [&](size_t i) { return visit(rows[i].first, rows[i].second); });
 }
 

@@ -24,6 +24,10 @@ struct FeatureId {
   auto operator<=>(const FeatureId&) const = default;
 };
 
+struct FeatureIdHash {
+  size_t operator()(const FeatureId& id) const { return id.home * 0x9e3779b97f4a7c15 + id.tag; }
+};
+
 // A view of valid encoded bytes. They start with the FeatureId (16 bytes) and the GridBox (16 bytes).
 class Feature {
  public:

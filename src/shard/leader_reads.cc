@@ -101,7 +101,6 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
   const CollectionId collection = request.query.collection;
   const Region map = Region::of({kLiveMap, request.kind, collection}, read);
   const auto writes_map = [&](const Pending& pending) { return pending.writes_in(map); };
-  const auto fold = [&] { return state_.fold_some(collection, read.area()); };
 
   Timestamp at{};
   if (request.overlay) {
@@ -110,13 +109,13 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
     const auto writes_overlay = [space](const Pending& pending) { return pending.writes_to(space); };
     clock_.observe(base);
     locks_.record(map, base);
-    CO_TRY(co_await admit(request.key, base, writes_map, fold));
+    CO_TRY(co_await admit(request.key, base, writes_map, kNothingToFold));
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_overlay));
-    CO_TRY(co_await admit(request.key, at, writes_overlay, fold));
+    CO_TRY(co_await admit(request.key, at, writes_overlay, kNothingToFold));
   } else {
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_map));
     locks_.record(map, at);
-    CO_TRY(co_await admit(request.key, at, writes_map, fold));
+    CO_TRY(co_await admit(request.key, at, writes_map, kNothingToFold));
   }
 
   SearchReply reply{.at = at, .end = std::min(ledger().keys.end, request.end)};
@@ -127,7 +126,7 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
       CO_TRY(check_history(request.overlay->base, read.area()));
     }
     CO_TRY(check_history(at, read.area()));
-    from = search_slice(state_.store(), request, read, *from, patient, reply);
+    from = search_slice(state_, request, read, *from, patient, reply);
     if (!from) break;
     CO_TRY(co_await (patient.missed() ? patient.fetch() : pause(request.key)));
     CO_TRY(owns(request.key));

@@ -15,15 +15,24 @@ constexpr uint64_t kLargestMerge = 8 << 20;   // Bytes.
 constexpr Duration kDrainPatience = 50ms, kHotDrainPatience = 300ms;
 constexpr Duration kHandoverPause = 500ms;
 
+// A workspace's features count before they land, so that its shards split while that is cheap.
+uint64_t features_in(const Store& store) {
+  uint64_t features = 0;
+  for (const auto& [layer, info] : store.layers())
+    features += layer.kind == Layer::Kind::features ? info.rows : 0;
+  return features;
+}
+
 }  // namespace
 
 void Leader::consider_reshaping() {
   if (reshaping_) return;
   const Settings& settings = catalog_.view().settings;
   const StoreStats stats = state_.store().stats();
-  const bool large = stats.features > settings.shard_features || stats.live_bytes > settings.shard_bytes;
+  const uint64_t features = features_in(state_.store());
+  const bool large = features > settings.shard_features || stats.live_bytes > settings.shard_bytes;
   const bool hot = demand_.pieces() > 1 && stats.rows > kSmallestHotShard;
-  const bool small = stats.features <= settings.shard_features / 8 &&
+  const bool small = features <= settings.shard_features / 8 &&
                      stats.live_bytes + stats.history_bytes <= kLargestMerge && demand_.load() < kColdLoad;
   const Key begin = ledger().keys.begin;
 
@@ -32,7 +41,7 @@ void Leader::consider_reshaping() {
     if (hot)
       cuts = choose_cuts(state_.store(), ledger().keys, demand_.recent_keys(), demand_.pieces(),
                          kSmallestHotShard);
-    const size_t pieces = stats.features > settings.shard_features * 3 / 2 ? 4 : 2;
+    const size_t pieces = features > settings.shard_features * 3 / 2 ? 4 : 2;
     if (large && cuts.empty()) cuts = choose_cuts(state_.store(), ledger().keys, {}, pieces, 0);
     if (!cuts.empty()) {
       spawn(split(std::move(cuts), hot));
@@ -112,7 +121,7 @@ Task<Status> Leader::serve(const SplitRequest& request) {
 Task<> Leader::offer_merge() {
   const StoreStats stats = state_.store().stats();
   const uint64_t epoch = ledger().epoch;
-  const MergeOffer offer{ledger().keys.begin - 1, stats.features, stats.live_bytes};
+  const MergeOffer offer{ledger().keys.begin - 1, features_in(state_.store()), stats.live_bytes};
   const Result<bool> welcome = co_await router_.call(offer, env_.now() + 1s);
   const StoreStats now = state_.store().stats();
   if (welcome && *welcome && ledger().epoch == epoch && pending_.empty() &&
@@ -127,7 +136,7 @@ Task<Result<bool>> Leader::serve(const MergeOffer& offer) {
   const Settings& settings = catalog_.view().settings;
   const StoreStats stats = state_.store().stats();
   co_return pending_.empty() && demand_.load() < kHotLoad / 4 &&
-      stats.features + offer.features <= settings.shard_features / 2 &&
+      features_in(state_.store()) + offer.features <= settings.shard_features / 2 &&
       stats.live_bytes + offer.bytes <= settings.shard_bytes / 2;
 }
 

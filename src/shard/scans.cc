@@ -1,12 +1,13 @@
 #include "shard/scans.h"
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 namespace varde {
 namespace {
 
 constexpr size_t kReviewSlice = 256;
-constexpr size_t kCostlySlice = 384;  // Rows that must each be parsed or looked up.
+constexpr size_t kParsedSlice = 384, kStackedSlice = 2048;  // Rows.
 
 struct Hit {
   Position position;
@@ -70,55 +71,108 @@ class Lowest {
   std::vector<Hit> hits_;
 };
 
-// Visits what a search sees in the store, and what its workspace's edits may hide.
-template <class Visit>
-void scan_view(const Store& store, const SearchRequest& request, const GridBox& area, Timestamp at,
-               const KeyRange& keys, Visit visit) {
-  const CollectionId collection = request.query.collection;
-  const auto scan = [&](Layer layer, Timestamp when, bool of_base) {
-    store.scan(layer, area, Lifetimes::visible_at(when), keys, [&](const Version& version) {
-      visit(version, of_base);
+// What a search sees: the live layer, under the workspaces that have landed but are not yet folded, under
+// its own workspace. Each hides what it has edited in those below.
+class Stack {
+ public:
+  Stack(const ShardState& state, const SearchRequest& request, const GridBox& area, Timestamp at)
+      : store_(state.store()),
+        area_(area),
+        bottom_{kLiveMap, request.kind, request.query.collection},
+        bottom_at_(request.overlay ? request.overlay->base : at) {
+    if (request.kind != Layer::Kind::features) return;
+    for (const auto& [landed, space] : state.unfolded()) {
+      if (landed <= bottom_at_) push({space, kLatest, landed});
+    }
+    if (request.overlay) push({request.overlay->space, at});
+  }
+
+  [[nodiscard]] bool flat() const { return overlays_.empty(); }
+
+  // Calls visit(version, level), also for what is hidden.
+  template <class Visit>
+  void scan(const KeyRange& keys, Visit visit) const {
+    for (size_t level = overlays_.size(); level > 0; --level) {
+      const Level& overlay = overlays_[level - 1];
+      store_.scan(image_layer(overlay.space, bottom_.collection), area_, Lifetimes::visible_at(overlay.at),
+                  keys, [&](const Version& image) {
+                    visit(Version{image.feature, overlay.landed.value_or(image.begin), image.end}, level);
+                    return true;
+                  });
+    }
+    store_.scan(bottom_, area_, Lifetimes::visible_at(bottom_at_), keys, [&](const Version& version) {
+      visit(version, 0);
       return true;
     });
+  }
+
+  // An edit's note has the box of what it hides, so one walk finds all that matter within these keys.
+  void find_hidden(const KeyRange& keys) {
+    for (size_t level = 1; level <= overlays_.size(); ++level) {
+      const Level& overlay = overlays_[level - 1];
+      store_.scan(edit_layer(overlay.space, bottom_.collection), area_, Lifetimes::visible_at(overlay.at),
+                  keys, [&](const Version& note) {
+                    edited_at_[note.feature.id()] = level;
+                    return true;
+                  });
+    }
+  }
+
+  [[nodiscard]] bool hides(FeatureId id, size_t level) const {
+    if (edited_at_.empty()) return false;
+    const auto found = edited_at_.find(id);
+    return found != edited_at_.end() && found->second > level;
+  }
+
+ private:
+  struct Level {
+    WorkspaceId space;
+    Timestamp at;
+    std::optional<Timestamp> landed;
   };
-  if (!request.overlay) return scan({kLiveMap, request.kind, collection}, at, false);
-  scan(image_layer(request.overlay->space, collection), at, false);
-  scan(live_layer(collection), request.overlay->base, true);
-}
+
+  void push(Level level) {
+    if (Overlay(store_, level.space, level.at).writes(bottom_.collection, area_)) overlays_.push_back(level);
+  }
+
+  const Store& store_;
+  GridBox area_;
+  Layer bottom_;
+  Timestamp bottom_at_;
+  std::vector<Level> overlays_;
+  boost::unordered_flat_map<FeatureId, size_t, FeatureIdHash> edited_at_;  // The highest level.
+};
 
 // Boxes alone tell how far a slice may reach, before any row is paid for.
-Key end_of_slice(const Store& store, const SearchRequest& request, const GridBox& area, Timestamp at,
-                 KeyRange keys) {
-  if (request.query.filter.empty() && !request.query.fields && !request.overlay) return keys.end;
-  Lowest lowest({keys.begin}, keys.end, kCostlySlice);
-  scan_view(store, request, area, at, lowest.keys(), [&](const Version& version, bool /*of_base*/) {
-    lowest.offer({first_key(version.feature.box().clipped(area))}, version);
+Key end_of_slice(const Stack& stack, const Predicate& read, KeyRange keys) {
+  const bool parsed = !read.query().filter.empty() || read.query().fields;
+  if (!parsed && stack.flat()) return keys.end;
+  Lowest lowest({keys.begin}, keys.end, parsed ? kParsedSlice : kStackedSlice);
+  stack.scan(lowest.keys(), [&](const Version& version, size_t /*level*/) {
+    lowest.offer({first_key(version.feature.box().clipped(read.area()))}, version);
   });
   return lowest.trimmed_end();
 }
 
 }  // namespace
 
-std::optional<Key> search_slice(const Store& store, const SearchRequest& request, const Predicate& read,
+std::optional<Key> search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read,
                                 Key from, PatientRead& patient, SearchReply& reply) {
-  const CollectionId collection = request.query.collection;
-  const Timestamp at = reply.at;
   const size_t limit = request.limit - reply.count;
   Key reached = 0;
   std::optional<Lowest> lowest;
   const auto find_hits = [&] {
-    reached = end_of_slice(store, request, read.area(), at, {from, reply.end});
+    Stack stack(state, request, read.area(), reply.at);
+    reached = end_of_slice(stack, read, {from, reply.end});
     if (patient.missed()) return;
+    stack.find_hidden({from, reached});
     lowest.emplace(Position{from, from == request.key ? request.first_id : FeatureId{}}, reached, limit);
-    const Overlay overlay(store, request.overlay ? request.overlay->space : kLiveMap, at);
-    const bool edited = request.overlay && overlay.writes(collection, read.area());
-    scan_view(store, request, read.area(), at, lowest->keys(), [&](const Version& version, bool of_base) {
-      if (read.matches(version.feature) &&
-          !(of_base && edited && overlay.writes(collection, version.feature.id())))
+    stack.scan(lowest->keys(), [&](const Version& version, size_t level) {
+      if (!stack.hides(version.feature.id(), level) && read.matches(version.feature))
         lowest->offer(read.position(version.feature), version);
     });
   };
-  if (!patient.attempt(store, find_hits)) return from;
+  if (!patient.attempt(state.store(), find_hits)) return from;
 
   const bool fits = lowest->fits(request.max_bytes - std::min<size_t>(request.max_bytes, reply.rows.size()));
   const std::vector<Hit> hits = fits ? std::move(*lowest).highest_last() : std::move(*lowest).sorted();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "shard/overlay.h"
+#include "shard/state.h"
 #include "store/patient_read.h"
 
 namespace varde {
@@ -9,7 +10,7 @@ namespace varde {
 // Adds the matches at reply.at from `from` to reply.end, up to the request's limits. If rows are costly to
 // examine it stops after a few hundred, and returns the key at which to go on. If `patient` has missed
 // something, it adds nothing.
-std::optional<Key> search_slice(const Store& store, const SearchRequest& request, const Predicate& read,
+std::optional<Key> search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read,
                                 Key from, PatientRead& patient, SearchReply& reply);
 
 // When the answer to `read` first changed after `since`, or kForever.

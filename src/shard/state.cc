@@ -5,7 +5,7 @@
 namespace varde {
 namespace {
 
-constexpr size_t kFoldSlice = 200, kFoldsListedAtOnce = 8000;
+constexpr size_t kFoldSlice = 100, kFoldsListedAtOnce = 4000;
 
 Checkpoint join(Bytes ledger, Checkpoint rows) {
   rows.state = std::move(ledger) + rows.state;

@@ -1,7 +1,8 @@
 // What every replica of a shard holds: the result of its log, the same everywhere.
 //
 // A workspace that lands is part of the map from that moment, but its rows are folded into the live
-// layers later and at each replica's own pace. Whoever looks at live rows folds the ones concerned first.
+// layers later and at each replica's own pace. Searches read through them; whoever else looks at live rows
+// folds the ones concerned first.
 #pragma once
 
 #include "shard/ledger.h"
@@ -37,8 +38,10 @@ class ShardState {
 
   [[nodiscard]] bool has_landed(WorkspaceId space) const;
   [[nodiscard]] bool folding() const { return !folding_.empty(); }
+  // In the order of their landing.
+  [[nodiscard]] const std::vector<std::pair<Timestamp, WorkspaceId>>& unfolded() const { return folding_; }
   void fold(const RowKey& row);
-  // These do about a millisecond of work, and return whether that was all.
+  // These do under a millisecond of work, and return whether that was all.
   bool fold_some(CollectionId collection, const GridBox& area);
   bool fold_some();
 

@@ -56,6 +56,7 @@ void Memtable::add(const Layer& layer, const Version& version) {
 
   const Bounds bounds = Bounds::of(version);
   table.slots.push_back({bounds.box, id, row});
+  if (layer.space != kLiveMap) index_ids(table);  // Each will be looked up, when it is folded at the latest.
   table.bounds.add(bounds);
   summary_.add(layer, bounds);
   summary_.bytes += sizeof header + bytes.size() + kIndexBytesPerRow + (is_new ? kBytesPerTable : 0);

@@ -43,16 +43,13 @@ class Memtable final : public Run {
     FeatureId id;
     RowNumber row;
   };
-  struct IdHash {
-    size_t operator()(const FeatureId& id) const { return id.home * 0x9e3779b97f4a7c15 + id.tag; }
-  };
   struct Table {
     Bounds bounds;
     std::vector<Slot> slots;
     mutable RTree tree;
     mutable size_t indexed = 0;  // This many of the slots have been offered to the tree.
     // The slots with one id form a chain, newest first. It covers as many slots as `previous` is long.
-    mutable boost::unordered_flat_map<FeatureId, uint32_t, IdHash> newest;
+    mutable boost::unordered_flat_map<FeatureId, uint32_t, FeatureIdHash> newest;
     mutable std::vector<uint32_t> previous;
   };
 
