@@ -1,56 +1,119 @@
 #!/usr/bin/python3
 """What long edits cost others, how surely they land, and how long large ones take to commit.
 
-All traffic is in the largest town: one part fixes to four parts inserts. Prints a table in Markdown last.
+All traffic is in the largest town, and its answers are checked. Prints a table in Markdown last.
 """
 
 import argparse
+import math
 import statistics
+import subprocess
+import sys
+import time
 from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
 
-from servers import Report, Setup, varde
+from servers import Report, Setup, Varde, varde
 
 STEPS = ("cost", "quiet", "contested", "size")
-LANDINGS = 100
+WARM_UP = 15
+CITY = ("--hot-city", "--audit", 1000, "--samples", 50, "--warm-up", WARM_UP, "--most-connections", 512)
+WRITES = ("--searches", 0, "--fixes", 1, "--inserts", 4)
+MEASURED_SECONDS = 5
+
+
+@dataclass(frozen=True)
+class Phase:
+    """Its workspaces each read and write for a start, and then stay open until the phase ends."""
+
+    name: str
+    workspaces: int
+    opening_seconds: int
+    settling_seconds: int
+    closing_seconds: int
+
+    @property
+    def seconds(self) -> int:
+        return 1 + self.opening_seconds + self.settling_seconds + MEASURED_SECONDS + self.closing_seconds
+
+
+NONE = Phase("None", 0, 0, 0, 0)
+CASES = (Phase("One city-wide workspace", 1, 0, 5, 1), Phase("3,000 workspaces", 3000, 10, 2, 4))
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0, unix_time - time.time()))
+
+
+def open_workspaces(cluster: Varde, phase: Phase, start: int) -> subprocess.Popen[bytes]:
+    options = ["--start-at", start, "--rate", 1, "--fixes", 0, "--threads", 2, "--edit-seconds", 1e7]
+    options += ["--edits", phase.workspaces, "--warm-up", phase.opening_seconds]
+    options += ["--seconds", phase.settling_seconds + MEASURED_SECONDS]
+    if phase.workspaces == 1:
+        options += ["--hot-city", "--city-wide", "--contested", 1]
+    command = cluster.setup.as_client(*cluster.generator(), *options)
+    return subprocess.Popen(command, stdout=subprocess.DEVNULL)
+
+
+def peak_memory_mb(cluster: Varde) -> int:
+    statuses = (Path(f"/proc/{node['pid']}/status").read_text() for node in cluster.listing())
+    return max(int(status.partition("VmHWM:")[2].split()[0]) for status in statuses) // 1024
 
 
 class Runs:
     def __init__(self, given: argparse.Namespace) -> None:
-        self.given, self.rate, self.seconds = given, given.rate, given.seconds
+        self.given = given
         self.rows = ["| Measure | Result |", "| --- | --- |"]
 
-    def bench(self, *options: object) -> Report:
-        """On a new cluster each time, since inserts soon make a town several times as dense."""
-        print("\n==", *options, flush=True)
+    @contextmanager
+    def cluster(self) -> Iterator[Varde]:
+        """A new one each time, since inserts soon make a town several times as dense."""
         with varde(Setup.of(self.given), self.given.nodes) as cluster:
             cluster.load()
-            return cluster.bench(*options)[0]
-
-    def city(self, *options: object) -> Report:
-        traffic = ("--hot-city", "--searches", 0, "--fixes", 1, "--inserts", 4, "--rate", self.rate)
-        return self.bench(
-            *traffic, "--seconds", self.seconds, "--warm-up", 15, "--audit", 1000, "--samples", 50, *options
-        )
+            yield cluster
 
     def cost(self) -> None:
-        """The workspaces read and write their first row, and then stay open."""
-        cases = {
-            "No workspace": ("--edits", 0),
-            "One city-wide workspace": ("--edits", 1, "--city-wide"),
-            "3,000 workspaces": ("--edits", 3000),
-        }
-        reports: dict[str, list[Report]] = {name: [] for name in cases}
-        for _ in range(self.given.repeats):
-            for name, edits in cases.items():
-                reports[name].append(self.city("--edit-seconds", 1e7, *edits))
-        for name, runs in reports.items():
-            per_cpu = statistics.median(run["perCpuSecond"] for run in runs)
-            p99 = statistics.median(run["fix"]["p99"] for run in runs)
-            failed = sum(run["failed"] for run in runs)
+        """Under one stream of writes, each phase with workspaces is compared with the two around it."""
+        phases = [NONE, *[phase for case in CASES for phase in (case, NONE)] * self.given.repeats]
+        spans: list[tuple[range, float]] = []
+        with self.cluster() as cluster, ThreadPoolExecutor(1) as pool:
+            # So that closed workspaces leave nothing behind, and only open ones keep old versions.
+            cluster.call("PATCH", "/cluster/settings", {"recentSeconds": 4})
+            began = math.ceil(time.time()) + 1
+            load = (*CITY, *WRITES, "--rate", self.given.rate, "--edits", 0, "--start-at", began)
+            writing = pool.submit(cluster.bench, *load, "--seconds", sum(phase.seconds for phase in phases))
+            began += WARM_UP
+            for phase in phases:
+                sleep_until(began)
+                first = began + 1 + phase.opening_seconds + phase.settling_seconds
+                with open_workspaces(cluster, phase, began + 1):
+                    sleep_until(first)
+                    held = sum(pin["kind"] == "workspace" for pin in cluster.status()["pins"])
+                    print(f"{phase.name}: {held} open", flush=True)
+                    if not 0.99 * phase.workspaces <= held <= phase.workspaces:
+                        sys.exit("the workspaces did not open and close in time")
+                    cpu = cluster.cpu_seconds()
+                    sleep_until(first + MEASURED_SECONDS)
+                    spans.append((range(first, first + MEASURED_SECONDS), cluster.cpu_seconds() - cpu))
+                began += phase.seconds
+            report = writing.result()[0]
+
+        timeline = {second["time"]: second for second in report["timeline"]}
+        per_cpu = [sum(timeline[second]["operations"] for second in span) / cpu for span, cpu in spans]
+        p99 = [statistics.median(timeline[second]["fix"]["p99"] for second in span) for span, _ in spans]
+        for case in CASES:
+            turns = [index for index, phase in enumerate(phases) if phase is case]
             self.rows.append(
-                f"| {name} open | {per_cpu:,.0f} commits per CPU-second, "
-                f"fix p99 {p99:.1f} ms, {failed} failed |"
+                f"| {case.name} open | Commits per CPU-second {changes(per_cpu, turns, '{:,.0f}'.format)}; "
+                f"fix p99 {changes(p99, turns, '{:.1f} ms'.format)} |"
             )
+        self.rows.append(
+            f"| That whole run | {report['failed']} failed; fix p99 {report['fix']['p99']:.0f} ms |"
+        )
 
     def quiet(self) -> None:
         self.landing("reads what no fix changes", contested=0)
@@ -59,58 +122,59 @@ class Runs:
         self.landing("reads what fixes change", contested=1)
 
     def landing(self, name: str, contested: int) -> None:
-        edits = (
-            "--edits",
-            1,
-            "--city-wide",
-            "--edit-size",
-            100,
-            "--edit-seconds",
-            0,
-            "--contested",
-            contested,
-        )
+        edits = ("--edits", 1, "--city-wide", "--edit-size", 100, "--edit-seconds", 0)
+        load = (*CITY, *WRITES, "--rate", self.given.rate, "--seconds", self.given.seconds)
         total: Counter[str] = Counter()
-        while (judged := total["withoutClash"] + total["withClash"]) < LANDINGS:
-            report = self.city(*edits)["edits"]
-            total.update(report)
-            if report["withoutClash"] + report["withClash"] == 0:
-                break
-        first_time = total["withoutClash"] - total["refusedNeedlessly"]
+        reports: list[Report] = []
+        while (judged := total["withoutClash"] + total["withClash"]) < self.given.landings:
+            with self.cluster() as cluster:
+                reports += cluster.bench(*load, *edits, "--contested", contested)
+            total.update(reports[-1]["edits"])
+            if total["withoutClash"] + total["withClash"] == judged:
+                sys.exit("no edit came as far as its commit")
+        p99 = ", ".join(f"{report['fix']['p99']:.0f}" for report in reports)
         self.rows.append(
             f"| A city-wide edit that {name} | {total['landed']} of {judged} landed: "
-            f"{first_time} first time, {total['withinThreeRebases']} after one to three rebases |"
+            f"{total['withoutClash'] - total['refusedNeedlessly']} first time, "
+            f"{total['withinThreeRebases']} after one to three rebases; "
+            f"{sum(report['failed'] for report in reports)} operations failed; fix p99 {p99} ms |"
         )
 
     def size(self) -> None:
-        """Under the usual mix, whose slowest operation shows how long anybody waited."""
-        for features, seconds in (
-            (10_000, self.seconds),
-            (100_000, self.seconds),
-            (1_000_000, 3 * self.seconds),
-        ):
-            edits = ("--edits", 1, "--edit-size", features, "--edit-seconds", seconds / 4, "--contested", 0)
-            report = self.bench("--rate", self.rate // 4, "--seconds", seconds, *edits)
+        """Under the usual mix, whose slowest operations show how long anybody waited."""
+        for features, seconds in ((10_000, 10), (100_000, 15), (1_000_000, self.given.seconds)):
+            edits = ("--edits", 1, "--city-wide", "--edit-size", features, "--edit-seconds", 0)
+            with self.cluster() as cluster:
+                load = (*CITY, "--rate", self.given.rate // 4, "--seconds", seconds)
+                report = cluster.bench(*load, *edits, "--contested", 0)[0]
+                memory = peak_memory_mb(cluster)
             landed = report["edits"]
             self.rows.append(
-                f"| Commit of {features:,} features | {landed['commitP50']:,.0f} ms "
-                f"(median of {landed['landed']}); "
-                f"slowest search {report['search']['max']:,.0f} ms, "
-                f"slowest fix {report['fix']['max']:,.0f} ms |"
+                f"| Commit of {features:,} features | {landed['commitP50']:,.0f} ms, "
+                f"at most {landed['commitMax']:,.0f} ({landed['landed']} commits); slowest search "
+                f"{max(report[kind]['max'] for kind in ('search', 'large search')):,.0f} ms, "
+                f"slowest fix {report['fix']['max']:,.0f} ms; {memory:,} MB a node |"
             )
+
+
+def changes(figures: list[float], turns: list[int], show: Callable[[float], str]) -> str:
+    ratios = (2 * figures[turn] / (figures[turn - 1] + figures[turn + 1]) for turn in turns)
+    typical = show(statistics.median(figures[turn] for turn in turns))
+    return f"{typical} ({', '.join(f'{ratio - 1:+.1%}' for ratio in ratios)})"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     Setup.add_arguments(parser, features="2M")
-    parser.add_argument("--nodes", type=int, default=6, help="[%(default)s]")
+    parser.add_argument("--nodes", type=int, default=9, help="[%(default)s]")
     parser.add_argument("--rate", type=int, default=25_000, help="commits a second [%(default)s]")
-    parser.add_argument("--seconds", type=int, default=30, help="of each run [%(default)s]")
-    parser.add_argument("--repeats", type=int, default=3, help="of the runs for cost [%(default)s]")
-    parser.add_argument("--only", choices=STEPS)
+    parser.add_argument("--seconds", type=int, default=45, help="of a run that lands edits [%(default)s]")
+    parser.add_argument("--repeats", type=int, default=3, help="of the phases for cost [%(default)s]")
+    parser.add_argument("--landings", type=int, default=100, help="at least, of each kind [%(default)s]")
+    parser.add_argument("--only", choices=STEPS, nargs="+", default=STEPS)
     given = parser.parse_args()
     runs = Runs(given)
-    for step in [given.only] if given.only else STEPS:
+    for step in given.only:
         getattr(runs, step)()
     print("", *runs.rows, sep="\n")
 

@@ -1,11 +1,9 @@
 """A single node, watched from outside, for the benchmarks of storage."""
 
 import json
-import os
 import subprocess
 import sys
 import time
-import urllib.request
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -51,10 +49,6 @@ class OneNode(Varde):
     def pid(self) -> int:
         return int(self.listing()[0]["pid"])
 
-    def cpu_seconds(self) -> float:
-        fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
-        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
     def memory_mb(self, field: str = "VmRSS") -> int:
         lines = Path(f"/proc/{self.pid}/status").read_text().splitlines()
         return next(int(line.split()[1]) for line in lines if line.startswith(field)) // 1024
@@ -72,12 +66,6 @@ class OneNode(Varde):
     def old_versions(self) -> int:
         """Counts each copy of a feature that lies in several shards."""
         return sum(shard.get("oldVersions", 0) for shard in self.status()["shards"])
-
-    def call(self, method: str, path: str, body: object = None) -> Any:
-        data = None if body is None else json.dumps(body).encode()
-        request = urllib.request.Request(self.url + path, data, method=method)
-        with urllib.request.urlopen(request, timeout=15) as reply:
-            return json.loads(reply.read() or "null")
 
     def probe(self, *options: object) -> dict[str, Any]:
         command = self.setup.as_client(self.program, "probe", "--url", self.url, *options)

@@ -142,9 +142,18 @@ class Varde(Database):
     def listing(self) -> list[dict[str, Any]]:
         return list(json.loads((self.folder / "cluster.json").read_text())["nodes"])
 
+    def call(self, method: str, path: str, body: object = None) -> Any:
+        data = None if body is None else json.dumps(body).encode()
+        request = urllib.request.Request(self.url + path, data, method=method)
+        with urllib.request.urlopen(request, timeout=15) as reply:
+            return json.loads(reply.read() or "null")
+
     def status(self) -> dict[str, Any]:
-        with urllib.request.urlopen(f"{self.url}/cluster", timeout=15) as reply:
-            return dict(json.load(reply))
+        return dict(self.call("GET", "/cluster"))
+
+    def cpu_seconds(self) -> float:
+        stats = (Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2] for node in self.listing())
+        return sum(int(ticks) for stat in stats for ticks in stat.split()[11:13]) / os.sysconf("SC_CLK_TCK")
 
     def metrics(self) -> Counter[str]:
         """Each node's figures, added up."""
