@@ -99,6 +99,13 @@ TEST_F(HttpServerTest, AnswersPipelinedRequestsHoweverTheyAreCut) {
   }
 }
 
+TEST_F(HttpServerTest, TheLastChunkOfAnEmptyBodyMayArriveInPieces) {
+  const Fd client = connect();
+  for (const char* piece : {"PUT /c HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n", "0\r\n", "\r", "\n"})
+    say(client, piece);
+  EXPECT_THAT(hear(client), StartsWith("HTTP/1.1 200"));
+}
+
 TEST_F(HttpServerTest, AsksForTheBodyOnlyIfItWillTakeIt) {
   const Fd client = connect();
   say(client, "POST /a HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1000000\r\n\r\n");
