@@ -10,11 +10,6 @@ from service import Service, delete, insert, line, point, update
 AREA = "-2,-2,2,2"
 
 
-@pytest.fixture
-def live(cluster):
-    return Service(cluster.url)
-
-
 def move(collection, name, shape):
     return {"op": "update", "collection": collection, "id": name, "patch": {"geometry": shape["geometry"]}}
 

@@ -1,13 +1,7 @@
 """The routes under /cluster."""
 
-import pytest
 from cluster import wait_until
 from service import Service, point
-
-
-@pytest.fixture
-def live(cluster):
-    return Service(cluster.url)
 
 
 def test_nodes_and_shards(cluster, live):

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from owslib.ogcapi.features import Features
-from service import Service, feature, line, point
+from service import feature, line, point
 
 CRS84 = "http://www.opengis.net/def/crs/OGC/1.3/CRS84"
 EPSG = "http://www.opengis.net/def/crs/EPSG/0/"
@@ -35,11 +35,6 @@ def projected(epsg, lon, lat):
         "gdaltransform", "-s_srs", "OGC:CRS84", "-t_srs", f"EPSG:{epsg}", "-output_xy", input=f"{lon} {lat}"
     )
     return [float(number) for number in text.split()]
-
-
-@pytest.fixture
-def live(cluster):
-    return Service(cluster.url)
 
 
 @pytest.fixture(params=["live", "workspace"])

@@ -14,7 +14,7 @@ from service import Service, delete, feature, insert, line, point, update
 
 
 @contextmanager
-def relay(cluster, before_page):
+def relay(cluster, before_page, forge=lambda body: body):
     """The URL of a go-between that calls before_page(number) ahead of each page. A true result refuses it."""
     pages = iter(range(10**9))
 
@@ -23,7 +23,7 @@ def relay(cluster, before_page):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             status, content = 400, b'{"detail": "the line is cut"}'
             if not (self.path.endswith("/pages") and before_page(next(pages))):
-                reply = requests.request(self.command, cluster.url + self.path, data=body, timeout=60)
+                reply = requests.request(self.command, cluster.url + self.path, data=forge(body), timeout=60)
                 status, content = reply.status_code, reply.content
             if self.path == "/cluster/routes":
                 for node in cluster.nodes:
@@ -196,6 +196,26 @@ def test_a_restore_that_stopped_shows_nothing_and_can_be_repeated(cluster, make_
     restored.post("/collections", {"id": "other"}, 503)
     varde("restore", "--url", target.url, small_backup)
     assert restored.features("roads") == Service(cluster.url).features("roads")
+
+
+@pytest.mark.parametrize("word", [b"TITLE", b"NAME", b"TEXT", b"lanes >"])
+def test_a_node_refuses_what_is_forged_after_verifying(make_cluster, tmp_path, word):
+    source = Service(make_cluster(nodes=1).url)
+    roads = source.collection(title="TITLE")
+    source.add(roads, point(1, 1, text="TEXT"))
+    edit = source.workspace(name="NAME")
+    edit.search(roads, filter="lanes > 1")
+    varde("backup", "--url", source.url, tmp_path / "backup")
+
+    target = make_cluster(nodes=1)
+    with relay(target, lambda _: False, lambda body: body.replace(word, b"\xff" * len(word))) as url:
+        assert (
+            "of the backup is malformed"
+            in varde("restore", "--url", url, tmp_path / "backup", check=False).stderr
+        )
+    varde("restore", "--url", target.url, tmp_path / "backup")
+    assert Service(target.url).features(roads) == source.features(roads)
+    assert at(target, edit).get("/dependencies") == edit.get("/dependencies")
 
 
 def test_never_overwrites(cluster, small_backup):

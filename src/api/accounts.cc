@@ -2,6 +2,7 @@
 #include <openssl/evp.h>
 
 #include "api/json_object.h"
+#include "api/names.h"
 #include "api/routes.h"
 #include "base/hash.h"
 #include "catalog/admin.h"
@@ -11,8 +12,6 @@ namespace {
 
 using Role = Account::Role;
 constexpr std::array<std::string_view, 3> kRoles{"reader", "editor", "admin"};
-constexpr std::string_view kRoot = "root";
-constexpr size_t kMaxNameBytes = 64;
 
 std::string_view name_of(Role role) { return kRoles.at(static_cast<size_t>(role)); }
 
@@ -34,7 +33,7 @@ std::string token_in(std::string_view header) {
 
 Result<Role> role_of(const Call& call, std::string_view name, std::string_view token) {
   const auto digest = hash128(token);
-  if (name == kRoot && digest == call.access->root_digest) return Role::admin;
+  if (name == kRootAccount && digest == call.access->root_digest) return Role::admin;
   const auto& accounts = call.catalog.view().accounts;
   const auto account = accounts.find(name);
   if (account != accounts.end() && account->second.digest == digest) return account->second.role;
@@ -54,15 +53,6 @@ Task<Status> authorize_node(Call& call, const Route& route, CertificateId certif
   co_await refresh_if_possible(call);
   if (!call.catalog.view().barred.certificates.contains(certificate)) co_return Done{};
   co_return Error{Errc::forbidden, "this node's certificate has been revoked; `varde certs` makes a new one"};
-}
-
-Status check_name(std::string_view name) {
-  const auto plain = [](unsigned char c) {
-    return std::isalnum(c) != 0 || c == '.' || c == '_' || c == '-' || c == '@';
-  };
-  if (name != kRoot && name.size() <= kMaxNameBytes && std::ranges::all_of(name, plain)) return Done{};
-  return fail(Errc::invalid, "an account's name is up to {} letters, digits and . _ - @, and is not '{}'",
-              kMaxNameBytes, kRoot);
 }
 
 Result<Role> parse_role(BytesView text) {
@@ -103,7 +93,7 @@ Reply issue_token(Call& call) {
   if (!call.access) {
     co_return Error{Errc::unprocessable, "this node checks no accounts, because it runs without --tls"};
   }
-  CO_TRY(check_name(call.id));
+  CO_TRY(check_account_name(call.id));
   const Role role = CO_TRY(parse_role(call.request.body));
   // Ids give the host's random numbers away. The entropy is what makes this unguessable.
   const auto bits = hash128(fmt::format("{} {}", call.access->entropy, call.env.random().next()));
@@ -113,7 +103,7 @@ Reply issue_token(Call& call) {
 }
 
 Reply revoke_account(Call& call) {
-  CO_TRY(check_name(call.id));
+  CO_TRY(check_account_name(call.id));
   CO_TRY(co_await call.admin.set_account(call.id, std::nullopt, call.deadline()));
   co_return no_content();
 }

@@ -2,7 +2,7 @@
 #include "db/backups.h"
 
 #include "api/binary.h"
-#include "api/dataset.h"
+#include "api/manifest.h"
 #include "api/routes.h"
 
 namespace varde::api {
@@ -16,13 +16,8 @@ Result<uint64_t> named_backup(const Call& call) {
 
 Result<Manifest> read_manifest(const Call& call) {
   Manifest manifest = TRY(binary::read<Manifest>(call.request.body));
-  const bool sound =
-      manifest.id == TRY(named_backup(call)) &&
-      std::ranges::all_of(manifest.collections, Description::readable) &&
-      std::ranges::all_of(manifest.pins, [](const Pin& pin) { return pin.kind <= Pin::Kind::workspace; }) &&
-      std::ranges::all_of(manifest.accounts,
-                          [](const auto& named) { return named.second.role <= Account::Role::admin; });
-  if (!sound) return Error{Errc::invalid, "the manifest is malformed"};
+  if (manifest.id != TRY(named_backup(call))) return Error{Errc::invalid, "the manifest is another backup's"};
+  TRY(check_manifest(manifest));
   return manifest;
 }
 

@@ -1,39 +1,20 @@
 // Creating and describing collections.
 #include "api/dataset.h"
 #include "api/json_object.h"
+#include "api/names.h"
 #include "api/routes.h"
 #include "base/hash.h"
+#include "catalog/state.h"
 
 namespace varde::api {
 namespace {
 
-constexpr size_t kMaxNameBytes = 128;
-constexpr size_t kMaxDescriptionBytes = 64 << 10;
-
-// GDAL and QGIS put the name in URLs unescaped.
-Status check_name(std::string_view name) {
-  const auto word = [](char c) {
-    return std::isalnum(static_cast<uint8_t>(c)) != 0 || c == '_' || (c & 0x80) != 0;
-  };
-  const auto allowed = [&](char c) { return word(c) || c == '-' || c == '.' || c == ':'; };
-  if (!name.empty() && name.size() <= kMaxNameBytes && word(name.front()) &&
-      std::ranges::all_of(name, allowed)) {
-    return Done{};
-  }
-  return fail(
-      Errc::invalid,
-      "'{}' cannot be a collection's id: use letters, digits and '_', and after the first of them also "
-      "'-', '.' and ':', up to {} bytes",
-      name, kMaxNameBytes);
-}
+using catalog::kMaxDescriptionBytes;
 
 Result<std::string> declared_properties(JsonElement schema) {
-  simdjson::dom::object properties;
-  if (schema["properties"].get(properties) == simdjson::SUCCESS) {
-    bool described = true;
-    for (const auto& property : properties) described = described && property.value.is_object();
-    if (described) return simdjson::minify(properties);
-  }
+  JsonElement properties;
+  if (schema["properties"].get(properties) == simdjson::SUCCESS && describes_properties(properties))
+    return simdjson::minify(properties);
   return Error{Errc::invalid,
                R"("schema" must be a JSON Schema like {"properties": {"lanes": {"type": "integer"}}})"};
 }
@@ -58,7 +39,7 @@ Result<Collection> parse_collection(BytesView text) {
   const JsonObject body =
       TRY(JsonObject::parse(parser, text, {"id", "ids", "storageCrs", "title", "description", "schema"}));
   const auto name = TRY(body.require<std::string_view>("id"));
-  TRY(check_name(name));
+  TRY(check_collection_name(name));
   const std::string_view ids = TRY(body.find<std::string_view>("ids")).value_or("server");
   if (ids != "server" && ids != "client") {
     return fail(Errc::invalid, R"("ids" must be "server" or "client", not '{}')", ids);

@@ -28,6 +28,14 @@ Description Description::of(const Collection& collection) {
 
 Bytes Description::encoded() const { return kDescriptionVersion + encode(*this); }
 
+bool describes_properties(simdjson::dom::element properties) {
+  simdjson::dom::object members;
+  if (properties.get(members) != simdjson::SUCCESS) return false;
+  bool described = true;
+  for (const auto& member : members) described = described && member.value.is_object();
+  return described;
+}
+
 Dataset Dataset::of(const Collection& collection) {
   return {collection.id, collection.client_ids, Description::of(collection).storage};
 }

@@ -1,6 +1,8 @@
 // A collection as the routes need it.
 #pragma once
 
+#include <simdjson.h>
+
 #include "api/call.h"
 #include "api/crs.h"
 
@@ -16,6 +18,8 @@ struct Description {
   static Description of(const Collection& collection);  // Requires that it is.
   [[nodiscard]] Bytes encoded() const;
 };
+
+bool describes_properties(simdjson::dom::element properties);  // As those of a JSON Schema do.
 
 // The part of a collection that never changes, so it may be kept across a suspension.
 struct Dataset {

@@ -1,1 +1,1 @@
-varde_library(bulk varde_client varde_feature zstd)
+varde_library(bulk varde_api varde_client varde_feature zstd)

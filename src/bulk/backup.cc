@@ -1,12 +1,12 @@
 #include "bulk/backup.h"
 
-#include <fmt/chrono.h>
+#include <fmt/format.h>
 
 #include <atomic>
 #include <set>
 
 #include "api/binary.h"
-#include "bulk/backup_folder.h"
+#include "bulk/backup_audit.h"
 #include "bulk/loader.h"
 #include "bulk/progress.h"
 #include "db/backup_pages.h"
@@ -38,11 +38,6 @@ class Line {
   boost::asio::io_context io_{1};
   Client client_;
 };
-
-bool is_live_feature(const LayerVersion& version) {
-  return version.layer.space == kLiveMap && version.layer.kind == Layer::Kind::features &&
-         version.end == kForever;
-}
 
 // Copies ranges of homes into one part.
 class Copier {
@@ -110,40 +105,6 @@ Status copy_all(const BackupOptions& options, BackupIndex& index) {
   return write_index(options.folder, index);
 }
 
-// Reads every page, and reports what it found.
-Status check(const fs::path& folder, const BackupIndex& index) {
-  const Manifest& manifest = index.manifest;
-  std::mutex mutex;
-  std::map<CollectionId, uint64_t> features;
-  std::vector<WorkspaceId> workspaces;
-  TRY(run_in_threads(index.parts.size(), [&](unsigned part) {
-    return for_each_page(folder, index, part, [&](BytesView page) -> Status {
-      const std::vector<LayerVersion> versions = TRY(checked_versions(page, manifest.at));
-      const std::scoped_lock lock(mutex);
-      for (const LayerVersion& version : versions) {
-        if (is_live_feature(version)) ++features[version.layer.collection];
-        if (version.layer.kind == Layer::Kind::workspaces)
-          workspaces.push_back(Feature(version.feature).id().tag);
-      }
-      return Done{};
-    });
-  }));
-  std::ranges::sort(workspaces);
-  if (workspaces != first_request(manifest).workspaces) {
-    return Error{Errc::invalid, "the backup's workspaces are not those that its index lists"};
-  }
-
-  const std::time_t seconds =
-      std::chrono::duration_cast<std::chrono::seconds>(Duration(raw(manifest.at))).count();
-  fmt::print("A sound backup of snapshot {:016x} ({:%F %T} UTC)\n", raw(manifest.at), fmt::gmtime(seconds));
-  for (const Collection& collection : manifest.collections) {
-    fmt::print("  {}: {} features\n", collection.name, features[collection.id]);
-  }
-  fmt::print("  open workspaces: {}, pinned snapshots: {}, accounts: {}\n", workspaces.size(),
-             manifest.pins.size() - workspaces.size(), manifest.accounts.size());
-  return Done{};
-}
-
 // So that the load spreads from the start. Shards that turn out too small merge again.
 Status split_like_the_source(Line& line, std::span<const Key> cuts) {
   while (!cuts.empty()) {
@@ -176,12 +137,13 @@ Status take_backup(const BackupOptions& options) {
 }
 
 Status verify_backup(const BackupOptions& options) {
-  return check(options.folder, TRY(read_index(options.folder)));
+  fmt::print("{}", TRY(audit_backup(options.folder, TRY(read_index(options.folder)))));
+  return Done{};
 }
 
 Status restore_backup(const BackupOptions& options) {
   const BackupIndex index = TRY(read_index(options.folder));
-  TRY(check(options.folder, index));
+  fmt::print("{}", TRY(audit_backup(options.folder, index)));
   const std::string path = fmt::format("/cluster/restores/{:016x}", index.manifest.id);
   Line line(options.cluster);
   TRY(line.call("PUT", path, binary::write(index.manifest)));
@@ -192,6 +154,7 @@ Status restore_backup(const BackupOptions& options) {
     Line own(options.cluster);
     return for_each_page(options.folder, index, part, [&](BytesView page) -> Status {
       const auto versions = TRY(decode<std::vector<LayerVersion>>(page));
+      if (versions.empty()) return Done{};
       TRY(own.call("POST", path + "/pages", binary::write(page),
                    Feature(versions.front().feature).id().home));
       progress.add(std::ranges::count_if(versions, is_live_feature));

@@ -5,6 +5,8 @@
 
 namespace varde {
 
+inline constexpr unsigned kMostParts = 256;  // Each has a thread of its own.
+
 struct BackupOptions {
   ClientOptions cluster;
   std::string folder;

@@ -4,6 +4,7 @@
 #include <zstd.h>
 
 #include "base/hash.h"
+#include "bulk/backup.h"
 
 namespace varde {
 namespace {
@@ -11,7 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kFormat = "Varde backup, format 1\n";
-constexpr size_t kMaxBlockBytes = 512 << 20;
+constexpr size_t kMaxBlockBytes = 64 << 20;  // No more can be sent to a node.
 
 std::string part_path(const fs::path& folder, size_t part) { return folder / fmt::format("part-{}", part); }
 
@@ -88,7 +89,10 @@ Result<BackupIndex> read_index(const fs::path& folder) {
   if (read_exactly(stream, kFormat.size()) != kFormat) {
     return fail(Errc::invalid, "{} is not in a format that this version of Varde reads", path);
   }
-  return decode<BackupIndex>(TRY(read_block(stream, path)));
+  Result<BackupIndex> index = decode<BackupIndex>(TRY(read_block(stream, path)));
+  if (index && index->parts.size() <= kMostParts && std::ranges::count(index->cuts, kEndKey) == 0)
+    return index;
+  return fail(Errc::invalid, "{} is malformed", path);
 }
 
 Status for_each_page(const fs::path& folder, const BackupIndex& index, size_t part,
@@ -99,7 +103,8 @@ Status for_each_page(const fs::path& folder, const BackupIndex& index, size_t pa
   while (summary.pages < index.parts[part].pages) {
     const Bytes page = TRY(read_block(stream, path));
     note_page(summary, page);
-    TRY(visit(page));
+    if (const Status visited = visit(page); !visited)
+      return fail(visited.error().code, "{}, page {}: {}", path, summary.pages, visited.error().detail);
   }
   if (summary != index.parts[part]) return fail(Errc::io, "{} belongs to another backup", path);
   return Done{};

@@ -18,7 +18,7 @@ void add_backup_commands(CLI::App& app) {
   backup->add_option("folder", options->folder);
   backup->add_option("--threads", options->threads, "A restore uses as many")
       ->capture_default_str()
-      ->check(CLI::Range(1, 256));
+      ->check(CLI::Range(1U, kMostParts));
   CLI::App* verify = backup->add_subcommand("verify", "Read a whole backup, and say what it holds");
   verify->add_option("folder", options->folder)->required();
   backup->callback([=] {

@@ -17,7 +17,7 @@ double area_of(const GridBox& box) { return (box.max_x - box.min_x + 1.0) * (box
 
 Edit next_edit(const Lookup& was, const FieldSet& fields, const std::optional<Bytes>& image) {
   Edit edit{.fields = fields, .mergeable = !fields.all};
-  if (!was.edit || fields.all) return edit;
+  if (!was.edit || !was.image || !image || fields.all) return edit;
   Edit old = decode_trusted<Edit>(was.edit->feature().payload());
   edit.mergeable =
       old.mergeable && old.earlier.size() < kMostEarlierStates && was.edit->bytes.size() < kMostEarlierBytes;

@@ -15,18 +15,9 @@ struct Manifest {
   std::map<std::string, Account> accounts;
 };
 
-// The versions in a page of a backup, if they are well formed. The payloads of notes are taken on trust.
-inline Result<std::vector<LayerVersion>> checked_versions(BytesView page, Timestamp at) {
-  auto versions = TRY(decode<std::vector<LayerVersion>>(page));
-  for (const auto& [layer, begin, end, bytes] : versions) {
-    if (begin == kNever || begin >= end || begin > at || (end != kForever && end > at)) {
-      return Error{Errc::invalid, "a version has an impossible lifetime"};
-    }
-    if (!(layer.kind == Layer::Kind::features ? bool(Feature::validate(bytes)) : is_note(bytes))) {
-      return Error{Errc::invalid, "a version is malformed"};
-    }
-  }
-  return versions;
-}
+// A backup comes from outside, and its checksums may be forged. These accept only what a cluster could have
+// written, so that the code which later reads it may trust it. Collections and accounts are api/'s to check.
+Status check_pins(const Manifest& manifest);
+Result<std::vector<LayerVersion>> checked_versions(BytesView page, Timestamp at);
 
 }  // namespace varde

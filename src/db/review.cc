@@ -35,7 +35,7 @@ Task<Status> settle_doubts(Reader& reader, const std::vector<ReviewRequest::Repl
 
 Result<bool> alters_a_search(std::span<const Predicate> searches, CollectionId collection, const Lookup& mine,
                              const Lookup& theirs) {
-  if (!mine.base || !mine.image || !theirs.base)
+  if (!mine.base || !mine.image || !mine.edit || !theirs.base)
     return Error{Errc::history_gone, "that upTo is too old: list the conflicts again"};
   const auto alters = [&](Feature seen, Feature merged) {
     const GridBox near = seen.box().merged(merged.box());

@@ -71,7 +71,7 @@ class ShortTransaction {
         CO_TRY(co_await find_retry_record(context_, retry_record_->row, deadline));
     if (!record) co_return Done{};
     outcome_ = {record->version,
-                ids_of(transaction_.writes, decode_trusted<uint64_t>(record->feature().payload()))};
+                ids_of(transaction_.writes, CO_TRY(decode<uint64_t>(record->feature().payload())))};
     done_before_ = true;
     co_return Error{Errc::exists};
   }

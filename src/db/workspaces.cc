@@ -33,7 +33,7 @@ Task<Result<Workspace>> Workspaces::open(Session& session, Workspace workspace, 
   if (!earlier) co_return opened;
   advance(session, earlier->version);
   if (opened.is(Errc::exists)) chores_.spawn(release_pins(workspace.id));
-  co_return decode_trusted<Workspace>(earlier->feature().payload());
+  co_return decode<Workspace>(earlier->feature().payload());
 }
 
 Task<Result<Workspace>> Workspaces::create(Session& session, Workspace workspace, std::string retry_key,

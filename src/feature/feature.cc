@@ -78,7 +78,7 @@ bool is_note(BytesView bytes) {
     return false;
   const GridBox box = note.box();
   return box.min_x <= box.max_x && box.min_y <= box.max_y && kEverywhere.contains(box) &&
-         key_of(point_of(note.id().home)) == note.id().home;
+         is_point(note.id().home);
 }
 
 Bytes make_note(FeatureId id, const GridBox& box, BytesView payload) {

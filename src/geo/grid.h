@@ -77,6 +77,7 @@ constexpr Key key_of(GridPoint point) {
   return spread(point.x) | spread(point.y) << 1;
 }
 GridPoint point_of(Key key);
+inline bool is_point(Key key) { return key_of(point_of(key)) == key; }
 GridBox box_of(Key key);           // That one point.
 GridBox bounds_of(KeyRange keys);  // The smallest box around a non-empty range.
 Key off_map_key(uint64_t hash);

@@ -1,0 +1,48 @@
+#include "api/manifest.h"
+
+#include <set>
+
+#include "api/dataset.h"
+#include "api/names.h"
+#include "catalog/state.h"
+#include "feature/geojson.h"
+
+namespace varde::api {
+namespace {
+
+// Leaves room for the ids of collections that are made after the restore.
+constexpr CollectionId kLastCollection = std::numeric_limits<CollectionId>::max() - catalog::kMaxCollections;
+
+bool is_described(const Collection& collection) {
+  if (collection.description.size() > catalog::kMaxDescriptionBytes || !Description::readable(collection))
+    return false;
+  const auto [storage, title, about, properties] = Description::of(collection);
+  const Result<Crs> known = Crs::parse(storage.uri());
+  simdjson::dom::parser parser;
+  const auto schema = parse_json(parser, properties.empty() ? "{}" : properties);
+  return known && *known == storage && simdjson::validate_utf8(title) && simdjson::validate_utf8(about) &&
+         schema && describes_properties(*schema) &&
+         (properties.empty() || simdjson::minify(*schema) == properties);
+}
+
+}  // namespace
+
+Status check_manifest(const Manifest& manifest) {
+  std::set<CollectionId> ids;
+  std::set<std::string_view> names;
+  for (const Collection& collection : manifest.collections) {
+    if (!simdjson::validate_utf8(collection.name) || !check_collection_name(collection.name) ||
+        collection.id == 0 || collection.id > kLastCollection || !ids.insert(collection.id).second ||
+        !names.insert(collection.name).second || ids.size() > catalog::kMaxCollections ||
+        !is_described(collection)) {
+      return fail(Errc::invalid, "collection number {} of the backup is malformed", collection.id);
+    }
+  }
+  for (const auto& [name, account] : manifest.accounts) {
+    if (!check_account_name(name) || account.role > Account::Role::admin)
+      return Error{Errc::invalid, "an account of the backup is malformed"};
+  }
+  return check_pins(manifest);
+}
+
+}  // namespace varde::api

@@ -1,0 +1,39 @@
+#include "api/names.h"
+
+#include <algorithm>
+
+namespace varde::api {
+namespace {
+
+constexpr size_t kMaxCollectionBytes = 128, kMaxAccountBytes = 64;
+
+}  // namespace
+
+// GDAL and QGIS put the name in URLs unescaped.
+Status check_collection_name(std::string_view name) {
+  const auto word = [](char c) {
+    return std::isalnum(static_cast<uint8_t>(c)) != 0 || c == '_' || (c & 0x80) != 0;
+  };
+  const auto allowed = [&](char c) { return word(c) || c == '-' || c == '.' || c == ':'; };
+  if (!name.empty() && name.size() <= kMaxCollectionBytes && word(name.front()) &&
+      std::ranges::all_of(name, allowed)) {
+    return Done{};
+  }
+  return fail(
+      Errc::invalid,
+      "'{}' cannot be a collection's id: use letters, digits and '_', and after the first of them also "
+      "'-', '.' and ':', up to {} bytes",
+      name, kMaxCollectionBytes);
+}
+
+Status check_account_name(std::string_view name) {
+  const auto plain = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '.' || c == '_' || c == '-' || c == '@';
+  };
+  if (name != kRootAccount && name.size() <= kMaxAccountBytes && std::ranges::all_of(name, plain))
+    return Done{};
+  return fail(Errc::invalid, "an account's name is up to {} letters, digits and . _ - @, and is not '{}'",
+              kMaxAccountBytes, kRootAccount);
+}
+
+}  // namespace varde::api

@@ -1,0 +1,131 @@
+#include "db/manifest.h"
+
+#include <simdjson.h>
+
+#include <cmath>
+
+#include "catalog/state.h"
+#include "db/draft.h"
+#include "shard/changes.h"
+#include "shard/overlay.h"
+
+namespace varde {
+namespace {
+
+constexpr uint64_t kMostRows = 1ULL << 40;
+constexpr Duration kHoldsEndWithin = 1min;
+
+bool sound(const std::string& text) { return simdjson::validate_utf8(text); }
+
+bool sound(const GridBox& box) {
+  return box.min_x <= box.max_x && box.min_y <= box.max_y && kEverywhere.contains(box);
+}
+
+bool sound(const Box& box) {
+  return std::isfinite(box.min_x) && std::isfinite(box.max_x) && std::isfinite(box.min_y) &&
+         std::isfinite(box.max_y) && box.min_y <= box.max_y;
+}
+
+template <std::ranges::range Range>
+bool sound(const Range& range) {
+  return std::ranges::all_of(range, [](const auto& element) { return sound(element); });
+}
+
+template <class T>
+bool sound(const std::optional<T>& value) {
+  return !value || sound(*value);
+}
+
+bool is_feature(BytesView bytes) { return Feature::validate(bytes) && is_point(Feature(bytes).id().home); }
+
+bool sound(const Workspace& workspace) {
+  const Tracking& tracking = workspace.tracking;
+  return workspace.id != kLiveMap && sound(workspace.name) && sound(workspace.owner) &&
+         sound(workspace.bbox) && sound(tracking.fields) && sound(tracking.area) &&
+         std::ranges::all_of(tracking.areas, [](const auto& area) { return sound(area.second); });
+}
+
+bool is_record(Feature note, Timestamp written) {
+  const auto record = decode<WorkspaceRecord>(note.payload());
+  return record && record->format == WorkspaceRecord{}.format && sound(record->about) &&
+         note.id() == record_row(record->about.id).id && kNever < record->about.base &&
+         record->about.base <= written && !record->about.commit && sound(record->pinned) &&
+         sound(record->extent) && record->rows <= kMostRows &&
+         record->hold_taken <= written + kHoldsEndWithin &&
+         record->hold_until <= record->hold_taken + kHoldsEndWithin &&
+         record->hold_taken <= record->hold_until + kHoldsEndWithin;
+}
+
+bool is_edit(Feature note) {
+  const auto edit = decode<Edit>(note.payload());
+  return edit &&
+         std::ranges::all_of(edit->earlier, [](const auto& state) { return is_feature(state.second); });
+}
+
+bool is_dependency(Layer layer, Feature note) {
+  const auto query = decode<Query>(note.payload());
+  return query && dependency_layer(layer.space, *query) == layer &&
+         query->id.value_or(note.id()) == note.id() && sound(query->bbox) && sound(query->fields) &&
+         (!query->before || is_point(query->before->key)) && Predicate::compile(*query);
+}
+
+bool is_remembered(const LayerVersion& version) {
+  const Feature note(version.feature);
+  if (version.layer == kAuthorsLayer) return sound(std::string(note.payload()));
+  if (version.layer == committed_row(note.id().tag).layer) return is_record(note, version.begin);
+  const auto opened = decode<Workspace>(note.payload());
+  return version.layer.collection == 0 && (opened ? sound(*opened) : bool(decode<uint64_t>(note.payload())));
+}
+
+bool is_row(const LayerVersion& version) {
+  const Layer layer = version.layer;
+  const Feature row(version.feature);
+  const bool in_workspace = layer.space != kLiveMap;
+  if (layer.kind != Layer::Kind::features && !is_note(version.feature)) return false;
+  switch (layer.kind) {
+    case Layer::Kind::features:
+      return is_feature(version.feature);
+    case Layer::Kind::edits:
+      return in_workspace && is_edit(row);
+    case Layer::Kind::dependencies:
+    case Layer::Kind::lookups:
+      return in_workspace && is_dependency(layer, row);
+    case Layer::Kind::revivals:
+      return in_workspace;
+    case Layer::Kind::workspaces:
+      return layer == record_row(row.id().tag).layer && is_record(row, version.begin);
+    case Layer::Kind::retries:
+      return !in_workspace && is_remembered(version);
+  }
+  return false;
+}
+
+}  // namespace
+
+Status check_pins(const Manifest& manifest) {
+  const auto possible = [&](const Pin& pin) {
+    return pin.kind <= Pin::Kind::workspace && pin.at <= manifest.at && sound(pin.area) && pin.lifetime >= 0s;
+  };
+  if (manifest.pins.size() <= catalog::kMaxPins && std::ranges::all_of(manifest.pins, possible))
+    return Done{};
+  return Error{Errc::invalid, "the backup lists a pin that is malformed, or too many"};
+}
+
+Result<std::vector<LayerVersion>> checked_versions(BytesView page, Timestamp at) {
+  auto versions = decode<std::vector<LayerVersion>>(page);
+  if (!versions) return Error{Errc::invalid, "a page of the backup is malformed"};
+  for (const LayerVersion& version : *versions) {
+    const auto& [layer, begin, end, bytes] = version;
+    if (begin == kNever || begin >= end || begin > at || (end != kForever && end > at)) {
+      return Error{Errc::invalid, "a row of the backup has an impossible lifetime"};
+    }
+    if (!is_row(version)) {
+      return fail(Errc::invalid,
+                  "a row of the backup is malformed (kind {}, collection {}, workspace {:016x})",
+                  static_cast<int>(layer.kind), layer.collection, layer.space);
+    }
+  }
+  return versions;
+}
+
+}  // namespace varde
