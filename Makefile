@@ -6,7 +6,7 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" '/MemTotal/ { gb = int($$2 / 1e6) + 1; 
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 export JOBS
 
-.PHONY: build demo mutations test test-qgis test-guests lint sanitize dist deb clean compare
+.PHONY: build demo fuzz mutations test test-qgis test-guests lint sanitize dist deb clean compare
 .NOTPARALLEL:
 
 build: build/build.ninja
@@ -51,6 +51,10 @@ sanitize:
 	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --label-exclude long
 	VARDE=$(CURDIR)/build-sanitize/bin/varde /usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile \
 	  $(patsubst %,tests/test_%.py,access api_changes api_errors api_items api_ogc kept_data)
+
+fuzz:
+	@scripts/install-packages build lint test
+	@scripts/fuzz 60
 
 mutations:
 	@scripts/install-packages build test

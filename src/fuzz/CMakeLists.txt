@@ -1,8 +1,7 @@
-# scripts/fuzz.sh builds and runs these.
-foreach(parser codec feature filter geojson)
-  add_executable(fuzz_${parser} EXCLUDE_FROM_ALL ${parser}.cc)
-  target_link_libraries(fuzz_${parser} varde_feature -fsanitize=fuzzer)
+# Each .cc file is one libFuzzer target. scripts/fuzz builds and runs them.
+file(GLOB targets CONFIGURE_DEPENDS *.cc)
+foreach(source ${targets})
+  cmake_path(GET source STEM name)
+  add_executable(fuzz_${name} EXCLUDE_FROM_ALL ${source})
+  target_link_libraries(fuzz_${name} varde_sim varde_bulk varde_runtime -fsanitize=fuzzer)
 endforeach()
-
-add_executable(fuzz_http EXCLUDE_FROM_ALL http.cc)
-target_link_libraries(fuzz_http varde_sim -fsanitize=fuzzer)

@@ -3,12 +3,16 @@
 
 #include <map>
 
+#include "catalog/protocol.h"
 #include "feature/patch.h"
-#include "feature/predicate.h"
+#include "shard/ledger.h"
 
 using namespace varde;
 
-using Message = std::vector<std::variant<Query, Patch, FieldSet, Done, std::map<Timestamp, Duration>>>;
+// Between them they use every rule of the encoding, in the shapes that peers send.
+using Message = std::vector<std::variant<Query, Patch, FieldSet, Done, Command, Ledger, catalog::Submit,
+                                         catalog::Heartbeat, catalog::Heartbeat::Reply, FetchRequest::Reply,
+                                         SearchRequest, std::map<Timestamp, Duration>>>;
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   if (const Result<Message> message = decode<Message>({data, size})) {

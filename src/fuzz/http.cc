@@ -1,41 +1,46 @@
-// Any request gets an answer, and one that claims to be JSON is. The input is "METHOD TARGET", then after a
-// tab a header "name:value", and after another the body.
-#include "api/url.h"
+// Any bytes are refused or give requests, and the same ones however the network cuts them up.
+#include "base/codec.h"
 #include "feature/geojson.h"
-#include "sim/stage.h"
+#include "runtime/http_parser.h"
 
 using namespace varde;
 
 namespace {
 
-sim::Stage& stage() {
-  static sim::Stage& made = []() -> sim::Stage& {
-    static auto* const fresh = new sim::Stage;  // Never destroyed: the log that it writes to goes first.
-    VARDE_CHECK(
-        fresh->ask(1, {"POST", "/collections", {}, R"({"id":"m","ids":"client","storageCrs":"EPSG:3006"})"})
-            .status == 201);
-    return *fresh;
-  }();
-  return made;
+// The whole requests on a connection that delivers `piece` bytes at a time.
+std::vector<Bytes> requests_in(BytesView input, size_t piece) {
+  std::vector<Bytes> requests;
+  auto parser = std::make_unique<HttpParser>();
+  for (size_t used = 0, arrived = std::min(piece, input.size());;) {
+    // A buffer of its own, so that the sanitizer sees a read beyond what has arrived.
+    const std::vector<char> unread(input.begin() + used, input.begin() + arrived);
+    BytesView rest(unread.data(), unread.size());
+    if (const std::optional<Refusal> refusal = parser->feed(rest)) {
+      simdjson::dom::parser json;
+      VARDE_CHECK(parse_json(json, refusal->response().body));
+      return requests;
+    }
+    used = arrived - rest.size();
+    if (parser->done()) {
+      const HttpRequest& request = parser->request();
+      VARDE_CHECK(request.headers.size() <= kMaxHeaderFields);
+      VARDE_CHECK(parser->declared_length() == 0 || parser->declared_length() == request.body.size());
+      requests.push_back(encode(request));
+      parser = std::make_unique<HttpParser>();
+    } else if (rest.size() == unread.size()) {
+      if (arrived == input.size()) return requests;
+      arrived = std::min(arrived + piece, input.size());
+    }
+  }
 }
 
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
-  std::string_view rest(data, size);
-  HttpRequest request{std::string(api::take_until(rest, ' ')), std::string(api::take_until(rest, '\t'))};
-  std::string_view header = api::take_until(rest, '\t');
-  const std::string_view name = api::take_until(header, ':');
-  request.headers.emplace_back(name, header);
-  request.body = rest;
+  const BytesView input(data, size);
+  VARDE_CHECK(requests_in(input, size) == requests_in(input, 1 + size % 7));
 
-  const Result<HttpResponse> reply = stage().cluster.call(1, request);
-  VARDE_CHECK(reply);
-  for (const auto& [field, value] : reply->headers) {
-    VARDE_CHECK(value.find_first_of("\r\n") == std::string::npos);
-    if (field != "Content-Type" || value.find("json") == std::string::npos) continue;
-    simdjson::dom::parser parser;
-    VARDE_CHECK(parse_json(parser, reply->body));
-  }
+  const Bytes head = format_head({.headers = {{"Location", Bytes(input)}}}, true);
+  VARDE_CHECK(std::ranges::count(head, '\n') == std::ranges::count(format_head({}, true), '\n') + 1);
   return 0;
 }

@@ -163,7 +163,7 @@ Task<> PeerNetwork::admit(Loop& loop, const PeerContext& context, Fd socket) {
   }
   const Result<Hello> hello = co_await read_hello(stream, context.cluster, deadline);
   if (hello.is(Errc::forbidden)) log_refusal(hello.error().detail);
-  if (!hello) co_return;
+  if (!hello || hello->barred) co_return;
   if (node_of(hello->to) != context.node || lane_of(hello->to) >= context.lanes.size()) {
     co_return log_refusal(fmt::format("node {} asked for lane {} of node {}", node_of(hello->from),
                                       lane_of(hello->to), node_of(hello->to)));
