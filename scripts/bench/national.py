@@ -24,9 +24,8 @@ CONNECTIONS_PER_PROCESS = 15_000  # Below a common limit on open files.
 
 
 class Nation(Varde):
-    def start(self) -> None:
-        sizes = ["--nodes", self.nodes, "--zones", ZONES, "--memory", f"{self.setup.memory_mb}MB"]
-        self.cluster("up", "--base-port", self.setup.port, *sizes)
+    def start(self, *options: object) -> None:
+        super().start("--zones", ZONES, *options)
 
     def command(self, name: str, *options: object) -> list[str]:
         return self.setup.as_client(self.program, name, "--url", self.url, *options)

@@ -33,11 +33,8 @@ class OneNode(Varde):
         super().__init__(setup, folder, nodes=1)
         self.loops = loops
 
-    def start(self) -> None:
-        sizes = ["--threads", self.loops, "--memory", f"{self.setup.memory_mb}MB"]
-        self.cluster(
-            "up", "--nodes=1", f"--base-port={self.setup.port}", f"--recent-window={RECENT_SECONDS}s", *sizes
-        )
+    def start(self, *options: object) -> None:
+        super().start("--threads", self.loops, f"--recent-window={RECENT_SECONDS}s", *options)
 
     def load(self) -> float:
         started = time.monotonic()

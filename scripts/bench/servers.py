@@ -173,9 +173,11 @@ class Varde(Database):
             for thread in Path(f"/proc/{node['pid']}/task").iterdir():
                 os.sched_setaffinity(int(thread.name), [cores[index]])
 
-    def start(self) -> None:
+    def start(self, *options: object) -> None:
         memory = f"{self.setup.memory_mb}MB"
-        self.cluster("up", "--nodes", self.nodes, "--base-port", self.setup.port, "--memory", memory)
+        self.cluster(
+            "up", "--nodes", self.nodes, "--base-port", self.setup.port, "--memory", memory, *options
+        )
 
     def stop(self) -> None:
         self.cluster("down")
