@@ -25,7 +25,6 @@ Result<Patch> parse_patch(simdjson::dom::element json);
 
 // `id` is the client id, or else format_id(). Coordinates parse back to the doubles that were stored.
 void append_geojson(Bytes& out, Feature feature);
-void append_id_json(Bytes& out, Feature feature);  // Just the value of `id`.
 Bytes to_geojson(Feature feature);
 
 }  // namespace varde

@@ -192,12 +192,6 @@ class FeatureWriter {
 
 void append_geojson(Bytes& out, Feature feature) { FeatureWriter(out, layout::split(feature)).write(); }
 
-void append_id_json(Bytes& out, Feature feature) {
-  const BytesView client_id = feature.client_id();
-  if (client_id.empty()) return json::append_string(out, format_id(feature.id()));
-  out.append(client_id);
-}
-
 Bytes to_geojson(Feature feature) {
   Bytes out;
   append_geojson(out, feature);

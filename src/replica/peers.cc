@@ -105,14 +105,6 @@ Fitness Peers::fitness(HostId peer) const {
   return found != peers_.end() && found->second.ping ? found->second.ping->fitness : Fitness::fit;
 }
 
-std::vector<std::pair<HostId, Duration>> Peers::silent() const {
-  std::vector<std::pair<HostId, Duration>> silent;
-  for (const auto& [host, peer] : peers_) {
-    if (!peer.alive) silent.emplace_back(host, env_.now() - peer.heard_at);
-  }
-  return silent;
-}
-
 void Peers::receive(HostId from, const Ping& ping) {
   if (!ping.watching && !peers_.contains(from)) return;
   Peer& peer = peers_[from];

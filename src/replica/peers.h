@@ -32,7 +32,6 @@ class Peers {
 
   [[nodiscard]] bool alive(HostId peer) const;
   [[nodiscard]] Fitness fitness(HostId peer) const;
-  [[nodiscard]] std::vector<std::pair<HostId, Duration>> silent() const;
   [[nodiscard]] bool has_testified(HostId peer) const;  // It has said what it knows of our last life.
   [[nodiscard]] bool rolled_back() const { return rolled_back_; }
   [[nodiscard]] uint64_t silences() const { return silences_; }  // How often a peer has fallen silent.

@@ -35,8 +35,6 @@ Group* Replicas::find(GroupId group) { return hub_->find(group); }
 
 bool Replicas::alive(HostId peer) const { return hub_->peers.alive(peer); }
 
-std::vector<std::pair<HostId, Duration>> Replicas::silent_peers() const { return hub_->peers.silent(); }
-
 std::string Replicas::trouble() const { return hub_->budget.disk_trouble().value_or(Error{}).detail; }
 
 ReplicaStats Replicas::stats() const {

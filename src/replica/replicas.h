@@ -62,8 +62,6 @@ class Replicas {
   // Hosts that share a group watch each other. False if `peer` is such a host and has fallen silent or
   // closed its connection; true for any other host.
   [[nodiscard]] bool alive(HostId peer) const;
-  // The watched hosts that are not alive(), each with the time since it was last heard.
-  [[nodiscard]] std::vector<std::pair<HostId, Duration>> silent_peers() const;
   // Why this host cannot take writes (a full, stuck or failing disk), for a person; empty if it can.
   [[nodiscard]] std::string trouble() const;
   [[nodiscard]] ReplicaStats stats() const;
