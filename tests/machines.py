@@ -119,29 +119,25 @@ class Machine:
         self.clock.with_suffix(".new").rename(self.clock)
 
 
-class Machines:
-    def __init__(self) -> None:
-        self.nodes: list[Machine] = []
-
-    def up(self) -> None:
-        for machine in self.nodes:
-            wait_until(machine.sees_every_shard_served)
+def await_service(nodes: list[Machine]) -> None:
+    for machine in nodes:
+        wait_until(machine.sees_every_shard_served)
 
 
 @contextmanager
-def machines(folder: Path, count: int, *settings: str) -> Iterator[Machines]:
+def machines(folder: Path, count: int, *settings: str) -> Iterator[list[Machine]]:
     """Only inside the namespaces. Fails if a node has ended by itself."""
     run(f"clang-19 -shared -fPIC -o {folder}/wrong_clock.so {ROOT}/tests/wrong_clock.c")
     run("mount -t tmpfs names /run")
     run("ip link set lo up")
     run("ip link add switch up type bridge")
     run("ip address add 10.0.0.254/24 dev switch")
-    cluster = Machines()
+    nodes: list[Machine] = []
     for number in range(1, count + 1):
-        role = [f"--join={cluster.nodes[0].url}"] if cluster.nodes else ["--found", *settings]
-        cluster.nodes.append(Machine(folder, number, ["--threads=1", "--memory=256MB", *role]))
-        wait_until(lambda: answers(cluster.nodes[-1].url))
-    cluster.up()
-    yield cluster
-    for machine in cluster.nodes:
+        role = [f"--join={nodes[0].url}"] if nodes else ["--found", *settings]
+        nodes.append(Machine(folder, number, ["--threads=1", "--memory=256MB", *role]))
+        wait_until(lambda: answers(nodes[-1].url))
+    await_service(nodes)
+    yield nodes
+    for machine in nodes:
         machine.kill()

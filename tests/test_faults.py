@@ -1,89 +1,19 @@
-"""Real processes under `varde check` while they are killed, paused, cut off and robbed of their disks.
-
-FAULT_SECONDS lengthens each run, and FAULT_SEED chooses other faults.
-"""
+"""Real processes under `varde check` while they are killed, paused, cut off and robbed of their disks."""
 
 import json
-import os
-import random
 import re
 import shutil
-import signal
-import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from itertools import permutations
 from pathlib import Path
-from typing import Generic, Self, TypeVar
+from typing import Self
 
 import pytest
-from cluster import VARDE, Cluster, Node, varde
-from machines import Machine, Machines, machines, repeated_in_namespaces
-
-SECONDS = float(os.environ.get("FAULT_SECONDS", "20"))
-SEED = int(os.environ.get("FAULT_SEED", "1"))
-WINDOW = "10s"
-
-N = TypeVar("N", Node, Machine)
-
-
-@contextmanager
-def checked(cluster: Cluster | Machines, folder: Path, *options: str) -> Iterator[list[str]]:
-    """Two client processes work throughout the block, and their merged history is checked after it.
-
-    The block may add arguments for that check to the list.
-    """
-    more: list[str] = []
-    urls = ",".join(node.url for node in cluster.nodes)
-    files = [folder / f"history-{index}" for index in range(2)]
-    command = [str(VARDE), "check", f"--url={urls}", "--seconds=1e6", f"--recent-window={WINDOW}", *options]
-    clients = [
-        subprocess.Popen([*command, f"--out={file}"], stdout=subprocess.PIPE, text=True) for file in files
-    ]
-    try:
-        for client in clients:
-            assert client.stdout and client.stdout.readline().startswith("running")
-        yield more
-        cluster.up()
-        for client in clients:
-            client.send_signal(signal.SIGINT)
-        assert [client.wait(timeout=300) for client in clients] == [0, 0]
-    finally:
-        for client in clients:
-            client.kill()
-    verdict = varde("check", *files, *more).stdout
-    print(verdict)
-    assert " 0 commits" not in verdict
-
-
-class Troublemaker(Generic[N]):
-    """Each method of a subclass is one fault, from its start to its end."""
-
-    def __init__(self, nodes: list[N], seed: int = SEED) -> None:
-        self.nodes: list[N] = nodes
-        self.random = random.Random(seed)
-
-    def rage(self, faults: list[Callable[[Self], None]]) -> None:
-        end = time.monotonic() + SECONDS
-        while time.monotonic() < end:
-            for fault in self.random.sample(faults, len(faults)):
-                self.wait()
-                fault(self)
-
-    def wait(self) -> None:
-        time.sleep(self.random.uniform(0.1, 2.5))
-
-    def outage(self, nodes: list[N], begin: Callable[[N], None], end: Callable[[N], None]) -> None:
-        for node in nodes:
-            begin(node)
-        self.wait()
-        for node in nodes:
-            end(node)
-
-    def some_nodes(self) -> list[N]:
-        return self.random.sample(self.nodes, self.random.choice([1, 1, 2]))
+from cluster import Cluster, Node, varde
+from faults import SECONDS, SEED, WINDOW, Troublemaker, checked
+from machines import Machine, await_service, machines, repeated_in_namespaces
 
 
 class Nemesis(Troublemaker[Node]):
@@ -93,6 +23,11 @@ class Nemesis(Troublemaker[Node]):
         super().__init__(cluster.nodes)
         self.unlucky = self.random.choice(cluster.nodes)
         self.backup = folder / "backup"
+        self.cluster = cluster
+
+    def rage(self, faults: list[Callable[[Self], None]]) -> None:
+        super().rage(faults)
+        self.cluster.up()
 
     def kill(self) -> None:
         self.outage(self.some_nodes(), Node.kill, Node.start)
@@ -167,7 +102,7 @@ class MachineNemesis(Troublemaker[Machine]):
 )
 def test_promises_hold_under_faults(make_cluster, tmp_path, nodes, faults):
     cluster = make_cluster(nodes=nodes, shard_features=100, recent_window=WINDOW)
-    with checked(cluster, tmp_path):
+    with checked(cluster.nodes, tmp_path):
         Nemesis(cluster, tmp_path).rage(faults)
 
 
@@ -180,17 +115,18 @@ def test_promises_hold_on_machines_with_bad_networks_disks_and_clocks(request, t
         [MachineNemesis.jump_clocks],
     ]
     with (
-        machines(tmp_path, 5, "--shard-features=100", f"--recent-window={WINDOW}") as cluster,
-        checked(cluster, tmp_path, "--fixers=40"),
+        machines(tmp_path, 5, "--shard-features=100", f"--recent-window={WINDOW}") as nodes,
+        checked(nodes, tmp_path, "--fixers=40"),
         ThreadPoolExecutor() as pool,
     ):
-        nemeses = [MachineNemesis(cluster.nodes, 3 * SEED + index) for index in range(len(kinds))]
+        nemeses = [MachineNemesis(nodes, 3 * SEED + index) for index in range(len(kinds))]
         list(pool.map(MachineNemesis.rage, nemeses, kinds))
+        await_service(nodes)
 
 
 def test_a_backup_taken_under_faults_restores_one_snapshot(make_cluster, tmp_path):
     cluster = make_cluster(nodes=4, shard_features=100, recent_window=WINDOW)
-    with checked(cluster, tmp_path, "--editors=8") as more, ThreadPoolExecutor() as pool:
+    with checked(cluster.nodes, tmp_path, "--editors=8") as more, ThreadPoolExecutor() as pool:
         rage = pool.submit(Nemesis(cluster, tmp_path).rage, [Nemesis.kill, Nemesis.pause])
         taken = []
         while not rage.done():
@@ -208,7 +144,7 @@ def test_promises_hold_under_overload_and_faults(make_cluster, tmp_path):
     cluster = make_cluster(nodes=4, threads=1, shard_features=2000, recent_window=WINDOW)
     varde("generate", "--url", cluster.url, "--features=20k")
     flood = ["--url", cluster.url, "--rate=60000", "--edits=10", "--warm-up=0", f"--seconds={SECONDS}"]
-    with checked(cluster, tmp_path, "--crowd=1500"), ThreadPoolExecutor() as pool:
+    with checked(cluster.nodes, tmp_path, "--crowd=1500"), ThreadPoolExecutor() as pool:
         bench = pool.submit(varde, "bench", *flood, f"--json={tmp_path}/report", check=False, cwd=tmp_path)
         time.sleep(2)
         Nemesis(cluster, tmp_path).rage([Nemesis.kill, Nemesis.pause])
@@ -219,5 +155,5 @@ def test_promises_hold_under_overload_and_faults(make_cluster, tmp_path):
 
 def test_planned_stops_fail_no_request(make_cluster, tmp_path):
     cluster = make_cluster(nodes=4, shard_features=100, recent_window=WINDOW)
-    with checked(cluster, tmp_path, "--calm"):
+    with checked(cluster.nodes, tmp_path, "--calm"):
         Nemesis(cluster, tmp_path).rage([Nemesis.planned_stop])
