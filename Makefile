@@ -6,7 +6,7 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" '/MemTotal/ { gb = int($$2 / 1e6) + 1; 
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 export JOBS
 
-.PHONY: build demo fuzz mutations test test-qgis test-guests lint sanitize dist deb clean compare
+.PHONY: build tuned demo fuzz mutations test test-qgis test-guests lint sanitize dist deb clean compare
 .NOTPARALLEL:
 
 build: build/build.ninja
@@ -16,6 +16,10 @@ build: build/build.ninja
 build/build.ninja:
 	@scripts/install-packages build
 	cmake --preset release --log-level=warning
+
+tuned:
+	@scripts/install-packages build tuned
+	@scripts/build-tuned
 
 demo: build
 	@scripts/demo
@@ -60,19 +64,19 @@ mutations:
 	@scripts/install-packages build test
 	@scripts/mutations
 
-dist: build
-	@scripts/dist
+dist: tuned
+	@VARDE=build-tuned/bin/varde scripts/dist
 
-deb: build
+deb: tuned
 	@scripts/install-packages package
-	@packaging/build-deb
+	@VARDE=build-tuned/bin/varde packaging/build-deb
 
 clean:
 	rm -rf build build-* dist
 
 # Varde against PostGIS. For its options, see scripts/bench/compare.py --help.
-compare: build
-	@scripts/install-packages bench
-	@cmake --preset release --log-level=warning
-	@ninja -C build -j $(JOBS) postgis_bench
-	@scripts/bench/compare.py $(OPTIONS)
+compare:
+	@scripts/install-packages build tuned bench
+	@scripts/build-tuned
+	@ninja -C build-tuned -j $(JOBS) postgis_bench
+	@VARDE=build-tuned/bin/varde scripts/bench/compare.py $(OPTIONS)

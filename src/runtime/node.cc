@@ -10,6 +10,10 @@
 #include "runtime/posix_disk.h"
 #include "runtime/socket.h"
 
+// Only the first stage of scripts/build-tuned has this.
+extern "C" [[gnu::weak]] int
+__llvm_profile_dump();  // NOLINT(bugprone-reserved-identifier,readability-identifier-naming,cert-*)
+
 namespace varde {
 namespace {
 
@@ -31,6 +35,7 @@ Fd catch_stop_signals() {
 
 [[noreturn]] void exit_stopped() {
   spdlog::info("stopped");
+  if (__llvm_profile_dump != nullptr) __llvm_profile_dump();
   std::_Exit(EXIT_SUCCESS);
 }
 
