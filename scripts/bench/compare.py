@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Measures Varde and PostGIS side by side: the same map, operations, cores and load generator.
 
-Prints a table in Markdown last. Needs `ninja -C build varde postgis_bench` and the packages under
-[bench] in scripts/packages.txt; `make compare` sees to both.
+Prints a table in Markdown last. Needs the programs varde and postgis_bench, in the folder of $VARDE, and the
+packages under [bench] in scripts/packages.txt; `make compare` sees to both.
 """
 
 import argparse
@@ -18,11 +18,20 @@ SATURATE = ("--clients", 96)
 # Long edits as the mix has them at 20,000 operations a second. PostGIS is spared them.
 LONG_EDITS = ("--edits", 880)
 
+# The open-loop trials offer each database these shares of its own closed-loop peak.
+LADDER = (0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9)
+PARTS = ("costs", "gates", "heavy")
+
+
+def median_rate(reports: Sequence[Report]) -> float:
+    return float(statistics.median(report["rate"] for report in reports))
+
 
 class Comparison:
     def __init__(self, given: argparse.Namespace) -> None:
         self.given = given
         self.timing = ("--seconds", given.seconds, "--warm-up", 3)
+        self.trials: list[str] = []
         self.rows = [
             "| Measure | Varde | PostGIS | Varde is better by | Target |",
             "| --- | --- | --- | --- | --- |",
@@ -62,14 +71,13 @@ class Comparison:
 
     def per_cpu(
         self, measure: str, target: float, ours: Callable[[int], Report], theirs: Callable[[int], Report]
-    ) -> float:
-        """Gives the peak rate of PostGIS."""
+    ) -> list[list[Report]]:
         sides = self.alternate(ours, theirs)
         first, second = ([report["perCpuSecond"] for report in side] for side in sides)
         self.add(f"{measure}, per CPU-second", first, second, target)
-        return float(statistics.median(report["rate"] for report in sides[1]))
+        return sides
 
-    def lean(self, ours: Database, theirs: Database) -> None:
+    def load(self, ours: Database, theirs: Database) -> None:
         self.add("Bulk load to searchable, seconds", [ours.load()], [theirs.load()], 4, less=True)
         self.add(
             "Disk per replica, MB",
@@ -78,9 +86,11 @@ class Comparison:
             2,
             less=True,
         )
-        searches = (*SATURATE, "--fixes", 0)
         for database in (ours, theirs):
-            self.run(database, *searches, "--shift-seconds", 0.1)(0)  # Fills the caches.
+            self.run(database, *SATURATE, "--fixes", 0, "--shift-seconds", 0.1)(0)  # Fills the caches.
+
+    def costs(self, ours: Database, theirs: Database) -> None:
+        searches = (*SATURATE, "--fixes", 0)
         for encoding, option, target in (("binary", (), 6), ("GeoJSON", ("--geojson",), 4)):
             self.per_cpu(
                 f"Searches alone, {encoding}",
@@ -88,7 +98,7 @@ class Comparison:
                 self.run(ours, *searches, *option),
                 self.run(theirs, *searches, *option, "--unedited"),
             )
-        peak = self.per_cpu(
+        mix = self.per_cpu(
             "The mix, binary, routed", 5, self.run(ours, *SATURATE, *LONG_EDITS), self.run(theirs, *SATURATE)
         )
         casual = self.run(ours, *SATURATE, *LONG_EDITS, "--geojson", "--any-node", "--no-token")
@@ -96,9 +106,8 @@ class Comparison:
             "The mix, GeoJSON, any node, no token", 2.5, casual, self.run(theirs, *SATURATE, "--geojson")
         )
 
-        passing = self.curves(ours, theirs, peak)
         # At its very peak an open loop's queue grows without end.
-        rate = round(0.9 * peak)
+        rate = round(0.9 * median_rate(mix[1]))
         sides = self.alternate(self.run(ours, "--rate", rate), self.run(theirs, "--rate", rate))
         for kind in ("search", "fix"):
             first, second = ([report[kind]["p99"] for report in side] for side in sides)
@@ -109,32 +118,55 @@ class Comparison:
                 3,
                 less=True,
             )
-        self.add("Highest rate of the mix inside the gates, per second", passing[:1], passing[1:], 5)
         fixes = (*SATURATE, "--searches", 0)
         self.per_cpu("Fixes alone", 4, self.run(ours, *fixes), self.run(theirs, *fixes, "--connections", 12))
 
-    def curves(self, ours: Database, theirs: Database, peak: float) -> list[float]:
-        """Finds the highest passing rate of each, and plots the runs on the way there."""
-        curves = {}
-        for database in (ours, theirs):
-            print(f"\n== {database.name}: the highest rate", flush=True)
-            curves[database.name] = database.bench(
-                *self.timing, "--find-highest-rate", "--rate", round(peak / 4)
-            )
+    def gates(self, ours: Database, theirs: Database) -> None:
+        """Runs every rung, so that one stall of the machine cannot send a search for the limit astray."""
+        peaks = {database: self.run(database, *SATURATE)(1)["rate"] for database in (ours, theirs)}
+        curves: dict[str, list[Report]] = {database.name: [] for database in peaks}
+        timing = ("--seconds", self.given.trial_seconds, "--warm-up", self.given.trial_seconds // 4)
+        for rung, share in enumerate(LADDER):
+            for database, peak in peaks.items():
+                print(f"\n== {database.name}: {share:.0%} of its peak", flush=True)
+                rate = round(share * peak, -2)
+                curves[database.name] += database.bench(*timing, "--seed", 2 + rung, "--rate", rate)
         if self.given.plot:
             self.given.plot.write_text(plot_latency(curves))
-        return [max((run["offered"] for run in runs if run["passed"]), default=0) for runs in curves.values()]
+        for name, runs in curves.items():
+            self.trials.append(f"{name}, as rate: search p99/fix p99 in ms, with * inside the gates")
+            self.trials.append(
+                "  ".join(
+                    f"{run['offered']:.0f}: {run['search']['p99']:.1f}/{run['fix']['p99']:.1f}"
+                    + "*" * run["passed"]
+                    for run in runs
+                )
+            )
+        best = [max((run["offered"] for run in runs if run["passed"]), default=0) for runs in curves.values()]
+        self.add("Highest rate of the mix inside the gates, a second", best[:1], best[1:], 5)
 
     def heavy(self, ours: Database, theirs: Database) -> None:
-        ours.load()
-        theirs.load()
-        where = "under the memory limits" if ours.setup.cgroup else "in memory"
-        self.per_cpu(
-            f"The mix on the heavy map, {where}",
-            2,
-            self.run(ours, *SATURATE, "--edits", 40),
-            self.run(theirs, *SATURATE),
+        for database in (ours, theirs):
+            database.load()
+        sizes = ([database.bytes_per_replica() / 1e6] for database in (ours, theirs))
+        self.add("The heavy map's disk per replica, MB", next(sizes), next(sizes), 2, less=True)
+        where = "in memory"
+        if self.given.heavy_cgroups:
+            where = f"in {self.given.heavy_limit_mb:,} MB for three servers"
+            for cgroup in self.given.heavy_cgroups:
+                limit_memory(cgroup, self.given.heavy_limit_mb)
+        # The towns that are busy change often, as they would over a longer run.
+        mix = (*SATURATE, "--shift-seconds", 2)
+        sides = self.per_cpu(
+            f"The mix on it, {where}", 2, self.run(ours, *mix, "--edits", 40), self.run(theirs, *mix)
         )
+        first, second = ([report["rate"] for report in side] for side in sides)
+        self.add("The same, a second", first, second, 2)
+
+
+def limit_memory(cgroup: Path, megabytes: int) -> None:
+    limit = cgroup / "memory.max"
+    (limit if limit.exists() else cgroup / "memory.limit_in_bytes").write_text(str(megabytes << 20))
 
 
 def main() -> None:
@@ -143,7 +175,8 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=20, help="of each run [%(default)s]")
     parser.add_argument("--repeats", type=int, default=3, help="[%(default)s]")
     parser.add_argument("--plot", type=Path, help="write latency against throughput to this SVG file")
-    parser.add_argument("--only", choices=["lean", "heavy"], help="just that map")
+    parser.add_argument("--trial-seconds", type=int, default=60, help="of each open loop [%(default)s]")
+    parser.add_argument("--only", nargs="+", choices=PARTS, default=PARTS, help="just these parts")
     parser.add_argument("--heavy-features", default="300k", help="[%(default)s]")
     parser.add_argument("--heavy-memory-mb", type=int, help="of each server for the heavy map")
     parser.add_argument(
@@ -151,26 +184,32 @@ def main() -> None:
         type=Path,
         nargs=2,
         metavar=("VARDE", "POSTGIS"),
-        default=[None, None],
-        help="two control groups that you have given a memory limit, which then covers the page cache too",
+        help="two empty control groups for the heavy map's servers; their memory limit covers the page cache",
+    )
+    parser.add_argument(
+        "--heavy-limit-mb", type=int, default=600, help="set on each after the load [%(default)s]"
     )
     given = parser.parse_args()
     setup, comparison = Setup.of(given), Comparison(given)
 
-    if given.only != "heavy":
+    if "costs" in given.only or "gates" in given.only:
         with varde(setup) as ours, postgis(setup.beside()) as theirs:
-            comparison.lean(ours, theirs)
-    if given.only != "lean":
+            comparison.load(ours, theirs)
+            if "costs" in given.only:
+                comparison.costs(ours, theirs)
+            if "gates" in given.only:
+                comparison.gates(ours, theirs)
+    if "heavy" in given.only:
         heavy = replace(
             setup,
             heavy=True,
             features=given.heavy_features,
             memory_mb=given.heavy_memory_mb or setup.memory_mb,
         )
-        first, second = (replace(heavy, cgroup=cgroup) for cgroup in given.heavy_cgroups)
+        first, second = (replace(heavy, cgroup=cgroup) for cgroup in given.heavy_cgroups or [None, None])
         with varde(first) as ours, postgis(second.beside()) as theirs:
             comparison.heavy(ours, theirs)
-    print("", *comparison.rows, sep="\n")
+    print("", *comparison.trials, "", *comparison.rows, sep="\n")
 
 
 if __name__ == "__main__":
