@@ -42,8 +42,8 @@ class Search {
       : area(area), lifetimes(lifetimes), keys(keys), visit_(visit) {}
 
   const GridBox area;
-  const Lifetimes lifetimes;
-  const KeyRange& keys;  // Its end may fall during any visit.
+  const Lifetimes& lifetimes;  // May narrow during any visit.
+  const KeyRange& keys;        // Its end may fall during any visit.
 
   // Has a version visited, but only after a few more, by when its bytes have come from memory. False if the
   // visitor has stopped the search.

@@ -110,8 +110,8 @@ class Store {
   [[nodiscard]] std::optional<Version> find(Layer layer, FeatureId id, Timestamp at = kLatest) const;
   // Visits, in no set order, the selected versions whose box touches `area`, until `visit` returns false.
   // It may skip one whose box, clipped to `area`, lies wholly below or above `keys` on the curve; `visit`
-  // may lower keys.end as it goes, and the walk favours low keys so that this prunes well. `visit` may
-  // read this store but not change it.
+  // may lower keys.end as it goes, and the walk favours low keys so that this prunes well. It may narrow
+  // `lifetimes` too. Either takes effect a few visits later. `visit` may read this store but not change it.
   void scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
             FunctionRef<bool(const Version&)> visit) const;
 
