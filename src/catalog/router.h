@@ -116,11 +116,12 @@ class Router {
   template <class Request, class Answer = typename Routed<Request>::Reply>
   Task<Result<typename Request::Reply>> ask(const Request& request, Errand& errand) {
     const Future<Result<Answer>> first(env_);
+    const uint64_t id = env_.random().next() | 1;
     Scope tries;
     const auto send = [&] {
       const Duration left = errand.deadline - env_.now();
       tries.spawn(
-          detail::fulfil(rpc_.call_remote<const Request&, Answer>(errand.asked, request, left), first));
+          detail::fulfil(rpc_.call_remote<const Request&, Answer>(errand.asked, request, left, id), first));
     };
     const auto abandon = [&] { first.set(Error{Errc::outcome_unknown, "its leader fell silent"}); };
     send();

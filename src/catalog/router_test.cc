@@ -27,6 +27,7 @@ class RouterTest : public testing::Test {
     }
     Task<Result<NodeId>> answer(RouterTest& test, const Echo& echo) {
       if (test.truth_.leader != env.id()) co_return Error{Errc::moved};
+      ++test.started_;
       test.payload_ = echo.payload.data();
       if (test.work_ > 0ns) co_await sleep(env, test.work_);
       if (test.refusal_) co_return *test.refusal_;
@@ -52,6 +53,7 @@ class RouterTest : public testing::Test {
   sim::World world_{1};
   ShardInfo truth_{5, {0, kEndKey}, 1, 1, {host_id(1, 0), host_id(2, 0), host_id(3, 0)}, 1, host_id(1, 0)};
   Duration work_{};
+  int started_ = 0;
   std::optional<Error> refusal_;
   const char* payload_ = nullptr;
   std::map<NodeId, std::unique_ptr<Node>> nodes_;
@@ -88,6 +90,7 @@ TEST_F(RouterTest, ASlowRequestIsNotStartedOver) {
   work_ = 3s;
   EXPECT_EQ(*call(), 1);
   EXPECT_LT(world_.now(), 3010ms);
+  EXPECT_EQ(started_, 1);
 }
 
 TEST_F(RouterTest, AShardWithoutALeaderIsUnavailableAndSaysWhy) {

@@ -5,6 +5,7 @@
 #include <array>
 #include <bitset>
 #include <map>
+#include <set>
 
 #include "base/codec.h"
 #include "env/async.h"
@@ -53,8 +54,10 @@ class Rpc : Network::Receiver {
   }
 
   // call() to another host. With a reference for `Request`, it borrows the request instead of copying it.
+  // Calls with the same `errand`, unless it is zero, are repeats: one is ignored while another is being
+  // served.
   template <class Request, class Reply = typename Request::Reply>
-  Task<Result<Reply>> call_remote(HostId to, Request request, Duration timeout) {
+  Task<Result<Reply>> call_remote(HostId to, Request request, Duration timeout, uint64_t errand = 0) {
     const Future<Result<Reply>> reply(env_);
     const Pending pending(*this, to, [&](std::optional<BytesView> body) {
       auto decoded = decode<std::variant<Reply, Error>>(body.value_or(""));
@@ -62,7 +65,7 @@ class Rpc : Network::Receiver {
       std::visit([&](auto& held) { reply.set(std::move(held)); }, *decoded);
     });
     Bytes frame = start_frame(std::remove_cvref_t<Request>::kVerb);
-    encode_to(frame, pending.id);
+    encode_to(frame, Call{pending.id, errand});
     encode_to(frame, request);
     env_.network().send(to, std::move(frame));
     Timer timer(env_);
@@ -78,8 +81,8 @@ class Rpc : Network::Receiver {
     auto kept = std::make_shared<Server<Request>>(std::move(server));
     servers_[Request::kVerb] = kept;
     handlers_[Request::kVerb] = [this, kept](HostId from, BytesView body) {
-      auto call = decode<std::pair<uint64_t, Request>>(body);
-      if (call && first_delivery(from, call->first)) {
+      auto call = decode<std::pair<Call, Request>>(body);
+      if (call && first_delivery(from, call->first.id) && begin_errand(from, call->first.errand)) {
         scope_->spawn(answer(from, call->first, (*kept)(from, std::move(call->second))));
       }
     };
@@ -94,6 +97,9 @@ class Rpc : Network::Receiver {
  private:
   static constexpr Verb kReply = 0;
 
+  struct Call {
+    uint64_t id = 0, errand = 0;
+  };
   // Registers a call for as long as its caller waits.
   struct Pending {
     Pending(Rpc& rpc, HostId to, std::function<void(std::optional<BytesView>)> finish);
@@ -105,10 +111,11 @@ class Rpc : Network::Receiver {
   };
 
   template <class Reply>
-  Task<> answer(HostId to, uint64_t id, Task<Result<Reply>> work) {
+  Task<> answer(HostId to, Call call, Task<Result<Reply>> work) {
     const Result<Reply> reply = co_await work;
+    errands_.erase({to, call.errand});
     Bytes frame = start_frame(kReply);
-    encode_to(frame, id);
+    encode_to(frame, call.id);
     encode_to(frame, !reply);  // The index into variant<Reply, Error>.
     reply ? encode_to(frame, *reply) : encode_to(frame, reply.error());
     env_.network().send(to, std::move(frame));
@@ -120,6 +127,9 @@ class Rpc : Network::Receiver {
     std::bitset<4096> seen;  // Indexed by call id, modulo its size.
   };
   bool first_delivery(HostId from, uint64_t call);
+  bool begin_errand(HostId from, uint64_t errand) {
+    return errand == 0 || errands_.emplace(from, errand).second;
+  }
 
   Bytes start_frame(Verb verb);
   void receive(HostId from, BytesView message) override;
@@ -131,6 +141,7 @@ class Rpc : Network::Receiver {
   uint64_t next_call_;  // Starts at random, so that a reply to an earlier life matches nothing.
   std::map<uint64_t, const Pending*> pending_;
   std::map<std::pair<HostId, uint64_t>, Delivered> delivered_;
+  std::set<std::pair<HostId, uint64_t>> errands_;  // That are being served.
   std::array<std::function<void(HostId, BytesView)>, 256> handlers_;
   std::array<std::shared_ptr<void>, 256> servers_;
   std::vector<std::function<void(HostId)>> closed_handlers_;
