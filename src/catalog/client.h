@@ -36,6 +36,7 @@ class CatalogClient final : public Catalog {
   Task<Status> refresh(Instant deadline) override;
   [[nodiscard]] bool leading() const override { return server_.leading(); }
   [[nodiscard]] bool has_calm_hosts() const override { return calm_hosts_; }
+  [[nodiscard]] bool has_other_hosts() const override { return state().nodes.size() > 1 || node_.lanes > 1; }
   void report_soon() override;
   Task<Result<Collection>> create_collection(Collection collection, Instant deadline) override;
   Task<Status> describe_collection(CollectionId id, Bytes description, Instant deadline) override;

@@ -68,7 +68,7 @@ void Demand::tick(Instant now) {
 // Behind a saturated host there may be many cores' worth of demand, and halving would take long to find out.
 // A shard that has just been cut or moved is more likely working off the backlog.
 size_t Demand::pieces() const {
-  if (keys_.size() < kSamples / 4) return 1;
+  if (host_.alone || keys_.size() < kSamples / 4) return 1;
   if (host_.swamped && age_ > kBacklogTime && load_ > std::max(host_.estimate / 3, kLeastSwampingEstimate)) {
     return load_ > host_.estimate * 2 / 3 ? 16 : 8;
   }

@@ -12,6 +12,7 @@ struct HostLoad {
   double estimate = 0;   // The sum over the shards that it leads.
   double scale = 1;      // How much dearer than estimated their work really was.
   bool swamped = false;  // It never rested, so there is more demand than was counted, and others have room.
+  bool alone = false;    // There is no other host, so cutting a shard brings no more cores to bear.
 };
 
 class Demand {

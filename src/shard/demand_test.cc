@@ -62,17 +62,18 @@ TEST_F(CutTest, RowsThatAllOverlapAreNotCut) {
 TEST(Demand, AShardThatSwampsItsHostIsCutManyWaysUnlessItIsNew) {
   Instant now;
   Demand demand(now);
-  const auto pieces_after = [&](Duration time, double scale, bool swamped) {
+  const auto pieces_after = [&](Duration time, double scale, bool swamped, bool alone = false) {
     for (const Instant end = now + time; now < end; demand.tick(now += 500ms)) {
       for (Key key = 0; key < 1000; ++key) demand.note_read(key, 0);
     }
-    demand.calibrate({demand.estimate(), scale, swamped});
+    demand.calibrate({demand.estimate(), scale, swamped, alone});
     return demand.pieces();
   };
   EXPECT_EQ(pieces_after(500ms, 20, true), 4);
   EXPECT_EQ(pieces_after(10s, 20, true), 16);
   EXPECT_EQ(pieces_after(1s, 6, false), 2);
   EXPECT_EQ(pieces_after(1s, 2, false), 1);
+  EXPECT_EQ(pieces_after(1s, 20, false, /*alone=*/true), 1);
 }
 
 }  // namespace

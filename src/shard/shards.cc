@@ -101,7 +101,8 @@ void Shards::measure_load() {
   const Duration busy_time = context_.env.busy_time();
   const double share = std::min(1.0, (busy_time - std::exchange(busy_time_, busy_time)) * 1.0 / kTick);
   const bool saturated = share > kSaturation;
-  HostLoad host{.swamped = saturated && context_.catalog.has_calm_hosts()};
+  HostLoad host{.swamped = saturated && context_.catalog.has_calm_hosts(),
+                .alone = !context_.catalog.has_other_hosts()};
   busy_share_ = saturated ? share : busy_share_ + (share - busy_share_) / 3;
   for (const auto& [key, shard] : serving_) {
     Demand& demand = shard->leader()->demand();
