@@ -2,40 +2,18 @@
 """Measures a cluster that grows and shrinks, follows a hot spot, or rests with many shards."""
 
 import argparse
-import json
 import os
 import statistics
 import time
-import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
-from urllib.error import HTTPError
 
-from servers import Report, Setup, Varde, varde
+from servers import Report, Setup, outside_gates, p99, print_seconds, varde
 
 WARM_UP = 15
-GATES = {"search": 10, "fix": 25}  # Of p99, in milliseconds.
-
-
-def call(cluster: Varde, method: str, path: str, body: object = None) -> None:
-    data = None if body is None else json.dumps(body).encode()
-    request = urllib.request.Request(
-        cluster.url + path, data, {"Content-Type": "application/json"}, method=method
-    )
-    urllib.request.urlopen(request, timeout=60).close()
-
-
-def wait_for(cluster: Varde, holds: Callable[[dict[str, Any]], bool], limit: float = 600) -> float:
-    """The seconds until no move is under way and the status is as asked."""
-    started = time.monotonic()
-    while (status := cluster.status())["moves"] > 0 or not holds(status):
-        if time.monotonic() - started > limit:
-            raise TimeoutError(f"the cluster has not settled: {status['nodes']}")
-        time.sleep(0.2 + len(status["shards"]) / 10_000)
-    return time.monotonic() - started
+KINDS = ["search", "fix"]
 
 
 def is_even(status: dict[str, Any]) -> bool:
@@ -43,15 +21,11 @@ def is_even(status: dict[str, Any]) -> bool:
     return bool(min(counts) >= 0.7 * statistics.mean(counts))
 
 
-def p99(second: dict[str, Any], kind: str) -> float:
-    return float(second.get(kind, {}).get("p99", 0))
-
-
 def print_phase(report: Report, name: str, start: float, end: float) -> None:
     seconds = [second for second in report["timeline"] if start - 1 < second["time"] <= end]
     figures = "".join(
         f"{statistics.median(values := [p99(second, kind) for second in seconds]):14.1f}{max(values):9.1f}"
-        for kind in GATES
+        for kind in KINDS
     )
     print(f"{name:16}{end - start:8.1f}{sum(second['failed'] for second in seconds):8}{figures}")
 
@@ -59,9 +33,9 @@ def print_phase(report: Report, name: str, start: float, end: float) -> None:
 def resize(given: argparse.Namespace) -> None:
     """Grows from 6 nodes to 12 and shrinks back, under the mix."""
     with varde(Setup.of(given), nodes=6) as cluster, ThreadPoolExecutor() as pool:
-        call(cluster, "PATCH", "/cluster/settings", {"shardFeatures": given.shard_features})
+        cluster.call("PATCH", "/cluster/settings", {"shardFeatures": given.shard_features})
         cluster.load()
-        wait_for(cluster, is_even)
+        cluster.wait_for(is_even)
         load = pool.submit(
             cluster.bench, "--rate", given.rate, "--seconds", given.seconds, "--warm-up", WARM_UP
         )
@@ -74,20 +48,21 @@ def resize(given: argparse.Namespace) -> None:
 
         rest()
         cluster.cluster("up", "--nodes", 12)
-        wait_for(cluster, is_even)
+        cluster.wait_for(is_even)
         marks.append(time.time())
         print("replicas by node:", [node["replicas"] for node in cluster.status()["nodes"]])
         rest()
         for node in range(7, 13):
-            call(cluster, "PUT", f"/cluster/nodes/{node}/drain")
-        wait_for(cluster, lambda status: not any(node["replicas"] for node in status["nodes"][6:]))
+            cluster.call("PUT", f"/cluster/nodes/{node}/drain")
+        cluster.wait_for(lambda status: not any(node["replicas"] for node in status["nodes"][6:]))
         for node in range(7, 13):
-            call(cluster, "DELETE", f"/cluster/nodes/{node}")
+            cluster.call("DELETE", f"/cluster/nodes/{node}")
             cluster.cluster("stop", "--node", node)
         marks.append(time.time())
         [report] = load.result()
 
     marks.append(report["timeline"][-1]["time"])
+    print_seconds(report, {}, KINDS)
     print("                                 p99 of each second, in ms: median and worst")
     print("phase            seconds  failed        search                    fix")
     for index, name in enumerate(["6 nodes", "growing", "12 nodes", "shrinking", "6 nodes again"]):
@@ -98,7 +73,7 @@ def hot_spot(given: argparse.Namespace) -> None:
     """Aims the mix at one town, then at another."""
     with varde(Setup.of(given), nodes=given.nodes) as cluster, ThreadPoolExecutor() as pool:
         cluster.load()
-        wait_for(cluster, is_even)
+        cluster.wait_for(is_even)
         options = [
             "--hot-city",
             "--jump",
@@ -110,19 +85,15 @@ def hot_spot(given: argparse.Namespace) -> None:
             0,
         ]
         load = pool.submit(cluster.bench, "--rate", given.rate, *options)
-        shapes = {}
-        while not load.done():
-            with suppress(HTTPError):  # An overloaded node sheds this too.
-                status = cluster.status()
-                loads = " ".join(f"{node['load']:.2f}" for node in status["nodes"])
-                shapes[int(time.time())] = f"{len(status['shards']):8}  {loads}"
-            time.sleep(0.5)
+        shapes = cluster.watch_shards(load.done)
         [report] = load.result()
 
-    print("second  failed  search p99 ms  fix p99 ms  shards  cores used by each node's leaders")
-    for index, second in enumerate(report["timeline"]):
-        figures = f"{second['failed']:8}{p99(second, 'search'):15.1f}{p99(second, 'fix'):12.1f}"
-        print(f"{index:6}{figures}{shapes.get(second['time'], '')}")
+    print_seconds(report, shapes, KINDS)
+    period = given.seconds // 3
+    for jump in (period, 2 * period):
+        outside = outside_gates(report["timeline"][jump : jump + period - 1])
+        print(f"after the jump at {jump} s, these seconds were outside the gates: {outside}")
+    print(f"{report['failed']} operations failed")
 
 
 def cpu_seconds(pid: int) -> float:
@@ -137,13 +108,13 @@ def idle(given: argparse.Namespace) -> None:
     with varde(Setup.of(given), nodes=given.nodes) as cluster:
         print(f"{given.nodes} nodes started in {time.monotonic() - started:.1f} s")
         # Empty shards merge after a fifth of this window.
-        call(cluster, "PATCH", "/cluster/settings", {"recentSeconds": 86_400})
+        cluster.call("PATCH", "/cluster/settings", {"recentSeconds": 86_400})
         started = time.monotonic()
         keys = [f"{index * 2**62 // given.shards:016x}" for index in range(1, given.shards)]
         batches = -(-len(keys) // 1000)
         for batch in range(batches):
-            call(cluster, "POST", "/cluster/splits", {"keys": keys[batch::batches]})
-        wait_for(cluster, is_even)
+            cluster.call("POST", "/cluster/splits", {"keys": keys[batch::batches]})
+        cluster.wait_for(is_even)
         status = cluster.status()
         print(f"{len(status['shards'])} shards were made and spread in {time.monotonic() - started:.1f} s")
 

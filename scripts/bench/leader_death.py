@@ -2,6 +2,7 @@
 """Kills or freezes a node again and again under the mix, and times a write to every shard just afterwards."""
 
 import argparse
+import math
 import os
 import random
 import signal
@@ -17,7 +18,8 @@ from servers import HERE, Setup, Varde, varde
 sys.path.insert(0, str(HERE.parent.parent / "clients/python"))
 from varde.routing import key_of  # noqa: E402
 
-NODES = 5
+NODES = 6
+WARM_UP = 10
 SETTLING_SECONDS = 3
 
 
@@ -42,53 +44,67 @@ def seconds_to_write(url: str, point: list[float], since: float) -> float:
     return time.monotonic() - since
 
 
-def outage(cluster: Varde, victim: dict[str, Any], freeze: bool) -> dict[bool, float]:
-    """The slowest write among the shards that the victim led (True), and among the others."""
+def slowest_writes(cluster: Varde, victim: dict[str, Any], fault: signal.Signals) -> dict[bool, float]:
+    """Signals the victim, and gives the slowest write among the shards that it led (True) and the others."""
     witness = next(node["url"] for node in cluster.listing() if node["id"] != victim["id"])
     shards = requests.get(f"{witness}/cluster/routes", timeout=15).json()["shards"]
     probes = [(s["leader"] == victim["id"], point) for s in shards if s["bbox"] and (point := point_in(s))]
     slowest: dict[bool, float] = {}
     with ThreadPoolExecutor(len(probes)) as pool:
-        os.kill(victim["pid"], signal.SIGSTOP if freeze else signal.SIGKILL)
+        os.kill(victim["pid"], fault)
         died = time.monotonic()
-        try:
-            waits = [(led, pool.submit(seconds_to_write, witness, point, died)) for led, point in probes]
-            for led, wait in waits:
-                slowest[led] = max(slowest.get(led, 0), wait.result())
-        finally:
-            if freeze:
-                os.kill(victim["pid"], signal.SIGCONT)
-    if not freeze:
-        cluster.cluster("start", "--node", victim["id"])
+        waits = [(led, pool.submit(seconds_to_write, witness, point, died)) for led, point in probes]
+        for led, wait in waits:
+            slowest[led] = max(slowest.get(led, 0), wait.result())
     return slowest
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    Setup.add_arguments(parser, features="2M")
-    parser.add_argument("--rate", type=int, default=10_000, help="operations a second [%(default)s]")
+    Setup.add_arguments(parser, features="3M")
+    parser.add_argument("--rate", type=int, help="operations a second [the highest inside the gates]")
     parser.add_argument("--kills", type=int, default=50, help="[%(default)s]")
     parser.add_argument("--freeze", action="store_true", help="stop the process, so that it falls silent")
     given = parser.parse_args()
 
+    waits: dict[str, list[float]] = {"shards that it led": [], "other shards": [], "with no fault": []}
+    led, others, unharmed = waits.values()
     with varde(Setup.of(given), nodes=NODES) as cluster:
         cluster.load()
-        requests.post(f"{cluster.url}/collections", json={"id": "probes"}, timeout=15).raise_for_status()
-        mix = [*cluster.generator(), "--threads", given.threads, "--rate", given.rate, "--seconds", 3600]
-        load = subprocess.Popen(cluster.setup.as_client(*mix), stdout=subprocess.DEVNULL)
-        outages: list[dict[bool, float]] = []
+        cluster.call("POST", "/collections", {"id": "probes"})
+        rate = given.rate or cluster.highest_rate(4000 * NODES)
+        mix = [*cluster.generator(), "--threads", given.threads, "--rate", rate, "--seconds", 3600]
+        load = subprocess.Popen(cluster.setup.as_client(*mix, "--samples", 50))
         try:
-            while sum(True in each for each in outages) < given.kills:
+            time.sleep(WARM_UP)
+            while len(led) < given.kills:
                 time.sleep(SETTLING_SECONDS)
-                outages.append(outage(cluster, cluster.listing()[len(outages) % NODES], given.freeze))
+                victim = cluster.listing()[len(others) % NODES]
+                unharmed.append(max(slowest_writes(cluster, victim, signal.SIGCONT).values()))
+                try:
+                    slowest = slowest_writes(
+                        cluster, victim, signal.SIGSTOP if given.freeze else signal.SIGKILL
+                    )
+                finally:
+                    if given.freeze:
+                        os.kill(victim["pid"], signal.SIGCONT)
+                if not given.freeze:
+                    cluster.cluster("start", "--node", victim["id"])
+                led += [slowest[True]] if True in slowest else []
+                others.append(slowest[False])
             if load.poll() is not None:
                 sys.exit("the load generator stopped early")
         finally:
-            load.kill()
+            load.terminate()  # It then checks the answers, and reports.
+            wrong = load.wait() != 0
 
-    for led, name in ((True, "shards that it led"), (False, "other shards")):
-        waits = sorted(each[led] for each in outages if led in each)
-        print(f"{name}: median {waits[len(waits) // 2]:.3f} s, longest {waits[-1]:.3f} s, of {len(waits)}")
+    print(f"the slowest write after each fault, at {rate} operations a second")
+    for name, seconds in waits.items():
+        seconds.sort()
+        median, p99 = (seconds[math.ceil(share * len(seconds)) - 1] for share in (0.5, 0.99))
+        print(f"{name}: median {median:.3f} s, p99 {p99:.3f} s, of {len(seconds)}")
+    if wrong:
+        sys.exit("the load generator found a wrong answer")
 
 
 if __name__ == "__main__":

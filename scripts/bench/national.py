@@ -14,8 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from elastic import GATES, call, cpu_seconds, p99, wait_for
-from servers import Report, Setup, Varde, run, running, scratch_folder
+from elastic import cpu_seconds
+from servers import Report, Setup, Varde, outside_gates, run, running, scratch_folder
 
 WARM_UP = 20
 ZONES = 3
@@ -47,7 +47,7 @@ class Nation(Varde):
 
     def seconds_to_repair(self, lost: set[int]) -> float:
         """Until no shard counts on those nodes. It includes the grace period."""
-        return wait_for(self, lambda status: all(lost.isdisjoint(s["replicas"]) for s in status["shards"]))
+        return self.wait_for(lambda status: all(lost.isdisjoint(s["replicas"]) for s in status["shards"]))
 
 
 def day(cluster: Nation, rate: int, connections: int) -> list[list[object]]:
@@ -65,7 +65,7 @@ def hot_city(rate: int) -> list[object]:
 
 @contextmanager
 def old_snapshot(cluster: Nation) -> Iterator[None]:
-    call(cluster, "POST", "/snapshots", {})
+    cluster.call("POST", "/snapshots", {})
     [snapshot] = [pin["snapshot"] for pin in cluster.status()["pins"] if pin["kind"] == "snapshot"]
     probe = cluster.command("probe", "search", "--searches", 2000, "--snapshot", snapshot)
     before = json.loads(subprocess.check_output(probe))["versions"]
@@ -148,9 +148,7 @@ def measure(
         time.sleep(WARM_UP + 2)
         meanwhile(cluster, seconds)
         report = load.result()
-    calm = sum(
-        all(p99(second, kind) <= most for kind, most in GATES.items()) for second in report["timeline"]
-    )
+    calm = len(report["timeline"]) - len(outside_gates(report["timeline"]))
     print(f"{calm} of {len(report['timeline'])} seconds were inside the latency gates\n")
     return bool(report["passed"])
 

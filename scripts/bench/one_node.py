@@ -36,9 +36,9 @@ class OneNode(Varde):
     def start(self, *options: object) -> None:
         super().start("--threads", self.loops, f"--recent-window={RECENT_SECONDS}s", *options)
 
-    def load(self) -> float:
+    def load(self, *more: object) -> float:
         started = time.monotonic()
-        options = [*self.setup.map_options(), "--threads", self.setup.threads]
+        options = [*self.setup.map_options(), "--threads", self.setup.threads, *more]
         run(self.setup.as_client(self.program, "generate", "--url", self.url, *options), quiet=True)
         return time.monotonic() - started
 

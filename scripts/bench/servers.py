@@ -11,7 +11,7 @@ import threading
 import time
 import urllib.request
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -19,6 +19,7 @@ from typing import Any
 
 HERE = Path(__file__).resolve().parent
 PROGRAMS = Path(os.environ.get("VARDE", HERE.parent.parent / "build/bin/varde")).resolve().parent
+GATES = {"search": 10, "fix": 25, "insert": 25}  # Of p99, in milliseconds.
 
 Report = dict[str, Any]  # A line of `varde bench --json`.
 
@@ -80,6 +81,23 @@ def pinned(cpus: str | None, command: Sequence[object]) -> list[str]:
 
 def run(command: Sequence[object], quiet: bool = False) -> None:
     subprocess.run(list(map(str, command)), check=True, cwd="/", stdout=subprocess.DEVNULL if quiet else None)
+
+
+def p99(second: Report, kind: str) -> float:
+    return float(second.get(kind, {}).get("p99", 0))
+
+
+def outside_gates(seconds: list[Report]) -> list[int]:
+    """The indices of the seconds whose own p99 was above a gate."""
+    return [i for i, second in enumerate(seconds) if any(p99(second, kind) > GATES[kind] for kind in GATES)]
+
+
+def print_seconds(report: Report, shapes: dict[int, str], kinds: list[str]) -> None:
+    heads = "".join(f"{kind + ' p99 ms':>15}" for kind in kinds)
+    print(f"second  failed{heads}  shards  cores used by each node's leaders")
+    for index, second in enumerate(report["timeline"]):
+        figures = "".join(f"{p99(second, kind):15.1f}" for kind in kinds)
+        print(f"{index:6}{second['failed']:8}{figures}{shapes.get(second['time'], '')}")
 
 
 @contextmanager
@@ -145,7 +163,7 @@ class Varde(Database):
     def call(self, method: str, path: str, body: object = None) -> Any:
         data = None if body is None else json.dumps(body).encode()
         request = urllib.request.Request(self.url + path, data, method=method)
-        with urllib.request.urlopen(request, timeout=15) as reply:
+        with urllib.request.urlopen(request, timeout=60) as reply:
             return json.loads(reply.read() or "null")
 
     def status(self) -> dict[str, Any]:
@@ -154,6 +172,30 @@ class Varde(Database):
     def cpu_seconds(self) -> float:
         stats = (Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2] for node in self.listing())
         return sum(int(ticks) for stat in stats for ticks in stat.split()[11:13]) / os.sysconf("SC_CLK_TCK")
+
+    def wait_for(self, holds: Callable[[dict[str, Any]], bool], limit: float = 600) -> float:
+        """The seconds until no move is under way and the status is as asked."""
+        started = time.monotonic()
+        while (status := self.status())["moves"] > 0 or not holds(status):
+            if time.monotonic() - started > limit:
+                raise TimeoutError(f"the cluster has not settled: {status['nodes']}")
+            time.sleep(0.2 + len(status["shards"]) / 10_000)
+        return time.monotonic() - started
+
+    def watch_shards(self, done: Callable[[], bool]) -> dict[int, str]:
+        """For each second until then, the number of shards and the cores that each node's leaders use."""
+        shapes = {}
+        while not done():
+            status = self.status()
+            loads = " ".join(f"{node['load']:.2f}" for node in status["nodes"])
+            shapes[int(time.time())] = f"{len(status['shards']):8}  {loads}"
+            time.sleep(0.5)
+        return shapes
+
+    def highest_rate(self, first_try: int) -> int:
+        """Of the mix, inside the gates."""
+        reports = self.bench("--find-highest-rate", "--rate", first_try, "--seconds", 10, "--warm-up", 5)
+        return int(max(report["offered"] for report in reports if report["passed"]))
 
     def metrics(self) -> Counter[str]:
         """Each node's figures, added up."""
@@ -182,10 +224,10 @@ class Varde(Database):
     def stop(self) -> None:
         self.cluster("down")
 
-    def load(self) -> float:
+    def load(self, *options: object) -> float:
         started = time.monotonic()
-        options = [*self.setup.map_options(), "--threads", min(2 * self.nodes, 24)]
-        run(self.setup.as_client(self.program, "generate", "--url", self.url, *options))
+        common = [*self.setup.map_options(), "--threads", min(2 * self.nodes, 24)]
+        run(self.setup.as_client(self.program, "generate", "--url", self.url, *common, *options))
         return time.monotonic() - started
 
     def bytes_per_replica(self) -> int:

@@ -32,12 +32,14 @@ void append_line(Bytes& out, const Map& map, uint64_t number) {
   out.append(R"(,"properties":)").append(json::find(text, R"("properties")")).append("}\n");
 }
 
-Status prepare_cluster(const Map& map, Part part, const ClientOptions& cluster, Progress& progress) {
+Status prepare_cluster(const Map& map, Part part, const ClientOptions& cluster, bool split_first,
+                       Progress& progress) {
   boost::asio::io_context io(1);
   Client client(io, cluster);
   TRY(block_on(io, client.refresh()));
   TRY(block_on(io, register_map(client, map.spec())));
   TRY(block_on(io, ensure_collection(client, {std::string(kCollection)})));
+  if (!split_first) return Done{};
   const Status spread = block_on(io, spread_shards(client, estimate_of(map), part.index == 0));
   if (!spread) progress.note("shards will split as the data arrives: " + spread.error().detail);
   return Done{};
@@ -95,9 +97,9 @@ Status write_map(const Map& map, Part part, unsigned threads, const std::string&
   return Done{};
 }
 
-Status load_map(const Map& map, Part part, unsigned threads, const ClientOptions& cluster) {
+Status load_map(const Map& map, Part part, unsigned threads, const ClientOptions& cluster, bool split_first) {
   Progress progress("loaded");
-  TRY(prepare_cluster(map, part, cluster, progress));
+  TRY(prepare_cluster(map, part, cluster, split_first, progress));
   const std::vector<Tile> tiles = tiles_of(map, part);
   // Tiles are taken in turn from as many stretches of the curve as there are threads, so that the
   // threads load different shards.

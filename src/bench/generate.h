@@ -26,6 +26,6 @@ std::vector<Tile> tiles_of(const Map& map, Part part);
 // As newline-delimited GeoJSON, the same whatever the number of threads.
 Status write_map(const Map& map, Part part, unsigned threads, const std::string& path);
 // Loading the same map again finishes an interrupted load, while the cluster remembers retry keys.
-Status load_map(const Map& map, Part part, unsigned threads, const ClientOptions& cluster);
+Status load_map(const Map& map, Part part, unsigned threads, const ClientOptions& cluster, bool split_first);
 
 }  // namespace varde::bench

@@ -22,17 +22,19 @@ Integer integer_of(std::string_view text, int base = 10) {
   return value;
 }
 
-Row row_of(Feature feature, FeatureId id, Search::Detail detail) {
+// Features that were planted beside the load are not part of the map that the oracle knows.
+void add_row(Answer& answer, Feature feature, FeatureId id, Search::Detail detail) {
   Row row{.id = id};
   json::Members members(feature.properties());
   while (const auto member = members.next()) {
+    if (member->key == R"("planted")") return;
     if (member->key == R"("n")") row.found.number = integer_of<uint64_t>(member->value);
     if (member->key == R"("shape")") row.found.revision.shape = integer_of<uint32_t>(member->value);
     if (member->key == R"("survey")") row.found.revision.survey = integer_of<uint32_t>(member->value);
   }
   if (detail == Search::Detail::digests)
     row.found.digest = digest_of(feature.geometry(), feature.properties());
-  return row;
+  answer.rows.push_back(row);
 }
 
 // Each adds a page to the answer, and returns the cursor of the next.
@@ -42,9 +44,8 @@ Result<std::string> add_binary_page(Answer& answer, BytesView body, Search::Deta
   answer.count += page.header.count;
   if (detail != Search::Detail::count) {
     answer.receipt = page.header.receipt;
-    for_each_row(page.rows, [&](Feature feature, Timestamp) {
-      answer.rows.push_back(row_of(feature, feature.id(), detail));
-    });
+    for_each_row(page.rows,
+                 [&](Feature feature, Timestamp) { add_row(answer, feature, feature.id(), detail); });
   }
   return std::string(page.header.next);
 }
@@ -62,7 +63,7 @@ Result<std::string> add_geojson_page(Answer& answer, BytesView body, Search::Det
     for (const simdjson::dom::element json : features) {
       const Bytes encoded = TRY(parse_feature(json));
       const std::optional<FeatureId> id = parse_id(name_of_client_id(Feature(encoded).client_id()));
-      answer.rows.push_back(row_of(Feature(encoded), id.value_or(FeatureId{}), detail));
+      add_row(answer, Feature(encoded), id.value_or(FeatureId{}), detail);
     }
   }
   return next_cursor(body.substr(0, body.find(R"("features":)")));

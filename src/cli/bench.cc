@@ -11,6 +11,7 @@ struct GenerateOptions {
   bench::Part part;
   unsigned threads = 4;
   std::string output = "-";
+  bool split_first = true;
   Remote remote;
 };
 
@@ -50,10 +51,12 @@ void add_generate_command(CLI::App& app) {
   command.add_option("-o,--output", options->output, "Write to this file [standard output]");
   options->remote.add_options(command);
   CLI::Option* url = command.get_option("--url")->default_str("")->envname("")->excludes("--output");
+  command.add_flag("!--no-splits", options->split_first, "Do not cut the map into shards before loading it")
+      ->needs(url);
   command.callback([options, url] {
     const bench::Map map(options->map);
     const ClientOptions cluster{.urls = {options->remote.url}, .http = options->remote.http};
-    exit_on_error(*url ? bench::load_map(map, options->part, options->threads, cluster)
+    exit_on_error(*url ? bench::load_map(map, options->part, options->threads, cluster, options->split_first)
                        : bench::write_map(map, options->part, options->threads, options->output));
   });
 }
