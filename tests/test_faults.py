@@ -124,6 +124,21 @@ def test_promises_hold_on_machines_with_bad_networks_disks_and_clocks(request, t
         await_service(nodes)
 
 
+def test_promises_hold_with_tls_and_accounts(make_cluster, tmp_path, monkeypatch):
+    cluster = make_cluster(nodes=3, threads=2, tls=True, shard_features=100, recent_window=WINDOW)
+    monkeypatch.setenv("VARDE_CA", str(cluster.dir / "tls/ca.crt"))
+    monkeypatch.setenv("VARDE_TOKEN", (cluster.dir / "tls/root.token").read_text().strip())
+    with checked(cluster.nodes, tmp_path):
+        Nemesis(cluster, tmp_path).rage([Nemesis.kill, Nemesis.pause])
+
+
+def test_a_coordinator_that_never_returns_leaves_nothing_locked(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=5, shard_features=100, recent_window=WINDOW)
+    with checked(cluster.nodes, tmp_path, "--fixers=40", "--think-ms=1"):
+        time.sleep(SECONDS / 4)
+        cluster.nodes[SEED % len(cluster.nodes)].kill()
+
+
 def test_a_backup_taken_under_faults_restores_one_snapshot(make_cluster, tmp_path):
     cluster = make_cluster(nodes=4, shard_features=100, recent_window=WINDOW)
     with checked(cluster.nodes, tmp_path, "--editors=8") as more, ThreadPoolExecutor() as pool:
