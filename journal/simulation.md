@@ -81,6 +81,24 @@ read lifts the ceiling over the commit.
 1,100 requests and 36 simulated seconds. The profile is flat, with `malloc` on top. Each seed is its own process, so
 that a failed assertion is one verdict and not the end of a batch.
 
+## A second look at what was not checked
+
+Listing the promises afresh showed that the checked workload was not the one that clients run. It spoke only GeoJSON, never
+upserted, never took a backup, and no answer had more than a few dozen features, so no search or landing ever took two slices.
+
+| Added | Found |
+| --- | --- |
+| Binary pages and commits, the single-feature routes, upserts, versions, reused retry keys, answers of thousands | Nothing of their own in 17,000 seeds. I had expected the binary ids or the versions of landed features to be wrong |
+| A backup in 30% of seeds, restored to a second simulated cluster | **A restore stalled the new cluster's catalogue** if the backup's time was ahead of its clock, for as long as the difference: 6 seeds of 2,000, fixed in e9e7ef9. A backup that began at a node with a slow clock got 410: 1 of 6,000, fixed in 7ca5832 |
+| Merely other random draws | The stalled workspace search again. The earlier fix had left out the case where the deadline passes too: 905234e |
+
+A restored workspace is checked by cutting its recorded steps at the backup's time. Comparing the restored cluster with the
+source at that snapshot would have been simpler, but needs a pin on the source, which hides any fault in the backup's own pins.
+
+Real sockets had never met a partition. A relay between the nodes would close or buffer where a network drops, so each node
+got a network namespace, with `nft` to drop packets and a small `tmpfs` to fill. libfaketime cannot start beside jemalloc,
+hence `tests/wrong_clock.c`. Only emulated machines lose unsynced writes, but they take eight minutes, so they stay out of `make test`.
+
 ## What it cannot see
 
 Work takes no simulated time, and an offloaded job is atomic unless a crash cuts it short. So data races, starvation on a
