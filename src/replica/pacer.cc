@@ -5,7 +5,7 @@
 namespace varde::replica {
 namespace {
 
-constexpr Duration kLongestGap = 8ms;
+constexpr Duration kLongestGap = 12ms;
 constexpr size_t kFullRound = 32;  // Its share of a round's cost is then small beside a proposal's own.
 // The gap grows from nothing to the longest between these shares of the loop's time.
 constexpr double kCalm = 0.3, kBusy = 0.8;
