@@ -184,8 +184,8 @@ Task<Result<Vote>> Leader::cast(VoteKey key, Vote vote, std::optional<Pending> p
   if (vote.kind == accepted) {
     const Part& part = *pending->part;
     demand_.note_commit(pending->bounds ? first_key(*pending->bounds) : key.key, part.writes.size());
-    const Future<Status> done =
-        group_.propose(encode_command(command::Accept{key.txn, vote.window, pending->part}));
+    const Future<Status> done = group_.propose(encode_command(
+        command::Accept{key.txn, vote.window, pending->part, std::exchange(pending->replaced, {})}));
     if (!done.ready()) {
       if (pending->alone()) vote.kind = committed;
       if (part.landing) group_.hurry();  // It is in many people's way, in all of its shards.

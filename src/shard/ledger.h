@@ -61,11 +61,21 @@ struct Ledger {
 
 namespace command {
 
+// A copy of the live version that a write replaces, which spares each replica finding and reading its own.
+struct Replaced {
+  Timestamp begin{};
+  BytesView feature;
+
+  [[nodiscard]] Version version() const { return {Feature(feature), begin, kForever}; }
+};
+using AllReplaced = std::vector<std::optional<Replaced>>;  // By write. It may be shorter.
+
 // A part without others commits at once.
 struct Accept {
   TxnId txn;
   Window window;
   std::shared_ptr<const Part> part;
+  AllReplaced replaced;
 };
 struct Refuse {
   VoteKey vote;

@@ -3,6 +3,12 @@
 #include "base/rules.h"
 
 namespace varde {
+namespace {
+
+// A larger row has a leaf to itself, and is cheaper to read than to send.
+constexpr size_t kLargestReplaced = 4 << 10;
+
+}  // namespace
 
 Pending::Pending(const Store& store, TxnId txn, std::shared_ptr<const Part> shared)
     : store(store), txn(txn), part(std::move(shared)) {
@@ -19,6 +25,12 @@ Pending::Pending(const Store& store, TxnId txn, std::shared_ptr<const Part> shar
                              : store.find(write.row.layer, write.row.id)) {
       touch.version = old->begin;
       if (enforced("old-image")) touch.before = old->feature.box();
+      // Only the live map's rows are the same on all replicas: each cleans up the others at its own pace.
+      if (alone() && write.row.layer == live_layer(write.row.layer.collection) &&
+          old->feature.bytes().size() <= kLargestReplaced) {
+        replaced.resize(touches.size());
+        replaced.back() = {old->begin, old->feature.bytes()};
+      }
     }
     for (const std::optional<GridBox>& box : {touch.before, touch.after}) {
       if (box) bounds = bounds.value_or(*box).merged(*box);

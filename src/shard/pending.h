@@ -1,5 +1,6 @@
 #pragma once
 
+#include "shard/ledger.h"
 #include "shard/overlay.h"
 #include "shard/region_locks.h"
 
@@ -30,6 +31,8 @@ struct Pending {
   std::vector<Region> reads;
   std::vector<Touch> touches;     // One per write, in the same order.
   std::optional<GridBox> bounds;  // Around the touches.
+  // Points into the store, so it is good only until the part's vote is proposed.
+  command::AllReplaced replaced;
 
   Window window;
   uint64_t serial = 0;  // Order of arrival at this leader.

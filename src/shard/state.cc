@@ -81,7 +81,7 @@ void ShardState::apply(const command::Accept& accept) {
   ledger_.votes.emplace_hint(ledger_.votes.end(), VoteKey{accept.txn, part.keys.begin},
                              VoteRecord{alone ? Vote::Kind::committed : Vote::Kind::accepted, accept.window});
   if (alone) {
-    commit(part, accept.window.earliest);
+    commit(part, accept.window.earliest, accept.replaced);
   } else {
     ledger_.prepared.emplace(accept.txn, accept.part);
   }
@@ -107,24 +107,27 @@ void ShardState::apply(const command::Finish& finish) {
 void ShardState::rehearse(const Command& command) const {
   const auto* accept = std::get_if<command::Accept>(&command);
   if (accept == nullptr) return;
-  for (const RowWrite& write : accept->part->writes) {
-    if (write.expect == RowWrite::Expect::new_id) continue;
-    std::ignore =
-        store_->find(write.row.layer, write.row.id, write.version == kNever ? kLatest : write.version);
+  for (size_t i = 0; i < accept->part->writes.size(); ++i) {
+    const RowWrite& write = accept->part->writes[i];
+    if (i < accept->replaced.size() && accept->replaced[i]) {
+      store_->rehearse_end(write.row.layer, accept->replaced[i]->version());
+    } else if (write.expect != RowWrite::Expect::new_id) {
+      std::ignore = store_->find(write.row.layer, write.row.id);
+    }
   }
 }
 
-void ShardState::commit(const Part& part, Timestamp at) {
+void ShardState::commit(const Part& part, Timestamp at, const command::AllReplaced& replaced) {
   ledger_.newest = std::max(ledger_.newest, at);
-  for (const RowWrite& write : part.writes) {
+  for (size_t i = 0; i < part.writes.size(); ++i) {
+    const RowWrite& write = part.writes[i];
     fold(write.row);
-    if (!write.image) {
-      store_->erase(write.row.layer, write.row.id, at, write.version);
-    } else if (write.expect == RowWrite::Expect::new_id) {
-      store_->insert(write.row.layer, Feature(*write.image), at);
-    } else {
-      store_->put(write.row.layer, Feature(*write.image), at, write.version);
+    if (i < replaced.size() && replaced[i]) {
+      store_->end(write.row.layer, replaced[i]->version(), at);
+    } else if (write.expect != RowWrite::Expect::new_id || !write.image) {
+      store_->erase(write.row.layer, write.row.id, at);
     }
+    if (write.image) store_->insert(write.row.layer, Feature(*write.image), at);
   }
   if (!part.landing) return;
   std::erase_if(ledger_.holds, [&](const auto& hold) { return hold.first.first == part.landing->space; });

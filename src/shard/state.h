@@ -46,7 +46,7 @@ class ShardState {
   bool fold_some();
 
  private:
-  void commit(const Part& part, Timestamp at);
+  void commit(const Part& part, Timestamp at, const command::AllReplaced& replaced = {});
   void find_unfolded();
 
   Ledger ledger_;

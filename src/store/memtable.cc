@@ -130,19 +130,35 @@ void Memtable::index_ids(const Table& table) {
   }
 }
 
-std::optional<Row> Memtable::find(const Layer& layer, FeatureId id, Timestamp at, const Bitmap& dead) const {
+void Memtable::for_each_row(const Layer& layer, FeatureId id, const Bitmap& dead,
+                            FunctionRef<bool(RowNumber)> visit) const {
   const Table* table = table_of(layer);
-  if (table == nullptr) return std::nullopt;
+  if (table == nullptr) return;
   index_ids(*table);
   const auto newest = table->newest.find(id);
-  if (newest == table->newest.end()) return std::nullopt;
+  if (newest == table->newest.end()) return;
   for (uint32_t slot = newest->second; slot != kNoSlot; slot = table->previous[slot]) {
     const RowNumber row = table->slots[slot].row;
-    const auto header = load_fixed<Header>(rows_[row]);
-    if (header.begin <= at && at < header.end && !dead.contains(row)) return Row{row, read(row)};
-    if (!summary_.history) break;  // A live row's predecessors are all dead.
+    if (!dead.contains(row) && !visit(row)) return;
+    if (!summary_.history) return;  // A live row's predecessors are all dead.
   }
-  return std::nullopt;
+}
+
+std::optional<Row> Memtable::find(const Layer& layer, FeatureId id, Timestamp at, const Bitmap& dead) const {
+  std::optional<Row> found;
+  for_each_row(layer, id, dead, [&](RowNumber row) {
+    if (const Version version = read(row); version.begin <= at && at < version.end) found = {row, version};
+    return !found;
+  });
+  return found;
+}
+
+void Memtable::suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
+                       FunctionRef<void(RowNumber)> visit) const {
+  for_each_row(layer, id, dead, [&](RowNumber row) {
+    visit(row);
+    return true;
+  });
 }
 
 std::vector<Run::LayerPart> Memtable::layers(const Bitmap& dead) const {

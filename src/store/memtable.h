@@ -25,6 +25,8 @@ class Memtable final : public Run {
   bool scan(const Layer& layer, Search& search, const Bitmap& dead) const override;
   [[nodiscard]] std::optional<Row> find(const Layer& layer, FeatureId id, Timestamp at,
                                         const Bitmap& dead) const override;
+  void suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
+               FunctionRef<void(RowNumber)> visit) const override;
   [[nodiscard]] Version read(RowNumber row) const override;
   [[nodiscard]] std::vector<Outline> outlines() const override;
   void add_rows_of(const Layer& layer, Bitmap& rows) const override;
@@ -56,6 +58,9 @@ class Memtable final : public Run {
   [[nodiscard]] const Table* table_of(const Layer& layer) const;
   char* allocate(size_t size);
   static void index_ids(const Table& table);
+  // Visits the rows with this id, newest first, until `visit` returns false.
+  void for_each_row(const Layer& layer, FeatureId id, const Bitmap& dead,
+                    FunctionRef<bool(RowNumber)> visit) const;
   void index_some(const Table& table, const Bitmap& dead) const;
 
   std::map<Layer, Table> tables_;

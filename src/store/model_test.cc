@@ -119,6 +119,8 @@ class Trial {
     const Bytes bytes = any_feature(id);
     if (!removes) model_.insert({layer, id, now_, kForever, bytes});
     for (Shard& shard : shards_) {
+      if (const auto live = shard.store->find(layer, id); live && random_.chance(0.5))
+        shard.store->end(layer, *live, now_);
       if (removes || !Feature(bytes).resides_in(shard.keys)) {
         shard.store->erase(layer, id, now_);
       } else if (existed) {

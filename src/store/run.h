@@ -88,6 +88,9 @@ class Run {
   virtual bool scan(const Layer& layer, Search& search, const Bitmap& dead) const = 0;
   [[nodiscard]] virtual std::optional<Row> find(const Layer& layer, FeatureId id, Timestamp at,
                                                 const Bitmap& dead) const = 0;
+  // Visits the rows that may have this id, by the index alone.
+  virtual void suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
+                       FunctionRef<void(RowNumber)> visit) const = 0;
   [[nodiscard]] virtual Version read(RowNumber row) const = 0;
   // About kOutlinesPerRun rows, spread evenly.
   [[nodiscard]] virtual std::vector<Outline> outlines() const = 0;

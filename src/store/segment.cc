@@ -12,6 +12,19 @@ std::span<const Entry> entries_of(Block& block) {
   return {reinterpret_cast<const Entry*>(block.data()), block.size / sizeof(Entry)};
 }
 
+// Each probe of a binary search would wait for memory in turn. Here those of each pass wait together.
+template <class Entry>
+size_t count_below(std::span<const Entry> sorted, IdKey key) {
+  constexpr size_t kStride = 16;
+  size_t count = 0;
+  for (size_t last = kStride - 1; last < sorted.size(); last += kStride)
+    count += sorted[last].home < key.home ? kStride : 0;
+  const size_t end = std::min(count + kStride, sorted.size());
+  for (size_t index = count; index < end; ++index) count += sorted[index].home < key.home ? 1 : 0;
+  while (count < sorted.size() && sorted[count].key() < key) ++count;
+  return count;
+}
+
 }  // namespace
 
 // Reads past the cache, which belongs to the host's thread.
@@ -248,15 +261,12 @@ bool Segment::scan_ids(const IdChild& entry, Block*& slot, uint32_t height, IdKe
   Block* loaded = load(slot, entry.extent(), height == 0 ? 0 : entry.size / sizeof(IdChild), 1);
   if (loaded == nullptr) return false;
   Block& block = *loaded;
-  // Each probe of a binary search would wait for memory in turn.
-  prefetch(&block, sizeof block + block.children().size_bytes() + block.size);
   if (height == 0) {
     const auto ids = entries_of<IdEntry>(block);
-    return visit({std::ranges::lower_bound(ids, first, {}, &IdEntry::key), ids.end()});
+    return visit(ids.subspan(count_below(ids, first)));
   }
   const auto entries = entries_of<IdChild>(block);
-  size_t index = std::ranges::lower_bound(entries, first, {}, &IdChild::key) - entries.begin();
-  for (; index < entries.size(); ++index) {
+  for (size_t index = count_below(entries, first); index < entries.size(); ++index) {
     if (!scan_ids(entries[index], block.children()[index], height - 1, first, visit)) return false;
   }
   return true;
@@ -287,6 +297,20 @@ std::optional<Row> Segment::find(const Layer& layer, FeatureId id, Timestamp at,
     return true;
   });
   return found;
+}
+
+void Segment::suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
+                      FunctionRef<void(RowNumber)> visit) const {
+  OpenTree* tree = tree_of(layer);
+  if (tree == nullptr) return;
+  const IdKey key = IdKey::of(id);
+  scan_ids(tree->id_root, tree->cached_id_root, tree->id_height, key, [&](std::span<const IdEntry> entries) {
+    for (const IdEntry& entry : entries) {
+      if (entry.key() != key) return false;
+      if (!dead.contains(entry.row)) visit(entry.row);
+    }
+    return true;
+  });
 }
 
 Version Segment::read(RowNumber row) const {

@@ -22,6 +22,8 @@ class Segment final : public Run {
   bool scan(const Layer& layer, Search& search, const Bitmap& dead) const override;
   [[nodiscard]] std::optional<Row> find(const Layer& layer, FeatureId id, Timestamp at,
                                         const Bitmap& dead) const override;
+  void suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
+               FunctionRef<void(RowNumber)> visit) const override;
   [[nodiscard]] Version read(RowNumber row) const override;
   [[nodiscard]] std::vector<Outline> outlines() const override;
   void add_rows_of(const Layer& layer, Bitmap& rows) const override;

@@ -27,6 +27,22 @@ std::optional<Tier::Found> Tier::find(const Layer& layer, FeatureId id, Timestam
   return std::nullopt;
 }
 
+std::optional<Tier::Found> Tier::place_of(const Layer& layer, const Version& version) const {
+  Found found{0, {0, version}};
+  size_t candidates = 0;
+  for (size_t place = 0; place < parts.size(); ++place) {
+    const auto& [run, dead] = parts[place];
+    const Bounds& bounds = run->summary().bounds;
+    if (version.begin < bounds.first_begin || version.begin > bounds.last_begin) continue;
+    run->suggest(layer, version.feature.id(), dead, [&](RowNumber row) {
+      ++candidates;
+      found.part = place;
+      found.row.number = row;
+    });
+  }
+  return candidates == 1 ? found : find(layer, version.feature.id(), version.begin);
+}
+
 bool Tier::scan(const Layer& layer, Search& search) const {
   return std::ranges::all_of(parts, [&](const Part& part) {
     return !search.reaches(part.run->summary().bounds) || part.run->scan(layer, search, part.dead);
@@ -77,15 +93,23 @@ void Store::Impl::recount() {
 Store::Store(StoreContext context) : impl_(std::make_shared<Impl>(std::move(context))) {}
 Store::~Store() = default;
 
-void Store::put(Layer layer, Feature feature, Timestamp at, Timestamp guess) {
-  erase(layer, feature.id(), at, guess);
+void Store::put(Layer layer, Feature feature, Timestamp at) {
+  erase(layer, feature.id(), at);
   insert(layer, feature, at);
 }
 
-void Store::erase(Layer layer, FeatureId id, Timestamp at, Timestamp guess) {
-  auto found = guess == kNever ? std::nullopt : impl_->live.find(layer, id, guess);
-  if (!found) found = impl_->live.find(layer, id, kLatest);
-  if (found) impl_->end(layer, *found, at);
+void Store::erase(Layer layer, FeatureId id, Timestamp at) {
+  if (const auto found = impl_->live.find(layer, id, kLatest)) impl_->end(layer, *found, at);
+}
+
+void Store::end(Layer layer, const Version& live, Timestamp at) {
+  const auto found = impl_->live.place_of(layer, live);
+  VARDE_CHECK(found);
+  impl_->end(layer, *found, at);
+}
+
+void Store::rehearse_end(Layer layer, const Version& live) const {
+  std::ignore = impl_->live.place_of(layer, live);
 }
 
 void Store::insert(Layer layer, Feature feature, Timestamp at) { impl_->add(layer, {feature, at, kForever}); }

@@ -99,9 +99,11 @@ class Store {
   ~Store();
 
   // Both end the id's live version, if there is one, at `at`. Timestamps rise for each id, but not overall.
-  // `guess` is when that version may have begun. If it is right, no newer file is looked in.
-  void put(Layer layer, Feature feature, Timestamp at, Timestamp guess = kNever);
-  void erase(Layer layer, FeatureId id, Timestamp at, Timestamp guess = kNever);
+  void put(Layer layer, Feature feature, Timestamp at);
+  void erase(Layer layer, FeatureId id, Timestamp at);
+  // erase() for a caller that has a copy of the live version. It needs only the index of ids.
+  void end(Layer layer, const Version& live, Timestamp at);
+  void rehearse_end(Layer layer, const Version& live) const;  // Reads what end() will.
   // put() for an id that the caller knows has no live version here. Skips the lookup.
   void insert(Layer layer, Feature feature, Timestamp at);
   // Removes every layer of a workspace, and leaves no history.

@@ -20,6 +20,8 @@ struct Tier {
     Row row;
   };
   [[nodiscard]] std::optional<Found> find(const Layer& layer, FeatureId id, Timestamp at) const;
+  // Where a version is that is known to be live. It reads no leaf, unless another id has the same hash.
+  [[nodiscard]] std::optional<Found> place_of(const Layer& layer, const Version& version) const;
   bool scan(const Layer& layer, Search& search) const;
 };
 

@@ -1,5 +1,6 @@
 #include "store/patient_read.h"
 #include "store/run.h"
+#include "store/segment_format.h"
 #include "store/test_host.h"
 
 namespace varde {
@@ -69,6 +70,19 @@ TEST_F(StoreTest, APatientReadSaysWhenItLeftRowsOut) {
   }
   EXPECT_GT(failures, 0);
   EXPECT_EQ(found, kRows);
+}
+
+TEST_F(StoreTest, EndingAVersionTellsApartIdsWithOneHash) {
+  const FeatureId one{1, 0}, twin{1, 0xf1de83e19937733d};
+  ASSERT_EQ(storage::IdKey::of(one), storage::IdKey::of(twin));
+  for (const FeatureId id : {one, twin}) {
+    store.insert(kRoads, Feature(make_note(id, box_of(1), "")), Timestamp{1});
+    ASSERT_TRUE(checkpoint(store));
+  }
+  store.end(kRoads, *store.find(kRoads, twin), Timestamp{2});
+  EXPECT_FALSE(store.find(kRoads, twin));
+  EXPECT_TRUE(store.find(kRoads, twin, Timestamp{1}));
+  EXPECT_TRUE(store.find(kRoads, one));
 }
 
 TEST_F(StoreTest, AnEmptyStoreWritesNothing) {
