@@ -1,6 +1,11 @@
 #include "cli/commands.h"
 #include "cli/process.h"
 
+// jemalloc's settings. Giving memory back to the system can take 20 ms, which no event loop may spend.
+extern "C" {
+const char* malloc_conf = "background_thread:true,max_background_threads:1";
+}
+
 int main(int argc, char** argv) try {
   varde::use_bundled_data();
   CLI::App app("Varde: a sharded, replicated, serializable map database.", "varde");

@@ -17,8 +17,9 @@ constexpr size_t kMostFetchedBytes = 128 << 20;
 constexpr size_t kBatch = 256;
 
 Position after_last(const Predicate& read, BytesView rows) {
-  for_each_row(rows, [&](Feature feature, Timestamp /*version*/) { rows = feature.bytes(); });
-  Position last = read.position(Feature(rows));
+  Position last;
+  for_each_row(
+      rows, [&](Feature feature, Timestamp /*version*/) { last = std::max(last, read.position(feature)); });
   if (++last.id.tag == 0) ++last.id.home;
   return last;
 }

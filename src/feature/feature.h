@@ -99,7 +99,8 @@ inline char* write_row(char* out, Feature feature, Timestamp version) {
   const auto size = static_cast<uint32_t>(feature.bytes().size());
   std::memcpy(out, &size, sizeof size);
   std::memcpy(out + sizeof size, &version, sizeof version);
-  return std::ranges::copy(feature.bytes(), out + kRowHeaderBytes).out;
+  std::memcpy(out + kRowHeaderBytes, feature.bytes().data(), size);
+  return out + kRowHeaderBytes + size;
 }
 
 inline void append_row(Bytes& rows, Feature feature, Timestamp version) {

@@ -60,8 +60,9 @@ Bytes Predicate::fields_read(Feature feature) const {
   return project(feature, names);
 }
 
-uint64_t Predicate::fingerprint(Feature feature) const {
-  return query_.fields ? hash64(fields_read(feature)) : hash64(feature.bytes());
+uint64_t Predicate::fingerprint(Feature feature, uint64_t hash) const {
+  if (query_.fields) return hash64(fields_read(feature));
+  return hash != 0 ? hash : hash64(feature.bytes());
 }
 
 bool Predicate::affected_by(std::optional<Feature> before, std::optional<Feature> after) const {

@@ -41,8 +41,8 @@ class Predicate {
   // Of a match: first_key_in(area()) and its id.
   [[nodiscard]] Position position(Feature feature) const;
   // Of a match: a hash of what was read, which is the id, the geometry, the fields and the filtered fields.
-  // Summed over an answer, it is the answer's digest.
-  [[nodiscard]] uint64_t fingerprint(Feature feature) const;
+  // Summed over an answer, it is the answer's digest. `hash` is hash64() of the feature, or 0 if unknown.
+  [[nodiscard]] uint64_t fingerprint(Feature feature, uint64_t hash = 0) const;
   // Whether replacing `before` with `after` changes the answer. An absent image is a missing feature.
   [[nodiscard]] bool affected_by(std::optional<Feature> before, std::optional<Feature> after) const;
 

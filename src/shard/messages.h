@@ -29,7 +29,7 @@ struct OverlayView {
 };
 
 struct SearchReply {
-  Bytes rows;  // In no set order, except that the last has the highest position.
+  Bytes rows;  // In no set order.
   uint32_t count = 0;
   uint64_t digest = 0;
   Timestamp at{};

@@ -10,27 +10,37 @@ constexpr size_t kReviewSlice = 256;
 constexpr size_t kParsedSlice = 384, kStackedSlice = 2048;  // Rows.
 
 struct Hit {
+  Version version;
   Position position;
-  Feature feature;
-  Timestamp version;
 };
 
 constexpr auto kByPosition = [](const Hit& a, const Hit& b) {
   return a.position.key != b.position.key ? a.position.key < b.position.key : a.position.id < b.position.id;
 };
 
-// Keeps the `limit` + 1 lowest positions offered, and narrows keys() so that scans skip the rest.
+// Keeps the `limit` + 1 lowest rows offered, and narrows keys() so that scans skip the rest.
 class Lowest {
  public:
-  Lowest(Position from, Key end, size_t limit) : from_(from), keys_{from.key, end}, keep_(limit + 1) {
+  using Place = FunctionRef<Position(Feature)>;
+
+  // While all of `area` is in range and the rows are few, it has no need of their positions.
+  Lowest(const GridBox& area, Position from, Key end, size_t limit, Place place)
+      : from_(from),
+        keys_{from.key, end},
+        keep_(limit + 1),
+        place_(place),
+        placed_(from > Position{first_key(area)} || last_key(area) >= end) {
     hits_.reserve(std::min<size_t>(keep_, 256));
   }
 
   [[nodiscard]] const KeyRange& keys() const { return keys_; }
 
-  void offer(Position position, const Version& version) {
-    if (position.key >= keys_.end || position < from_) return;
-    hits_.push_back({position, version.feature, version.begin});
+  void offer(const Version& version) {
+    Hit& hit = hits_.emplace_back(version);
+    if (placed_) {
+      hit.position = place_(version.feature);
+      if (hit.position.key >= keys_.end || hit.position < from_) return hits_.pop_back();
+    }
     offered_bytes_ += kRowHeaderBytes + version.feature.bytes().size();
     if (hits_.size() >= 2 * keep_) trim();
   }
@@ -40,24 +50,26 @@ class Lowest {
     return keys_.end;
   }
 
-  // Whether all that was offered fits in a page with this much room.
-  [[nodiscard]] bool fits(size_t max_bytes) const {
-    return hits_.size() < keep_ && offered_bytes_ < max_bytes;
-  }
-
-  std::vector<Hit> highest_last() && {
-    if (!hits_.empty()) std::swap(*std::ranges::max_element(hits_, kByPosition), hits_.back());
-    return std::move(hits_);
+  // Sorted only if they may not all fit in a page with this much room.
+  std::vector<Hit> for_page(size_t max_bytes) && {
+    return hits_.size() < keep_ && offered_bytes_ < max_bytes ? std::move(hits_) : std::move(*this).sorted();
   }
 
   std::vector<Hit> sorted() && {
     if (hits_.size() > keep_) trim();
+    place_all();
     boost::sort::pdqsort_branchless(hits_.begin(), hits_.end(), kByPosition);
     return std::move(hits_);
   }
 
  private:
+  void place_all() {
+    if (std::exchange(placed_, true)) return;
+    for (Hit& hit : hits_) hit.position = place_(hit.version.feature);
+  }
+
   void trim() {
+    place_all();
     const auto last = hits_.begin() + static_cast<ptrdiff_t>(keep_) - 1;
     std::ranges::nth_element(hits_, last, kByPosition);
     keys_.end = last->position.key + 1;
@@ -67,6 +79,8 @@ class Lowest {
   Position from_;
   KeyRange keys_;
   size_t keep_;
+  Place place_;
+  bool placed_;
   size_t offered_bytes_ = 0;
   std::vector<Hit> hits_;
 };
@@ -96,7 +110,8 @@ class Stack {
       const Level& overlay = overlays_[level - 1];
       store_.scan(image_layer(overlay.space, bottom_.collection), area_, Lifetimes::visible_at(overlay.at),
                   keys, [&](const Version& image) {
-                    visit(Version{image.feature, overlay.landed.value_or(image.begin), image.end}, level);
+                    visit(Version{image.feature, overlay.landed.value_or(image.begin), image.end, image.hash},
+                          level);
                     return true;
                   });
     }
@@ -147,10 +162,11 @@ class Stack {
 Key end_of_slice(const Stack& stack, const Predicate& read, KeyRange keys) {
   const bool parsed = !read.query().filter.empty() || read.query().fields;
   if (!parsed && stack.flat()) return keys.end;
-  Lowest lowest({keys.begin}, keys.end, parsed ? kParsedSlice : kStackedSlice);
-  stack.scan(lowest.keys(), [&](const Version& version, size_t /*level*/) {
-    lowest.offer({first_key(version.feature.box().clipped(read.area()))}, version);
-  });
+  const auto by_box = [&](Feature feature) {
+    return Position{first_key(feature.box().clipped(read.area()))};
+  };
+  Lowest lowest(read.area(), {keys.begin}, keys.end, parsed ? kParsedSlice : kStackedSlice, by_box);
+  stack.scan(lowest.keys(), [&](const Version& version, size_t /*level*/) { lowest.offer(version); });
   return lowest.trimmed_end();
 }
 
@@ -161,24 +177,25 @@ std::optional<Key> search_slice(const ShardState& state, const SearchRequest& re
   const size_t limit = request.limit - reply.count;
   Key reached = 0;
   std::optional<Lowest> lowest;
+  const auto place = [&](Feature feature) { return read.position(feature); };
   const auto find_hits = [&] {
     Stack stack(state, request, read.area(), reply.at);
     reached = end_of_slice(stack, read, {from, reply.end});
     if (patient.missed()) return;
     stack.find_hidden({from, reached});
-    lowest.emplace(Position{from, from == request.key ? request.first_id : FeatureId{}}, reached, limit);
+    lowest.emplace(read.area(), Position{from, from == request.key ? request.first_id : FeatureId{}}, reached,
+                   limit, place);
     stack.scan(lowest->keys(), [&](const Version& version, size_t level) {
-      if (!stack.hides(version.feature.id(), level) && read.matches(version.feature))
-        lowest->offer(read.position(version.feature), version);
+      if (!stack.hides(version.feature.id(), level) && read.matches(version.feature)) lowest->offer(version);
     });
   };
   if (!patient.attempt(state.store(), find_hits)) return from;
 
-  const bool fits = lowest->fits(request.max_bytes - std::min<size_t>(request.max_bytes, reply.rows.size()));
-  const std::vector<Hit> hits = fits ? std::move(*lowest).highest_last() : std::move(*lowest).sorted();
+  const std::vector<Hit> hits =
+      std::move(*lowest).for_page(request.max_bytes - std::min<size_t>(request.max_bytes, reply.rows.size()));
   size_t count = 0, bytes = reply.rows.size();
   while (count < std::min(hits.size(), limit) && bytes < request.max_bytes) {
-    bytes += kRowHeaderBytes + hits[count++].feature.bytes().size();
+    bytes += kRowHeaderBytes + hits[count++].version.feature.bytes().size();
   }
   reply.count += count;
   reply.more = count < hits.size();
@@ -186,9 +203,10 @@ std::optional<Key> search_slice(const ShardState& state, const SearchRequest& re
   reply.rows.resize(bytes);
   char* out = &reply.rows[earlier];
   for (const Hit& hit : std::span(hits).first(count)) {
-    out = write_row(out, hit.feature, hit.version);
-    reply.digest += read.fingerprint(hit.feature);
-    reply.stubs |= hit.feature.is_stub();
+    const Version& row = hit.version;
+    out = write_row(out, row.feature, row.begin);
+    reply.digest += read.fingerprint(row.feature, row.hash);
+    reply.stubs |= row.feature.is_stub();
   }
   return reply.more || reached == reply.end ? std::nullopt : std::optional(reached);
 }
@@ -246,23 +264,26 @@ bool Review::step() {
     const Lifetimes lifetimes =
         walk.begun ? Lifetimes{.begun_after = since_, .begun_by = up_to_, .ended_after = up_to_}
                    : Lifetimes{.begun_by = since_, .ended_after = since_, .ended_by = up_to_};
-    Lowest lowest(walk.from, kEndKey, kReviewSlice);
+    const auto by_box = [&](Feature feature) {
+      return Position{first_key(feature.box().clipped(walk.area)), feature.id()};
+    };
+    Lowest lowest(walk.area, walk.from, kEndKey, kReviewSlice, by_box);
     store_.scan(layer, walk.area, lifetimes, lowest.keys(), [&](const Version& version) {
-      lowest.offer({first_key(version.feature.box().clipped(walk.area)), version.feature.id()}, version);
+      lowest.offer(version);
       return true;
     });
     const std::vector<Hit> hits = std::move(lowest).sorted();
     work += hits.size();
     for (const Hit& hit : hits) {
-      if (!overlay_.concerns(walk.collection, hit.feature)) continue;
+      if (!overlay_.concerns(walk.collection, hit.version.feature)) continue;
       const FeatureId id = hit.position.id;
-      std::optional<Feature> before = hit.feature;
+      std::optional<Feature> before = hit.version.feature;
       std::optional<Feature> after = feature_of(store_.find(layer, id, walk.begun ? since_ : up_to_));
       if (walk.begun) std::swap(before, after);
       const Effect effect = overlay_.effect_of(walk.collection, id, before, after, keys_.contains(id.home));
       if (effect == Effect::none) continue;
       if ((before && before->is_stub()) || (after && after->is_stub())) {
-        doubts_.push_back({walk.collection, id, overlay_.reads_of(walk.collection, hit.feature)});
+        doubts_.push_back({walk.collection, id, overlay_.reads_of(walk.collection, hit.version.feature)});
       } else {
         findings_.insert({walk.collection, id, effect == Effect::clash});
       }

@@ -51,7 +51,7 @@ void Memtable::add(const Layer& layer, const Version& version) {
   const Header header{version.begin, version.end, static_cast<uint32_t>(bytes.size())};
   char* stored = allocate(sizeof header + bytes.size());
   std::memcpy(stored, &header, sizeof header);
-  std::ranges::copy(bytes, stored + sizeof header);
+  bytes.copy(stored + sizeof header, bytes.size());
   rows_.push_back(stored);
 
   const Bounds bounds = Bounds::of(version);

@@ -36,8 +36,9 @@ struct Outline {
   Timestamp begin{}, end{};
 
   static Outline of(const Layer& layer, const Row& row) {
-    const auto& [feature, begin, end] = row.version;
-    return {row.number, layer.kind, feature.id().home, feature.box(), begin, end};
+    const Version& version = row.version;
+    return {row.number,    layer.kind, version.feature.id().home, version.feature.box(),
+            version.begin, version.end};
   }
 };
 inline constexpr uint32_t kOutlinesPerRun = 64;

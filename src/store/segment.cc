@@ -124,7 +124,7 @@ Block* Segment::load(Block*& slot, Extent extent, uint32_t child_count, size_t r
     const std::optional<Stretch> stretch = fetch(extent, extent, rows);
     if (!stretch) return nullptr;
     const BytesView block = stretch->block(extent);
-    std::ranges::copy(block, cache_->add(slot, extent.size, child_count).data());
+    block.copy(cache_->add(slot, extent.size, child_count).data(), block.size());
   }
   slot->used = true;
   return slot;
@@ -355,9 +355,9 @@ void Segment::find_covering(const Node& node, Side& side, const Bitmap& dead) co
     for (size_t index = 0; index < branch.child_count; ++index)
       find_covering(node.child(branch, index), side, dead);
   } else {
-    const Leaf leaf = load_leaf(node).value();
+    const CachedLeaf leaf = load_leaf(node).value();
     for (uint32_t index = 0; index < node.rows().size(); ++index) {
-      if (leaf.feature(index).resides_in(side.keys)) side.residents.add(node.first_row + index);
+      if (leaf.version(index).feature.resides_in(side.keys)) side.residents.add(node.first_row + index);
     }
   }
 }

@@ -36,14 +36,18 @@ void unpack_leaf(BytesView packed, char* into) {
 }
 
 uint32_t CachedLeaf::size_for(BytesView packed, uint32_t rows) {
-  return rows * sizeof(GridBox) + unpacked_size(packed);
+  return rows * kAddedBytes + unpacked_size(packed);
 }
 
 void CachedLeaf::unpack(BytesView packed, uint32_t rows, bool history, char* into) {
-  unpack_leaf(packed, into + rows * sizeof(GridBox));
-  const CachedLeaf leaf(into, rows, history);
-  for (uint32_t index = 0; index < rows; ++index)
-    new (into + index * sizeof(GridBox)) GridBox(leaf.feature(index).box());
+  unpack_leaf(packed, into + rows * kAddedBytes);
+  const Leaf leaf(into + rows * kAddedBytes, rows, history);
+  auto* boxes = reinterpret_cast<GridBox*>(into);
+  auto* hashes = reinterpret_cast<uint64_t*>(boxes + rows);
+  for (uint32_t index = 0; index < rows; ++index) {
+    boxes[index] = leaf.feature(index).box();
+    hashes[index] = hash64(leaf.feature(index).bytes());
+  }
 }
 
 namespace {

@@ -70,25 +70,35 @@ class Leaf {
   const char *limits_, *begins_, *ends_, *features_;
 };
 
-// A leaf in the block cache: first a copy of each row's box, so that a search reads only the features that it
-// finds.
-class CachedLeaf : public Leaf {
+// A leaf in the block cache. Before it come each row's box and then each row's hash, so that a search reads
+// only the features that it finds, and those only to copy them.
+class CachedLeaf {
  public:
   CachedLeaf(const char* block, uint32_t rows, bool history)
-      : Leaf(block + rows * sizeof(GridBox), rows, history),
-        boxes_(reinterpret_cast<const GridBox*>(block), rows) {}
+      : boxes_(reinterpret_cast<const GridBox*>(block), rows),
+        hashes_(reinterpret_cast<const uint64_t*>(block + boxes_.size_bytes())),
+        leaf_(block + rows * kAddedBytes, rows, history) {}
 
   static uint32_t size_for(BytesView packed, uint32_t rows);
   static void unpack(BytesView packed, uint32_t rows, bool history, char* into);
   // Of all that comes before the features.
   static size_t head_bytes(uint32_t rows, bool history) {
-    return rows * (sizeof(GridBox) + sizeof(uint32_t) + (history ? 2 : 1) * sizeof(Timestamp));
+    return rows * (kAddedBytes + sizeof(uint32_t) + (history ? 2 : 1) * sizeof(Timestamp));
   }
 
   [[nodiscard]] std::span<const GridBox> boxes() const { return boxes_; }
+  [[nodiscard]] Version version(size_t index) const {
+    Version version = leaf_.version(index);
+    version.hash = hashes_[index];
+    return version;
+  }
 
  private:
+  static constexpr size_t kAddedBytes = sizeof(GridBox) + sizeof(uint64_t);  // For each row.
+
   std::span<const GridBox> boxes_;
+  const uint64_t* hashes_;
+  Leaf leaf_;
 };
 
 // On disk a leaf is packed: its bytes, as they are or as one LZ4 block, and then their plain size (4 bytes).

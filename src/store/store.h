@@ -33,7 +33,8 @@ struct Layer {
 struct Version {
   Feature feature;
   Timestamp begin;
-  Timestamp end;  // kForever while it is live.
+  Timestamp end;      // kForever while it is live.
+  uint64_t hash = 0;  // hash64() of the feature, where the store has that at hand.
 };
 
 // A version on its way from one store to another.
