@@ -92,6 +92,11 @@ upserted, never took a backup, and no answer had more than a few dozen features,
 | A backup in 30% of seeds, restored to a second simulated cluster | **A restore stalled the new cluster's catalogue** if the backup's time was ahead of its clock, for as long as the difference: 6 seeds of 2,000, fixed in e9e7ef9. A backup that began at a node with a slow clock got 410: 1 of 6,000, fixed in 7ca5832 |
 | Merely other random draws | The stalled workspace search again. The earlier fix had left out the case where the deadline passes too: 905234e |
 
+One seed in 30,000 still fails, and the checker was left as it is. A racing clock takes the cluster's time ahead, all nodes lose
+power, and a search of an idle shard then picks a snapshot below a horizon that its node has not heard of. The answer is right,
+and the next page gets 410. Curing it takes either a disk write on idle hosts for the time alone, or a search that waits for
+the catalogue. Both cost more than a loud 410 does, so it is a stated limit.
+
 A restored workspace is checked by cutting its recorded steps at the backup's time. Comparing the restored cluster with the
 source at that snapshot would have been simpler, but needs a pin on the source, which hides any fault in the backup's own pins.
 
