@@ -1,6 +1,7 @@
 #include "feature/filter.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <charconv>
 #include <cmath>
 #include <locale>
@@ -18,57 +19,6 @@ using Kind = Condition::Kind;
 enum class Truth : uint8_t { no, unknown, yes };
 Truth truth(bool holds) { return holds ? Truth::yes : Truth::no; }
 
-size_t character_bytes(std::string_view text, size_t at) {
-  const int leading_ones = std::countl_one(static_cast<uint8_t>(text[at]));
-  return std::min<size_t>(std::max(leading_ones, 1), text.size() - at);
-}
-
-// Unicode's simple case mapping. Up and then down, so that both Greek sigmas meet.
-std::string fold_case(std::string_view text) {
-  static const std::locale kUnicode("C.UTF-8");
-  const auto& utf8 = std::use_facet<std::codecvt<wchar_t, char, std::mbstate_t>>(kUnicode);
-  const auto& cases = std::use_facet<std::ctype<wchar_t>>(kUnicode);
-  std::mbstate_t state{};
-  std::wstring wide(text.size(), 0);
-  const char* read_to = nullptr;
-  wchar_t* wide_end = nullptr;
-  utf8.in(state, text.begin(), text.end(), read_to, wide.data(), wide.data() + wide.size(), wide_end);
-  cases.toupper(wide.data(), wide_end);
-  cases.tolower(wide.data(), wide_end);
-  std::string folded(4 * wide.size(), 0);
-  const wchar_t* written_from = nullptr;
-  char* folded_end = nullptr;
-  utf8.out(state, wide.data(), wide_end, written_from, folded.data(), folded.data() + folded.size(),
-           folded_end);
-  folded.resize(folded_end - folded.data());
-  return folded;
-}
-
-// On a mismatch only the last % need take one more character.
-bool like(std::string_view text, std::string_view pattern) {
-  size_t at = 0, step = 0;
-  std::optional<std::pair<size_t, size_t>> retry;
-  while (at < text.size()) {
-    const bool more = step < pattern.size();
-    const size_t literal = step + (step + 1 < pattern.size() && pattern[step] == '\\' ? 1 : 0);
-    if (more && pattern[step] == '%') {
-      retry = {at, ++step};
-    } else if (more && pattern[step] == '_') {
-      at += character_bytes(text, at);
-      ++step;
-    } else if (more && pattern[literal] == text[at]) {
-      ++at;
-      step = literal + 1;
-    } else if (retry) {
-      retry->first += character_bytes(text, retry->first);
-      std::tie(at, step) = *retry;
-    } else {
-      return false;
-    }
-  }
-  return pattern.find_first_not_of('%', step) == std::string_view::npos;
-}
-
 Value stored_value(BytesView stored) {
   switch (stored.empty() ? 'n' : stored[0]) {
     case 'n':
@@ -84,17 +34,31 @@ Value stored_value(BytesView stored) {
   }
 }
 
-Value value_of(const Operand& operand, Feature feature) {
-  Value value = operand.literal;
-  if (!operand.key.empty()) {
+// Unpacks each part of a feature once, however many conditions name it.
+class Subject {
+ public:
+  Subject(Feature feature, size_t slots) : feature(feature), values_(slots) {}
+
+  const Value& value_of(const Operand& operand) {
+    if (operand.key.empty()) return operand.literal;
+    std::optional<Value>& value = values_[operand.slot];
+    if (value) return *value;
     const BytesView stored = json::find(feature.properties(), operand.key);
     const bool is_geometry = stored.empty() && operand.key == "\"geometry\"" && feature.has_geometry();
     value = is_geometry ? Opaque{} : stored_value(stored);
+    if (auto* text = std::get_if<std::string>(&*value); text != nullptr && operand.fold_case)
+      *text = fold_case(*text);
+    return *value;
   }
-  if (auto* text = std::get_if<std::string>(&value); text != nullptr && operand.fold_case)
-    *text = fold_case(*text);
-  return value;
-}
+
+  const Geometry& geometry() { return geometry_ ? *geometry_ : geometry_.emplace(feature.geometry()); }
+
+  const Feature feature;
+
+ private:
+  boost::container::small_vector<std::optional<Value>, 4> values_;
+  std::optional<Geometry> geometry_;
+};
 
 // JSON has no time type, so text that is compared with a time is read as one.
 std::partial_ordering order_of(const Value& left, const Value& right) {
@@ -119,32 +83,34 @@ Truth compare(const Value& left, uint8_t orders, const Value& right) {
                                       : Condition::kEqual)) != 0);
 }
 
-Truth evaluate(const Condition& condition, Feature feature) {
-  const auto operand = [&](size_t index) { return value_of(condition.operands[index], feature); };
+Truth evaluate(const Condition& condition, Subject& subject) {
+  const Feature feature = subject.feature;
+  const auto operand = [&](size_t index) -> const Value& {
+    return subject.value_of(condition.operands[index]);
+  };
   Truth result = truth(condition.kind == Kind::all);
   switch (condition.kind) {
     case Kind::all:
       for (size_t i = 0; i < condition.terms.size() && result != Truth::no; ++i) {
-        result = std::min(result, evaluate(condition.terms[i], feature));
+        result = std::min(result, evaluate(condition.terms[i], subject));
       }
       return result;
     case Kind::any:
       for (size_t i = 0; i < condition.terms.size() && result != Truth::yes; ++i) {
-        result = std::max(result, evaluate(condition.terms[i], feature));
+        result = std::max(result, evaluate(condition.terms[i], subject));
       }
       return result;
     case Kind::negation:
-      result = evaluate(condition.terms[0], feature);
+      result = evaluate(condition.terms[0], subject);
       return result == Truth::unknown ? result : truth(result == Truth::no);
     case Kind::compare:
       return compare(operand(0), condition.orders, operand(1));
     case Kind::like: {
-      const Value text = operand(0);
-      if (!std::holds_alternative<std::string>(text)) return Truth::unknown;
-      return truth(like(std::get<std::string>(text), std::get<std::string>(operand(1))));
+      const auto* text = std::get_if<std::string>(&operand(0));
+      return text ? truth(condition.pattern->matches(*text)) : Truth::unknown;
     }
     case Kind::in: {
-      const Value sought = operand(0);
+      const Value& sought = operand(0);
       for (size_t i = 1; i < condition.operands.size() && result != Truth::yes; ++i) {
         result = std::max(result, compare(sought, Condition::kEqual, operand(i)));
       }
@@ -156,7 +122,7 @@ Truth evaluate(const Condition& condition, Feature feature) {
       if (!feature.has_geometry()) return Truth::unknown;
       return truth(
           std::ranges::any_of(condition.boxes, [&](const Box& box) { return feature.intersects(box); }) &&
-          (!condition.geometry || intersects(feature.geometry(), *condition.geometry)));
+          (!condition.geometry || intersects(subject.geometry(), *condition.geometry)));
   }
   return Truth::unknown;
 }
@@ -187,6 +153,27 @@ std::optional<T> parse_whole(std::string_view text) {
 }
 
 }  // namespace
+
+// Unicode's simple case mapping. Up and then down, so that both Greek sigmas meet.
+std::string fold_case(std::string_view text) {
+  static const std::locale kUnicode("C.UTF-8");
+  const auto& utf8 = std::use_facet<std::codecvt<wchar_t, char, std::mbstate_t>>(kUnicode);
+  const auto& cases = std::use_facet<std::ctype<wchar_t>>(kUnicode);
+  std::mbstate_t state{};
+  std::wstring wide(text.size(), 0);
+  const char* read_to = nullptr;
+  wchar_t* wide_end = nullptr;
+  utf8.in(state, text.begin(), text.end(), read_to, wide.data(), wide.data() + wide.size(), wide_end);
+  cases.toupper(wide.data(), wide_end);
+  cases.tolower(wide.data(), wide_end);
+  std::string folded(4 * wide.size(), 0);
+  const wchar_t* written_from = nullptr;
+  char* folded_end = nullptr;
+  utf8.out(state, wide.data(), wide_end, written_from, folded.data(), folded.data() + folded.size(),
+           folded_end);
+  folded.resize(folded_end - folded.data());
+  return folded;
+}
 
 std::optional<Number> parse_number(std::string_view text) {
   if (text.starts_with('+')) text.remove_prefix(1);
@@ -248,7 +235,11 @@ std::vector<Box> boxes_of(const Box& bbox) {
   return {{bbox.min_x, bbox.min_y, kFar, bbox.max_y}, {-kFar, bbox.min_y, bbox.max_x, bbox.max_y}};
 }
 
-bool Filter::accepts(Feature feature) const { return cql::evaluate(root_, feature) == cql::Truth::yes; }
+bool Filter::accepts(Feature feature) const {
+  cql::Subject subject(feature, slots_);
+  return cql::evaluate(root_, subject) == cql::Truth::yes;
+}
+
 std::optional<Box> Filter::required_box() const { return cql::required_box(root_); }
 
 }  // namespace varde

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <compare>
+#include <memory>
 #include <set>
 #include <variant>
 
 #include "feature/feature.h"
+#include "feature/like_pattern.h"
 
 namespace varde {
 
@@ -26,13 +28,15 @@ struct Moment {
 using Number = long double;  // Holds every double and every 64-bit integer.
 using Value = std::variant<Null, Opaque, bool, Number, std::string, Moment>;
 
+std::string fold_case(std::string_view text);
 std::optional<Number> parse_number(std::string_view text);
 std::optional<Moment> parse_moment(std::string_view text);  // An RFC 3339 date, or date and time.
 
 struct Operand {
-  Bytes key;  // Of a property, as stored JSON spells it. Empty for a literal.
-  Value literal;
+  Bytes key;      // Of a property, as stored JSON spells it. Empty for a literal.
+  Value literal;  // Already folded, if it is to be.
   bool fold_case = false;
+  size_t slot = 0;  // Operands that read the same property in the same way share one, and its value.
 };
 
 struct Condition {
@@ -42,8 +46,9 @@ struct Condition {
 
   Kind kind{};
   uint8_t orders = 0;
-  std::vector<Condition> terms;      // all, any, negation
-  std::vector<Operand> operands;     // compare, like, in, is_null
+  std::vector<Condition> terms;   // all, any, negation
+  std::vector<Operand> operands;  // compare, like, in, is_null
+  std::shared_ptr<const LikePattern> pattern;
   std::vector<Box> boxes;            // intersects: one of these,
   std::optional<Geometry> geometry;  // and this too, if it is present.
 };
@@ -62,6 +67,7 @@ class Filter {
 
  private:
   cql::Condition root_;
+  size_t slots_ = 0;
   std::set<std::string> properties_;
 };
 

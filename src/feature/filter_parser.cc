@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
+#include <map>
 
 #include "feature/filter.h"
 #include "feature/json.h"
@@ -14,7 +15,9 @@ namespace {
 using Kind = Condition::Kind;
 
 constexpr int kMaxDepth = 32;
-constexpr size_t kMaxPatternBytes = 256;
+// Each property, pattern and place may take a pass over the whole feature, during which its host does nothing
+// else.
+constexpr size_t kMaxPasses = 64;
 
 bool is_digit(char c) { return c >= '0' && c <= '9'; }
 bool starts_name(char c) {
@@ -45,7 +48,15 @@ class Parser {
     return condition;
   }
 
+  [[nodiscard]] size_t slots() const { return slots_.size(); }
+
  private:
+  Status count_pass() {
+    if (++passes_ <= kMaxPasses) return Done{};
+    return fail(Errc::too_large, "filter: more than {} different properties, patterns and places in all",
+                kMaxPasses);
+  }
+
   Result<Condition> junction(Kind kind, int depth) {
     Condition joined{kind};
     do {
@@ -85,7 +96,7 @@ class Parser {
       if (!accept_word("NULL")) return expected("NULL");
     } else if (accept_word("LIKE")) {
       condition.kind = Kind::like;
-      condition.operands.push_back(TRY(pattern()));
+      condition.pattern = TRY(pattern());
     } else if (accept_word("IN")) {
       condition.kind = Kind::in;
       TRY(list(condition.operands, [&] { return operand(); }));
@@ -101,21 +112,29 @@ class Parser {
     return negated ? negation(std::move(condition)) : condition;
   }
 
-  Result<Operand> pattern() {
-    Operand found = TRY(operand());
+  Result<std::shared_ptr<const LikePattern>> pattern() {
+    TRY(count_pass());
+    const Operand found = TRY(operand());
     const auto* text = std::get_if<std::string>(&found.literal);
-    if (text == nullptr || text->size() > kMaxPatternBytes) {
-      return fail(Errc::invalid, "filter: LIKE takes a quoted pattern of at most {} bytes", kMaxPatternBytes);
+    if (text == nullptr || text->size() > LikePattern::kMaxBytes) {
+      return fail(Errc::invalid, "filter: LIKE takes a quoted pattern of at most {} bytes",
+                  LikePattern::kMaxBytes);
     }
-    return found;
+    return std::make_shared<const LikePattern>(*text);
   }
 
   Result<Operand> operand() {
-    if (!accept_call("CASEI")) return plain_operand();
-    Operand folded = TRY(plain_operand());
-    folded.fold_case = true;
-    TRY(expect(")"));
-    return folded;
+    const bool fold = accept_call("CASEI");
+    Operand found = TRY(plain_operand());
+    if (fold) TRY(expect(")"));
+    found.fold_case = fold;
+    if (auto* text = std::get_if<std::string>(&found.literal); text != nullptr && fold)
+      *text = fold_case(*text);
+    if (found.key.empty()) return found;
+    const auto [slot, is_new] = slots_.try_emplace({found.key, fold}, slots_.size());
+    if (is_new) TRY(count_pass());
+    found.slot = slot->second;
+    return found;
   }
 
   Result<Operand> plain_operand() {
@@ -146,6 +165,7 @@ class Parser {
 
   // After the opening parenthesis. The two arguments may come in either order.
   Result<Condition> spatial() {
+    TRY(count_pass());
     const bool property_first = accept_geometry_property();
     if (property_first) TRY(expect(","));
     Condition condition{Kind::intersects};
@@ -301,6 +321,8 @@ class Parser {
 
   std::string_view rest_;
   std::set<std::string>& properties_;
+  std::map<std::pair<Bytes, bool>, size_t> slots_;
+  size_t passes_ = 0;
 };
 
 }  // namespace
@@ -312,7 +334,9 @@ Result<Filter> Filter::parse(std::string_view text) {
   if (!simdjson::validate_utf8(text.data(), text.size()))
     return fail(Errc::invalid, "filter: not valid UTF-8");
   Filter filter;
-  filter.root_ = TRY(cql::Parser(text, filter.properties_).whole());
+  cql::Parser parser(text, filter.properties_);
+  filter.root_ = TRY(parser.whole());
+  filter.slots_ = parser.slots();
   return filter;
 }
 

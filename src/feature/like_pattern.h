@@ -1,0 +1,27 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <string_view>
+
+namespace varde {
+
+// A pattern of SQL's LIKE, for UTF-8 text. It follows every way of matching at once, a bit for each step of
+// the pattern (shift-and), so that no pattern takes more than one pass over the text.
+class LikePattern {
+ public:
+  static constexpr size_t kMaxBytes = 256;
+
+  explicit LikePattern(std::string_view pattern);  // Of at most kMaxBytes.
+  [[nodiscard]] bool matches(std::string_view text) const;
+
+ private:
+  using States = std::bitset<kMaxBytes + 1>;  // Bit i: the first i steps have matched.
+
+  std::array<States, 256> entered_by_;  // By byte.
+  States after_percent_;                // These stay on any byte,
+  States after_wildcard_;               // and these on the later bytes of a character.
+  size_t steps_ = 0;
+};
+
+}  // namespace varde
