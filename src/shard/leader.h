@@ -128,6 +128,8 @@ class Leader {
   Instant paused_until_;    // and everything waits for a while before a handover.
   bool reshaping_ = false;  // Votes wait, and the ceiling is not raised.
   bool forgetting_ = false;
+  Instant counted_turn_;   // Of the loop,
+  size_t turn_bytes_ = 0;  // and the rows that searches have copied in it.
   Demand demand_;
   Instant next_split_, next_merge_, next_drop_;
   Duration merge_backoff_{};

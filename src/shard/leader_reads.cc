@@ -8,6 +8,7 @@
 namespace varde {
 namespace {
 
+constexpr size_t kMostBytesInATurn = 32 << 20;
 // How far ahead of its reads a leader keeps the ceiling. Cluster time leaps by up to this at a failover.
 constexpr Duration kCeilingLead = 2s;
 constexpr Duration kReadPatience = 1s;  // Then the router looks for another leader, or asks again.
@@ -118,6 +119,10 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
     CO_TRY(co_await admit(request.key, at, writes_map, kNothingToFold));
   }
 
+  // Searches that waited together would otherwise all hold their answers before the first could be sent.
+  if (const Instant turn = env_.turn_began(); std::exchange(counted_turn_, turn) != turn) turn_bytes_ = 0;
+  if (turn_bytes_ > kMostBytesInATurn) CO_TRY(co_await pause(request.key));
+
   SearchReply reply{.at = at, .end = std::min(ledger().keys.end, request.end)};
   PatientRead patient(env_, 2 * request.limit);
   for (std::optional<Key> from = request.key;;) {
@@ -133,6 +138,7 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
     CO_TRY(owns(reply.end - 1));
   }
   demand_.note_read(request.key, reply.rows.size());
+  turn_bytes_ += reply.rows.size();
   co_return reply;
 }
 
