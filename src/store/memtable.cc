@@ -10,7 +10,9 @@ constexpr size_t kIndexBytesPerRow =
     124;  // Its slot, pointer, id entry and, if searched, part of a tree node.
 constexpr size_t kBytesPerTable = 512;
 constexpr size_t kFewRows = 32;  // Quicker to look through than to index.
-constexpr size_t kRowsIndexedPerScan = 1024;
+constexpr size_t kSlotsPerGroup = 64;
+// So that a scan spends about as long on indexing as it did on what was not indexed.
+constexpr size_t kFewestIndexed = 32, kSlotsTestedPerIndexed = 256;
 constexpr size_t kRowsPerVisit = 16, kRowHeadBytes = 64;
 
 class SortedCursor final : public Cursor {
@@ -55,6 +57,8 @@ void Memtable::add(const Layer& layer, const Version& version) {
   rows_.push_back(stored);
 
   const Bounds bounds = Bounds::of(version);
+  if (table.slots.size() % kSlotsPerGroup == 0) table.groups.push_back(bounds.box);
+  table.groups.back() = table.groups.back().merged(bounds.box);
   table.slots.push_back({bounds.box, id, row});
   if (layer.space != kLiveMap) index_ids(table);  // Each will be looked up, when it is folded at the latest.
   table.bounds.add(bounds);
@@ -87,7 +91,9 @@ void Memtable::index_some(const Table& table, const Bitmap& dead) const {
   if (table.slots.size() - table.indexed <= kFewRows || scans_under_way_ > 0) return;
   const Bitmap none;
   const Bitmap& dead_for_all = frozen_ ? none : dead;
-  const size_t end = std::min(table.slots.size(), table.indexed + kRowsIndexedPerScan);
+  const size_t end =
+      std::min(table.slots.size(),
+               table.indexed + kFewestIndexed + std::exchange(table.tested, 0) / kSlotsTestedPerIndexed);
   for (; table.indexed < end; ++table.indexed) {
     const RowNumber row = table.slots[table.indexed].row;
     if (!dead_for_all.contains(row)) table.tree.insert(Bounds::of(read(row)), row, dead_for_all);
@@ -116,32 +122,20 @@ bool Memtable::scan(const Layer& layer, Search& search, const Bitmap& dead) cons
     if (!dead.contains(row)) batch.push_back(row);
     return batch.size() < kRowsPerVisit || visit_batch();
   };
-  const auto offer_slot = [&](const Slot& slot) {
-    return !slot.box.touches(search.area) || !search.first_key_of(slot.box) || offer(slot.row);
+  if (!table->tree.scan(search, offer)) return false;
+  const auto wanted = [&](const GridBox& box) {
+    return box.touches(search.area) && search.first_key_of(box);
   };
-  return table->tree.scan(search, offer) &&
-         std::ranges::all_of(std::span(table->slots).subspan(table->indexed), offer_slot) && visit_batch();
-}
-
-void Memtable::index_ids(const Table& table) {
-  for (auto slot = static_cast<uint32_t>(table.previous.size()); slot < table.slots.size(); ++slot) {
-    uint32_t& newest = table.newest.try_emplace(table.slots[slot].id, kNoSlot).first->second;
-    table.previous.push_back(std::exchange(newest, slot));
+  for (size_t next = table->indexed, end = 0; next < table->slots.size(); next = end) {
+    const size_t group = next / kSlotsPerGroup;
+    end = std::min(table->slots.size(), (group + 1) * kSlotsPerGroup);
+    if (!wanted(table->groups[group])) continue;
+    table->tested += end - next;
+    for (const Slot& slot : std::span(table->slots).subspan(next, end - next)) {
+      if (wanted(slot.box) && !offer(slot.row)) return false;
+    }
   }
-}
-
-void Memtable::for_each_row(const Layer& layer, FeatureId id, const Bitmap& dead,
-                            FunctionRef<bool(RowNumber)> visit) const {
-  const Table* table = table_of(layer);
-  if (table == nullptr) return;
-  index_ids(*table);
-  const auto newest = table->newest.find(id);
-  if (newest == table->newest.end()) return;
-  for (uint32_t slot = newest->second; slot != kNoSlot; slot = table->previous[slot]) {
-    const RowNumber row = table->slots[slot].row;
-    if (!dead.contains(row) && !visit(row)) return;
-    if (!summary_.history) return;  // A live row's predecessors are all dead.
-  }
+  return visit_batch();
 }
 
 std::optional<Row> Memtable::find(const Layer& layer, FeatureId id, Timestamp at, const Bitmap& dead) const {

@@ -48,8 +48,10 @@ class Memtable final : public Run {
   struct Table {
     Bounds bounds;
     std::vector<Slot> slots;
+    std::vector<GridBox> groups;  // Around each few slots. Rows that come in bulk are mostly neighbours.
     mutable RTree tree;
     mutable size_t indexed = 0;  // This many of the slots have been offered to the tree.
+    mutable size_t tested = 0;   // Slots beyond those, by scans since the tree last grew.
     // The slots with one id form a chain, newest first. It covers as many slots as `previous` is long.
     mutable boost::unordered_flat_map<FeatureId, uint32_t, FeatureIdHash> newest;
     mutable std::vector<uint32_t> previous;
