@@ -138,6 +138,27 @@ bool Memtable::scan(const Layer& layer, Search& search, const Bitmap& dead) cons
   return visit_batch();
 }
 
+void Memtable::index_ids(const Table& table) {
+  for (auto slot = static_cast<uint32_t>(table.previous.size()); slot < table.slots.size(); ++slot) {
+    uint32_t& newest = table.newest.try_emplace(table.slots[slot].id, kNoSlot).first->second;
+    table.previous.push_back(std::exchange(newest, slot));
+  }
+}
+
+void Memtable::for_each_row(const Layer& layer, FeatureId id, const Bitmap& dead,
+                            FunctionRef<bool(RowNumber)> visit) const {
+  const Table* table = table_of(layer);
+  if (table == nullptr) return;
+  index_ids(*table);
+  const auto newest = table->newest.find(id);
+  if (newest == table->newest.end()) return;
+  for (uint32_t slot = newest->second; slot != kNoSlot; slot = table->previous[slot]) {
+    const RowNumber row = table->slots[slot].row;
+    if (!dead.contains(row) && !visit(row)) return;
+    if (!summary_.history) return;  // A live row's predecessors are all dead.
+  }
+}
+
 std::optional<Row> Memtable::find(const Layer& layer, FeatureId id, Timestamp at, const Bitmap& dead) const {
   std::optional<Row> found;
   for_each_row(layer, id, dead, [&](RowNumber row) {
