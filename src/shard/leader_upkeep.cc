@@ -114,7 +114,8 @@ void Leader::drop_closed_workspaces() {
   std::erase_if(newest, [&](const auto& space) { return space.second >= view.horizon; });
   if (newest.empty() || view.edition < ledger().restored_edition) return;
   for (const auto& [at, pin] : view.pins) {
-    if (pin.kind == Pin::Kind::backup) return;  // It may need one that has closed since it began.
+    // A backup may need one that has closed since it began.
+    if (pin.kind == Pin::Kind::backup && enforced("backup-workspaces")) return;
 
     if (pin.kind == Pin::Kind::workspace) newest.erase(pin.owner);
   }
