@@ -91,11 +91,8 @@ class Service:
         return self.get(f"/collections/{collection}/items", status, **{"limit": 10000, **parameters})
 
     def features(self, collection: str, **parameters: Any) -> list[Json]:
-        """By id, since a page is in no set order."""
         pages = self.pages(f"/collections/{collection}/items", **{"limit": 10000, **parameters})
-        return sorted(
-            (found for page in pages for found in page["features"]), key=lambda found: str(found["id"])
-        )
+        return [found for page in pages for found in page["features"]]
 
     def ids(self, collection: str, **parameters: Any) -> list[Json]:
         return sorted(found["id"] for found in self.features(collection, **parameters))

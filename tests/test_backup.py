@@ -195,7 +195,11 @@ def test_a_restore_that_stopped_shows_nothing_and_can_be_repeated(cluster, make_
     assert "restored" in restored.get("/collections", 503)["detail"]
     restored.post("/collections", {"id": "other"}, 503)
     varde("restore", "--url", target.url, small_backup)
-    assert restored.features("roads") == Service(cluster.url).features("roads")
+    assert restored.features("roads") == Service(cluster.url).features("roads", limit=300)
+    exports = {
+        varde("export", "--url", url, "--collection=roads").stdout for url in (target.url, cluster.url)
+    }
+    assert len(exports) == 1
 
 
 @pytest.mark.parametrize("word", [b"TITLE", b"NAME", b"TEXT", b"lanes >"])

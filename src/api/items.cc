@@ -53,7 +53,8 @@ Result<Search> parse_search(const Call& call, const Dataset& dataset) {
                 .limit = TRY(call.limit(kDefaultLimit)),
                 .snapshot = TRY(timestamp_parameter(call, "snapshot")),
                 .cursor = std::string(call.parameter("cursor").value_or("")),
-                .track = TRY(call.flag("track", true))};
+                .track = TRY(call.flag("track", true)),
+                .ordered = !call.wants_binary()};
 }
 
 HttpResponse binary_page(Page page) {

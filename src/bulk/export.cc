@@ -9,6 +9,7 @@
 #include "bulk/stream.h"
 #include "feature/geojson.h"
 #include "feature/json.h"
+#include "feature/predicate.h"
 
 namespace varde {
 namespace {
@@ -52,6 +53,7 @@ Result<uint64_t> write_features(const ExportOptions& options, const Stream& outp
   TRY(block_on(io, client.refresh()));
   const CollectionShape collection = TRY(block_on(io, describe_collection(client, options.collection)));
   Progress progress("exported");
+  const Predicate everything = *Predicate::compile({});
   Bytes text = options.by_line ? "" : document_start(collection);
   std::string_view separator;
   std::string cursor;
@@ -61,7 +63,7 @@ Result<uint64_t> write_features(const ExportOptions& options, const Stream& outp
     if (!cursor.empty()) request.target += "&cursor=" + cursor;
     const Bytes body = TRY(block_on(io, client.fetch(std::move(request))));
     const binary::Page page = TRY(binary::read_page(body));
-    for_each_row(page.rows, [&](Feature feature, Timestamp) {
+    for_each_row(everything.in_order(page.rows), [&](Feature feature, Timestamp) {
       append(text.append(separator), feature);
       separator = options.by_line ? "\n" : ",\n";
     });

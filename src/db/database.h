@@ -24,6 +24,7 @@ struct Search {
   std::optional<Timestamp> snapshot;  // Live map only.
   std::string cursor;                 // From an earlier page of the same query.
   bool track = true;                  // Workspaces only.
+  bool ordered = false;  // By position also within a page, and not only from one page to the next.
 };
 
 struct Page {

@@ -49,8 +49,8 @@ Task<Result<Answer>> Reader::page(const Predicate& read, View view, Position fro
 // Appends the rows that match, with each stub's feature in its place.
 Task<Status> Reader::append_whole(const Predicate& read, View view, const Answer& part, Answer& answer) {
   std::vector<std::pair<Feature, Timestamp>> rows;
-  for_each_row(part.rows, [&](Feature feature, Timestamp version) { rows.emplace_back(feature, version); });
-  std::ranges::sort(rows, {}, [&](const auto& row) { return read.position(row.first); });
+  const Bytes ordered = read.in_order(part.rows);
+  for_each_row(ordered, [&](Feature feature, Timestamp version) { rows.emplace_back(feature, version); });
   answer.next = part.next;
   for (auto [feature, version] : rows) {
     if (answer.rows.size() >= kPageBytes) {

@@ -90,6 +90,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   cursor.digest += answer.digest;
   Receipt receipt{std::move(covered), answer.at, view.overlay, cursor.digest};
   if (search.cursor.empty()) receipt.roster = roster_of(read, answer);
+  if (search.ordered && answer.count > 1) answer.rows = read.in_order(answer.rows);
   Page page{std::move(answer.rows), answer.count, view.overlay ? view.overlay->base : answer.at,
             sign(context, receipt)};
   if (answer.next) {

@@ -53,6 +53,17 @@ Position Predicate::position(Feature feature) const {
   return {feature.first_key_in(area_).value_or(feature.id().home), feature.id()};
 }
 
+Bytes Predicate::in_order(BytesView rows) const {
+  std::vector<std::tuple<Position, Feature, Timestamp>> placed;
+  for_each_row(rows,
+               [&](Feature row, Timestamp version) { placed.emplace_back(position(row), row, version); });
+  std::ranges::sort(placed, {}, [](const auto& row) { return std::get<Position>(row); });
+  Bytes ordered;
+  ordered.reserve(rows.size());
+  for (const auto& [place, row, version] : placed) append_row(ordered, row, version);
+  return ordered;
+}
+
 Bytes Predicate::fields_read(Feature feature) const {
   if (!filter_) return project(feature, *query_.fields);
   std::vector<std::string> names = *query_.fields;

@@ -40,6 +40,8 @@ class Predicate {
   [[nodiscard]] bool matches(Feature feature) const;
   // Of a match: first_key_in(area()) and its id.
   [[nodiscard]] Position position(Feature feature) const;
+  // Of rows that match (see for_each_row): the same rows, by position.
+  [[nodiscard]] Bytes in_order(BytesView rows) const;
   // Of a match: a hash of what was read, which is the id, the geometry, the fields and the filtered fields.
   // Summed over an answer, it is the answer's digest. `hash` is hash64() of the feature, or 0 if unknown.
   [[nodiscard]] uint64_t fingerprint(Feature feature, uint64_t hash = 0) const;
