@@ -7,10 +7,11 @@ import statistics
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from servers import Report, Setup, outside_gates, p99, print_seconds, varde
+from servers import Report, Setup, Varde, outside_gates, p99, print_seconds, varde
 
 WARM_UP = 15
 KINDS = ["search", "fix"]
@@ -31,31 +32,36 @@ def print_phase(report: Report, name: str, start: float, end: float) -> None:
 
 
 def resize(given: argparse.Namespace) -> None:
-    """Grows from 6 nodes to 12 and shrinks back, under the mix."""
-    with varde(Setup.of(given), nodes=6) as cluster, ThreadPoolExecutor() as pool:
+    """Doubles the number of one-core nodes and halves it again, under the mix."""
+    with varde(Setup.of(given), nodes=given.nodes) as cluster, ThreadPoolExecutor() as pool:
         cluster.call("PATCH", "/cluster/settings", {"shardFeatures": given.shard_features})
         cluster.load()
+        cluster.give_each_node_a_core()
         cluster.wait_for(is_even)
         load = pool.submit(
             cluster.bench, "--rate", given.rate, "--seconds", given.seconds, "--warm-up", WARM_UP
         )
         time.sleep(WARM_UP + 1)
         marks = [time.time()]
+        added = range(given.nodes + 1, 2 * given.nodes + 1)
 
         def rest() -> None:
             time.sleep(given.seconds / 5)
             marks.append(time.time())
 
         rest()
-        cluster.cluster("up", "--nodes", 12)
+        # As new machines would, the new nodes start on processors of their own.
+        spare = ",".join(map(str, cluster.setup.server_cores()[given.nodes :]))
+        Varde(replace(cluster.setup, server_cpus=spare), cluster.folder).cluster("up", "--nodes", added[-1])
+        cluster.give_each_node_a_core()
         cluster.wait_for(is_even)
         marks.append(time.time())
         print("replicas by node:", [node["replicas"] for node in cluster.status()["nodes"]])
         rest()
-        for node in range(7, 13):
+        for node in added:
             cluster.call("PUT", f"/cluster/nodes/{node}/drain")
-        cluster.wait_for(lambda status: not any(node["replicas"] for node in status["nodes"][6:]))
-        for node in range(7, 13):
+        cluster.wait_for(lambda status: not any(node["replicas"] for node in status["nodes"][given.nodes :]))
+        for node in added:
             cluster.call("DELETE", f"/cluster/nodes/{node}")
             cluster.cluster("stop", "--node", node)
         marks.append(time.time())
@@ -65,7 +71,7 @@ def resize(given: argparse.Namespace) -> None:
     print_seconds(report, {}, KINDS)
     print("                                 p99 of each second, in ms: median and worst")
     print("phase            seconds  failed        search                    fix")
-    for index, name in enumerate(["6 nodes", "growing", "12 nodes", "shrinking", "6 nodes again"]):
+    for index, name in enumerate(["before", "growing", "doubled", "shrinking", "after"]):
         print_phase(report, name, marks[index], marks[index + 1])
 
 
@@ -73,6 +79,7 @@ def hot_spot(given: argparse.Namespace) -> None:
     """Aims the mix at one town, then at another."""
     with varde(Setup.of(given), nodes=given.nodes) as cluster, ThreadPoolExecutor() as pool:
         cluster.load()
+        cluster.give_each_node_a_core()
         cluster.wait_for(is_even)
         options = [
             "--hot-city",
@@ -151,7 +158,7 @@ def main() -> None:
             )
         command.set_defaults(experiment=experiment)
 
-    add(resize, rate=10_000, seconds=100, shard_features=50_000)
+    add(resize, nodes=6, rate=10_000, seconds=100, shard_features=50_000)
     add(hot_spot, nodes=12, rate=20_000, seconds=90)
     add(idle, nodes=200, shards=25_000, seconds=20)
     given = parser.parse_args()

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -63,6 +64,10 @@ class Setup:
     def beside(self) -> "Setup":
         """For a second database at the same time."""
         return replace(self, port=self.port + 30)
+
+    def server_cores(self) -> list[int]:
+        show = [sys.executable, "-c", "import os; print(*sorted(os.sched_getaffinity(0)))"]
+        return list(map(int, subprocess.check_output(pinned(self.server_cpus, show)).split()))
 
     def map_options(self) -> list[str]:
         return ["--features", self.features, *(["--heavy"] if self.heavy else [])]
@@ -208,12 +213,12 @@ class Varde(Database):
 
     def give_each_node_a_core(self) -> None:
         """As on one-core machines, where a node's loop shares the core with its log and its merges."""
-        for index, node in enumerate(nodes := self.listing()):
-            cores = sorted(os.sched_getaffinity(node["pid"]))
-            if len(cores) < len(nodes):
-                raise ValueError(f"{len(nodes)} nodes need as many processors, and have {len(cores)}")
+        cores = self.setup.server_cores()
+        if len(cores) < len(nodes := self.listing()):
+            raise ValueError(f"{len(nodes)} nodes need as many processors, and have {len(cores)}")
+        for node, core in zip(nodes, cores, strict=False):
             for thread in Path(f"/proc/{node['pid']}/task").iterdir():
-                os.sched_setaffinity(int(thread.name), [cores[index]])
+                os.sched_setaffinity(int(thread.name), [core])
 
     def start(self, *options: object) -> None:
         memory = f"{self.setup.memory_mb}MB"

@@ -1,6 +1,7 @@
 #include "env/file_pool.h"
 
 #include <charconv>
+#include <mutex>
 
 namespace varde {
 namespace {
@@ -9,11 +10,39 @@ constexpr std::string_view kSuffix = ".data";
 
 std::string name_of(uint64_t id) { return fmt::format("{:016x}{}", id, kSuffix); }
 
+// Made on disk by the thread that first uses it. Making a file waits for the folder's syncs and removals.
+class NewFile final : public File {
+ public:
+  NewFile(Disk& disk, std::string name) : disk_(disk), name_(std::move(name)) {}
+
+  [[nodiscard]] uint64_t size() const override { return made() ? (*made())->size() : 0; }
+  Status read(uint64_t offset, char* into, size_t size) const override {
+    return TRY(made())->read(offset, into, size);
+  }
+  bool read_if_cached(uint64_t offset, char* into, size_t size) const override {
+    return made() && (*made())->read_if_cached(offset, into, size);
+  }
+  Status write(uint64_t offset, BytesView bytes) override { return TRY(made())->write(offset, bytes); }
+  Status truncate(uint64_t size) override { return TRY(made())->truncate(size); }
+  Status sync() override { return TRY(made())->sync(); }
+
+ private:
+  const Result<std::shared_ptr<File>>& made() const {
+    std::call_once(once_, [this] { file_ = disk_.create(name_); });
+    return *file_;
+  }
+
+  Disk& disk_;
+  std::string name_;
+  mutable std::once_flag once_;
+  mutable std::optional<Result<std::shared_ptr<File>>> file_;
+};
+
 }  // namespace
 
 Result<FileHandle> FilePool::create() {
   const uint64_t id = env_.random().next();
-  return adopt(id, TRY(env_.disk().create(name_of(id))));
+  return adopt(id, std::make_shared<NewFile>(env_.disk(), name_of(id)));
 }
 
 Result<FileHandle> FilePool::open(uint64_t id) {

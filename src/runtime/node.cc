@@ -194,6 +194,7 @@ Task<> Node::stop_lane(Running& running, bool hand_over) {
 }  // namespace
 
 Error run_node(NodeSetup setup) {
+  ask_to_wake_promptly();
   // Never destroyed: its threads run until the process exits.
   static Node& node = *new Node(std::move(setup));
   const Status started = node.start();

@@ -2,9 +2,30 @@
 
 #include <pthread.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 namespace varde {
+namespace {
+
+// A zero slice is the system's usual one. Failure, or a kernel before 6.12, only costs latency.
+void schedule_thread(uint32_t policy, int added_niceness, Duration slice) {
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t niceness;
+    uint32_t priority;
+    uint64_t slice_nanoseconds, deadline, period;
+  } attributes{.size = sizeof attributes,
+               .policy = policy,
+               .niceness = std::min(getpriority(PRIO_PROCESS, gettid()) + added_niceness, PRIO_MAX - 1),
+               .slice_nanoseconds = static_cast<uint64_t>(slice / 1ns)};
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+}  // namespace
+
+void ask_to_wake_promptly() { schedule_thread(SCHED_OTHER, 0, 300us); }
 
 Workers::~Workers() {
   const std::lock_guard lock(mutex_);
@@ -23,7 +44,7 @@ void Workers::submit(Loop& loop, Loop::Callback job, Loop::Callback done) {
 
 void Workers::work() {
   pthread_setname_np(pthread_self(), name_);
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + niceness_);
+  if (niceness_ > 0) schedule_thread(SCHED_BATCH, niceness_, {});
   while (true) {
     std::unique_lock lock(mutex_);
     ++idle_;

@@ -38,4 +38,7 @@ class Workers {
   std::vector<std::jthread> threads_;
 };
 
+// Lets this thread, and those that it starts, take the processor from niced Workers as soon as they wake.
+void ask_to_wake_promptly();
+
 }  // namespace varde
