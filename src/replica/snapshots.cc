@@ -8,14 +8,17 @@
 namespace varde::replica {
 namespace {
 
-constexpr uint64_t kChunkBytes = 1 << 20;
-constexpr uint64_t kChunksPerSync = 8;  // A long sync would hold up the log's.
+constexpr uint64_t kChunkBytes = 256 << 10;
+constexpr uint64_t kChunksPerSync = 16;  // A long sync would hold up the log's.
 constexpr size_t kMostIncoming = 4, kMostOutgoing = 1024;
 constexpr Duration kCallTimeout = 3s;
 constexpr Duration kPoll = 20ms;
 constexpr Duration kTimeToAskForEntries = 200ms;
 constexpr Duration kLease = 10s;
 constexpr int kChunkAttempts = 3;
+// Between these shares of a core, a host has clients whose latency is worth guarding.
+constexpr double kIdleHost = 0.1, kSaturatedHost = 0.75;
+constexpr uint64_t kGentleSlowdown = 5;
 
 Error not_now(GroupId group) { return fail(Errc::unavailable, "no snapshot of shard {} is ready", group); }
 
@@ -28,6 +31,8 @@ Snapshots::Snapshots(Hub& hub) : hub_(hub), checkpointed_(hub.env) {
 }
 
 void Snapshots::tick() {
+  const Duration busy_time = hub_.env.busy_time();
+  busy_share_ += ((busy_time - std::exchange(busy_time_, busy_time)) * 1.0 / Peers::kTick - busy_share_) / 2;
   std::erase_if(outgoing_, [&](const auto& each) { return hub_.env.now() > each.second.expires_at; });
   if (std::erase_if(incoming_, [&](const auto& each) {
         const Replica* replica = hub_.find(each.first);
@@ -78,6 +83,17 @@ Task<Result<OpenSnapshot::Reply>> Snapshots::open(HostId from, OpenSnapshot requ
   co_return not_now(request.group);
 }
 
+// Repair is urgent, and so is relief for a saturated host. Other moves can take their time.
+uint64_t Snapshots::bytes_per_second(GroupId group) const {
+  const Replica* replica = hub_.find(group);
+  const auto keeps_up = [&](HostId voter) { return voter == hub_.self || replica->core().lag(voter); };
+  const bool whole = replica != nullptr && replica->core().leading() &&
+                     replica->members().voters.size() > 1 &&
+                     std::ranges::all_of(replica->members().voters, keeps_up);
+  const bool gentle = whole && busy_share_ > kIdleHost && busy_share_ < kSaturatedHost;
+  return hub_.options.snapshot_bytes_per_second / (gentle ? kGentleSlowdown : 1);
+}
+
 Task<Result<ReadSnapshot::Reply>> Snapshots::read(ReadSnapshot request) {
   const auto found = outgoing_.find(request.transfer);
   if (found == outgoing_.end() || request.file >= found->second.files.size()) {
@@ -90,7 +106,7 @@ Task<Result<ReadSnapshot::Reply>> Snapshots::read(ReadSnapshot request) {
   const Instant now = hub_.env.now();
   found->second.expires_at = now + kLease;
   const Instant turn = std::max(next_read_, now);
-  next_read_ = turn + Duration(1s) * size / hub_.options.snapshot_bytes_per_second;
+  next_read_ = turn + Duration(1s) * size / bytes_per_second(group);
   if (turn > now) co_await sleep(hub_.env, turn - now);
   auto reply =
       co_await offload(hub_.env, Work::background,

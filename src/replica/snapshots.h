@@ -38,6 +38,7 @@ class Snapshots {
   Task<Result<ReadSnapshot::Reply>> read(ReadSnapshot request);
   Task<> close(CloseSnapshot request);
 
+  [[nodiscard]] uint64_t bytes_per_second(GroupId group) const;
   Task<> work();
   Task<Status> pull(GroupId group, HostId source, uint64_t transfer);
   Task<Result<FileHandle>> copy(HostId source, ReadSnapshot request, OpenSnapshot::FileInfo info);
@@ -46,6 +47,8 @@ class Snapshots {
   Hub& hub_;
   std::map<uint64_t, Outgoing> outgoing_;
   Instant next_read_;
+  Duration busy_time_{};
+  double busy_share_ = 0;  // Of the loop's time, lately.
   Signal checkpointed_;
 
   std::deque<GroupId> queue_;
