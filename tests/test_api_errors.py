@@ -157,7 +157,7 @@ def test_snapshot_in_the_future(live):
 
 def test_past_a_limit(live):
     assert live.post("/collections", {"id": "a", "description": "x" * 70000}, 413)["code"] == "too-large"
-    assert "commas" in live.call("POST", "/transactions", 413, data=b"[" + b"0," * 10_000_001 + b"0]").text
+    assert "commas" in live.call("POST", "/transactions", 413, data=b"[" + b"0," * 12_000_000 + b"0]").text
 
 
 def test_without_a_majority_errors_say_what_may_have_happened(make_cluster):

@@ -198,10 +198,11 @@ bool is_text(element json, std::string_view text) {
 Result<element> parse_json(simdjson::dom::parser& parser, std::string_view text) {
   if (text.starts_with("\xef\xbb\xbf")) text.remove_prefix(3);
   if (text.empty()) return fail(Errc::invalid, "expected JSON, but found nothing");
-  // Parsing takes about 24 bytes a value, which for the densest text is twelve times its size.
-  constexpr size_t kMaxCommas = 10'000'000;
-  if (text.size() > kMaxCommas && std::cmp_greater(std::ranges::count(text, ','), kMaxCommas))
-    return fail(Errc::too_large, "the JSON has more than {} commas", kMaxCommas);
+  // Parsing takes about 24 bytes for each, which for the densest text is twelve times its size.
+  constexpr size_t kMaxMarks = 12'000'000;
+  const auto opens_a_value = [](char c) { return c == ',' || c == ':' || c == '[' || c == '{'; };
+  if (text.size() > kMaxMarks && std::cmp_greater(std::ranges::count_if(text, opens_a_value), kMaxMarks))
+    return fail(Errc::too_large, "the JSON has more than {} commas, colons and opening brackets", kMaxMarks);
   element json;
   const simdjson::error_code error = parser.parse(text.data(), text.size()).get(json);
   if (error == simdjson::SUCCESS) return json;
