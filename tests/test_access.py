@@ -134,9 +134,9 @@ def test_the_peer_port_wants_this_clusters_certificate(secured, tmp_path, certif
 
 
 @contextmanager
-def tls_node(secured, data, keys):
+def tls_node(secured, data, keys, *options):
     command = [VARDE, "node", "--data", data, f"--listen=127.0.0.1:{free_ports(2)}", "--threads=1"]
-    command += ["--tls", keys, "--join", secured.cluster.url]
+    command += ["--tls", keys, "--join", secured.cluster.url, *options]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as node:
         try:
             yield node
@@ -179,12 +179,26 @@ def test_a_removed_node_and_its_certificate_are_barred(make_cluster, tmp_path):
         (folder / "lane-0/catalog.view").unlink()
     secured.cluster.down()
     secured.cluster.up()
-    assert "has been removed" in complaint(unaware, tmp_path / "sound")
     assert "certificate has been revoked" in complaint(tmp_path / "fifth", renewed)
     assert "node 5 has been removed, or its certificate revoked" in "".join(
         node.log.read_text() for node in secured.cluster.nodes
     )
+    assert "has been removed" in complaint(unaware, tmp_path / "sound")
     assert members() == [1, 2, 3]
+
+
+@pytest.mark.parametrize("options", [[], ["--replace=3"]])
+def test_a_machine_keeps_its_certificate_when_its_disk_is_replaced(make_cluster, tmp_path, options):
+    secured = Secured(make_cluster(tls=True))
+    secured.cluster.nodes[2].wipe()
+    wait_until(lambda: "Node 3 is down" in secured.run("status", check=False).stdout)
+    with tls_node(secured, tmp_path / "data", secured.tls / "node-3", *options) as node:
+        wait_until(lambda: secured.run("status", check=False).stdout.count(" up ") == 3)
+        if not options:
+            secured.run("admin", "remove", 3)
+        wait_until(lambda: "All is well" in secured.run("status", check=False).stdout)
+        with pytest.raises(subprocess.TimeoutExpired):
+            node.wait(2)
 
 
 def test_a_node_of_another_authority_cannot_join(secured, tmp_path):

@@ -127,6 +127,16 @@ def test_nodes_found_join_and_leave(tmp_path):
     assert "laid out for --threads 2" in rethreaded.stderr
 
 
+def test_a_local_cluster_goes_on_without_a_removed_node(make_cluster):
+    cluster = make_cluster(4)
+    fill(cluster.url, 10)
+    varde("admin", "remove", 1, "--url", cluster.url)
+    wait_until(lambda: not cluster.nodes[0].alive)
+    cluster.down()
+    cluster.up(nodes=4)
+    assert {node.id: count(node.url) for node in cluster.nodes} == dict.fromkeys((2, 3, 4, 5), 10)
+
+
 def test_a_rolling_restart_fails_no_request(make_cluster):
     cluster = make_cluster(shard_features=100)
     fill(cluster.url, 400)

@@ -161,7 +161,8 @@ Reply get_cluster(Call& call) {
 }
 
 Reply get_cluster_nodes(Call& call) {
-  co_return respond(200, JsonText::object({{"nodes", known_nodes(call)}}));
+  const JsonText removed = JsonText::array_of(call.catalog.view().barred.nodes, [](NodeId id) { return id; });
+  co_return respond(200, JsonText::object({{"nodes", known_nodes(call)}, {"removed", removed}}));
 }
 
 Reply get_cluster_routes(Call& call) {

@@ -42,7 +42,7 @@ Status down(const Options& options) { return TRY(LocalCluster::open(options.dir)
 Status restart(const Options& options) {
   LocalCluster cluster = TRY(LocalCluster::open(options.dir));
   TRY(cluster.up());
-  for (const LocalCluster::Node& node : cluster.nodes()) {
+  for (const LocalCluster::Node& node : std::vector(cluster.nodes())) {
     TRY(cluster.stop(node.id));
     TRY(cluster.up());
     fmt::print("node {} has restarted\n", node.id);

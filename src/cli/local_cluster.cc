@@ -19,7 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kStartPatience = 2min, kStopPatience = 30s, kPoll = 20ms;
+constexpr Duration kStartPatience = 2min, kStopPatience = 30s, kAnswerPatience = 2s, kPoll = 20ms;
 constexpr size_t kSeeds = 16;
 
 bool running(const LocalCluster::Node& node) { return is_running(node.pid, node.data); }
@@ -116,7 +116,7 @@ Status LocalCluster::save() const {
 
 // New nodes take the next ports: first one each for clients, then one each for peers.
 Status LocalCluster::list_nodes(const std::vector<NodeId>& ids) {
-  uint64_t port = options_.base_port + 2 * nodes_.size();
+  uint64_t port = nodes_.empty() ? options_.base_port : TRY(HostPort::parse(nodes_.back().peer)).port + 1;
   if (port + 2 * ids.size() > 65536)
     return Error{Errc::invalid, "the ports would pass 65535: lower --base-port"};
   for (const NodeId id : ids) {
@@ -215,6 +215,26 @@ Status LocalCluster::serving(const Node& node) const {
 }
 
 Status LocalCluster::up() {
+  Status started = start_all();
+  while (!started && forget_removed_nodes()) started = start_all();
+  return started;
+}
+
+Status LocalCluster::forget_removed_nodes() {
+  return poll(kAnswerPatience, [&]() -> Status {
+    for (const Node& asked : nodes_) {
+      const Result<Json> known = remote(asked).call("GET", "/cluster/nodes");
+      if (!known) continue;
+      std::set<uint64_t> removed;
+      for (const auto id : (*known)["removed"]) removed.insert(id);
+      if (std::erase_if(nodes_, [&](const Node& node) { return removed.contains(node.id); }) > 0)
+        return save();
+    }
+    return Error{Errc::not_found, "no listed node has been removed"};
+  });
+}
+
+Status LocalCluster::start_all() {
   for (Node& node : nodes_) {
     if (!children_.contains(node.pid) && !running(node)) TRY(spawn(node));
   }

@@ -51,6 +51,8 @@ class LocalCluster {
   Result<Node*> find(NodeId id);
   [[nodiscard]] std::filesystem::path log_of(const Node& node) const;
   Status spawn(Node& node, const std::vector<std::string>& founding = {});
+  Status start_all();
+  Status forget_removed_nodes();  // Fails unless it found one that `varde admin remove` has shut out.
   // Starts the node if need be, and waits until it answers.
   Status await_answer(Node& node);
   Status serving(const Node& node) const;
