@@ -255,6 +255,7 @@ void Hub::flush() {
   pacer.release_if_due(wal.hurried());
   flush_replicas();
   flush_scheduled_ = false;
+  drop_needless_hedges();
   wal.submit();
   if (!ticking_.empty() && !std::exchange(group_tick_scheduled_, true)) {
     group_timer_.start(kGroupTick, [this] { tick_groups(); });
@@ -271,16 +272,25 @@ void Hub::schedule(Replica& replica) {
   hedges_.push_back({env.now() + kHedgeDelay, replica.id(), *awaited});
 }
 
+// Nearly every hedge proves needless, and should not wake an idle host to find that out.
+void Hub::drop_needless_hedges() {
+  for (; !hedges_.empty(); hedges_.pop_front()) {
+    Replica* replica = find(hedges_.front().group);
+    if (replica == nullptr) continue;
+    if (replica->core().awaited()) return;
+    replica->hedging = false;
+  }
+  hedge_timer_.cancel();
+}
+
 void Hub::hedge() {
   const Instant now = env.now();
-  for (; !hedges_.empty(); hedges_.pop_front()) {
-    const auto& [at, id, awaited] = hedges_.front();
-    Replica* replica = find(id);
-    if (replica == nullptr) continue;
-    const bool waits = replica->core().awaited().has_value();
-    if (waits && at > now) return hedge_timer_.start(at - now, [this] { hedge(); });
-    replica->hedging = false;
-    if (waits) replica->hedge(awaited);
+  for (drop_needless_hedges(); !hedges_.empty(); drop_needless_hedges()) {
+    const auto [at, id, awaited] = hedges_.front();
+    if (at > now) return hedge_timer_.start(at - now, [this] { hedge(); });
+    hedges_.pop_front();
+    find(id)->hedging = false;
+    find(id)->hedge(awaited);
   }
 }
 

@@ -74,6 +74,7 @@ class Hub {
   void flush_replicas();
   void remove(Replica& replica, Membership tombstone);
   void schedule(Replica& replica);
+  void drop_needless_hedges();
   void hedge();
   void tick_groups();
   void tick();
