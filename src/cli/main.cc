@@ -1,8 +1,9 @@
 #include "cli/commands.h"
 #include "cli/process.h"
 
-// jemalloc's settings. Giving memory back to the system can take 20 ms, which no event loop may spend. Without
-// the last, each buffer above 8 MB would be given back at once, and its successor fault in every page.
+// jemalloc's settings. Giving memory back to the system can take 20 ms, which no event loop may spend.
+// Without the last, each buffer above 8 MB would be given back at once, and its successor fault in every
+// page.
 extern "C" {
 const char* malloc_conf = "background_thread:true,max_background_threads:1,oversize_threshold:0";
 }

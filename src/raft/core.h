@@ -47,6 +47,7 @@ struct Effects {
   bool sync_now = false;       // Otherwise what has been written can wait for a slow tick.
   std::vector<Envelope> send;  // They point into the log: encode them before the next call.
   std::vector<Envelope> send_when_durable;
+  std::optional<HostId> preferred;  // This follower has just answered before those that were asked first.
 };
 
 // What a leader is waiting for just enough followers to answer.
@@ -74,6 +75,7 @@ class Core {
   // Pass this to hedge() a few milliseconds later. If it is still unanswered, every follower is asked.
   [[nodiscard]] std::optional<Awaited> awaited() const;
   void hedge(Awaited awaited);
+  void prefer(HostId follower);  // A leader asks it first from now on.
 
   // News of commits from anyone but the leader must come with the teller's term. A leader of an earlier term
   // may still contradict them.
@@ -219,7 +221,7 @@ class Core {
   Value reached_by_majority(Value own, Value Progress::* field) const;
   void advance_commit();
   void probe(HostId peer);
-  void prefer(Progress& follower);
+  void note_quickest(Progress& follower);
   void append_own(Kind kind, Bytes data = {});
   [[nodiscard]] bool overdue(const Progress& follower) const;
   [[nodiscard]] bool counts(const Progress& follower) const;

@@ -88,7 +88,7 @@ std::optional<Awaited> Core::awaited() const {
 void Core::hedge(Awaited awaited) {
   auto* leader = std::get_if<Leader>(&role_);
   if (leader == nullptr || (commit_ >= awaited.index && leader->confirmed >= awaited.round)) return;
-  leader->lavish_ticks = kLavishTicks;
+  leader->lavish_ticks = 1;
   if (leader->confirmed < leader->round) ask_to_confirm(leader->followers.size());
 }
 
@@ -155,11 +155,20 @@ void Core::handle(HostId from, const Appended& appended) {
   follower->commit = std::max(follower->commit, appended.commit);
   follower->backlog_bytes = appended.backlog_bytes;
   if (appended.doubt == kSound) follower->counted = std::max(follower->counted, appended.durable);
-  if (quick) prefer(*follower);
+  if (quick) note_quickest(*follower);
   advance_commit();
 }
 
-void Core::prefer(Progress& follower) { std::rotate(as_leader().followers.data(), &follower, &follower + 1); }
+void Core::prefer(HostId follower) {
+  if (Progress* found = progress_of(follower)) std::rotate(as_leader().followers.data(), found, found + 1);
+}
+
+void Core::note_quickest(Progress& follower) {
+  const size_t place = &follower - as_leader().followers.data();
+  if (place + 1 < log_.members().majority()) return;
+  effects_.preferred = follower.host;
+  prefer(follower.host);
+}
 
 void Core::handle(HostId from, const Rejected& rejected) {
   Progress* follower = progress_of(from);
@@ -180,7 +189,7 @@ void Core::handle(HostId from, const Confirmed& confirmed) {
   Leader& leader = as_leader();
   follower->confirmed = std::max(follower->confirmed, confirmed.round);
   if (confirmed.round <= leader.confirmed) return;
-  prefer(*follower);
+  note_quickest(*follower);
   leader.confirmed = std::max(leader.confirmed, reached_by_majority(leader.round, &Progress::confirmed));
 }
 

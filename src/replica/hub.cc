@@ -199,6 +199,10 @@ void Hub::schedule_flush() {
   if (!std::exchange(flush_scheduled_, true)) env.at_turn_end([this] { flush(); });
 }
 
+void Hub::prefer(HostId follower) {
+  for (const auto& [id, replica] : replicas_) replica->prefer(follower);
+}
+
 void Hub::advance() {
   advance_scheduled_ = true;
   uint64_t budget_bytes = kApplyBytesPerTurn;

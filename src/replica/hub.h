@@ -29,6 +29,8 @@ class Hub {
   void advance_soon(Replica& replica);
   void flush_soon(Replica& replica);
   void schedule_flush();
+  // All groups ask the same follower first, so that one packet and one sync of its disk serve them all.
+  void prefer(HostId follower);
   void survey_soon() { survey_due_ = true; }
 
   [[nodiscard]] Life life() const { return life_.life; }

@@ -305,6 +305,7 @@ void Replica::flush() {
   raft::Effects effects = core_.take_effects();
   if (effects.write_ballot) write_ballot();
   if (effects.write_from) write_entries(*effects.write_from);
+  if (effects.preferred) hub_.prefer(*effects.preferred);
   if (effects.sync_now) hub_.wal.hurry();
   const uint64_t version = core_.log().members().version;
   for (raft::Envelope& envelope : effects.send) {

@@ -51,6 +51,7 @@ class Replica final : public Group {
   void tick();
   void slow_tick();
   void hedge(raft::Awaited awaited);
+  void prefer(HostId follower) { core_.prefer(follower); }
   [[nodiscard]] bool quiet() const { return core_.quiet() && !move_ && !handover_ && !removal_; }
   // Applies committed entries until `budget` (in bytes) is spent. False if some are left.
   bool advance(uint64_t& budget);

@@ -82,6 +82,18 @@ TEST(Replicas, ABusyHostGathersProposalsUnlessSomebodyWaits) {
   EXPECT_GE(syncs_for_writes(true), 60);
 }
 
+TEST(Replicas, OneGroupsSlowFollowerIsAvoidedByAll) {
+  for (const NodeId slow : {2, 3}) {
+    Cluster cluster(3, 3, 1, {});
+    ASSERT_TRUE(cluster.write(kGroup, 0, 100));
+    cluster.world.run_for(2s);
+    cluster.env(slow).pause(true);
+    ASSERT_TRUE(cluster.write());
+    EXPECT_TRUE(cluster.finish(cluster.replicas(1).find(100)->propose(encode(cluster.command())), 7ms))
+        << slow;
+  }
+}
+
 TEST(Replicas, ConfirmAsksOneFollowerAndFailsWhenCutOff) {
   Cluster cluster;
   ASSERT_TRUE(cluster.write());

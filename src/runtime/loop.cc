@@ -31,9 +31,8 @@ struct Loop::Reactor {
     VARDE_CHECK(epoll_ctl(epoll.get(), operation, fd, &event) == 0);
   }
 
-  // Most timers are cancelled, so the alarm is only ever moved forward when it rings.
-  void ring_by(Instant deadline) {
-    if (deadline >= alarm_at) return;
+  void ring_at(Instant deadline) {
+    if (deadline == alarm_at) return;
     alarm_at = deadline;
     const Duration since_boot = deadline.time_since_epoch();
     const itimerspec when{.it_value = {since_boot / 1s, (since_boot % 1s).count()}};
@@ -197,7 +196,7 @@ struct Watch::State : std::enable_shared_from_this<State> {
 void Loop::wait_for_input() {
   const bool idle = slices_.empty() && !has_work();
   const Instant from = now();
-  if (idle) reactor_->ring_by(timers_.empty() ? Instant::max() : due(timers_.begin()->first));
+  if (idle) reactor_->ring_at(timers_.empty() ? Instant::max() : due(timers_.begin()->first));
   for (const epoll_event& event : reactor_->poll(idle)) {
     if (event.data.ptr == &reactor_->alarm) {
       reactor_->alarm_at = Instant::max();

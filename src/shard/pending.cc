@@ -16,9 +16,11 @@ Pending::Pending(const Store& store, TxnId txn, std::shared_ptr<const Part> shar
     premises.push_back(*Predicate::compile(premise.query));
     reads.push_back(Region::of(live_layer(premise.query.collection), premises.back()));
   }
+  if (part->landing) row_bits = UINT64_MAX;
   touches.reserve(part->writes.size());
   for (const RowWrite& write : part->writes) {
     Touch& touch = touches.emplace_back(write.row);
+    row_bits |= uint64_t{1} << write.row.id.tag % 64;
     if (write.image) touch.after = Feature(*write.image).box();
     if (const auto old = write.expect == RowWrite::Expect::new_id
                              ? std::nullopt
@@ -66,6 +68,7 @@ bool Pending::writes_what_is_read_by(const Pending& reader) const {
 }
 
 bool Pending::shares_a_row_with(const Pending& other) const {
+  if ((row_bits & other.row_bits) == 0) return false;
   const auto size = [](const Pending& one) {
     return std::pair(one.part->landing.has_value(), one.touches.size());
   };

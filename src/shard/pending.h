@@ -31,6 +31,7 @@ struct Pending {
   std::vector<Region> reads;
   std::vector<Touch> touches;     // One per write, in the same order.
   std::optional<GridBox> bounds;  // Around the touches.
+  uint64_t row_bits = 0;          // One for each row written. Parts that share a row share a bit.
   // Points into the store, so it is good only until the part's vote is proposed.
   command::AllReplaced replaced;
 
