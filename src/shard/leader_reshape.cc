@@ -16,12 +16,7 @@ constexpr Duration kDrainPatience = 50ms, kHotDrainPatience = 300ms;
 constexpr Duration kHandoverPause = 500ms;
 
 // A workspace's features count before they land, so that its shards split while that is cheap.
-uint64_t features_in(const Store& store) {
-  uint64_t features = 0;
-  for (const auto& [layer, info] : store.layers())
-    features += layer.kind == Layer::Kind::features ? info.rows : 0;
-  return features;
-}
+uint64_t features_in(const StoreStats& stats) { return stats.features + stats.drafted; }
 
 }  // namespace
 
@@ -29,7 +24,7 @@ void Leader::consider_reshaping() {
   if (reshaping_) return;
   const Settings& settings = catalog_.view().settings;
   const StoreStats stats = state_.store().stats();
-  const uint64_t features = features_in(state_.store());
+  const uint64_t features = features_in(stats);
   const bool large = features > settings.shard_features || stats.live_bytes > settings.shard_bytes;
   const bool hot = demand_.pieces() > 1 && stats.rows > kSmallestHotShard;
   const bool small = features <= settings.shard_features / 8 &&
@@ -121,7 +116,7 @@ Task<Status> Leader::serve(const SplitRequest& request) {
 Task<> Leader::offer_merge() {
   const StoreStats stats = state_.store().stats();
   const uint64_t epoch = ledger().epoch;
-  const MergeOffer offer{ledger().keys.begin - 1, features_in(state_.store()), stats.live_bytes};
+  const MergeOffer offer{ledger().keys.begin - 1, features_in(stats), stats.live_bytes};
   const Result<bool> welcome = co_await router_.call(offer, env_.now() + 1s);
   const StoreStats now = state_.store().stats();
   if (welcome && *welcome && ledger().epoch == epoch && pending_.empty() &&
@@ -136,7 +131,7 @@ Task<Result<bool>> Leader::serve(const MergeOffer& offer) {
   const Settings& settings = catalog_.view().settings;
   const StoreStats stats = state_.store().stats();
   co_return pending_.empty() && demand_.load() < kHotLoad / 4 &&
-      features_in(state_.store()) + offer.features <= settings.shard_features / 2 &&
+      features_in(stats) + offer.features <= settings.shard_features / 2 &&
       stats.live_bytes + offer.bytes <= settings.shard_bytes / 2;
 }
 

@@ -114,7 +114,7 @@ Result<std::unique_ptr<Store>> Store::restore(StoreContext context, const Checkp
   auto store = std::make_unique<Store>(std::move(context));
   Impl& impl = *store->impl_;
   impl.cleaned = saved.cleaned;
-  impl.layers = std::move(saved.layers);
+  impl.set_layers(std::move(saved.layers));
   for (size_t place = 0; place < saved.segments.size(); ++place) {
     const auto& [summary, packed_dead] = saved.segments[place];
     const FileHandle& file = checkpoint.files[place];

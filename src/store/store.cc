@@ -51,6 +51,8 @@ bool Tier::scan(const Layer& layer, Search& search) const {
 
 namespace {
 
+bool is_drafted(const Layer& layer) { return layer.space != kLiveMap && layer.kind == Layer::Kind::features; }
+
 void count_in(std::map<Layer, Store::LayerInfo>& layers, const storage::Run::LayerPart& part) {
   Store::LayerInfo& info =
       layers.try_emplace(part.layer, Store::LayerInfo{.bounds = part.bounds.box}).first->second;
@@ -65,10 +67,12 @@ void Store::Impl::add(const Layer& layer, const Version& version) {
   VARDE_CHECK(kNever < version.begin && version.begin < version.end);
   (version.end == kForever ? live : history).add(layer, version);
   count_in(layers, {layer, storage::Bounds::of(version), 1});
+  if (version.end == kForever && is_drafted(layer)) ++drafted;
 }
 
 void Store::Impl::remove(const Layer& layer, const Tier::Found& found) {
   live.parts[found.part].dead.add(found.row.number);
+  if (is_drafted(layer)) --drafted;
   const auto info = layers.find(layer);
   if (--info->second.rows == 0 && info->second.old_versions == 0) layers.erase(info);
 }
@@ -87,7 +91,13 @@ void Store::Impl::recount() {
     }
   }
   for (auto& [layer, info] : counted) info.newest = layers.at(layer).newest;
-  layers = std::move(counted);
+  set_layers(std::move(counted));
+}
+
+void Store::Impl::set_layers(std::map<Layer, LayerInfo> all) {
+  layers = std::move(all);
+  drafted = 0;
+  for (const auto& [layer, info] : layers) drafted += is_drafted(layer) ? info.rows : 0;
 }
 
 Store::Store(StoreContext context) : impl_(std::make_shared<Impl>(std::move(context))) {}
@@ -118,6 +128,7 @@ void Store::forget(WorkspaceId space) {
   auto& layers = impl_->layers;
   for (auto info = layers.lower_bound({.space = space}); info != layers.end() && info->first.space == space;
        info = layers.erase(info)) {
+    if (is_drafted(info->first)) impl_->drafted -= info->second.rows;
     for (Tier* tier : impl_->tiers()) {
       for (auto& [run, dead] : tier->parts) run->add_rows_of(info->first, dead);
     }
@@ -139,7 +150,7 @@ void Store::scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, c
 const std::map<Layer, Store::LayerInfo>& Store::layers() const { return impl_->layers; }
 
 StoreStats Store::stats() const {
-  StoreStats stats;
+  StoreStats stats{.drafted = impl_->drafted};
   for (const auto& [layer, info] : impl_->layers) {
     if (layer.space != kLiveMap || layer.kind != Layer::Kind::features) break;  // Those come first.
     stats.features += info.rows;

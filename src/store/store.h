@@ -70,6 +70,7 @@ struct Retention {
 
 struct StoreStats {
   uint64_t features = 0;      // Live rows of the live map's Kind::features, copies included.
+  uint64_t drafted = 0;       // Likewise of workspaces.
   uint64_t rows = 0;          // Live rows of every layer.
   uint64_t old_versions = 0;  // Ended ones of the live map's Kind::features.
   uint64_t live_bytes = 0, history_bytes = 0;

@@ -46,6 +46,7 @@ struct Store::Impl : std::enable_shared_from_this<Impl> {
   void end(const Layer& layer, const storage::Tier::Found& found, Timestamp at);
   // Counts the layers anew, after rows have gone in bulk.
   void recount();
+  void set_layers(std::map<Layer, LayerInfo> all);
   std::array<storage::Tier*, 2> tiers() { return {&live, &history}; }
 
   // maintenance.cc
@@ -61,6 +62,7 @@ struct Store::Impl : std::enable_shared_from_this<Impl> {
   StoreContext context;
   storage::Tier live{false}, history{true};
   std::map<Layer, LayerInfo> layers;
+  uint64_t drafted = 0;  // Kept apart, since open workspaces may have thousands of layers.
   storage::Cleaned cleaned;
 
   bool checkpointing = false;
