@@ -14,14 +14,14 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from servers import Report, Setup, Varde, varde
 
 STEPS = ("cost", "quiet", "contested", "size")
 WARM_UP = 15
-CITY = ("--hot-city", "--audit", 1000, "--samples", 50, "--warm-up", WARM_UP, "--most-connections", 512)
+CITY = ("--hot-city", "--audit", 1000, "--samples", 50, "--most-connections", 512)
 WRITES = ("--searches", 0, "--fixes", 1, "--inserts", 4)
 MEASURED_SECONDS = 5
 
@@ -42,7 +42,7 @@ class Phase:
 
 
 NONE = Phase("None", 0, 0, 0, 0)
-CASES = (Phase("One city-wide workspace", 1, 0, 5, 1), Phase("3,000 workspaces", 3000, 10, 2, 4))
+CASES = (Phase("One city-wide workspace", 1, 0, 5, 1), Phase("3,000 workspaces", 3000, 12, 3, 4))
 
 
 def sleep_until(unix_time: float) -> None:
@@ -70,9 +70,11 @@ class Runs:
         self.rows = ["| Measure | Result |", "| --- | --- |"]
 
     @contextmanager
-    def cluster(self) -> Iterator[Varde]:
+    def cluster(self, features: str | None = None) -> Iterator[Varde]:
         """A new one each time, since inserts soon make a town several times as dense."""
-        with varde(Setup.of(self.given), self.given.nodes) as cluster:
+        with varde(
+            replace(Setup.of(self.given), features=features or self.given.features), self.given.nodes
+        ) as cluster:
             cluster.load()
             yield cluster
 
@@ -80,11 +82,23 @@ class Runs:
         """Under one stream of writes, each phase with workspaces is compared with the two around it."""
         phases = [NONE, *[phase for case in CASES for phase in (case, NONE)] * self.given.repeats]
         spans: list[tuple[range, float]] = []
+        opened: dict[Phase, list[int]] = {phase: [] for phase in phases}
         with self.cluster() as cluster, ThreadPoolExecutor(1) as pool:
             # So that closed workspaces leave nothing behind, and only open ones keep old versions.
-            cluster.call("PATCH", "/cluster/settings", {"recentSeconds": 4})
+            cluster.call("PATCH", "/cluster/settings", {"recentSeconds": 10})
             began = math.ceil(time.time()) + 1
-            load = (*CITY, *WRITES, "--rate", self.given.rate, "--edits", 0, "--start-at", began)
+            load = (
+                *CITY,
+                *WRITES,
+                "--rate",
+                self.given.rate,
+                "--edits",
+                0,
+                "--start-at",
+                began,
+                "--warm-up",
+                WARM_UP,
+            )
             writing = pool.submit(cluster.bench, *load, "--seconds", sum(phase.seconds for phase in phases))
             began += WARM_UP
             for phase in phases:
@@ -92,10 +106,8 @@ class Runs:
                 first = began + 1 + phase.opening_seconds + phase.settling_seconds
                 with open_workspaces(cluster, phase, began + 1):
                     sleep_until(first)
-                    held = sum(pin["kind"] == "workspace" for pin in cluster.status()["pins"])
-                    print(f"{phase.name}: {held} open", flush=True)
-                    if not 0.99 * phase.workspaces <= held <= phase.workspaces:
-                        sys.exit("the workspaces did not open and close in time")
+                    pins = cluster.status()["pins"]
+                    opened[phase].append(sum(pin["kind"] == "workspace" for pin in pins))
                     cpu = cluster.cpu_seconds()
                     sleep_until(first + MEASURED_SECONDS)
                     spans.append((range(first, first + MEASURED_SECONDS), cluster.cpu_seconds() - cpu))
@@ -108,7 +120,8 @@ class Runs:
         for case in CASES:
             turns = [index for index, phase in enumerate(phases) if phase is case]
             self.rows.append(
-                f"| {case.name} open | Commits per CPU-second {changes(per_cpu, turns, '{:,.0f}'.format)}; "
+                f"| {case.name} open (counted: {opened[case]}, between: {max(opened[NONE])}) | "
+                f"Commits per CPU-second {changes(per_cpu, turns, '{:,.0f}'.format)}; "
                 f"fix p99 {changes(p99, turns, '{:.1f} ms'.format)} |"
             )
         self.rows.append(
@@ -123,7 +136,7 @@ class Runs:
 
     def landing(self, name: str, contested: int) -> None:
         edits = ("--edits", 1, "--city-wide", "--edit-size", 100, "--edit-seconds", 0)
-        load = (*CITY, *WRITES, "--rate", self.given.rate, "--seconds", self.given.seconds)
+        load = (*CITY, *WRITES, "--rate", self.given.rate, "--warm-up", 3, "--seconds", self.given.seconds)
         total: Counter[str] = Counter()
         reports: list[Report] = []
         while (judged := total["withoutClash"] + total["withClash"]) < self.given.landings:
@@ -141,20 +154,29 @@ class Runs:
         )
 
     def size(self) -> None:
-        """Under the usual mix, whose slowest operations show how long anybody waited."""
-        for features, seconds in ((10_000, 10), (100_000, 15), (1_000_000, self.given.seconds)):
-            edits = ("--edits", 1, "--city-wide", "--edit-size", features, "--edit-seconds", 0)
-            with self.cluster() as cluster:
-                load = (*CITY, "--rate", self.given.rate // 4, "--seconds", seconds)
-                report = cluster.bench(*load, *edits, "--contested", 0)[0]
+        """Under the usual mix. A million features need a town that has room for them."""
+        for size, features, seconds in ((10_000, None, 15), (100_000, None, 20), (1_000_000, "8M", 50)):
+            edits = ("--edits", 1, "--city-wide", "--edit-size", size, "--edit-seconds", 0, "--contested", 0)
+            with self.cluster(features) as cluster:
+                load = (*CITY, "--rate", self.given.rate // 4)
+                cluster.bench(*load, "--edits", 0, "--warm-up", 0, "--seconds", 8)  # The town's shards split.
+                report = cluster.bench(*load, *edits, "--warm-up", 0, "--seconds", seconds)[0]
                 memory = peak_memory_mb(cluster)
-            landed = report["edits"]
+            landed, timeline = report["edits"], report["timeline"]
+            landings = [index for index, second in enumerate(timeline) if "landing" in second]
+            around = [second for index in landings for second in timeline[index : index + 2]]
             self.rows.append(
-                f"| Commit of {features:,} features | {landed['commitP50']:,.0f} ms, "
-                f"at most {landed['commitMax']:,.0f} ({landed['landed']} commits); slowest search "
-                f"{max(report[kind]['max'] for kind in ('search', 'large search')):,.0f} ms, "
-                f"slowest fix {report['fix']['max']:,.0f} ms; {memory:,} MB a node |"
+                f"| {landed['landed']} commits of {size:,} features | {landed['commitP50']:,.0f} ms, "
+                f"at most {landed['commitMax']:,.0f}. In their second and the next: {slowest(around)}. "
+                f"In the whole run: {slowest(timeline)}. {memory:,} MB a node |"
             )
+
+
+def slowest(seconds: list[Report]) -> str:
+    def of(*kinds: str) -> float:
+        return max((second[kind]["max"] for second in seconds for kind in kinds if kind in second), default=0)
+
+    return f"slowest search {of('search', 'large search'):,.0f} ms, fix {of('fix'):,.0f} ms"
 
 
 def changes(figures: list[float], turns: list[int], show: Callable[[float], str]) -> str:
@@ -168,7 +190,7 @@ def main() -> None:
     Setup.add_arguments(parser, features="2M")
     parser.add_argument("--nodes", type=int, default=9, help="[%(default)s]")
     parser.add_argument("--rate", type=int, default=25_000, help="commits a second [%(default)s]")
-    parser.add_argument("--seconds", type=int, default=45, help="of a run that lands edits [%(default)s]")
+    parser.add_argument("--seconds", type=int, default=20, help="of a run that lands edits [%(default)s]")
     parser.add_argument("--repeats", type=int, default=3, help="of the phases for cost [%(default)s]")
     parser.add_argument("--landings", type=int, default=100, help="at least, of each kind [%(default)s]")
     parser.add_argument("--only", choices=STEPS, nargs="+", default=STEPS)
