@@ -123,7 +123,7 @@ Status issue_certificate(const fs::path& folder, const std::string& node,
 }
 
 Result<std::array<uint64_t, 2>> read_root_digest(const fs::path& node_folder) {
-  const auto digest = decode<std::array<uint64_t, 2>>(TRY(read_whole_file(node_folder / "root.digest")));
+  auto digest = decode<std::array<uint64_t, 2>>(TRY(read_whole_file(node_folder / "root.digest")));
   if (!digest) return fail(Errc::invalid, "{}/root.digest is damaged", node_folder.native());
   return digest;
 }

@@ -81,7 +81,8 @@ TEST(Filter, RefusalsNameTheCause) {
       {"S_INTERSECTS(geometry, BBOX(1,2,3))", "4 or 6"},
       {"name = '\xff'", "UTF-8"},
       {std::string(10'000, '('), "nested"},
-      {fmt::format("{}TRUE", fmt::join(std::vector<std::string>(64, "name LIKE 'a' OR "), "")), "more than 64"},
+      {fmt::format("{}TRUE", fmt::join(std::vector<std::string>(64, "name LIKE 'a' OR "), "")),
+       "more than 64"},
   };
   for (const auto& [filter, cause] : cases) {
     const Result<Predicate> predicate = Predicate::compile({.filter = filter});
