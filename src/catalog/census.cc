@@ -7,14 +7,17 @@ namespace {
 
 constexpr Duration kSettlingTime = 2s;
 constexpr size_t kRelayFanOut = 16;
-constexpr int kMissedHeartbeats = 3;
+constexpr int kMissedHeartbeats = 2;
 
 }  // namespace
 
 bool Census::hear(HostId host, const Heartbeat& heartbeat, Instant now) {
   HostRecord& record = hosts_[host];
   const bool changed = !record.up || record.trouble != heartbeat.trouble;
-  record = {.up = true, .trouble = heartbeat.trouble, .free_bytes = heartbeat.free_bytes};
+  record = {.up = true,
+            .trouble = heartbeat.trouble,
+            .resting = heartbeat.shards.empty(),
+            .free_bytes = heartbeat.free_bytes};
   for (const LedShard& led : heartbeat.shards) {
     const auto [entry, is_new] = shards_.try_emplace(led.report.info.id);
     ShardRecord& shard = entry->second;
@@ -39,11 +42,12 @@ bool Census::pass_time(const CatalogState& state, Duration elapsed, HostId leade
   std::erase_if(hosts_, [&](const auto& host) {
     return !host.second.up && !state.nodes.contains(node_of(host.first));
   });
-  const Duration patience = kMissedHeartbeats * heartbeat_period() + 500ms;
   const Duration grace = state.view.settings.repair_after;
   bool changed = false;
   relays_.clear();
   for (auto& [host, record] : hosts_) {
+    const Duration due = record.resting ? longest_rest() : heartbeat_period();
+    const Duration patience = due + kMissedHeartbeats * heartbeat_period() + 500ms;
     const Duration before = std::exchange(record.silence, record.silence + elapsed);
     const bool was_up = std::exchange(record.up, record.up && record.silence <= patience);
     changed |= was_up != record.up || (before < grace && record.silence >= grace);
@@ -54,6 +58,15 @@ bool Census::pass_time(const CatalogState& state, Duration elapsed, HostId leade
 
 void Census::lose(HostId host) {
   if (const auto found = hosts_.find(host); found != hosts_.end()) found->second.up = false;
+}
+
+std::vector<HostId> Census::to_rouse() {
+  std::vector<HostId> hosts;
+  if (longest_rest() <= heartbeat_period()) return hosts;
+  for (auto& [host, record] : hosts_) {
+    if (record.resting && !std::exchange(record.roused, true)) hosts.push_back(host);
+  }
+  return hosts;
 }
 
 const Census::ShardRecord* Census::shard(GroupId id) const {
@@ -72,6 +85,10 @@ void Census::prune(const ShardMap& map) {
 
 Duration Census::heartbeat_period() const {
   return std::clamp<Duration>(static_cast<int64_t>(hosts_.size()) * 10ms, kShortestHeartbeatPeriod, 4s);
+}
+
+Duration Census::longest_rest() const {
+  return std::clamp<Duration>(static_cast<int64_t>(hosts_.size()) * 40ms, kShortestHeartbeatPeriod, 10s);
 }
 
 bool Census::all_up() const {

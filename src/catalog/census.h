@@ -15,6 +15,8 @@ class Census {
     std::string trouble;
     // Counted only while the leader itself runs, so that its own pause does not make everyone look dead.
     Duration silence{};
+    bool resting = true;  // Its last heartbeat, if any, reported no shards.
+    bool roused = false;
     uint64_t free_bytes = 0;
   };
   struct ShardRecord {
@@ -32,13 +34,16 @@ class Census {
   bool hear(HostId host, const Heartbeat& heartbeat, Instant now);
   bool pass_time(const CatalogState& state, Duration elapsed, HostId leader);
   void lose(HostId host);
+  // The hosts that may be resting, and have not been named here since their last heartbeat.
+  std::vector<HostId> to_rouse();
 
   [[nodiscard]] const std::map<HostId, HostRecord>& hosts() const { return hosts_; }
   [[nodiscard]] const ShardRecord* shard(GroupId id) const;  // Null if it has not been reported.
   // Drops the records of shards that were merged away.
   void prune(const ShardMap& map);
-  // Of an idle host. It grows with the cluster, so that 400 hosts cost the leader no more than 50 do.
+  // Both grow with the cluster, up to a limit, so that more hosts cost the leader no more.
   [[nodiscard]] Duration heartbeat_period() const;
+  [[nodiscard]] Duration longest_rest() const;
   [[nodiscard]] bool all_up() const;
   // Whom `host` should fetch large updates from; kNoHost for the leader.
   [[nodiscard]] HostId relay_for(HostId host) const;

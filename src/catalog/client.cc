@@ -37,6 +37,7 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
   if (config.founding) accept({.image = image_of(*config.founding)});
   // After the cache, which may have older addresses.
   for (const NodeAddress& seed : config.seeds) env_.network().set_address(seed.id, seed.peer);
+  rpc_.on<Rouse>([this](HostId /*from*/, Rouse /*rouse*/) { rest_until_ = {}; });
   rpc_.serve<Relay>([this](HostId /*from*/, Relay request) { return relay(request.edition); });
 }
 
@@ -78,7 +79,7 @@ void CatalogClient::report_soon() {
 
 Task<> CatalogClient::keep_beating() {
   for (;;) {
-    hurry_ = false;
+    if (std::exchange(hurry_, false)) rest_until_ = {};
     co_await beat();
     const Duration period = active_ ? std::max(period_ / 2, kShortestHeartbeatPeriod) : period_;
     // Hosts that started together drift apart.
@@ -115,9 +116,13 @@ Task<> CatalogClient::beat() {
                       .free_bytes = env_.disk().free_bytes()};
   Digests digests = add_reports(heartbeat);
   active_ = !heartbeat.shards.empty();
+  const bool quiet = !active_ && heartbeat.trouble.empty();
+  if (quiet && env_.now() + period_ < rest_until_) co_return;
+  rest_until_ = quiet ? env_.now() + rest_ : Instant{};
   const Result<Heartbeat::Reply> reply =
       co_await link_.call(std::move(heartbeat), env_.now() + kHeartbeatTime);
   if (!reply) {
+    rest_until_ = {};
     reported_.clear();  // Some of it may have arrived.
     if (std::exchange(trouble_, reply.error().detail) != trouble_)
       spdlog::warn("node {}: {}", node_.id, trouble_);
@@ -125,6 +130,7 @@ Task<> CatalogClient::beat() {
   }
   trouble_.clear();
   period_ = reply->period;
+  rest_ = reply->rest;
   calm_hosts_ = reply->calm_hosts;
   reported_ = std::move(digests);
   if (std::exchange(leader_term_, reply->term) != reply->term) {
@@ -134,6 +140,7 @@ Task<> CatalogClient::beat() {
   if (const auto* update = std::get_if<CatalogUpdate>(&reply->update)) {
     accept(*update);
   } else {
+    rest_until_ = {};  // The relay may itself be behind.
     co_await fetch_from(std::get<HostAddress>(reply->update));
   }
 }

@@ -74,7 +74,8 @@ class CatalogClient final : public Catalog {
   std::function<std::vector<ShardReport>()> reports_;
   uint64_t leader_term_ = 0;
   Digests reported_;  // To the leader of that term.
-  Duration period_ = kShortestHeartbeatPeriod;
+  Duration period_ = kShortestHeartbeatPeriod, rest_{};
+  Instant rest_until_;   // Until then, a heartbeat that would say nothing is not sent.
   bool active_ = false;  // The last heartbeat had reports.
   bool calm_hosts_ = true;
   bool hurry_ = false, retiring_ = false, relay_failed_ = false;

@@ -5,7 +5,7 @@
 namespace varde::catalog {
 namespace {
 
-constexpr Duration kIdlePlanningPeriod = 5s;
+constexpr Duration kIdlePlanningPeriod = 5s, kLongestPlanningPeriod = 1min;
 constexpr Duration kResendPeriod = 1s;
 constexpr Duration kHandoverTime = 5s, kLeastCopyTime = 30s;
 constexpr uint64_t kSlowestCopyBytesPerSecond = 1 << 20;
@@ -14,10 +14,14 @@ constexpr uint64_t kSlowestCopyBytesPerSecond = 1 << 20;
 
 void Dispatcher::run(bool changed) {
   const Instant now = rpc_.env().now();
-  if (!changed && now - planned_at_ < (under_way_.empty() ? kIdlePlanningPeriod : kResendPeriod)) return;
+  if (changed || !under_way_.empty()) changed_at_ = now;
+  // A plan that found nothing to do will do so again, once the last changes have settled.
+  const Duration idle_period =
+      std::clamp(4 * (planned_at_ - changed_at_), kIdlePlanningPeriod, kLongestPlanningPeriod);
+  if (!changed && now - planned_at_ < (under_way_.empty() ? idle_period : kResendPeriod)) return;
   // A new leader waits for a round of heartbeats, or it would load the first hosts that it hears.
-  if (now - started_at_ < 2 * (census_.all_up() ? kShortestHeartbeatPeriod : census_.heartbeat_period()))
-    return;
+  const Duration round = census_.longest_rest() + census_.heartbeat_period();
+  if (now - started_at_ < (census_.all_up() ? 2 * kShortestHeartbeatPeriod : round)) return;
   planned_at_ = now;
 
   placement::Cluster cluster{survey_hosts(), survey_groups(), replica_count(state_)};

@@ -37,7 +37,7 @@ class Dispatcher {
   const Group& catalog_;
   const CatalogState& state_;
   const Census& census_;
-  Instant started_at_, planned_at_;
+  Instant started_at_, planned_at_, changed_at_;
   bool calm_hosts_ = true;
   std::map<GroupId, UnderWay> under_way_;
 };

@@ -38,10 +38,16 @@ struct Heartbeat {
   struct Reply {
     uint64_t term = 0;
     Duration period{};
+    Duration rest{};  // After a heartbeat without shards, how long it may stay silent if nothing happens.
     bool calm_hosts = true;
     // A large update is fetched from another host, so that it spreads down a tree.
     std::variant<CatalogUpdate, HostAddress> update;
   };
+};
+
+// From the catalogue's leader to a resting host, when there is news: its next heartbeat is not to be skipped.
+struct Rouse {
+  static constexpr Verb kVerb = 45;
 };
 
 // To any host, for what its cache has beyond `edition`.

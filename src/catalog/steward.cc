@@ -57,6 +57,7 @@ Result<Heartbeat::Reply> Steward::hear(HostId from, Heartbeat heartbeat) {
 
   Heartbeat::Reply reply{.term = group_.term(),
                          .period = census_.heartbeat_period(),
+                         .rest = census_.longest_rest(),
                          .calm_hosts = dispatcher_.has_calm_hosts()};
   const HostId relay = from == rpc_.self() || heartbeat.relay_failed ? kNoHost : census_.relay_for(from);
   const auto relay_node = state_.nodes.find(node_of(relay));
@@ -69,6 +70,11 @@ Result<Heartbeat::Reply> Steward::hear(HostId from, Heartbeat heartbeat) {
 }
 
 void Steward::applied(const Command& command) {
+  if (!std::holds_alternative<command::Tick>(command)) {
+    for (const HostId host : census_.to_rouse()) {
+      if (host != rpc_.self()) rpc_.send(host, Rouse{});
+    }
+  }
   if (std::holds_alternative<command::Observe>(command) ||
       std::holds_alternative<command::DrainNode>(command) ||
       std::holds_alternative<command::ChangeSettings>(command)) {
