@@ -156,24 +156,35 @@ void Hub::receive(HostId from, const RaftMessage& message) {
   replica->receive(from, message.message);
 }
 
+std::span<const GroupId> Hub::groups_with(HostId peer) const {
+  const auto found = in_digests_.find(peer);
+  return found == in_digests_.end() ? std::span<const GroupId>() : found->second;
+}
+
 void Hub::tell_following(HostId peer) {
   Following following;
-  for (const auto& [id, replica] : replicas_) {
-    if (replica->core().leader() == peer) following.groups[id] = replica->core().term();
+  for (const GroupId id : groups_with(peer)) {
+    const Replica* replica = find(id);
+    if (replica && replica->core().leader() == peer) following.groups[id] = replica->core().term();
   }
   rpc.send(peer, following);
 }
 
 void Hub::receive(HostId from, const Following& following) {
-  std::map<GroupId, raft::Term> mistaken = following.groups;
-  for (const auto& [id, replica] : replicas_) {
-    const raft::Core& core = replica->core();
-    if (!core.leading() || !core.log().members().has(from)) continue;
-    if (const auto claim = mistaken.extract(id); !claim || claim.mapped() != core.term()) {
+  const auto led_for_it = [&](GroupId id) {
+    Replica* replica = find(id);
+    return replica && replica->core().leading() && replica->core().log().members().has(from) ? replica
+                                                                                             : nullptr;
+  };
+  for (const GroupId id : groups_with(from)) {
+    Replica* replica = led_for_it(id);
+    const auto claim = following.groups.find(id);
+    if (replica && (claim == following.groups.end() || claim->second != replica->core().term()))
       replica->peer_changed(from);
-    }
   }
-  for (const auto& [group, term] : mistaken) rpc.send(from, RaftMessage{group, 0, {term, raft::Resigned{}}});
+  for (const auto& [id, term] : following.groups) {
+    if (!led_for_it(id)) rpc.send(from, RaftMessage{id, 0, {term, raft::Resigned{}}});
+  }
 }
 
 void Hub::receive(HostId from, const Inquiry& inquiry) {
@@ -340,11 +351,18 @@ void Hub::tick() {
 void Hub::survey() {
   std::map<HostId, Peers::Shared> shared;
   unsettled_.clear();
+  in_digests_.clear();
   for (const auto& [id, replica] : replicas_) {
     const raft::Core& core = replica->core();
     const uint64_t mark = digest(id, core.term());
-    for (const HostId host : core.log().members().others(self)) shared[host].led ^= core.leading() ? mark : 0;
-    if (core.leader() != kNoHost && !core.leading()) shared[core.leader()].followed ^= mark;
+    for (const HostId host : core.log().members().others(self)) {
+      shared[host].led ^= core.leading() ? mark : 0;
+      if (core.leading()) in_digests_[host].push_back(id);
+    }
+    if (core.leader() != kNoHost && !core.leading()) {
+      shared[core.leader()].followed ^= mark;
+      in_digests_[core.leader()].push_back(id);
+    }
     if (core.leader() == kNoHost || core.wants_snapshot()) unsettled_.push_back(id);
   }
   peers.watch(shared);

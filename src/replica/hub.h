@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "replica/budget.h"
 #include "replica/pacer.h"
 #include "replica/peers.h"
@@ -66,6 +68,7 @@ class Hub {
   void receive(HostId from, const RaftMessage& message);
   void receive(HostId from, const Following& following);
   void receive(HostId from, const Inquiry& inquiry);
+  [[nodiscard]] std::span<const GroupId> groups_with(HostId peer) const;
   void tell_following(HostId peer);
   void vouched();
   void log_written();
@@ -92,7 +95,8 @@ class Hub {
   std::deque<GroupId> to_advance_;
   std::vector<GroupId> backlog_, to_flush_, ticking_, deferring_;
   std::deque<Hedge> hedges_;
-  std::vector<GroupId> unsettled_;  // Without a leader or a state, as of the last survey.
+  std::vector<GroupId> unsettled_;                     // Without a leader or a state, as of the last survey.
+  std::map<HostId, std::vector<GroupId>> in_digests_;  // Those that this host or that peer leads, likewise.
   bool advance_scheduled_ = false, flush_scheduled_ = false, group_tick_scheduled_ = false,
        survey_due_ = true;
   uint64_t ticks_ = 0;
