@@ -13,7 +13,7 @@ from typing import Any
 
 from servers import Report, Setup, Varde, outside_gates, p99, print_seconds, varde
 
-WARM_UP = 15
+WARM_UP = 10
 KINDS = ["search", "fix"]
 
 
@@ -32,15 +32,14 @@ def print_phase(report: Report, name: str, start: float, end: float) -> None:
 
 
 def resize(given: argparse.Namespace) -> None:
-    """Doubles the number of one-core nodes and halves it again, under the mix."""
+    """Doubles the number of one-core nodes and halves it. Rate 0 is half the highest inside the gates."""
     with varde(Setup.of(given), nodes=given.nodes) as cluster, ThreadPoolExecutor() as pool:
         cluster.call("PATCH", "/cluster/settings", {"shardFeatures": given.shard_features})
         cluster.load()
         cluster.give_each_node_a_core()
         cluster.wait_for(is_even)
-        load = pool.submit(
-            cluster.bench, "--rate", given.rate, "--seconds", given.seconds, "--warm-up", WARM_UP
-        )
+        rate = given.rate or cluster.highest_rate(4000 * given.nodes) // 2
+        load = pool.submit(cluster.bench, "--rate", rate, "--seconds", given.seconds, "--warm-up", WARM_UP)
         time.sleep(WARM_UP + 1)
         marks = [time.time()]
         added = range(given.nodes + 1, 2 * given.nodes + 1)
@@ -116,6 +115,7 @@ def idle(given: argparse.Namespace) -> None:
         print(f"{given.nodes} nodes started in {time.monotonic() - started:.1f} s")
         # Empty shards merge after a fifth of this window.
         cluster.call("PATCH", "/cluster/settings", {"recentSeconds": 86_400})
+        time.sleep(5)  # Until every node knows.
         started = time.monotonic()
         keys = [f"{index * 2**62 // given.shards:016x}" for index in range(1, given.shards)]
         batches = -(-len(keys) // 1000)
@@ -158,7 +158,7 @@ def main() -> None:
             )
         command.set_defaults(experiment=experiment)
 
-    add(resize, nodes=6, rate=10_000, seconds=100, shard_features=50_000)
+    add(resize, nodes=6, rate=0, seconds=100, shard_features=50_000)
     add(hot_spot, nodes=12, rate=20_000, seconds=90)
     add(idle, nodes=200, shards=25_000, seconds=20)
     given = parser.parse_args()
