@@ -1,4 +1,4 @@
-varde_library(runtime varde_env ssl crypto lz4)
+varde_library(runtime varde_env ssl crypto)
 # Beast 1.81 asserts, wrongly, that the last chunk of a body arrives in one piece.
 target_compile_definitions(varde_runtime PRIVATE BOOST_DISABLE_ASSERTS)
 

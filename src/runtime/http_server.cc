@@ -1,10 +1,6 @@
 #include "runtime/http_server.h"
 
-#include <lz4.h>
 #include <spdlog/spdlog.h>
-
-#include "base/spare_buffers.h"
-#include "base/trial.h"
 
 namespace varde {
 namespace {
@@ -128,10 +124,6 @@ Task<HttpResponse> HttpServer::answer(HttpRequest request) {
 }
 
 Task<bool> HttpServer::reply(Stream& stream, HttpResponse response, bool with_body, bool keep_alive) {
-  if (trial::mode == trial::kCompress && response.tail.size() > 1000) {  // Only its cost: the plain bytes are sent.
-    static thread_local Bytes packed(1 << 20, 0);
-    LZ4_compress_default(response.tail.data(), packed.data(), response.tail.size(), packed.size());
-  }
   const Bytes head = format_head(response, keep_alive);
   std::array<BytesView, 3> pieces{head, response.body, response.tail};
   const size_t size = response.body.size() + response.tail.size();
@@ -140,10 +132,8 @@ Task<bool> HttpServer::reply(Stream& stream, HttpResponse response, bool with_bo
   metrics_.reply_bytes.add(static_cast<int64_t>(size));
   // Replies that leave together wake their readers less often, and the kernel stays in the processor's
   // caches.
-  ++trial::replies;
-  if (trial::mode != trial::kSendAtOnce) co_await stream.flush_time();
+  co_await stream.flush_time();
   const Io sent = co_await stream.write(std::span(pieces).first(with_body ? 3 : 1), limits_.patience);
-  if (trial::mode == trial::kSpareBuffers) SpareBuffers::give(std::move(response.tail));
   co_return sent == Io::ok&& keep_alive;
 }
 

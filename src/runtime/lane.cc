@@ -5,9 +5,6 @@
 
 #include "base/codec.h"
 
-#include "base/spare_buffers.h"
-#include "base/trial.h"
-
 namespace varde {
 
 Lane::Lane(std::unique_ptr<Disk> disk, Workers& background, const PeerContext& context, uint8_t lane)
@@ -17,16 +14,6 @@ Lane::Lane(std::unique_ptr<Disk> disk, Workers& background, const PeerContext& c
       background_(background) {
   loop_.observe_turns([this, lane](Duration took) {
     metrics_.turns.record(took);
-    if (const int next = now().time_since_epoch() / 20ms % trial::kModes; next != trial::mode) {
-      static thread_local double last = 0;
-      timespec time{};
-      clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-      const double cpu = time.tv_sec * 1e6 + time.tv_nsec / 1e3;
-      if (trial::replies > 0) fprintf(stderr, "TRIAL %d %ld %.0f\n", trial::mode, trial::replies, cpu - last);
-      last = cpu;
-      trial::replies = 0;
-      trial::mode = next;
-    }
     if (took > 1s) spdlog::warn("lane {} was busy or paused for {} ms", lane, took / 1ms);
   });
 }

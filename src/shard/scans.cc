@@ -3,9 +3,6 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "base/spare_buffers.h"
-#include "base/trial.h"
-
 namespace varde {
 namespace {
 
@@ -55,7 +52,7 @@ class Lowest {
 
   // Sorted only if they may not all fit in a page with this much room.
   std::vector<Hit> for_page(size_t max_bytes) && {
-    return trial::mode != trial::kSortAlways && hits_.size() < keep_ && offered_bytes_ < max_bytes ? std::move(hits_) : std::move(*this).sorted();
+    return hits_.size() < keep_ && offered_bytes_ < max_bytes ? std::move(hits_) : std::move(*this).sorted();
   }
 
   std::vector<Hit> sorted() && {
@@ -202,14 +199,13 @@ std::optional<Key> search_slice(const ShardState& state, const SearchRequest& re
   }
   reply.count += count;
   reply.more = count < hits.size();
-  if (trial::mode == trial::kSpareBuffers && reply.rows.empty()) reply.rows = SpareBuffers::take();
   const size_t earlier = reply.rows.size();
   reply.rows.resize(bytes);
   char* out = &reply.rows[earlier];
   for (const Hit& hit : std::span(hits).first(count)) {
     const Version& row = hit.version;
     out = write_row(out, row.feature, row.begin);
-    reply.digest += read.fingerprint(row.feature, trial::mode == trial::kRehash ? 0 : row.hash);
+    reply.digest += read.fingerprint(row.feature, row.hash);
     reply.stubs |= row.feature.is_stub();
   }
   return reply.more || reached == reply.end ? std::nullopt : std::optional(reached);

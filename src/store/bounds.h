@@ -7,9 +7,6 @@
 #include "base/prefetch.h"
 #include "store/store.h"
 
-#include "base/spare_buffers.h"
-#include "base/trial.h"
-
 namespace varde::storage {
 
 // The default holds nothing.
@@ -52,18 +49,14 @@ class Search {
   // visitor has stopped the search.
   bool offer(const Version& version) {
     const BytesView bytes = version.feature.bytes();
-    if (trial::mode == trial::kNonTemporal) {
-      for (size_t at = 0; at < std::min(bytes.size(), kFeatureHeadBytes) + 63; at += 64) __builtin_prefetch(bytes.data() + at, 0, 0);
-    } else if (trial::mode != trial::kNoPrefetch) {
-      prefetch(bytes.data(), std::min(bytes.size(), kFeatureHeadBytes));
-    }
-    const bool going = offered_ < lag_ || visit_(waiting_[offered_ & (lag_ - 1)].version);
-    waiting_[offered_++ & (lag_ - 1)].version = version;
+    prefetch(bytes.data(), std::min(bytes.size(), kFeatureHeadBytes));
+    const bool going = offered_ < kLag || visit_(waiting_[offered_ % kLag].version);
+    waiting_[offered_++ % kLag].version = version;
     return going;
   }
   void finish() {
-    for (size_t next = offered_ - std::min(offered_, lag_); next < offered_; ++next) {
-      if (!visit_(waiting_[next & (lag_ - 1)].version)) return;
+    for (size_t next = offered_ - std::min(offered_, kLag); next < offered_; ++next) {
+      if (!visit_(waiting_[next % kLag].version)) return;
     }
   }
 
@@ -111,16 +104,15 @@ class Search {
   }
 
  private:
-  static constexpr size_t kFeatureHeadBytes = 512;
+  static constexpr size_t kLag = 16, kFeatureHeadBytes = 512;
   union Place {
     Place() {}
     Version version;
   };
 
   FunctionRef<bool(const Version&)> visit_;
-  std::array<Place, 64> waiting_;
+  std::array<Place, kLag> waiting_;
   size_t offered_ = 0;
-  size_t lag_ = trial::mode == trial::kLongLag ? 64 : trial::mode == trial::kShortLag ? 8 : 16;
 };
 
 }  // namespace varde::storage

@@ -203,29 +203,6 @@ bool Segment::scan(const Node& node, Search& search, const Bitmap& dead) const {
   Block& branch = *loaded;
   bool leaves_loaded = false;
   const auto entries = entries_of<Child>(branch);
-  if (trial::mode == trial::kLookAhead && node.height == 2) {
-    boost::container::static_vector<Block*, kBranchFanout> twigs;
-    for (size_t index = 0; index < entries.size(); ++index) {
-      if (!entries[index].bounds.box.touches(search.area) || branch.children()[index] == nullptr) continue;
-      twigs.push_back(branch.children()[index]);
-      prefetch(twigs.back(), 2336);
-    }
-    for (Block* twig : twigs) {
-      uint32_t touching = 0;
-      const auto leaves = entries_of<Child>(*twig);
-      for (size_t index = 0; index < leaves.size(); ++index) touching |= uint32_t{leaves[index].bounds.box.touches(search.area)} << index;
-      for (; touching != 0; touching &= touching - 1) prefetch(twig->children()[std::countr_zero(touching)], 640);
-    }
-  }
-  if (trial::mode == trial::kTouchFirst) {
-    uint32_t touching = 0;
-    for (size_t index = 0; index < entries.size(); ++index) touching |= uint32_t{entries[index].bounds.box.touches(search.area)} << index;
-    for (; touching != 0; touching &= touching - 1) {
-      const char* child = reinterpret_cast<const char*>(branch.children()[std::countr_zero(touching)]);
-      __builtin_prefetch(child);
-      if (node.height == 1) __builtin_prefetch(child + 4000);
-    }
-  }
   return search.descend(
       entries.size(), [&](size_t index) -> const Bounds& { return entries[index].bounds; },
       [&](size_t index) {
