@@ -112,7 +112,7 @@ std::optional<Leader::Obstacle> Leader::find_obstacle(const Pending& mine) {
     const Timestamp first_tried = mine.part->first_tried;
     const Timestamp until =
         hold.taken > first_tried + kClockSlack ? std::min(hold.until, first_tried + kStarvation) : hold.until;
-    if (space == own || until <= now || seniority < hold.taken) continue;
+    if (!enforced("holds") || space == own || until <= now || seniority < hold.taken) continue;
     const Effect effect = mine.effect_on(space);
     if (effect == Effect::doubtful_merge || effect == (merges ? Effect::merge : Effect::clash)) {
       const Duration left(raw(until) - raw(now));

@@ -3,6 +3,8 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/rules.h"
+
 namespace varde {
 namespace {
 
@@ -96,7 +98,7 @@ class Stack {
         bottom_at_(request.overlay ? request.overlay->base : at) {
     if (request.kind != Layer::Kind::features) return;
     for (const auto& [landed, space] : state.unfolded()) {
-      if (landed <= bottom_at_) push({space, kLatest, landed});
+      if (landed <= bottom_at_ && enforced("read-through")) push({space, kLatest, landed});
     }
     if (request.overlay) push({request.overlay->space, at});
   }
