@@ -31,12 +31,17 @@ std::vector<Write> writes_for(const FixPlan& plan, std::vector<Row> rows, const 
   return writes;
 }
 
+ClientOptions with_few_connections(ClientOptions cluster) {
+  cluster.http.min_connections = 0;
+  return cluster;
+}
+
 class VardeTarget final : public Target {
  public:
   VardeTarget(boost::asio::io_context& io, Record& record, const Map& map, const ClientOptions& cluster,
               bool geojson)
       : tablet_(io, map, cluster, geojson),
-        cartographer_(io, map, cluster, geojson),
+        cartographer_(io, map, with_few_connections(cluster), geojson),
         record_(record),
         with_token_(cluster.session) {}
   ~VardeTarget() override {
