@@ -19,7 +19,7 @@ SATURATE = ("--clients", 96)
 LONG_EDITS = ("--edits", 880)
 
 # The open-loop trials offer each database these shares of its own closed-loop peak.
-LADDER = (0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9)
+LADDER = (0.3, 0.4, 0.5, 0.6, 0.7, 0.8)
 PARTS = ("costs", "gates", "heavy")
 
 
@@ -125,7 +125,7 @@ class Comparison:
         """Runs every rung, so that one stall of the machine cannot send a search for the limit astray."""
         peaks = {database: self.run(database, *SATURATE)(1)["rate"] for database in (ours, theirs)}
         curves: dict[str, list[Report]] = {database.name: [] for database in peaks}
-        timing = ("--seconds", self.given.trial_seconds, "--warm-up", self.given.trial_seconds // 4)
+        timing = ("--seconds", self.given.trial_seconds, "--warm-up", 8)
         for rung, share in enumerate(LADDER):
             for database, peak in peaks.items():
                 print(f"\n== {database.name}: {share:.0%} of its peak", flush=True)
