@@ -20,7 +20,7 @@ from pathlib import Path
 from servers import Report, Setup, Varde, varde
 
 STEPS = ("cost", "quiet", "contested", "size")
-WARM_UP = 15
+WARM_UP = 10
 CITY = ("--hot-city", "--audit", 1000, "--samples", 50, "--most-connections", 512)
 WRITES = ("--searches", 0, "--fixes", 1, "--inserts", 4)
 MEASURED_SECONDS = 5
@@ -59,6 +59,11 @@ def open_workspaces(cluster: Varde, phase: Phase, start: int) -> subprocess.Pope
     return subprocess.Popen(command, stdout=subprocess.DEVNULL)
 
 
+def spread(cluster: Varde, *load: object) -> None:
+    """Lets the town's shards split and move before anything is measured."""
+    cluster.bench(*load, "--edits", 0, "--warm-up", 0, "--seconds", 6)
+
+
 def peak_memory_mb(cluster: Varde) -> int:
     statuses = (Path(f"/proc/{node['pid']}/status").read_text() for node in cluster.listing())
     return max(int(status.partition("VmHWM:")[2].split()[0]) for status in statuses) // 1024
@@ -86,6 +91,7 @@ class Runs:
         with self.cluster() as cluster, ThreadPoolExecutor(1) as pool:
             # So that closed workspaces leave nothing behind, and only open ones keep old versions.
             cluster.call("PATCH", "/cluster/settings", {"recentSeconds": 10})
+            spread(cluster, *CITY, *WRITES, "--rate", self.given.rate // 2)
             began = math.ceil(time.time()) + 1
             load = (
                 *CITY,
@@ -136,11 +142,12 @@ class Runs:
 
     def landing(self, name: str, contested: int) -> None:
         edits = ("--edits", 1, "--city-wide", "--edit-size", 100, "--edit-seconds", 0)
-        load = (*CITY, *WRITES, "--rate", self.given.rate, "--warm-up", 3, "--seconds", self.given.seconds)
+        load = (*CITY, *WRITES, "--rate", self.given.rate, "--warm-up", 0, "--seconds", self.given.seconds)
         total: Counter[str] = Counter()
         reports: list[Report] = []
         while (judged := total["withoutClash"] + total["withClash"]) < self.given.landings:
             with self.cluster() as cluster:
+                spread(cluster, *CITY, *WRITES, "--rate", self.given.rate // 2)
                 reports += cluster.bench(*load, *edits, "--contested", contested)
             total.update(reports[-1]["edits"])
             if total["withoutClash"] + total["withClash"] == judged:
@@ -159,7 +166,7 @@ class Runs:
             edits = ("--edits", 1, "--city-wide", "--edit-size", size, "--edit-seconds", 0, "--contested", 0)
             with self.cluster(features) as cluster:
                 load = (*CITY, "--rate", self.given.rate // 4)
-                cluster.bench(*load, "--edits", 0, "--warm-up", 0, "--seconds", 8)  # The town's shards split.
+                spread(cluster, *load)
                 report = cluster.bench(*load, *edits, "--warm-up", 0, "--seconds", seconds)[0]
                 memory = peak_memory_mb(cluster)
             landed, timeline = report["edits"], report["timeline"]
