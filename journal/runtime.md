@@ -33,7 +33,7 @@ Asio adds an `epoll_ctl` to every wait, and an empty `epoll_wait` to every turn.
 show clearly. With one connection they do not; with 64, epoll may save up to 4 microseconds. In a profile of the whole
 mix, `epoll_ctl` is 0.9% of the CPU with 64 clients and 2.0% with 6,000, while `sendmsg` is 16-19%. That did not pay for a reactor
 of our own, which also needs Linux 5.11 for timers finer than a millisecond. Only `loop.cc` knows about Asio, so it is a
-cheap change once the rest is fast enough for 2% to matter.
+cheap change once the rest is fast enough for 2% to matter. It [later was](read-path.md), with a timerfd for the timers.
 
 A connection is one coroutine, and reads into a buffer that belongs to the thread. With 15,000 idle connections (the
 VM allows 20,000 files) each took 1.2 KB and no CPU; with TLS, 20 KB. A deadline is not a timer for each request: a

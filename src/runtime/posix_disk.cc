@@ -36,7 +36,8 @@ class PosixFile final : public File {
   bool read_if_cached(uint64_t offset, char* into, size_t size) const override {
     const iovec buffer{into, size};
     const ssize_t got = preadv2(fd_.get(), &buffer, 1, off_t(offset), RWF_NOWAIT);
-    if (got < 0 && errno == EOPNOTSUPP) return static_cast<bool>(read(offset, into, size));
+    // Not every file system can tell.
+    if (got < 0 && errno != EAGAIN) return static_cast<bool>(read(offset, into, size));
     if (std::cmp_equal(got, size)) return true;
     posix_fadvise(fd_.get(), off_t(offset), off_t(size), POSIX_FADV_WILLNEED);
     return false;
