@@ -62,7 +62,11 @@ class Planner {
         repair(shard);
     }
     for (Shard* shard : busiest_first()) {
-      if (is_optional(*shard)) spread_load(*shard);
+      if (is_optional(*shard)) {
+        spread_load(*shard);
+      } else if (is_stranded(*shard)) {
+        rescue(*shard);
+      }
     }
     const double mean_size = ring_.mean_size();
     for (Shard& shard : shards_) {
@@ -169,6 +173,12 @@ class Planner {
   [[nodiscard]] bool is_optional(const Shard& shard) const {
     return is_free(shard) && shard.group.id != kCatalogGroup && shard.team.size() == replicas_ &&
            std::ranges::all_of(shard.team, [](const Seat* seat) { return seat->up && !seat->leaving; });
+  }
+
+  // A saturated leader cannot wait out a silent member's grace period.
+  [[nodiscard]] bool is_stranded(const Shard& shard) const {
+    return is_free(shard) && shard.group.id != kCatalogGroup && shard.leader->measured > kSaturatedHost &&
+           shard.team.size() == replicas_ && std::ranges::count(shard.team, false, &Seat::up) == 1;
   }
 
   // Files that are mostly dead are rewritten within seconds.
@@ -300,6 +310,19 @@ class Planner {
       if (!team.empty() && order(shard, team, team.front())) return;
     }
     if (handover_helps) order(shard, shard.team, follower);
+  }
+
+  // Hands over to a member that is up, or else to a calm host that takes the silent one's place.
+  void rescue(Shard& shard) {
+    Team team = without(shard.team, *std::ranges::find(shard.team, false, &Seat::up));
+    Seat* follower = best_follower(shard, &Seat::load);
+    const auto gains = [&](const Seat* to) {
+      return to && relieves(shard.leader->load, to->load + shard.load);
+    };
+    Seat* recruit = ring_.recruit(team, &Seat::load);
+    const bool copy = gains(recruit) && is_cheap_to_copy(shard) && (!follower || follower->load > kBusyHost);
+    if (copy && order(shard, with(team, recruit), recruit)) return;
+    if (gains(follower)) order(shard, shard.team, follower);
   }
 
   // Whether `load` may pass between two hosts for another reason, without undoing spread_load().

@@ -209,6 +209,18 @@ TEST_F(PlacementTest, ThePiecesOnASaturatedHostScatterInOneRoundOnceTheirFilesAr
   expect_apart(3);
 }
 
+TEST_F(PlacementTest, AHotCityDoesNotWaitForASilentMembersGracePeriod) {
+  add_nodes(18);
+  add_shards(16);
+  host(host_id(3, 0)).up = false;
+  for (Group& piece : cluster_.groups) piece.load = 0.01;
+  EXPECT_EQ(round(), 0);
+  for (Group& piece : cluster_.groups) piece.load = 0.2;
+  settle();
+  EXPECT_LE(loads().second, 0.81);
+  expect_apart(3);
+}
+
 TEST_F(PlacementTest, ABusyClusterIsEvenedOutClosely) {
   add_nodes(3);
   for (const auto& [node, shards] : {std::pair(1, 20), {2, 14}, {3, 14}}) {
