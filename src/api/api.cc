@@ -2,6 +2,7 @@
 
 #include <simdjson.h>
 
+#include "api/access.h"
 #include "api/routes.h"
 #include "catalog/admin.h"
 

@@ -80,7 +80,6 @@ Reply release_hold(Call& call);
 Reply commit_workspace(Call& call);
 
 // accounts.cc
-Task<Status> authorize(Call& call, const Route& route);  // Fills in the session's user.
 Reply list_accounts(Call& call);
 Reply issue_token(Call& call);
 Reply revoke_account(Call& call);

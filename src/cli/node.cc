@@ -1,53 +1,22 @@
-// `varde node`: works out who this node is, then runs it.
+// `varde node`.
 #include "runtime/node.h"
 
-#include <sched.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
 #include "cli/certificates.h"
+#include "cli/commands.h"
+#include "cli/identity.h"
 #include "cli/process.h"
-#include "cli/remote.h"
-#include "cli/settings.h"
-#include "feature/json.h"
-#include "host/host.h"
 #include "runtime/posix_disk.h"
 #include "runtime/socket.h"
 
 namespace varde {
 namespace {
 
-constexpr Duration kJoinPatience = 2min;
 constexpr uint64_t kLeastLaneMemory = 16 << 20;
 
-struct Options {
-  std::filesystem::path data, tls;
-  std::string listen = "127.0.0.1:7400", peer_listen, advertise, zone, log_level = "info";
-  std::vector<std::string> join, trusted_origins;
-  bool found = false, insecure = false;
-  NodeId replace = 0;
-  unsigned threads = 0;
-  uint64_t memory = 0;
-  int64_t connections = HttpLimits{}.connections;
-  SettingsFlags settings;
-
-  // From `varde cluster`, which lists its nodes in advance.
-  NodeId id = 0;
-  std::string cluster, secret;
-  std::vector<std::pair<NodeId, std::string>> seeds;
-  std::vector<NodeId> founders;
-};
-
-uint8_t lanes_wanted(const Options& options) {
-  if (options.threads != 0) return options.threads;
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof cores, &cores);
-  return std::clamp(CPU_COUNT(&cores), 1, 64);
-}
-
-Result<Fd> claim(const Options& options, const std::string& address) {
+Result<Fd> claim(const NodeOptions& options, const std::string& address) {
   if (!TRY(Endpoint::resolve(address)).loopback() && options.tls.empty() && !options.insecure) {
     return fail(Errc::invalid,
                 "{} is not a loopback address: give --tls (see `varde certs`), or --insecure to let anyone "
@@ -57,7 +26,7 @@ Result<Fd> claim(const Options& options, const std::string& address) {
   return bind_socket(address);
 }
 
-Result<std::string> advertised(const Options& options, const std::string& address, const Fd& socket) {
+Result<std::string> advertised(const NodeOptions& options, const std::string& address, const Fd& socket) {
   if (options.advertise.empty() && TRY(Endpoint::resolve(address)).wildcard()) {
     return fail(Errc::invalid, "others cannot reach this node at {}: give --advertise HOST", address);
   }
@@ -65,7 +34,7 @@ Result<std::string> advertised(const Options& options, const std::string& addres
   return HostPort{host, bound_port(socket)}.text();
 }
 
-Status claim_addresses(const Options& options, NodeSetup& setup, HostConfig& config) {
+Status claim_addresses(const NodeOptions& options, NodeSetup& setup, HostConfig& config) {
   HostPort next_port = TRY(HostPort::parse(options.listen));
   if (next_port.port != 0) ++next_port.port;
   const std::string peer_listen = options.peer_listen.empty() ? next_port.text() : options.peer_listen;
@@ -79,92 +48,7 @@ Status claim_addresses(const Options& options, NodeSetup& setup, HostConfig& con
   return Done{};
 }
 
-Result<Identity> admitted(const Options& options, const Remote& remote) {
-  const Json reply = TRY(remote.call("POST", "/cluster/nodes", "{}"));
-  Identity identity{std::string(reply["cluster"]), NodeId(uint64_t(reply["id"])), lanes_wanted(options)};
-  for (const auto seed : reply["seeds"]) {
-    identity.seeds.push_back({NodeId(uint64_t(seed["id"])), std::string(seed["peer"])});
-  }
-  return identity;
-}
-
-// Needs only the other node's cache, so it works when the catalogue has lost its majority.
-Result<Identity> taken_over(const Options& options, const Remote& remote) {
-  const Json cluster = TRY(remote.call("GET", "/cluster"));
-  Identity identity{std::string(cluster["name"])};
-  for (const auto node : cluster["nodes"]) {
-    const auto id = NodeId(uint64_t(node["id"]));
-    if (!std::string_view(node["peer"]).empty()) identity.seeds.push_back({id, std::string(node["peer"])});
-    if (id != options.replace) continue;
-    if (bool(node["up"])) return fail(Errc::exists, "node {} is still running", id);
-    identity.node = id;
-    identity.lanes = uint64_t(node["threads"]);
-  }
-  if (identity.node == 0) return fail(Errc::not_found, "the cluster has no node {}", options.replace);
-  return identity;
-}
-
-Result<Identity> join(const Options& options) {
-  HttpOptions http;
-  if (!options.tls.empty())
-    http = {.token = TRY(TRY(Tls::load(options.tls)).token()), .ca_file = options.tls / "ca.crt"};
-  const Instant deadline = Loop::now() + kJoinPatience;
-  for (size_t attempt = 0;; ++attempt) {
-    const Remote remote{options.join[attempt % options.join.size()], http};
-    Result<Identity> reply = options.replace == 0 ? admitted(options, remote) : taken_over(options, remote);
-    if (reply) return reply;
-    const bool passing =
-        reply.is(Errc::unavailable) || reply.is(Errc::outcome_unknown) || reply.is(Errc::overloaded);
-    if (!passing || Loop::now() > deadline)
-      return fail(reply.error().code, "cannot join: {}", reply.error().detail);
-    spdlog::info("waiting to join: {}", reply.error().detail);
-    std::this_thread::sleep_for(1s);
-  }
-}
-
-// Also decides whether this start founds the cluster: only one that finds the folder empty can.
-Result<Identity> first_identity(const Options& options, HostConfig& config) {
-  if (options.id != 0) {
-    Identity identity{options.cluster, options.id, lanes_wanted(options)};
-    for (const auto& [id, peer] : options.seeds) identity.seeds.push_back({id, peer});
-    if (!options.founders.empty())
-      config.founding = {options.founders, options.settings.over_defaults(), options.secret};
-    return identity;
-  }
-  if (!options.join.empty()) return join(options);
-  if (!options.found) {
-    return fail(Errc::invalid,
-                "{} holds no data: give --join URL to join a cluster, or --found to start a new one",
-                options.data.native());
-  }
-  config.founding = {{1}, options.settings.over_defaults(), new_secret()};
-  return Identity{
-      cluster_name(config.founding->secret), 1, lanes_wanted(options), {{1, config.peer_address}}};
-}
-
-Result<Identity> identify(const Options& options, const DataFolder& folder, HostConfig& config) {
-  Result<Identity> stored = folder.identity();
-  const bool listed = options.id != 0;
-  if (stored.is(Errc::not_found) && !listed && std::filesystem::exists(folder.lane(0))) {
-    return fail(Errc::io, "{} has lost its identity file: empty it and join again", options.data.native());
-  }
-  if (stored.is(Errc::not_found) || (stored.is(Errc::io) && listed)) {
-    stored = TRY(first_identity(options, config));
-    TRY(folder.set_identity(*stored));
-  }
-  Identity identity = TRY(stored);
-  if (listed && (identity.node != options.id || identity.cluster != options.cluster)) {
-    return fail(Errc::invalid, "{} belongs to node {} of cluster {}", options.data.native(), identity.node,
-                identity.cluster);
-  }
-  if (options.threads != 0 && options.threads != identity.lanes) {
-    return fail(Errc::invalid, "{} is laid out for --threads {}; to change that, replace the node",
-                options.data.native(), identity.lanes);
-  }
-  return identity;
-}
-
-HttpLimits lane_limits(const Options& options, const HostConfig& config) {
+HttpLimits lane_limits(const NodeOptions& options, const HostConfig& config) {
   const int64_t room = raise_file_limit() * 3 / 4;  // The rest is for data files and peers.
   if (room < options.connections) spdlog::info("the limit on open files allows {} client connections", room);
   HttpLimits limits;
@@ -193,7 +77,7 @@ Result<Service> open_host(Env& env, HostConfig config) {
                  [host] { return host->retire(); }, [host] { return figures_of(host->stats()); }};
 }
 
-Status run(const Options& options) {
+Status run(const NodeOptions& options) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("varde"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(options.log_level));
@@ -233,7 +117,7 @@ Status run(const Options& options) {
 }  // namespace
 
 void add_node_command(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<NodeOptions>();
   CLI::App& node = *app.add_subcommand("node", "Run one node, until it is signalled");
   node.add_option("--data", options->data, "The data folder")->required();
   node.add_option("--listen", options->listen, "HOST:PORT for clients")->capture_default_str();

@@ -1,0 +1,110 @@
+#include "cli/identity.h"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "cli/process.h"
+#include "cli/remote.h"
+
+namespace varde {
+namespace {
+
+constexpr Duration kJoinPatience = 2min;
+
+uint8_t lanes_wanted(const NodeOptions& options) {
+  if (options.threads != 0) return options.threads;
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return std::clamp(CPU_COUNT(&cores), 1, 64);
+}
+
+Result<Identity> admitted(const NodeOptions& options, const Remote& remote) {
+  const Json reply = TRY(remote.call("POST", "/cluster/nodes", "{}"));
+  Identity identity{std::string(reply["cluster"]), NodeId(uint64_t(reply["id"])), lanes_wanted(options)};
+  for (const auto seed : reply["seeds"]) {
+    identity.seeds.push_back({NodeId(uint64_t(seed["id"])), std::string(seed["peer"])});
+  }
+  return identity;
+}
+
+// Needs only the other node's cache, so it works when the catalogue has lost its majority.
+Result<Identity> taken_over(const NodeOptions& options, const Remote& remote) {
+  const Json cluster = TRY(remote.call("GET", "/cluster"));
+  Identity identity{std::string(cluster["name"])};
+  for (const auto node : cluster["nodes"]) {
+    const auto id = NodeId(uint64_t(node["id"]));
+    if (!std::string_view(node["peer"]).empty()) identity.seeds.push_back({id, std::string(node["peer"])});
+    if (id != options.replace) continue;
+    if (bool(node["up"])) return fail(Errc::exists, "node {} is still running", id);
+    identity.node = id;
+    identity.lanes = uint64_t(node["threads"]);
+  }
+  if (identity.node == 0) return fail(Errc::not_found, "the cluster has no node {}", options.replace);
+  return identity;
+}
+
+Result<Identity> join(const NodeOptions& options) {
+  HttpOptions http;
+  if (!options.tls.empty())
+    http = {.token = TRY(TRY(Tls::load(options.tls)).token()), .ca_file = options.tls / "ca.crt"};
+  const Instant deadline = Loop::now() + kJoinPatience;
+  for (size_t attempt = 0;; ++attempt) {
+    const Remote remote{options.join[attempt % options.join.size()], http};
+    Result<Identity> reply = options.replace == 0 ? admitted(options, remote) : taken_over(options, remote);
+    if (reply) return reply;
+    const bool passing =
+        reply.is(Errc::unavailable) || reply.is(Errc::outcome_unknown) || reply.is(Errc::overloaded);
+    if (!passing || Loop::now() > deadline)
+      return fail(reply.error().code, "cannot join: {}", reply.error().detail);
+    spdlog::info("waiting to join: {}", reply.error().detail);
+    std::this_thread::sleep_for(1s);
+  }
+}
+
+// Also decides whether this start founds the cluster: only one that finds the folder empty can.
+Result<Identity> first_identity(const NodeOptions& options, HostConfig& config) {
+  if (options.id != 0) {
+    Identity identity{options.cluster, options.id, lanes_wanted(options)};
+    for (const auto& [id, peer] : options.seeds) identity.seeds.push_back({id, peer});
+    if (!options.founders.empty())
+      config.founding = {options.founders, options.settings.over_defaults(), options.secret};
+    return identity;
+  }
+  if (!options.join.empty()) return join(options);
+  if (!options.found) {
+    return fail(Errc::invalid,
+                "{} holds no data: give --join URL to join a cluster, or --found to start a new one",
+                options.data.native());
+  }
+  config.founding = {{1}, options.settings.over_defaults(), new_secret()};
+  return Identity{
+      cluster_name(config.founding->secret), 1, lanes_wanted(options), {{1, config.peer_address}}};
+}
+
+}  // namespace
+
+Result<Identity> identify(const NodeOptions& options, const DataFolder& folder, HostConfig& config) {
+  Result<Identity> stored = folder.identity();
+  const bool listed = options.id != 0;
+  if (stored.is(Errc::not_found) && !listed && std::filesystem::exists(folder.lane(0))) {
+    return fail(Errc::io, "{} has lost its identity file: empty it and join again", options.data.native());
+  }
+  if (stored.is(Errc::not_found) || (stored.is(Errc::io) && listed)) {
+    stored = TRY(first_identity(options, config));
+    TRY(folder.set_identity(*stored));
+  }
+  Identity identity = TRY(stored);
+  if (listed && (identity.node != options.id || identity.cluster != options.cluster)) {
+    return fail(Errc::invalid, "{} belongs to node {} of cluster {}", options.data.native(), identity.node,
+                identity.cluster);
+  }
+  if (options.threads != 0 && options.threads != identity.lanes) {
+    return fail(Errc::invalid, "{} is laid out for --threads {}; to change that, replace the node",
+                options.data.native(), identity.lanes);
+  }
+  return identity;
+}
+
+}  // namespace varde
