@@ -86,3 +86,9 @@ to a turn of 48 ms. A scan now indexes in proportion to the rows that it had to 
 Shorter scheduler slices for the loop and the log made no difference to p99, switched every second within one run at
 18,000 a second: a median of 2.1 ms against 1.9. Giving each node its own core made it 1.3. The comparison still lets
 each system's three servers share three cores, since PostGIS's primary needs all of them.
+
+## GeoJSON
+
+Writing digits was a fifth of a GeoJSON search. A table of four digits, and inlining the writer of one number, took a
+feature from 402 to 342 ns in `feature_bench` (four alternating runs each, all within 4%). The shard sorts a GeoJSON
+page while its rows are still views into the cache, which saves a copy of the page.

@@ -99,7 +99,7 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
       calls.push_back(context_.router.call(
           SearchRequest{key, key == from.key ? from.id : FeatureId{}, asked.back().end, kind, read.query(),
                         view.time, view.overlay, std::min(limit - answer.count, kSearchRows), room,
-                        answer.count >= kSearchRows},
+                        answer.count >= kSearchRows, view.ordered},
           deadline_));
       return calls.size() < wave;
     });

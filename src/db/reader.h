@@ -10,6 +10,7 @@ namespace varde {
 struct View {
   ReadTime time;
   std::optional<OverlayView> overlay;
+  bool ordered = false;  // A page's rows come by position.
 };
 
 // What a session's next read must see.

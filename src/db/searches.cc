@@ -58,6 +58,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
       draft = CO_TRY(co_await Draft::read_open(reader, session, search.workspace, present_for(session)));
       if (search.cursor.empty() || cursor.overlay->edition == draft->record.edition) view = draft->view();
     }
+    view.ordered = search.ordered;
     Result<Answer> found = co_await reader.page(read, view, cursor.from, search.limit);
     // This host took the present from a clock that was behind the horizon. The refusal has set it right.
     if (found.is(Errc::history_gone) && view.time.mode != ReadTime::Mode::exact) {
@@ -90,7 +91,6 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   cursor.digest += answer.digest;
   Receipt receipt{std::move(covered), answer.at, view.overlay, cursor.digest};
   if (search.cursor.empty()) receipt.roster = roster_of(read, answer);
-  if (search.ordered && answer.count > 1) answer.rows = read.in_order(answer.rows);
   Page page{std::move(answer.rows), answer.count, view.overlay ? view.overlay->base : answer.at,
             sign(context, receipt)};
   if (answer.next) {

@@ -11,13 +11,17 @@ namespace {
 
 using packed::kPowersOfTen;
 
-// The digits of a number below 10^8, one a byte, the first in the lowest. Lanes are divided all at once.
+constexpr auto kFourDigits = [] {
+  std::array<uint32_t, 10'000> digits{};
+  for (uint32_t n = 0; n < digits.size(); ++n)
+    digits[n] = n / 1000 | n / 100 % 10 << 8 | n / 10 % 10 << 16 | n % 10 << 24;
+  return digits;
+}();
+
+// The digits of a number below 10^8, one a byte, the first in the lowest.
 uint64_t eight_digits(uint64_t number) {
-  const uint64_t fours = number / 10'000 | number % 10'000 << 32;
-  const uint64_t high_twos = (fours * 10'486 >> 20) & 0x0000007f0000007f;
-  const uint64_t twos = high_twos | (fours - high_twos * 100) << 16;
-  const uint64_t tens = (twos * 103 >> 10) & 0x000f000f000f000f;
-  return tens | (twos - tens * 10) << 8;
+  const auto small = static_cast<uint32_t>(number);
+  return kFourDigits[small / 10'000] | uint64_t{kFourDigits[small % 10'000]} << 32;
 }
 
 // Writes eight bytes, and returns the end of those before any trailing zeros. Requires a digit above zero.
@@ -32,22 +36,28 @@ class AxisWriter {
  public:
   static constexpr size_t kMaxChars = 40;  // Including what is written past the returned end.
 
-  explicit AxisWriter(packed::Scale scale) : scale_(scale) {}
+  explicit AxisWriter(packed::Scale scale)
+      : scale_(scale),
+        unit_(scale <= packed::kMaxDecimals ? kPowersOfTen[scale] : 0),
+        to_eight_decimals_(scale <= 8 ? kPowersOfTen[8 - scale] : 0) {}
 
-  char* write(char* out, int64_t number) {
+  [[gnu::always_inline]] char* write(char* out, int64_t number) {
     if (scale_ == packed::kRaw) return json::write_double(out, std::bit_cast<double>(number));
     *out = '-';
     out += number < 0 ? 1 : 0;
     const uint64_t magnitude = std::abs(number);
-    const uint64_t unit = kPowersOfTen[scale_];
-    if (magnitude - whole_ >= unit) set_whole(magnitude / unit, unit);
+    if (magnitude - whole_ >= unit_) set_whole(magnitude / unit_);
     std::memcpy(out, whole_text_.data(), whole_text_.size());
     out += whole_chars_;
     const uint64_t fraction = magnitude - whole_;
     if (fraction == 0) return out;
     *out++ = '.';
-    if (scale_ <= 8) return write_trimmed(out, eight_digits(fraction * kPowersOfTen[8 - scale_]));
-    const uint64_t sixteen = fraction * kPowersOfTen[16 - scale_];
+    if (scale_ > 8) return write_long_fraction(out, fraction * kPowersOfTen[16 - scale_]);
+    return write_trimmed(out, eight_digits(fraction * to_eight_decimals_));
+  }
+
+ private:
+  static char* write_long_fraction(char* out, uint64_t sixteen) {
     const uint64_t high = eight_digits(sixteen / kPowersOfTen[8]);
     const uint64_t low = eight_digits(sixteen % kPowersOfTen[8]);
     if (low == 0) return write_trimmed(out, high);
@@ -56,13 +66,15 @@ class AxisWriter {
     return write_trimmed(out + sizeof text, low);
   }
 
- private:
-  void set_whole(uint64_t whole, uint64_t unit) {
-    whole_ = whole * unit;
-    whole_chars_ = std::to_chars(whole_text_.begin(), whole_text_.end(), whole).ptr - whole_text_.begin();
+  void set_whole(uint64_t whole) {
+    whole_ = whole * unit_;
+    std::array<char, 16> text{};  // Not the member, so that a writer can stay in registers.
+    whole_chars_ = std::to_chars(text.begin(), text.end(), whole).ptr - text.begin();
+    whole_text_ = text;
   }
 
   packed::Scale scale_;
+  uint64_t unit_, to_eight_decimals_;
   uint64_t whole_ = 0;  // Scaled.
   std::array<char, 16> whole_text_{'0'};
   size_t whole_chars_ = 1;

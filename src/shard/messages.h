@@ -29,7 +29,7 @@ struct OverlayView {
 };
 
 struct SearchReply {
-  Bytes rows;  // In no set order.
+  Bytes rows;  // By position if the request says so, and otherwise in no set order.
   uint32_t count = 0;
   uint64_t digest = 0;
   Timestamp at{};
@@ -52,6 +52,7 @@ struct SearchRequest {
   uint32_t limit = 0;
   uint32_t max_bytes = 0;  // The row that passes this is the last.
   bool bulky = false;      // It continues a large answer, and lets other requests go first.
+  bool ordered = false;
 };
 
 struct RowKey {

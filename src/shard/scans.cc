@@ -52,9 +52,10 @@ class Lowest {
     return keys_.end;
   }
 
-  // Sorted only if they may not all fit in a page with this much room.
-  std::vector<Hit> for_page(size_t max_bytes) && {
-    return hits_.size() < keep_ && offered_bytes_ < max_bytes ? std::move(hits_) : std::move(*this).sorted();
+  // Sorted if asked, or if they may not all fit in a page with this much room.
+  std::vector<Hit> for_page(size_t max_bytes, bool ordered) && {
+    const bool fit = hits_.size() < keep_ && offered_bytes_ < max_bytes;
+    return fit && !ordered ? std::move(hits_) : std::move(*this).sorted();
   }
 
   std::vector<Hit> sorted() && {
@@ -193,8 +194,8 @@ std::optional<Key> search_slice(const ShardState& state, const SearchRequest& re
   };
   if (!patient.attempt(state.store(), find_hits)) return from;
 
-  const std::vector<Hit> hits =
-      std::move(*lowest).for_page(request.max_bytes - std::min<size_t>(request.max_bytes, reply.rows.size()));
+  const std::vector<Hit> hits = std::move(*lowest).for_page(
+      request.max_bytes - std::min<size_t>(request.max_bytes, reply.rows.size()), request.ordered);
   size_t count = 0, bytes = reply.rows.size();
   while (count < std::min(hits.size(), limit) && bytes < request.max_bytes) {
     bytes += kRowHeaderBytes + hits[count++].version.feature.bytes().size();
