@@ -1,5 +1,7 @@
 #include "store/segment_writer.h"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 namespace varde::storage {
 namespace {
 
@@ -75,7 +77,9 @@ void SegmentWriter::finish_tree() {
     const Extent extent = write_block(bytes_of(entries));
     return IdChild{entries.back().home, entries.back().tag_hash, extent.size, extent.offset};
   };
-  std::ranges::sort(ids_);
+  boost::sort::pdqsort_branchless(ids_.begin(), ids_.end(), [](const IdEntry& one, const IdEntry& other) {
+    return one.home != other.home ? one.home < other.home : one < other;
+  });
   std::vector<IdChild> id_level = pack_level(std::exchange(ids_, {}), kIdsPerLeaf, write_ids);
   for (; id_level.size() > 1; ++tree.id_height) id_level = pack_level(id_level, kIdFanout, write_ids);
   tree.id_root = id_level.front();
