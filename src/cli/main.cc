@@ -1,11 +1,16 @@
 #include "cli/commands.h"
 #include "cli/process.h"
 
-// jemalloc's settings. Giving memory back to the system can take 20 ms, which no event loop may spend.
-// Without the last, each buffer above 8 MB would be given back at once, and its successor fault in every
-// page.
+// jemalloc's settings.
 extern "C" {
-const char* malloc_conf = "background_thread:true,max_background_threads:1,oversize_threshold:0";
+const char* malloc_conf =
+    // Giving memory back to the system can take 20 ms, which no event loop may spend.
+    "background_thread:true,max_background_threads:1,"
+    // A buffer above 8 MB would be given back at once, and its successor would fault in every page.
+    "oversize_threshold:0,"
+    // Requests begin and end in bursts, which overflow the default caches of free blocks.
+    "tcache_nslots_small_min:128,tcache_nslots_small_max:512,tcache_nslots_large:64,"
+    "tcache_gc_incr_bytes:4194304";
 }
 
 int main(int argc, char** argv) try {
