@@ -144,7 +144,9 @@ void ShardState::apply(const command::Forget& forget) {
   const auto needless = [&](const auto& vote) {
     return vote.second.kind != Vote::Kind::accepted && !forget.keep.contains(vote.first.txn);
   };
-  votes.erase(std::remove_if(votes.begin(), recent, needless), recent);
+  // Boost's deque erases an empty range by moving records onto themselves, which empties their vectors.
+  if (const auto kept = std::remove_if(votes.begin(), recent, needless); kept != recent)
+    votes.erase(kept, recent);
 }
 
 void ShardState::apply(const command::SetHold& hold) {

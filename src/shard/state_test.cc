@@ -1,0 +1,55 @@
+#include "shard/state.h"
+
+#include <gmock/gmock.h>
+
+#include "store/test_host.h"
+
+namespace varde {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr Key kMiddle = 100, kElsewhere = 500;
+constexpr uint64_t kVotes = 300;
+
+// A committed vote is kept for as long as the parts that it names may ask for it.
+class CommittedVotes : public testing::Test, protected TestHost {
+ protected:
+  ShardState shard_with_votes(KeyRange keys) {
+    ShardState state = *ShardState::restore(context(), ShardState::first_checkpoint(keys));
+    const auto part = std::make_shared<const Part>(Part{.keys = keys, .others = {kElsewhere}});
+    for (uint64_t time = 1; time <= kVotes; ++time) {
+      state.apply(command::Accept{{Timestamp{time}}, {}, part});
+      state.apply(command::Finish{{Timestamp{time}}, Timestamp{time}});
+    }
+    return state;
+  }
+
+  static void expect_whole(const ShardState& state, size_t count) {
+    EXPECT_EQ(state.ledger().votes.size(), count);
+    for (const auto& [key, vote] : state.ledger().votes) ASSERT_THAT(vote.others, ElementsAre(kElsewhere));
+  }
+};
+
+TEST_F(CommittedVotes, StillNameTheOtherPartsWhenNothingWasForgotten) {
+  ShardState state = shard_with_votes({0, kMiddle});
+  command::Forget forget;
+  for (uint64_t time = 1; time <= kVotes; ++time) {
+    forget.below = Timestamp{time + 1};
+    forget.keep.insert({Timestamp{time}});
+    state.apply(forget);
+  }
+  expect_whole(state, kVotes);
+}
+
+TEST_F(CommittedVotes, StillNameThemAfterAMergeAndASplit) {
+  ShardState lower = shard_with_votes({0, kMiddle});
+  const ShardState upper = shard_with_votes({kMiddle, kElsewhere});
+  lower.apply(command::Absorb{.epoch = 2, .ledger = encode(upper.ledger()), .rows = upper.store().dump()});
+  expect_whole(lower, 2 * kVotes);
+  expect_whole(lower.split({kMiddle}), kVotes);
+  expect_whole(lower, kVotes);
+}
+
+}  // namespace
+}  // namespace varde
