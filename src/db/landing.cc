@@ -279,13 +279,17 @@ Task<Result<Outcome>> Lander::land() {
       kTimePerRow *
       CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_))).record.rows;
   const Committer::Planner planner = [this](auto /*refusal*/) { return plan_landing(); };
-  Result<Timestamp> at = co_await committer_.commit(planner, deadline_);
-  // An earlier try may have moved the base, or landed, and released the pin that this one was reading at.
-  if (at.is(Errc::history_gone)) at = co_await committer_.commit(planner, deadline_);
+  const auto commit = [&]() -> Task<Result<Timestamp>> {
+    const Result<Timestamp> at = co_await committer_.commit(planner, deadline_);
+    // An earlier try may have landed meanwhile, or moved the base and released the pin at the old one.
+    if (!at.is(Errc::history_gone) && !at.is(Errc::not_found)) co_return at;
+    co_return co_await committer_.commit(planner, deadline_);
+  };
+  Result<Timestamp> at = co_await commit();
   while (at && merged_base_) {
     advance(session_, *at);
     co_await release_old_bases(*merged_base_);
-    at = co_await committer_.commit(planner, deadline_);
+    at = co_await commit();
   }
   if (!at) {
     if (held_)
