@@ -51,5 +51,13 @@ TEST_F(CommittedVotes, StillNameThemAfterAMergeAndASplit) {
   expect_whole(lower, kVotes);
 }
 
+TEST_F(CommittedVotes, StillNameThemAfterAMergeWithAShardThatHasNone) {
+  ShardState lower = shard_with_votes({0, kMiddle});
+  const ShardState upper =
+      *ShardState::restore(context(), ShardState::first_checkpoint({kMiddle, kElsewhere}));
+  lower.apply(command::Absorb{.epoch = 2, .ledger = encode(upper.ledger()), .rows = upper.store().dump()});
+  expect_whole(lower, kVotes);
+}
+
 }  // namespace
 }  // namespace varde
