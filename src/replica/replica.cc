@@ -155,6 +155,8 @@ void Replica::brief_core() {
 }
 
 void Replica::receive(HostId from, const raft::Message& message) {
+  // It may wait long for its children, and must promise nothing meanwhile, even if it is added again.
+  if (removal_ && !core_.leading()) return;
   if (core_.blank()) heard_at_ = hub_.env.now();
   // A vote in doubt says whether data is known to be lost, and the candidate may be the one who knows.
   const bool premature = !core_.sound() && std::holds_alternative<raft::RequestVote>(message.body) &&

@@ -223,6 +223,33 @@ TEST(Replicas, AReplicaThatMissedItsRemovalOrADissolutionGoes) {
   EXPECT_EQ(cluster.replicas(2).find(8), nullptr);
 }
 
+// As in a bulk load into one node with several threads: lone replicas fork and move before their first
+// checkpoints are written, and often return to a host that has not yet deleted them.
+TEST(Replicas, LoneReplicasSurviveForksAndMovesThatOutrunTheirCheckpoints) {
+  for (uint64_t seed = 1; seed <= 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Cluster cluster(1, 3, seed);
+    cluster.oracle.longest_checkpoint = 1s;
+    Random& random = cluster.world.random();
+    GroupId newest = kGroup;
+    for (int step = 0; step < 100; ++step) {
+      cluster.world.run_for(random.between(0ms, 100ms));
+      const GroupId id = kGroup + random.below(newest - kGroup + 1);
+      const NodeId leader = cluster.leader(id);
+      if (leader == 0) continue;
+      if (random.chance(0.6)) {
+        cluster.replicas(leader).find(id)->reconfigure({host(1 + random.below(3))});
+      } else {
+        const GroupId child = random.chance(0.3) ? ++newest : 0;
+        cluster.machine(leader, id)->write(cluster.command(0, child), Future<Status>(cluster.env(leader)));
+      }
+    }
+    cluster.world.run_for(30s);
+    for (const auto& [id, history] : std::map(cluster.oracle.applied))
+      EXPECT_TRUE(cluster.write(id)) << "group " << id << "\n" << cluster.describe(id);
+  }
+}
+
 TEST(Replicas, RetiringHandsOverWithoutLosingAWrite) {
   Cluster cluster;
   ASSERT_TRUE(cluster.write());

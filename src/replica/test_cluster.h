@@ -21,6 +21,7 @@ struct Oracle {
   std::map<GroupId, size_t> acknowledged;
   std::map<std::pair<GroupId, uint64_t>, HostId> leaders;
   std::vector<std::string> violations;
+  Duration longest_checkpoint{};  // Each takes a random time up to this, beside its writing.
 };
 
 // A list of values. Its checkpoint is one checksummed file.
@@ -96,6 +97,8 @@ class ListMachine : public Machine {
   Task<Result<Checkpoint>> save() {
     const Bytes list = encode(values);
     const uint64_t saved = unflushed_;
+    if (oracle_.longest_checkpoint > 0ns)
+      co_await sleep(rpc_.env(), rpc_.env().random().between(0ns, oracle_.longest_checkpoint));
     const FileHandle handle = CO_TRY(files_.create());
     CO_TRY(co_await offload(rpc_.env(), Work::background,
                             [&disk = rpc_.env().disk(), file = handle->file, list]() -> Status {
