@@ -92,3 +92,10 @@ each system's three servers share three cores, since PostGIS's primary needs all
 Writing digits was a fifth of a GeoJSON search. A table of four digits, and inlining the writer of one number, took a
 feature from 402 to 342 ns in `feature_bench` (four alternating runs each, all within 4%). The shard sorts a GeoJSON
 page while its rows are still views into the cache, which saves a copy of the page.
+
+## Left
+
+In a run of a few seconds whose busy towns are new, background threads take 7 to 18% of the CPU. Judging by the files
+that appear, hot shards split, each half rewrites the files that are now half dead, and each rewrite asks for a checkpoint,
+which flushes a tiny memtable that must later be merged. Putting the rewrite off would mostly move it past the end of the
+benchmark. Asking for those checkpoints less often would be a real saving, and is untried.
