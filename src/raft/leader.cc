@@ -99,6 +99,8 @@ void Core::change_members(const Membership& members) {
   VARDE_CHECK(may_change_members() && members.votes(self_) && members.version == log_.members().version + 1);
   append_own(Kind::members, encode(members));
   track_members();
+  // Those who were asked to confirm may no longer be members.
+  as_leader().round_wanted |= as_leader().confirmed < as_leader().round;
 }
 
 void Core::announce() {

@@ -109,6 +109,17 @@ TEST(Replicas, ConfirmAsksOneFollowerAndFailsWhenCutOff) {
   EXPECT_THAT(group.trouble(), HasSubstr("cannot reach node 2, node 3"));
 }
 
+TEST(Replicas, ConfirmSucceedsThoughThoseAskedAreRemoved) {
+  for (Duration delay = 0us; delay < 20ms; delay += 50us) {
+    Cluster cluster;
+    ASSERT_TRUE(cluster.write());
+    Group& group = *cluster.replicas(1).find(kGroup);
+    group.reconfigure({host(1)});
+    cluster.world.run_for(delay);
+    ASSERT_TRUE(cluster.finish(group.confirm(), 500ms)) << delay / 1us;
+  }
+}
+
 TEST(Replicas, ADeadLeaderIsReplacedInTime) {
   for (uint64_t seed = 0; seed < 50; ++seed) {
     for (const auto& [how, limit] : {std::pair(Crash::process, 20ms), std::pair(Crash::power, 1050ms)}) {
