@@ -70,7 +70,15 @@ Result<std::optional<Timestamp>> Database::parse_session(std::string_view text) 
 }
 
 Task<Result<Page>> Database::search(Session& session, Search search) {
-  return search_page(parts_->context, parts_->workspaces, session, std::move(search));
+  const Context& context = parts_->context;
+  const bool begins_in_workspace = search.workspace != kLiveMap && search.cursor.empty();
+  const Timestamp began = context.clock.now();
+  Result<Page> page = co_await search_page(context, parts_->workspaces, session, std::move(search));
+  // What has gone may be only the workspace's state of when this began. Its base is pinned.
+  if (page.is(Errc::history_gone) && begins_in_workspace &&
+      began + context.catalog.view().settings.recent_window / 2 < context.clock.now())
+    co_return Error{Errc::unavailable, "the search took too long"};
+  co_return std::move(page);
 }
 
 Task<Result<Outcome>> Database::commit(Session& session, Transaction transaction) {

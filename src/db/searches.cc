@@ -64,13 +64,6 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     if (found.is(Errc::history_gone) && view.time.mode != ReadTime::Mode::exact) {
       found = co_await reader.page(read, view, cursor.from, search.limit);
     }
-    // The workspace was read so long ago that its state of that moment is gone, but not its base.
-    if (found.is(Errc::history_gone) && draft && search.cursor.empty() &&
-        draft->at() + context.catalog.view().settings.recent_window / 2 < context.clock.now()) {
-      if (context.env.now() >= deadline) co_return Error{Errc::unavailable, "the search took too long"};
-      again = true;
-      continue;
-    }
     answer = CO_TRY(std::move(found));
     covered.before = answer.next;
     if (!draft || !search.track) break;
