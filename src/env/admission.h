@@ -19,7 +19,7 @@ struct AdmissionRules {
 // Lets requests take only a slice of each turn, so that however many are ready, replication and pings are
 // never far behind. Requests start in order until the oldest has waited a tenth of a second. Then the oldest
 // are refused and the newest start, so those that are served are still served promptly. None waits much
-// over a second, unless few wait. `Loop` is an Env, or the real loop beneath one.
+// over two seconds, unless few wait. `Loop` is an Env, or the real loop beneath one.
 template <class Loop>
 class AdmissionQueue {
  public:
@@ -68,7 +68,7 @@ class AdmissionQueue {
   Wait wait() { return Wait(*this); }
 
  private:
-  static constexpr Duration kLongWait = 100ms, kLongestWait = 1s;
+  static constexpr Duration kLongWait = 100ms, kLongestWait = 2s;
   static constexpr size_t kShortQueue = 64;  // A few clients with heavy requests are slow, but no overload.
   static constexpr double kMostSavedRefusals = 4096;
 

@@ -72,7 +72,7 @@ TEST_F(AdmissionTest, AModerateOverloadIsRefusedEarly) {
 TEST_F(AdmissionTest, TenTimesTheCapacityLeavesMostOfItForWorkAndTurnsShort) {
   offer(10, 10s);
   EXPECT_GT(served_.size() * kWork, 8s);
-  EXPECT_LT(std::ranges::max(refused_), 1100ms);
+  EXPECT_LT(std::ranges::max(refused_), 2100ms);
   EXPECT_LT(longest_turn_, 3ms);
 }
 

@@ -10,6 +10,9 @@ namespace {
 
 constexpr size_t kMaxUnsentBytes = 96 << 20;
 constexpr size_t kPackedBytes = 8 << 10;
+// After a large read more is likely to wait. A turn takes it too, or a host with long turns would ask for
+// answers faster than it collects them, and its consensus would queue behind them.
+constexpr size_t kLargeRead = 16 << 10, kBurstBytes = 4 << 20;
 constexpr Duration kPatience = 10s;
 
 }  // namespace
@@ -49,9 +52,10 @@ Task<> Link::run_dialled(Task<Result<Connection>> connecting) {
 
 Task<> Link::read_frames() {
   Bytes partial;
-  while (!ended_ && !peer_left_) {
-    const Stream::Input input = co_await stream_->read(Instant::max());
+  for (size_t burst = 0; !ended_ && !peer_left_;) {
+    const Stream::Input input = co_await stream_->read(Instant::max(), SIZE_MAX, /*eager=*/burst > 0);
     if (input.status != Io::ok) co_return end(input.status);
+    burst = input.bytes.size() >= kLargeRead && burst < kBurstBytes ? burst + input.bytes.size() : 0;
     used_ = true;
     metrics_.received_bytes.add(std::ssize(input.bytes));
     BytesView rest = partial.empty() ? input.bytes : BytesView(partial.append(input.bytes));

@@ -77,9 +77,9 @@ Task<Io> Stream::handshake(Instant deadline) {
   co_return Io::ok;
 }
 
-Task<Stream::Input> Stream::read(Instant deadline, size_t limit) {
-  while (true) {
-    if (!(secure() && connection_.tls->has_input()) && !co_await watch_->readable(deadline)) {
+Task<Stream::Input> Stream::read(Instant deadline, size_t limit, bool eager) {
+  for (;; eager = false) {
+    if (!eager && !(secure() && connection_.tls->has_input()) && !co_await watch_->readable(deadline)) {
       co_return {Io::timed_out};
     }
     const std::span<char> buffer = read_buffer(limit);

@@ -39,7 +39,8 @@ class Stream {
   [[nodiscard]] CertificateId peer_certificate() const { return connection_.peer_certificate(); }
   Task<Io> handshake(Instant deadline);  // Nothing to do without TLS.
   // Some bytes, at most `limit`. They lie in the thread's one read buffer: use them before suspending.
-  Task<Input> read(Instant deadline, size_t limit = SIZE_MAX);
+  // They come in a later turn, unless the reader is `eager` and they are there already.
+  Task<Input> read(Instant deadline, size_t limit = SIZE_MAX, bool eager = false);
   Task<Io> read_exactly(Bytes& into, size_t size, Instant deadline);
   // All the pieces, in one system call if they fit. Consumes the views. Times out if the other end takes
   // nothing for `patience`.
