@@ -104,6 +104,23 @@ Real sockets had never met a partition. A relay between the nodes would close or
 got a network namespace, with `nft` to drop packets and a small `tmpfs` to fill. libfaketime cannot start beside jemalloc,
 hence `tests/wrong_clock.c`. Only emulated machines lose unsynced writes, but they take eight minutes, so they stay out of `make test`.
 
+## Guarding a round of speed work
+
+While the read path, the commit path and replication were rewritten for speed, fresh seeds ran against each new state of the
+code, and each change to the protocol was read.
+
+| Bug | How it showed | Fixed in |
+| --- | --- | --- |
+| **Half of an acknowledged commit was lost.** Votes had moved from a tree to a Boost deque (e82b402). Erasing an empty range of that moves each record onto itself, which emptied its list of other parts. The vote was then forgotten while another shard, back from an outage, still had to ask | One seed, after 26,000 had passed with the bug in place | 943650b |
+| A repeated workspace commit got 404 if the first try landed while it was listing clashes | 1 seed in 40,000 | d7f4395 |
+| A fresh read hung if its group shrank to one voter while it waited for confirmation | 1 calm seed in 50,000 | 29e48b1 |
+| The stalled workspace search, a third time, now outside the reading of the page. Retrying at each place had been the wrong fix; the whole request now turns a late 410 into 503 | 1 seed in 50,000 | 5cc5460 |
+
+I had read the deque change and passed it, since the logic was the same. The few hundred seeds that precede a push could not have
+caught it either: even with `remember-outcomes` switched off altogether, it takes about 2,000. So a change to how votes are
+kept needs tens of thousands of seeds, and `shard/state_test.cc` now tests the records directly. My first guess was the restart rule,
+because the seed also rolls a disk back; logging each command that one transaction met showed otherwise.
+
 ## What it cannot see
 
 Work takes no simulated time, and an offloaded job is atomic unless a crash cuts it short. So data races, starvation on a
