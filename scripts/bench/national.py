@@ -24,6 +24,8 @@ CONNECTIONS_PER_PROCESS = 15_000  # Below a common limit on open files.
 
 
 class Nation(Varde):
+    reports: Path | None = None
+
     def start(self, *options: object) -> None:
         super().start("--zones", ZONES, *options)
 
@@ -32,7 +34,7 @@ class Nation(Varde):
 
     def offer(self, loads: list[list[object]], seconds: int) -> Report:
         """Runs a generator for each load, all at once, and judges their records together."""
-        records, report = self.folder / "records", self.folder / f"report-{time.time()}"
+        records, report = self.folder / "records", self.reports or self.folder / "reports"
         earlier = set(records.glob("*.run"))
         common = ["--records", records, "--seconds", seconds, "--warm-up", WARM_UP, "--samples", 20]
         common += ["--start-at", int(time.time()) + 2, "--threads", self.setup.threads]
@@ -40,7 +42,7 @@ class Nation(Varde):
             list(pool.map(lambda load: run(self.command("bench", *common, *load), quiet=True), loads))
         merged = set(records.glob("*.run")) - earlier
         run([self.program, "bench", "--json", report, "--threads", 8, "--report", *merged])
-        return dict(json.loads(report.read_text()))
+        return dict(json.loads(report.read_text().splitlines()[-1]))
 
     def signal(self, node: int, number: int) -> None:
         os.kill(self.listing()[node - 1]["pid"], number)
@@ -161,6 +163,7 @@ def main() -> None:
     parser.add_argument("--connections", type=int, default=40_000, help="of all clients [%(default)s]")
     parser.add_argument("--seconds", type=int, default=60, help="of each run [%(default)s]")
     parser.add_argument("--then", choices=["failures", "zone"], help="run the first rate again, with these")
+    parser.add_argument("--json", type=Path, help="append each run's report, second by second, to this file")
     parser.set_defaults(memory_mb=1024)
     given = parser.parse_args()
     rates = [int(rate) for rate in given.rates.split(",")]
@@ -168,6 +171,7 @@ def main() -> None:
     setup, began = Setup.of(given), time.monotonic()
     with scratch_folder(setup) as folder, running(cluster := Nation(setup, folder, given.nodes)):
         formed = time.monotonic() - began
+        cluster.reports = given.json and given.json.resolve()
         print(f"{given.nodes} nodes formed in {formed:.1f} s, and loaded in {cluster.load():.0f} s")
         for rate in rates:
             if not measure(cluster, day(cluster, rate, given.connections), given.seconds, watch):
