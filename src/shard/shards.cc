@@ -63,9 +63,13 @@ void Shards::fold_soon() {
 }
 
 Task<> Shards::fold() {
-  do {
+  for (bool more = true; more;) {
     co_await give_way(context_.env);
-  } while (std::ranges::any_of(replicas_, &Shard::fold_some));
+    const Duration before = context_.env.busy_time();
+    more = std::ranges::any_of(replicas_, &Shard::fold_some);
+    // Folding fills spare time, and is no reason to take the host's shards for hot.
+    busy_time_ += context_.env.busy_time() - before;
+  }
 }
 
 template <class Request>
