@@ -5,18 +5,20 @@ All traffic is in the largest town, and its answers are checked. Prints a table 
 """
 
 import argparse
+import json
 import math
+import signal
 import statistics
 import subprocess
 import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from one_node import seconds_until
 from servers import Report, Setup, Varde, varde
 
 STEPS = ("cost", "quiet", "contested", "size")
@@ -24,39 +26,53 @@ WARM_UP = 10
 CITY = ("--hot-city", "--audit", 1000, "--samples", 50, "--most-connections", 512)
 WRITES = ("--searches", 0, "--fixes", 1, "--inserts", 4)
 MEASURED_SECONDS = 5
+SETTLING_SECONDS = 8  # For the first reads and writes of a workspace, which may take in a whole city.
 
 
 @dataclass(frozen=True)
-class Phase:
-    """Its workspaces each read and write for a start, and then stay open until the phase ends."""
+class Case:
+    """Its workspaces each read and write for a start, and then stay open."""
 
     name: str
     workspaces: int
     opening_seconds: int
-    settling_seconds: int
-    closing_seconds: int
-
-    @property
-    def seconds(self) -> int:
-        return 1 + self.opening_seconds + self.settling_seconds + MEASURED_SECONDS + self.closing_seconds
+    options: tuple[object, ...] = ()
 
 
-NONE = Phase("None", 0, 0, 0, 0)
-CASES = (Phase("One city-wide workspace", 1, 0, 5, 1), Phase("3,000 workspaces", 3000, 12, 3, 4))
+CASES = (
+    Case("One city-wide workspace", 1, 0, ("--hot-city", "--city-wide", "--contested", 1)),
+    Case("3,000 workspaces", 3000, 10),
+)
 
 
 def sleep_until(unix_time: float) -> None:
     time.sleep(max(0, unix_time - time.time()))
 
 
-def open_workspaces(cluster: Varde, phase: Phase, start: int) -> subprocess.Popen[bytes]:
-    options = ["--start-at", start, "--rate", 1, "--fixes", 0, "--threads", 2, "--edit-seconds", 1e7]
-    options += ["--edits", phase.workspaces, "--warm-up", phase.opening_seconds]
-    options += ["--seconds", phase.settling_seconds + MEASURED_SECONDS]
-    if phase.workspaces == 1:
-        options += ["--hot-city", "--city-wide", "--contested", 1]
-    command = cluster.setup.as_client(*cluster.generator(), *options)
-    return subprocess.Popen(command, stdout=subprocess.DEVNULL)
+@contextmanager
+def load_meanwhile(cluster: Varde, *options: object) -> Iterator[None]:
+    """Raises if an answer was wrong."""
+    command = cluster.setup.as_client(*cluster.generator(), "--seconds", 1e6, *options)
+    with subprocess.Popen(command) as generator:
+        try:
+            yield
+        finally:
+            generator.send_signal(signal.SIGINT)
+    if generator.returncode != 0:
+        raise subprocess.CalledProcessError(generator.returncode, command)
+
+
+def await_workspaces(cluster: Varde, count: int) -> None:
+    seconds_until(lambda: len(cluster.call("GET", "/workspaces")["workspaces"]) == count, limit=120)
+
+
+def measure(cluster: Varde, settling_seconds: int) -> tuple[range, float]:
+    """Some whole seconds of the clock, and the servers' CPU time in them."""
+    first = math.ceil(time.time()) + settling_seconds
+    sleep_until(first)
+    cpu = cluster.cpu_seconds()
+    sleep_until(first + MEASURED_SECONDS)
+    return range(first, first + MEASURED_SECONDS), cluster.cpu_seconds() - cpu
 
 
 def spread(cluster: Varde, *load: object) -> None:
@@ -85,48 +101,42 @@ class Runs:
 
     def cost(self) -> None:
         """Under one stream of writes, each phase with workspaces is compared with the two around it."""
-        phases = [NONE, *[phase for case in CASES for phase in (case, NONE)] * self.given.repeats]
-        spans: list[tuple[range, float]] = []
-        opened: dict[Phase, list[int]] = {phase: [] for phase in phases}
-        with self.cluster() as cluster, ThreadPoolExecutor(1) as pool:
+        cases = CASES * self.given.repeats
+        with self.cluster() as cluster:
             # So that closed workspaces leave nothing behind, and only open ones keep old versions.
             cluster.call("PATCH", "/cluster/settings", {"recentSeconds": 10})
             spread(cluster, *CITY, *WRITES, "--rate", self.given.rate // 2)
-            began = math.ceil(time.time()) + 1
-            load = (
-                *CITY,
-                *WRITES,
-                "--rate",
-                self.given.rate,
-                "--edits",
-                0,
-                "--start-at",
-                began,
-                "--warm-up",
-                WARM_UP,
-            )
-            writing = pool.submit(cluster.bench, *load, "--seconds", sum(phase.seconds for phase in phases))
-            began += WARM_UP
-            for phase in phases:
-                sleep_until(began)
-                first = began + 1 + phase.opening_seconds + phase.settling_seconds
-                with open_workspaces(cluster, phase, began + 1):
-                    sleep_until(first)
-                    pins = cluster.status()["pins"]
-                    opened[phase].append(sum(pin["kind"] == "workspace" for pin in pins))
-                    cpu = cluster.cpu_seconds()
-                    sleep_until(first + MEASURED_SECONDS)
-                    spans.append((range(first, first + MEASURED_SECONDS), cluster.cpu_seconds() - cpu))
-                began += phase.seconds
-            report = writing.result()[0]
+            path = cluster.folder / "report.json"
+            load = (*CITY, *WRITES, "--rate", self.given.rate, "--edits", 0, "--warm-up", WARM_UP)
+            with load_meanwhile(cluster, *load, "--threads", self.given.threads, "--json", path):
+                spans = [measure(cluster, WARM_UP + 2)]
+                for case in cases:
+                    edits = (
+                        "--edits",
+                        case.workspaces,
+                        "--edit-seconds",
+                        1e7,
+                        "--warm-up",
+                        case.opening_seconds,
+                    )
+                    with load_meanwhile(
+                        cluster, "--rate", 1, "--fixes", 0, "--threads", 2, *edits, *case.options
+                    ):
+                        time.sleep(case.opening_seconds)
+                        await_workspaces(cluster, case.workspaces)
+                        spans.append(measure(cluster, SETTLING_SECONDS))
+                    await_workspaces(cluster, 0)
+                    spans.append(measure(cluster, 2))
+                time.sleep(1)
+            report = json.loads(path.read_text())
 
         timeline = {second["time"]: second for second in report["timeline"]}
         per_cpu = [sum(timeline[second]["operations"] for second in span) / cpu for span, cpu in spans]
         p99 = [statistics.median(timeline[second]["fix"]["p99"] for second in span) for span, _ in spans]
         for case in CASES:
-            turns = [index for index, phase in enumerate(phases) if phase is case]
+            turns = [2 * index + 1 for index, each in enumerate(cases) if each is case]
             self.rows.append(
-                f"| {case.name} open (counted: {opened[case]}, between: {max(opened[NONE])}) | "
+                f"| {case.name} open | "
                 f"Commits per CPU-second {changes(per_cpu, turns, '{:,.0f}'.format)}; "
                 f"fix p99 {changes(p99, turns, '{:.1f} ms'.format)} |"
             )
