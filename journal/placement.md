@@ -70,7 +70,7 @@ it applies to the measured one.
 two minutes. A shard with four voters had been cut into 5,000, which one leader then trimmed 64 at a time. It now trims
 256 at a time, and hands them over in the same move.
 
-## Results
+## First results
 
 `varde-scale` at 445c0d8, in virtual seconds, with empty shards and three zones. The lost zone holds the catalogue's
 leader, and rebuilding includes the 20 s of grace.
@@ -93,3 +93,46 @@ and 3 to 6 s. In four runs no request failed and no answer was wrong. The median
 
 The aim was at most twice. These runs do not show it, nor that pacing by load helps: phases with no moves at all differ
 by more than twice. It needs a quiet machine.
+
+## Moves that clients do not feel
+
+A quieter hour showed that the doubt above was deserved: growing took 1.7 s, and the worst second's search p99 went from
+0.9 ms to 19. To see why, a throwaway build took a backtrace every millisecond once a turn had passed 1.5 ms. I expected
+checksums and copying. Most samples were in system calls: waking another thread, which then took the processor, and
+creating a file, which waited for the folder. So (`5e82020`, `31eaa0c`):
+
+- Loops ask the kernel for short time slices, and background threads run as batch work. `SCHED_IDLE` would preempt
+  better, but a saturated node would never merge, and a thread cannot leave it without privilege. It was not tried.
+- A data file is made by the thread that first writes it.
+- A host between 10 and 75% busy copies at a fifth of the rate, in 256 KB pieces, unless the shard needs repair.
+
+Three nodes to six, one run each on the shared machine, search p99 in ms of the median second:
+
+| Build | Before | Growing | Seconds to grow |
+| --- | --- | --- | --- |
+| Files made off the loop only | 7.4 | 9.9 | 2.0 |
+| And short slices | 1.7 | 2.7 | 2.3 |
+| And copies at 16 MB/s | 1.5 | 2.9 | 10.1 |
+
+That does not separate the three, since other people's compilers moved the first column as much as any change did. Pinning
+to processors and `nice` do not keep them out: a process in a session of its own gets its own share. On a quiet machine the three
+together gave 1.1 to 1.2 ms both before and while growing ([scale.md](../docs/scale.md)). The pacing costs five times the
+duration, and its own worth is not shown. The benchmark had also been unfair, by starting new nodes on the old ones' cores.
+
+## An idle catalogue
+
+Among 200 idle nodes the leader used 2.6% of a core: a third on planning every 5 s, and most of the rest on 100
+heartbeats a second. Planning now backs off to a minute. Hosts with nothing to say rest for up to 10 s. That alone broke
+the test that a change reaches 100 nodes in 2 s, and would have delayed revoked tokens, so the leader rouses resting hosts when it
+has news. The result is 0.79%. Two measurements on the way read 1.5 and 2.9%, because a few leaders had started before they
+heard the benchmark's settings, and merged their shards during it.
+
+With 25,000 shards on 1,000 simulated nodes, the first run was stopped after 7 minutes of spreading. A host holding nearly all
+the shards compared lists with each of 1,000 peers twice a second, visiting every replica each time. It now keeps the lists.
+
+## A city as one shard
+
+With a million features in the one shard, the pieces exist within 2 s, but reach a fourth node only after 7 to 9 s. They wait
+until their files no longer hold their siblings, on three saturated hosts. Ordinary shards, a quarter of that size, recover in 3 s.
+Later the cluster stalls now and then for up to 2 s at half its processors. One such stall was traced: no turn or log write passed
+40 ms, and the first split or handover came after it began. Handovers took 1 to 42 ms and splits 3 to 74. The cause is open.

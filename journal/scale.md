@@ -52,3 +52,9 @@ In one run so many shards were electing that almost no long edit landed. We did 
 One node with four threads once left a shard without a leader for five minutes during a bulk load, with no fault
 injected. Its log was lost. It did not recur in 59 more loads, nor in 3,100 simulated seeds of that shape. The build
 predates the fix for the merge deadlock, which gives the same message, but it happened too early in the load for a merge.
+
+A second search did not find it either: 40 real loads with shards of 3,000 features, so a hundred or more splits each, and 12,000
+seeds of lone replicas that fork and move faster than they checkpoint. Reading the code found one fault on that path. A removed
+replica waits for its children's checkpoints, and if it was added again meanwhile it acknowledged entries that it then
+deleted. That is fixed, but the group recovers from it, so it is not the cause. The shard may also have had a leader: the
+router said "no leader that answers" for any request that kept failing, and dropped the leader's own reason. It keeps it now.
