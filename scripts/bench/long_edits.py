@@ -13,7 +13,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -40,7 +40,7 @@ class Case:
 
 
 CASES = (
-    Case("One city-wide workspace", 1, 0, ("--hot-city", "--city-wide", "--contested", 1)),
+    Case("one city-wide workspace", 1, 0, ("--hot-city", "--city-wide", "--contested", 1)),
     Case("3,000 workspaces", 3000, 10),
 )
 
@@ -100,8 +100,11 @@ class Runs:
             yield cluster
 
     def cost(self) -> None:
+        for _ in range(self.given.repeats):
+            self.alternate()
+
+    def alternate(self) -> None:
         """Under one stream of writes, each phase with workspaces is compared with the two around it."""
-        cases = CASES * self.given.repeats
         with self.cluster() as cluster:
             # So that closed workspaces leave nothing behind, and only open ones keep old versions.
             cluster.call("PATCH", "/cluster/settings", {"recentSeconds": 10})
@@ -110,7 +113,7 @@ class Runs:
             load = (*CITY, *WRITES, "--rate", self.given.rate, "--edits", 0, "--warm-up", WARM_UP)
             with load_meanwhile(cluster, *load, "--threads", self.given.threads, "--json", path):
                 spans = [measure(cluster, WARM_UP + 2)]
-                for case in cases:
+                for case in CASES:
                     edits = (
                         "--edits",
                         case.workspaces,
@@ -131,14 +134,16 @@ class Runs:
             report = json.loads(path.read_text())
 
         timeline = {second["time"]: second for second in report["timeline"]}
+        if any(second not in timeline for span, _ in spans for second in span):
+            sys.exit("the cluster fell far behind: give it more nodes or a lower rate")
         per_cpu = [sum(timeline[second]["operations"] for second in span) / cpu for span, cpu in spans]
         p99 = [statistics.median(timeline[second]["fix"]["p99"] for second in span) for span, _ in spans]
-        for case in CASES:
-            turns = [2 * index + 1 for index, each in enumerate(cases) if each is case]
+        for index, case in enumerate(CASES):
+            around = slice(2 * index, 2 * index + 3)
             self.rows.append(
-                f"| {case.name} open | "
-                f"Commits per CPU-second {changes(per_cpu, turns, '{:,.0f}'.format)}; "
-                f"fix p99 {changes(p99, turns, '{:.1f} ms'.format)} |"
+                f"| Before, with and after {case.name} | Commits per CPU-second "
+                f"{', '.join(f'{rate:.0f}' for rate in per_cpu[around])}; "
+                f"fix p99 {', '.join(f'{ms:.1f}' for ms in p99[around])} ms |"
             )
         self.rows.append(
             f"| That whole run | {report['failed']} failed; fix p99 {report['fix']['p99']:.0f} ms |"
@@ -196,19 +201,13 @@ def slowest(seconds: list[Report]) -> str:
     return f"slowest search {of('search', 'large search'):,.0f} ms, fix {of('fix'):,.0f} ms"
 
 
-def changes(figures: list[float], turns: list[int], show: Callable[[float], str]) -> str:
-    ratios = (2 * figures[turn] / (figures[turn - 1] + figures[turn + 1]) for turn in turns)
-    typical = show(statistics.median(figures[turn] for turn in turns))
-    return f"{typical} ({', '.join(f'{ratio - 1:+.1%}' for ratio in ratios)})"
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     Setup.add_arguments(parser, features="2M")
     parser.add_argument("--nodes", type=int, default=9, help="[%(default)s]")
     parser.add_argument("--rate", type=int, default=25_000, help="commits a second [%(default)s]")
     parser.add_argument("--seconds", type=int, default=20, help="of a run that lands edits [%(default)s]")
-    parser.add_argument("--repeats", type=int, default=3, help="of the phases for cost [%(default)s]")
+    parser.add_argument("--repeats", type=int, default=3, help="of the run for cost [%(default)s]")
     parser.add_argument("--landings", type=int, default=100, help="at least, of each kind [%(default)s]")
     parser.add_argument("--only", choices=STEPS, nargs="+", default=STEPS)
     given = parser.parse_args()
