@@ -25,6 +25,7 @@ search that reads something new costs a commit on two or more shards.
 We built only the last. A landed workspace is part of the map at once. Whoever is about to look at some live rows
 folds those first, and a background task does the rest. Folding changes nothing that can be observed, so replicas do
 it at their own pace, outside the log. [performance.md](../docs/performance.md) has the commit times.
+Searches later came to read through instead: see [bulky-work.md](bulky-work.md).
 
 ## Merging fields
 
@@ -43,3 +44,28 @@ as there is no clash. It holds back just the writes that would need merging, or 
   had put it.
 - **A rebase refused with 410** after a long review, because a clashing feature's home lay outside the pinned area. A
   listing now pins those homes too.
+
+## Holds that leaked
+
+A hold let two kinds of write through, and the checker excused both. Either could refuse a held commit.
+
+- **A write that was older than the hold** passed at once, so that holds in turn could not starve it. Granting holds in order with
+  waiting writes would be exact, but a write to several shards waits at its coordinator, where no leader sees it. Instead a write
+  passes later holds only after six seconds, which is the same worst case for it.
+- **A change to another field of a patched feature** merges, unless a search saw the workspace's own version. Stopping all merges is
+  simple, but makes writes wait that cannot clash. The feature's home now tries the merge against its dependencies, and
+  stops the write in doubt only if the feature reaches other shards.
+
+## Naming an old receipt's clashes
+
+Once history is gone a digest says that the answer changed, but not how. We had listed every feature with a newer version.
+
+| Option | |
+| --- | --- |
+| Keep tombstones | Receipts never expire, so neither could they |
+| An invertible sketch in every receipt | Any size of answer, but only a few differences, no client ids, and a cost for every row of every search |
+| List the answer in the receipt | Exact, at about 25 bytes a feature |
+
+We built the last for answers of up to 32 features; a fix reads about ten. It also saves reading the old answer again for a
+recent conflict. For a larger answer, if the features without a newer version add up to the digest, the others have all arrived.
+Otherwise the refusal says that it is incomplete, and keeps suspects apart from clashes.
