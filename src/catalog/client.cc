@@ -62,6 +62,7 @@ Task<bool> CatalogClient::await_view(Instant deadline) {
 void CatalogClient::accept(const CatalogUpdate& update) {
   const Result<Editions::News> news = editions_.accept(update);
   if (!news) return spdlog::error("node {} cannot use the catalogue: {}", node_.id, news.error().detail);
+  rpc_.clock().observe(view().horizon);  // After a restart of every node, no clock may have come so far.
   for (const NodeInfo& node : news->nodes) {
     if (!node.peer_address.empty()) env_.network().set_address(node.id, node.peer_address);
   }
