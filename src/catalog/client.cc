@@ -68,6 +68,7 @@ void CatalogClient::accept(const CatalogUpdate& update) {
   }
   if (news->more_than_time) env_.network().bar(view().barred);
   for (const ShardInfo& shard : news->shards) router_.learn(shard);
+  router_.set_cluster_size(state().nodes.size());
   if (reports_ && (news->more_than_time || news->pins))
     file_.save_within(news->more_than_time ? 0s : kPinSavingDelay);
   updated_.notify();

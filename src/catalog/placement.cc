@@ -11,13 +11,13 @@ namespace {
 constexpr double kBytesPerSize = 64 << 20;
 
 constexpr uint64_t kNegligibleBytes = 4 << 20;
-constexpr double kSizeMargin = 0.06, kLeaderMargin = 0.1;
+constexpr double kSizeMargin = 0.06, kSizeMarginAtWork = 0.3, kLeaderMargin = 0.1;
 
 // Loads are in cores.
 constexpr double kFollowerShare = 0.25;
 constexpr double kNegligibleLoad = 0.002;   // Of a shard.
 constexpr double kLoadWorthCopying = 0.02;  // Of a shard.
-constexpr double kCalmHost = 0.1, kWarmHost = 0.15, kBusyHost = 0.4;
+constexpr double kCalmHost = 0.1, kWarmHost = 0.15, kBusyHost = 0.4, kBusyOverMean = 1.1;
 constexpr double kSaturatedHost = 0.8, kHiddenDemand = 5;
 constexpr double kLeastLoadMargin = 0.05, kLoadMargin = 0.2, kLoadNoise = 0.15;
 
@@ -48,6 +48,7 @@ class Planner {
       shard.leader->measured += group.load;
       account(shard, +1);
     }
+    mean_load_ = ring_.mean(&Seat::load);
     if (has_calm_hosts(cluster)) allow_for_hidden_demand();
     for (Shard& shard : shards_) {
       if (const Move* move = shard.group.moving)
@@ -68,7 +69,7 @@ class Planner {
         rescue(*shard);
       }
     }
-    const double mean_size = ring_.mean_size();
+    const double mean_size = ring_.mean(&Seat::size);
     for (Shard& shard : shards_) {
       if (is_optional(shard) && shard.leader->can_be_disturbed() && is_cheap_to_copy(shard))
         spread_size(shard, mean_size);
@@ -277,10 +278,15 @@ class Planner {
     return after + kLeastLoadMargin + kLoadMargin * before < before;
   }
 
+  // A copy is itself load, so where every host is busy, only one that stands out is worth it.
+  [[nodiscard]] double busy() const {
+    return std::clamp(kBusyOverMean * mean_load_, kBusyHost, kSaturatedHost);
+  }
+
   // A calmer team for a shard with a busy member, its leader first: one swap, or else a whole new team.
   [[nodiscard]] Team calmer_team(const Shard& shard) const {
     Seat* busiest = *std::ranges::max_element(shard.team, {}, &Seat::load);
-    if (busiest->load <= kBusyHost) return {};
+    if (busiest->load <= busy()) return {};
     const double share = busiest == shard.leader ? 1 : kFollowerShare;
     Team best;
     double peak = busiest->load;
@@ -290,7 +296,7 @@ class Planner {
       peak = peak_load(shard, best);
     }
     Team far;
-    const bool far_is_better = peak > kBusyHost && fill(far, &Seat::load) && !ring_.crowded(far) &&
+    const bool far_is_better = peak > busy() && fill(far, &Seat::load) && !ring_.crowded(far) &&
                                relieves(peak, peak_load(shard, far));
     return far_is_better ? far : best;
   }
@@ -304,8 +310,7 @@ class Planner {
     const bool handover_helps = from->measured > kSaturatedHost
                                     ? after + kLeastLoadMargin < from->load
                                     : from->load > kWarmHost && relieves(from->load, after);
-    if ((!handover_helps || after > kBusyHost) && shard.load >= kLoadWorthCopying &&
-        is_cheap_to_copy(shard)) {
+    if ((!handover_helps || after > busy()) && shard.load >= kLoadWorthCopying && is_cheap_to_copy(shard)) {
       const Team team = calmer_team(shard);
       if (!team.empty() && order(shard, team, team.front())) return;
     }
@@ -331,9 +336,10 @@ class Planner {
   }
 
   void spread_size(Shard& shard, double mean) {
+    const double margin = mean_load_ > kWarmHost ? kSizeMarginAtWork : kSizeMargin;
     const auto narrows = [&](const Seat* from, const Seat* to) {
       const double load = shard.load * (from == shard.leader ? 1 : kFollowerShare);
-      const bool off_mean = from->size > mean * (1 + kSizeMargin) || to->size < mean * (1 - kSizeMargin);
+      const bool off_mean = from->size > mean * (1 + margin) || to->size < mean * (1 - margin);
       return off_mean && from->size - to->size > 1.5 * shard.size &&
              (shard.load < kLoadWorthCopying || keeps_load_even(load, *from, *to));
     };
@@ -366,6 +372,7 @@ class Planner {
 
   uint32_t replicas_;
   Ring ring_;
+  double mean_load_ = 0;
   std::vector<Shard> shards_;
   std::vector<std::pair<size_t, Move>> moves_;
 };

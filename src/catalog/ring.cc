@@ -66,9 +66,9 @@ Ring::Ring(const Cluster& cluster) : reach_(3 + cluster.replicas) {
   least_zone_pairs_ = fewest_pairs(open_nodes, cluster.replicas);
 }
 
-double Ring::mean_size() const {
+double Ring::mean(Measure measure) const {
   double total = 0;
-  for (const Seat* placed : ring_) total += placed->size;
+  for (const Seat* placed : ring_) total += placed->*measure;
   return total / static_cast<double>(std::max<size_t>(ring_.size(), 1));
 }
 

@@ -37,7 +37,7 @@ class Ring {
 
   Seat& seat(HostId id) { return seats_.try_emplace(id, Seat{id}).first->second; }
 
-  [[nodiscard]] double mean_size() const;
+  [[nodiscard]] double mean(Measure measure) const;
 
   // How badly a host suits a team that it is not in; lower is better.
   struct Misfit {

@@ -26,6 +26,11 @@ Router::Router(Rpc& rpc) : rpc_(rpc), env_(rpc.env()), changed_(env_) {
   rpc_.on_closed([this](HostId peer) { suspects_.insert(peer); });
 }
 
+void Router::set_cluster_size(size_t nodes) {
+  constexpr int64_t kFewNodes = 16;
+  inquiry_gap_ = std::clamp<Duration>((static_cast<int64_t>(nodes) - kFewNodes) * 2ms, 0s, 1s);
+}
+
 void Router::learn(const ShardInfo& shard) {
   if (map_.learn(shard)) changed_.notify();
 }
@@ -54,7 +59,9 @@ void Router::locate(Key key, Duration gap) {
   std::set<HostId> hosts(shard.replicas.begin(), shard.replicas.end());
   hosts.insert(shard.leader);
   for (const HostId host : hosts) {
-    if (host != kNoHost && host != rpc_.self()) rpc_.send(host, Locate{key});
+    if (host == kNoHost || host == rpc_.self() || env_.now() < next_inquiry_[host]) continue;
+    next_inquiry_[host] = env_.now() + inquiry_gap_;
+    rpc_.send(host, Locate{key});
   }
 }
 

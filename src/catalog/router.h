@@ -20,6 +20,8 @@ class Router {
   [[nodiscard]] const ShardMap& map() const { return map_; }
   // Whether the host has closed its connection or left a request unanswered, and not been heard since.
   [[nodiscard]] bool suspects(HostId host) const { return suspects_.contains(host); }
+  // The more nodes may ask one host who leads, the less often each of them does.
+  void set_cluster_size(size_t nodes);
   // Keeps whatever is newer than what is known.
   void learn(const ShardInfo& shard);
   // Where to find what this host's own replicas know about a key, or became when they split or merged.
@@ -162,6 +164,8 @@ class Router {
   std::function<std::string(GroupId)> trouble_;
   std::set<HostId> suspects_;  // Until they answer a Locate.
   std::map<GroupId, Inquiry> inquiries_;
+  std::map<HostId, Instant> next_inquiry_;
+  Duration inquiry_gap_{};  // To one host, about whichever shard.
   Signal changed_;
   // A longer slice than new requests get, since work has been spent on these. Refusing them costs little.
   AdmissionQueue<Env> admission_{env_, {.slice = 4ms, .refusals_per_start = 20}};

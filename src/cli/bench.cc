@@ -32,7 +32,7 @@ void add_client_options(CLI::App& command, bench::ClusterUnderLoad& target) {
   clients.add_option("--connections", target.cluster.http.min_connections,
                      "Use at least this many from each thread to each node");
   clients
-      .add_option("--most-connections", target.cluster.http.max_exchanges,
+      .add_option("--most-connections", target.cluster.most_under_way,
                   "And at most this many; further requests wait in the generator")
       ->check(CLI::PositiveNumber);
   clients.add_flag_callback(
@@ -91,7 +91,6 @@ void add_bench_command(CLI::App& app) {
     bench::ClusterUnderLoad& target = options->target;
     target.cluster.urls = {options->remote.url};
     options->remote.http.min_connections = target.cluster.http.min_connections;
-    options->remote.http.max_exchanges = target.cluster.http.max_exchanges;
     target.cluster.http = options->remote.http;
     if (*features) target.map = options->map;
     exit_on_error(bench::run_benchmark(benchmark, std::bind_front(bench::run_on_cluster, target)));

@@ -10,6 +10,8 @@ namespace varde {
 namespace {
 
 constexpr Duration kAvoidFailedNodeFor = 1s, kAvoidDeposedNodeFor = 30s;
+constexpr Duration kSlowReply = 80ms;
+constexpr size_t kLeastAllowance = 2;
 constexpr Duration kFirstBackoff = 4ms, kLongestBackoff = 250ms;
 constexpr Duration kBackoffWhenOverloaded = 100ms, kLongestWhenOverloaded = 2s;
 constexpr std::string_view kSessionHeader = "varde-session";
@@ -62,7 +64,8 @@ const ClusterMap::Shard* ClusterMap::shard_at(Key key) const {
 }
 
 Client::Client(boost::asio::io_context& io, ClientOptions options)
-    : options_(std::move(options)),
+    : io_(io),
+      options_(std::move(options)),
       http_(io, options_.http),
       random_(entropy()),
       routes_(options_.urls, entropy()) {
@@ -101,18 +104,40 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
   }
 }
 
+Allowance& Client::allowance_of(Routes::Peer& peer) {
+  const size_t most = options_.most_under_way;
+  return allowances_.try_emplace(&peer, io_, options_.patience > 0s ? kLeastAllowance : most, most)
+      .first->second;
+}
+
+Async<Routes::Peer*> Client::await_turn(std::optional<Key> near) {
+  Routes::Peer* peer = &routes_.choose(near, now());
+  while (peer->unanswered >= allowance_of(*peer).size()) {
+    co_await allowance_of(*peer).wait();
+    Routes::Peer* const woken_by = std::exchange(peer, &routes_.choose(near, now()));
+    const size_t taken = woken_by->unanswered + (woken_by == peer ? 1 : 0);
+    if (taken < allowance_of(*woken_by).size()) allowance_of(*woken_by).wake_one();
+  }
+  co_return peer;
+}
+
 Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const CallOptions& options) {
-  Routes::Peer& peer = routes_.choose(options.near, now());
+  Routes::Peer& peer = *co_await await_turn(options.near);
   Routes::Peer* const expected = routes_.leader_of(options.near);
-  if (peer.unanswered++ == 0) peer.owes_since = now();
+  const Instant sent = now();
+  if (peer.unanswered++ == 0) peer.owes_since = sent;
   Result<HttpResponse> reply = co_await http_.send(peer.url, request, options.timeout);
   --peer.unanswered;
+  Allowance& allowance = allowance_of(peer);
+  reply && reply->status != 429 && now() - sent < kSlowReply ? allowance.widen() : allowance.narrow();
+  if (peer.unanswered < allowance.size()) allowance.wake_one();
   if (!reply) {
     peer.avoid_until = std::max(peer.avoid_until, now() + kAvoidFailedNodeFor);
     co_return reply;
   }
   peer.owes_since = now();
   Routes::Peer* const leader = routes_.learn(find_header(reply->headers, "varde-route"));
+  if (leader && expected && leader != expected) allowance_of(*expected).wake_all();
   if (reply->status >= 400) co_return reply;
   if (leader) leader->avoid_until = {};
   // The cluster has served this key without its silent leader, so the requests that wait there should move

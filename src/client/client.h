@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "client/allowance.h"
 #include "client/http_client.h"
 #include "client/routes.h"
 
@@ -14,6 +15,7 @@ struct ClientOptions {
   bool session = true;            // Whether to send session tokens.
   Duration patience = 30s;        // How long to go on retrying one request.
   HttpOptions http;
+  size_t most_under_way = 48;  // With one node. Fewer while it is slow, unless there is no patience.
 };
 
 // As GET /cluster/routes gives it.
@@ -57,14 +59,19 @@ class Client {
   [[nodiscard]] uint64_t retries() const { return retries_; }
 
  private:
+  Allowance& allowance_of(Routes::Peer& peer);
+  // The node to ask, once it has room.
+  Async<Routes::Peer*> await_turn(std::optional<Key> near);
   // One try, and what it shows about routes and nodes.
   Async<Result<HttpResponse>> try_once(const HttpRequest& request, const CallOptions& options);
 
+  boost::asio::io_context& io_;
   ClientOptions options_;
   HttpClient http_;
   Random random_;
   ClusterMap map_;
   Routes routes_;
+  std::map<const Routes::Peer*, Allowance> allowances_;
   std::string token_;
   uint64_t retries_ = 0;
 };

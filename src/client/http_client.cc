@@ -15,6 +15,8 @@
 #include <deque>
 #include <list>
 
+#include "base/finally.h"
+
 namespace varde {
 namespace {
 
@@ -196,25 +198,7 @@ struct HttpClient::Origin {
     return nullptr;
   }
 
-  // Passes its place to the next exchange in line when it ends.
-  struct Turn {
-    std::shared_ptr<Origin> origin;
-    std::list<Connection*>::iterator connection = origin->busy.emplace(origin->busy.end());
-    ~Turn() {
-      origin->busy.erase(connection);
-      while (!origin->waiting.empty()) {
-        const std::shared_ptr<asio::steady_timer> next = origin->waiting.front().lock();
-        origin->waiting.pop_front();
-        if (next && next->cancel() > 0) return;
-      }
-      --origin->exchanges;
-    }
-  };
-
-  size_t exchanges = 0;
-  uint64_t abandonments = 0;
   std::list<Connection*> busy;
-  std::deque<std::weak_ptr<asio::steady_timer>> waiting;
   Address address;
   std::optional<asio::ssl::context> tls;
   tcp::resolver::results_type endpoints;
@@ -240,23 +224,11 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
   }
   Origin& origin = *known->second;
   const Duration limit = timeout.value_or(options_.timeout);
-  const uint64_t abandonments = origin.abandonments;
-
-  if (origin.exchanges < options_.max_exchanges) {
-    ++origin.exchanges;
-  } else {
-    const auto patience = std::make_shared<asio::steady_timer>(io_, limit);
-    origin.waiting.push_back(patience);
-    if (const auto [woken] = co_await patience->async_wait(kAwait); !woken) {
-      co_return fail(Errc::overloaded, "too many requests are waiting for {}", origin_url);
-    }
-  }
-  const Origin::Turn turn{known->second};
-  if (origin.abandonments != abandonments)
-    co_return fail(Errc::unavailable, "{} has fallen silent", origin_url);
+  const auto entry = origin.busy.emplace(origin.busy.end());
+  const Finally done([kept = known->second, entry] { kept->busy.erase(entry); });
 
   std::shared_ptr<Connection> connection = origin.take_idle(options_.min_connections);
-  *turn.connection = connection.get();
+  *entry = connection.get();
   if (!connection) {
     error_code error;
     tcp::resolver::results_type endpoints = origin.endpoints;
@@ -266,7 +238,7 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
           co_await resolver.async_resolve(origin.address.host, origin.address.port, kAwait);
     }
     connection = std::make_shared<Connection>(io_);
-    *turn.connection = connection.get();
+    *entry = connection.get();
     if (!error) error = co_await connection->open(endpoints, std::min(limit, options_.connect_timeout));
     if (!error && origin.tls) error = co_await connection->secure(*origin.tls, origin.address.host, limit);
     if (error.category() == asio::error::get_ssl_category()) {
@@ -298,7 +270,6 @@ void HttpClient::abandon(std::string_view origin_url) {
   const auto known = origins_.find(origin_url);
   if (known == origins_.end()) return;
   Origin& origin = *known->second;
-  ++origin.abandonments;
   origin.idle.clear();
   for (Connection* connection : origin.busy) {
     if (connection) connection->close();

@@ -25,9 +25,6 @@ struct HttpOptions {
   std::string ca_file = environment_variable("VARDE_CA");
   // How many connections to an origin to open, and use in turn, before any is reused.
   size_t min_connections = 0;
-  // Further exchanges with one origin wait their turn, so that a stall does not become a storm of
-  // connections.
-  size_t max_exchanges = 48;
 };
 
 class HttpClient {
@@ -39,7 +36,7 @@ class HttpClient {
   // lower case. Errc::unavailable: nothing was sent. Errc::outcome_unknown: no complete reply came.
   Async<Result<HttpResponse>> send(std::string origin, const HttpRequest& request,
                                    std::optional<Duration> timeout = {});
-  // Fails every exchange that is under way with the origin, or waits for its turn.
+  // Fails every exchange that is under way with the origin.
   void abandon(std::string_view origin);
 
  private:

@@ -37,7 +37,10 @@ Routes::Peer* Routes::leader_of(std::optional<Key> key) const {
 }
 
 Routes::Peer& Routes::choose(std::optional<Key> near, Instant now) {
-  if (Peer* leader = leader_of(near); leader && leader->sound(now)) return *leader;
+  if (Peer* leader = leader_of(near); leader && leader->avoid_until <= now) {
+    if (!leader->silent(now) || now - leader->bypassed_at < 200ms) return *leader;
+    leader->bypassed_at = now;
+  }
   for (int draws = 0; draws < 8; ++draws) {
     Peer& peer = *peers_[random_.below(peers_.size())];
     if (peer.sound(now)) return peer;

@@ -19,6 +19,7 @@ class Routes {
     Instant avoid_until;
     size_t unanswered = 0;
     Instant owes_since;  // Its last reply, or the first request after that.
+    Instant bypassed_at;
 
     // A machine without power or network closes no connection, and shows only this way.
     [[nodiscard]] bool silent(Instant now) const { return unanswered > 0 && now - owes_since > 400ms; }
@@ -35,7 +36,8 @@ class Routes {
 
   [[nodiscard]] Peer* leader_of(std::optional<Key> key) const;  // Null if it is not known.
 
-  // The leader for the key if it is known and sound; otherwise any peer, sound ones first.
+  // The leader for the key if it is known and has not failed lately; otherwise any peer, sound ones first.
+  // Only a few requests go round a silent leader, to find out: it may just be busy.
   Peer& choose(std::optional<Key> near, Instant now);
   [[nodiscard]] size_t peer_count() const { return peers_.size(); }
 

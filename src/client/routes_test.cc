@@ -38,7 +38,7 @@ TEST(Routes, AFailedLeaderIsAvoidedForAWhile) {
   EXPECT_EQ(routes.choose(5, kNow + 1s).url, "http://a");
 }
 
-TEST(Routes, ASilentLeaderIsAvoidedUntilItAnswers) {
+TEST(Routes, AFewRequestsGoRoundASilentLeaderUntilItAnswers) {
   Routes routes({"http://seed"}, 1);
   Routes::Peer& leader = routes.peer_at("http://a");
   routes.learn({0, kEndKey}, leader);
@@ -46,8 +46,9 @@ TEST(Routes, ASilentLeaderIsAvoidedUntilItAnswers) {
   leader.owes_since = kNow;
   EXPECT_EQ(routes.choose(5, kNow + 100ms).url, "http://a");
   EXPECT_EQ(routes.choose(5, kNow + 1s).url, "http://seed");
-  leader.owes_since = kNow + 1s;
-  EXPECT_EQ(routes.choose(5, kNow + 1s).url, "http://a");
+  EXPECT_EQ(routes.choose(5, kNow + 1100ms).url, "http://a");
+  leader.owes_since = kNow + 2s;
+  EXPECT_EQ(routes.choose(5, kNow + 2s).url, "http://a");
 }
 
 }  // namespace
