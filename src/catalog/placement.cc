@@ -336,7 +336,8 @@ class Planner {
   }
 
   void spread_size(Shard& shard, double mean) {
-    const double margin = mean_load_ > kWarmHost ? kSizeMarginAtWork : kSizeMargin;
+    const bool costly = mean_load_ > kWarmHost && shard.group.bytes > kNegligibleBytes;
+    const double margin = costly ? kSizeMarginAtWork : kSizeMargin;
     const auto narrows = [&](const Seat* from, const Seat* to) {
       const double load = shard.load * (from == shard.leader ? 1 : kFollowerShare);
       const bool off_mean = from->size > mean * (1 + margin) || to->size < mean * (1 - margin);
