@@ -271,3 +271,21 @@ def test_binary_encoding(live, roads):
             "detail"
         ]
     )
+
+
+def test_a_refused_request_stays_refused_when_its_conflict_is_undone(live):
+    """Otherwise a try that the client gave up on could commit after its repeat was refused."""
+    wells = live.collection()
+    items = f"/collections/{wells}/items"
+    body = {"reads": [live.get(f"{items}?bbox=0,0,2,2")["receipt"]], "writes": [insert(wells, point(1, 1))]}
+    [intruder] = live.add(wells, point(1.5, 1.5))
+    live.features(wells)  # Or the request could commit before the intruder.
+
+    def send(key, status):
+        return live.call("POST", "/transactions", status, json=body, headers={"Idempotency-Key": key}).json()
+
+    assert [clash["id"] for clash in send("first", 409)["conflicts"]] == [intruder]
+    live.call("DELETE", f"{items}/{intruder}", 204)
+    assert [clash["id"] for clash in send("first", 409)["conflicts"]] == [intruder]
+    assert live.features(wells) == []
+    send("second", 200)

@@ -6,6 +6,7 @@
 
 #include "catalog/state.h"
 #include "db/draft.h"
+#include "db/retries.h"
 #include "shard/changes.h"
 #include "shard/overlay.h"
 
@@ -69,10 +70,22 @@ bool is_dependency(Layer layer, Feature note) {
          (!query->before || is_point(query->before->key)) && Predicate::compile(*query);
 }
 
+bool sound(const Refusal& refusal) {
+  const auto plain = [](const Conflict& conflict) {
+    return !conflict.base && !conflict.mine && !conflict.theirs &&
+           conflict.change <= Conflict::Change::deleted && sound(conflict.client_id);
+  };
+  const Conflicts conflicts = refusal.conflicts.value_or(Conflicts{});
+  return refusal.error.code <= Errc::forbidden && sound(refusal.error.detail) &&
+         std::ranges::all_of(conflicts.list, plain) && std::ranges::all_of(conflicts.suspects, plain);
+}
+
 bool is_remembered(const LayerVersion& version) {
   const Feature note(version.feature);
   if (version.layer == kAuthorsLayer) return sound(std::string(note.payload()));
   if (version.layer == committed_row(note.id().tag).layer) return is_record(note, version.begin);
+  if (const auto refusal = decode<Refusal>(note.payload()))
+    return version.layer.collection == 0 && sound(*refusal);
   const auto opened = decode<Workspace>(note.payload());
   return version.layer.collection == 0 && (opened ? sound(*opened) : bool(decode<uint64_t>(note.payload())));
 }

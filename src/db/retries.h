@@ -4,10 +4,18 @@
 
 #include "base/hash.h"
 #include "db/committer.h"
+#include "db/database.h"
 #include "db/reader.h"
 #include "shard/overlay.h"
 
 namespace varde {
+
+// A transaction's record holds the seed of the ids that it made, or else this.
+struct Refusal {
+  uint64_t no_seed = 0;  // Makes it longer than any seed.
+  Error error;
+  std::optional<Conflicts> conflicts;
+};
 
 // After a request has failed, it may look for an earlier try until then, and still be answered in time.
 inline Instant last_look_deadline(Env& env, Instant deadline) {

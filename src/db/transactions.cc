@@ -11,6 +11,10 @@ namespace {
 
 constexpr size_t kMostReceipts = 10'000;  // A shard checks all of its own without a pause.
 
+bool invites_a_retry(const Error& error) {
+  return error.code == Errc::unavailable || error.code == Errc::overloaded || error.code == Errc::disk_full;
+}
+
 // One request.
 class ShortTransaction {
  public:
@@ -39,12 +43,12 @@ class ShortTransaction {
                   retry_record_);
     if (at) {
       outcome_.at = *at;
-    } else if (!done_before_ && !at.is(Errc::outcome_unknown)) {
-      // The failure may be the work of an earlier try.
-      const Status searched = co_await find_earlier_try(last_look_deadline(context_.env, deadline_));
-      if (!searched && !done_before_) co_return searched.error();
+    } else if (!done_before_) {
+      error_ = at.error();
+      const Status settled = co_await settle_failure(committer);
+      if (!settled && !done_before_) co_return settled.error();
     }
-    if (!at && !done_before_ && !outcome_.refused) co_return at.error();
+    if (error_ && !outcome_.refused) co_return *error_;
     if (!outcome_.refused) advance(session_, outcome_.at);
     co_return std::move(outcome_);
   }
@@ -64,16 +68,44 @@ class ShortTransaction {
     return Done{};
   }
 
-  // Fails, to stop the planning, if an earlier try has committed or cannot be ruled out.
+  // Fails, to stop the planning, if an earlier try has settled the request or cannot be ruled out.
   Task<Status> find_earlier_try(Instant deadline) {
     if (!retry_record_) co_return Done{};
     const std::optional<Row> record =
         CO_TRY(co_await find_retry_record(context_, retry_record_->row, deadline));
     if (!record) co_return Done{};
-    outcome_ = {record->version,
-                ids_of(transaction_.writes, CO_TRY(decode<uint64_t>(record->feature().payload())))};
+    const BytesView result = record->feature().payload();
+    if (Result<Refusal> refusal = decode<Refusal>(result)) {
+      error_ = std::move(refusal->error);
+      outcome_.refused = std::move(refusal->conflicts);
+      advance(session_, record->version);
+    } else {
+      error_.reset();
+      outcome_ = {record->version, ids_of(transaction_.writes, CO_TRY(decode<uint64_t>(result)))};
+    }
     done_before_ = true;
     co_return Error{Errc::exists};
+  }
+
+  // The failure may be the work of an earlier try, and one that the client gave up on may still be on its
+  // way. So a refusal takes the retry record's place before it is told, and no other try can commit.
+  Task<Status> settle_failure(Committer& committer) {
+    if (!retry_record_ || error_->code == Errc::outcome_unknown) co_return Done{};
+    const Instant deadline = last_look_deadline(context_.env, deadline_);
+    if (!invites_a_retry(*error_)) {
+      const RowKey row = retry_record_->row;
+      const Bytes note =
+          make_note(row.id, box_of(row.id.home), encode(Refusal{0, *error_, outcome_.refused}));
+      const auto refuse = [&](std::optional<Vote::Kind> refusal) -> Task<Result<Plan>> {
+        if (refusal == Vote::Kind::mismatched) CO_TRY(co_await find_earlier_try(deadline));
+        co_return Plan{.changes = {{row, std::nullopt, note}}};
+      };
+      const Result<Timestamp> recorded = co_await committer.commit(refuse, deadline);
+      if (recorded || done_before_) co_return Done{};
+      error_ = recorded.error();
+      outcome_.refused.reset();
+    }
+    co_return co_await find_earlier_try(deadline);
   }
 
   Task<Status> renew_receipts(View now) {
@@ -149,6 +181,7 @@ class ShortTransaction {
   std::vector<Receipt> receipts_;
   std::optional<Change> retry_record_;
   Outcome outcome_;
+  std::optional<Error> error_;
   bool done_before_ = false;
   bool drafted_ = false;
 };
