@@ -1,9 +1,8 @@
 # What each step up in size broke
 
-The goal was 200 million features on 120 and on 1,000 one-core machines. **Those machines could not be had.** One
-cluster of 12 servers started. Five later requests, for 150, 130, 40, 14 and 7 machines over 55 minutes, were all
-refused for lack of capacity. So what we learnt from real machines comes from one early build, and none of the changes
-that followed has been tried on them. [scale.md](../docs/scale.md) has the figures.
+The goal was 200 million features on 120 and on 1,000 one-core machines. One cluster of 12 servers started early on.
+The next nine requests, for 150 machines down to 4, were refused for lack of capacity over three hours. The tenth
+worked, with about an hour left to use it. [scale.md](../docs/scale.md) has the figures.
 
 ## From loopback to 12 machines
 
@@ -46,6 +45,53 @@ On a quiet machine we then offered the full 68,000 a second, guessing 3,500 oper
 cores. It completed 35,000 to 52,000 where we have the figure. Spread over 120 processes, hardly any sync or wake-up is
 shared, and they all have one disk. No answer was wrong, but overload cost leaderships: a starved node looks dead.
 In one run so many shards were electing that almost no long edit landed. We did not get to the bottom of that run.
+
+## 1,000 processes on one machine
+
+They formed in 25 s, took 20 million features in 47 s and held 6,800 operations a second inside the gates. Killing a third of
+them failed no operation. What broke was the clients' polling for routes: see [client-routes.md](client-routes.md).
+
+We also lost a run to ourselves. 18 nodes at the full load gave a p99 of 860 ms and 594,000 repeats, and we began to look for
+a stall. The generators had run out of file descriptors, which the client reported as "Operation canceled".
+
+With a hot city and a dead node at once, 18 nodes did not recover in 50 s. Reading the planner showed one cause: a shard with a silent member could not
+move until the grace period had passed, and its pieces inherited the member. A saturated host may now shed those. The machine was
+oversubscribed in that run, so we do not know how much that explains.
+
+## 120 machines
+
+Forming and loading were never a problem: 2 s and 69 s.
+
+**The first run of the day collapsed**, to 13,434 operations a second of 68,000, while the median machine was at 44%. The
+busiest town wants about 12,000 a second and began on three machines, which can serve about 1,300 each. We had trusted
+admission control, which had held on loopback at twice the peak. But the network here runs on the node's own core, at a higher priority.
+One of the three had received 9.3 million packets, and had had 23 s of CPU against the network's 73 s. It was refusing
+requests, and still could not get a ping out. It held 92 elections, so its shards could neither split nor move. Two things of ours multiplied the packets:
+
+- The client took the slow node for dead, and sent its requests through the other 119, which all forwarded them.
+- Each of those asked all three replicas who leads, up to 40 times a second for each shard.
+
+Refusing cannot help when the packet is the cost, so the client has to hold back. Runs of 45 to 150 s, each with other busy towns:
+
+| Change | Completed a second | Backlog cleared after | Moves under way once settled |
+| --- | --: | --- | --- |
+| None: 48 requests under way from each thread to each node | 13,434 | Never | |
+| 3 instead of 48 | 68,139 | 25 s, and 25 s after a shift | 200 to 300, for ever |
+| An allowance that narrows from 48 to 2, fewer inquiries, copies only off hosts 1.4 times the mean | 68,137 | 54 s, and over 30 s after a shift | 19 |
+| The same with 1.1 times | 68,109 | 70 s | 8 to 25 |
+
+The towns differed, and the last two began with cold caches, so the third column does not rank them. It may be that a fixed small
+allowance is better. We kept the adaptive one since three held fixes would otherwise block a client's every request to a node.
+
+**The planner never rested.** It called a host busy above 0.4 of a core, and here the mean is above that, so it copied shards for ever, and the
+copying was load too. Each hot piece that moved also set off a copy of a cold 20 MB shard to even out sizes. Both thresholds are now relative.
+
+**The tail stayed.** Settled, p99 was 50 to 400 ms at the full load and 15 ms at half. The same 120 nodes as processes on one machine give
+3 ms at half. A node here spends two thirds of its busy time in the tunnel and virtual devices, and stalls behind them. We had no time to
+separate that from stalls of our own. What we would try next: serve a new hot spot's searches from followers, which triples its first three machines, and
+hand over pieces without first rewriting their files.
+
+**It found a wrong answer** that 100,000 simulated runs had been told to allow: see [final-refusals.md](final-refusals.md).
 
 ## Open
 
