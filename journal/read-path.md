@@ -99,3 +99,8 @@ In a run of a few seconds whose busy towns are new, background threads take 7 to
 that appear, hot shards split, each half rewrites the files that are now half dead, and each rewrite asks for a checkpoint,
 which flushes a tiny memtable that must later be merged. Putting the rewrite off would mostly move it past the end of the
 benchmark. Asking for those checkpoints less often would be a real saving, and is untried.
+
+The gates are the larger gap. Varde is 6 times PostGIS per CPU-second when saturated, but about 3 times inside the gates.
+It failed them with a quarter of its three cores idle, and I did not find out why: on a calm machine the same mix passed
+at 18,000 a second for 48 s, with a search p99 of 2.4 ms. My first ladder also stopped at 80% of a peak that was measured
+once, and PostGIS passed all of it. The ladder now goes on until a trial fails.

@@ -18,8 +18,10 @@ SATURATE = ("--clients", 96)
 # Long edits as the mix has them at 20,000 operations a second. PostGIS is spared them.
 LONG_EDITS = ("--edits", 880)
 
-# The open-loop trials offer each database these shares of its own closed-loop peak.
+# The open-loop trials offer each database these shares of its own closed-loop peak, and the further
+# ones for as long as it passes.
 LADDER = (0.3, 0.4, 0.5, 0.6, 0.7, 0.8)
+FURTHER = (0.9, 1.0, 1.1, 1.2)
 PARTS = ("costs", "gates", "heavy")
 
 
@@ -126,8 +128,10 @@ class Comparison:
         peaks = {database: self.run(database, *SATURATE)(1)["rate"] for database in (ours, theirs)}
         curves: dict[str, list[Report]] = {database.name: [] for database in peaks}
         timing = ("--seconds", self.given.trial_seconds, "--warm-up", 8)
-        for rung, share in enumerate(LADDER):
+        for rung, share in enumerate(LADDER + FURTHER):
             for database, peak in peaks.items():
+                if share in FURTHER and not curves[database.name][-1]["passed"]:
+                    continue
                 print(f"\n== {database.name}: {share:.0%} of its peak", flush=True)
                 rate = round(share * peak, -2)
                 curves[database.name] += database.bench(*timing, "--seed", 2 + rung, "--rate", rate)
