@@ -65,8 +65,8 @@ Forming and loading were never a problem: 2 s and 69 s.
 **The first run of the day collapsed**, to 13,434 operations a second of 68,000, while the median machine was at 44%. The
 busiest town wants about 12,000 a second and began on three machines, which can serve about 1,300 each. We had trusted
 admission control, which had held on loopback at twice the peak. But the network here runs on the node's own core, at a higher priority.
-One of the three had received 9.3 million packets, and had had 23 s of CPU against the network's 73 s. It was refusing
-requests, and still could not get a ping out. It held 92 elections, so its shards could neither split nor move. Two things of ours multiplied the packets:
+By the end, the bulk load included, one of the three had received 9.3 million packets, and had had 23 s of CPU against the network's 73 s. It was refusing
+requests, and still could not get a ping out. It was taken for dead again and again, so its shards could neither split nor move. Two things of ours multiplied the packets:
 
 - The client took the slow node for dead, and sent its requests through the other 119, which all forwarded them.
 - Each of those asked all three replicas who leads, up to 40 times a second for each shard.
