@@ -78,7 +78,7 @@ Task<bool> Editor::write(User& author) {
       co_await author.ask(with_retry_key(author.write_request(path(), {}, writes), random.next()), expected);
   if (&author == &user_ && reply.document.code == "conflict")
     user_.complain("conflicts", "a lone editor got " + reply.response.body);
-  if (!reply.succeeded()) co_return !reply.in_doubt;
+  if (!reply.succeeded()) co_return !reply.in_doubt || (reply.status != 0 && reply.status != 410);
   if (!author.take_ids(reply, writes)) co_return false;
   for (const Write& write : writes) {
     write.op == Write::Op::erase ? void(std::erase(open_.known, write.ref))

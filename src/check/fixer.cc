@@ -86,7 +86,8 @@ Task<bool> Fixer::commit(Transaction transaction, std::vector<std::string> recei
   const Reply reply =
       co_await user_.ask(request, kOutcomes, keyed ? User::Repeat::always : User::Repeat::only_if_refused);
   transaction.call = reply.call;
-  if (!reply.succeeded() && reply.in_doubt) {
+  // A refusal speaks for the earlier tries too, so that the client may read again and send another request.
+  if (reply.status == 0 && reply.in_doubt) {
     doubts_.push_back({std::move(transaction), request, mark});
     co_return false;
   }

@@ -92,7 +92,7 @@ class ShortTransaction {
   Task<Status> settle_failure(Committer& committer) {
     if (!retry_record_ || error_->code == Errc::outcome_unknown) co_return Done{};
     const Instant deadline = last_look_deadline(context_.env, deadline_);
-    if (!invites_a_retry(*error_)) {
+    if (!invites_a_retry(*error_) && enforced("final-refusals")) {
       const RowKey row = retry_record_->row;
       const Bytes note =
           make_note(row.id, box_of(row.id.home), encode(Refusal{0, *error_, outcome_.refused}));

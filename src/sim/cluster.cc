@@ -53,9 +53,12 @@ Task<Result<HttpResponse>> Cluster::send(size_t node, HttpRequest request, Durat
   spdlog::debug("#{} to node {}: {} {} {}", number, node + 1, request.method, request.target, request.body);
   request.headers.emplace_back("host", fmt::format("node{}.test:7400", node + 1));
   const Future<Result<HttpResponse>> reply(clients_);
-  world_.after(kClientLatency, [this, node, request = std::move(request), reply]() mutable {
-    nodes_[node].serve(std::move(request), reply);
-  });
+  // A keyed try that its client will abandon may arrive after the next one has been answered.
+  const bool straggles = timeout < 10ms && !find_header(request.headers, "idempotency-key").empty();
+  world_.after(straggles ? world_.random().between(0ms, 1000ms) : kClientLatency,
+               [this, node, request = std::move(request), reply]() mutable {
+                 nodes_[node].serve(std::move(request), reply);
+               });
   Result<HttpResponse> response =
       co_await within(clients_, timeout, reply, Error{Errc::outcome_unknown, "timed out"});
   spdlog::debug("#{} got {} {}", number, response ? response->status : 0,
