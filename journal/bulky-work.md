@@ -66,3 +66,6 @@ the background beforehand would remove it, at the price of a second command in t
 - One release of 20 million versions had a search p99 of 532 ms, and so had the idle node beside it. We suspected that deleting
   3 GB stalls syncs on a disk mounted with `discard`. Deleting 2 GB at once beside a loop of syncs stalled none for over 13 ms, and
   pacing did no better, so removals are not paced. The next run had 4.9 ms.
+- We had believed that open workspaces cost nothing. On a quiet machine one city-wide workspace costs 5% of the CPU and 2 ms of p99.
+  No vote looks at it, so we suspect its pin: with the benchmark's window of 10 s, clean-up must rewrite history files that it would
+  otherwise delete unread. That is untested. A pinned snapshot alone, in the same phases, would tell.
