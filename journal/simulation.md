@@ -116,6 +116,13 @@ code, and each change to the protocol was read.
 | A fresh read hung if its group shrank to one voter while it waited for confirmation | 1 calm seed in 50,000 | 29e48b1 |
 | The stalled workspace search, a third time, now outside the reading of the page. Retrying at each place had been the wrong fix; the whole request now turns a late 410 into 503 | 1 seed in 50,000 | 5cc5460 |
 
+Later batches found two more. A search of the present got 410 when every node had restarted with its clock below the horizon
+(382b1fd). And once refusals of keyed writes were final, a slow commit's passing 410 became final too (7fcd416).
+
+The worst miss was the checker's own. It took a refusal after an unanswered try for an unknown outcome, as the guarantees then allowed,
+and a fix was applied twice on 120 machines. Making the checker strict changed nothing in 2,000 seeds, because simulated
+requests never overtook each other. With abandoned tries delivered late, 9 of 718 failed, and none after 611d028.
+
 I had read the deque change and passed it, since the logic was the same. The few hundred seeds that precede a push could not have
 caught it either: even with `remember-outcomes` switched off altogether, it takes about 2,000. So a change to how votes are
 kept needs tens of thousands of seeds, and `shard/state_test.cc` now tests the records directly. My first guess was the restart rule,
