@@ -93,6 +93,12 @@ hand over pieces without first rewriting their files.
 
 **It found a wrong answer** that 100,000 simulated runs had been told to allow: see [final-refusals.md](final-refusals.md).
 
+## 976 machines
+
+One run, with 20 minutes to go. Forming, loading and rebuilding a zone worked as in the simulator. The day did not: three machines at
+100% and the median at 43%, which looks like the first run on 120 again. With eight times the nodes, everything that each node sends to a hot trio is
+eight times as much, and 20 machines also lacked some of their links. We could not tell which it was.
+
 ## Open
 
 One node with four threads once left a shard without a leader for five minutes during a bulk load, with no fault

@@ -38,9 +38,13 @@ class Nation(Varde):
         earlier = set(records.glob("*.run"))
         common = ["--records", records, "--seconds", seconds, "--warm-up", WARM_UP, "--samples", 20]
         common += ["--start-at", int(time.time()) + 2, "--threads", self.setup.threads]
-        with ThreadPoolExecutor(len(loads)) as pool:
-            list(pool.map(lambda load: run(self.command("bench", *common, *load), quiet=True), loads))
+        # Their own verdicts are of parts of the record. The merged report below says what was wrong.
+        commands = [self.command("bench", *common, *load) for load in loads]
+        for generator in [subprocess.Popen(command, stdout=subprocess.DEVNULL) for command in commands]:
+            generator.wait()
         merged = set(records.glob("*.run")) - earlier
+        if len(merged) != len(loads):
+            raise AssertionError("a load generator left no record")
         run([self.program, "bench", "--json", report, "--threads", 8, "--report", *merged])
         return dict(json.loads(report.read_text().splitlines()[-1]))
 
