@@ -25,3 +25,13 @@ No client can work round this: a refusal after silence would have to count as an
   every repeat gets it. If the record cannot be written the answer is that error, which invites a retry. 0 of 1,200 seeds failed.
 
 It costs one small commit for each refused keyed write. In a calm run of the mix, under one fix in 1,000 is refused.
+
+## The same race in a workspace
+
+After that change, a run of 120 overloaded processes had 34 answers rejected, and our script threw the details away. Two more runs of that shape had none. We guessed
+at a workspace's commit, which has no such record: an abandoned try can land after its repeat was refused and the edit rebased. That is
+serializable and happens once, but the benchmark took the 404 that followed for a failure, and never told its oracle of the landing.
+
+To test the guess we froze nodes in turn under 120 short contested edits. The old benchmark rejected 430 and 434 answers, in runs with one and two
+edits that failed with "the workspace has been committed". One that then asks for the commit's result rejected none, in two runs with 6,185 landings.
+So this explains such rejections. That it caused those 34 is likely, and not proven.

@@ -91,23 +91,30 @@ class LongEdit {
     co_return Done{};
   }
 
+  Async<Result<Timestamp>> try_commit() {
+    const Result<Bytes> reply = co_await call("POST", "/commit");
+    const Result<Timestamp> commit =
+        reply ? Result<Timestamp>(timestamp_member(*reply, "commit")) : reply.error();
+    record_commit(record_, writes_, commit);
+    landed_ = static_cast<bool>(commit);
+    co_return commit;
+  }
+
   // The first rebase holds nobody up. If the edit is outrun even so, it takes a hold for the next.
   Async<Status> land() {
     EditOutcome outcome{plan_.area(), plan_.contested, writes_.size()};
     while (outcome.attempts.size() <= kMostRebases) {
       const Instant start = now();
-      const Result<Bytes> reply = co_await call("POST", "/commit");
-      if (!reply.is(Errc::conflict)) {
-        const Result<Timestamp> commit =
-            reply ? Result<Timestamp>(timestamp_member(*reply, "commit")) : reply.error();
-        record_commit(record_, writes_, commit);
+      const Result<Timestamp> commit = co_await try_commit();
+      if (!commit.is(Errc::conflict)) {
         if (!commit) co_return commit.error();
         outcome.attempts.push_back({base_, *commit});
         outcome.commit_time = now() - start;
-        landed_ = true;
         break;
       }
       const Result<Timestamp> base = co_await rebase(!outcome.attempts.empty());
+      // A try that went unanswered may have landed it meanwhile. The oracle must hear of that.
+      if (base.is(Errc::not_found) && co_await try_commit()) co_return Done{};
       if (!base) co_return base.error();
       outcome.attempts.push_back({std::exchange(base_, *base), *base, true});
     }
