@@ -176,7 +176,9 @@ Task<> PeerNetwork::admit(Loop& loop, const PeerContext& context, Fd socket) {
 }
 
 void PeerNetwork::adopt(const Hello& hello, Connection connection) {
-  if (bars(hello.from, connection.peer_certificate())) {
+  // The grace is for links that are open already.
+  const CertificateId certificate = connection.peer_certificate();
+  if (bars(hello.from, certificate) || soon_barred_.covers(node_of(hello.from), certificate)) {
     if (tasks_.size() < kMostTurnedAway) tasks_.spawn(turn_away(hello.from, std::move(connection)));
     return;
   }
