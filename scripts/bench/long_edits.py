@@ -7,9 +7,7 @@ All traffic is in the largest town, and its answers are checked. Prints a table 
 import argparse
 import json
 import math
-import signal
 import statistics
-import subprocess
 import sys
 import time
 from collections import Counter
@@ -19,7 +17,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from one_node import seconds_until
-from servers import Report, Setup, Varde, varde
+from servers import Report, Setup, Varde, in_background, varde
 
 STEPS = ("cost", "quiet", "contested", "size")
 WARM_UP = 10
@@ -53,13 +51,8 @@ def sleep_until(unix_time: float) -> None:
 def load_meanwhile(cluster: Varde, *options: object) -> Iterator[None]:
     """Raises if an answer was wrong."""
     command = cluster.setup.as_client(*cluster.generator(), "--seconds", 1e6, *options)
-    with subprocess.Popen(command) as generator:
-        try:
-            yield
-        finally:
-            generator.send_signal(signal.SIGINT)
-    if generator.returncode != 0:
-        raise subprocess.CalledProcessError(generator.returncode, command)
+    with in_background(command):
+        yield
 
 
 def await_workspaces(cluster: Varde, count: int) -> None:

@@ -15,7 +15,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from elastic import cpu_seconds
-from servers import Report, Setup, Varde, outside_gates, run, running, scratch_folder
+from servers import Report, Setup, Varde, in_background, outside_gates, run, running, scratch_folder
 
 WARM_UP = 20
 ZONES = 3
@@ -84,16 +84,11 @@ def old_snapshot(cluster: Nation) -> Iterator[None]:
 
 @contextmanager
 def history_check(cluster: Nation) -> Iterator[None]:
-    """Its commits cross shards, and any node coordinates them."""
+    """Its commits cross shards, and any node coordinates them. Raises if a promise was broken."""
     urls = ",".join(node["url"] for node in cluster.listing())
     command = cluster.setup.as_client(cluster.program, "check", "--url", urls, "--seconds", 1e6)
-    with subprocess.Popen(command) as check:
-        try:
-            yield
-        finally:
-            check.send_signal(signal.SIGINT)
-    if check.returncode != 0:
-        raise AssertionError("a promise was broken")
+    with in_background(command):
+        yield
 
 
 def fail_nodes(cluster: Nation, seconds: int) -> None:

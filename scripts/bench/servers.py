@@ -117,6 +117,18 @@ def scheduled(faults: Sequence[threading.Timer]) -> Iterator[None]:
             fault.cancel()
 
 
+@contextmanager
+def in_background(command: Sequence[str]) -> Iterator[None]:
+    """Runs the command throughout the block, and then interrupts it. Raises if it failed."""
+    with subprocess.Popen(command) as process:
+        try:
+            yield
+        finally:
+            process.send_signal(signal.SIGINT)
+    if process.returncode != 0:
+        raise subprocess.CalledProcessError(process.returncode, command)
+
+
 class Database:
     name: str
 
