@@ -1,5 +1,6 @@
 """varde import and varde export."""
 
+import gzip
 import json
 import re
 import subprocess
@@ -110,6 +111,81 @@ def test_csv_with_coordinate_columns(cluster, tmp_path):
     (tmp_path / "it's.csv").write_bytes("\ufeffcode,name,lon,lat\r\n0301,Bjørvika,10.75,59.9\r\n".encode())
     load(cluster, "places", tmp_path / "it's.csv", "--id-property", "code")
     assert exported(cluster, "places") == [point(10.75, 59.9, id="0301", properties={"name": "Bjørvika"})]
+
+
+@pytest.mark.parametrize(
+    ("text", "others"),
+    [
+        ("Name;Long;Lat\r\nA;10,75;59,9\r\nB;;\r\nC;ten;sixty\r\n", {}),
+        ('Name,geometry\nA,"POINT (10.75 59.9)"\nB,\nC,"POINT (10 60"\n', {}),
+        ('Name,x,y,WKT\nA,1,2,"POINT (10.75 59.9)"\nB,1,2,\nC,1,2,nonsense\n', {"x": "1", "y": "2"}),
+    ],
+)
+def test_a_csv_row_loses_nothing_in_silence(cluster, tmp_path, text, others):
+    (tmp_path / "in.csv").write_bytes(text.encode())
+    done = load(cluster, tmp_path.name, tmp_path / "in.csv", "--id-property", "Name", check=False)
+    assert done.returncode == 1
+    assert "feature 3: the column" in done.stderr
+    assert exported(cluster, tmp_path.name) == [
+        point(10.75, 59.9, id="A", properties=others),
+        point(0, 0, id="B", properties=others, geometry=None),
+    ]
+
+
+def document(crs, *features):
+    return json.dumps({"type": "FeatureCollection", "crs": crs, "features": features})
+
+
+def named(name):
+    return {"type": "name", "properties": {"name": name}}
+
+
+@pytest.mark.parametrize(
+    ("crs", "code"),
+    [
+        ({"type": "EPSG", "properties": {"code": 4230}}, "4230"),
+        (named("urn:ogc:def:crs:EPSG::5973"), "25833"),
+        (named("urn:ogc:def:crs,crs:EPSG::25833,crs:EPSG::5941"), "25833"),
+        (named("EPSG:4979"), "CRS84"),
+        (None, "CRS84"),
+    ],
+)
+def test_the_crs_of_a_file_is_understood(cluster, tmp_path, crs, code):
+    load(cluster, tmp_path.name, "-", input=document(crs, point(10, 60)))
+    assert requests.get(f"{cluster.url}/collections/{tmp_path.name}").json()["storageCrs"].endswith(code)
+
+
+def test_features_are_never_taken_for_another_crs_in_silence(cluster):
+    def complaint(text):
+        done = load(cluster, "misread", "-", input=text, check=False)
+        assert done.returncode == 1
+        return done.stderr
+
+    assert "does not name a CRS" in complaint(document({"type": "link", "properties": {"href": "a.prj"}}))
+    assert "differ in their CRS" in complaint(document(named("EPSG:25833")) + document(named("EPSG:25832")))
+    features = [point(10, 60, properties={"text": "x" * 4000})] * 5000
+    assert "--crs EPSG:4230" in complaint(json.dumps({"features": features, "crs": named("EPSG:4230")}))
+
+
+def test_a_point_off_the_earth_cannot_spoil_a_projected_collection(cluster):
+    text = document(named("EPSG:25833"), point(5e5, 7e6), point(5e9, 7e9))
+    assert "feature 2: the point at east" in load(cluster, "far", "-", input=text, check=False).stderr
+    assert requests.get(f"{cluster.url}/collections/far/items").json()["numberReturned"] == 1
+
+
+@pytest.mark.parametrize("name", ["in.geojson", "in.csv"])
+@pytest.mark.parametrize(
+    ("encode", "advice"),
+    [
+        (lambda text: text.encode("utf-16"), "UTF-16: save it as UTF-8"),
+        (lambda text: text.encode("cp1252"), "not UTF-8: save the file"),
+        (lambda text: gzip.compress(text.encode()), "gunzip"),
+    ],
+)
+def test_a_file_in_another_encoding_says_what_to_do(cluster, tmp_path, name, encode, advice):
+    feature = json.dumps(point(1, 1, properties={"name": "Tromsø"}), ensure_ascii=False)
+    (tmp_path / name).write_bytes(encode("name,x,y\nTromsø,1,1\n" if name == "in.csv" else feature))
+    assert advice in load(cluster, "encoded", tmp_path / name, check=False).stderr
 
 
 def test_a_file_of_several_layers_lists_them(cluster):

@@ -46,6 +46,13 @@ class Projections {
     return systems_[epsg] = system;
   }
 
+  uint32_t horizontal_part(uint32_t epsg) {
+    const Handle crs = load(epsg);
+    const Handle flat(crs ? proj_crs_demote_to_2D(context_.get(), nullptr, crs.get()) : nullptr);
+    const char* code = flat ? proj_get_id_code(flat.get(), 0) : nullptr;
+    return parse_number<uint32_t>(code ? code : "").value_or(epsg);
+  }
+
   // East first on both sides.
   Result<PJ*> operation(uint32_t from, uint32_t to) {
     Handle& operation = operations_[{from, to}];
@@ -113,6 +120,19 @@ Box area_of_use(Crs crs) {
   if (crs.epsg == kWgs84) return kWorld;
   const auto system = Projections::of_this_thread().system(crs.epsg);
   return system ? system->area : kWorld;
+}
+
+uint32_t horizontal_part(uint32_t epsg) { return Projections::of_this_thread().horizontal_part(epsg); }
+
+// The corners of its box settle it, except at the rim of the projection.
+Status check_unprojects(Crs projected, Feature feature) {
+  const Conversion conversion = TRY(Conversion::between(projected.as_stored(), Crs{}));
+  const Box box = from_grid(feature.box());
+  const std::array<Vertex, 4> corners{
+      {{box.min_x, box.min_y}, {box.max_x, box.min_y}, {box.max_x, box.max_y}, {box.min_x, box.max_y}}};
+  if (!std::ranges::all_of(corners, [&](Vertex corner) { return bool(conversion.apply(corner)); }))
+    TRY(conversion.apply(feature));
+  return Done{};
 }
 
 Status check_degrees(const std::optional<Box>& box, std::string_view member) {

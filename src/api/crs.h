@@ -54,6 +54,12 @@ class Conversion {
 // In CRS84.
 Box area_of_use(Crs crs);
 
+// The two-dimensional part of a system with heights. Any other code comes back as it is.
+uint32_t horizontal_part(uint32_t epsg);
+
+// Whether a feature in this projection has a longitude and latitude, as GeoJSON needs to show it.
+Status check_unprojects(Crs projected, Feature feature);
+
 // For a box in a body, which is in CRS84 because it concerns every collection.
 Status check_degrees(const std::optional<Box>& box, std::string_view member);
 

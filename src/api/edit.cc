@@ -14,7 +14,7 @@ using Op = Write::Op;
 Status check_on_earth(Feature feature) {
   constexpr double kSlack = 1e-6;  // Real files overshoot by rounding.
   static const GridBox inner = to_grid({-179, -89, 179, 89});
-  if (!feature.has_geometry() || inner.contains(feature.box())) return Done{};
+  if (inner.contains(feature.box())) return Done{};
   const Box box = *envelope(feature.geometry());
   if (std::max(-box.min_x, box.max_x) <= 180 + kSlack && std::max(-box.min_y, box.max_y) <= 90 + kSlack) {
     return Done{};
@@ -28,7 +28,9 @@ Status check_on_earth(Feature feature) {
 Status to_stored_coordinates(const Call& call, const Dataset& dataset, Bytes& feature) {
   const Conversion conversion = TRY(dataset.into_storage(call.header("content-crs"), call.sent_binary()));
   if (!conversion.changes_nothing()) feature = TRY(conversion.apply(Feature(feature)));
-  return dataset.storage.geographic ? check_on_earth(Feature(feature)) : Done{};
+  const Feature stored(feature);
+  if (!stored.has_geometry()) return Done{};
+  return dataset.storage.geographic ? check_on_earth(stored) : check_unprojects(dataset.storage, stored);
 }
 
 // Settles which feature is written, and returns the client id that it is to carry.

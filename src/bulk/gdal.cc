@@ -10,6 +10,8 @@
 #include <regex>
 #include <set>
 
+#include "bulk/csv_geometry.h"
+
 namespace varde::gdal {
 namespace {
 
@@ -55,8 +57,15 @@ bool is_needed_for(const std::string& path) {
   return !kGeoJson.contains(ending_of(path));
 }
 
+bool is_csv(const std::string& path) {
+  return boost::iends_with(path, ".csv") || boost::iends_with(path, ".tsv");
+}
+
 Result<Stream> read_layer(const std::string& path, std::string layer) {
-  TRY(open_stream(path, "r"));
+  const Stream file = TRY(open_stream(path, "r"));
+  Bytes head(2, '\0');
+  head.resize(std::fread(head.data(), 1, head.size(), file.get()));
+  TRY(check_first_bytes(head));
   const std::vector<std::string> layers =
       captures(TRY(output_of({"ogrinfo", "-ro", "-q", "-nogeomtype", dataset_name(path)})), R"(\d+: (.+))");
   if (layer.empty() && layers.size() == 1) layer = layers.front();
@@ -69,12 +78,9 @@ Result<Stream> read_layer(const std::string& path, std::string layer) {
                       dataset_name(path), layer};
   if (ending_of(path) == ".gpkg") arguments.emplace_back("-preserve_fid");
   // Types are not guessed: GDAL would turn a code such as 0301 into a number.
-  if (ending_of(path) == ".csv") {
-    for (const char* option :
-         {"KEEP_GEOM_COLUMNS=NO", "EMPTY_STRING_AS_NULL=YES", "X_POSSIBLE_NAMES=x,lon,lng,longitude",
-          "Y_POSSIBLE_NAMES=y,lat,latitude", "Z_POSSIBLE_NAMES=z"}) {
-      arguments.insert(arguments.end(), {"-oo", option});
-    }
+  if (is_csv(path)) {
+    arguments.insert(arguments.end(), {"-oo", "KEEP_GEOM_COLUMNS=YES", "-oo", "EMPTY_STRING_AS_NULL=YES",
+                                       "-oo", fmt::format("GEOM_POSSIBLE_NAMES={}", kWktColumns)});
   }
   return start(arguments);
 }
@@ -86,7 +92,7 @@ Status finish(Stream stream) {
   if (WIFEXITED(status) && WEXITSTATUS(status) == kNotFound) {
     return fail(Errc::io, "this format needs GDAL's ogr2ogr and ogrinfo, which Debian has in gdal-bin");
   }
-  return fail(Errc::io, "GDAL could not convert the file");
+  return fail(Errc::io, "GDAL could not convert the file: it is damaged, or not what its name's ending says");
 }
 
 Status write_layer(const std::string& geojson_path, uint64_t features, const std::string& path,

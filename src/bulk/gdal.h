@@ -10,6 +10,7 @@ inline constexpr std::string_view kIdField = "varde_id";
 
 // By the name's ending: any but those of GeoJSON.
 bool is_needed_for(const std::string& path);
+bool is_csv(const std::string& path);
 
 // One layer of the file as a GeoJSON document, with every number exact. `layer` may be empty if there is
 // only one. Pass the stream to finish() to learn whether it was complete.

@@ -8,6 +8,7 @@
 #include <random>
 #include <set>
 
+#include "bulk/csv_geometry.h"
 #include "bulk/gdal.h"
 #include "bulk/loader.h"
 #include "bulk/prepare.h"
@@ -71,11 +72,15 @@ std::vector<Key> sample_keys(std::FILE* file) {
   return sample;
 }
 
-Result<Bytes> parse_with_id(BytesView text, std::string_view id_property) {
-  Bytes bytes = TRY(parse_feature(text));
-  if (id_property.empty()) return bytes;
+Result<Bytes> read_feature(BytesView text, const ImportOptions& options) {
+  Result<Bytes> parsed = parse_feature(text);
+  if (!parsed && !simdjson::validate_utf8(text))
+    return Error{Errc::invalid, "its text is not UTF-8: save the file as that, or convert it with iconv"};
+  Bytes bytes = TRY(std::move(parsed));
+  if (gdal::is_csv(options.path)) bytes = TRY(place_csv_row(Feature(bytes)));
+  if (options.id_property.empty()) return bytes;
   const Feature feature(bytes);
-  const Bytes key = json::quote(id_property);
+  const Bytes key = json::quote(options.id_property);
   const BytesView id = json::find(feature.properties(), key);
   if (id.empty() || id == "null") return bytes;
   json::ObjectWriter rest;
@@ -87,9 +92,9 @@ Result<Bytes> parse_with_id(BytesView text, std::string_view id_property) {
 
 // What the first records suggest about the file.
 struct FirstLook {
-  FirstLook(const RecordChunk& chunk, std::string_view id_property) {
+  FirstLook(const RecordChunk& chunk, const ImportOptions& options) {
     for (const auto& record : std::span(chunk.records).first(std::min<size_t>(chunk.records.size(), 1000))) {
-      const Result<Bytes> bytes = parse_with_id(chunk.text_of(record), id_property);
+      const Result<Bytes> bytes = read_feature(chunk.text_of(record), options);
       if (!bytes) continue;
       const Feature feature(*bytes);
       has_ids |= !feature.client_id().empty();
@@ -108,7 +113,8 @@ class Import {
   Status run() {
     first_chunk_ = TRY(reader_.next(kChunkBytes));
     TRY(prepare_cluster());
-    if (file_bytes_ == 0 || file_bytes_ > 16 * kChunkBytes) progress_.note(how_to_resume());
+    const bool may_be_large = file_bytes_ == 0 && first_chunk_->text.size() >= kChunkBytes;
+    if (may_be_large || file_bytes_ > 16 * kChunkBytes) progress_.note(how_to_resume());
     Status loaded = run_in_threads(options_.threads, [this](unsigned) {
       Status status = load_chunks();
       if (!status) stopped_ = true;
@@ -136,7 +142,9 @@ class Import {
     boost::asio::io_context io(1);
     Client client(io, options_.cluster);
     TRY(block_on(io, client.refresh()));
-    const FirstLook look(*first_chunk_, options_.id_property);
+    const FirstLook look(*first_chunk_, options_);
+    if (!look.on_earth && !look.off_earth && gdal::is_csv(options_.path))
+      progress_.note("no geometry was found: it needs a column WKT, or lon and lat, or x and y");
     const CollectionShape wanted{options_.collection,
                                  options_.ids == Ids::as_in_file ? look.has_ids : options_.ids == Ids::client,
                                  short_crs_name(options_.crs.empty() ? reader_.crs_name() : options_.crs)};
@@ -182,6 +190,12 @@ class Import {
     const std::scoped_lock lock(mutex_);
     while (!stopped_) {
       Result<RecordChunk> chunk = first_chunk_ ? *std::exchange(first_chunk_, {}) : reader_.next(kChunkBytes);
+      if (options_.crs.empty() && short_crs_name(reader_.crs_name()) != collection_.crs) {
+        chunk = fail(Errc::unprocessable,
+                     "only after its features does the file say that they are in {0}, so they were stored in "
+                     "the wrong CRS. Import it into a new collection with --crs {0}",
+                     short_crs_name(reader_.crs_name()));
+      }
       if (!chunk) stopped_ = true;
       if (!chunk) return chunk.error();
       if (chunk->records.empty()) break;
@@ -209,7 +223,7 @@ class Import {
   }
 
   Result<Bytes> parse_record(BytesView text) const {
-    Bytes bytes = TRY(parse_with_id(text, options_.id_property));
+    Bytes bytes = TRY(read_feature(text, options_));
     const Feature feature(bytes);
     if (collection_.client_ids == !feature.client_id().empty()) return bytes;
     if (collection_.client_ids)

@@ -83,7 +83,10 @@ Async<Result<uint64_t>> Loader::send(std::string retry_key, std::span<const Load
   if (reply) co_return batch.size();
   if (!blames_the_records(reply.error())) co_return reply.error();
   if (batch.size() == 1) {
-    CO_TRY(on_refusal_(batch.front().number, reply.error()));
+    // The cluster's reason starts with the write's place in the request, which means nothing in the file.
+    Error reason = reply.error();
+    if (reason.detail.starts_with("write")) reason.detail.erase(0, reason.detail.find(": ") + 2);
+    CO_TRY(on_refusal_(batch.front().number, reason));
     co_return 0;
   }
   const Result<uint64_t> first = co_await send(retry_key + "a", batch.first(half));

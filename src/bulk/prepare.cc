@@ -3,6 +3,10 @@
 #include <fmt/format.h>
 #include <simdjson.h>
 
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "api/crs.h"
+#include "base/numbers.h"
 #include "feature/json.h"
 
 namespace varde {
@@ -39,9 +43,14 @@ size_t misplaced_shards(const ClusterMap& map) {
 }  // namespace
 
 std::string short_crs_name(std::string_view name) {
+  // A compound URN names its horizontal system first.
+  if (name.starts_with("urn:ogc:def:crs,")) name = name.substr(0, name.find(',', name.find(',') + 1));
   const std::string_view code = name.substr(name.find_last_of(":/") + 1);
-  if (code.empty() || code == "CRS84" || code == "CRS84h" || code == "4326") return {};
-  return name.find("EPSG") != std::string_view::npos ? fmt::format("EPSG:{}", code) : std::string(name);
+  if (name.empty() || code == "CRS84" || code == "CRS84h") return {};
+  const std::optional<uint32_t> epsg = parse_number<uint32_t>(code);
+  if (!epsg || (name != code && !boost::icontains(name, "EPSG"))) return std::string(name);
+  const uint32_t flat = api::horizontal_part(*epsg);
+  return flat == api::kWgs84 ? "" : fmt::format("EPSG:{}", flat);
 }
 
 Async<Result<CollectionShape>> describe_collection(Client& client, std::string name) {

@@ -11,7 +11,8 @@ struct CollectionShape {
   std::string crs;  // Such as "EPSG:3067", or empty for longitude and latitude.
 };
 
-// "EPSG:3067" from any of the usual ways to write it, and empty for longitude and latitude.
+// "EPSG:3067" from any of the usual ways to write it, and empty for longitude and latitude. A system of
+// heights is left out.
 std::string short_crs_name(std::string_view name);
 
 Async<Result<CollectionShape>> describe_collection(Client& client, std::string name);

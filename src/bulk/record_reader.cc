@@ -4,6 +4,9 @@
 
 #include <cstring>
 
+#include "bulk/prepare.h"
+#include "bulk/stream.h"
+
 namespace varde {
 namespace {
 
@@ -43,10 +46,20 @@ class ValueScanner {
   bool in_string_ = false;
 };
 
+// GeoJSON before RFC 7946 had several forms. One that is not understood stands for itself, and is no known
+// CRS.
+std::string crs_named_by(BytesView member) {
+  simdjson::dom::parser parser;
+  const auto properties = parser.parse(member.data(), member.size())["properties"];
+  if (properties["name"].is_string()) return std::string(properties["name"]);
+  if (properties["code"].is_uint64()) return fmt::format("EPSG:{}", uint64_t(properties["code"]));
+  return std::string(member);
+}
+
 }  // namespace
 
 Result<RecordChunk> RecordReader::next(size_t chunk_bytes) {
-  if (!std::exchange(started_, true)) start();
+  if (!std::exchange(started_, true)) TRY(start());
   RecordChunk chunk;
   while (chunk.text.size() < chunk_bytes) {
     const Result<BytesView> record = by_line_ ? next_line() : next_in_document();
@@ -70,8 +83,9 @@ bool RecordReader::fill() {
 }
 
 // The input is read by line if its first line is a whole Feature, so that a broken line loses only itself.
-void RecordReader::start() {
+Status RecordReader::start() {
   fill();
+  TRY(check_first_bytes(unread()));
   if (unread().starts_with("\xef\xbb\xbf")) position_ += 3;
   const size_t first = std::min(unread().find_first_not_of(kBlank), unread().size());
   while (unread().find('\n', first) == BytesView::npos && unread().size() < kMaxSniffedBytes && fill()) {
@@ -81,6 +95,7 @@ void RecordReader::start() {
   std::string_view type;
   by_line_ =
       parser.parse(line.data(), line.size())["type"].get(type) == simdjson::SUCCESS && type == "Feature";
+  return Done{};
 }
 
 Result<BytesView> RecordReader::next_line() {
@@ -105,14 +120,16 @@ Result<BytesView> RecordReader::next_in_document() {
     const int byte = peek_after(place_ == Place::between_documents ? kBlank : kBlankOrComma);
     if (place_ == Place::between_documents) {
       if (byte == EOF) return BytesView();
-      if (byte != '{') return malformed("expected a GeoJSON object");
+      if (byte != '{' && byte != '[') return malformed("expected a GeoJSON object");
       ++position_;
+      ++documents_;
       members_ = "{";
       has_features_ = false;
-      place_ = Place::in_members;
+      bare_array_ = byte == '[';
+      place_ = bare_array_ ? Place::in_features : Place::in_members;
     } else if (place_ == Place::in_features && byte == ']') {
       ++position_;
-      place_ = Place::in_members;
+      place_ = bare_array_ ? Place::between_documents : Place::in_members;
     } else if (place_ == Place::in_features) {
       const BytesView feature = TRY(take_value());
       ++number_;
@@ -141,10 +158,10 @@ Status RecordReader::read_member() {
     return Done{};
   }
   const BytesView value = TRY(take_value());
-  simdjson::dom::parser parser;
-  if (std::string_view crs;
-      name == R"("crs")" &&
-      parser.parse(value.data(), value.size())["properties"]["name"].get(crs) == simdjson::SUCCESS) {
+  if (name == R"("crs")" && !value.starts_with("null")) {
+    const std::string crs = crs_named_by(value);
+    if (documents_ > 1 && short_crs_name(crs) != short_crs_name(crs_name_))
+      return fail(Errc::unprocessable, "the input's documents differ in their CRS; import them one by one");
     crs_name_ = crs;
   }
   members_.append(members_.size() > 1 ? "," : "").append(name).append(":").append(value);

@@ -22,8 +22,8 @@ struct RecordChunk {
   }
 };
 
-// Reads one Feature a line (also as RFC 8142 sequences), or whole documents, each a FeatureCollection or
-// a Feature. The same input always gives the same chunks.
+// Reads one Feature a line (also as RFC 8142 sequences), or whole documents, each a FeatureCollection, a
+// Feature or an array of them. The same input always gives the same chunks.
 class RecordReader {
  public:
   explicit RecordReader(std::FILE* input) : input_(input) {}
@@ -31,7 +31,7 @@ class RecordReader {
   // Records of about that many bytes in all, and none at the end of the input.
   Result<RecordChunk> next(size_t chunk_bytes);
 
-  // These hold once next() has been called.
+  // These hold once next() has been called.  A `crs` that follows the features may come with a later chunk.
   [[nodiscard]] bool by_line() const { return by_line_; }
   [[nodiscard]] const std::string& crs_name() const { return crs_name_; }  // From an old `crs` member.
   [[nodiscard]] uint64_t bytes_read() const { return bytes_read_ - unread().size(); }
@@ -41,7 +41,7 @@ class RecordReader {
 
   [[nodiscard]] BytesView unread() const { return BytesView(buffer_).substr(position_); }
   bool fill();
-  void start();
+  Status start();
   // Each gives a view that lasts until the next call, and an empty one at the end of the input.
   Result<BytesView> next_line();
   Result<BytesView> next_in_document();
@@ -57,8 +57,9 @@ class RecordReader {
   bool started_ = false, by_line_ = false;
   Place place_ = Place::between_documents;
   Bytes members_;  // Of the document being read, apart from its features.
-  bool has_features_ = false;
+  bool has_features_ = false, bare_array_ = false;
   std::string crs_name_;
+  uint64_t documents_ = 0;
 };
 
 }  // namespace varde

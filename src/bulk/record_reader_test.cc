@@ -43,6 +43,10 @@ TEST(RecordReader, ADocumentMayBeOneFeature) {
               ElementsAre(R"(1 {"type":"Feature","geometry":null})"));
 }
 
+TEST(RecordReader, ADocumentMayBeAnArrayOfFeatures) {
+  EXPECT_THAT(read_all(R"([{"a": 1}, {"b": 2}] [])"), ElementsAre(R"(1 {"a": 1})", R"(2 {"b": 2})"));
+}
+
 TEST(RecordReader, SaysWhereACutFileEnds) {
   EXPECT_THAT(read_all(R"({"features": [{}, {"a")"),
               ElementsAre("1 {}", HasSubstr("at byte 18, after 1 features: the input ends too early")));

@@ -20,6 +20,14 @@ Status write_stream(const Stream& stream, BytesView bytes) {
   return Done{};
 }
 
+Status check_first_bytes(BytesView start) {
+  if (start.starts_with("\xff\xfe") || start.starts_with("\xfe\xff"))
+    return Error{Errc::invalid, "the input is text in UTF-16: save it as UTF-8, or convert it with iconv"};
+  if (start.starts_with("\x1f\x8b"))
+    return Error{Errc::invalid, "the input is compressed: unpack it with gunzip"};
+  return Done{};
+}
+
 Result<Bytes> read_stream(const Stream& stream) {
   Bytes bytes;
   std::array<char, 16 << 10> block{};

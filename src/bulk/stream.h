@@ -15,4 +15,7 @@ Result<Stream> open_stream(const std::string& path, const char* mode);  // As fo
 Status write_stream(const Stream& stream, BytesView bytes);             // Also flushes.
 Result<Bytes> read_stream(const Stream& stream);                        // To its end.
 
+// Says what to do with input that is compressed with gzip, or is text in UTF-16.
+Status check_first_bytes(BytesView start);
+
 }  // namespace varde
