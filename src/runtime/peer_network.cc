@@ -74,16 +74,14 @@ void PeerNetwork::hand_to_lane(uint8_t lane, std::vector<Bytes> messages) {
 }
 
 void PeerNetwork::bar(const Barred& barred) {
-  if (barred == soon_barred_) return;
-  soon_barred_ = barred;
+  if (barred == barred_) return;
+  barred_ = barred;
   if (barred.covers(context_.node, context_.tls ? context_.tls->certificate() : 0)) context_.expelled();
-  tasks_.spawn(bar_after_grace(barred));
+  tasks_.spawn(close_barred_links());
 }
 
-Task<> PeerNetwork::bar_after_grace(Barred barred) {
-  if (!peers_.empty()) co_await sleep(env_, context_.grace);  // A host that has just started owes nobody.
-  barred_.nodes.merge(barred.nodes);
-  barred_.certificates.merge(barred.certificates);
+Task<> PeerNetwork::close_barred_links() {
+  co_await sleep(env_, context_.grace);
   for (const auto& [key, link] : links_) link->close_if_barred();
 }
 
@@ -176,9 +174,7 @@ Task<> PeerNetwork::admit(Loop& loop, const PeerContext& context, Fd socket) {
 }
 
 void PeerNetwork::adopt(const Hello& hello, Connection connection) {
-  // The grace is for links that are open already.
-  const CertificateId certificate = connection.peer_certificate();
-  if (bars(hello.from, certificate) || soon_barred_.covers(node_of(hello.from), certificate)) {
+  if (bars(hello.from, connection.peer_certificate())) {
     if (tasks_.size() < kMostTurnedAway) tasks_.spawn(turn_away(hello.from, std::move(connection)));
     return;
   }

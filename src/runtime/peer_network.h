@@ -16,7 +16,8 @@ struct PeerContext {
   NodeId node = 0;
   std::optional<Tls> tls;
   Duration idle = 30s;  // A link closes after one to two of these without a message.
-  // For this long after a node is barred, it may still finish the requests that it had begun.
+  // For this long after a node is barred, the links that it has stay open, so that it can finish its
+  // requests.
   Duration grace = 5s;
   std::function<void()> expelled = [] {};  // This node is barred. Any lane may call it, and more than once.
   std::vector<PeerNetwork*> lanes;
@@ -59,7 +60,7 @@ class PeerNetwork final : public Network, Link::Owner {
   void flush();
   void hand_to_lane(uint8_t lane, std::vector<Bytes> messages);
   void close_idle_links();
-  Task<> bar_after_grace(Barred barred);
+  Task<> close_barred_links();
 
   Env& env_;
   Loop& loop_;
@@ -75,7 +76,7 @@ class PeerNetwork final : public Network, Link::Owner {
   std::atomic<size_t> inbox_bytes_ = 0;  // Sent by this node's lanes, and not yet delivered here.
   std::optional<Workers> resolver_;
   std::map<Link*, std::unique_ptr<Link>> links_;
-  Barred barred_, soon_barred_;
+  Barred barred_;
   Timer idle_timer_;
   Scope tasks_;
 };
