@@ -12,7 +12,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -47,12 +47,9 @@ def sleep_until(unix_time: float) -> None:
     time.sleep(max(0, unix_time - time.time()))
 
 
-@contextmanager
-def load_meanwhile(cluster: Varde, *options: object) -> Iterator[None]:
+def load_meanwhile(cluster: Varde, *options: object) -> AbstractContextManager[None]:
     """Raises if an answer was wrong."""
-    command = cluster.setup.as_client(*cluster.generator(), "--seconds", 1e6, *options)
-    with in_background(command):
-        yield
+    return in_background(cluster.setup.as_client(*cluster.generator(), "--seconds", 1e6, *options))
 
 
 def await_workspaces(cluster: Varde, count: int) -> None:

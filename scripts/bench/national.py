@@ -11,7 +11,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 from elastic import cpu_seconds
@@ -82,13 +82,10 @@ def old_snapshot(cluster: Nation) -> Iterator[None]:
     print(f"the snapshot is unchanged, under {versions} old versions")
 
 
-@contextmanager
-def history_check(cluster: Nation) -> Iterator[None]:
+def history_check(cluster: Nation) -> AbstractContextManager[None]:
     """Its commits cross shards, and any node coordinates them. Raises if a promise was broken."""
     urls = ",".join(node["url"] for node in cluster.listing())
-    command = cluster.setup.as_client(cluster.program, "check", "--url", urls, "--seconds", 1e6)
-    with in_background(command):
-        yield
+    return in_background(cluster.setup.as_client(cluster.program, "check", "--url", urls, "--seconds", 1e6))
 
 
 def fail_nodes(cluster: Nation, seconds: int) -> None:

@@ -3,9 +3,8 @@
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 
-#include <charconv>
-
 #include "base/hash.h"
+#include "base/numbers.h"
 
 namespace varde {
 namespace {
@@ -82,11 +81,8 @@ Result<std::optional<Timestamp>> verify_session(BytesView secret, std::string_vi
 std::string format_timestamp(Timestamp at) { return hex(raw(at)); }
 
 std::optional<Timestamp> parse_timestamp(std::string_view text) {
-  uint64_t value = 0;
-  const char* end = text.data() + text.size();
-  if (text.size() != kHexDigits || std::from_chars(text.data(), end, value, 16).ptr != end)
-    return std::nullopt;
-  return Timestamp{value};
+  const std::optional<uint64_t> value = parse_hex(text);
+  return value ? std::optional(Timestamp{*value}) : std::nullopt;
 }
 
 }  // namespace varde

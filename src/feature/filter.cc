@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
-#include <charconv>
 #include <cmath>
 #include <locale>
 
+#include "base/numbers.h"
 #include "feature/json.h"
 #include "geo/exact.h"
 
@@ -145,13 +145,6 @@ std::optional<Box> required_box(const Condition& condition) {
   return required;
 }
 
-template <class T>
-std::optional<T> parse_whole(std::string_view text) {
-  T value{};
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
-}
-
 }  // namespace
 
 // Unicode's simple case mapping. Up and then down, so that both Greek sigmas meet.
@@ -177,9 +170,9 @@ std::string fold_case(std::string_view text) {
 
 std::optional<Number> parse_number(std::string_view text) {
   if (text.starts_with('+')) text.remove_prefix(1);
-  if (const auto number = parse_whole<int64_t>(text)) return *number;
-  if (const auto number = parse_whole<uint64_t>(text)) return *number;
-  if (const auto number = parse_whole<double>(text); number && std::isfinite(*number)) return *number;
+  if (const auto number = varde::parse_number<int64_t>(text)) return *number;
+  if (const auto number = varde::parse_number<uint64_t>(text)) return *number;
+  if (const auto number = varde::parse_number<double>(text); number && std::isfinite(*number)) return *number;
   return std::nullopt;
 }
 
@@ -192,7 +185,7 @@ std::optional<Moment> parse_moment(std::string_view text) {
     return found;
   };
   const auto field = [&](size_t digits, unsigned limit, std::string_view separator = {}) {
-    const std::optional<unsigned> value = parse_whole<unsigned>(text.substr(0, digits));
+    const std::optional<unsigned> value = varde::parse_number<unsigned>(text.substr(0, digits));
     ok = ok && text.size() >= digits && value && *value <= limit;
     text.remove_prefix(std::min(digits, text.size()));
     ok = ok && (separator.empty() || skip(separator));
