@@ -1,10 +1,12 @@
 """TLS, accounts, and what a web page in the user's browser may do."""
 
 import os
+import re
 import shutil
 import socket
 import ssl
 import subprocess
+import time
 from contextlib import contextmanager
 
 import pytest
@@ -203,9 +205,39 @@ def test_a_machine_keeps_its_certificate_when_its_disk_is_replaced(make_cluster,
 
 def test_a_node_of_another_authority_cannot_join(secured, tmp_path):
     varde("certs", "--dir", tmp_path, "127.0.0.1")
-    shutil.copy(secured.tls / "ca.crt", tmp_path / "127.0.0.1")
+    with (tmp_path / "127.0.0.1/ca.crt").open("a") as trusted:
+        trusted.write((secured.tls / "ca.crt").read_text())
     with tls_node(secured, tmp_path / "data", tmp_path / "127.0.0.1") as node:
         assert "the token is wrong" in node.communicate(timeout=30)[1]
+
+
+def test_a_node_does_not_start_with_a_certificate_that_others_would_refuse(secured, tmp_path):
+    def complaint(keys):
+        with tls_node(secured, tmp_path / "data", keys) as node:
+            return node.communicate(timeout=30)[1]
+
+    varde("certs", "--dir", tmp_path, "127.0.0.1", "a.example.org")
+    assert "is not for 127.0.0.1" in complaint(tmp_path / "a.example.org")
+    shutil.copy(secured.tls / "ca.crt", tmp_path / "127.0.0.1")
+    assert "does not vouch for node.crt" in complaint(tmp_path / "127.0.0.1")
+
+
+def test_a_node_joins_where_clients_see_another_authority(make_cluster, tmp_path, monkeypatch):
+    secured = Secured(make_cluster(nodes=1, tls=True))
+    varde("certs", "--dir", secured.tls, "127.0.0.1")
+    varde("certs", "--dir", tmp_path / "public", "--days=10", "127.0.0.1")
+    secured.cluster.down()
+    for node in ("node-1", "127.0.0.1"):
+        for ending in ("crt", "key"):
+            shutil.copy(tmp_path / f"public/127.0.0.1/node.{ending}", secured.tls / node / f"public.{ending}")
+    shutil.copy(tmp_path / "public/ca.crt", secured.tls)
+    secured.cluster.up()
+    monkeypatch.setenv("VARDE_CA", str(tmp_path / "public/ca.crt"))
+    with tls_node(secured, tmp_path / "data", secured.tls / "127.0.0.1"):
+        wait_until(lambda: secured.run("status", check=False).stdout.count(" up ") == 2)
+    metrics = secured.ask("GET", "/metrics", secured.root).text
+    expiry = int(re.search(r"^varde_certificate_expiry_seconds (\d+)", metrics, re.MULTILINE)[1])
+    assert round((expiry - time.time()) / 86400) == 10
 
 
 def test_a_page_from_elsewhere_cannot_use_a_loopback_cluster(cluster):
@@ -228,7 +260,7 @@ def test_a_page_from_elsewhere_cannot_use_a_loopback_cluster(cluster):
 def test_a_trusted_page_can(tmp_path):
     port, page = free_ports(2), {"Origin": "https://maps.example.org"}
     url = f"http://127.0.0.1:{port}/collections"
-    with lone_node(tmp_path, port, "--found", "--threads=1", "--trust-origin", page["Origin"]):
+    with lone_node(tmp_path, port, "--found", "--threads=1", "--trust-origin=https://Maps.example.org/"):
         asked = requests.options(url, headers={**page, "Access-Control-Request-Method": "POST"})
         assert "POST" in asked.headers["Access-Control-Allow-Methods"]
         made = requests.post(url, json={"id": "a"}, headers=page)

@@ -85,7 +85,10 @@ def test_up_explains_a_failure_and_leaves_nothing_behind(tmp_path):
 @pytest.mark.parametrize(
     ("options", "complaint"),
     [
-        ([], "--join URL to join a cluster, or --found"),
+        ([], "--join URL to join a cluster, or run `varde init`"),
+        (["--join=https://127.0.0.1:1"], "--tls and https:// go together"),
+        (["--found", "--advertise=localhost:7400"], "without a scheme or port"),
+        (["--found", "--trust-origin=maps.example.org"], "like https://maps.example.org"),
         (["--found", "--listen=0.0.0.0:0"], "not a loopback address"),
         (["--found", "--peer-listen=0.0.0.0:0"], "not a loopback address"),
         (["--found", "--listen=nonsense"], "HOST:PORT"),
@@ -125,6 +128,41 @@ def test_nodes_found_join_and_leave(tmp_path):
         assert "too few nodes" in varde("admin", "drain", 2, "--url", urls[1], check=False).stderr
     rethreaded = varde("node", "--data", tmp_path / "1", "--listen=127.0.0.1:0", "--threads=3", check=False)
     assert "laid out for --threads 2" in rethreaded.stderr
+
+
+def test_the_founder_joins_like_any_other_node_on_a_new_disk(tmp_path):
+    base = free_ports(6)
+    urls = [f"http://127.0.0.1:{base + 2 * i}" for i in range(3)]
+
+    def node(index, disk, *more):
+        return lone_node(tmp_path / disk, base + 2 * index, "--join", ",".join(urls), "--threads=1", *more)
+
+    varde("init", "--data", tmp_path / "a")
+    with node(0, "a") as founder, node(1, "b"), node(2, "c"):
+        fill(urls[0], 10)
+        wait_until(lambda: "one disk only" not in varde("status", "--url", urls[1], check=False).stdout)
+        wait_until(
+            lambda: {len(s["replicas"]) for s in requests.get(f"{urls[1]}/cluster").json()["shards"]} == {3}
+        )
+        founder.terminate()
+        founder.wait()
+        assert "already holds" in varde("init", "--data", tmp_path / "a", check=False).stderr
+        with node(0, "new"):
+            wait_until(lambda: count(urls[0]) == 10)
+
+
+def test_a_command_never_takes_a_workspace_for_the_live_map(cluster):
+    workspace = requests.post(f"{cluster.url}/workspaces", json={"name": "mine"}).headers["Location"]
+    done = varde(
+        "import", "--url", workspace, "--collection=meant", "-", input=json.dumps(point(9)), check=False
+    )
+    assert "must be just a node's address" in done.stderr
+    assert requests.get(f"{cluster.url}/collections/meant").status_code == 404
+
+
+def test_up_says_what_it_cannot_change(cluster):
+    notes = varde("cluster", "up", "--dir", cluster.dir, "--nodes=2", "--threads=4").stderr
+    assert "--threads stays 1" in notes and "keeps its 3 nodes" in notes
 
 
 def test_a_local_cluster_goes_on_without_a_removed_node(make_cluster):
@@ -224,6 +262,8 @@ def test_a_lone_survivor_is_the_way_back_from_two_lost_disks(make_cluster, tmp_p
     wait_until(lambda: "have no majority" in varde("status", "--url", survivor.url, check=False).stdout)
     with lone_node(tmp_path / "1", base, *joining, "1"), lone_node(tmp_path / "2", base + 2, *joining, "2"):
         assert count(survivor.url) is None  # Commits may have been lost, so it takes the operator's word.
+        advice = varde("status", "--url", survivor.url, check=False).stdout
+        assert "trust-disk" in advice and "is down" not in advice
         for replacement in (1, 2):
             varde("admin", "trust-disk", replacement, "--accept-loss", "--url", survivor.url)
         wait_until(lambda: count(f"http://127.0.0.1:{base}") == 11, timeout=60)
@@ -249,6 +289,7 @@ def test_metrics_count_what_happens(cluster):
     requests.get(f"{cluster.url}/nothing")
     after = scrape()
     assert after[missing] == before.get(missing, 0) + 1
+    assert requests.get(f"{cluster.url}/health/?probe=1").ok
     assert after["varde_nodes_up"] == 3
     assert after["varde_replicas"] >= 3
     assert after["varde_log_write_seconds_count"] > 0

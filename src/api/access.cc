@@ -55,7 +55,9 @@ Task<Status> authorize_node(Call& call, const Route& route, CertificateId certif
 Task<Status> authorize(Call& call, const Route& route) {
   const std::string token = token_in(find_header(call.request.headers, "authorization"));
   if (token.empty()) {
-    co_return Error{Errc::unauthenticated, "send a token: as a Bearer token, or as the password for Basic"};
+    co_return Error{
+        Errc::unauthenticated,
+        "send a token: as a Bearer token, as the password for Basic, or for `varde` in VARDE_TOKEN"};
   }
   if (const auto certificate = call.access->certificate_behind(token))
     co_return co_await authorize_node(call, route, *certificate);

@@ -13,7 +13,7 @@ Reply get_metrics(Call& call) {
   add("catalogue_edition", call.catalog.view().edition, "The newest edition that this node has.");
 
   // Only a scrape that asks costs the catalogue anything, so that a thousand nodes can all be scraped.
-  if (call.parameter("cluster") == "true") {
+  if (CO_TRY(call.flag("cluster", false))) {
     const ClusterStatus status = co_await call.admin.status(call.env.now() + kCatalogPatience);
     const auto sum = [](const auto& items, auto value) {
       uint64_t total = 0;

@@ -30,10 +30,14 @@ Status check_account_name(std::string_view name) {
   const auto plain = [](unsigned char c) {
     return std::isalnum(c) != 0 || c == '.' || c == '_' || c == '-' || c == '@';
   };
-  if (name != kRootAccount && name.size() <= kMaxAccountBytes && std::ranges::all_of(name, plain))
+  if (name == kRootAccount)
+    return Error{Errc::invalid, "the account root is built in, and cannot be changed"};
+  if (!name.empty() && name.front() != '.' && name.size() <= kMaxAccountBytes &&
+      std::ranges::all_of(name, plain))
     return Done{};
-  return fail(Errc::invalid, "an account's name is up to {} letters, digits and . _ - @, and is not '{}'",
-              kMaxAccountBytes, kRootAccount);
+  return fail(Errc::invalid,
+              "an account's name has up to {} of A-Z, a-z, 0-9 and . _ - @, and starts with no dot",
+              kMaxAccountBytes);
 }
 
 }  // namespace varde::api

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "api/binary.h"
+#include "api/url.h"
 #include "base/hash.h"
 #include "bench/areas.h"
 #include "bench/histogram.h"
@@ -39,7 +40,7 @@ class Probe {
       const binary::Page page = TRY(binary::read_page(body));
       for_each_row(page.rows, visit);
       if (page.header.next.empty()) return Done{};
-      target = first + "&cursor=" + url_encode(page.header.next);
+      target = first + "&cursor=" + api::percent_encode(page.header.next);
     }
   }
 

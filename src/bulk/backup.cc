@@ -22,7 +22,7 @@ constexpr size_t kCutsAtOnce = 512;
 // One thread's blocking way to the cluster. Everything that it sends may be repeated.
 class Line {
  public:
-  explicit Line(const ClientOptions& cluster) : client_(io_, for_bulk_work(cluster)) {}
+  explicit Line(const ClientOptions& cluster) : client_(io_, cluster) {}
 
   Result<Bytes> call(std::string method, std::string target, Bytes body = {}, std::optional<Key> near = {}) {
     HttpRequest request{std::move(method), std::move(target), {}, std::move(body)};
@@ -43,7 +43,7 @@ class Line {
 class Copier {
  public:
   Copier(const BackupOptions& options, const Manifest& manifest, PartWriter& part, Progress& progress)
-      : line_(options.cluster),
+      : line_(for_bulk_work(options.cluster)),
         path_(fmt::format("/cluster/backups/{:016x}", manifest.id)),
         blank_(first_request(manifest)),
         part_(part),
@@ -125,7 +125,9 @@ Status take_backup(const BackupOptions& options) {
   Line line(options.cluster);
   std::set<Key> cuts{0};
   for (const ClusterMap::Shard& shard : TRY(line.map()).shards) cuts.insert(shard.keys.begin);
-  if (fs::create_directories(options.folder)) fs::permissions(options.folder, fs::perms::owner_all);
+  std::error_code error;
+  if (fs::create_directories(options.folder, error)) fs::permissions(options.folder, fs::perms::owner_all);
+  if (error) return fail(Errc::io, "cannot create {}: {}", options.folder, error.message());
 
   BackupIndex index{TRY(binary::read<Manifest>(TRY(line.call("POST", "/cluster/backups")))),
                     {cuts.begin(), cuts.end()}};
@@ -145,13 +147,14 @@ Status restore_backup(const BackupOptions& options) {
   const BackupIndex index = TRY(read_index(options.folder));
   fmt::print("{}", TRY(audit_backup(options.folder, index)));
   const std::string path = fmt::format("/cluster/restores/{:016x}", index.manifest.id);
-  Line line(options.cluster);
-  TRY(line.call("PUT", path, binary::write(index.manifest)));
+  std::ignore = std::fflush(stdout);
+  TRY(Line(options.cluster).call("PUT", path, binary::write(index.manifest)));
+  Line line(for_bulk_work(options.cluster));
   TRY(split_like_the_source(line, index.cuts));
 
   Progress progress("restored");
   TRY(run_in_threads(index.parts.size(), [&](unsigned part) {
-    Line own(options.cluster);
+    Line own(for_bulk_work(options.cluster));
     return for_each_page(options.folder, index, part, [&](BytesView page) -> Status {
       const auto versions = TRY(decode<std::vector<LayerVersion>>(page));
       if (versions.empty()) return Done{};

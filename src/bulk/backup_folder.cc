@@ -107,6 +107,7 @@ Status for_each_page(const fs::path& folder, const BackupIndex& index, size_t pa
       return fail(visited.error().code, "{}, page {}: {}", path, summary.pages, visited.error().detail);
   }
   if (summary != index.parts[part]) return fail(Errc::io, "{} belongs to another backup", path);
+  if (read_exactly(stream, 1)) return fail(Errc::io, "{} is damaged: it goes on after its last page", path);
   return Done{};
 }
 

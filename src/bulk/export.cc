@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "api/binary.h"
+#include "api/url.h"
 #include "bulk/gdal.h"
 #include "bulk/prepare.h"
 #include "bulk/progress.h"
@@ -17,13 +18,14 @@ namespace {
 namespace fs = std::filesystem;
 
 std::string search_target(const ExportOptions& options) {
-  const std::string service = options.workspace.empty() ? "" : "/workspaces/" + url_encode(options.workspace);
+  const std::string service =
+      options.workspace.empty() ? "" : "/workspaces/" + api::percent_encode(options.workspace);
   std::string target =
-      fmt::format("{}/collections/{}/items?limit=10000", service, url_encode(options.collection));
+      fmt::format("{}/collections/{}/items?limit=10000", service, api::percent_encode(options.collection));
   if (!options.workspace.empty()) target += "&track=false";
-  if (!options.bbox.empty()) target += "&bbox=" + url_encode(options.bbox);
-  if (!options.filter.empty()) target += "&filter=" + url_encode(options.filter);
-  if (!options.snapshot.empty()) target += "&snapshot=" + url_encode(options.snapshot);
+  if (!options.bbox.empty()) target += "&bbox=" + api::percent_encode(options.bbox);
+  if (!options.filter.empty()) target += "&filter=" + api::percent_encode(options.filter);
+  if (!options.snapshot.empty()) target += "&snapshot=" + api::percent_encode(options.snapshot);
   return target;
 }
 

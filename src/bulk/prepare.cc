@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "api/crs.h"
+#include "api/url.h"
 #include "base/numbers.h"
 #include "feature/json.h"
 
@@ -54,7 +55,8 @@ std::string short_crs_name(std::string_view name) {
 }
 
 Async<Result<CollectionShape>> describe_collection(Client& client, std::string name) {
-  const Result<Bytes> body = co_await client.fetch(json_request("GET", "/collections/" + url_encode(name)));
+  const Result<Bytes> body =
+      co_await client.fetch(json_request("GET", "/collections/" + api::percent_encode(name)));
   if (!body) co_return body.error();
   simdjson::dom::parser parser;
   const auto root = parser.parse(*body);

@@ -4,7 +4,7 @@ namespace varde::catalog {
 namespace {
 
 // Someone who asks about a sick cluster wants an answer soon.
-constexpr Duration kStatusTime = 2s;
+constexpr Duration kStatusTime = 2s, kRollCallTime = 1s;
 
 }  // namespace
 
@@ -19,10 +19,12 @@ Task<ClusterStatus> ClusterAdmin::status(Instant deadline) {
       co_await catalog_.link().call(GetStatus{}, std::min(deadline, rpc_.env().now() + kStatusTime));
   if (told) co_return *std::move(told);
   ClusterStatus cached = describe_cluster(catalog_.state(), router_.map(), Census());
-  for (NodeStatus& node : cached.nodes) {
-    const HostId host = host_id(node.info.id, 0);
-    node.up = replicas_.alive(host) && !router_.suspects(host);
-  }
+  std::vector<Task<Result<HostAddress>>> roll_call;
+  roll_call.reserve(cached.nodes.size());
+  for (const NodeStatus& node : cached.nodes)
+    roll_call.push_back(rpc_.call(host_id(node.info.id, 0), WhoLeads{}, kRollCallTime));
+  const auto answers = co_await all(rpc_.env(), std::move(roll_call));
+  for (size_t i = 0; i < answers.size(); ++i) cached.nodes[i].up = bool(answers[i]);
   cached.catalog_trouble = told.error().detail;
   co_return cached;
 }

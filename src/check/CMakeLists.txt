@@ -1,1 +1,1 @@
-varde_library(check varde_client varde_feature simdjson)
+varde_library(check varde_api varde_client varde_feature simdjson)

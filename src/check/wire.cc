@@ -5,6 +5,7 @@
 
 #include <charconv>
 
+#include "api/url.h"
 #include "client/http_client.h"
 
 namespace varde::check {
@@ -76,7 +77,8 @@ std::string format_search(const Query& query, uint32_t limit) {
       conditions.push_back(fmt::format("{} < {}", kFieldNames[field], kValueLimit / 2));
   }
   if (query.fields != kAllFields) text += fmt::format("&properties={}", fmt::join(fields, ","));
-  if (!conditions.empty()) text += "&filter=" + url_encode(fmt::format("{}", fmt::join(conditions, " AND ")));
+  if (!conditions.empty())
+    text += "&filter=" + api::percent_encode(fmt::format("{}", fmt::join(conditions, " AND ")));
   return text;
 }
 

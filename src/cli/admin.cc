@@ -1,6 +1,8 @@
 // `varde admin` and `varde account`: steering a running cluster.
 #include <thread>
 
+#include "api/names.h"
+#include "api/url.h"
 #include "cli/remote.h"
 #include "cli/settings.h"
 #include "feature/json.h"
@@ -16,7 +18,7 @@ struct Options {
   std::string account, role;
 
   [[nodiscard]] std::string node_path() const { return fmt::format("/cluster/nodes/{}", node); }
-  [[nodiscard]] std::string account_path() const { return "/accounts/" + url_encode(account); }
+  [[nodiscard]] std::string account_path() const { return "/accounts/" + api::percent_encode(account); }
 };
 
 Result<uint64_t> replicas_left(const Options& options) {
@@ -54,7 +56,10 @@ Status trust_disk(const Options& options) {
                  "if this disk is older than it should be, acknowledged commits will be lost. Bring back the "
                  "other nodes if you can; otherwise repeat this with --accept-loss"};
   }
-  return options.remote.show("POST", options.node_path() + "/trust-disk");
+  const Json reply = TRY(options.remote.call("POST", options.node_path() + "/trust-disk"));
+  fmt::print("{} replicas of node {} were waiting, and now go on.\n", uint64_t(reply["replicas"]),
+             options.node);
+  return Done{};
 }
 
 Status settings(const Options& options) {
@@ -64,6 +69,7 @@ Status settings(const Options& options) {
 }
 
 Status add_account(const Options& options) {
+  TRY(api::check_account_name(options.account));
   const Bytes body = fmt::format(R"({{"role":{}}})", json::quote(options.role));
   fmt::print("{}\n",
              std::string_view(TRY(options.remote.call("PUT", options.account_path(), body))["token"]));

@@ -12,6 +12,19 @@ struct Options {
   SettingsFlags settings;
 };
 
+void note_what_stays(const Options& options, LocalCluster& cluster) {
+  for (const auto& [name, field] : {std::pair{"--base-port", &LocalOptions::base_port},
+                                    {"--threads", &LocalOptions::threads},
+                                    {"--zones", &LocalOptions::zones}}) {
+    const uint64_t asked = options.local.*field, made = cluster.options().*field;
+    if (asked != made && asked != LocalOptions{}.*field)
+      fmt::print(stderr, "{} stays {}, as when the cluster was made.\n", name, made);
+  }
+  if (options.nodes && *options.nodes < cluster.nodes().size())
+    fmt::print(stderr, "The cluster keeps its {} nodes; `varde admin remove` takes one away.\n",
+               cluster.nodes().size());
+}
+
 Status up(const Options& options) {
   Result<LocalCluster> opened = LocalCluster::open(options.dir);
   const bool fresh = opened.is(Errc::not_found);
@@ -20,6 +33,7 @@ Status up(const Options& options) {
                 : std::move(opened));
   if (options.local.tls && !cluster.options().tls)
     return Error{Errc::invalid, "this cluster was made without --tls"};
+  note_what_stays(options, cluster);
   if (options.local.memory != 0) cluster.options().memory = options.local.memory;
   TRY(cluster.up());
   if (options.nodes > cluster.nodes().size()) TRY(cluster.grow(*options.nodes));
@@ -71,7 +85,7 @@ void add_cluster_command(CLI::App& app) {
       ->capture_default_str()
       ->check(CLI::Range(1, 64));
   first.add_option("--memory", options->local.memory, "Of each node [at most 1GB a thread]")
-      ->transform(CLI::AsSizeValue(false).description("[MB|GB]"));
+      ->transform(as_bytes());
   first.add_option("--zones", options->local.zones, "Deal the nodes out to this many zones");
   first.add_flag("--tls", options->local.tls, "Make certificates, and require TLS and accounts");
   options->settings.add_options(first);

@@ -3,10 +3,12 @@
 namespace varde {
 
 void exit_with(const Error& error) {
-  fmt::print(stderr, "varde: {}\n", error.detail);
   std::ignore = std::fflush(stdout);
+  fmt::print(stderr, "varde: {}\n", error.detail);
   std::_Exit(EXIT_FAILURE);
 }
+
+CLI::Validator as_bytes() { return CLI::AsSizeValue(false).description("[KB|MB|GB]"); }
 
 CLI::Validator as_seconds() {
   const std::map<std::string, uint32_t> units{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};

@@ -13,6 +13,7 @@ void add_account_command(CLI::App& app);
 void add_admin_command(CLI::App& app);
 void add_certs_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
+void add_init_command(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_workspace_command(CLI::App& app);
@@ -34,5 +35,6 @@ T exit_on_error(Result<T> result) {
 
 // Makes an option take "90s", "5m", "12h" or "7d", and gives the number of seconds.
 CLI::Validator as_seconds();
+CLI::Validator as_bytes();  // Likewise for "64KB" or "2GB".
 
 }  // namespace varde

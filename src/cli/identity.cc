@@ -46,9 +46,17 @@ Result<Identity> taken_over(const NodeOptions& options, const Remote& remote) {
 }
 
 Result<Identity> join(const NodeOptions& options) {
+  for (const std::string& url : options.join) {
+    if (url.starts_with(options.tls.empty() ? "https:" : "http:"))
+      return fail(Errc::invalid, "cannot join {}: --tls and https:// go together", url);
+  }
   HttpOptions http;
-  if (!options.tls.empty())
-    http = {.token = TRY(TRY(Tls::load(options.tls)).token()), .ca_file = options.tls / "ca.crt"};
+  if (!options.tls.empty()) {
+    const Tls tls = TRY(Tls::load(options.tls));
+    http.token = TRY(tls.token());
+    // Where nodes show clients another authority's certificates, this one trusts what clients trust.
+    if (!tls.shows_public_certificate()) http.ca_file = options.tls / "ca.crt";
+  }
   const Instant deadline = Loop::now() + kJoinPatience;
   for (size_t attempt = 0;; ++attempt) {
     const Remote remote{options.join[attempt % options.join.size()], http};
@@ -64,7 +72,7 @@ Result<Identity> join(const NodeOptions& options) {
 }
 
 // Also decides whether this start founds the cluster: only one that finds the folder empty can.
-Result<Identity> first_identity(const NodeOptions& options, HostConfig& config) {
+Result<Identity> first_identity(const NodeOptions& options, const DataFolder& folder, HostConfig& config) {
   if (options.id != 0) {
     Identity identity{options.cluster, options.id, lanes_wanted(options)};
     for (const auto& [id, peer] : options.seeds) identity.seeds.push_back({id, peer});
@@ -72,10 +80,10 @@ Result<Identity> first_identity(const NodeOptions& options, HostConfig& config) 
       config.founding = {options.founders, options.settings.over_defaults(), options.secret};
     return identity;
   }
-  if (!options.join.empty()) return join(options);
-  if (!options.found) {
+  if (!options.found && !folder.marked_for_founding()) {
+    if (!options.join.empty()) return join(options);
     return fail(Errc::invalid,
-                "{} holds no data: give --join URL to join a cluster, or --found to start a new one",
+                "{} holds no data: give --join URL to join a cluster, or run `varde init` to start a new one",
                 options.data.native());
   }
   config.founding = {{1}, options.settings.over_defaults(), new_secret()};
@@ -92,7 +100,7 @@ Result<Identity> identify(const NodeOptions& options, const DataFolder& folder, 
     return fail(Errc::io, "{} has lost its identity file: empty it and join again", options.data.native());
   }
   if (stored.is(Errc::not_found) || (stored.is(Errc::io) && listed)) {
-    stored = TRY(first_identity(options, config));
+    stored = TRY(first_identity(options, folder, config));
     TRY(folder.set_identity(*stored));
   }
   Identity identity = TRY(stored);

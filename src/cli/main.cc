@@ -19,6 +19,7 @@ int main(int argc, char** argv) try {
   app.set_version_flag("--version", "varde " VARDE_VERSION);
   app.require_subcommand(1);
   varde::add_cluster_command(app);
+  varde::add_init_command(app);
   varde::add_node_command(app);
   varde::add_status_command(app);
   varde::add_workspace_command(app);
@@ -32,6 +33,10 @@ int main(int argc, char** argv) try {
   varde::add_account_command(app);
   varde::add_certs_command(app);
   varde::add_check_command(app);
+  app.failure_message([](const CLI::App* failed, const CLI::Error& error) {
+    const bool lacks_command = std::string_view(error.what()) == CLI::RequiredError::Subcommand(1).what();
+    return lacks_command ? failed->help() : CLI::FailureMessage::simple(failed, error);
+  });
   CLI11_PARSE(app, argc, argv);
   return 0;
 } catch (const std::exception& error) {

@@ -4,6 +4,9 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
+#include <regex>
+
 #include "cli/certificates.h"
 #include "cli/commands.h"
 #include "cli/identity.h"
@@ -31,6 +34,8 @@ Result<std::string> advertised(const NodeOptions& options, const std::string& ad
     return fail(Errc::invalid, "others cannot reach this node at {}: give --advertise HOST", address);
   }
   const std::string host = options.advertise.empty() ? TRY(HostPort::parse(address)).host : options.advertise;
+  if (host.find('/') != std::string::npos || std::ranges::count(host, ':') == 1)
+    return fail(Errc::invalid, "--advertise takes a host without a scheme or port, not '{}'", host);
   return HostPort{host, bound_port(socket)}.text();
 }
 
@@ -40,12 +45,28 @@ Status claim_addresses(const NodeOptions& options, NodeSetup& setup, HostConfig&
   const std::string peer_listen = options.peer_listen.empty() ? next_port.text() : options.peer_listen;
   setup.http_socket = TRY(claim(options, options.listen));
   setup.peer_socket = TRY(claim(options, peer_listen));
-  config.url = (options.tls.empty() ? "http://" : "https://") +
-               TRY(advertised(options, options.listen, setup.http_socket));
+  const std::string address = TRY(advertised(options, options.listen, setup.http_socket));
+  if (const std::string host = TRY(HostPort::parse(address)).host;
+      setup.peers.tls && !setup.peers.tls->is_valid_for(host)) {
+    return fail(Errc::invalid,
+                "the certificate in {} is not for {}: give --advertise with a name that it has, or run "
+                "`varde certs` with this one",
+                options.tls.native(), host);
+  }
+  config.url = (options.tls.empty() ? "http://" : "https://") + address;
   config.peer_address = TRY(advertised(options, peer_listen, setup.peer_socket));
   setup.origins = {options.trusted_origins, options.tls.empty() && !options.insecure};
   setup.origins.trusted.push_back(config.url);
   return Done{};
+}
+
+// As a browser spells it.
+std::string as_origin(std::string site) {
+  boost::to_lower(site);
+  if (site.ends_with('/')) site.pop_back();
+  if (!std::regex_match(site, std::regex("https?://[^/*]+")))
+    throw CLI::ValidationError("give a site without a path, like https://maps.example.org");
+  return site;
 }
 
 HttpLimits lane_limits(const NodeOptions& options, const HostConfig& config) {
@@ -116,6 +137,14 @@ Status run(const NodeOptions& options) {
 
 }  // namespace
 
+void add_init_command(CLI::App& app) {
+  const auto data = std::make_shared<std::filesystem::path>();
+  CLI::App& init =
+      *app.add_subcommand("init", "Make the node that next starts on an empty folder found a new cluster");
+  init.add_option("--data", *data, "The data folder")->required();
+  init.callback([data] { exit_on_error(exit_on_error(DataFolder::lock(*data)).mark_for_founding()); });
+}
+
 void add_node_command(CLI::App& app) {
   const auto options = std::make_shared<NodeOptions>();
   CLI::App& node = *app.add_subcommand("node", "Run one node, until it is signalled");
@@ -129,18 +158,21 @@ void add_node_command(CLI::App& app) {
   join->delimiter(',');
   node.add_option("--replace", options->replace, "Join with the id of this node, whose disk is gone for good")
       ->needs(join);
-  node.add_flag("--found", options->found, "If the folder is empty, start a new cluster")->excludes(join);
+  node.add_flag("--found", options->found,
+                "Whenever the folder is empty, start a new cluster; for lasting ones see `varde init`")
+      ->excludes(join);
   node.add_option("--zone", options->zone, "Replicas of a shard keep to different zones");
   node.add_option("--threads", options->threads, "Event loops, fixed at the first start [one per core]")
       ->check(CLI::Range(1, 64));
   node.add_option("--memory", options->memory, "For caches and buffers [a quarter of the machine's]")
-      ->transform(CLI::AsSizeValue(false).description("[MB|GB]"));
+      ->transform(as_bytes());
   node.add_option("--connections", options->connections, "Most client connections")
       ->capture_default_str()
       ->check(CLI::Range(1, 10'000'000));
   auto* tls = node.add_option("--tls", options->tls, "A folder from `varde certs`: require TLS and accounts");
   node.add_flag("--insecure", options->insecure, "Allow any address without TLS or accounts")->excludes(tls);
-  node.add_option("--trust-origin", options->trusted_origins, "A site whose pages may use this node");
+  node.add_option("--trust-origin", options->trusted_origins, "A site whose pages may use this node")
+      ->transform(as_origin);
   node.add_option("--log-level", options->log_level)
       ->capture_default_str()
       ->check(CLI::IsMember({"debug", "info", "warn", "error"}));

@@ -66,10 +66,18 @@ void use_bundled_data() {
 }
 
 uint64_t machine_memory() {
-  const auto installed = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize();
-  uint64_t limit = 0;
-  std::ifstream("/sys/fs/cgroup/memory.max") >> limit;
-  return limit == 0 ? installed : std::min(installed, limit);
+  uint64_t memory = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize();
+  // The last line is "0::GROUP". Any group above that one may hold the limit, as systemd's slices do.
+  const std::string groups = read_proc(getpid(), "cgroup");
+  const size_t own = groups.rfind("0::/");
+  std::filesystem::path group =
+      own == std::string::npos ? "" : groups.substr(own + 4, groups.find('\n', own) - own - 4);
+  for (bool more = true; more; group = group.parent_path()) {
+    if (uint64_t limit = 0; std::ifstream("/sys/fs/cgroup" / group / "memory.max") >> limit)
+      memory = std::min(memory, limit);
+    more = !group.empty();
+  }
+  return memory;
 }
 
 }  // namespace varde

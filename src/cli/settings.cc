@@ -11,16 +11,17 @@ struct Flag {
   void (*apply)(Settings&, uint64_t);
 };
 
-const std::array<Flag, 6> kFlags{{
+const std::array<Flag, 7> kFlags{{
     {"--replicas", "replicas", "Copies of each shard [3]",
      []() -> CLI::Validator { return CLI::IsMember({1, 3, 5}); },
      [](Settings& settings, uint64_t value) { settings.replicas = value; }},
     {"--shard-features", "shardFeatures", "Split a shard above this many features [250000]",
      []() -> CLI::Validator { return CLI::Range(int64_t{2}, int64_t{1'000'000'000}); },
      [](Settings& settings, uint64_t value) { settings.shard_features = value; }},
-    {"--shard-bytes", "shardBytes", "Split a shard above this size [256MB]",
-     []() -> CLI::Validator { return CLI::AsSizeValue(false).description("[KB|MB|GB]"); },
+    {"--shard-bytes", "shardBytes", "Split a shard above this size [256MB]", as_bytes,
      [](Settings& settings, uint64_t value) { settings.shard_bytes = value; }},
+    {"--copy-bytes", "copyBytes", "Store a larger feature whole in one shard only [64KB]", as_bytes,
+     [](Settings& settings, uint64_t value) { settings.copy_bytes = value; }},
     {"--recent-window", "recentSeconds", "How long a timestamp is readable without a pin [5m]", as_seconds,
      [](Settings& settings, uint64_t value) { settings.recent_window = std::chrono::seconds(value); }},
     {"--retry-window", "retrySeconds", "How long an Idempotency-Key is remembered [7d]", as_seconds,

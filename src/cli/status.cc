@@ -12,6 +12,10 @@ using Array = simdjson::dom::array;
 constexpr size_t kListed = 10;
 constexpr uint64_t kLowDiskBytes = 1ULL << 30;
 
+constexpr std::string_view kWhyNoLeader =
+    "An election takes a second or two. If it lasts, a restarted or replaced node cannot prove that its disk "
+    "is current: start the other nodes, or see `varde admin trust-disk --help`.";
+
 struct Options {
   Remote remote;
   bool json = false, shards = false;
@@ -43,14 +47,21 @@ uint64_t total(Array shards, std::string_view field) {
   return sum;
 }
 
+// Without the catalogue, the asked node knows who answers it, and has no figures.
+std::string_view catalogue_trouble(const Json& cluster) {
+  return text_or_empty(cluster["catalogue"]["trouble"]);
+}
+
 void print_nodes(const Json& cluster) {
   constexpr auto kRow = "{:>4}  {:8} {:28} {:10} {:>8} {:>7} {:>5} {:>10}\n";
   fmt::print(kRow, "node", "state", "url", "zone", "replicas", "leaders", "load", "free disk");
   for (const Element node : cluster["nodes"]) {
+    const bool known = bool(node["up"]) && catalogue_trouble(cluster).empty();
     const char* state = !bool(node["up"]) ? "DOWN" : bool(node["draining"]) ? "draining" : "up";
     fmt::print(kRow, uint64_t(node["id"]), state, std::string_view(node["url"]), text_or_empty(node["zone"]),
-               uint64_t(node["replicas"]), uint64_t(node["leaders"]),
-               fmt::format("{:.2f}", double(node["load"])), format_bytes(node["freeBytes"]));
+               uint64_t(node["replicas"]), known ? std::to_string(uint64_t(node["leaders"])) : "-",
+               known ? fmt::format("{:.2f}", double(node["load"])) : "-",
+               known ? format_bytes(node["freeBytes"]) : "-");
   }
 }
 
@@ -62,6 +73,16 @@ void print_shards(Array shards) {
                some_of(ids_in(shard["replicas"])), uint64_t(shard["features"]),
                uint64_t(shard["oldVersions"]), format_bytes(shard["bytes"]), simdjson::minify(shard["bbox"]));
   }
+}
+
+void print_totals(const Json& cluster) {
+  const Array shards = cluster["shards"];
+  fmt::print(
+      "\n{} shards hold {} features in {}, with the copies that cross shards; {} replicas are moving\n",
+      shards.size(), total(shards, "features"), format_bytes(total(shards, "bytes")),
+      uint64_t(cluster["moves"]));
+  if (Array(cluster["catalogue"]["replicas"]).size() == 1)
+    fmt::print("Each shard is on one disk only. Surviving its loss takes three nodes and three replicas.\n");
 }
 
 // A pin without a box reaches everywhere, and every pin reaches the shards that have no place.
@@ -102,11 +123,15 @@ void print_history(const Json& cluster) {
 }
 
 void diagnose_nodes(const Json& cluster, std::set<uint64_t>& up, std::vector<std::string>& problems) {
+  const bool can_spare_one = catalogue_trouble(cluster).empty() &&
+                             Array(cluster["nodes"]).size() > Array(cluster["catalogue"]["replicas"]).size();
   for (const Element node : cluster["nodes"]) {
     const uint64_t id = node["id"], free = node["freeBytes"];
     if (!bool(node["up"])) {
-      problems.push_back(fmt::format(
-          "Node {0} is down. Start it again; if it is gone for good, run `varde admin remove {0}`.", id));
+      problems.push_back(
+          fmt::format("Node {0} is down. Start it again. If its disk is gone, start an empty one with --join "
+                      "and --replace {0}{1}.",
+                      id, can_spare_one ? fmt::format(", or run `varde admin remove {}`", id) : ""));
       continue;
     }
     up.insert(id);
@@ -123,19 +148,25 @@ std::vector<std::string> diagnose(const Json& cluster) {
   std::vector<std::string> problems;
   std::set<uint64_t> up;
   diagnose_nodes(cluster, up, problems);
-  if (const std::string_view trouble = text_or_empty(cluster["catalogue"]["trouble"]); !trouble.empty()) {
-    problems.push_back(fmt::format(
-        "The catalogue does not answer ({}), so this report is from a cache. Searches and fixes go on; new "
-        "collections, workspaces and repairs wait. Start a majority of nodes {}.",
-        trouble, some_of(ids_in(cluster["catalogue"]["replicas"]))));
+  const auto count_up = [&](const std::vector<uint64_t>& nodes) -> size_t {
+    return std::ranges::count_if(nodes, [&](uint64_t node) { return up.contains(node); });
+  };
+  if (!catalogue_trouble(cluster).empty()) {
+    const std::vector<uint64_t> replicas = ids_in(cluster["catalogue"]["replicas"]);
+    problems.push_back(
+        fmt::format("The catalogue does not answer, so shards cannot be listed afresh, and new collections, "
+                    "workspaces and repairs wait. {}",
+                    2 * count_up(replicas) > replicas.size()
+                        ? fmt::format("A majority of its nodes is up. {}", kWhyNoLeader)
+                        : fmt::format("Start a majority of nodes {}.", some_of(replicas))));
   }
   std::vector<uint64_t> stranded, leaderless, weakened;
   for (const Element shard : cluster["shards"]) {
     const std::vector<uint64_t> replicas = ids_in(shard["replicas"]);
-    const size_t alive = std::ranges::count_if(replicas, [&](uint64_t node) { return up.contains(node); });
+    const size_t alive = count_up(replicas);
     if (2 * alive <= replicas.size()) {
       stranded.push_back(shard["id"]);
-    } else if (shard["leader"].is_null()) {
+    } else if (shard["leader"].is_null() || !up.contains(shard["leader"])) {
       leaderless.push_back(shard["id"]);
     } else if (alive < replicas.size()) {
       weakened.push_back(shard["id"]);
@@ -148,10 +179,7 @@ std::vector<std::string> diagnose(const Json& cluster) {
   note(stranded,
        "have no majority, and refuse requests. Start the nodes that are down, with --replace if a disk is "
        "gone.");
-  note(leaderless,
-       "have a majority but no leader. An election takes a second or two. If it lasts, a restarted node "
-       "cannot "
-       "prove that its disk is current: start the other nodes, or see `varde admin trust-disk --help`.");
+  note(leaderless, fmt::format("have a majority but no leader. {}", kWhyNoLeader));
   note(weakened, "lack a replica. It is rebuilt by itself if there is a spare node.");
   return problems;
 }
@@ -162,12 +190,12 @@ Status report(const Options& options) {
   if (options.json) {
     fmt::print("{}\n", simdjson::minify(cluster.root()));
   } else {
-    const Array shards = cluster["shards"];
     print_nodes(cluster);
-    if (options.shards) print_shards(shards);
-    fmt::print("\n{} shards hold {} features in {}; {} replicas are moving\n", shards.size(),
-               total(shards, "features"), format_bytes(total(shards, "bytes")), uint64_t(cluster["moves"]));
-    print_history(cluster);
+    if (options.shards) print_shards(cluster["shards"]);
+    if (catalogue_trouble(cluster).empty()) {
+      print_totals(cluster);
+      print_history(cluster);
+    }
     fmt::print("\n{}\n", problems.empty() ? "All is well." : fmt::to_string(fmt::join(problems, "\n")));
   }
   if (!problems.empty()) throw CLI::RuntimeError(2);

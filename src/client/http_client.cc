@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -70,7 +71,9 @@ Result<Address> parse_origin(std::string_view origin) {
     return fail(Errc::invalid, "the URL '{}' must start with http:// or https://", origin);
   }
   std::string_view host = origin.substr(origin.find("//") + 2);
-  host = host.substr(0, host.find('/'));
+  if (host.ends_with('/')) host.remove_suffix(1);
+  if (host.find_first_of("/?#@") != std::string_view::npos)
+    return fail(Errc::invalid, "the URL '{}' must be just a node's address, like http://HOST:PORT", origin);
   Address address{.authority = std::string(host), .port = secure ? "443" : "80", .secure = secure};
   if (const size_t colon = host.rfind(':'); colon != std::string_view::npos && !host.ends_with(']')) {
     address.port = host.substr(colon + 1);
@@ -261,7 +264,11 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
   const error_code error = co_await connection->exchange(head, request.body, parser, buffer, limit);
   buffer.clear();
   origin.spare_buffers.push_back(std::move(buffer));
-  if (error) co_return fail(Errc::outcome_unknown, "no reply from {}: {}", origin_url, error.message());
+  if (error) {
+    const bool hung_up = !origin.tls && error == http::error::end_of_stream;
+    co_return fail(Errc::outcome_unknown, "no reply from {}: {}{}", origin_url, error.message(),
+                   hung_up ? " (a node with TLS needs https://)" : "");
+  }
   if (connection->is_open()) origin.idle.push_back(std::move(connection));
   co_return std::move(parser.response);
 }
@@ -284,24 +291,12 @@ Result<HttpResponse> http_call(const std::string& origin, const HttpRequest& req
 
 std::string environment_variable(const char* name) {
   const char* value = std::getenv(name);
-  return value ? value : "";
+  return boost::trim_copy(std::string(value ? value : ""));
 }
 
 Async<> sleep_for(Duration duration) {
   asio::steady_timer timer(co_await asio::this_coro::executor, duration);
   co_await timer.async_wait(kAwait);
-}
-
-std::string url_encode(std::string_view text) {
-  std::string encoded;
-  for (const unsigned char letter : text) {
-    if (std::isalnum(letter) != 0 || letter == '-' || letter == '_' || letter == '.' || letter == '~') {
-      encoded.push_back(static_cast<char>(letter));
-    } else {
-      fmt::format_to(std::back_inserter(encoded), "%{:02X}", letter);
-    }
-  }
-  return encoded;
 }
 
 }  // namespace varde

@@ -15,7 +15,7 @@ namespace varde {
 template <class T = void>
 using Async = boost::asio::awaitable<T>;
 
-std::string environment_variable(const char* name);  // Empty if it is not set.
+std::string environment_variable(const char* name);  // Trimmed. Empty if it is not set.
 
 struct HttpOptions {
   Duration timeout = 15s;  // For a whole exchange. A node answers within 10 seconds.
@@ -66,6 +66,5 @@ Result<HttpResponse> http_call(const std::string& origin, const HttpRequest& req
                                HttpOptions options = {});
 
 Async<> sleep_for(Duration duration);
-std::string url_encode(std::string_view text);
 
 }  // namespace varde

@@ -54,7 +54,15 @@ Status DataFolder::set_identity(const Identity& identity) const {
   encode_to(rest, identity);
   Bytes checksum;
   put_fixed(checksum, crc32c(rest));
-  return replace_file(path_ / "identity", checksum + rest);
+  TRY(replace_file(path_ / "identity", checksum + rest));
+  std::filesystem::remove(founding_mark());
+  return Done{};
+}
+
+Status DataFolder::mark_for_founding() const {
+  if (!identity().is(Errc::not_found) || std::filesystem::exists(lane(0)))
+    return fail(Errc::exists, "{} already holds a node's data", path_.native());
+  return replace_file(founding_mark(), "");
 }
 
 std::filesystem::path DataFolder::lane(uint8_t lane) const { return path_ / fmt::format("lane-{}", lane); }

@@ -26,10 +26,16 @@ class DataFolder {
   // Errc::not_found if there is none, Errc::io if it is damaged, Errc::unprocessable for another format.
   [[nodiscard]] Result<Identity> identity() const;
   Status set_identity(const Identity& identity) const;
+
+  // The permission to found a cluster lies on the disk itself, so that a node on a new disk does not have it.
+  Status mark_for_founding() const;
+  [[nodiscard]] bool marked_for_founding() const { return std::filesystem::exists(founding_mark()); }
   [[nodiscard]] std::filesystem::path lane(uint8_t lane) const;
 
  private:
   DataFolder(std::filesystem::path path, Fd lock) : path_(std::move(path)), lock_(std::move(lock)) {}
+
+  [[nodiscard]] std::filesystem::path founding_mark() const { return path_ / "found"; }
 
   std::filesystem::path path_;
   Fd lock_;

@@ -135,16 +135,24 @@ Task<HttpResponse> Node::answer(Running& running, HttpRequest request) {
   if (!cors.empty() && !find_header(request.headers, "access-control-request-method").empty()) {
     co_return with_blank_session({.status = 204, .headers = cors});
   }
-  if (request.method == "GET" && request.target == "/health") {
+  std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
+  if (path.ends_with('/')) path.remove_suffix(1);
+  if (request.method == "GET" && path == "/health") {
     if (stopping_) co_return Refusal{503, "unavailable", "this node is stopping"}.response();
     co_return with_blank_session(
         {.headers = {{"Content-Type", "application/json"}}, .body = R"({"status":"ok"})"});
   }
-  const bool metrics = request.method == "GET" && request.target.starts_with("/metrics");
+  const bool metrics = request.method == "GET" && path == "/metrics";
   HttpResponse response = co_await running.service.handle(std::move(request));
   // The host checks the caller's right to see them, and gives its own figures.
-  if (metrics && response.status == 200)
-    response.tail += format_metrics(metrics_, co_await sum_figures(*running.lane));
+  if (metrics && response.status == 200) {
+    std::vector<Figure> figures = co_await sum_figures(*running.lane);
+    if (const std::optional<Tls>& tls = setup_.peers.tls) {
+      figures.push_back({"varde_certificate_expiry_seconds", static_cast<uint64_t>(tls->expiry()),
+                         "When this node's certificate expires, in Unix time."});
+    }
+    response.tail += format_metrics(metrics_, figures);
+  }
   response.headers.insert(response.headers.end(), cors.begin(), cors.end());
   co_return response;
 }

@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <boost/algorithm/hex.hpp>
 
@@ -53,6 +54,21 @@ Result<std::shared_ptr<SSL_CTX>> load_context(const std::filesystem::path& folde
     return fail(Errc::invalid, "cannot load {0}.crt and {0}.key: {1}", stem, tls_failure());
   }
   return context;
+}
+
+Status check_vouched_for(X509* certificate, const SSL_CTX* context) {
+  const std::shared_ptr<X509_STORE_CTX> chain(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  if (X509_STORE_CTX_init(chain.get(), SSL_CTX_get_cert_store(context), certificate, nullptr) == 1 &&
+      X509_verify_cert(chain.get()) == 1) {
+    return Done{};
+  }
+  return Error{Errc::invalid, X509_verify_cert_error_string(X509_STORE_CTX_get_error(chain.get()))};
+}
+
+std::time_t expiry_of(const SSL_CTX* context) {
+  std::tm end{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context)), &end);
+  return timegm(&end);
 }
 
 }  // namespace
@@ -119,8 +135,14 @@ Result<Tls> Tls::load(const std::filesystem::path& folder) {
   SSL_CTX_set_verify(tls.peers_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_min_proto_version(tls.peers_.get(), TLS1_3_VERSION);
   SSL_CTX_set_num_tickets(tls.peers_.get(), 0);
-  tls.clients_ =
-      TRY(load_context(folder, std::filesystem::exists(folder / "public.crt") ? "public" : "node"));
+  if (const Status own = check_vouched_for(SSL_CTX_get0_certificate(tls.peers_.get()), tls.peers_.get());
+      !own) {
+    return fail(Errc::invalid,
+                "{} does not vouch for node.crt: {}. Check the clock, or run `varde certs` again", authority,
+                own.error().detail);
+  }
+  tls.public_ = std::filesystem::exists(folder / "public.crt");
+  tls.clients_ = TRY(load_context(folder, tls.public_ ? "public" : "node"));
   return tls;
 }
 
@@ -133,6 +155,14 @@ std::unique_ptr<TlsSession> Tls::for_peer(int socket, bool accepted) const {
 }
 
 CertificateId Tls::certificate() const { return id_of(SSL_CTX_get0_certificate(peers_.get())); }
+
+bool Tls::is_valid_for(const std::string& host) const {
+  X509* shown = SSL_CTX_get0_certificate(clients_.get());
+  return X509_check_ip_asc(shown, host.c_str(), 0) == 1 ||
+         X509_check_host(shown, host.c_str(), host.size(), 0, nullptr) == 1;
+}
+
+std::time_t Tls::expiry() const { return std::min(expiry_of(clients_.get()), expiry_of(peers_.get())); }
 
 Result<std::string> Tls::token() const {
   const X509* own = SSL_CTX_get0_certificate(peers_.get());
@@ -160,12 +190,9 @@ std::optional<CertificateId> Tls::certificate_behind(std::string_view token) con
     return std::nullopt;
   const unsigned char* signature = bytes.data();
   const std::shared_ptr<X509> shown(d2i_X509(nullptr, &signature, static_cast<long>(size)), X509_free);
-  const std::shared_ptr<X509_STORE_CTX> chain(X509_STORE_CTX_new(), X509_STORE_CTX_free);
   const Digest digest(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   const bool genuine =
-      shown &&
-      X509_STORE_CTX_init(chain.get(), SSL_CTX_get_cert_store(peers_.get()), shown.get(), nullptr) == 1 &&
-      X509_verify_cert(chain.get()) == 1 &&
+      shown && check_vouched_for(shown.get(), peers_.get()) &&
       EVP_DigestVerifyInit(digest.get(), nullptr, nullptr, nullptr, X509_get0_pubkey(shown.get())) == 1 &&
       EVP_DigestVerify(digest.get(), signature, bytes.data() + size - signature, kSignedText.data(),
                        kSignedText.size()) == 1;

@@ -45,6 +45,7 @@ class TlsSession {
 // there too, clients are shown that certificate instead. Any thread may use it.
 class Tls {
  public:
+  // Fails if no peer would accept node.crt: it has expired, or ca.crt did not sign it.
   static Result<Tls> load(const std::filesystem::path& folder);
 
   [[nodiscard]] std::unique_ptr<TlsSession> for_client(int socket) const;
@@ -52,6 +53,9 @@ class Tls {
   [[nodiscard]] std::unique_ptr<TlsSession> for_peer(int socket, bool accepted) const;
 
   [[nodiscard]] CertificateId certificate() const;
+  [[nodiscard]] bool shows_public_certificate() const { return public_; }
+  [[nodiscard]] bool is_valid_for(const std::string& host) const;  // In the eyes of clients.
+  [[nodiscard]] std::time_t expiry() const;                        // The earlier of the two certificates'.
   // A bearer token that only the holder of this node's key can make: its certificate and a signature.
   [[nodiscard]] Result<std::string> token() const;
   // Absent unless a node that ca.crt vouches for made the token.
@@ -59,6 +63,7 @@ class Tls {
 
  private:
   std::shared_ptr<SSL_CTX> clients_, peers_;
+  bool public_ = false;
 };
 
 }  // namespace varde
