@@ -126,6 +126,27 @@ def test_a_pinned_snapshot_stands_still(db, layer):
         assert db.search(layer, snapshot=then)[0].properties == {"n": 0}
 
 
+def test_the_feed_keeps_a_copy_in_step(db, layer):
+    gone, moved = add_counter(db, layer), add_counter(db, layer)
+    first = db.search(layer, TOWN)
+    db.transact(lambda tx: [tx.insert(layer, Point(9.5, 47.5), {"i": i}) for i in range(1500)])
+    db.transact(lambda tx: (tx.delete(layer, gone), tx.update(layer, moved, geometry=Point(0, 0))))
+    changes = db.changes(layer, first.snapshot, TOWN)
+    assert {one.id: one.change for one in changes[1500:]} == {gone: "deleted", moved: "left"}
+    assert {one.id: one.feature for one in changes[:1500]} == {one.id: one for one in db.search(layer, TOWN)}
+    assert db.changes([layer], changes.up_to, TOWN) == []
+
+
+def test_a_silent_node_does_not_use_up_the_clients_patience(make_cluster):
+    cluster = make_cluster(4)
+    spare = cluster.node(4)
+    db = varde.Client(spare.url, patience=8)
+    db.create_collection("counters")
+    spare.pause()
+    db._transport.routes.learn_leader(f"{0:016x} {2**64 - 1:016x} {spare.url}")
+    assert db.get("counters", add_counter(db, "counters")).properties == {"n": 0}
+
+
 def test_a_workspace_lands_while_fixes_keep_clashing(db, layer):
     id = add_counter(db, layer)
     edit = db.open_workspace("survey")

@@ -3,11 +3,13 @@
 from .client import Client
 from .errors import Conflict, HistoryGone, NotFound, OutcomeUnknown, Unavailable, VardeError
 from .map import Map, Transaction
-from .values import BBox, Clash, Commit, Feature, FeatureId, Features, Keep, Review
+from .values import BBox, Change, Changes, Clash, Commit, Feature, FeatureId, Features, Keep, Review
 from .workspace import Workspace
 
 __all__ = [
     "BBox",
+    "Change",
+    "Changes",
     "Clash",
     "Client",
     "Commit",

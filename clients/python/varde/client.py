@@ -3,15 +3,16 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterator, Mapping
+import uuid
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any, Literal
 from urllib.parse import quote
 
 from .errors import NotFound
 from .map import Map
-from .transport import Transport
-from .values import BBox, Json
+from .transport import Transport, next_cursor
+from .values import BBox, Change, Changes, Json
 from .workspace import Workspace
 
 
@@ -77,6 +78,32 @@ class Client(Map):
             with suppress(NotFound):
                 self._transport.send("DELETE", f"/snapshots/{pin['id']}").checked()
 
+    def changes(
+        self,
+        collections: str | Sequence[str],
+        since: str,
+        bbox: BBox | None = None,
+        *,
+        filter: str | None = None,
+        net: bool = False,
+    ) -> Changes:
+        """What has been committed to an area after `since`: a search's `snapshot`, or an earlier `up_to`.
+
+        With `net` it gives only the difference, and `since` may be an old snapshot that is pinned.
+        """
+        query = self._area_query(bbox, filter) | {
+            "collections": collections if isinstance(collections, str) else ",".join(collections),
+            "since": since,
+            "net": "true" if net else None,
+        }
+        changes: list[Change] = []
+        while True:
+            page = self._transport.send("GET", "/changes", query=query).checked()
+            changes += (Change.parse(commit, one) for commit in page["commits"] for one in commit["changes"])
+            query["cursor"] = next_cursor(page)
+            if query["cursor"] is None:
+                return Changes(changes, page["upTo"])
+
     def open_workspace(
         self, name: str, bbox: BBox | None = None, *, track: Mapping[str, Any] | None = None
     ) -> Workspace:
@@ -95,4 +122,6 @@ class Client(Map):
 
     def _create(self, path: str, body: Json) -> Json:
         given = {name: value for name, value in body.items() if value is not None}
-        return self._transport.send("POST", path, given, repeatable=False).checked()
+        return self._transport.send(
+            "POST", path, given, headers={"Idempotency-Key": uuid.uuid4().hex}
+        ).checked()

@@ -75,14 +75,7 @@ class _Reader:
         page_size: int = _PAGE,
     ) -> Iterator[Features]:
         """As search(), a page at a time, for answers too large to hold."""
-        query: dict[str, object] = {
-            "filter": filter,
-            "snapshot": snapshot,
-            "track": None if track else "false",
-        }
-        query |= dict.fromkeys(("crs", "bbox-crs", "filter-crs"), self._crs)
-        if bbox is not None:
-            query["bbox"] = ",".join(repr(float(edge)) for edge in bbox)
+        query = self._area_query(bbox, filter) | {"snapshot": snapshot, "track": None if track else "false"}
         if properties is not None:
             query["properties"] = properties if isinstance(properties, str) else ",".join(properties)
         near = None if bbox is None else key_of((bbox[0] + bbox[2]) / 2, (bbox[1] + bbox[3]) / 2)
@@ -108,6 +101,14 @@ class _Reader:
         feature = None if reply.status == 404 and receipt else Feature.parse(reply.checked())
         self._note_read(receipt, None, _key_of_first_vertex(feature.geometry) if feature else None)
         return feature
+
+    def _area_query(self, bbox: BBox | None, filter: str | None) -> dict[str, object]:
+        edges = None if bbox is None else ",".join(repr(float(edge)) for edge in bbox)
+        return {
+            "bbox": edges,
+            "filter": filter,
+            **dict.fromkeys(("crs", "bbox-crs", "filter-crs"), self._crs),
+        }
 
     def _items(self, collection: str) -> str:
         return f"{self._root}/collections/{quote(collection, safe='')}/items"

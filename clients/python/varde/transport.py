@@ -3,11 +3,12 @@
 import http.client
 import json
 import random
+import selectors
 import ssl
 import threading
 import time
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from email.message import Message
 from urllib.parse import parse_qs, urlencode, urlsplit
@@ -18,6 +19,7 @@ from .values import Json
 
 _CONNECT_SECONDS = 2.0
 _REPLY_SECONDS = 12.0  # A node answers within 10.
+_SILENCE_SECONDS = 1.0
 _NODES_SECONDS = 300.0
 
 
@@ -99,13 +101,18 @@ class Transport:
         while True:
             self._refresh_nodes()
             try:
-                return self._try(self.routes.choose(near), method, target, payload, headers, repeatable)
+                reply = self._try(self.routes.choose(near), method, target, payload, headers, repeatable)
             except (Unavailable, OutcomeUnknown) as error:
                 in_doubt |= isinstance(error, OutcomeUnknown) and method != "GET"
                 if (in_doubt and not repeatable) or time.monotonic() >= deadline:
                     if in_doubt:
                         raise OutcomeUnknown("outcome-unknown", error.detail) from error
                     raise Unavailable("unavailable", error.detail) from error
+            else:
+                # A request that was not let in says nothing of an earlier try.
+                if in_doubt and reply.status in (401, 403):
+                    raise OutcomeUnknown("outcome-unknown", error_of(reply.status, reply.json).detail)
+                return reply
             back_off(attempt)
             attempt += 1
 
@@ -133,6 +140,8 @@ class Transport:
             connection.request(
                 method, urlsplit(url).path + target, payload, {**self._headers, **session, **headers}
             )
+            if reuse:
+                self._await_reply(url, connection)
             response = connection.getresponse()
             text = response.read()
         except (OSError, http.client.HTTPException) as error:
@@ -157,17 +166,38 @@ class Transport:
         self.routes.answered(url)
         return reply
 
+    def _await_reply(self, url: str, connection: http.client.HTTPConnection) -> None:
+        """A machine without power closes no connection. A busy one still answers a health check."""
+        deadline = time.monotonic() + _REPLY_SECONDS
+        with selectors.DefaultSelector() as selector:
+            selector.register(connection.sock, selectors.EVENT_READ)
+            while not selector.select(_SILENCE_SECONDS):
+                if time.monotonic() >= deadline or not self._is_alive(url):
+                    raise TimeoutError("the node is silent")
+
+    def _is_alive(self, url: str) -> bool:
+        try:
+            with closing(self._new_connection(url, _SILENCE_SECONDS)) as probe:
+                probe.request("GET", urlsplit(url).path + "/health")
+                probe.getresponse()
+        except ConnectionRefusedError:
+            pass  # A node that is stopping still answers what it has received.
+        except (OSError, http.client.HTTPException):
+            return False
+        return True
+
+    def _new_connection(self, url: str, timeout: float) -> http.client.HTTPConnection:
+        address = urlsplit(url).netloc
+        if url.startswith("https:"):
+            return http.client.HTTPSConnection(address, timeout=timeout, context=self._tls)
+        return http.client.HTTPConnection(address, timeout=timeout)
+
     def _connect(self, url: str, reuse: bool) -> http.client.HTTPConnection:
         """A kept connection may have been closed, which would leave a request needlessly in doubt."""
         with self._lock:
             if reuse and self._idle.get(url):
                 return self._idle[url].pop()
-        address = urlsplit(url).netloc
-        connection = (
-            http.client.HTTPSConnection(address, timeout=_CONNECT_SECONDS, context=self._tls)
-            if url.startswith("https:")
-            else http.client.HTTPConnection(address, timeout=_CONNECT_SECONDS)
-        )
+        connection = self._new_connection(url, _CONNECT_SECONDS)
         try:
             connection.connect()
         except ssl.SSLCertVerificationError as error:

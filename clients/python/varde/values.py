@@ -108,6 +108,33 @@ class Commit:
 
 
 @dataclass(frozen=True)
+class Change:
+    """A feature that "left" still exists, but outside the box or the filter."""
+
+    commit: str
+    authors: list[str]
+    collection: str
+    id: FeatureId
+    change: Literal["put", "deleted", "left"]
+    feature: Feature | None  # For "put".
+
+    @staticmethod
+    def parse(commit: Json, json: Json) -> Change:
+        feature = Feature.parse(json["feature"]) if "feature" in json else None
+        return Change(
+            commit["commit"], commit["authors"], json["collection"], json["id"], json["change"], feature
+        )
+
+
+class Changes(list[Change]):
+    """In order of commit. A copy that has applied them all equals a search at `up_to`."""
+
+    def __init__(self, changes: Iterable[Change], up_to: str) -> None:
+        super().__init__(changes)
+        self.up_to = up_to
+
+
+@dataclass(frozen=True)
 class Clash:
     """Someone else's change to a feature that was read or written. Only a workspace's have the versions."""
 
