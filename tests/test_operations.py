@@ -12,7 +12,7 @@ from contextlib import ExitStack
 
 import pytest
 import requests
-from cluster import ROOT, free_ports, lone_node, varde, wait_until
+from cluster import ROOT, VARDE, free_ports, lone_node, varde, wait_until
 
 
 def point(x, y=47.0):
@@ -149,6 +149,17 @@ def test_the_founder_joins_like_any_other_node_on_a_new_disk(tmp_path):
         assert "already holds" in varde("init", "--data", tmp_path / "a", check=False).stderr
         with node(0, "new"):
             wait_until(lambda: count(urls[0]) == 10)
+
+
+def test_a_file_that_the_node_may_not_read_is_not_taken_for_lost(tmp_path):
+    port = free_ports(2)
+    with lone_node(tmp_path, port, "--found", "--threads=1"):
+        fill(f"http://127.0.0.1:{port}", 10)
+    next(tmp_path.glob("lane-0/*.log")).chmod(0)
+    plain_user = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] if os.geteuid() == 0 else []
+    command = [*plain_user, VARDE, "node", "--data", tmp_path, "--listen=127.0.0.1:0"]
+    refused = subprocess.run(command, capture_output=True, text=True, timeout=10, check=False)
+    assert "chown -R" in refused.stderr
 
 
 def test_a_command_never_takes_a_workspace_for_the_live_map(cluster):

@@ -30,7 +30,16 @@ Result<Fd> lock_folder(const std::filesystem::path& path, Duration patience) {
 }
 
 Result<DataFolder> DataFolder::lock(const std::filesystem::path& path) {
-  return DataFolder(path, TRY(lock_folder(path, 2s)));  // A killed process takes a moment to let go.
+  DataFolder folder(path, TRY(lock_folder(path, 2s)));  // A killed process takes a moment to let go.
+  // Recovery would take a file that it may not read for a damaged one, and go on without it.
+  for (uint8_t lane = 0; std::filesystem::exists(folder.lane(lane)); ++lane) {
+    for (const auto& file : std::filesystem::directory_iterator(folder.lane(lane))) {
+      if (access(file.path().c_str(), R_OK | W_OK) != 0 && errno == EACCES)
+        return fail(Errc::forbidden, "this user may not use {}; was a node run here as another? Use chown -R",
+                    file.path().native());
+    }
+  }
+  return folder;
 }
 
 Result<Identity> DataFolder::identity() const {
