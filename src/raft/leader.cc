@@ -28,6 +28,9 @@ void Core::become_leader(const std::map<HostId, Vote>& unanimous) {
   role_ = Leader{.term_start = term_start};
   campaigns_ = 0;
   behind_ = false;
+  // A restart forgets the commit index. Voters that lost their disks may be needed to commit anything, and
+  // only a state that has them as members can repair them. Each joined as a learner by this entry.
+  know_committed(log_.earlier_members_index());
   track_members();
   // The same order in all of a host's groups, so that their messages and the follower's syncs are shared.
   std::ranges::sort(as_leader().followers, {}, [&](const Progress& each) {

@@ -30,6 +30,11 @@ class Log {
   // A membership is in force as soon as it is in the log (§4.1).
   [[nodiscard]] const Membership& members() const { return memberships_.back().second; }
   [[nodiscard]] Index members_index() const { return memberships_.back().first; }
+  // The entry of the membership before that, if the log has both. It is committed, since a leader waits for
+  // one change to commit before it makes the next.
+  [[nodiscard]] Index earlier_members_index() const {
+    return memberships_.size() > 1 ? memberships_.end()[-2].first : Index{};
+  }
   [[nodiscard]] const Membership& members_at(Index index) const;
 
   Index append(Term term, Kind kind, Bytes data);

@@ -401,6 +401,26 @@ TEST(RestartRule, AnOldOrEmptyDiskWaitsRatherThanLoseACommit) {
   }
 }
 
+// While a shard moves between threads, one machine holds several of its voters. Here that is 4 and 5, which
+// joined after the last checkpoints of the others, and without which nothing can be committed.
+TEST(RestartRule, VotersThatJoinedLatelyAndLostTheirDisksAreRepaired) {
+  Cluster cluster(3, 5);
+  ASSERT_TRUE(cluster.write());
+  std::vector voters{host(1), host(2), host(3), host(4), host(5)};
+  ASSERT_TRUE(cluster.finish(cluster.replicas(1).find(kGroup)->reconfigure(voters)));
+  ASSERT_TRUE(cluster.finish(cluster.replicas(1).find(kGroup)->hand_over(host(2))));
+  ASSERT_EQ(cluster.await_leader(), 2);
+  std::erase(voters, host(1));
+  ASSERT_TRUE(cluster.finish(cluster.replicas(2).find(kGroup)->reconfigure(voters)));
+  cluster.world.run_for(1s);
+
+  for (const NodeId node : {2, 3, 4, 5}) cluster.crash(node, Crash::power);
+  for (const NodeId node : {4, 5}) cluster.disk(node).restore({});
+  for (const NodeId node : {2, 3, 4, 5}) cluster.start(node);
+  ASSERT_TRUE(cluster.write()) << cluster.describe(kGroup);
+  for (const NodeId node : {2, 3, 4, 5}) EXPECT_TRUE(cluster.catches_up(node));
+}
+
 TEST(RestartRule, TheOperatorCanAcceptTheLoss) {
   Cluster cluster;
   lose_a_commit_on_node_2(cluster, false);
