@@ -1,6 +1,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/codec.h"
+#include "base/rules.h"
 #include "raft/core.h"
 
 namespace varde::raft {
@@ -320,6 +321,9 @@ void Core::tick(Leader& leader) {
 }
 
 void Core::flush(Leader& leader) {
+  // A lone voter is elected before its vote is durable. After a crash it could lead the same term again, and
+  // a learner would take the first life's entries for the second's.
+  if (log_.members().voters.size() == 1 && durable_ < leader.term_start && enforced("durable-term")) return;
   const size_t asked = leader.lavish_ticks > 0 ? leader.followers.size() : log_.members().majority() - 1;
   size_t needed = asked;
   for (Progress& follower : leader.followers) {

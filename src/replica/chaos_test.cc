@@ -9,10 +9,8 @@ constexpr size_t kMostGroups = 8;
 
 class Chaos {
  public:
-  explicit Chaos(uint64_t seed)
-      : replicas_(seed % 4 == 0 ? 5 : 3),
-        cluster_(replicas_, kNodes, seed),
-        random_(cluster_.world.random()) {
+  Chaos(uint64_t seed, NodeId replicas)
+      : replicas_(replicas), cluster_(replicas_, kNodes, seed), random_(cluster_.world.random()) {
     if (random_.chance(0.6)) {
       cluster_.world.network = {.loss = random_.unit() / 20,
                                 .repeat = random_.unit() / 20,
@@ -111,6 +109,7 @@ class Chaos {
 
   // Only one node ever loses data. Its images are older than the window that testimony can miss.
   void spoil_disk() {
+    if (replicas_ == 1) return;
     const uint64_t choice = random_.below(5);
     if (choice == 0) {
       if (cluster_.up(unlucky_) && cluster_.machine(unlucky_) != nullptr) {
@@ -157,7 +156,8 @@ TEST(Chaos, HistoriesAgreeAndEveryGroupRecovers) {
   }
   for (uint64_t seed = first; seed < first + count; ++seed) {
     SCOPED_TRACE(fmt::format("VARDE_SEEDS={}", seed));
-    Chaos(seed).run();
+    Chaos(seed, seed % 4 == 0 ? 5 : 3).run();
+    Chaos(seed, 1).run();
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/rules.h"
 #include "check/checker.h"
+#include "replica/protocol.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -11,6 +12,8 @@ namespace {
 
 class Narrow : public testing::Test {
  protected:
+  explicit Narrow(ClusterOptions options = {.nodes = 6}) : stage_(options) {}
+
   void SetUp() override {
 #ifdef VARDE_BREAKABLE
     if (const char* rule = std::getenv("BROKEN_RULE")) broken_rule = rule;
@@ -54,7 +57,7 @@ class Narrow : public testing::Test {
     return reply.status;
   }
 
-  Stage stage_{{.nodes = 6}};
+  Stage stage_;
   check::History history_{.settled = true};
 };
 
@@ -130,6 +133,46 @@ TEST_F(Narrow, AChangeToAFeatureThatAWorkspaceMovedAndThenRead) {
                             {move, check::Edit::Search{look}},
                             last,
                             landing.document.commit});
+}
+
+class NarrowAndUnreplicated : public Narrow {
+ protected:
+  NarrowAndUnreplicated() : Narrow({.nodes = 1}) {}
+};
+
+// Shards are moving to node 2 when their only voter restarts twice, and cannot sync in between.
+TEST_F(NarrowAndUnreplicated, ALoneVoterForgetsThatItWasElected) {
+  World& world = stage_.world;
+  SimNode& first = stage_.cluster.node(1);
+  SimDisk& disk = world.host(host_id(1, 0)).disk();
+  stage_.cluster.add_node();
+  world.run_for(2s);
+  std::vector<check::Write> houses;
+  for (int32_t index = 0; index < kTowns; ++index) {
+    if (stage_.shard_of(index).leader == 1) houses.push_back(house_in(town(index)));
+  }
+  bool copied = false;
+  world.watch = [&](HostId /*from*/, HostId /*to*/, BytesView message) {
+    copied |= Decoder(message).read<Verb>() == replica::CloseSnapshot::kVerb;
+  };
+  ASSERT_EQ(stage_.ask(1, {"PUT", "/cluster/nodes/1/drain"}).status / 100, 2);
+  ASSERT_TRUE(world.run_until([&] { return copied; }));
+  world.watch = nullptr;
+  first.crash(Crash::power);
+
+  first.start();
+  disk.faults.sync_failure = 1;
+  world.run_for(2s);
+  first.crash(Crash::power);
+  disk.faults = {};
+
+  world.isolate(2);
+  first.start();
+  ASSERT_EQ(commit(1, houses), 200);
+  world.heal();
+  world.run_for(30s);
+  for (int32_t index = 0; index < kTowns; ++index) EXPECT_EQ(stage_.shard_of(index).leader, 2);
+  EXPECT_EQ(search(2, kValley).read.answer.size(), houses.size());
 }
 
 }  // namespace
