@@ -15,6 +15,7 @@ constexpr size_t kFetchRows = 768;      // In one request.
 
 constexpr size_t kMostFetchedBytes = 128 << 20;
 constexpr size_t kBatch = 256;
+constexpr size_t kWholeBytes = 8 << 20;  // Of large features, fetched together.
 
 Position after_last(const Predicate& read, BytesView rows) {
   Position last;
@@ -39,40 +40,70 @@ Task<Result<Answer>> Reader::page(const Predicate& read, View view, Position fro
 
   Answer answer{.at = part.at};
   view.time = ReadTime::exactly(part.at);
-  while (true) {
-    CO_TRY(co_await append_whole(read, view, part, answer));
+  for (uint32_t examined = 0;;) {
+    examined += part.count;
+    CO_TRY(co_await append_whole(read, view, part, limit, answer));
     if (!answer.next || answer.count == limit || answer.rows.size() >= kPageBytes) co_return answer;
-    part = CO_TRY(co_await gather(read, view, *answer.next, limit - answer.count, kind));
+    CO_TRY(co_await pause());
+    // Where most stubs turn out not to match, a small page must not go through them a few at a time.
+    const uint32_t wanted = std::max(limit - answer.count, std::min(examined - answer.count, kSearchRows));
+    part = CO_TRY(co_await gather(read, view, *answer.next, wanted, kind));
   }
 }
 
-// Appends the rows that match, with each stub's feature in its place.
-Task<Status> Reader::append_whole(const Predicate& read, View view, const Answer& part, Answer& answer) {
-  std::vector<std::pair<Feature, Timestamp>> rows;
+// Appends the rows that match, with each stub's feature in its place, until the page is full.
+Task<Status> Reader::append_whole(const Predicate& read, View view, const Answer& part, uint32_t limit,
+                                  Answer& answer) {
+  std::vector<FoundRow> rows;
   const Bytes ordered = read.in_order(part.rows);
   for_each_row(ordered, [&](Feature feature, Timestamp version) { rows.emplace_back(feature, version); });
   answer.next = part.next;
-  for (auto [feature, version] : rows) {
-    if (answer.rows.size() >= kPageBytes) {
-      answer.next = read.position(feature);
+  for (std::span<const FoundRow> rest = rows; !rest.empty();) {
+    if (answer.count == limit || answer.rows.size() >= kPageBytes) {
+      answer.next = after_last(read, answer.rows);
       break;
     }
-    if (feature.is_stub()) {
-      const Bytes* whole = context_.whole_features.find(feature, version);
-      if (!whole) {
-        const FeatureKey key{read.query().collection, feature.id()};
-        const Lookup at_home = CO_TRY(co_await look_up({&key, 1}, view)).found.front();
-        if (!at_home.visible())
-          co_return Error{Errc::history_gone, "a large feature's history is no longer kept"};
-        whole = &context_.whole_features.keep(feature, version, at_home.visible()->bytes);
-      }
-      feature = Feature(*whole);
-      if (!read.matches(feature)) continue;
+    auto [feature, version] = rest.front();
+    const Bytes* whole = feature.is_stub() ? context_.whole_features.find(feature, version) : nullptr;
+    if (feature.is_stub() && whole == nullptr) {
+      CO_TRY(co_await fetch_whole(read.query().collection, view, rest));
+      continue;
     }
+    rest = rest.subspan(1);
+    if (whole != nullptr) feature = Feature(*whole);
+    if (whole != nullptr && !read.matches(feature)) continue;
     append_row(answer.rows, feature, version);
     ++answer.count;
     answer.digest += read.fingerprint(feature);
   }
+  co_return Done{};
+}
+
+// Brings the first row's feature into this host's cache, and those of some stubs after it. A stub does not
+// tell its feature's size, so each batch goes by the one before.
+Task<Status> Reader::fetch_whole(CollectionId collection, View view, std::span<const FoundRow> rows) {
+  std::vector<FoundRow> stubs;
+  std::vector<FeatureKey> keys;
+  for (const auto& [feature, version] : rows) {
+    if (!feature.is_stub() || context_.whole_features.find(feature, version) != nullptr) continue;
+    stubs.emplace_back(feature, version);
+    keys.push_back({collection, feature.id()});
+    if (keys.size() == whole_batch_) break;
+  }
+  Result<Lookups> at_home = co_await look_up(keys, view);
+  if (at_home.is(Errc::too_large) && keys.size() > 1) {
+    whole_batch_ = 1;
+    co_return co_await fetch_whole(collection, view, rows);
+  }
+  const Lookups lookups = CO_TRY(std::move(at_home));
+  if (!lookups.found.front().visible())
+    co_return Error{Errc::history_gone, "a large feature's history is no longer kept"};
+  size_t bytes = 0;
+  for (size_t i = stubs.size(); i-- > 0;) {  // What is needed first is evicted last.
+    if (const std::optional<Row>& whole = lookups.found[i].visible())
+      bytes += context_.whole_features.keep(stubs[i].first, stubs[i].second, whole->bytes).size();
+  }
+  whole_batch_ = std::clamp<size_t>(kWholeBytes * keys.size() / bytes, 1, std::min(4 * whole_batch_, kBatch));
   co_return Done{};
 }
 

@@ -74,13 +74,18 @@ class Reader {
   Task<Result<Timestamp>> settled_time(GridBox area);
 
  private:
+  using FoundRow = std::pair<Feature, Timestamp>;
+
   Task<Result<Answer>> page_by_id(const Predicate& read, View view);
   Task<Result<Answer>> gather(const Predicate& read, View view, Position from, uint32_t limit,
                               Layer::Kind kind);
-  Task<Status> append_whole(const Predicate& read, View view, const Answer& part, Answer& answer);
+  Task<Status> append_whole(const Predicate& read, View view, const Answer& part, uint32_t limit,
+                            Answer& answer);
+  Task<Status> fetch_whole(CollectionId collection, View view, std::span<const FoundRow> rows);
 
   const Context& context_;
   Instant deadline_;
+  size_t whole_batch_ = 8;
 };
 
 }  // namespace varde

@@ -1,5 +1,7 @@
 #include "db/review.h"
 
+#include <ranges>
+
 #include "base/rules.h"
 #include "db/cells.h"
 #include "shard/overlay.h"
@@ -22,15 +24,21 @@ Task<Status> settle_doubts(Reader& reader, const std::vector<ReviewRequest::Repl
       std::ranges::copy(doubt.reads, std::back_inserter(doubts[{doubt.collection, doubt.id}]));
     }
   }
-  for (const auto& [key, reads] : doubts) {
-    const Lookup before =
-        CO_TRY(co_await reader.look_up({&key, 1}, {ReadTime::exactly(since)})).found.front();
-    const Lookup after = CO_TRY(co_await reader.look_up({&key, 1}, {ReadTime::exactly(up_to)})).found.front();
-    for (const Query& read : reads) {
-      if (Predicate::compile(read)->affected_by(base_of(before), base_of(after))) clashes[key] = true;
+  std::vector<FeatureKey> keys;
+  std::ranges::copy(std::views::keys(doubts), std::back_inserter(keys));
+  const auto settle = [&](size_t first, size_t count) -> Task<Result<bool>> {
+    const auto batch = std::span(keys).subspan(first, count);
+    const Reader::Lookups before = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(since)}));
+    const Reader::Lookups after = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(up_to)}));
+    for (size_t i = 0; i < count; ++i) {
+      for (const Query& read : doubts.at(batch[i])) {
+        if (Predicate::compile(read)->affected_by(base_of(before.found[i]), base_of(after.found[i])))
+          clashes[batch[i]] = true;
+      }
     }
-  }
-  co_return Done{};
+    co_return true;
+  };
+  co_return co_await reader.in_batches(keys.size(), settle);
 }
 
 Result<bool> alters_a_search(std::span<const Predicate> searches, CollectionId collection, const Lookup& mine,
