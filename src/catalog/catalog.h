@@ -24,6 +24,8 @@ class Catalog {
   [[nodiscard]] virtual const CatalogView& view() const = 0;
   // On success, view() has every change that was acknowledged before the call. Calls share round trips.
   virtual Task<Status> refresh(Instant deadline) = 0;
+  // Whether the catalogue has answered since this host started. Until then its clock may trail the horizon.
+  [[nodiscard]] virtual bool has_answered() const = 0;
   // Whether this host leads the catalogue, and so runs the cluster's chores.
   [[nodiscard]] virtual bool leading() const = 0;
   // Whether the hosts are calm on the whole, so that cutting up a hot shard can bring more of them to bear.

@@ -179,7 +179,7 @@ Task<> CatalogClient::run_refreshes() {
 
 Task<Result<uint64_t>> CatalogClient::submit(Command command, Instant deadline) {
   // A host that has heard from nobody may have a clock so slow that its ticket would be refused.
-  if (leader_term_ == 0) CO_TRY(co_await refresh(deadline));
+  if (!has_answered()) CO_TRY(co_await refresh(deadline));
   const Ticket ticket{rpc_.clock().now(), env_.random().next()};
   const Submit::Reply reply =
       CO_TRY(co_await link_.call(Submit{ticket, std::move(command), view().edition}, deadline));

@@ -34,6 +34,7 @@ class CatalogClient final : public Catalog {
 
   [[nodiscard]] const CatalogView& view() const override { return state().view; }
   Task<Status> refresh(Instant deadline) override;
+  [[nodiscard]] bool has_answered() const override { return leader_term_ != 0; }
   [[nodiscard]] bool leading() const override { return server_.leading(); }
   [[nodiscard]] bool has_calm_hosts() const override { return calm_hosts_; }
   [[nodiscard]] bool has_other_hosts() const override { return state().nodes.size() > 1 || node_.lanes > 1; }

@@ -34,6 +34,8 @@ Steward::Steward(Rpc& rpc, Group& group, const Editions& editions, Propose propo
       dispatcher_(rpc, group, state_, census_),
       observed_(env_),
       disturbed_(env_) {
+  // The horizon will pass through these times, which after a restart of every node no clock may have reached.
+  for (const TrailingTime::Mark& mark : state_.recent.marks) rpc_.clock().observe(mark.time);
   scope_.spawn(log_observations());
   scope_.spawn(keep_time());
   scope_.spawn(place_replicas());

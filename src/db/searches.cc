@@ -50,6 +50,8 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     view.time = ReadTime::exactly(*search.snapshot);
   }
 
+  bool may_start_over = view.time.mode != ReadTime::Mode::exact;
+  bool unsure_of_time = may_start_over && !context.catalog.has_answered();
   Answer answer;
   Query covered = read.query();
   for (bool again = true; std::exchange(again, false);) {
@@ -60,11 +62,15 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     }
     view.ordered = search.ordered;
     Result<Answer> found = co_await reader.page(read, view, cursor.from, search.limit);
-    // This host took the present from a clock that was behind the horizon. The refusal has set it right.
-    if (found.is(Errc::history_gone) && view.time.mode != ReadTime::Mode::exact) {
-      found = co_await reader.page(read, view, cursor.from, search.limit);
-    }
+    // This host took the present from a clock that was behind the horizon, and the refusal has set it right.
+    // Or the workspace has just left its base.
+    again = found.is(Errc::history_gone) && std::exchange(may_start_over, false);
+    if (again) continue;
     answer = CO_TRY(std::move(found));
+    // After a restart of every node, the catalogue alone may know that this snapshot is too old for a cursor.
+    again = answer.next && std::exchange(unsure_of_time, false) &&
+            co_await context.catalog.refresh(std::min(deadline, context.env.now() + 1s));
+    if (again) continue;
     covered.before = answer.next;
     if (!draft || !search.track) break;
 

@@ -75,6 +75,36 @@ TEST(NoMajority, TheShardRefusesWhileOthersCarryOnWithoutTheCatalogue) {
   EXPECT_THAT(kinds, SizeIs(2)) << "the placement did not give both cases";
 }
 
+// One clock takes the cluster's time ahead, and is put right while all the nodes are off. The shard returns
+// before the catalogue, which alone remembers that time.
+TEST(Cursor, OfASearchJustAfterEveryNodeRestartedIsGood) {
+  for (const Duration ahead_for : {3s, 30s}) {  // The horizon is about to leap, or has done so.
+    SCOPED_TRACE(ahead_for / 1s);
+    Stage stage({.nodes = 6, .settings = {.recent_window = 5s}});
+    stage.world.run_for(2min);  // Until shards have stopped merging, which would record the time.
+    const std::vector<NodeId> replicas = stage.shard_of(0).replicas;
+    NodeId late = 1;  // Nodes 1 to 3 founded the catalogue.
+    while (std::ranges::count(replicas, late) > 0) ++late;
+    ASSERT_LE(late, 3) << "the placement put the shard with the catalogue";
+    ASSERT_EQ(stage.commit(1, std::vector(20, house_in(town(0)))).status, 200);
+    stage.for_each_env([](SimEnv& env) { env.wall_clock_error = 1h; });
+    stage.world.run_for(ahead_for);
+    for (NodeId node = 1; node <= 6; ++node) stage.cluster.node(node).crash(Crash::power);
+    stage.for_each_env([](SimEnv& env) { env.wall_clock_error = 0h; });
+    for (NodeId node = 1; node <= 6; ++node) {
+      stage.world.after(node == late ? 400ms : 0ms, [&, node] { stage.cluster.node(node).start(); });
+    }
+
+    Answered page = stage.ask(replicas[0], check::get(check::items_target({.area = town(0)}, 1)));
+    for (int pages = 1; pages < 20; ++pages) {
+      ASSERT_EQ(page.status, 200) << page.body;
+      stage.world.run_for(1s);
+      page = stage.ask(replicas[0], check::get(page.document.next));
+    }
+    EXPECT_THAT(page.document.features, SizeIs(1));
+  }
+}
+
 enum class Loss : uint8_t { empty, old, corrupt };
 class LostData : public testing::TestWithParam<Loss> {};
 
