@@ -196,7 +196,8 @@ Reply release_hold(Call& call) {
 }
 
 Reply commit_workspace(Call& call) {
-  Outcome outcome = CO_TRY(co_await call.database.land(call.session, call.workspace));
+  const std::string key = CO_TRY(call.retry_key());
+  Outcome outcome = CO_TRY(co_await call.database.land(call.session, call.workspace, key));
   co_return co_await report(call, "commit", std::move(outcome));
 }
 

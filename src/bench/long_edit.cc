@@ -23,8 +23,10 @@ class LongEdit {
 
  private:
   Async<Result<Bytes>> call(std::string method, std::string_view path, Bytes body = {}) {
+    HttpRequest request = json_request(std::move(method), service_ + std::string(path), std::move(body));
+    if (path == "/commit") request.headers.emplace_back("idempotency-key", tablet_.client().new_retry_key());
     return tablet_.client().fetch(
-        json_request(std::move(method), service_ + std::string(path), std::move(body)),
+        std::move(request),
         {.near = centre_key(plan_.area()), .repeatable = true, .timeout = kLargeCommitTimeout});
   }
 
@@ -113,8 +115,6 @@ class LongEdit {
         break;
       }
       const Result<Timestamp> base = co_await rebase(!outcome.attempts.empty());
-      // A try that went unanswered may have landed it meanwhile. The oracle must hear of that.
-      if (base.is(Errc::not_found) && co_await try_commit()) co_return Done{};
       if (!base) co_return base.error();
       outcome.attempts.push_back({std::exchange(base_, *base), *base, true});
     }

@@ -120,7 +120,7 @@ Task<bool> Editor::rebase(std::optional<Reply> refusal) {
                              get(path("/conflicts") +
                                  (random.chance(0.5) ? fmt::format("?limit={}", user_.small_limit()) : "")),
                              {200});
-  const Duration listed_at = page.last_sent;
+  const Duration listed_at = refusal ? page.call.sent : page.last_sent;  // A repeat gets the first refusal.
   const auto recent = [&](const Reply& reply) {
     return reply.call.answered - listed_at < user_.recorder().options.recent_window / 2;
   };
@@ -187,7 +187,8 @@ Task<> Editor::land() {
     Scope colleague;
     if (raced) colleague.spawn(write_as_colleague());
     if (raced) co_await recorder.gateway.sleep(random.between(0ns, 10ms));
-    const Reply reply = co_await user_.ask(post(path("/commit")), {200, 409});
+    const HttpRequest commit = with_retry_key(post(path("/commit")), random.next());
+    const Reply reply = co_await user_.ask(commit, {200, 409});
     while (colleague.size() > 0) co_await recorder.gateway.sleep(1ms);
     if (open_.edit.steps.size() > steps_before_race) co_await note_base_before(steps_before_race);
     open_.edit.commit_call = reply.call;
@@ -201,7 +202,7 @@ Task<> Editor::land() {
       }
       co_return;
     }
-    if (reply.in_doubt) co_return doubts_.push_back(std::move(open_.edit));
+    if (reply.status == 0 && reply.in_doubt) co_return doubts_.push_back({std::move(open_.edit), commit});
     if (reply.status == 0 || raced) co_return;
     if (recorder.options.calm && recorder.options.editors == 1 && reply.call.answered < held_until) {
       user_.complain("hold", fmt::format("{} was held and rebased, and got {}", path(), reply.response.body));
@@ -211,12 +212,14 @@ Task<> Editor::land() {
     if (about.status == 0) co_return;
     open_.edit.steps.emplace_back(Edit::Rebase{.base = about.document.base.value_or(kNever)});
     if (!co_await rebase(reply)) co_return;
+    if (random.chance(0.2) && (co_await user_.ask(commit, {200, 409})).status == 200)
+      co_return user_.complain("once", path("/commit") + " was refused, and then landed with the same key");
   }
 }
 
 Task<bool> Editor::settle() {
-  for (Edit& edit : std::exchange(doubts_, {})) {
-    const Reply reply = co_await user_.ask(post(fmt::format("/workspaces/{}/commit", edit.id)), {200, 409});
+  for (auto& [edit, commit] : std::exchange(doubts_, {})) {
+    const Reply reply = co_await user_.ask(commit, {200, 409});
     if (reply.status == 0) co_return false;
     edit.commit = reply.document.commit;
     edit.commit_call.answered = reply.call.answered;

@@ -40,7 +40,7 @@ class Editor {
 
   User& user_;
   Open open_;
-  std::vector<Edit> doubts_;
+  std::vector<std::pair<Edit, HttpRequest>> doubts_;
 };
 
 }  // namespace varde::check

@@ -168,8 +168,8 @@ Task<Status> Database::release_hold(Session& session, WorkspaceId id) {
   return parts_->with_lander(session, id, &Lander::release_hold);
 }
 
-Task<Result<Outcome>> Database::land(Session& session, WorkspaceId id) {
-  return parts_->with_lander(session, id, &Lander::land);
+Task<Result<Outcome>> Database::land(Session& session, WorkspaceId id, std::string retry_key) {
+  return parts_->with_lander(session, id, &Lander::land, std::move(retry_key));
 }
 
 }  // namespace varde

@@ -186,7 +186,8 @@ class Database {
   Task<Result<Outcome>> rebase(Session& session, WorkspaceId id, Rebase rebase);
   Task<Result<Duration>> hold(Session& session, WorkspaceId id);
   Task<Status> release_hold(Session& session, WorkspaceId id);
-  Task<Result<Outcome>> land(Session& session, WorkspaceId id);
+  // Once a try with `retry_key` has been refused, so is every other, even after a rebase.
+  Task<Result<Outcome>> land(Session& session, WorkspaceId id, std::string retry_key);
 
   [[nodiscard]] Backups& backups();
 

@@ -207,6 +207,8 @@ Task<Result<Plan>> Draft::finish(const Context& context, Instant deadline) && {
   co_return Plan{.after = at_, .changes = std::move(changes_)};
 }
 
+Plan Draft::touch() && { return {.after = at_, .changes = {{record_row(id()), home_, home_.bytes}}}; }
+
 Plan Draft::close() && { return {.after = at_, .changes = {{record_row(id()), std::move(home_)}}}; }
 
 }  // namespace varde

@@ -59,6 +59,8 @@ class Draft {
   Task<Result<Plan>> finish(const Context& context, Instant deadline) &&;
   // A plan that removes the home record.
   Plan close() &&;
+  // One that rewrites it as it is, and so voids every other plan that was made from it.
+  Plan touch() &&;
 
   WorkspaceRecord record;
 

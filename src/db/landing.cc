@@ -3,6 +3,7 @@
 #include "base/rules.h"
 #include "db/cells.h"
 #include "db/receipts.h"
+#include "db/retries.h"
 #include "shard/overlay.h"
 
 namespace varde {
@@ -85,9 +86,8 @@ Task<Result<Conflicts>> Lander::describe(const Draft& draft, Timestamp up_to,
   co_return conflicts;
 }
 
-// A listing is a pure function of the map and the workspace as they both were at its `up_to`.
 Task<Result<Conflicts>> Lander::conflicts(uint32_t limit, std::string cursor) {
-  Draft draft =
+  const Draft draft =
       CO_TRY(co_await Draft::read_open({context_, deadline_}, session_, id_, present_for(session_)));
   Listing listing{id_};
   if (cursor.empty()) {
@@ -97,13 +97,18 @@ Task<Result<Conflicts>> Lander::conflicts(uint32_t limit, std::string cursor) {
     listing = CO_TRY(verify<Listing>(context_, cursor));
     if (listing.workspace != id_) co_return Error{Errc::invalid, "the cursor belongs to another workspace"};
   }
+  co_return co_await list(listing, limit);
+}
+
+// A listing is a pure function of the map and the workspace as they both were at its `up_to`.
+Task<Result<Conflicts>> Lander::list(Listing listing, uint32_t limit) {
   advance(session_, listing.up_to);
-  draft = CO_TRY(
+  const Draft draft = CO_TRY(
       co_await Draft::read_open({context_, deadline_}, session_, id_, ReadTime::exactly(listing.up_to)));
   RecentListings::Clashes clashes = context_.listings.find(id_, listing.up_to);
   if (!clashes) {
     Findings findings = CO_TRY(co_await review(draft, draft.record.about.base, listing.up_to));
-    if (cursor.empty()) CO_TRY(co_await pin_review(draft, listing.up_to, findings));
+    if (!listing.from) CO_TRY(co_await pin_review(draft, listing.up_to, findings));
     std::erase_if(findings, [](const Finding& finding) { return !finding.clash; });
     clashes = std::make_shared<Findings>(std::move(findings));
     if (clashes->size() > limit) context_.listings.keep(id_, listing.up_to, clashes);
@@ -162,7 +167,8 @@ Task<Result<Outcome>> Lander::rebase(Rebase rebase) {
         std::ranges::any_of(findings, &Finding::clash)) {
       const Draft then =
           CO_TRY(co_await Draft::read_open({context_, deadline_}, session_, id_, ReadTime::exactly(up_to)));
-      listed = CO_TRY(co_await review(then, then.record.about.base, up_to));
+      if (then.record.rows != draft.record.rows || then.record.about.base != base)
+        listed = CO_TRY(co_await review(then, then.record.about.base, up_to));
     }
 
     Findings unanswered;
@@ -233,12 +239,57 @@ Task<Status> Lander::hold_merges() {
   co_return Done{};
 }
 
+// It lies beside the workspace's record, and so costs no further shard.
+Change Lander::refusal_record(Timestamp up_to) const {
+  Change record = make_retry_record(encode(std::pair(id_, retry_key_)) + session_.user,
+                                    record_row(id_).id.home, encode(up_to));
+  record.row.layer = kRefusedLandingsLayer;
+  return record;
+}
+
+// Fails, to stop the planning, if another try of this request has been refused.
+Task<Status> Lander::heed_refusal() {
+  if (retry_key_.empty()) co_return Done{};
+  const std::optional<Row> record =
+      CO_TRY(harmless(co_await find_retry_record(context_, refusal_record({}).row, deadline_)));
+  if (!record) co_return Done{};
+  const Listing listing{id_, decode_trusted<Timestamp>(record->feature().payload())};
+  Result<Conflicts> listed = co_await list(listing, kConflictsInRefusal);
+  if (listed.is(Errc::history_gone)) listed = co_await conflicts(kConflictsInRefusal, "");
+  refused_ = CO_TRY(std::move(listed));
+  co_return Error{Errc::conflict};
+}
+
+// A try that the client gave up on may still be on its way, so a refusal is recorded before it is told. That
+// rewrites the workspace's record, so whatever another try has planned meanwhile must be planned again.
+Task<Result<Plan>> Lander::plan_refusal(Timestamp base) {
+  Conflicts listed = CO_TRY(co_await conflicts(kConflictsInRefusal, ""));
+  if (listed.list.empty()) {  // Undone since.
+    CO_TRY(co_await Reader(context_, deadline_).pause());
+    co_return co_await plan_landing();
+  }
+  if (retry_key_.empty() || !enforced("final-landing-refusals")) {
+    refused_ = std::move(listed);
+    co_return Error{Errc::conflict};
+  }
+  Draft draft =
+      CO_TRY(co_await Draft::read_open({context_, deadline_}, session_, id_, present_for(session_)));
+  if (draft.record.about.base != base) co_return co_await plan_landing();
+  CO_TRY(co_await heed_refusal());
+  Plan plan = std::move(draft).touch();
+  plan.changes.push_back(refusal_record(CO_TRY(verify<Listing>(context_, listed.up_to)).up_to));
+  refused_ = std::move(listed);
+  co_return plan;
+}
+
 // Reviews until little is left. Edits that must be merged with newer fields take a rebase first. If busy
 // traffic outruns those, a hold stops just the writes that would need merging.
 Task<Result<Plan>> Lander::plan_landing() {
   merged_base_.reset();
+  refused_.reset();
   Draft draft = CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_)));
   if (draft.record.about.commit) co_return Plan{.after = *draft.record.about.commit};
+  CO_TRY(co_await heed_refusal());
   if (std::exchange(revision_, draft.revision()) != draft.revision()) reviewed_ = draft.record.about.base;
   context_.clock.observe(draft.at());
 
@@ -247,13 +298,8 @@ Task<Result<Plan>> Lander::plan_landing() {
     const Instant began = context_.env.now();
     const Timestamp up_to = context_.clock.now();
     const Findings findings = CO_TRY(co_await review(draft, reviewed_, up_to));
-    if (std::ranges::any_of(findings, &Finding::clash)) {
-      Conflicts listed = CO_TRY(co_await conflicts(kConflictsInRefusal, ""));
-      if (listed.list.empty() && context_.env.now() < deadline_)
-        co_return co_await plan_landing();  // Undone since.
-      refused_ = std::move(listed);
-      co_return Error{Errc::conflict};
-    }
+    if (std::ranges::any_of(findings, &Finding::clash))
+      co_return co_await plan_refusal(draft.record.about.base);
     if (!findings.empty()) {
       if (++merges_ == kMergesWithoutHold) held_ = draft.record.extent;
       CO_TRY(co_await move_base(draft, up_to, findings, {}));
@@ -274,7 +320,8 @@ Task<Result<Plan>> Lander::plan_landing() {
   co_return plan;
 }
 
-Task<Result<Outcome>> Lander::land() {
+Task<Result<Outcome>> Lander::land(std::string retry_key) {
+  retry_key_ = std::move(retry_key);
   deadline_ +=
       kTimePerRow *
       CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_))).record.rows;
@@ -291,12 +338,14 @@ Task<Result<Outcome>> Lander::land() {
     co_await release_old_bases(*merged_base_);
     at = co_await commit();
   }
-  if (!at) {
+  if (!at || refused_) {
     if (held_)
       std::ignore = co_await sweep(context_, *held_, HoldRequest{.space = id_, .merges = true},
                                    context_.env.now() + 1s);
-    if (!refused_) co_return merged_base_ ? harmless(at.error()) : at.error();
-    co_return Outcome{.refused = std::move(refused_)};
+    if (refused_ && (at || at.is(Errc::conflict))) co_return Outcome{.refused = std::move(refused_)};
+    // The base is pinned, so another try can succeed, and this must not pass for a refusal.
+    if (at.is(Errc::history_gone)) co_return too_slow_to_commit();
+    co_return merged_base_ || refused_ ? harmless(at.error()) : at.error();
   }
   advance(session_, *at);
   co_await workspaces_.release_pins(id_);

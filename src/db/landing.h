@@ -22,12 +22,13 @@ class Lander {
   Task<Result<Outcome>> rebase(Rebase rebase);
   Task<Result<Duration>> hold();
   Task<Status> release_hold();
-  Task<Result<Outcome>> land();
+  Task<Result<Outcome>> land(std::string retry_key);
 
  private:
   Task<Result<Findings>> review(const Draft& draft, Timestamp since, Timestamp up_to) {
     return review_changes(context_, draft, since, up_to, deadline_);
   }
+  Task<Result<Conflicts>> list(Listing listing, uint32_t limit);
   Task<Result<Conflicts>> describe(const Draft& draft, Timestamp up_to, std::span<const Finding> clashes,
                                    uint32_t limit);
   Task<Status> pin_review(Draft draft, Timestamp up_to, const Findings& findings);
@@ -36,6 +37,9 @@ class Lander {
                          const std::set<FeatureKey>& given_up);
   Task<> release_old_bases(Timestamp base);
   Task<Status> hold_merges();
+  [[nodiscard]] Change refusal_record(Timestamp up_to) const;
+  Task<Status> heed_refusal();
+  Task<Result<Plan>> plan_refusal(Timestamp base);
   Task<Result<Plan>> plan_landing();
 
   const Context& context_;
@@ -46,12 +50,13 @@ class Lander {
   Instant deadline_;
 
   // The progress of land().
+  std::string retry_key_;
   Timestamp revision_{}, reviewed_{};         // That revision has no findings up to that time.
   std::optional<Timestamp> merged_base_;      // The last plan was a rebase that merges fields.
   std::optional<std::vector<GridBox>> held_;  // Where writes that would need merging are held back.
   Timestamp held_since_{};
   int merges_ = 0;
-  std::optional<Conflicts> refused_;
+  std::optional<Conflicts> refused_;  // The last planning ended in this, or in a plan to record it.
 };
 
 }  // namespace varde

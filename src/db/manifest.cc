@@ -84,6 +84,7 @@ bool is_remembered(const LayerVersion& version) {
   const Feature note(version.feature);
   if (version.layer == kAuthorsLayer) return sound(std::string(note.payload()));
   if (version.layer == committed_row(note.id().tag).layer) return is_record(note, version.begin);
+  if (version.layer == kRefusedLandingsLayer) return bool(decode<Timestamp>(note.payload()));
   if (const auto refusal = decode<Refusal>(note.payload()))
     return version.layer.collection == 0 && sound(*refusal);
   const auto opened = decode<Workspace>(note.payload());

@@ -17,6 +17,13 @@ struct Refusal {
   std::optional<Conflicts> conflicts;
 };
 
+// The records of workspace commits that were refused. Each holds the time of its listing of conflicts.
+inline constexpr Layer kRefusedLandingsLayer{kLiveMap, Layer::Kind::retries, 3};
+
+inline Error too_slow_to_commit() {
+  return {Errc::unavailable, "the commit took longer than recent versions are kept"};
+}
+
 // After a request has failed, it may look for an earlier try until then, and still be answered in time.
 inline Instant last_look_deadline(Env& env, Instant deadline) {
   return std::min<Instant>(env.now() + 1500ms, deadline + 500ms);

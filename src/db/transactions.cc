@@ -46,8 +46,7 @@ class ShortTransaction {
     } else if (!done_before_) {
       error_ = at.error();
       // The live map needs no old history, so another try can succeed, and this refusal must not be final.
-      if (at.is(Errc::history_gone) && transaction_.workspace == kLiveMap)
-        error_ = Error{Errc::unavailable, "the commit took longer than recent versions are kept"};
+      if (at.is(Errc::history_gone) && transaction_.workspace == kLiveMap) error_ = too_slow_to_commit();
       const Status settled = co_await settle_failure(committer);
       if (!settled && !done_before_) co_return settled.error();
     }

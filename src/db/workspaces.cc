@@ -149,8 +149,10 @@ Task<Result<Timestamp>> Workspaces::amend(Session& session, WorkspaceId id, Inst
     if (also) plan.changes.push_back(*also);
     co_return plan;
   };
-  const Timestamp at = CO_TRY(co_await committer_.commit(plan, deadline));
-  advance(session, at);
+  Result<Timestamp> at = co_await committer_.commit(plan, deadline);
+  // A commit or a rebase may have released the base meanwhile. The record then tells which.
+  if (at.is(Errc::history_gone)) at = co_await committer_.commit(plan, deadline);
+  if (at) advance(session, *at);
   co_return at;
 }
 

@@ -92,7 +92,7 @@ Status Leader::check_history(Timestamp at, std::optional<GridBox> area) {
 
 Status Leader::check_open(WorkspaceId space) const {
   if (space != kLiveMap && state_.has_landed(space))
-    return Error{Errc::conflict, "the workspace has been committed"};
+    return Error{Errc::not_found, "the workspace has been committed"};
   return Done{};
 }
 

@@ -1,5 +1,6 @@
 """Long edits."""
 
+import uuid
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -58,7 +59,10 @@ class Workspace(Map):
 
     def commit(self) -> str:
         """Returns the commit's timestamp, also when repeated. Conflict leaves the workspace intact."""
-        reply = self._transport.send("POST", f"{self._root}/commit", patience=_COMMIT_PATIENCE_SECONDS)
+        key = {"Idempotency-Key": uuid.uuid4().hex}  # So that no unanswered try lands after a refusal.
+        reply = self._transport.send(
+            "POST", f"{self._root}/commit", headers=key, patience=_COMMIT_PATIENCE_SECONDS
+        )
         return str(reply.checked()["commit"])
 
     def land(self, resolve: Resolver, *, rebases: int = 10) -> str:
