@@ -186,6 +186,9 @@ Result<Bytes> Conversion::apply(Feature feature) const {
 Result<std::vector<Conversion::Area>> Conversion::cover(Box box) const {
   if (from_.north_first) box = {box.min_y, box.min_x, box.max_y, box.max_x};
   if (box.min_y > box.max_y) return Error{Errc::invalid, "the bbox's south edge is above its north edge"};
+  if (from_.geographic && (box.min_y > kWorld.max_y || box.max_y < kWorld.min_y)) {
+    return Error{Errc::invalid, "the bbox is beyond a pole; if it is not in degrees, name its CRS"};
+  }
   std::vector<Box> parts{box};
   if (box.min_x > box.max_x) {
     if (!from_.geographic) return Error{Errc::invalid, "the bbox's west edge is beyond its east edge"};

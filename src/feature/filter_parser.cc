@@ -18,6 +18,8 @@ constexpr int kMaxDepth = 32;
 // Each property, pattern and place may take a pass over the whole feature, during which its host does nothing
 // else.
 constexpr size_t kMaxPasses = 64;
+// What a word processor makes of quotes and spaces. As part of a name, they would silently match nothing.
+constexpr std::string_view kTypesetMarks[] = {"\u2018", "\u2019", "\u201c", "\u201d", "\u00a0"};
 
 bool is_digit(char c) { return c >= '0' && c <= '9'; }
 bool starts_name(char c) {
@@ -279,7 +281,9 @@ class Parser {
 
   [[nodiscard]] std::string_view word() const {
     if (rest_.empty() || !starts_name(rest_[0])) return {};
-    return {rest_.begin(), std::ranges::find_if_not(rest_, continues_name)};
+    std::string_view name(rest_.begin(), std::ranges::find_if_not(rest_, continues_name));
+    for (const std::string_view mark : kTypesetMarks) name = name.substr(0, name.find(mark));
+    return name;
   }
   [[nodiscard]] std::string_view numeral() const {
     return rest_.substr(0, rest_.find_first_not_of("0123456789+-.eE"));

@@ -100,7 +100,7 @@ Result<Bytes> read_client_id(element json) {
   TRY(append_stored(stored, json, 0));
   if (stored == "\"\"") return fail(Errc::invalid, "a feature's \"id\" cannot be empty");
   if (stored.size() > kMaxClientIdBytes) {
-    return fail(Errc::too_large, "a feature's \"id\" is longer than {} bytes", kMaxClientIdBytes);
+    return fail(Errc::too_large, "a feature's \"id\" takes more than {} bytes as JSON", kMaxClientIdBytes);
   }
   return stored;
 }
