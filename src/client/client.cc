@@ -27,10 +27,10 @@ Key parse_key(std::string_view hex) { return parse_hex(hex).value_or(0); }
 
 Errc code_of(int status) {
   static const std::map<int, Errc> kCodes{
-      {401, Errc::unauthenticated}, {403, Errc::forbidden},       {404, Errc::not_found},
-      {409, Errc::conflict},        {410, Errc::history_gone},    {412, Errc::stale},
-      {413, Errc::too_large},       {422, Errc::unprocessable},   {429, Errc::overloaded},
-      {503, Errc::unavailable},     {504, Errc::outcome_unknown}, {507, Errc::disk_full}};
+      {401, Errc::unauthenticated}, {403, Errc::forbidden},      {404, Errc::not_found},
+      {409, Errc::conflict},        {410, Errc::history_gone},   {412, Errc::stale},
+      {413, Errc::too_large},       {422, Errc::unprocessable},  {429, Errc::overloaded},
+      {503, Errc::unavailable},     {504, Errc::outcome_unknown}};
   const auto found = kCodes.find(status);
   if (found != kCodes.end()) return found->second;
   return status < 500 ? Errc::invalid : Errc::io;
