@@ -61,13 +61,13 @@ Status FilePool::sweep() {
 
 FileHandle FilePool::adopt(uint64_t id, std::shared_ptr<File> file) {
   FileHandle handle(new DataFile{id, std::move(file)}, [this, keep = keep_](const DataFile* raw) {
-    const std::shared_ptr<const DataFile> last(raw);
+    DataFile last = *std::unique_ptr<const DataFile>(raw);
     if (*keep) return;
-    open_.erase(last->id);
+    open_.erase(last.id);
     // Freeing a large file's blocks is slow. One that is left behind goes in the next sweep.
     env_.offload(
         Work::background,
-        [&disk = env_.disk(), name = name_of(last->id), file = last->file]() mutable {
+        [&disk = env_.disk(), name = name_of(last.id), file = std::move(last.file)]() mutable {
           std::ignore = disk.remove(name);
           file.reset();
         },

@@ -19,7 +19,7 @@ struct Inbox : Network::Receiver {
 };
 
 std::vector<Bytes> delivered_from(BytesView bytes) {
-  static Workers background("fuzz", 0, 0);
+  static Workers background("fuzz", 0, Priority::usual);
   PeerContext context{.cluster = "c", .node = 1};
   Inbox inbox;
   Lane lane(nullptr, background, context, 0);

@@ -14,6 +14,9 @@ Lane::Lane(std::unique_ptr<Disk> disk, Workers& background, const PeerContext& c
       background_(background) {
   loop_.observe_turns([this, lane](Duration took) {
     metrics_.turns.record(took);
+    // If the log's thread is waiting for this processor, it would otherwise wait until the kernel's next
+    // tick.
+    if (logging_) std::this_thread::yield();
     if (took > 1s) spdlog::warn("lane {} was busy or paused for {} ms", lane, took / 1ms);
   });
 }
@@ -22,9 +25,12 @@ Timestamp Lane::wall_clock() { return kNever + std::chrono::system_clock::now().
 
 void Lane::offload(Work kind, Callback job, Callback done) {
   if (kind == Work::background) return background_.submit(loop_, std::move(job), std::move(done));
+  if (kind == Work::spare) return spare_.submit(loop_, std::move(job), std::move(done));
   if (kind == Work::read) return readers_.submit(loop_, std::move(job), std::move(done));
+  logging_ = true;
   log_.submit(loop_, std::move(job), [this, began = now(), done = std::move(done)] {
     metrics_.log_jobs.record(now() - began);
+    logging_ = false;
     done();
   });
 }

@@ -33,11 +33,13 @@ class Lane final : public Env {
   Metrics metrics_;
   std::unique_ptr<Disk> disk_;
   Loop loop_;
+  bool logging_ = false;
   Random random_;
   PeerNetwork network_;
   Workers& background_;
-  Workers log_{"log", 1, 0};
-  Workers readers_{"read", 16, 0};
+  Workers spare_{"spare", 2, Priority::spare};
+  Workers log_{"log", 1, Priority::first};
+  Workers readers_{"read", 16, Priority::usual};
 };
 
 // From the operating system, and fit for secrets.

@@ -14,7 +14,7 @@ namespace varde {
 namespace {
 
 constexpr int kSerialBits = 12;
-constexpr int kTurnTimePerSliceTime = 4;  // While both are waiting.
+constexpr int kTurnTimePerSliceTime = 9;  // While both are waiting.
 constexpr Duration kLongestDelay = 24h * 365 * 10;
 
 }  // namespace

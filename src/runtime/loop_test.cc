@@ -79,7 +79,7 @@ TEST(Loop, FiresTimersByDeadlineAndNeverEarly) {
 
 TEST(Workers, RunJobsInOrderAndDestroyThemOnTheLoop) {
   Loop loop;
-  Workers workers("test", 1, 0);
+  Workers workers("test", 1, Priority::usual);
   const std::thread::id home = std::this_thread::get_id();
   int started = 0, destroyed = 0;
   for (int i = 0; i < 1000; ++i) {

@@ -21,7 +21,6 @@ constexpr Duration kLongestStop = 20s;
 // Clients that were told to leave are given this long to send what they had already begun.
 constexpr Duration kQuietBeforeExit = 200ms;
 constexpr size_t kMaxGreetings = 4096;
-constexpr int kBackgroundNiceness = 5;
 
 Fd catch_stop_signals() {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
@@ -64,7 +63,7 @@ class Node {
   NodeSetup setup_;
   Fd signals_ = catch_stop_signals();
   Loop loop_;
-  Workers background_{"background", std::max<unsigned>(2, setup_.lane_folders.size()), kBackgroundNiceness};
+  Workers background_{"background", std::max<unsigned>(2, setup_.lane_folders.size()), Priority::background};
   std::deque<Running> lanes_;
   std::vector<const Metrics*> metrics_;
   size_t next_lane_ = 0;

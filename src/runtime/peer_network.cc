@@ -136,7 +136,7 @@ Task<Result<Connection>> PeerNetwork::connect(HostId to) {
   const std::string address = addresses_[node_of(to)];
   Result<Endpoint> endpoint = Endpoint::resolve(address, false);
   if (endpoint.is(Errc::unavailable)) {
-    if (!resolver_) resolver_.emplace("resolver", 1, 0);
+    if (!resolver_) resolver_.emplace("resolver", 1, Priority::usual);
     const Future<Result<Endpoint>> found(env_);
     const auto result = std::make_shared<Result<Endpoint>>(endpoint);
     resolver_->submit(

@@ -48,7 +48,7 @@ struct TestNode {
   }
 
   PeerContext context;
-  Workers background{"test", 0, 0};
+  Workers background{"test", 0, Priority::usual};
   std::array<Inbox, 2> inboxes;
   std::array<std::optional<Lane>, 2> lanes;
   Scope tasks;

@@ -23,9 +23,23 @@ void schedule_thread(uint32_t policy, int added_niceness, Duration slice) {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+// Of two threads that are both due, the one with the shorter slice goes first.
+void set_priority(Priority priority) {
+  switch (priority) {
+    case Priority::first:
+      return schedule_thread(SCHED_OTHER, 0, 100us);
+    case Priority::usual:
+      return schedule_thread(SCHED_OTHER, 0, 300us);
+    case Priority::background:
+      return schedule_thread(SCHED_BATCH, 5, 400us);
+    case Priority::spare:
+      return schedule_thread(SCHED_BATCH, 15, 400us);
+  }
+}
+
 }  // namespace
 
-void ask_to_wake_promptly() { schedule_thread(SCHED_OTHER, 0, 300us); }
+void ask_to_wake_promptly() { set_priority(Priority::usual); }
 
 Workers::~Workers() {
   const std::lock_guard lock(mutex_);
@@ -44,7 +58,7 @@ void Workers::submit(Loop& loop, Loop::Callback job, Loop::Callback done) {
 
 void Workers::work() {
   pthread_setname_np(pthread_self(), name_);
-  if (niceness_ > 0) schedule_thread(SCHED_BATCH, niceness_, {});
+  set_priority(priority_);
   while (true) {
     std::unique_lock lock(mutex_);
     ++idle_;

@@ -8,12 +8,20 @@
 
 namespace varde {
 
+// Where threads share a processor with a loop.
+enum class Priority : uint8_t {
+  first,       // Runs as soon as it wakes.
+  usual,       // Like the loop.
+  background,  // Takes a quarter of a processor that the loop could fill.
+  spare,       // Takes a thirtieth.
+};
+
 // Threads for blocking work, started as needed. Jobs start in order. Callers bound the queue by waiting for
 // their jobs.
 class Workers {
  public:
-  Workers(const char* name, unsigned most_threads, int niceness)
-      : name_(name), most_threads_(most_threads), niceness_(niceness) {}
+  Workers(const char* name, unsigned most_threads, Priority priority)
+      : name_(name), most_threads_(most_threads), priority_(priority) {}
   // Waits for the jobs that have started, and drops the rest.
   ~Workers();
 
@@ -29,7 +37,7 @@ class Workers {
 
   const char* name_;
   size_t most_threads_;
-  int niceness_;
+  Priority priority_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<Item> queue_;
@@ -38,7 +46,8 @@ class Workers {
   std::vector<std::jthread> threads_;
 };
 
-// Lets this thread, and those that it starts, take the processor from niced Workers as soon as they wake.
+// Lets this thread, and those that it starts, take the processor from background Workers as soon as they
+// wake.
 void ask_to_wake_promptly();
 
 }  // namespace varde

@@ -69,7 +69,7 @@ void SimEnv::offload(Work kind, Callback job, Callback done) {
 void SimEnv::start_job(Work kind) {
   if (worker(kind).busy || worker(kind).jobs.empty() || stuck_) return;
   worker(kind).busy = true;
-  const Duration longest = kind == Work::background ? 10 * job_time : job_time;
+  const Duration longest = kind == Work::background || kind == Work::spare ? 10 * job_time : job_time;
   world_.agenda_.add(timing_.between(longest / 10, longest), this, [this, kind] { finish_job(kind); });
 }
 
@@ -89,7 +89,7 @@ void SimEnv::finish_job(Work kind) {
 
 void SimEnv::stick_disk(bool stuck) {
   stuck_ = stuck;
-  for (const Work kind : {Work::log, Work::background, Work::read}) start_job(kind);
+  for (const Work kind : {Work::log, Work::background, Work::spare, Work::read}) start_job(kind);
 }
 
 void SimEnv::send(HostId to, Bytes message) {
