@@ -21,6 +21,12 @@ struct Checkpoint {
   std::vector<FileHandle> files;
 };
 
+enum class CheckpointPurpose : uint8_t {
+  routine,  // Nothing waits for it.
+  urgent,   // Memory or room for the log is short, or a split is not complete without it.
+  send,     // For a snapshot. It may do more work in order to be smaller.
+};
+
 class FilePool {
  public:
   explicit FilePool(Env& env) : env_(env) {}

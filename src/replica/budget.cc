@@ -65,6 +65,11 @@ Status Budget::admit() const {
   return fail(Errc::overloaded, "node {} is writing as fast as its disk allows", node_of(hub_.self));
 }
 
+bool Budget::pressed() const {
+  return unflushed_bytes_ > hub_.options.memory_bytes / 2 ||
+         hub_.wal.disk_bytes() > hub_.options.log_bytes * 3 / 2;
+}
+
 bool Budget::congested() const {
   const uint64_t memory = hub_.options.memory_bytes;
   return unflushed_bytes_ > memory + memory / 2 || hub_.wal.backlog_bytes() > memory / 2;

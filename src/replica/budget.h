@@ -21,6 +21,7 @@ class Budget {
   void tick();
 
   [[nodiscard]] Status admit() const;    // A proposal that is not urgent.
+  [[nodiscard]] bool pressed() const;    // Checkpoints have fallen behind.
   [[nodiscard]] bool congested() const;  // Followers take no entries.
   [[nodiscard]] std::optional<Error> disk_trouble() const;
   [[nodiscard]] bool disk_unfit() const;

@@ -42,6 +42,11 @@ void Snapshots::tick() {
   }
 }
 
+bool Snapshots::awaited(GroupId group) const {
+  return std::ranges::any_of(
+      outgoing_, [&](const auto& each) { return each.second.group == group && each.second.files.empty(); });
+}
+
 raft::Index Snapshots::oldest_sent(GroupId group) const {
   raft::Index oldest = kNothingSent;
   for (const auto& [transfer, each] : outgoing_) {

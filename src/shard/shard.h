@@ -18,8 +18,9 @@ class Shard : public Machine {
   void lead() override;
   void follow() override;
   Task<> prepare_handover() override;
-  Future<Result<Checkpoint>> checkpoint() override {
-    return start(context_.env, scope_, state_.checkpoint());
+  Future<Result<Checkpoint>> checkpoint() override { return checkpoint_for(CheckpointPurpose::routine); }
+  Future<Result<Checkpoint>> checkpoint_for(CheckpointPurpose purpose) override {
+    return start(context_.env, scope_, state_.checkpoint(purpose));
   }
   [[nodiscard]] uint64_t unflushed_bytes() const override { return state_.store().stats().unflushed_bytes; }
 

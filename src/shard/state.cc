@@ -68,9 +68,9 @@ Result<ShardState> ShardState::restore(StoreContext context, const Checkpoint& c
                     TRY(Store::restore(context, {Bytes(decoder.rest()), checkpoint.files})));
 }
 
-Task<Result<Checkpoint>> ShardState::checkpoint() {
+Task<Result<Checkpoint>> ShardState::checkpoint(CheckpointPurpose purpose) {
   Bytes ledger = encode_ledger(ledger_);
-  Checkpoint rows = CO_TRY(co_await store_->checkpoint());
+  Checkpoint rows = CO_TRY(co_await store_->checkpoint(purpose));
   co_return join(std::move(ledger), std::move(rows));
 }
 

@@ -14,7 +14,7 @@ class ShardState {
   ShardState(Ledger ledger, std::unique_ptr<Store> store);
   static Checkpoint first_checkpoint(KeyRange keys);
   static Result<ShardState> restore(StoreContext context, const Checkpoint& checkpoint);
-  Task<Result<Checkpoint>> checkpoint();  // Of the state when the task starts.
+  Task<Result<Checkpoint>> checkpoint(CheckpointPurpose purpose);  // Of the state when the task starts.
 
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   [[nodiscard]] Store& store() const { return *store_; }

@@ -1,10 +1,11 @@
-// What a host's stores share: memory for blocks, and the turn to merge.
+// What a host's stores share: memory for blocks, files, and the turn to merge.
 #pragma once
 
 #include <deque>
 #include <span>
 
 #include "env/env.h"
+#include "store/file_usage.h"
 
 namespace varde {
 
@@ -56,6 +57,7 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   Bytes& scratch() { return scratch_; }
 
   storage::MergeQueue& merges() { return merges_; }
+  storage::FileUsage& usage() { return usage_; }
 
   PatientRead* patient = nullptr;  // Whose attempt is under way.
 
@@ -70,6 +72,7 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   bool trim_posted_ = false;
   Bytes scratch_;
   storage::MergeQueue merges_;
+  storage::FileUsage usage_;
 };
 
 }  // namespace varde

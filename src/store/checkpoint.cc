@@ -30,21 +30,31 @@ struct Capture {
   std::vector<FileHandle> files;
   std::vector<Rewrite> flushes;
   Status status = Done{};
+  std::optional<Damaged> damage;
 
-  Status add(Tier& tier, FilePool& pool) {
+  void attempt(FunctionRef<Status()> step) {
+    try {
+      if (status) status = step();
+    } catch (const Damaged& found) {
+      damage = found;
+      status = Error{Errc::io, found.what()};
+    }
+  }
+
+  Status add(Tier& tier, FilePool& pool, bool trim) {
     tier.freeze();
-    std::vector<Part> memtables;
+    std::vector<Part> inputs;
     for (const Part& part : tier.parts) {
-      if (const auto* segment = dynamic_cast<const Segment*>(part.run.get())) {
+      if (const Segment* segment = segment_of(part); segment != nullptr && !(trim && part.mostly_dead())) {
         saved.segments.push_back({segment->summary(), part.dead.pack()});
         files.push_back(segment->file());
       } else {
-        memtables.push_back(part);
+        inputs.push_back(part);
       }
     }
-    if (memtables.empty()) return Done{};
+    if (inputs.empty()) return Done{};
     FileHandle file = TRY(pool.create());
-    flushes.emplace_back(std::move(memtables), std::move(file), nullptr);
+    flushes.emplace_back(std::move(inputs), std::move(file), nullptr);
     return Done{};
   }
 
@@ -65,25 +75,25 @@ struct Capture {
 
 }  // namespace
 
-Future<Result<Checkpoint>> Store::checkpoint() {
+Future<Result<Checkpoint>> Store::checkpoint(CheckpointPurpose purpose) {
   VARDE_CHECK(!impl_->checkpointing);
   Env& env = impl_->context.env;
   impl_->drop_spent_runs(nullptr);
   auto capture = std::make_shared<Capture>(Capture{{.cleaned = impl_->cleaned, .layers = impl_->layers}});
-  for (Tier* tier : impl_->tiers()) {
-    if (capture->status) capture->status = capture->add(*tier, impl_->context.files);
-  }
-  Future<Result<Checkpoint>> future(env);
-  const bool wants_checkpoint = capture->status && std::exchange(impl_->wants_checkpoint, false);
-  if (!capture->status || capture->flushes.empty()) {
-    future.set(capture->finish());
-    return future;
-  }
+  // A disk that is short of room, or failing, must still be able to send its shards away.
+  const bool trim = purpose == CheckpointPurpose::send && env.now() >= impl_->next_merge &&
+                    env.disk().free_bytes() / 2 > stats().live_bytes + stats().history_bytes;
+  for (Tier* tier : impl_->tiers())
+    capture->attempt([&] { return capture->add(*tier, impl_->context.files, trim); });
+  const bool wanted = std::exchange(impl_->wants_checkpoint, false) || impl_->replaced_bytes > 0;
+  impl_->replaced_bytes = 0;
 
-  const auto install = [capture, wants_checkpoint](Impl& store) {
+  const auto install = [capture, wanted, trim](Impl& store) {
     store.checkpointing = false;
     if (!capture->status) {
-      store.wants_checkpoint |= wants_checkpoint;
+      store.wants_checkpoint |= wanted;
+      if (capture->damage) store.damage = capture->damage;
+      if (trim) store.postpone_rewrites(capture->status.error());
       return;
     }
     for (const Rewrite& flush : capture->flushes) {
@@ -91,9 +101,16 @@ Future<Result<Checkpoint>> Store::checkpoint() {
       if (!flush.install(tier.parts, store.context.cache)) store.wants_checkpoint = true;
     }
   };
+  Future<Result<Checkpoint>> future(env);
+  if (!capture->status || capture->flushes.empty()) {
+    install(*impl_);
+    future.set(capture->finish());
+    return future;
+  }
   impl_->checkpointing = true;
   env.offload(
-      Work::background, [capture, &disk = env.disk()] { capture->status = capture->write(disk); },
+      purpose == CheckpointPurpose::routine ? Work::spare : Work::background,
+      [capture, &disk = env.disk()] { capture->attempt([&] { return capture->write(disk); }); },
       [capture, install, future, weak = impl_->weak_from_this()] {
         if (const auto store = weak.lock()) install(*store);
         future.set(capture->finish());
@@ -126,6 +143,7 @@ Result<std::unique_ptr<Store>> Store::restore(StoreContext context, const Checkp
     (summary.history ? impl.history : impl.live)
         .parts.push_back({std::make_shared<Segment>(file, summary, impl.context.cache), std::move(dead)});
   }
+  impl.claim_files();
   return store;
 }
 

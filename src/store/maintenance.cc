@@ -16,6 +16,11 @@ namespace {
 
 constexpr Duration kShortestPause = 1s, kLongestPause = 16s;  // Between looks for something to clean.
 constexpr Duration kPauseAfterFailure = 10s;
+constexpr size_t kManyRuns = 10;  // Each slows every search, so merging them can wait no longer.
+// A checkpoint flushes the memtables, however small, and those files soon need merging in their turn. So
+// one that would free little waits.
+constexpr uint64_t kWorthACheckpoint = 16 << 20;
+constexpr Duration kLongestKept = 30s;
 
 storage::Cleaned cleaned_by(const Sieve& sieve) {
   return {sieve.retention().horizon, sieve.retention().edition};
@@ -41,12 +46,19 @@ void Store::maintain(FunctionRef<Retention()> retention) {
   Impl& store = *impl_;
   if (store.damage) throw Damaged(*store.damage);
   const Instant now = store.context.env.now();
+  store.claim_files();
+  if (store.replaced_bytes > 0 && (store.replaced_bytes >= kWorthACheckpoint ||
+                                   stats().unflushed_bytes == 0 || now >= store.replaced_at + kLongestKept)) {
+    store.wants_checkpoint = true;
+  }
   if (now >= store.next_watch) store.watch_memtables(now);
   if (store.rewriting || now < store.next_merge) return;
   store.drop_spent_runs(nullptr);
 
-  const auto may_need_clean_up = [](const Tier* tier) {
-    return std::ranges::any_of(tier->parts, storage::may_need_clean_up);
+  const storage::FileUsage& usage = store.context.cache->usage();
+  const auto may_need_clean_up = [&](const Tier* tier) {
+    return std::ranges::any_of(tier->parts,
+                               [&](const Part& part) { return storage::may_need_clean_up(part, usage); });
   };
   if (now >= store.next_clean_up && std::ranges::any_of(store.tiers(), may_need_clean_up)) {
     store.clean_up_pause = std::clamp(2 * store.clean_up_pause, kShortestPause, kLongestPause);
@@ -55,7 +67,7 @@ void Store::maintain(FunctionRef<Retention()> retention) {
     store.horizon = sieve->retention().horizon;
     store.drop_spent_runs(sieve.get());
     for (Tier* tier : store.tiers()) {
-      const std::vector<size_t> chosen = choose_clean_up(tier->parts, *sieve);
+      const std::vector<size_t> chosen = choose_clean_up(tier->parts, usage, *sieve);
       if (chosen.empty()) continue;
       store.clean_up_pause = {};
       store.next_clean_up = now + 2 * kShortestPause;  // Merges get a turn in between.
@@ -69,6 +81,17 @@ void Store::maintain(FunctionRef<Retention()> retention) {
     store.queue_rewrite(*tier, chosen, std::make_shared<const Sieve>(retention()));
     return;
   }
+}
+
+void Store::Impl::claim_files() {
+  storage::FileUsage::Claims needed;
+  for (const Tier* tier : tiers()) storage::FileUsage::add_claims(tier->parts, needed);
+  if (needed != claims) context.cache->usage().replace(claims, std::move(needed));
+}
+
+void Store::Impl::note_replaced(uint64_t bytes) {
+  if (replaced_bytes == 0) replaced_at = context.env.now();
+  replaced_bytes += bytes;
 }
 
 // Packed rows are quicker to search, and what a bulk load leaves in memory might stay there for days.
@@ -92,7 +115,7 @@ void Store::Impl::drop_spent_runs(const Sieve* sieve) {
         dropped_versions = true;
         cleaned.raise(cleaned_by(*sieve));
       }
-      wants_checkpoint |= part.run->on_disk();
+      if (part.run->on_disk()) note_replaced(part.run->summary().bytes);
       if (part.run == tier->open) tier->freeze();
       return true;
     });
@@ -145,7 +168,7 @@ bool Store::Impl::start_rewrite(Tier& tier, const std::vector<std::weak_ptr<cons
   }
   auto job = std::make_shared<Job>(Job{Rewrite(std::move(inputs), *std::move(file), sieve)});
   context.env.offload(
-      Work::background, [job, &disk] { job->run(disk); },
+      tier.parts.size() < kManyRuns ? Work::spare : Work::background, [job, &disk] { job->run(disk); },
       [job, sieve, &tier, weak = weak_from_this(), cache = context.cache] {
         if (const auto store = weak.lock()) {
           store->rewriting = false;
@@ -164,7 +187,7 @@ bool Store::Impl::start_rewrite(Tier& tier, const std::vector<std::weak_ptr<cons
 
 void Store::Impl::finish_rewrite(Tier& tier, const Rewrite& rewrite, const Sieve& sieve) {
   if (!rewrite.install(tier.parts, context.cache)) return;
-  wants_checkpoint = true;
+  note_replaced(rewrite.input_bytes());
   if (!rewrite.dropped_any()) return;
   cleaned.raise(cleaned_by(sieve));
   try {

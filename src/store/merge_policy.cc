@@ -8,14 +8,9 @@ constexpr uint64_t kSmallBytes = 128 << 10;  // Below this, all files cost the s
 constexpr uint64_t kFullBytes = 256 << 20;   // Larger ones are not merged, which keeps every job short.
 constexpr double kWorthFreeing = 1.0 / 3;
 
-double dead_share(const Part& part) {
-  // A flush frees a memtable's dead rows soon enough.
-  return part.run->on_disk() ? static_cast<double>(part.dead.count()) / part.run->summary().rows : 0;
-}
-
-double share_to_free(const Part& part, const Sieve& sieve) {
+double share_to_free(const Part& part, const FileUsage& usage, const Sieve& sieve) {
   const RunSummary& run = part.run->summary();
-  const double dead = dead_share(part);
+  const double dead = usage.wasted_share(part);
   // History that the horizon is still passing through will soon free more, and most often all.
   const bool ripe = run.history ? run.bounds.last_end <= sieve.retention().horizon
                                 : run.oldest_retry < sieve.retention().retries_horizon;
@@ -61,11 +56,12 @@ std::vector<size_t> choose_merge(const std::vector<Part>& parts, Timestamp horiz
   return choose_among(parts, [&](const RunSummary& run) { return run.bounds.last_end <= horizon; });
 }
 
-std::vector<size_t> choose_clean_up(const std::vector<Part>& parts, const Sieve& sieve) {
+std::vector<size_t> choose_clean_up(const std::vector<Part>& parts, const FileUsage& usage,
+                                    const Sieve& sieve) {
   std::vector<size_t> chosen;
   double most = 0;
   for (size_t place = 0; place < parts.size(); ++place) {
-    const double share = share_to_free(parts[place], sieve);
+    const double share = share_to_free(parts[place], usage, sieve);
     const double freed = share * static_cast<double>(parts[place].run->summary().bytes);
     if (share >= kWorthFreeing && freed > most) {
       most = freed;
@@ -75,9 +71,9 @@ std::vector<size_t> choose_clean_up(const std::vector<Part>& parts, const Sieve&
   return chosen;
 }
 
-bool may_need_clean_up(const Part& part) {
+bool may_need_clean_up(const Part& part, const FileUsage& usage) {
   const RunSummary& run = part.run->summary();
-  return run.history || run.oldest_retry != kForever || dead_share(part) >= kWorthFreeing;
+  return run.history || run.oldest_retry != kForever || usage.wasted_share(part) >= kWorthFreeing;
 }
 
 }  // namespace varde::storage

@@ -2,6 +2,7 @@
 // at least doubles the file that a row is in, and a clean-up frees at least a third of what it reads.
 #pragma once
 
+#include "store/file_usage.h"
 #include "store/sieve.h"
 
 namespace varde::storage {
@@ -11,10 +12,11 @@ namespace varde::storage {
 // Segments of like size, so that searches open few. History that has outlived `horizon` is kept apart from
 // history that has not: the first is mostly pinned, and the second will mostly go.
 std::vector<size_t> choose_merge(const std::vector<Part>& parts, Timestamp horizon);
-// The run that has the most to free: rows that are dead, or that the sieve would drop.
-std::vector<size_t> choose_clean_up(const std::vector<Part>& parts, const Sieve& sieve);
+// The run that has the most to free: rows that no store needs, or that the sieve would drop.
+std::vector<size_t> choose_clean_up(const std::vector<Part>& parts, const FileUsage& usage,
+                                    const Sieve& sieve);
 
 // Whether the part could ever be worth a clean-up as it stands. Needs no retention, and reads nothing.
-bool may_need_clean_up(const Part& part);
+bool may_need_clean_up(const Part& part, const FileUsage& usage);
 
 }  // namespace varde::storage

@@ -169,7 +169,8 @@ class Trial {
       ASSERT_TRUE(contents(*host_.restore(*saved)) == shard.at_checkpoint);
     }
     shard.at_checkpoint = contents(*shard.store);
-    shard.checkpoint = shard.store->checkpoint();
+    shard.checkpoint =
+        shard.store->checkpoint(random_.chance(0.3) ? CheckpointPurpose::send : CheckpointPurpose::routine);
   }
 
   void restart(Shard& shard) {

@@ -9,7 +9,7 @@ using storage::Tier;
 namespace {
 
 constexpr uint32_t kDumpFormat = 1;
-// After a split half of each file is dead, but a shard that is growing fast will soon split again.
+// The pieces of a split may soon split again, or leave the host.
 constexpr Duration kPauseAfterSplit = 10s;
 
 // A dump is this, then versions to its end.
@@ -53,6 +53,7 @@ std::unique_ptr<Store> Store::split(KeyRange left, KeyRange right) {
   for (Impl* half : {impl_.get(), other->impl_.get()}) {
     half->drop_spent_runs(nullptr);
     half->recount();
+    half->claim_files();
     half->next_clean_up = impl_->context.env.now() + kPauseAfterSplit;
   }
   return other;

@@ -1,7 +1,12 @@
 #include "store/rewrite.h"
 
+#include <thread>
+
 namespace varde::storage {
 namespace {
+
+// Left alone, the kernel would keep a loop on the same processor waiting until its next tick: up to 10 ms.
+constexpr uint64_t kRowsPerYield = 128;
 
 // An input's next row.
 struct Head {
@@ -55,7 +60,14 @@ void Rewrite::merge_layer(const Layer& layer, std::span<const size_t> inputs, Se
       dropped_any_ = true;
     }
     if (!head->advance()) heads.erase(head);
+    if (++rows_seen_ % kRowsPerYield == 0) std::this_thread::yield();
   }
+}
+
+uint64_t Rewrite::input_bytes() const {
+  uint64_t bytes = 0;
+  for (const Part& input : inputs_) bytes += input.run->summary().bytes;
+  return bytes;
 }
 
 bool Rewrite::install(std::vector<Part>& parts, const std::shared_ptr<BlockCache>& cache) const {

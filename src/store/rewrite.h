@@ -19,6 +19,7 @@ class Rewrite {
   // The rest is for after write() has succeeded.
   [[nodiscard]] const FileHandle& file() const { return file_; }
   [[nodiscard]] const RunSummary& summary() const { return summary_; }
+  [[nodiscard]] uint64_t input_bytes() const;
   [[nodiscard]] bool dropped_any() const { return dropped_any_; }
   // Puts the segment in the place of its inputs, with the rows that have died since marked dead in it.
   // Does nothing, and returns false, if another rewrite or a clean-up has taken one of them first.
@@ -36,6 +37,7 @@ class Rewrite {
 
   RunSummary summary_;
   std::vector<std::vector<RowNumber>> new_rows_;  // By input and old row.
+  uint64_t rows_seen_ = 0;
   bool dropped_any_ = false;
 };
 

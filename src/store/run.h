@@ -109,6 +109,7 @@ struct Part {
   Bitmap dead;
 
   [[nodiscard]] uint32_t rows() const { return run->summary().rows - dead.count(); }
+  [[nodiscard]] bool mostly_dead() const { return dead.count() > rows(); }
   // Its share of the run's bytes, as if all rows were of one size.
   [[nodiscard]] uint64_t bytes() const { return run->summary().bytes * rows() / run->summary().rows; }
 };

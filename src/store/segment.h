@@ -73,4 +73,7 @@ class Segment final : public Run {
   mutable std::vector<OpenTree> trees_;  // Empty until first used; then it never moves.
 };
 
+// Null for a memtable.
+inline const Segment* segment_of(const Part& part) { return dynamic_cast<const Segment*>(part.run.get()); }
+
 }  // namespace varde::storage

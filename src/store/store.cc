@@ -161,7 +161,7 @@ StoreStats Store::stats() const {
       (tier->history ? stats.history_bytes : stats.live_bytes) += part.bytes();
       if (!tier->history) stats.rows += part.rows();
       if (part.run->on_disk()) {
-        stats.dead_bytes += part.run->summary().bytes - part.bytes();
+        if (!part.mostly_dead()) stats.dead_bytes += part.run->summary().bytes - part.bytes();
       } else {
         stats.unflushed_bytes += part.run->summary().bytes;
       }

@@ -75,7 +75,7 @@ struct StoreStats {
   uint64_t old_versions = 0;  // Ended ones of the live map's Kind::features.
   uint64_t live_bytes = 0, history_bytes = 0;
   uint64_t unflushed_bytes = 0;  // Memory that a checkpoint would free.
-  uint64_t dead_bytes = 0;       // In its files, of rows that were replaced or split away.
+  uint64_t dead_bytes = 0;       // That a checkpoint to send would carry.
 };
 
 // Shared by a host's stores. Holds verified blocks within a byte budget.
@@ -142,12 +142,14 @@ class Store {
 
   // Captures the store as it is at the call, then writes what is only in memory, in the background.
   // Reads and changes go on meanwhile. One at a time; on failure nothing is lost.
-  Future<Result<Checkpoint>> checkpoint();
+  // One to send also rewrites the files that are mostly dead to this store, as they are after a split.
+  Future<Result<Checkpoint>> checkpoint(CheckpointPurpose purpose = CheckpointPurpose::routine);
 
   // Starts a background merge or clean-up if one is worth its cost. Cheap otherwise: called every second
   // or so. `retention` is only called when needed. Damage found in the background throws from a later call.
   void maintain(FunctionRef<Retention()> retention);
-  // True if a new checkpoint would free replaced files, or pack a large memtable that has stopped growing.
+  // True if a new checkpoint would free enough replaced files, or pack a large memtable that has stopped
+  // growing.
   [[nodiscard]] bool wants_checkpoint() const;
   // The newest retention that has removed anything. Carried through checkpoints, splits and absorb.
   [[nodiscard]] Timestamp cleaned_horizon() const;

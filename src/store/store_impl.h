@@ -39,6 +39,7 @@ struct Cleaned {
 // the lifetimes of its versions do not overlap. So a search needs neither tombstones nor an order of runs.
 struct Store::Impl : std::enable_shared_from_this<Impl> {
   explicit Impl(StoreContext with) : context(std::move(with)) {}
+  ~Impl() { context.cache->usage().replace(claims, {}); }
 
   // store.cc
   void add(const Layer& layer, const Version& version);
@@ -50,6 +51,8 @@ struct Store::Impl : std::enable_shared_from_this<Impl> {
   std::array<storage::Tier*, 2> tiers() { return {&live, &history}; }
 
   // maintenance.cc
+  void claim_files();
+  void note_replaced(uint64_t bytes);
   void watch_memtables(Instant now);
   void drop_spent_runs(const storage::Sieve* sieve);
   void queue_rewrite(storage::Tier& tier, const std::vector<size_t>& places,
@@ -64,9 +67,12 @@ struct Store::Impl : std::enable_shared_from_this<Impl> {
   std::map<Layer, LayerInfo> layers;
   uint64_t drafted = 0;  // Kept apart, since open workspaces may have thousands of layers.
   storage::Cleaned cleaned;
+  storage::FileUsage::Claims claims;
 
   bool checkpointing = false;
   bool wants_checkpoint = false;
+  uint64_t replaced_bytes = 0;  // Of files that only the last checkpoint still needs,
+  Instant replaced_at{};        // and when the first of them went.
   Instant next_watch{};
   uint64_t watched_rows = 0;  // Live in memtables, at the last watch.
   bool rewriting = false;     // Queued or running.

@@ -226,17 +226,53 @@ TEST_F(StoreTest, CleanUpReachesMemoryAndOldRetries) {
   EXPECT_EQ(count(store, 2, 2), kRows);
 }
 
-TEST_F(StoreTest, ASplitSharesFilesUntilBothHalvesHaveTheirOwn) {
+TEST_F(StoreTest, ASplitSharesFilesUntilOneHalfLeaves) {
+  write_and_flush(1);
+  const uint64_t before = env.disk().used_bytes();
+  const Key cut = key_of({0, 64});
+  auto right = store.split({0, cut}, {cut, kEndKey});
+  settle(store);
+  settle(*right);
+  EXPECT_EQ(checkpoint(*right)->files, checkpoint(store)->files);
+  EXPECT_EQ(env.disk().used_bytes(), before);
+  EXPECT_EQ(count(*right, 1, 1), 36 * kSide);
+
+  right.reset();
+  settle(store);
+  EXPECT_EQ(count(store, 1, 1), 64 * kSide);
+  EXPECT_LT(env.disk().used_bytes(), before * 7 / 10);
+}
+
+TEST_F(StoreTest, ACheckpointToSendLeavesOutASiblingsRowsIfThereIsRoom) {
   write_and_flush(1);
   const uint64_t before = env.disk().used_bytes();
   const Key cut = key_of({0, 64});
   const auto right = store.split({0, cut}, {cut, kEndKey});
-  EXPECT_EQ(checkpoint(*right)->files, checkpoint(store)->files);
+  const auto to_send = [&] { return *world.run(right->checkpoint(CheckpointPurpose::send)).value(); };
+  env.disk().faults.capacity = before + 1000;
+  EXPECT_EQ(to_send().files, checkpoint(store)->files);
+
+  env.disk().faults = {};
+  const Checkpoint sent = to_send();
+  ASSERT_EQ(sent.files.size(), 1);
+  EXPECT_LT(sent.files.front()->file->size(), before * 4 / 10);
+  EXPECT_EQ(count(*restore(sent), 1, 1), 36 * kSide);
+}
+
+TEST_F(StoreTest, ASmallMergeDoesNotFlushABusyStoreAtOnce) {
+  const auto add = [&](uint32_t row) { store.insert(kRoads, Feature(row_at(row, 1)), Timestamp{1}); };
+  for (const uint32_t row : {0, 1, 2}) {
+    add(row);
+    ASSERT_TRUE(checkpoint(store));
+  }
+  for (uint32_t second = 0; second < 10; ++second) {
+    add(3 + second);
+    store.maintain([] { return Retention{}; });
+    world.run_for(1s);
+  }
+  EXPECT_FALSE(store.wants_checkpoint());
   settle(store);
-  settle(*right);
-  EXPECT_EQ(count(store, 1, 1), 64 * kSide);
-  EXPECT_EQ(count(*right, 1, 1), 36 * kSide);
-  EXPECT_LT(env.disk().used_bytes(), before * 11 / 10);
+  EXPECT_TRUE(store.wants_checkpoint());
 }
 
 TEST_F(StoreTest, AsksToPackALargeMemtableOnceItStopsGrowing) {
