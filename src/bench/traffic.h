@@ -10,7 +10,8 @@ struct TrafficOptions {
   double searches = 60, fixes = 8, inserts = 0;  // Parts. An insert is one building, with no read.
   bool hot_city = false;                         // The largest town is the only busy one.
   bool jump = false;                             // The hot city is the next largest town after each shift.
-  double shift_seconds = 60;                     // How often other towns become the busy ones.
+  uint64_t hot_city_rank = 1;
+  double shift_seconds = 60;  // How often other towns become the busy ones.
 
   std::optional<uint64_t> edits;      // How many long edits are open; by default 3,000 per 68,000 a second.
   double edit_seconds = 3600;         // How long one stays open.
