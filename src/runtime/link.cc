@@ -13,6 +13,7 @@ constexpr size_t kPackedBytes = 8 << 10;
 // After a large read more is likely to wait. A turn takes it too, or a host with long turns would ask for
 // answers faster than it collects them, and its consensus would queue behind them.
 constexpr size_t kLargeRead = 16 << 10, kBurstBytes = 4 << 20;
+constexpr Duration kBurstTime = 50ms;  // Small requests can make those bytes seconds of work.
 constexpr Duration kPatience = 10s;
 
 }  // namespace
@@ -55,7 +56,8 @@ Task<> Link::read_frames() {
   for (size_t burst = 0; !ended_ && !peer_left_;) {
     const Stream::Input input = co_await stream_->read(Instant::max(), SIZE_MAX, /*eager=*/burst > 0);
     if (input.status != Io::ok) co_return end(input.status);
-    burst = input.bytes.size() >= kLargeRead && burst < kBurstBytes ? burst + input.bytes.size() : 0;
+    const bool room = burst < kBurstBytes && Loop::now() - loop_.turn_began() < kBurstTime;
+    burst = input.bytes.size() >= kLargeRead && room ? burst + input.bytes.size() : 0;
     used_ = true;
     metrics_.received_bytes.add(std::ssize(input.bytes));
     BytesView rest = partial.empty() ? input.bytes : BytesView(partial.append(input.bytes));

@@ -23,6 +23,7 @@ Leader::Leader(ShardContext context, Group& group, ShardState& state)
       clock_(context.clock),
       router_(context.router),
       catalog_(context.catalog),
+      settler_(context.settler),
       group_(group),
       state_(state),
       changed_(env_),

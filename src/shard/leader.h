@@ -9,6 +9,7 @@
 #include "shard/changes.h"
 #include "shard/demand.h"
 #include "shard/pending.h"
+#include "shard/settler.h"
 #include "shard/state.h"
 
 namespace varde {
@@ -18,6 +19,7 @@ struct ShardContext {
   ClusterClock& clock;
   Router& router;
   Catalog& catalog;
+  Settler& settler;
 };
 
 // A request keeps its Leader alive, but not the shard: after resign() nothing else may be touched. So every
@@ -112,6 +114,7 @@ class Leader {
   ClusterClock& clock_;
   Router& router_;
   Catalog& catalog_;
+  Settler& settler_;
   Group& group_;
   ShardState& state_;
 

@@ -1,15 +1,23 @@
 // A leader's chores: finishing for dead coordinators, and forgetting what nobody can ask for any more.
+#include <bit>
+
 #include "base/rules.h"
 #include "shard/leader.h"
-#include "shard/outcome.h"
 
 namespace varde {
 namespace {
 
-constexpr Duration kCoordinatorPatience = 1s;
 constexpr Duration kNewLeaderTime = 1500ms;
 constexpr Duration kLockLifetime = 1s;
 constexpr Duration kForgetBatch = 2s;
+
+// Whoever finishes a transaction tells all its parts, so in a wide one the later parts give the first a
+// start.
+Duration patience_for_coordinator(const Part& part) {
+  const auto rank =
+      static_cast<size_t>(std::ranges::lower_bound(part.others, part.keys.begin) - part.others.begin());
+  return 1s + 250ms * std::bit_width(rank / 8);
+}
 
 }  // namespace
 
@@ -19,7 +27,7 @@ void Leader::tick(Timestamp long_ago) {
   if (demand_.age() < kNewLeaderTime && demand_.load() > kHotLoad / 16) catalog_.report_soon();
   locks_.expire(clock_.now() - kLockLifetime);
   for (Pending& pending : pending_) {
-    if (!pending.recovering && env_.now() - pending.since >= kCoordinatorPatience &&
+    if (!pending.recovering && env_.now() - pending.since >= patience_for_coordinator(*pending.part) &&
         ledger().prepared.contains(pending.txn)) {
       pending.recovering = true;
       spawn(recover(pending.txn));
@@ -36,16 +44,7 @@ void Leader::tick(Timestamp long_ago) {
 Task<> Leader::recover(TxnId txn) {
   std::vector<Key> parts = ledger().prepared.at(txn)->others;
   parts.push_back(ledger().keys.begin);
-  std::vector<Task<Result<Vote>>> inquiries;
-  inquiries.reserve(parts.size());
-  for (const Key key : parts) inquiries.push_back(router_.call(VoteRequest{key, txn}, env_.now() + 1s));
-  const Result<Vote> outcome = decide(co_await all(env_, std::move(inquiries)));
-  // A committed transaction is not forgotten while any part is prepared, so `forgotten` means aborted.
-  if (outcome) {
-    const bool committed = outcome->kind == Vote::Kind::committed;
-    co_await announce(router_, env_, txn, parts,
-                      committed ? std::optional(outcome->window.earliest) : std::nullopt);
-  }
+  const Status outcome = co_await settler_.recover(txn, std::move(parts));
   if (const auto pending = std::ranges::find(pending_, txn, &Pending::txn); pending != pending_.end()) {
     pending->recovering = false;
     if (!outcome) pending->trouble = outcome.error().detail;
@@ -60,23 +59,14 @@ Task<> Leader::forget_votes(Timestamp below) {
       visit(key.txn, record);
     }
   };
-  std::map<Key, Timestamp> oldest_prepared;
+  std::set<Key> others;
   std::set<TxnId> asked_about;
   for_each_old_vote([&](TxnId txn, const VoteRecord& record) {
-    for (const Key other : record.others) oldest_prepared[other] = kNever;
+    others.insert(record.others.begin(), record.others.end());
     if (!record.others.empty()) asked_about.insert(txn);
   });
-  std::vector<Task<Result<Timestamp>>> questions;
-  questions.reserve(oldest_prepared.size());
-  for (const auto& [key, oldest] : oldest_prepared) {
-    questions.push_back(router_.call(OldestPreparedRequest{key}, env_.now() + 2s));
-  }
-  const std::vector<Result<Timestamp>> answers = co_await all(env_, std::move(questions));
-  auto answer = answers.begin();
-  for (auto& [key, oldest] : oldest_prepared) {
-    if (*answer) oldest = **answer;
-    ++answer;
-  }
+  Settler::Survey oldest_prepared;
+  if (!others.empty()) oldest_prepared = co_await settler_.survey(others);
 
   // Whatever is undecided now, or was when we asked, may commit before this command is applied.
   command::Forget forget{below};
@@ -85,8 +75,8 @@ Task<> Leader::forget_votes(Timestamp below) {
   }
   for_each_old_vote([&](TxnId txn, const VoteRecord& record) {
     const auto may_ask = [&](Key other) {
-      return !asked_about.contains(txn) || !oldest_prepared.contains(other) ||
-             oldest_prepared[other] <= txn.started;
+      return !asked_about.contains(txn) || !others.contains(other) || !oldest_prepared->contains(other) ||
+             oldest_prepared->at(other) <= txn.started;
     };
     if (enforced("remember-outcomes") && std::ranges::any_of(record.others, may_ask)) forget.keep.insert(txn);
   });

@@ -13,7 +13,10 @@ constexpr size_t kTicksToOutliveRequests = 24;
 }  // namespace
 
 Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, StoreContext stores)
-    : context_{rpc.env(), rpc.clock(), router, catalog}, stores_(std::move(stores)), timer_(rpc.env()) {
+    : settler_(rpc.env(), router),
+      context_{rpc.env(), rpc.clock(), router, catalog, settler_},
+      stores_(std::move(stores)),
+      timer_(rpc.env()) {
   [&]<class... Requests>(std::type_identity<std::variant<Requests...>>) {
     (router.serve<Requests>([this](const Requests& request) { return dispatch(request); }), ...);
   }(std::type_identity<std::variant<SearchRequest, FetchRequest, StampRequest, VoteRequest, FinishRequest,

@@ -22,6 +22,7 @@ class Shards {
   void stop() {
     timer_.cancel();
     folder_.reset();
+    settler_.stop();
   }
 
  private:
@@ -38,6 +39,7 @@ class Shards {
   void tick();
   void measure_load();
 
+  Settler settler_;
   ShardContext context_;
   StoreContext stores_;
   std::vector<Shard*> replicas_;

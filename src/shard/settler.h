@@ -1,0 +1,36 @@
+// What leaders ask of the other parts of their transactions, asked once for all the leaders of a host.
+// Each part names all the others, so if each asked for itself, a commit on N shards would cost N * N calls.
+#pragma once
+
+#include "catalog/router.h"
+#include "shard/messages.h"
+
+namespace varde {
+
+class Settler {
+ public:
+  // When the oldest transaction that is prepared at each key began. A key that did not answer is absent.
+  using Survey = std::shared_ptr<const std::map<Key, Timestamp>>;
+
+  Settler(Env& env, Router& router) : env_(env), router_(router) {}
+  void stop() { scope_.reset(); }
+
+  // Finishes a transaction for its coordinator, or joins the attempt that is under way.
+  Future<Status> recover(TxnId txn, std::vector<Key> parts);
+  // Every answer is to a question that was asked after this call.
+  Future<Survey> survey(const std::set<Key>& keys);
+
+ private:
+  Task<> finish(TxnId txn, std::vector<Key> parts);
+  Task<> run_surveys();
+
+  Env& env_;
+  Router& router_;
+  std::map<TxnId, std::vector<Future<Status>>> recoveries_;
+  std::set<Key> wanted_;
+  std::vector<Future<Survey>> surveyors_;
+  bool surveying_ = false;
+  std::optional<Scope> scope_{std::in_place};
+};
+
+}  // namespace varde

@@ -1,0 +1,53 @@
+// A commit on hundreds of shards, each of which knows of all the others.
+#include <gtest/gtest.h>
+
+#include "shard/messages.h"
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+constexpr size_t kShards = 200, kNodes = 5;
+
+class WideCommit : public testing::Test {
+ protected:
+  WideCommit() {
+    std::vector<Key> cuts;
+    for (int32_t index = 0; index < static_cast<int32_t>(kShards); ++index)
+      cuts.push_back(key_at({index % 20 * 4, 2 + index / 20 * 4}));
+    EXPECT_LT(stage_.ask(1, split_request(cuts)).status, 300);
+    stage_.world.run_for(10s);
+    const std::string everything = stage_.search(1, {0, 0, 80, 44}).document.receipt;
+    commit_ = check::post("/transactions", check::transaction_body({everything}, {house_in(town(0))}));
+    stage_.world.watch = [this](HostId, HostId, BytesView message) {
+      ++sent_[Decoder(message).read<Verb>()];
+    };
+  }
+
+  std::map<Verb, size_t> sent_;
+  Stage stage_{{.nodes = kNodes}};
+  HttpRequest commit_;
+};
+
+TEST_F(WideCommit, IsForgottenWithAFewQuestionsFromEachHost) {
+  ASSERT_EQ(stage_.ask(1, commit_).status, 200);
+  ASSERT_GT(sent_[VoteRequest::kVerb], kShards / 2);
+  stage_.world.run_for(30s);
+  EXPECT_GT(sent_[OldestPreparedRequest::kVerb], 0);
+  EXPECT_LT(sent_[OldestPreparedRequest::kVerb], 2 * kNodes * kShards);
+}
+
+TEST_F(WideCommit, IsFinishedForItsCoordinatorByAFewOfItsParts) {
+  Scope scope;
+  start(stage_.cluster.clients(), scope, stage_.cluster.send(0, commit_, 1h));
+  ASSERT_TRUE(stage_.world.run_until([&] { return sent_[VoteRequest::kVerb] > kShards / 2; }));
+  stage_.world.run_for(150us);
+  stage_.cluster.node(1).crash(Crash::process);
+  EXPECT_LT(stage_.time_until_writable(2, {0, 0, 80, 44}), 3s);
+  stage_.world.run_for(5s);
+  EXPECT_GT(sent_[FinishRequest::kVerb], kShards / 2);
+  EXPECT_LT(sent_[VoteRequest::kVerb], 2 * kNodes * kShards);
+}
+
+}  // namespace
+}  // namespace varde::sim
