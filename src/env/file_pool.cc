@@ -38,6 +38,13 @@ class NewFile final : public File {
   mutable std::optional<Result<std::shared_ptr<File>>> file_;
 };
 
+// A disk that is told of many freed blocks at once holds up the log's syncs meanwhile.
+void empty_in_steps(File& file) {
+  constexpr uint64_t kStep = 4 << 20;
+  while (file.size() > kStep && file.truncate(file.size() - kStep)) {
+  }
+}
+
 }  // namespace
 
 Result<FileHandle> FilePool::create() {
@@ -68,7 +75,7 @@ FileHandle FilePool::adopt(uint64_t id, std::shared_ptr<File> file) {
     env_.offload(
         Work::background,
         [&disk = env_.disk(), name = name_of(last.id), file = std::move(last.file)]() mutable {
-          std::ignore = disk.remove(name);
+          if (disk.remove(name) && file.use_count() == 1) empty_in_steps(*file);
           file.reset();
         },
         [] {});
