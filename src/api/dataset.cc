@@ -36,6 +36,11 @@ bool describes_properties(simdjson::dom::element properties) {
   return described;
 }
 
+bool any_projected(const CatalogView& view) {
+  return std::ranges::any_of(view.collections,
+                             [](const auto& each) { return !Dataset::of(each.second).storage.geographic; });
+}
+
 Dataset Dataset::of(const Collection& collection) {
   return {collection.id, collection.client_ids, Description::of(collection).storage};
 }

@@ -21,6 +21,8 @@ struct Description {
 
 bool describes_properties(simdjson::dom::element properties);  // As those of a JSON Schema do.
 
+bool any_projected(const CatalogView& view);  // Whether some collection is not stored in degrees.
+
 // The part of a collection that never changes, so it may be kept across a suspension.
 struct Dataset {
   CollectionId id = 0;

@@ -1,5 +1,6 @@
 // Pinned snapshots.
 #include "api/crs.h"
+#include "api/dataset.h"
 #include "api/json_object.h"
 #include "api/routes.h"
 
@@ -45,7 +46,10 @@ Reply create_snapshot(Call& call) {
   CO_TRY(check_degrees(bbox, "bbox"));
   const Duration lifetime = CO_TRY(body.find<Duration>("seconds")).value_or(kDefaultLifetime);
   const std::string key = CO_TRY(call.retry_key_with_body());
-  const Snapshot snapshot = CO_TRY(co_await call.database.pin_snapshot(call.session, bbox, lifetime, key));
+  if (bbox) co_await refresh_if_possible(call);
+  const bool projected = any_projected(call.catalog.view());
+  const Snapshot snapshot =
+      CO_TRY(co_await call.database.pin_snapshot(call.session, bbox, projected, lifetime, key));
   co_return created(call.origin() + "/snapshots/" + format_hex(snapshot.id),
                     describe(snapshot.id, snapshot.at, lifetime));
 }

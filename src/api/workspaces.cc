@@ -133,8 +133,8 @@ Reply open_workspace(Call& call) {
   co_await refresh_if_possible(call);  // For the collections that a tracked area applies to.
   Workspace wanted = CO_TRY(co_await look_up(call, [&call] { return parse_workspace(call); }));
   const std::string key = CO_TRY(call.retry_key_with_body());
-  const Workspace workspace =
-      CO_TRY(co_await call.database.open_workspace(call.session, std::move(wanted), key));
+  const Workspace workspace = CO_TRY(co_await call.database.open_workspace(
+      call.session, std::move(wanted), any_projected(call.catalog.view()), key));
   call.workspace = workspace.id;
   co_return created(call.service_url(), CO_TRY(describe(call, workspace, service_links(call))));
 }

@@ -55,7 +55,7 @@ Task<Result<Manifest>> Backups::begin() {
 Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline) {
   Reader reader(context_, deadline);
   Catalog& catalog = context_.catalog;
-  Manifest manifest{.id = id, .at = CO_TRY(co_await reader.settled_time(kEverywhere))};
+  Manifest manifest{.id = id, .at = CO_TRY(co_await reader.settled_time())};
   const auto add_base = [&](Feature note, Timestamp /*version*/) {
     manifest.pins.push_back(base_pin(decode_trusted<WorkspaceRecord>(note.payload())));
   };
@@ -127,7 +127,7 @@ Task<Status> Backups::finish_restore(Manifest manifest) {
   // Also shards that received nothing must commit above the backup's time.
   CO_TRY(co_await context_.catalog.refresh(deadline));
   if (const auto& restore = context_.catalog.view().restore) context_.clock.observe(restore->at);
-  CO_TRY(co_await Reader(context_, deadline).settled_time(kEverywhere));
+  CO_TRY(co_await Reader(context_, deadline).settled_time());
   co_return co_await context_.catalog.finish_restore(manifest.id, std::move(manifest.collections),
                                                      std::move(manifest.accounts), deadline);
 }

@@ -97,8 +97,8 @@ Task<Result<std::set<std::string>>> Database::authors_of(Timestamp commit) {
   co_return CO_TRY(co_await find_authors(context, {kEverywhere}, {commit}, deadline))[commit];
 }
 
-Task<Result<Snapshot>> Database::pin_snapshot(Session& session, std::optional<Box> bbox, Duration lifetime,
-                                              std::string retry_key) {
+Task<Result<Snapshot>> Database::pin_snapshot(Session& session, std::optional<Box> bbox, bool projected,
+                                              Duration lifetime, std::string retry_key) {
   const Context& context = parts_->context;
   const Instant deadline = context.deadline();
   Pin pin{.kind = Pin::Kind::snapshot, .owner = context.env.random().next(), .lifetime = lifetime};
@@ -112,7 +112,7 @@ Task<Result<Snapshot>> Database::pin_snapshot(Session& session, std::optional<Bo
   }
   if (bbox) pin.area = to_grid(*bbox);
   context.clock.observe(session.token.value_or(kNever));
-  pin.at = CO_TRY(co_await Reader(context, deadline).settled_time(pin.area.value_or(kEverywhere)));
+  pin.at = CO_TRY(co_await Reader(context, deadline).settled_time(projected ? std::nullopt : pin.area));
   CO_TRY(co_await context.catalog.add_pin(pin, deadline));
   advance(session, pin.at);
   co_return Snapshot{pin.owner, pin.at};
@@ -126,9 +126,9 @@ Task<Status> Database::release_snapshot(uint64_t id) {
   co_return co_await catalog.release_pins(Pin::Kind::snapshot, id, kForever, deadline);
 }
 
-Task<Result<Workspace>> Database::open_workspace(Session& session, Workspace workspace,
+Task<Result<Workspace>> Database::open_workspace(Session& session, Workspace workspace, bool projected,
                                                  std::string retry_key) {
-  return parts_->workspaces.open(session, std::move(workspace), std::move(retry_key));
+  return parts_->workspaces.open(session, std::move(workspace), projected, std::move(retry_key));
 }
 
 Task<Result<Workspace>> Database::workspace(Session& session, WorkspaceId id) {

@@ -170,13 +170,15 @@ class Database {
   // Remembered as long as retry keys are. It asks every shard.
   Task<Result<std::set<std::string>>> authors_of(Timestamp commit);
 
-  // Here and in open_workspace, `retry_key` is empty or stands for the whole request.
-  Task<Result<Snapshot>> pin_snapshot(Session& session, std::optional<Box> bbox, Duration lifetime,
-                                      std::string retry_key);
+  // Here and in open_workspace, `retry_key` is empty or stands for the whole request. If any collection is
+  // `projected`, a bbox does not tell which shards must agree that the time is the present.
+  Task<Result<Snapshot>> pin_snapshot(Session& session, std::optional<Box> bbox, bool projected,
+                                      Duration lifetime, std::string retry_key);
   Task<Status> release_snapshot(uint64_t id);
 
   // Takes name, bbox and tracking from `workspace`.
-  Task<Result<Workspace>> open_workspace(Session& session, Workspace workspace, std::string retry_key);
+  Task<Result<Workspace>> open_workspace(Session& session, Workspace workspace, bool projected,
+                                         std::string retry_key);
   Task<Result<Workspace>> workspace(Session& session, WorkspaceId id);
   Task<Result<std::vector<Workspace>>> workspaces(Session& session);  // The open ones.
   Task<Status> discard(Session& session, WorkspaceId id);

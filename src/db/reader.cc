@@ -301,7 +301,8 @@ Task<Result<Timestamp>> Reader::fresh_time(std::vector<GridBox> areas) {
   co_return co_await (everywhere ? context_.fresh_everywhere.join(deadline_, round) : round());
 }
 
-Task<Result<Timestamp>> Reader::settled_time(GridBox area) {
+Task<Result<Timestamp>> Reader::settled_time(std::optional<GridBox> only) {
+  const GridBox area = only.value_or(kEverywhere);
   const auto round = [&]() -> Task<Result<Timestamp>> {
     const Timestamp at = CO_TRY(co_await fresh_time({area}));
     CO_TRY(co_await sweep(context_, {area}, StampRequest{.area = area, .settle = at}, deadline_));

@@ -71,7 +71,7 @@ class Reader {
   // A time at or above every commit to the areas that has been acknowledged.
   Task<Result<Timestamp>> fresh_time(std::vector<GridBox> areas);
   // Likewise, for a pin: commits that are sent afterwards go above it.
-  Task<Result<Timestamp>> settled_time(GridBox area);
+  Task<Result<Timestamp>> settled_time(std::optional<GridBox> only = {});
 
  private:
   using FoundRow = std::pair<Feature, Timestamp>;

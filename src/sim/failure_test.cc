@@ -105,6 +105,34 @@ TEST(Cursor, OfASearchJustAfterEveryNodeRestartedIsGood) {
   }
 }
 
+// Projected coordinates lie in the last shard, far from the bbox. Only its replicas hear its leader's fast
+// clock.
+TEST(Bbox, OfAPinOrAWorkspaceDoesNotHideACommitToAProjectedCollection) {
+  for (const std::string kind : {"/snapshots", "/workspaces"}) {
+    SCOPED_TRACE(kind);
+    Stage stage({.nodes = 9});
+    const std::string wells = R"({"id":"wells","storageCrs":"http://www.opengis.net/def/crs/EPSG/0/25833"})";
+    ASSERT_EQ(stage.ask(1, check::post("/collections", wells)).status, 201);
+    stage.world.run_for(10s);
+    const ShardState far = stage.shard_of(kTowns - 1);
+    const auto hears = [&](NodeId node) { return node <= 3 || std::ranges::count(far.replicas, node) > 0; };
+    int32_t index = 0;
+    while (index < kTowns && hears(stage.shard_of(index).leader)) ++index;
+    ASSERT_LT(index, kTowns) << "the placement has no leader apart from the last shard and the catalogue";
+    const NodeId near = stage.shard_of(index).leader;
+
+    stage.world.host(host_id(far.leader, 0)).wall_clock_error = 1h;
+    const std::string well = R"({"type":"Feature","geometry":{"type":"Point","coordinates":[15,60]}})";
+    const Answered made = stage.ask(far.leader, check::post("/collections/wells/items", well));
+    ASSERT_EQ(made.status, 201) << made.body;
+    const std::string body =
+        fmt::format(R"({{{}"bbox":[{}]}})", kind == "/workspaces" ? R"("name":"w",)" : "",
+                    check::format_bbox(town(index)));
+    const check::Document opened = stage.ask(near, check::post(kind, body)).document;
+    EXPECT_GE(opened.base ? opened.base : opened.snapshot, made.document.commit.value());
+  }
+}
+
 enum class Loss : uint8_t { empty, old, corrupt };
 class LostData : public testing::TestWithParam<Loss> {};
 
