@@ -24,8 +24,21 @@ union, which needs no ownership rule, and fetches each feature at its home at th
 | 10,000 | 0.21 s | 0.14 s | 0.06 s |
 | 100,000 | 3.1 s | 1.7 s | 0.85 s |
 
-Every page rescans the changes from its start to `until`, because the trees are not ordered by time. That is quadratic
-in principle; at these sizes ten times the data cost 12 to 15 times as much, like the search.
+Every page then rescanned the changes from its start to `until`, because the trees are not ordered by time. At these sizes
+that hid, but it is quadratic. Server CPU seconds to follow a backlog of commits of 500 scattered points, 1,000 changes a page,
+on one node with one thread, on a busy machine (ranges are over two to five runs):
+
+| Changes in the backlog | 100,000 | 400,000 | 1,200,000 |
+| --- | --: | --: | --: |
+| Each page scans | 0.42-0.65 | 4.1-4.8 | 38 |
+| Read 16,000 ahead, sorted in a `std::map` | 0.50-0.61 | 4.1-4.6 | |
+| The same, sorted in batches | 0.39-0.70 | 3.1-3.5 | 26 |
+| **Keep all that the shards' answers settle, up to 64,000** | 0.84 | 3.2 | 10 |
+
+I expected reading ahead to be the whole cure, but the map cost as much as the scans that it saved. After that, every shard
+still sent a full share and all but one share was thrown away. The marks are complete up to the earliest place at which
+any shard was cut off, so the node now keeps that much. A single huge commit gains less, since its marks come shard by shard,
+and a short backlog may cost more than it did. The scans also go in slices now, and wait for the disk off the loop.
 
 **What it cannot do.** Single commits exist only for the recent window. A pin keeps one moment, not what follows, so an
 offline tablet gets the net difference as one commit. For a feature held as a stub, a shard knows only that it may

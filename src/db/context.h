@@ -1,9 +1,10 @@
 #pragma once
 
 #include "db/database.h"
-#include "db/recent_listings.h"
+#include "db/recent.h"
 #include "db/shared_round.h"
 #include "db/whole_features.h"
+#include "shard/changes.h"
 
 namespace varde {
 
@@ -20,7 +21,8 @@ struct Context {
   Router& router;
   Catalog& catalog;
   mutable WholeFeatures whole_features;
-  mutable RecentListings listings;
+  mutable Recent<std::vector<Finding>> listings;  // Their clashes.
+  mutable Recent<ChangeRun> feeds;
   mutable SharedRound fresh_everywhere{env}, settled_everywhere{env};
 
   [[nodiscard]] Instant deadline() const { return env.now() + kRequestTime; }

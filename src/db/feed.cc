@@ -12,8 +12,9 @@ namespace varde {
 namespace {
 
 constexpr size_t kPageBytes = 32 << 20;
+constexpr size_t kMarksAhead = 64 << 10, kMarksAheadInAShard = 16 << 10;
 
-using Marks = std::vector<std::pair<ChangeMark, Bytes>>;
+using Marks = std::span<const ChangeMarks::value_type>;
 
 struct FeedCursor {
   static constexpr char kTag = 'f';
@@ -37,11 +38,57 @@ Task<Result<FeedCursor>> starting_point(const Context& context, Reader& reader, 
                        feed.until ? *feed.until : CO_TRY(co_await reader.fresh_time(std::move(areas)))};
 }
 
+Marks rest_of(const ChangeRun& run, const ChangeMark& from) {
+  return {std::ranges::lower_bound(run.marks, from, {}, &Marks::value_type::first), run.marks.end()};
+}
+
+// A run that has the cursor's page and a mark after it, or else the feed's end. Trees are not in order of
+// time, so a shard passes over all later changes to find the first. A backlog is therefore read far ahead.
+Task<Result<Recent<ChangeRun>::Kept>> find_marks(const Context& context, const Feed& feed,
+                                                 const FeedCursor& cursor, std::vector<GridBox> areas,
+                                                 Instant deadline) {
+  const Recent<ChangeRun>::Kept known = context.feeds.find(cursor.feed_hash, cursor.until);
+  if (known && known->from <= cursor.from &&
+      (known->ends || rest_of(*known, cursor.from).size() > feed.limit))
+    co_return known;
+
+  ChangesRequest request{0, feed.queries, feed.since, cursor.until, feed.net, cursor.from, feed.limit + 1};
+  if (!feed.cursor.empty()) {
+    if (!feed.net) request.since = cursor.from.at - 1ns;
+    std::set<Key> shards;
+    for (const GridBox& area : areas) {
+      for_each_cell(context.router, area, {}, [&](Key /*key*/, KeyRange cell) {
+        shards.insert(cell.begin);
+        return true;
+      });
+    }
+    request.limit += std::min(kMarksAheadInAShard, kMarksAhead / std::max<size_t>(shards.size(), 1));
+  }
+  const auto replies = CO_TRY(co_await sweep(context, areas, request, deadline));
+  std::optional<ChangeMark> last;  // Beyond it, some shard may have more than it sent.
+  for (const ChangesRequest::Reply& reply : replies) {
+    if (reply.marks.size() == request.limit && (!last || reply.marks.back().first < last))
+      last = reply.marks.back().first;
+  }
+  const size_t most = feed.limit + 1 + kMarksAhead;
+  FirstMarks first(most);
+  for (const ChangesRequest::Reply& reply : replies) {
+    for (const auto& [mark, client_id] : reply.marks) {
+      if (!last || mark <= last) first.add(mark, client_id);
+    }
+  }
+  ChangeMarks marks = std::move(first).sorted();
+  const bool ends = !last && marks.size() < most;
+  auto run = std::make_shared<const ChangeRun>(ChangeRun{cursor.from, std::move(marks), ends});
+  if (!feed.cursor.empty() && run->marks.size() > feed.limit)
+    context.feeds.keep(cursor.feed_hash, cursor.until, run);
+  co_return run;
+}
+
 // Looks up what became of the marked features, from the front, until a page's bytes are used.
 Task<Result<std::vector<FeedEntry>>> fetch_changes(Reader& reader,
                                                    const std::map<CollectionId, Predicate>& reads,
-                                                   std::span<const Marks::value_type> marks,
-                                                   Timestamp until) {
+                                                   Marks marks, Timestamp until) {
   std::vector<FeedEntry> changes;
   size_t bytes = 0;
   const auto fetch = [&](size_t first, size_t count) -> Task<Result<bool>> {
@@ -83,15 +130,9 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
   context.clock.observe(session.token.value_or(kNever));
   FeedCursor cursor = CO_TRY(co_await starting_point(context, reader, feed, areas));
 
-  const Timestamp since = feed.net || feed.cursor.empty() ? feed.since : cursor.from.at - 1ns;
-  const ChangesRequest request{0, feed.queries, since, cursor.until, feed.net, cursor.from, feed.limit + 1};
-  ChangeMarks merged;
-  for (ChangesRequest::Reply& reply : CO_TRY(co_await sweep(context, areas, request, deadline))) {
-    merged.merge(reply.marks);
-  }
-  const Marks marks(merged.begin(), merged.end());
-
-  const auto first = std::span(marks).first(std::min<size_t>(marks.size(), feed.limit));
+  const Recent<ChangeRun>::Kept run = CO_TRY(co_await find_marks(context, feed, cursor, areas, deadline));
+  const Marks marks = rest_of(*run, cursor.from);
+  const Marks first = marks.first(std::min<size_t>(marks.size(), feed.limit));
   FeedPage page{.changes = CO_TRY(co_await fetch_changes(reader, reads, first, cursor.until)),
                 .up_to = cursor.until};
   std::set<Timestamp> commits;

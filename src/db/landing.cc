@@ -105,7 +105,7 @@ Task<Result<Conflicts>> Lander::list(Listing listing, uint32_t limit) {
   advance(session_, listing.up_to);
   const Draft draft = CO_TRY(
       co_await Draft::read_open({context_, deadline_}, session_, id_, ReadTime::exactly(listing.up_to)));
-  RecentListings::Clashes clashes = context_.listings.find(id_, listing.up_to);
+  Recent<Findings>::Kept clashes = context_.listings.find(id_, listing.up_to);
   if (!clashes) {
     Findings findings = CO_TRY(co_await review(draft, draft.record.about.base, listing.up_to));
     if (!listing.from) CO_TRY(co_await pin_review(draft, listing.up_to, findings));

@@ -1,28 +1,32 @@
 #include "shard/changes.h"
 
-#include "shard/overlay.h"
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 namespace varde {
 
-void collect_changes(const Store& store, const ChangesRequest& request, const Predicate& read,
-                     ChangeMarks& marks) {
-  const CollectionId collection = read.query().collection;
-  const auto collect = [&](Lifetimes lifetimes, Timestamp Version::* when, Timestamp Lifetimes::* last) {
-    store.scan(live_layer(collection), read.area(), lifetimes, {}, [&](const Version& version) {
-      const ChangeMark mark{request.net ? request.until : version.*when, collection, version.feature.id()};
-      const bool beyond = marks.size() >= request.limit && marks.rbegin()->first < mark;
-      if (mark < request.from || beyond || !read.matches(version.feature)) return true;
-      marks.emplace(mark, version.feature.client_id());
-      if (marks.size() > request.limit) marks.erase(std::prev(marks.end()));
-      if (marks.size() == request.limit && !request.net) lifetimes.*last = marks.rbegin()->first.at;
-      return true;
-    });
-  };
-  const Timestamp since = request.since, until = request.until;
-  collect({.begun_after = since, .begun_by = until, .ended_after = request.net ? until : kNever},
-          &Version::begin, &Lifetimes::begun_by);
-  collect({.begun_by = request.net ? since : kForever, .ended_after = since, .ended_by = until},
-          &Version::end, &Lifetimes::ended_by);
+void FirstMarks::add(const ChangeMark& mark, BytesView client_id) {
+  marks_.emplace_back(mark, client_id);
+  if (marks_.size() >= 2 * limit_) trim();
+}
+
+ChangeMarks FirstMarks::sorted() && {
+  trim();
+  return std::move(marks_);
+}
+
+void FirstMarks::trim() {
+  const auto by_mark = [](const auto& a, const auto& b) { return a.first < b.first; };
+  const auto added = marks_.begin() + static_cast<ptrdiff_t>(sorted_);
+  boost::sort::pdqsort(added, marks_.end(), by_mark);
+  ChangeMarks all;
+  all.reserve(marks_.size());
+  std::merge(std::move_iterator(marks_.begin()), std::move_iterator(added), std::move_iterator(added),
+             std::move_iterator(marks_.end()), std::back_inserter(all), by_mark);
+  const auto repeats = std::ranges::unique(all, {}, &ChangeMarks::value_type::first);
+  sorted_ = std::min(all.size() - repeats.size(), limit_);
+  all.resize(sorted_);
+  marks_ = std::move(all);
+  if (sorted_ == limit_) last_ = marks_.back().first;
 }
 
 }  // namespace varde

@@ -2,7 +2,6 @@
 // a feature with copies in several shards travels once.
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "feature/predicate.h"
@@ -19,8 +18,32 @@ struct ChangeMark {
   auto operator<=>(const ChangeMark&) const = default;
 };
 
-// With each feature's client id, which a deletion leaves nowhere else.
-using ChangeMarks = std::map<ChangeMark, Bytes>;
+// In order, each with its feature's client id, which a deletion leaves nowhere else.
+using ChangeMarks = std::vector<std::pair<ChangeMark, Bytes>>;
+
+// Keeps the lowest of the marks that it is given, each once.
+class FirstMarks {
+ public:
+  explicit FirstMarks(size_t limit) : limit_(limit) {}
+
+  [[nodiscard]] const ChangeMark& bound() const { return last_; }  // Only a mark below this is worth adding.
+  void add(const ChangeMark& mark, BytesView client_id);
+  ChangeMarks sorted() &&;
+
+ private:
+  void trim();
+
+  size_t limit_, sorted_ = 0;
+  ChangeMark last_{kForever};
+  ChangeMarks marks_;
+};
+
+// Every mark of a feed from some place on, up to the last that is here.
+struct ChangeRun {
+  ChangeMark from;
+  ChangeMarks marks;
+  bool ends = true;  // The feed has no later one.
+};
 
 // The first changes in (since, until] to features that matched one of the queries before or after.
 struct ChangesRequest {
@@ -50,9 +73,5 @@ struct AuthorsRequest {
   std::vector<GridBox> areas;
   std::set<Timestamp> commits;  // Not empty.
 };
-
-// Adds the changes for one of the request's queries, and keeps the lowest request.limit of the marks.
-void collect_changes(const Store& store, const ChangesRequest& request, const Predicate& read,
-                     ChangeMarks& marks);
 
 }  // namespace varde

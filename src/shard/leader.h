@@ -11,6 +11,7 @@
 #include "shard/pending.h"
 #include "shard/settler.h"
 #include "shard/state.h"
+#include "store/patient_read.h"
 
 namespace varde {
 
@@ -83,6 +84,7 @@ class Leader {
   // leader_reads.cc
   Task<Result<Timestamp>> choose_time(Key key, ReadTime time, Blocks blocks);
   Task<Status> admit(Key key, Timestamp at, Blocks blocks, FunctionRef<bool()> fold);
+  Task<Status> next_slice(Key key, PatientRead& patient);
   bool under_ceiling(Timestamp at);
   Status check_history(Timestamp at, std::optional<GridBox> area);
   [[nodiscard]] Status check_open(WorkspaceId space) const;

@@ -63,6 +63,12 @@ Task<Status> Leader::admit(Key key, Timestamp at, Blocks blocks, FunctionRef<boo
   }
 }
 
+// Waits for what the last slice missed on the disk, or else lets other requests go first.
+Task<Status> Leader::next_slice(Key key, PatientRead& patient) {
+  CO_TRY(co_await (patient.missed() ? patient.fetch() : pause(key)));
+  co_return owns(key);
+}
+
 bool Leader::under_ceiling(Timestamp at) {
   if (!enforced("ceiling")) return true;
   if (lowering_ > 0) return false;
@@ -133,8 +139,7 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
     CO_TRY(check_history(at, read.area()));
     from = search_slice(state_, request, read, *from, patient, reply);
     if (!from) break;
-    CO_TRY(co_await (patient.missed() ? patient.fetch() : pause(request.key)));
-    CO_TRY(owns(request.key));
+    CO_TRY(co_await next_slice(request.key, patient));
     CO_TRY(owns(reply.end - 1));
   }
   demand_.note_read(request.key, reply.rows.size());
@@ -188,8 +193,7 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
         std::ignore = state_.store().find(next.row.layer, next.row.id, next.at.value_or(reply.at));
     };
     if (!patient.attempt(state_.store(), find)) {
-      CO_TRY(co_await patient.fetch());
-      CO_TRY(owns(request.key));
+      CO_TRY(co_await next_slice(request.key, patient));
       continue;
     }
     FetchRequest::Found& found = reply.found.emplace_back();
@@ -227,14 +231,15 @@ Task<Result<ReviewRequest::Reply>> Leader::serve(const ReviewRequest& request) {
   CO_TRY(co_await admit(request.key, newest, any, [&] { return state_.fold_some(); }));
 
   Review review(state_.store(), ledger().keys, request);
+  PatientRead patient(env_, SIZE_MAX);
   while (true) {
-    CO_TRY(co_await pause(request.key));
+    CO_TRY(co_await next_slice(request.key, patient));
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     CO_TRY(check_open(request.space));
     for (const Timestamp at : {request.since, request.up_to, request.overlay_at}) {
       CO_TRY(check_history(at, std::nullopt));
     }
-    if (!review.step()) co_return review.reply();
+    if (!review.step(&patient)) co_return review.reply();
   }
 }
 
@@ -258,7 +263,8 @@ Task<Result<DependenciesRequest::Reply>> Leader::serve(const DependenciesRequest
 Task<Result<ChangesRequest::Reply>> Leader::serve(const ChangesRequest& request) {
   const uint64_t epoch = ledger().epoch;
   clock_.observe(request.until);
-  ChangesRequest::Reply reply{.end = ledger().keys.end};
+  const Key end = ledger().keys.end;
+  FirstMarks marks(request.limit);
   for (const Query& query : request.queries) {
     const Predicate read = CO_TRY(Predicate::compile(query));
     const Region map = Region::of(live_layer(query.collection), read);
@@ -266,13 +272,18 @@ Task<Result<ChangesRequest::Reply>> Leader::serve(const ChangesRequest& request)
     const auto fold = [&] { return state_.fold_some(query.collection, read.area()); };
     locks_.record(map, request.until);
     CO_TRY(co_await admit(request.key, request.until, writes_map, fold));
-    if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
-    for (const Timestamp at : {request.since, request.until}) CO_TRY(check_history(at, read.area()));
-    // A pin keeps one moment, and not the commits after it.
-    if (!request.net && request.since < catalog_.view().horizon) co_return history_gone();
-    collect_changes(state_.store(), request, read, reply.marks);
+    PatientRead patient(env_, SIZE_MAX);
+    for (std::optional<Key> from = 0;;) {
+      if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
+      for (const Timestamp at : {request.since, request.until}) CO_TRY(check_history(at, read.area()));
+      // A pin keeps one moment, and not the commits after it.
+      if (!request.net && request.since < catalog_.view().horizon) co_return history_gone();
+      from = changes_slice(state_.store(), request, read, *from, patient, marks);
+      if (!from) break;
+      CO_TRY(co_await next_slice(request.key, patient));
+    }
   }
-  co_return reply;
+  co_return ChangesRequest::Reply{std::move(marks).sorted(), end};
 }
 
 Task<Result<AuthorsRequest::Reply>> Leader::serve(const AuthorsRequest& request) {

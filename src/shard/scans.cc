@@ -8,7 +8,7 @@
 namespace varde {
 namespace {
 
-constexpr size_t kReviewSlice = 256;
+constexpr size_t kReviewSlice = 256, kChangesSlice = 1024;
 constexpr size_t kParsedSlice = 384, kStackedSlice = 2048;  // Rows.
 
 struct Hit {
@@ -214,6 +214,35 @@ std::optional<Key> search_slice(const ShardState& state, const SearchRequest& re
   return reply.more || reached == reply.end ? std::nullopt : std::optional(reached);
 }
 
+std::optional<Key> changes_slice(const Store& store, const ChangesRequest& request, const Predicate& read,
+                                 Key from, PatientRead& patient, FirstMarks& marks) {
+  const CollectionId collection = read.query().collection;
+  const auto by_box = [&](Feature feature) {
+    return Position{first_key(feature.box().clipped(read.area()))};
+  };
+  // It only bounds the slice. A row from beyond that is met again, to no effect.
+  Lowest lowest(read.area(), {from}, kEndKey, kChangesSlice, by_box);
+  const auto collect = [&](Lifetimes lifetimes, Timestamp Version::* when, Timestamp Lifetimes::* last) {
+    store.scan(live_layer(collection), read.area(), lifetimes, lowest.keys(), [&](const Version& version) {
+      lowest.offer(version);
+      const ChangeMark mark{request.net ? request.until : version.*when, collection, version.feature.id()};
+      if (request.from <= mark && mark < marks.bound() && read.matches(version.feature))
+        marks.add(mark, version.feature.client_id());
+      lifetimes.*last = std::min(lifetimes.*last, marks.bound().at);
+      return true;
+    });
+  };
+  const Timestamp since = request.since, until = request.until;
+  const auto collect_both = [&] {
+    collect({.begun_after = since, .begun_by = until, .ended_after = request.net ? until : kNever},
+            &Version::begin, &Lifetimes::begun_by);
+    collect({.begun_by = request.net ? since : kForever, .ended_after = since, .ended_by = until},
+            &Version::end, &Lifetimes::ended_by);
+  };
+  if (!patient.attempt(store, collect_both)) return from;
+  return lowest.keys().end == kEndKey ? std::nullopt : std::optional(lowest.keys().end);
+}
+
 Timestamp first_change(const Store& store, const Predicate& read, Timestamp since) {
   const Layer layer = live_layer(read.query().collection);
   Timestamp first = kForever;
@@ -259,40 +288,53 @@ Review::Review(const Store& store, KeyRange keys, const ReviewRequest& request)
   }
 }
 
-bool Review::step() {
-  size_t work = 0;
-  while (!walks_.empty() && work < kReviewSlice) {
-    Walk& walk = walks_.back();
-    const Layer layer = live_layer(walk.collection);
-    const Lifetimes lifetimes =
-        walk.begun ? Lifetimes{.begun_after = since_, .begun_by = up_to_, .ended_after = up_to_}
-                   : Lifetimes{.begun_by = since_, .ended_after = since_, .ended_by = up_to_};
-    const auto by_box = [&](Feature feature) {
-      return Position{first_key(feature.box().clipped(walk.area)), feature.id()};
-    };
-    Lowest lowest(walk.area, walk.from, kEndKey, kReviewSlice, by_box);
-    store_.scan(layer, walk.area, lifetimes, lowest.keys(), [&](const Version& version) {
-      lowest.offer(version);
-      return true;
-    });
-    const std::vector<Hit> hits = std::move(lowest).sorted();
-    work += hits.size();
-    for (const Hit& hit : hits) {
-      if (!overlay_.concerns(walk.collection, hit.version.feature)) continue;
-      const FeatureId id = hit.position.id;
-      std::optional<Feature> before = hit.version.feature;
-      std::optional<Feature> after = feature_of(store_.find(layer, id, walk.begun ? since_ : up_to_));
-      if (walk.begun) std::swap(before, after);
-      const Effect effect = overlay_.effect_of(walk.collection, id, before, after, keys_.contains(id.home));
-      if (effect == Effect::none) continue;
-      if ((before && before->is_stub()) || (after && after->is_stub())) {
-        doubts_.push_back({walk.collection, id, overlay_.reads_of(walk.collection, hit.version.feature)});
-      } else {
-        findings_.insert({walk.collection, id, effect == Effect::clash});
-      }
+Review::Slice Review::examine(const Walk& walk) {
+  const Layer layer = live_layer(walk.collection);
+  const Lifetimes lifetimes =
+      walk.begun ? Lifetimes{.begun_after = since_, .begun_by = up_to_, .ended_after = up_to_}
+                 : Lifetimes{.begun_by = since_, .ended_after = since_, .ended_by = up_to_};
+  const auto by_box = [&](Feature feature) {
+    return Position{first_key(feature.box().clipped(walk.area)), feature.id()};
+  };
+  Lowest lowest(walk.area, walk.from, kEndKey, kReviewSlice, by_box);
+  store_.scan(layer, walk.area, lifetimes, lowest.keys(), [&](const Version& version) {
+    lowest.offer(version);
+    return true;
+  });
+  Slice slice;
+  for (const Hit& hit : std::move(lowest).sorted()) {
+    ++slice.rows;
+    slice.last = hit.position;
+    if (!overlay_.concerns(walk.collection, hit.version.feature)) continue;
+    const FeatureId id = hit.position.id;
+    std::optional<Feature> before = hit.version.feature;
+    std::optional<Feature> after = feature_of(store_.find(layer, id, walk.begun ? since_ : up_to_));
+    if (walk.begun) std::swap(before, after);
+    const Effect effect = overlay_.effect_of(walk.collection, id, before, after, keys_.contains(id.home));
+    if (effect == Effect::none) continue;
+    if ((before && before->is_stub()) || (after && after->is_stub())) {
+      slice.doubts.push_back({walk.collection, id, overlay_.reads_of(walk.collection, hit.version.feature)});
+    } else {
+      slice.findings.push_back({walk.collection, id, effect == Effect::clash});
     }
-    if (hits.size() > kReviewSlice) {
-      walk.from = hits.back().position;
+  }
+  return slice;
+}
+
+bool Review::step(PatientRead* patient) {
+  for (size_t work = 0; !walks_.empty() && work < kReviewSlice;) {
+    Slice slice;
+    const auto read = [&] { slice = examine(walks_.back()); };
+    if (patient == nullptr) {
+      read();
+    } else if (!patient->attempt(store_, read)) {
+      break;
+    }
+    findings_.insert(slice.findings.begin(), slice.findings.end());
+    std::ranges::move(slice.doubts, std::back_inserter(doubts_));
+    work += slice.rows;
+    if (slice.rows > kReviewSlice) {
+      walks_.back().from = slice.last;
     } else {
       walks_.pop_back();
     }

@@ -1,6 +1,7 @@
 // The walks that a leader makes over its store. They wait for nothing and leave no lock.
 #pragma once
 
+#include "shard/changes.h"
 #include "shard/overlay.h"
 #include "shard/state.h"
 #include "store/patient_read.h"
@@ -13,6 +14,11 @@ namespace varde {
 std::optional<Key> search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read,
                                 Key from, PatientRead& patient, SearchReply& reply);
 
+// Adds the changes to the answer of `read`, from the key `from` on. It stops after about a thousand, or if
+// `patient` has missed something, and returns the key at which to go on.
+std::optional<Key> changes_slice(const Store& store, const ChangesRequest& request, const Predicate& read,
+                                 Key from, PatientRead& patient, FirstMarks& marks);
+
 // When the answer to `read` first changed after `since`, or kForever.
 Timestamp first_change(const Store& store, const Predicate& read, Timestamp since);
 
@@ -21,7 +27,8 @@ Timestamp first_change(const Store& store, const Predicate& read, Timestamp sinc
 class Review {
  public:
   Review(const Store& store, KeyRange keys, const ReviewRequest& request);
-  bool step();  // False once it is complete.
+  // False once it is complete. If `patient` is given and has missed something, the step is cut short.
+  bool step(PatientRead* patient = nullptr);
   [[nodiscard]] bool clean() const { return findings_.empty() && doubts_.empty(); }
   [[nodiscard]] ReviewRequest::Reply reply() const {
     return {{findings_.begin(), findings_.end()}, doubts_, keys_.end};
@@ -34,6 +41,16 @@ class Review {
     bool begun;  // Versions that began in the interval, or else those that ended in it.
     Position from;
   };
+
+  // What a slice of a walk has found.
+  struct Slice {
+    std::vector<Finding> findings;
+    std::vector<Doubt> doubts;
+    size_t rows = 0;
+    Position last;
+  };
+
+  Slice examine(const Walk& walk);
 
   const Store& store_;
   KeyRange keys_;

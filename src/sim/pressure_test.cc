@@ -1,6 +1,7 @@
 // Requests that are large, or many, or in each other's way.
 #include <gmock/gmock.h>
 
+#include "shard/changes.h"
 #include "shard/messages.h"
 #include "sim/stage.h"
 
@@ -88,6 +89,36 @@ TEST(Conflicts, AreReviewedOnceForAllTheirPages) {
   }
   EXPECT_THAT(listed, SizeIs(4 * kTowns));
   EXPECT_EQ(reviews, 0);
+}
+
+TEST(Feed, ReadsABacklogAheadOfItsPages) {
+  Stage stage({.nodes = 4});
+  const Timestamp since = stage.search(1, kValley).document.snapshot.value();
+  std::vector<std::string> written, listed;
+  for (int32_t round = 0; round < 40; ++round) {
+    std::vector<Write> houses;
+    for (int32_t index = 0; index < 1000; ++index)
+      houses.push_back(house_in({index % 6, (index + round) % 7}));
+    std::ranges::copy(stage.commit(1, houses).document.ids, std::back_inserter(written));
+  }
+  const NodeId node = stage.shard_of(0).leader % 4 + 1;
+  size_t scans = 0;
+  stage.world.watch = [&](HostId, HostId, BytesView message) {
+    scans += message.front() == ChangesRequest::kVerb;
+  };
+  for (std::string next = check::changes_target({.area = town(0)}, since, 700); !next.empty();) {
+    const Answered page = stage.ask(node, check::get(next));
+    ASSERT_EQ(page.status, 200) << page.body;
+    for (const check::FeedCommit& commit : page.document.commits) {
+      for (const auto& [id, image] : commit.changes) listed.push_back(id);
+    }
+    next = page.document.next;
+  }
+  std::ranges::sort(written);
+  std::ranges::sort(listed);
+  EXPECT_THAT(written, SizeIs(40'000));
+  EXPECT_TRUE(listed == written);
+  EXPECT_THAT(scans, testing::AllOf(testing::Gt(1), testing::Le(5)));
 }
 
 TEST(Transaction, OfSmallPatchesToHugeFeaturesIsTooLarge) {
