@@ -29,9 +29,18 @@ It costs one small commit for each refused keyed write. In a calm run of the mix
 ## The same race in a workspace
 
 After that change, a run of 120 overloaded processes had 34 answers rejected, and our script threw the details away. Two more runs of that shape had none. We guessed
-at a workspace's commit, which has no such record: an abandoned try can land after its repeat was refused and the edit rebased. That is
-serializable and happens once, but the benchmark took the 404 that followed for a failure, and never told its oracle of the landing.
+at a workspace's commit, which had no such record: an abandoned try could land after its repeat was refused and the edit rebased. That was
+serializable and happened once, but the benchmark took the 404 that followed for a failure, and never told its oracle of the landing.
 
 To test the guess we froze nodes in turn under 120 short contested edits. The old benchmark rejected 430 and 434 answers, in runs with one and two
 edits that failed with "the workspace has been committed". One that then asks for the commit's result rejected none, in two runs with 6,185 landings.
 So this explains such rejections. That it caused those 34 is likely, and not proven.
+
+The workspace's commit now has the same rule as any write.
+
+- **Tie a try to the revision that it saw first.** Needs nothing of clients, but a try that waits in a socket sees the rebased one first. Not built.
+- **Have the client name the base.** A commit moves the base by itself when fields merge, so a repeat could not tell its own work from a rebase. Not built.
+- **Record the refusal under the retry key.** Chosen. The record holds only the listing's time, since a listing can be 32 MB and is a function of
+  that time. It is written together with the workspace's own record, which every other plan also rewrites, so a late try cannot even move the base.
+
+The checker had left such edits in doubt and asked again at the end, so it never rebased after an unanswered try. It does now.

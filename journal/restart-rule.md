@@ -80,3 +80,27 @@ What would work is a witness outside the three: before committing without a repl
 catalogue, as Kafka does with its in-sync set. It puts the catalogue in the path of every failover, which must work
 without it, and in a cluster of three it is on the same machines. File times would expose a copied folder, but not a
 restored volume. So the shard still waits, and `trust-disk` is how a person who knows it was a power cut says so.
+
+### Is there a safe rule at all?
+
+Not one that keeps "a majority is enough to commit". Let A and B be cut off from everything else, with clients on their side, and commit. Then
+both lose power, and B returns with an image from the moment of the cut. Every other machine, however many there are, has seen exactly what it
+would have seen had the power failed at the cut, and B's disk is the same. A rule that resumes in one history resumes in the other.
+
+So A and B would have to wait for some third machine before they commit without C, or stop by their clocks when they hear none. The first
+stops a shard that has its majority whenever the witness is away too, and in a cluster of three the only third machine is C. The second makes
+durability depend on clocks. Even then the survivor could not vouch for the last moments, since most entries are committed before the third
+replica has them. Only a counter that a restored disk does not roll back, such as a TPM's, tells the histories apart. Nothing was built.
+
+## Blank voters that nobody could repair
+
+A shard that moves between threads has two voters on one node. When that node lost its disk and all restarted, the leader had forgotten
+its commit index, so its state did not yet have those voters, so it would not send them a snapshot, so it could not commit.
+
+| Option | Why not, or why |
+| --- | --- |
+| Make the commit index durable before each change of members | A sync more on every replica, and a rolled-back disk forgets it anyway |
+| Send snapshots that do not name their receiver | The rules for removal and tombstones rest on the opposite |
+| Infer it: every membership in a log but the newest is committed | Chosen. One line, and nothing is stored |
+
+It needs a lost disk, so it is not what left a shard of one healthy node without a leader (see [scale.md](scale.md)).

@@ -92,10 +92,11 @@ upserted, never took a backup, and no answer had more than a few dozen features,
 | A backup in 30% of seeds, restored to a second simulated cluster | **A restore stalled the new cluster's catalogue** if the backup's time was ahead of its clock, for as long as the difference: 6 seeds of 2,000, fixed in e9e7ef9. A backup that began at a node with a slow clock got 410: 1 of 6,000, fixed in 7ca5832 |
 | Merely other random draws | The stalled workspace search again. The earlier fix had left out the case where the deadline passes too: 905234e |
 
-One seed in 30,000 still fails, and the checker was left as it is. A racing clock takes the cluster's time ahead, all nodes lose
-power, and a search of an idle shard then picks a snapshot below a horizon that its node has not heard of. The answer is right,
-and the next page gets 410. Curing it takes either a disk write on idle hosts for the time alone, or a search that waits for
-the catalogue. Both cost more than a loud 410 does, so it is a stated limit.
+One seed in 30,000 still failed. A racing clock takes the cluster's time ahead, all nodes lose power, and a search of an idle
+shard then picks a snapshot below a horizon that its node has not heard of. The answer is right, and the next page got 410.
+I first left that as a limit, thinking that the cure was a disk write on idle hosts or a search that waits for the catalogue. But only
+a search with a second page need wait, and only on a host that the catalogue has not answered since it started. The script for that
+found a second cause: the catalogue resumed from its horizon, not from its newest tick, so the horizon could leap past every clock.
 
 A restored workspace is checked by cutting its recorded steps at the backup's time. Comparing the restored cluster with the
 source at that snapshot would have been simpler, but needs a pin on the source, which hides any fault in the backup's own pins.
@@ -127,6 +128,18 @@ I had read the deque change and passed it, since the logic was the same. The few
 caught it either: even with `remember-outcomes` switched off altogether, it takes about 2,000. So a change to how votes are
 kept needs tens of thousands of seeds, and `shard/state_test.cc` now tests the records directly. My first guess was the restart rule,
 because the seed also rolls a disk back; logging each command that one transaction met showed otherwise.
+
+## Fresh seeds on old code
+
+After 75,000 seeds without a wrong answer, the next 32,000 on nearly the same code gave three failures.
+
+| Bug | How it showed |
+| --- | --- |
+| **Acknowledged commits were lost** in a cluster with one replica. A lone voter led a term before its ballot was synced, crashed, and led the same term again. Its learner kept the first life's entries at those places, and then the shard moved there | Seed 11012788 at 41112cd: two power cuts and a failing sync during a move |
+| **A workspace's commit got 409 though it had landed.** A shard told a repeat that "the workspace has been committed" with the code of a conflict | Seed 11008767. It hid because the checker believed no 409 after an unanswered try, except the last |
+| A write that raced its workspace's commit got 410 for 404 | Seed 11011719 |
+
+The first had been there from the start. The replication tests had lone voters and had crashes, but never both.
 
 ## What it cannot see
 
