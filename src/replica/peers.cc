@@ -41,7 +41,9 @@ void Peers::watch(const std::map<HostId, Shared>& peers) {
 void Peers::tick() {
   std::erase_if(peers_, [](const auto& each) {
     const Peer& peer = each.second;
-    return !peer.shared && !(peer.audible() && peer.ping && peer.ping->watching);
+    // One that has stopped watching may never say so, and must not be taken for dead.
+    const bool pings = peer.audible() && peer.silent_ticks + 1 < kSilentTicks;
+    return !peer.shared && !(pings && peer.ping && peer.ping->watching);
   });
   for (auto& [host, peer] : peers_) {
     if (peer.audible()) ++peer.silent_ticks;
@@ -63,6 +65,7 @@ void Peers::suspect_the_silent() {
     peer.silent = now >= peer.heard_at + kSilence;
     if (peer.silent) {
       ++silences_;
+      spdlog::warn("node {} has been silent for a second", node_of(host));
     } else {
       next = std::min(next, peer.heard_at + kSilence);
     }
