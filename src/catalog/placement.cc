@@ -14,7 +14,7 @@ constexpr uint64_t kNegligibleBytes = 4 << 20;
 constexpr double kSizeMargin = 0.06, kSizeMarginAtWork = 0.3, kLeaderMargin = 0.1;
 
 // Loads are in cores.
-constexpr double kFollowerShare = 0.25;
+constexpr double kFollowerShare = 0.15;
 constexpr double kNegligibleLoad = 0.002;   // Of a shard.
 constexpr double kLoadWorthCopying = 0.02;  // Of a shard.
 constexpr double kCalmHost = 0.1, kWarmHost = 0.15, kBusyHost = 0.4, kBusyOverMean = 1.1;
@@ -71,7 +71,7 @@ class Planner {
     }
     const double mean_size = ring_.mean(&Seat::size);
     for (Shard& shard : shards_) {
-      if (is_optional(shard) && shard.leader->can_be_disturbed() && is_cheap_to_copy(shard))
+      if (is_optional(shard) && shard.leader->can_be_disturbed() && shard.leader->can_send())
         spread_size(shard, mean_size);
     }
     for (Shard& shard : shards_) {
@@ -182,11 +182,6 @@ class Planner {
            shard.team.size() == replicas_ && std::ranges::count(shard.team, false, &Seat::up) == 1;
   }
 
-  // Files that are mostly dead are rewritten within seconds.
-  static bool is_cheap_to_copy(const Shard& shard) {
-    return shard.leader->can_send() && shard.group.dead_bytes <= shard.group.bytes + kNegligibleBytes;
-  }
-
   [[nodiscard]] Seat* most_dispensable(const Shard& shard, const Team& team) const {
     return *std::ranges::max_element(team, {}, [&](const Seat* seat) {
       const Ring::Misfit misfit = ring_.misfit(*seat, without(team, seat));
@@ -274,8 +269,8 @@ class Planner {
     return team;
   }
 
-  static bool relieves(double before, double after) {
-    return after + kLeastLoadMargin + kLoadMargin * before < before;
+  static bool relieves(double before, double after, double margin = kLoadMargin) {
+    return after + kLeastLoadMargin + margin * before < before;
   }
 
   // A copy is itself load, so where every host is busy, only one that stands out is worth it.
@@ -306,11 +301,11 @@ class Planner {
     const Seat* from = shard.leader;
     Seat* follower = best_follower(shard, &Seat::load);
     const double after = follower ? follower->load + shard.load * (1 - kFollowerShare) : from->load;
-    // The busiest host sets the latency of a cluster near its limit, so there any clear gain is taken.
-    const bool handover_helps = from->measured > kSaturatedHost
-                                    ? after + kLeastLoadMargin < from->load
-                                    : from->load > kWarmHost && relieves(from->load, after);
-    if ((!handover_helps || after > busy()) && shard.load >= kLoadWorthCopying && is_cheap_to_copy(shard)) {
+    // The busiest host sets the latency of a cluster near its limit, so there a smaller gain is taken.
+    const double margin =
+        kLoadMargin * std::clamp((kSaturatedHost - from->measured) / (kSaturatedHost - kBusyHost), 0.0, 1.0);
+    const bool handover_helps = from->load > kWarmHost && relieves(from->load, after, margin);
+    if ((!handover_helps || after > busy()) && shard.load >= kLoadWorthCopying && shard.leader->can_send()) {
       const Team team = calmer_team(shard);
       if (!team.empty() && order(shard, team, team.front())) return;
     }
@@ -325,7 +320,7 @@ class Planner {
       return to && relieves(shard.leader->load, to->load + shard.load);
     };
     Seat* recruit = ring_.recruit(team, &Seat::load);
-    const bool copy = gains(recruit) && is_cheap_to_copy(shard) && (!follower || follower->load > kBusyHost);
+    const bool copy = gains(recruit) && shard.leader->can_send() && (!follower || follower->load > kBusyHost);
     if (copy && order(shard, with(team, recruit), recruit)) return;
     if (gains(follower)) order(shard, shard.team, follower);
   }

@@ -26,7 +26,7 @@ struct Group {
   uint64_t bytes = 0;
   double load = 0;          // At the leader, in cores.
   bool settling = false;    // Its leader is too new for the load to be trusted.
-  uint64_t dead_bytes = 0;  // Just after a split, its files still hold its siblings too.
+  uint64_t dead_bytes = 0;  // What a copy would carry besides.
   const Move* moving = nullptr;
 };
 

@@ -194,16 +194,13 @@ TEST_F(PlacementTest, AHotCitySpreadsBeyondItsThreeNodes) {
   expect_apart(3);
 }
 
-TEST_F(PlacementTest, ThePiecesOnASaturatedHostScatterInOneRoundOnceTheirFilesAreTrimmed) {
+TEST_F(PlacementTest, ThePiecesOnASaturatedHostScatterInOneRound) {
   add_nodes(120);
   add_shards(16);
   for (Group& piece : cluster_.groups) {
     piece.load = 1.0 / 16;
     piece.bytes = 2 << 20;
-    piece.dead_bytes = 30 << 20;
   }
-  for (const auto& [index, move] : plan(cluster_)) EXPECT_EQ(move.replicas, cluster_.groups[index].replicas);
-  for (Group& piece : cluster_.groups) piece.dead_bytes = 0;
   round();
   EXPECT_LE(loads().second, 2.0 / 16);
   expect_apart(3);

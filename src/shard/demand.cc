@@ -6,8 +6,11 @@ namespace varde {
 namespace {
 
 constexpr size_t kSamples = 256;
-constexpr Duration kMemory = 1s;
+constexpr Duration kShortMemory = 1s, kLongMemory = 8s;
 constexpr Duration kBacklogTime = 4s;
+// Searches cross the borders of a small shard so often that cutting it adds much of the work that it spreads.
+constexpr uint64_t kSmallShard = 16'000;
+constexpr double kHotLoadIfSmall = 0.4;
 constexpr double kLeastSwampingEstimate = 0.01;
 
 std::vector<Feature> residents(const std::vector<Feature>& rows, KeyRange keys) {
@@ -45,6 +48,13 @@ struct Cutter {
 
 }  // namespace
 
+double steadied(double average, double sample, Duration elapsed, Duration age) {
+  const bool leap = std::abs(sample - average) > std::max(sample, average) / 3;
+  // A new leader has no past to weigh, but a glimpse is not enough either.
+  const Duration memory = std::min(age, leap ? kShortMemory : kLongMemory);
+  return average + (sample - average) * (elapsed * 1.0 / std::max(elapsed + memory, kShortMemory / 4));
+}
+
 void Demand::note(Key key, Duration work) {
   work_ += work;
   if (keys_.size() < kSamples) {
@@ -57,9 +67,7 @@ void Demand::note(Key key, Duration work) {
 void Demand::tick(Instant now) {
   const Duration elapsed = now - counted_from_;
   if (elapsed <= 0ns) return;
-  // A new leader has no past to weigh, but a glimpse is not enough either.
-  const double weight = elapsed * 1.0 / std::max(elapsed + std::min(age_, kMemory), kMemory / 4);
-  load_ += weight * (work_ * 1.0 / elapsed - load_);
+  load_ = steadied(load_, work_ * 1.0 / elapsed, elapsed, age_);
   work_ = {};
   age_ += elapsed;
   counted_from_ = now;
@@ -67,12 +75,13 @@ void Demand::tick(Instant now) {
 
 // Behind a saturated host there may be many cores' worth of demand, and halving would take long to find out.
 // A shard that has just been cut or moved is more likely working off the backlog.
-size_t Demand::pieces() const {
+size_t Demand::pieces(uint64_t rows) const {
   if (host_.alone || keys_.size() < kSamples / 4) return 1;
   if (host_.swamped && age_ > kBacklogTime && load_ > std::max(host_.estimate / 3, kLeastSwampingEstimate)) {
     return load_ > host_.estimate * 2 / 3 ? 16 : 8;
   }
-  return load() > 2 * kHotLoad ? 4 : load() > kHotLoad ? 2 : 1;
+  const double hot = rows < kSmallShard ? kHotLoadIfSmall : kHotLoad;
+  return load() > 2 * hot ? 4 : load() > hot ? 2 : 1;
 }
 
 std::vector<Key> choose_cuts(const Store& store, KeyRange keys, std::vector<Key> marks, size_t pieces,

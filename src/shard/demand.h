@@ -15,6 +15,9 @@ struct HostLoad {
   bool alone = false;    // There is no other host, so cutting a shard brings no more cores to bear.
 };
 
+// A moving average of loads that follows a leap at once and noise only slowly, since placement acts on it.
+double steadied(double average, double sample, Duration elapsed, Duration age = Duration::max());
+
 class Demand {
  public:
   explicit Demand(Instant now) : counted_from_(now) {}
@@ -35,7 +38,7 @@ class Demand {
   [[nodiscard]] double estimate() const { return load_; }
   [[nodiscard]] double load() const { return load_ * host_.scale; }
   // How many pieces its load calls for: one unless it is hot.
-  [[nodiscard]] size_t pieces() const;
+  [[nodiscard]] size_t pieces(uint64_t rows) const;
   [[nodiscard]] Duration age() const { return age_; }
   [[nodiscard]] const std::vector<Key>& recent_keys() const { return keys_; }
 

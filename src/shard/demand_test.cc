@@ -59,6 +59,11 @@ TEST_F(CutTest, RowsThatAllOverlapAreNotCut) {
   EXPECT_THAT(choose_cuts(store_, kKeys, {}, 4, 0), IsEmpty());
 }
 
+TEST(Demand, FollowsALeapButNotNoise) {
+  EXPECT_NEAR(steadied(0.4, 0.55, 500ms), 0.4, 0.01);
+  EXPECT_GT(steadied(0.1, 0.55, 500ms), 0.24);
+}
+
 TEST(Demand, AShardThatSwampsItsHostIsCutManyWaysUnlessItIsNew) {
   Instant now;
   Demand demand(now);
@@ -67,7 +72,7 @@ TEST(Demand, AShardThatSwampsItsHostIsCutManyWaysUnlessItIsNew) {
       for (Key key = 0; key < 1000; ++key) demand.note_read(key, 0);
     }
     demand.calibrate({demand.estimate(), scale, swamped, alone});
-    return demand.pieces();
+    return demand.pieces(100'000);
   };
   EXPECT_EQ(pieces_after(500ms, 20, true), 4);
   EXPECT_EQ(pieces_after(10s, 20, true), 16);

@@ -26,7 +26,7 @@ void Leader::consider_reshaping() {
   const StoreStats stats = state_.store().stats();
   const uint64_t features = features_in(stats);
   const bool large = features > settings.shard_features || stats.live_bytes > settings.shard_bytes;
-  const bool hot = demand_.pieces() > 1 && stats.rows > kSmallestHotShard;
+  const bool hot = demand_.pieces(stats.rows) > 1 && stats.rows > kSmallestHotShard;
   const bool small = features <= settings.shard_features / 8 &&
                      stats.live_bytes + stats.history_bytes <= kLargestMerge && demand_.load() < kColdLoad;
   const Key begin = ledger().keys.begin;
@@ -34,7 +34,7 @@ void Leader::consider_reshaping() {
   if ((large || hot) && env_.now() >= next_split_) {
     std::vector<Key> cuts;
     if (hot)
-      cuts = choose_cuts(state_.store(), ledger().keys, demand_.recent_keys(), demand_.pieces(),
+      cuts = choose_cuts(state_.store(), ledger().keys, demand_.recent_keys(), demand_.pieces(stats.rows),
                          kSmallestHotShard);
     const size_t pieces = features > settings.shard_features * 3 / 2 ? 4 : 2;
     if (large && cuts.empty()) cuts = choose_cuts(state_.store(), ledger().keys, {}, pieces, 0);

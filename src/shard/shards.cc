@@ -110,7 +110,7 @@ void Shards::measure_load() {
   const bool saturated = share > kSaturation;
   HostLoad host{.swamped = saturated && context_.catalog.has_calm_hosts(),
                 .alone = !context_.catalog.has_other_hosts()};
-  busy_share_ = saturated ? share : busy_share_ + (share - busy_share_) / 3;
+  busy_share_ = saturated ? share : steadied(busy_share_, share, kTick);
   for (const auto& [key, shard] : serving_) {
     Demand& demand = shard->leader()->demand();
     demand.tick(context_.env.now());
