@@ -24,7 +24,8 @@ class LongEdit {
  private:
   Async<Result<Bytes>> call(std::string method, std::string_view path, Bytes body = {}) {
     HttpRequest request = json_request(std::move(method), service_ + std::string(path), std::move(body));
-    if (path == "/commit") request.headers.emplace_back("idempotency-key", tablet_.client().new_retry_key());
+    if (request.method == "POST" && (path.empty() || path == "/commit"))
+      request.headers.emplace_back("idempotency-key", tablet_.client().new_retry_key());
     return tablet_.client().fetch(
         std::move(request),
         {.near = centre_key(plan_.area()), .repeatable = true, .timeout = kLargeCommitTimeout});

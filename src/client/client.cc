@@ -104,40 +104,43 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
   }
 }
 
-Allowance& Client::allowance_of(Routes::Peer& peer) {
+Allowance& Client::allowance_of(const Routes::Peer& peer, Path path) {
   const size_t most = options_.most_under_way;
-  return allowances_.try_emplace(&peer, io_, options_.patience > 0s ? kLeastAllowance : most, most)
+  return allowances_.try_emplace({&peer, path}, io_, options_.patience > 0s ? kLeastAllowance : most, most)
       .first->second;
 }
 
-Async<Routes::Peer*> Client::await_turn(std::optional<Key> near) {
-  Routes::Peer* peer = &routes_.choose(near, now());
-  while (peer->unanswered >= allowance_of(*peer).size()) {
-    co_await allowance_of(*peer).wait();
-    Routes::Peer* const woken_by = std::exchange(peer, &routes_.choose(near, now()));
-    const size_t taken = woken_by->unanswered + (woken_by == peer ? 1 : 0);
-    if (taken < allowance_of(*woken_by).size()) allowance_of(*woken_by).wake_one();
+Async<Client::Turn> Client::await_turn(std::optional<Key> near) {
+  for (Allowance* woken_by = nullptr;;) {
+    Routes::Peer& peer = routes_.choose(near, now());
+    const Routes::Peer* leader = routes_.leader_of(near);
+    Allowance& allowance =
+        leader && leader != &peer ? allowance_of(*leader, Path::round) : allowance_of(peer, Path::straight);
+    const bool room = allowance.has_room();
+    if (room) allowance.take();
+    if (woken_by) woken_by->wake_if_room();
+    if (room) co_return Turn{peer, allowance};
+    co_await (woken_by = &allowance)->wait();
   }
-  co_return peer;
 }
 
 Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const CallOptions& options) {
-  Routes::Peer& peer = *co_await await_turn(options.near);
+  const auto [peer, allowance] = co_await await_turn(options.near);
   Routes::Peer* const expected = routes_.leader_of(options.near);
   const Instant sent = now();
   if (peer.unanswered++ == 0) peer.owes_since = sent;
   Result<HttpResponse> reply = co_await http_.send(peer.url, request, options.timeout);
   --peer.unanswered;
-  Allowance& allowance = allowance_of(peer);
-  reply && reply->status != 429 && now() - sent < kSlowReply ? allowance.widen() : allowance.narrow();
-  if (peer.unanswered < allowance.size()) allowance.wake_one();
+  allowance.give_back(/*prompt=*/reply && reply->status != 429 && now() - sent < kSlowReply);
   if (!reply) {
     peer.avoid_until = std::max(peer.avoid_until, now() + kAvoidFailedNodeFor);
     co_return reply;
   }
   peer.owes_since = now();
   Routes::Peer* const leader = routes_.learn(find_header(reply->headers, "varde-route"));
-  if (leader && expected && leader != expected) allowance_of(*expected).wake_all();
+  if (leader && expected && leader != expected) {
+    for (const Path path : {Path::straight, Path::round}) allowance_of(*expected, path).wake_all();
+  }
   if (reply->status >= 400) co_return reply;
   if (leader) leader->avoid_until = {};
   // The cluster has served this key without its silent leader, so the requests that wait there should move

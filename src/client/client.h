@@ -59,9 +59,15 @@ class Client {
   [[nodiscard]] uint64_t retries() const { return retries_; }
 
  private:
-  Allowance& allowance_of(Routes::Peer& peer);
-  // The node to ask, once it has room.
-  Async<Routes::Peer*> await_turn(std::optional<Key> near);
+  // Requests that go round a leader may all be passed on to it, so they share one allowance.
+  enum class Path : uint8_t { straight, round };
+  struct Turn {
+    Routes::Peer& peer;
+    Allowance& allowance;  // Taken.
+  };
+
+  Allowance& allowance_of(const Routes::Peer& peer, Path path);
+  Async<Turn> await_turn(std::optional<Key> near);
   // One try, and what it shows about routes and nodes.
   Async<Result<HttpResponse>> try_once(const HttpRequest& request, const CallOptions& options);
 
@@ -71,7 +77,7 @@ class Client {
   Random random_;
   ClusterMap map_;
   Routes routes_;
-  std::map<const Routes::Peer*, Allowance> allowances_;
+  std::map<std::pair<const Routes::Peer*, Path>, Allowance> allowances_;
   std::string token_;
   uint64_t retries_ = 0;
 };

@@ -1,0 +1,79 @@
+#include "client/client.h"
+
+#include <gtest/gtest.h>
+
+#include <boost/asio/detached.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/write.hpp>
+#include <list>
+
+namespace varde {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+// Node 1 leads every key, and the others pass requests on to it. Every answer takes long.
+class SlowCluster : public testing::Test {
+ protected:
+  SlowCluster() {
+    for (int id = 1; id <= 20; ++id) {
+      tcp::acceptor& door = doors_.emplace_back(io_, tcp::endpoint(asio::ip::address_v4::loopback(), 0));
+      seed_ = fmt::format("http://127.0.0.1:{}", door.local_endpoint().port());
+      nodes_ += fmt::format(R"({}{{"id":{},"url":"{}"}})", id > 1 ? "," : "", id, seed_);
+      asio::co_spawn(io_, accept(door), asio::detached);
+    }
+  }
+
+  // The most requests that the cluster held at once.
+  size_t ask_together(size_t requests) {
+    Client client(io_, {.urls = {seed_}});
+    EXPECT_TRUE(block_on(io_, client.refresh()));
+    size_t left = requests;
+    const auto ask = [&]() -> Async<> {
+      EXPECT_TRUE(co_await client.fetch({"GET", "/search"}, {.near = 5}));
+      --left;
+    };
+    for (size_t i = 0; i < requests; ++i) asio::co_spawn(io_, ask, asio::detached);
+    while (left > 0) io_.run_one();
+    return most_held_;
+  }
+
+  asio::io_context io_{1};
+  std::list<tcp::acceptor> doors_;
+
+ private:
+  Async<> accept(tcp::acceptor& door) {
+    for (;;) asio::co_spawn(io_, serve(co_await door.async_accept(asio::use_awaitable)), asio::detached);
+  }
+
+  Async<> serve(tcp::socket socket) {
+    for (;;) {
+      std::string head;
+      co_await asio::async_read_until(socket, asio::dynamic_buffer(head), "\r\n\r\n", asio::use_awaitable);
+      most_held_ = std::max(most_held_, ++held_);
+      co_await sleep_for(100ms);
+      --held_;
+      const std::string body = fmt::format(
+          R"({{"nodes":[{}],"shards":[{{"keys":["{:016x}","{:016x}"],"leader":1,"replicas":[1]}}]}})", nodes_,
+          0, kEndKey);
+      const std::string reply =
+          fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", body.size(), body);
+      co_await asio::async_write(socket, asio::buffer(reply), asio::use_awaitable);
+    }
+  }
+
+  std::string seed_, nodes_;
+  size_t held_ = 0, most_held_ = 0;
+};
+
+TEST_F(SlowCluster, ALeaderGetsFewRequestsAtOnce) { EXPECT_LE(ask_together(24), 10); }
+
+TEST_F(SlowCluster, GoingRoundAFailedLeaderDoesNotMultiplyThem) {
+  doors_.front().close();
+  EXPECT_LE(ask_together(24), 10);
+}
+
+}  // namespace
+}  // namespace varde
