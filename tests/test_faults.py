@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Self
 
 import pytest
+import requests
 from cluster import Cluster, Node, varde
 from faults import SECONDS, SEED, WINDOW, Troublemaker, checked
 from machines import Machine, await_service, machines, repeated_in_namespaces
@@ -172,3 +173,12 @@ def test_planned_stops_fail_no_request(make_cluster, tmp_path):
     cluster = make_cluster(nodes=4, shard_features=100, recent_window=WINDOW)
     with checked(cluster.nodes, tmp_path, "--calm"):
         Nemesis(cluster, tmp_path).rage([Nemesis.planned_stop])
+
+
+def test_a_confined_check_works_among_more_shards_than_one_commit_may_touch(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1, shard_features=200, recent_window=WINDOW)
+    varde("generate", "--url", cluster.url, "--features=300k")
+    while len(requests.get(f"{cluster.url}/cluster/routes", timeout=15).json()["shards"]) <= 2000:
+        time.sleep(0.5)
+    with checked(cluster.nodes, tmp_path, "--confined", "--at", "6.5", "58.3", "--map-size=16", "--calm"):
+        time.sleep(SECONDS / 4)

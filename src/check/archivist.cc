@@ -25,7 +25,7 @@ Task<> read_a_pin(User& user, Duration span) {
   Recorder& recorder = user.recorder();
   const Area map = whole_map(recorder.options);
   const std::optional<Area> area =
-      random.chance(0.5) ? std::optional(draw_area(random, map, 32)) : std::nullopt;
+      random.chance(0.5) ? draw_area(random, map, 32) : everywhere(recorder.options);
   const Reply pin = co_await user.ask(
       post("/snapshots", area ? fmt::format(R"({{"bbox":[{}]}})", format_bbox(*area)) : "{}"), {201});
   if (pin.status == 0) co_return;

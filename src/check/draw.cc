@@ -41,6 +41,10 @@ Area draw_area(Random& random, const Area& within, int32_t longest_side) {
 
 Area whole_map(const WorkloadOptions& options) { return {0, 0, options.map_size, options.map_size}; }
 
+std::optional<Area> everywhere(const WorkloadOptions& options) {
+  return options.confined ? std::optional(whole_map(options)) : std::nullopt;
+}
+
 SearchPlan draw_search(User& user, const Area& district, const std::vector<Ref>& known) {
   Random& random = user.random();
   if (random.chance(0.15)) {

@@ -7,6 +7,8 @@ namespace varde::check {
 
 Area draw_area(Random& random, const Area& within, int32_t longest_side);
 Area whole_map(const WorkloadOptions& options);
+// The box of a request that means everything: none, unless the workload is confined.
+std::optional<Area> everywhere(const WorkloadOptions& options);
 // Sometimes paged, filtered, narrowed to some fields, or by one of the `known` ids.
 SearchPlan draw_search(User& user, const Area& district, const std::vector<Ref>& known);
 // An insert into the district, or a change to one of the `known` features. A few are rivers across all of it.

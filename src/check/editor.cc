@@ -25,8 +25,9 @@ Task<bool> Editor::open() {
   Random& random = user_.random();
   open_ = {.district = draw_area(random, whole_map(user_.recorder().options), 32),
            .tracked_share = random.chance(0.5) ? 0.9 : 0.4};
-  if (random.chance(0.5)) open_.edit.bbox = open_.district;
-  const std::string bbox = open_.edit.bbox ? fmt::format(R"(,"bbox":[{}])", format_bbox(open_.district)) : "";
+  open_.edit.bbox = random.chance(0.5) ? open_.district : everywhere(user_.recorder().options);
+  const std::string bbox =
+      open_.edit.bbox ? fmt::format(R"(,"bbox":[{}])", format_bbox(*open_.edit.bbox)) : "";
   const HttpRequest request = post("/workspaces", fmt::format(R"({{"name":"edit"{}}})", bbox));
   const Reply reply =
       co_await user_.ask(random.chance(0.5) ? with_retry_key(request, random.next()) : request, {201});

@@ -10,8 +10,9 @@ namespace {
 const std::vector<int> kOutcomes{200, 201, 204, 404, 409, 412};
 
 // What the live map allows and a workspace's model cannot tell apart: absent shapes and cleared fields.
-void thin_out(Write& write, Random& random) {
-  if (write.op != Write::Op::update && random.chance(0.03)) write.item.shape.reset();
+// No box finds a feature without a shape, so a confined workload makes none.
+void thin_out(Write& write, Random& random, bool confined) {
+  if (!confined && write.op != Write::Op::update && random.chance(0.03)) write.item.shape.reset();
   if (write.op == Write::Op::update && random.chance(0.05)) write.item.fields.back() = 0;
 }
 
@@ -29,8 +30,9 @@ Task<> Fixer::step() {
   std::vector<Ref> known;
   for (uint64_t left = 1 + random.below(3); left > 0; --left) {
     SearchPlan plan = draw_search(user_, district, known);
-    if (random.chance(0.03)) plan.query.area.reset();
-    if (random.chance(0.3) || !plan.query.area) plan.most_pages = 1 + random.below(3);
+    const bool wide = random.chance(0.03);
+    if (wide && !plan.query.id) plan.query.area = everywhere(recorder.options);
+    if (random.chance(0.3) || wide || plan.query.id) plan.most_pages = 1 + random.below(3);
     std::optional<Evidence> evidence = co_await user_.search(plan);
     if (!evidence) continue;
     recorder.history.reads.push_back(evidence->read);
@@ -55,7 +57,7 @@ Task<> Fixer::step() {
     // Reading here and writing elsewhere invites write skew between shards.
     transaction.writes.push_back(
         draw_write(random, random.chance(0.2) ? draw_area(random, map, 24) : district, known));
-    thin_out(transaction.writes.back(), random);
+    thin_out(transaction.writes.back(), random, recorder.options.confined);
   }
   const Write& written = transaction.writes[random.below(transaction.writes.size())];
   const Query look_back{.layer = written.ref.layer, .area = written.item.shape.value_or(Shape{}).bounds};
@@ -141,7 +143,8 @@ Task<bool> Fixer::settle() {
 
 Task<bool> Fixer::settle_by_mark(Transaction transaction, uint64_t mark) {
   User stranger(user_.recorder(), 0, false);  // A session token would permit an old answer.
-  const Reply found = co_await stranger.ask(get(marks_target(mark)), {200});
+  const Reply found =
+      co_await stranger.ask(get(marks_target(mark, everywhere(user_.recorder().options))), {200});
   if (found.status == 0) co_return false;
   if (found.document.features.size() > 1) user_.complain("once", "one request left " + found.response.body);
   if (!found.document.features.empty()) {

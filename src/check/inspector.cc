@@ -21,10 +21,12 @@ Task<std::vector<Read>> read_every_layer(User& user, SearchPlan plan) {
 
 }  // namespace
 
-Task<History> inspect_restored(Gateway& gateway, Timestamp at, const History& source) {
+Task<History> inspect_restored(Gateway& gateway, Timestamp at, const History& source,
+                               std::optional<Area> map) {
   Recorder recorder{gateway, {.calm = true}, {.settled = true}};
   User user(recorder, 0, false);
-  Restored& restored = recorder.history.restores.emplace_back(at, co_await read_every_layer(user, {}));
+  Restored& restored =
+      recorder.history.restores.emplace_back(at, co_await read_every_layer(user, {.query = {.area = map}}));
   for (Read& read : restored.reads) read.snapshot = at;
 
   const Reply pins = co_await user.ask(get("/snapshots"), {200});

@@ -7,6 +7,8 @@
 namespace varde::check {
 
 // `at` is the backup's snapshot. The result is to be merged with the history of the backup's source.
-Task<History> inspect_restored(Gateway& gateway, Timestamp at, const History& source);
+// Without `map`, its searches have no box.
+Task<History> inspect_restored(Gateway& gateway, Timestamp at, const History& source,
+                               std::optional<Area> map = {});
 
 }  // namespace varde::check

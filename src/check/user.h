@@ -17,6 +17,8 @@ struct WorkloadOptions {
   Duration think_time = 50ms;
   Duration recent_window = 5min;  // The cluster's setting.
   bool calm = false;              // No faults are planned, so no request may fail.
+  bool confined =
+      false;  // Every search, pin and workspace has a box, so that few of a large map's shards take part.
 };
 
 // What all the users of one process share.

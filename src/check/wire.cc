@@ -4,6 +4,7 @@
 #include <simdjson.h>
 
 #include <charconv>
+#include <cmath>
 
 #include "api/url.h"
 #include "client/http_client.h"
@@ -15,7 +16,8 @@ using Json = simdjson::dom::element;
 
 constexpr std::string_view kPrefix = "check-";
 // Lattice points are exact in binary, so touching is exact too.
-constexpr double kOriginX = 9.75, kOriginY = 59.75, kStep = 1.0 / 128;
+constexpr double kStep = 1.0 / 128;
+double origin_x = 9.75, origin_y = 59.75;
 
 std::string format_geometry(const std::optional<Shape>& shape) {
   if (!shape) return "null";
@@ -103,8 +105,8 @@ std::optional<Shape> parse_geometry(Json geometry) {
     shape.kind =
         double(first.at(1)) < double(last.at(1)) ? Shape::Kind::rising_line : Shape::Kind::falling_line;
   }
-  shape.bounds = {to_lattice(first.at(0), kOriginX), to_lattice(first.at(1), kOriginY),
-                  to_lattice(last.at(0), kOriginX), to_lattice(last.at(1), kOriginY)};
+  shape.bounds = {to_lattice(first.at(0), origin_x), to_lattice(first.at(1), origin_y),
+                  to_lattice(last.at(0), origin_x), to_lattice(last.at(1), origin_y)};
   if (shape.kind == Shape::Kind::falling_line) std::swap(shape.bounds.south, shape.bounds.north);
   shape.height = static_cast<uint64_t>(double(first.at(2)));
   return shape;
@@ -140,8 +142,8 @@ Layer layer_named(std::string_view name) {
 Listed parse_listed(Json json, std::string_view time) {
   Listed listed{text(json["id"]), parse_stamp(text(json[time])).value_or(kNever)};
   if (const auto box = json["bbox"]; box.is_array()) {
-    listed.bbox = {to_lattice(box.at(0), kOriginX), to_lattice(box.at(1), kOriginY),
-                   to_lattice(box.at(2), kOriginX), to_lattice(box.at(3), kOriginY)};
+    listed.bbox = {to_lattice(box.at(0), origin_x), to_lattice(box.at(1), origin_y),
+                   to_lattice(box.at(2), origin_x), to_lattice(box.at(3), origin_y)};
   }
   return listed;
 }
@@ -203,8 +205,13 @@ std::optional<Timestamp> parse_stamp(std::string_view hex) {
   return Timestamp{value};
 }
 
-double longitude(int32_t x) { return kOriginX + x * kStep; }
-double latitude(int32_t y) { return kOriginY + y * kStep; }
+void place_lattice(double longitude, double latitude) {
+  origin_x = std::floor(longitude / kStep) * kStep;
+  origin_y = std::floor(latitude / kStep) * kStep;
+}
+
+double longitude(int32_t x) { return origin_x + x * kStep; }
+double latitude(int32_t y) { return origin_y + y * kStep; }
 
 std::string collection_name(std::string_view layer) { return fmt::format("{}{}", kPrefix, layer); }
 
@@ -240,8 +247,9 @@ std::string changes_target(const Query& query, Timestamp since, uint32_t limit) 
                      collection_name(query.layer), raw(since));
 }
 
-std::string marks_target(uint64_t mark) {
-  return fmt::format("/collections/{}/items?filter=a%3D{}", collection_name(kMarks), mark);
+std::string marks_target(uint64_t mark, const std::optional<Area>& area) {
+  return fmt::format("/collections/{}/items?filter=a%3D{}{}", collection_name(kMarks), mark,
+                     area ? "&bbox=" + format_bbox(*area) : "");
 }
 
 std::string transaction_body(const std::vector<std::string>& receipts, const std::vector<Write>& writes,

@@ -42,6 +42,8 @@ std::optional<Timestamp> parse_stamp(std::string_view hex);
 inline constexpr std::string_view kMarks = "marks";
 inline constexpr Parts kMarkParts = kShape | 1;
 
+// Moves the lattice's south-west corner, for the whole process. Call it before any work.
+void place_lattice(double longitude, double latitude);
 double longitude(int32_t x);
 double latitude(int32_t y);
 std::string collection_name(std::string_view layer);
@@ -51,7 +53,7 @@ std::string format_feature(const Item& item, Parts parts, const std::string& id 
 std::string format_bbox(const Area& area);
 std::string items_target(const Query& query, uint32_t limit);
 std::string changes_target(const Query& query, Timestamp since, uint32_t limit);
-std::string marks_target(uint64_t mark);
+std::string marks_target(uint64_t mark, const std::optional<Area>& area);
 std::string transaction_body(const std::vector<std::string>& receipts, const std::vector<Write>& writes,
                              const std::vector<Item>& marks = {});
 // By the routes of OGC API - Features Part 4, which have no upsert. `root` is empty or a workspace's path.

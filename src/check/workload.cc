@@ -103,7 +103,8 @@ Task<Done> Workload::finish() {
     if (!co_await editor.settle()) co_return Done{};
   }
   for (const Layer layer : kLayers) {
-    const std::optional<Evidence> all = co_await auditor.search({{layer}});
+    const std::optional<Evidence> all =
+        co_await auditor.search({{.layer = layer, .area = everywhere(recorder_.options)}});
     if (!all) co_return Done{};
     recorder_.history.reads.push_back(all->read);
   }

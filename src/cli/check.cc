@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "check/checker.h"
+#include "check/draw.h"
 #include "check/http_gateway.h"
 #include "check/inspector.h"
 #include "check/workload.h"
@@ -61,18 +62,19 @@ Result<check::History> load(const std::string& path) {
 }
 
 Result<check::History> inspect(const std::string& url, const std::string& snapshot,
-                               const check::History& source) {
+                               const check::History& source, const check::WorkloadOptions& workload) {
   const std::optional<Timestamp> at = check::parse_stamp(snapshot);
   if (!at) return fail(Errc::invalid, "'{}' is not a snapshot as `varde backup` prints it", snapshot);
   check::HttpGateway gateway({url});
-  return gateway.run(check::inspect_restored(gateway, *at, source));
+  return gateway.run(check::inspect_restored(gateway, *at, source, check::everywhere(workload)));
 }
 
 Status run_check(const CheckOptions& options) {
   check::History history{.settled = true};
   for (const std::string& path : options.files) history.merge(TRY(load(path)));
   if (!options.urls.empty()) history.merge(TRY(record(options)));
-  for (const auto& [url, snapshot] : options.restored) history.merge(TRY(inspect(url, snapshot, history)));
+  for (const auto& [url, snapshot] : options.restored)
+    history.merge(TRY(inspect(url, snapshot, history, options.workload)));
   fmt::print("{}\n", history.summary());
   if (!options.out.empty()) {
     if (std::ofstream(options.out, std::ios::binary) << check::to_bytes(history) << std::flush) return Done{};
@@ -116,6 +118,15 @@ void add_check_command(CLI::App& app) {
   command->add_option("--map-size", options->workload.map_size, "Smaller is more contended")
       ->check(CLI::Range(4, 3000))
       ->capture_default_str();
+  command
+      ->add_option_function<std::pair<double, double>>(
+          "--at", [](std::pair<double, double> corner) { check::place_lattice(corner.first, corner.second); },
+          "The map's south-west corner, the same for all runs; its side is 1/128 degree times --map-size "
+          "[9.75 59.75]")
+      ->type_name("LON LAT")
+      ->allow_extra_args(false);
+  command->add_flag("--confined", options->workload.confined,
+                    "Give every search, pin and workspace a box, for clusters of very many shards");
   command
       ->add_option("--crowd", options->workload.crowd,
                    "Roads to start with, for long answers and large edits")
