@@ -74,6 +74,8 @@ class Planner {
       if (is_optional(shard) && shard.leader->can_be_disturbed() && shard.leader->can_send())
         spread_size(shard, mean_size);
     }
+    // In a busy cluster, evening out the counts would only undo what was done for load.
+    if (mean_load_ > kBusyHost) return std::move(moves_);
     for (Shard& shard : shards_) {
       if (is_optional(shard) && shard.leader->can_be_disturbed()) spread_leaders(shard);
     }

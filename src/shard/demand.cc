@@ -6,7 +6,7 @@ namespace varde {
 namespace {
 
 constexpr size_t kSamples = 256;
-constexpr Duration kShortMemory = 1s, kLongMemory = 8s;
+constexpr Duration kGlimpse = 250ms, kShortMemory = 1s, kLongMemory = 8s;
 constexpr Duration kBacklogTime = 4s;
 // Searches cross the borders of a small shard so often that cutting it adds much of the work that it spreads.
 constexpr uint64_t kSmallShard = 16'000;
@@ -49,10 +49,10 @@ struct Cutter {
 }  // namespace
 
 double steadied(double average, double sample, Duration elapsed, Duration age) {
-  const bool leap = std::abs(sample - average) > std::max(sample, average) / 3;
+  const auto [low, high] = std::minmax(average, sample);
+  const Duration memory = high > 3 * low ? kGlimpse : high > 1.5 * low ? kShortMemory : kLongMemory;
   // A new leader has no past to weigh, but a glimpse is not enough either.
-  const Duration memory = std::min(age, leap ? kShortMemory : kLongMemory);
-  return average + (sample - average) * (elapsed * 1.0 / std::max(elapsed + memory, kShortMemory / 4));
+  return average + (sample - average) * (elapsed * 1.0 / std::max(elapsed + std::min(age, memory), kGlimpse));
 }
 
 void Demand::note(Key key, Duration work) {

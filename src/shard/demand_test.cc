@@ -61,7 +61,7 @@ TEST_F(CutTest, RowsThatAllOverlapAreNotCut) {
 
 TEST(Demand, FollowsALeapButNotNoise) {
   EXPECT_NEAR(steadied(0.4, 0.55, 500ms), 0.4, 0.01);
-  EXPECT_GT(steadied(0.1, 0.55, 500ms), 0.24);
+  EXPECT_GT(steadied(0.1, 0.55, 500ms), 0.35);
 }
 
 TEST(Demand, AShardThatSwampsItsHostIsCutManyWaysUnlessItIsNew) {

@@ -110,6 +110,7 @@ void Shards::measure_load() {
   const bool saturated = share > kSaturation;
   HostLoad host{.swamped = saturated && context_.catalog.has_calm_hosts(),
                 .alone = !context_.catalog.has_other_hosts()};
+  if (saturated) context_.catalog.report_soon();
   busy_share_ = saturated ? share : steadied(busy_share_, share, kTick);
   for (const auto& [key, shard] : serving_) {
     Demand& demand = shard->leader()->demand();
