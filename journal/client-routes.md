@@ -35,3 +35,10 @@ cluster is overloaded.
 
 A client with a single request under way has nothing to learn from, and waits for its timeout: 15 s in C++, 12 s in Python.
 In that run one step of a long edit waited 9 s.
+
+## Going round a leader
+
+A client limits its requests to each node. But once a leader had failed one, its keys went to random nodes for a second, each with a limit of its own,
+and all of them passed the requests on to that leader. So the flood grew with the cluster. We found this by reading, after 976 machines had stalled
+on one trio ([scale.md](scale.md)), and could not run that size again: it is a likely cause, not a proven one. Requests that go round a leader
+now share one allowance, which `SlowCluster.*` checks.

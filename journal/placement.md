@@ -136,3 +136,24 @@ With a million features in the one shard, the pieces exist within 2 s, but reach
 until their files no longer hold their siblings, on three saturated hosts. Ordinary shards, a quarter of that size, recover in 3 s.
 Later the cluster stalls now and then for up to 2 s at half its processors. One such stall was traced: no turn or log write passed
 40 ms, and the first split or handover came after it began. Handovers took 1 to 42 ms and splits 3 to 74. The cause is open.
+
+## Noisy machines
+
+On 24 separate one-core machines the planner never quite rested: one to four moves were always under way, and most seconds with a high
+p99 had one. Loads were averaged over a second, and these machines lose up to a quarter of their time to their hosts, unevenly. An average
+now has a memory of 8 s for small changes, 1 s for half again, and a quarter of a second for a threefold leap.
+
+The same runs showed a town of 105,000 features cut into 105 shards, which most searches then crossed. While a backlog lasts, every host that
+takes a piece is saturated by it, so cutting goes on. A shard under 16,000 rows must now be hotter to be cut. And a piece no longer
+waits for its files to be rewritten, since the sender trims them ([storage.md](storage.md)). One run each, with the changes together:
+
+| 24 machines | Before | After |
+| --- | --- | --- |
+| 10,000 a second on a town of one shard: backlog gone after | 18 s | 9 s |
+| ... shards added | 105 | 79 |
+| The mix at 13,600 a second: backlog gone after | 14 s | 6 s |
+| ... moves under way afterwards, sampled every few seconds | 1 to 9 | 0 to 2 |
+| ... search p99 of the median second afterwards | 11 ms | 9 ms |
+
+Logging each silence showed that nearly all were false. A host that no longer shared a group stopped pinging, and its peer took that for a
+death and gave up the calls that waited for it.

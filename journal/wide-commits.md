@@ -1,0 +1,40 @@
+# Commits on hundreds of shards
+
+## The problem
+
+Six one-core machines with about 600 tiny shards collapsed under a modest load, before any fault: turns of seconds, live
+nodes taken for dead, and no recovery until the clients stopped. We had blamed slow machines, and then admission control.
+Both guesses were wrong. Three of the same machines, offered half again their peak, kept completing all of it.
+
+A profile of a collapsed node showed 88% in the loop, one turn a second, 11 MB/s to its peers, and no client request served. The
+time was in the router, on behalf of `OldestPreparedRequest`. The checker's workload sometimes commits with a receipt for the whole
+map. Each part of a commit names all the others, so that any of them can finish it, and each part used that list by itself:
+
+- before forgetting its vote, it asked every other part whether it was still prepared;
+- after a second without the outcome, it asked every other part for its vote, and then told them all.
+
+On 600 shards that is 360,000 calls for one commit. They made the next commit take over a second, which set off the second kind. The
+simulator never showed it, because it does not count CPU and its maps have a few dozen shards.
+
+## Options
+
+| Option | Calls for N parts on H hosts | |
+| --- | --- | --- |
+| Each part asks for itself | N × N | What we had |
+| One part keeps the outcome, and the others ask only it | 2N | Not built. It changes the rule for forgetting, whose mistakes lose half a commit |
+| Each host asks once for all its leaders | H × N | Chosen. The rule and the messages stay the same |
+
+Recovery is also staggered by a part's rank, since whoever finishes tells everyone. A link now stops reading ahead after 50 ms of a turn,
+because its limit in bytes meant seconds of work when the messages were small.
+
+| Six machines, 630 shards, `varde check` beside 1,500 operations a second, 45 s | Violations of "progress" | Longest turn |
+| --- | --: | --- |
+| Before | 90 | 3.0 s |
+| After | 0 | Under 1 s |
+
+One run each. `WideCommit.*` counts the calls in the simulator.
+
+## What remains
+
+Each part still stores the list of the others, so a commit's size grows with the square of its shards. That is why one may involve
+2,000 at most.
