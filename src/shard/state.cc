@@ -38,6 +38,7 @@ void leave_stubs(Store& store, KeyRange keys, const command::Split& split) {
 template <class Map, class KeyOf>
 Map take_upper(Map& map, Key at, KeyOf key_of) {
   Map lower, upper;
+  if (std::ranges::none_of(map, [&](const auto& entry) { return key_of(entry) >= at; })) return upper;
   for (auto& entry : map) {
     Map& side = key_of(entry) >= at ? upper : lower;
     side.insert(side.end(), std::move(entry));

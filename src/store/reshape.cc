@@ -24,12 +24,18 @@ void Store::sample(size_t count, FunctionRef<void(Feature)> visit) const {
   const uint64_t total = stats().rows;
   uint64_t credit = total / 2;
   for (const auto& [run, dead] : impl_->live.parts) {
-    for (storage::RowNumber row = 0; row < run->summary().rows; ++row) {
-      if (dead.contains(row)) continue;
-      credit += std::min<uint64_t>(count, total);
-      if (credit < total) continue;
-      credit -= total;
-      visit(run->read(row).feature);
+    // The files of a shard that has been split are mostly stretches of dead rows.
+    constexpr uint32_t kStretch = 64;
+    for (storage::RowRange rows; rows.end < run->summary().rows;) {
+      rows = {rows.end, std::min(rows.end + kStretch, run->summary().rows)};
+      if (dead.contains_all(rows)) continue;
+      for (storage::RowNumber row = rows.begin; row < rows.end; ++row) {
+        if (dead.contains(row)) continue;
+        credit += std::min<uint64_t>(count, total);
+        if (credit < total) continue;
+        credit -= total;
+        visit(run->read(row).feature);
+      }
     }
   }
 }

@@ -333,14 +333,29 @@ void Segment::find_residents(std::span<Side> sides, const Bitmap& dead) const {
     if (dead.contains_all(tree.rows())) continue;
     for (Side& side : sides) {
       find_covering(Node::root_of(tree), side, dead);
-      scan_ids(tree.id_root, tree.cached_id_root, tree.id_height, {side.keys.begin, 0},
-               [&](std::span<const IdEntry> entries) {
-                 for (const IdEntry& entry : entries) {
-                   if (entry.home >= side.keys.end) return false;
-                   if (!side.residents.contains(entry.row)) side.residents.add(entry.row);
-                 }
-                 return true;
-               });
+      find_at_home({&tree.id_root, 1}, tree.id_height, side);
+    }
+  }
+}
+
+// Siblings are read in one piece and past the cache, which takes a fraction of the time.
+void Segment::find_at_home(std::span<const IdChild> siblings, uint32_t height, Side& side) const {
+  const auto first = std::ranges::lower_bound(siblings, side.keys.begin, {}, &IdChild::home);
+  if (first == siblings.end()) return;
+  const auto last = std::min(std::ranges::lower_bound(siblings, side.keys.end, {}, &IdChild::home), siblings.end() - 1);
+  Bytes buffer;
+  const Stretch stretch(*file_->file, first->extent(), last->extent(), buffer);
+  for (const IdChild& sibling : std::span(first, last + 1)) {
+    const BytesView block = stretch.block(sibling.extent());
+    if (height > 0) {
+      std::vector<IdChild> children(block.size() / sizeof(IdChild));
+      std::memcpy(children.data(), block.data(), block.size());
+      find_at_home(children, height - 1, side);
+      continue;
+    }
+    for (size_t at = 0; at < block.size(); at += sizeof(IdEntry)) {
+      const auto entry = load_fixed<IdEntry>(&block[at]);
+      if (side.keys.contains(entry.home) && !side.residents.contains(entry.row)) side.residents.add(entry.row);
     }
   }
 }

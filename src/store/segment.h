@@ -66,6 +66,7 @@ class Segment final : public Run {
   // Visits the id entries from `first` on, a leaf at a time, until `visit` returns false.
   bool scan_ids(const IdChild& entry, Block*& slot, uint32_t height, IdKey first,
                 FunctionRef<bool(std::span<const IdEntry>)> visit) const;
+  void find_at_home(std::span<const IdChild> siblings, uint32_t height, Side& side) const;
   void find_covering(const Node& node, Side& side, const Bitmap& dead) const;
 
   FileHandle file_;
