@@ -37,6 +37,9 @@ class Demand {
   // Both as a share of one core.
   [[nodiscard]] double estimate() const { return load_; }
   [[nodiscard]] double load() const { return load_ * host_.scale; }
+  [[nodiscard]] double host_load() const {
+    return host_.estimate * host_.scale;
+  }  // Of all that its host leads.
   // How many pieces its load calls for: one unless it is hot.
   [[nodiscard]] size_t pieces(uint64_t rows) const;
   [[nodiscard]] Duration age() const { return age_; }

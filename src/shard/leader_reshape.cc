@@ -11,9 +11,14 @@ namespace {
 
 constexpr double kColdLoad = 0.005;
 constexpr uint64_t kSmallestHotShard = 1000;  // Features. Below this, most searches would cross shards.
-constexpr uint64_t kLargestMerge = 8 << 20;   // Bytes.
 constexpr Duration kDrainPatience = 50ms, kHotDrainPatience = 300ms;
 constexpr Duration kHandoverPause = 500ms;
+
+// In bytes. A merge stops its hosts for about 10 ms a megabyte, so a large one waits until they are quiet.
+uint64_t largest_merge(const Demand& demand) {
+  constexpr double kQuietHost = 0.05;
+  return demand.host_load() < kQuietHost ? 8 << 20 : 256 << 10;
+}
 
 // A workspace's features count before they land, so that its shards split while that is cheap.
 uint64_t features_in(const StoreStats& stats) { return stats.features + stats.drafted; }
@@ -28,7 +33,8 @@ void Leader::consider_reshaping() {
   const bool large = features > settings.shard_features || stats.live_bytes > settings.shard_bytes;
   const bool hot = demand_.pieces(stats.rows) > 1 && stats.rows > kSmallestHotShard;
   const bool small = features <= settings.shard_features / 8 &&
-                     stats.live_bytes + stats.history_bytes <= kLargestMerge && demand_.load() < kColdLoad;
+                     stats.live_bytes + stats.history_bytes <= largest_merge(demand_) &&
+                     demand_.load() < kColdLoad;
   const Key begin = ledger().keys.begin;
 
   if ((large || hot) && env_.now() >= next_split_) {
@@ -120,7 +126,7 @@ Task<> Leader::offer_merge() {
   const Result<bool> welcome = co_await router_.call(offer, env_.now() + 1s);
   const StoreStats now = state_.store().stats();
   if (welcome && *welcome && ledger().epoch == epoch && pending_.empty() &&
-      now.live_bytes + now.history_bytes <= kLargestMerge) {
+      now.live_bytes + now.history_bytes <= largest_merge(demand_)) {
     std::ignore = co_await reshape({command::Freeze{}}, kDrainPatience);
   }
 }
@@ -130,7 +136,7 @@ Task<Result<bool>> Leader::serve(const MergeOffer& offer) {
   CO_TRY(owns(offer.key));
   const Settings& settings = catalog_.view().settings;
   const StoreStats stats = state_.store().stats();
-  co_return pending_.empty() && demand_.load() < kHotLoad / 4 &&
+  co_return pending_.empty() && demand_.load() < kHotLoad / 4 && offer.bytes <= largest_merge(demand_) &&
       features_in(stats) + offer.features <= settings.shard_features / 2 &&
       stats.live_bytes + offer.bytes <= settings.shard_bytes / 2;
 }

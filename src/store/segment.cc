@@ -342,7 +342,8 @@ void Segment::find_residents(std::span<Side> sides, const Bitmap& dead) const {
 void Segment::find_at_home(std::span<const IdChild> siblings, uint32_t height, Side& side) const {
   const auto first = std::ranges::lower_bound(siblings, side.keys.begin, {}, &IdChild::home);
   if (first == siblings.end()) return;
-  const auto last = std::min(std::ranges::lower_bound(siblings, side.keys.end, {}, &IdChild::home), siblings.end() - 1);
+  const auto last =
+      std::min(std::ranges::lower_bound(siblings, side.keys.end, {}, &IdChild::home), siblings.end() - 1);
   Bytes buffer;
   const Stretch stretch(*file_->file, first->extent(), last->extent(), buffer);
   for (const IdChild& sibling : std::span(first, last + 1)) {
@@ -355,7 +356,8 @@ void Segment::find_at_home(std::span<const IdChild> siblings, uint32_t height, S
     }
     for (size_t at = 0; at < block.size(); at += sizeof(IdEntry)) {
       const auto entry = load_fixed<IdEntry>(&block[at]);
-      if (side.keys.contains(entry.home) && !side.residents.contains(entry.row)) side.residents.add(entry.row);
+      if (side.keys.contains(entry.home) && !side.residents.contains(entry.row))
+        side.residents.add(entry.row);
     }
   }
 }
