@@ -22,9 +22,6 @@ class Bitmap {
   [[nodiscard]] bool contains(RowNumber row) const {
     return (word(row / kWordBits) >> row % kWordBits & 1) != 0;
   }
-  void expect(RowNumber row) const {  // It will soon be asked about.
-    if (row / kWordBits < words_.size()) __builtin_prefetch(&words_[row / kWordBits]);
-  }
   [[nodiscard]] bool contains_all(RowRange rows) const;
   [[nodiscard]] uint32_t count() const { return count_; }
   [[nodiscard]] uint32_t count(RowRange rows) const;

@@ -72,25 +72,19 @@ class Search {
     return first;
   }
 
-  // A bit for each of up to 32 items whose box touches the area. No branch in it can be mispredicted.
-  template <class Items, class BoxOfItem>
-  [[nodiscard]] uint32_t touching(const Items& items, BoxOfItem box_of_item) const {
-    uint32_t bits = 0;
-    for (size_t index = 0; index < items.size(); ++index)
-      bits |= uint32_t{box_of_item(items[index]).touches(area)} << index;
-    return bits;
-  }
-
-  // Calls enter(index) for the `touching` children that may hold an answer, lowest keys first, until it
-  // returns false. Before the first, it calls expect(index) for them all.
+  // Calls enter(index) for the children that may hold an answer, lowest keys first, until it returns false.
+  // Before the first, it calls expect(index) for them all.
   template <class BoundsAt, class Expect, class Enter>
-  bool descend(uint32_t touching, BoundsAt bounds_at, Expect expect, Enter enter) const {
+  bool descend(size_t children, BoundsAt bounds_at, Expect expect, Enter enter) const {
     struct Candidate {
       Key first;
       size_t index;
     };
     std::array<Candidate, kMaxFanout> candidates;  // NOLINT(*-member-init): filled as far as it is read.
     size_t count = 0;
+    uint32_t touching = 0;  // No branch in this loop can be mispredicted.
+    for (size_t index = 0; index < children; ++index)
+      touching |= uint32_t{bounds_at(index).box.touches(area)} << index;
     for (; touching != 0; touching &= touching - 1) {
       const size_t index = std::countr_zero(touching);
       const Bounds& bounds = bounds_at(index);

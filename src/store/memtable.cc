@@ -78,9 +78,7 @@ char* Memtable::allocate(size_t size) {
 }
 
 const Memtable::Table* Memtable::table_of(const Layer& layer) const {
-  // The live map comes first, before the layers of any number of workspaces.
-  const auto found =
-      !tables_.empty() && tables_.begin()->first == layer ? tables_.begin() : tables_.find(layer);
+  const auto found = tables_.find(layer);
   return found == tables_.end() ? nullptr : &found->second;
 }
 

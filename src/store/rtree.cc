@@ -11,12 +11,6 @@ GridPoint centre(const GridBox& box) {
 
 }  // namespace
 
-void RTree::Node::update_head() {
-  head.is_leaf = !entries.front().child;
-  head.boxes.clear();
-  for (const Entry& entry : entries) head.boxes.push_back(entry.bounds.box);
-}
-
 void RTree::insert(const Bounds& bounds, RowNumber row, const Bitmap& dead) {
   if (!root_) root_ = std::make_unique<Node>();
   std::unique_ptr<Node> sibling = insert(*root_, {bounds, nullptr, row}, dead);
@@ -24,12 +18,11 @@ void RTree::insert(const Bounds& bounds, RowNumber row, const Bitmap& dead) {
   std::unique_ptr<Node> old_root = std::exchange(root_, std::make_unique<Node>());
   root_->entries.push_back(entry_for(std::move(old_root)));
   root_->entries.push_back(entry_for(std::move(sibling)));
-  root_->update_head();
 }
 
 std::unique_ptr<RTree::Node> RTree::insert(Node& node, Entry entry, const Bitmap& dead) {
   auto& entries = node.entries;
-  if (node.head.is_leaf) {
+  if (node.is_leaf()) {
     if (entries.size() == kFanout) {
       const auto gone =
           std::ranges::remove_if(entries, [&](const Entry& old) { return dead.contains(old.row); });
@@ -44,9 +37,7 @@ std::unique_ptr<RTree::Node> RTree::insert(Node& node, Entry entry, const Bitmap
       entries.push_back(entry_for(std::move(sibling)));
     }
   }
-  std::unique_ptr<Node> sibling = entries.size() > kFanout ? split(node) : nullptr;
-  node.update_head();
-  return sibling;
+  return entries.size() > kFanout ? split(node) : nullptr;
 }
 
 // The child that grows least, and then the smallest. Ties go to the last, which holds the newest rows.
@@ -80,7 +71,6 @@ std::unique_ptr<RTree::Node> RTree::split(Node& node) {
   const auto middle = entries.begin() + kFanout / 2;
   std::move(middle, entries.end(), std::back_inserter(sibling->entries));
   entries.erase(middle, entries.end());
-  sibling->update_head();
   return sibling;
 }
 
@@ -95,19 +85,13 @@ bool RTree::scan(const Search& search, FunctionRef<bool(RowNumber)> visit) const
 }
 
 bool RTree::scan(const Node& node, const Search& search, FunctionRef<bool(RowNumber)> visit) {
-  uint32_t touching = search.touching(node.head.boxes, std::identity());
-  for (uint32_t rest = touching; rest != 0; rest &= rest - 1)
-    prefetch(&node.entries[std::countr_zero(rest)], sizeof(Entry));
-  if (node.head.is_leaf) {
-    for (; touching != 0; touching &= touching - 1) {
-      const Entry& entry = node.entries[std::countr_zero(touching)];
-      if (entry.bounds.may_hold(search.lifetimes) && !visit(entry.row)) return false;
-    }
-    return true;
+  if (node.is_leaf()) {
+    return std::ranges::all_of(
+        node.entries, [&](const Entry& entry) { return !search.reaches(entry.bounds) || visit(entry.row); });
   }
   return search.descend(
-      touching, [&](size_t index) -> const Bounds& { return node.entries[index].bounds; },
-      [&](size_t index) { prefetch(node.entries[index].child.get(), sizeof(Node::Head)); },
+      node.entries.size(), [&](size_t index) -> const Bounds& { return node.entries[index].bounds; },
+      [&](size_t index) { prefetch(node.entries[index].child.get(), sizeof(Node)); },
       [&](size_t index) { return scan(*node.entries[index].child, search, visit); });
 }
 

@@ -26,14 +26,8 @@ class RTree {
     RowNumber row = 0;
   };
   struct Node {
-    // A search looks at all the boxes but few of the entries, so it has a copy of those in a few cache lines.
-    struct Head {
-      bool is_leaf = true;
-      boost::container::static_vector<GridBox, kFanout + 1> boxes;
-    } head;
     boost::container::static_vector<Entry, kFanout + 1> entries;  // One too many only until it splits.
-
-    void update_head();
+    [[nodiscard]] bool is_leaf() const { return entries.empty() || !entries.front().child; }
   };
 
   // Returns the new sibling if the node had to split.

@@ -108,8 +108,6 @@ std::span<Segment::OpenTree> Segment::trees() const {
 
 Segment::OpenTree* Segment::tree_of(const Layer& layer) const {
   const std::span all = trees();
-  if (!all.empty() && all.front().layer == layer)
-    return &all.front();  // The live map comes before workspaces.
   const auto found = std::ranges::lower_bound(all, layer, {}, &Tree::layer);
   return found != all.end() && found->layer == layer ? &*found : nullptr;
 }
@@ -206,11 +204,9 @@ bool Segment::scan(const Node& node, Search& search, const Bitmap& dead) const {
   bool leaves_loaded = false;
   const auto entries = entries_of<Child>(branch);
   return search.descend(
-      search.touching(entries, [](const Child& child) { return child.bounds.box; }),
-      [&](size_t index) -> const Bounds& { return entries[index].bounds; },
+      entries.size(), [&](size_t index) -> const Bounds& { return entries[index].bounds; },
       [&](size_t index) {
         const Node child = node.child(branch, index);
-        dead.expect(child.first_row);
         if (*child.slot == nullptr) return;
         prefetch(
             *child.slot,
@@ -231,8 +227,12 @@ bool Segment::scan_leaf(const Node& node, Search& search, const Bitmap& dead) co
   const std::optional<CachedLeaf> leaf = load_leaf(node);
   if (!leaf) return true;
   static_assert(kLeafRows <= 32);
-  for (uint32_t touching = search.touching(leaf->boxes(), std::identity()); touching != 0;
-       touching &= touching - 1) {
+  uint32_t touching = 0;
+  for (uint32_t bit = 1; const GridBox& box : leaf->boxes()) {
+    touching |= box.touches(search.area) ? bit : 0;
+    bit <<= 1;
+  }
+  for (; touching != 0; touching &= touching - 1) {
     const int index = std::countr_zero(touching);
     const Version version = leaf->version(index);
     if (dead.contains(node.first_row + index) || !search.lifetimes.admits(version.begin, version.end))
