@@ -6,27 +6,37 @@ packages under [bench] in scripts/packages.txt; `make compare` sees to both.
 """
 
 import argparse
+import random
 import statistics
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
 
 from plot import plot_latency
-from servers import Database, Report, Setup, postgis, varde
+from servers import Database, Report, Setup, Varde, postgis, varde
 
 SATURATE = ("--clients", 96)
 # Long edits as the mix has them at 20,000 operations a second. PostGIS is spared them.
 LONG_EDITS = ("--edits", 880)
 
-# The open-loop trials offer each database these shares of its own closed-loop peak, and the further
-# ones for as long as it passes.
-LADDER = (0.3, 0.4, 0.5, 0.6, 0.7, 0.8)
-FURTHER = (0.9, 1.0, 1.1, 1.2)
+# The first open-loop trial offers each database this share of its own closed-loop peak.
+FIRST_SHARE, STEP = 0.6, 0.15
+# Long enough for the long edits to open, which in real use they do over an hour.
+TRIAL_WARM_UP = 15
 PARTS = ("costs", "gates", "heavy")
 
 
 def median_rate(reports: Sequence[Report]) -> float:
     return float(statistics.median(report["rate"] for report in reports))
+
+
+def next_rate(peak: float, trials: Sequence[Report]) -> float:
+    """Steps until one trial has passed and one has failed, and then halves the gap between them."""
+    passed = max((trial["offered"] for trial in trials if trial["passed"]), default=None)
+    failed = min((trial["offered"] for trial in trials if not trial["passed"]), default=None)
+    if passed is None:
+        return FIRST_SHARE * peak if failed is None else float(max(failed - STEP * peak, failed / 2))
+    return float(passed + STEP * peak if failed is None else (passed + failed) / 2)
 
 
 class Comparison:
@@ -123,22 +133,22 @@ class Comparison:
         fixes = (*SATURATE, "--searches", 0)
         self.per_cpu("Fixes alone", 4, self.run(ours, *fixes), self.run(theirs, *fixes, "--connections", 12))
 
-    def gates(self, ours: Database, theirs: Database) -> None:
-        """Runs every rung, so that one stall of the machine cannot send a search for the limit astray."""
+    def gates(self, ours: Varde, theirs: Database) -> None:
+        # Otherwise the kernel often leaves two loops on one core for a tick. PostGIS's primary needs them all.
+        ours.give_each_node_a_core()
         peaks = {database: self.run(database, *SATURATE)(1)["rate"] for database in (ours, theirs)}
         curves: dict[str, list[Report]] = {database.name: [] for database in peaks}
-        timing = ("--seconds", self.given.trial_seconds, "--warm-up", 8)
-        for rung, share in enumerate(LADDER + FURTHER):
+        timing = ("--seconds", self.given.trial_seconds, "--warm-up", TRIAL_WARM_UP)
+        for _ in range(self.given.trials):
+            seed = random.getrandbits(48)
             for database, peak in peaks.items():
-                if share in FURTHER and not curves[database.name][-1]["passed"]:
-                    continue
-                print(f"\n== {database.name}: {share:.0%} of its peak", flush=True)
-                rate = round(share * peak, -2)
-                curves[database.name] += database.bench(*timing, "--seed", 2 + rung, "--rate", rate)
+                rate = round(next_rate(peak, curves[database.name]), -2)
+                print(f"\n== {database.name}: {rate / peak:.0%} of its peak", flush=True)
+                curves[database.name] += database.bench(*timing, "--seed", seed, "--rate", rate)
         if self.given.plot:
             self.given.plot.write_text(plot_latency(curves))
-        for name, runs in curves.items():
-            self.trials.append(f"{name}, as rate: search p99/fix p99 in ms, with * inside the gates")
+        for (name, runs), peak in zip(curves.items(), peaks.values(), strict=True):
+            self.trials.append(f"{name}, peak {peak:.0f}. Rate: search p99/fix p99 in ms, * if inside the gates")
             self.trials.append(
                 "  ".join(
                     f"{run['offered']:.0f}: {run['search']['p99']:.1f}/{run['fix']['p99']:.1f}"
@@ -180,6 +190,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3, help="[%(default)s]")
     parser.add_argument("--plot", type=Path, help="write latency against throughput to this SVG file")
     parser.add_argument("--trial-seconds", type=int, default=60, help="of each open loop [%(default)s]")
+    parser.add_argument("--trials", type=int, default=6, help="open loops for each database [%(default)s]")
     parser.add_argument("--only", nargs="+", choices=PARTS, default=PARTS, help="just these parts")
     parser.add_argument("--heavy-features", default="300k", help="[%(default)s]")
     parser.add_argument("--heavy-memory-mb", type=int, help="of each server for the heavy map")
