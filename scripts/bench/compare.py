@@ -134,7 +134,7 @@ class Comparison:
         self.per_cpu("Fixes alone", 4, self.run(ours, *fixes), self.run(theirs, *fixes, "--connections", 12))
 
     def gates(self, ours: Varde, theirs: Database) -> None:
-        # Otherwise the kernel often leaves two loops on one core for a tick. PostGIS's primary needs them all.
+        # Otherwise the kernel often leaves two loops on one core for a tick. PostGIS's primary needs all.
         ours.give_each_node_a_core()
         peaks = {database: self.run(database, *SATURATE)(1)["rate"] for database in (ours, theirs)}
         curves: dict[str, list[Report]] = {database.name: [] for database in peaks}
@@ -148,7 +148,7 @@ class Comparison:
         if self.given.plot:
             self.given.plot.write_text(plot_latency(curves))
         for (name, runs), peak in zip(curves.items(), peaks.values(), strict=True):
-            self.trials.append(f"{name}, peak {peak:.0f}. Rate: search p99/fix p99 in ms, * if inside the gates")
+            self.trials.append(f"{name}, peak {peak:.0f}. Search/fix p99 in ms, * if inside the gates")
             self.trials.append(
                 "  ".join(
                     f"{run['offered']:.0f}: {run['search']['p99']:.1f}/{run['fix']['p99']:.1f}"
