@@ -116,12 +116,13 @@ Task<bool> Editor::rebase(std::optional<Reply> refusal) {
   const bool began_calm = user_.recorder().options.calm;
   Edit::Rebase step;
   bool in_doubt = false;  // A listing that straggles in becomes the newest, and may unpin this one.
-  Reply page = refusal ? *std::move(refusal)
+  const bool refused = refusal.has_value();
+  Reply page = refused ? *std::move(refusal)
                        : co_await user_.ask(
                              get(path("/conflicts") +
                                  (random.chance(0.5) ? fmt::format("?limit={}", user_.small_limit()) : "")),
                              {200});
-  const Duration listed_at = refusal ? page.call.sent : page.last_sent;  // A repeat gets the first refusal.
+  const Duration listed_at = refused ? page.call.sent : page.last_sent;  // A repeat gets the first refusal.
   const auto recent = [&](const Reply& reply) {
     return reply.call.answered - listed_at < user_.recorder().options.recent_window / 2;
   };
