@@ -1,12 +1,13 @@
 #!/usr/bin/python3
-"""Runs the mix on three nodes without TLS, and then on three with TLS and an editor's account."""
+"""Runs the mix by turns on three nodes without TLS, and on three with TLS and an editor's account."""
 
 import argparse
 import os
+import statistics
 import subprocess
 
 from ops_per_cpu import DEFAULT_LOAD
-from servers import Setup, Varde, running, scratch_folder
+from servers import Setup, Varde, running, scratch_folder, varde
 
 
 class Secured(Varde):
@@ -19,19 +20,33 @@ class Secured(Varde):
         os.environ["VARDE_TOKEN"] = subprocess.check_output(command, text=True).strip()
 
 
+def per_cpu(cluster: Varde) -> float:
+    [report] = cluster.bench(*DEFAULT_LOAD)
+    if report["failed"]:
+        raise RuntimeError(f"{report['failed']} operations failed at {cluster.url}")
+    return float(report["perCpuSecond"])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     Setup.add_arguments(parser, features="3M")
-    setup = Setup.of(parser.parse_args())
-    rows = []
-    for name, kind in (("plain", Varde), ("TLS", Secured)):
-        with scratch_folder(setup) as folder, running(cluster := kind(setup, folder)):
+    parser.add_argument("--repeats", type=int, default=7, help="[%(default)s]")
+    given = parser.parse_args()
+    setup = Setup.of(given)
+    with (
+        varde(setup) as plain,
+        scratch_folder(setup) as folder,
+        running(secured := Secured(setup.beside(), folder)),
+    ):
+        for cluster in (plain, secured):
             cluster.load()
-            [report] = cluster.bench(*DEFAULT_LOAD)
-        rows.append((name, report["perCpuSecond"], report["failed"]))
-    for name, per_cpu, failed in rows:
-        print(f"{name:6}{per_cpu:8.0f} ops per CPU-second, {failed} failed")
-    print(f"TLS costs {100 * (1 - rows[1][1] / rows[0][1]):.1f}%")
+            cluster.bench(*DEFAULT_LOAD)  # Fills the caches, and lets the shards spread.
+        pairs = [(per_cpu(plain), per_cpu(secured)) for _ in range(given.repeats)]
+    costs = [1 - with_tls / without for without, with_tls in pairs]
+    print("ops per CPU-second:  plain     TLS   cost")
+    for (without, with_tls), cost in zip(pairs, costs, strict=True):
+        print(f"{without:26.0f}{with_tls:8.0f}{cost:7.0%}")
+    print(f"TLS costs a median of {statistics.median(costs):.1%}")
 
 
 if __name__ == "__main__":
