@@ -15,8 +15,6 @@ Result<simdjson::dom::element> parse_json(simdjson::dom::parser& parser, std::st
 Result<Bytes> parse_feature(std::string_view text);
 Result<Bytes> parse_feature(simdjson::dom::element json);
 
-Result<Geometry> parse_geometry(simdjson::dom::element json);
-
 // A merge patch of a feature: {"geometry": ..., "properties": {...}}. As in OGC API - Features Part 4,
 // properties may also stand at the top level; there, "type": "Feature", `id`, `bbox`, `crs` and
 // `links` are ignored.

@@ -211,12 +211,6 @@ Result<element> parse_json(simdjson::dom::parser& parser, std::string_view text)
                                               : simdjson::error_message(error));
 }
 
-Result<Geometry> parse_geometry(element json) {
-  Geometry geometry = TRY(read_geometry(json));
-  TRY(check_shape(geometry));
-  return geometry;
-}
-
 Result<Bytes> parse_feature(element json) {
   bool typed = false;
   std::optional<Geometry> geometry;

@@ -30,6 +30,7 @@ class Peers {
   void set_durable(BatchNumber durable);
   void set_fitness(Fitness fitness);
 
+  // False if `peer` shares a group with this host and has fallen silent or closed its connection.
   [[nodiscard]] bool alive(HostId peer) const;
   [[nodiscard]] Fitness fitness(HostId peer) const;
   [[nodiscard]] bool has_testified(HostId peer) const;  // It has said what it knows of our last life.

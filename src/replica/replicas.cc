@@ -33,8 +33,6 @@ void Replicas::for_each(FunctionRef<void(Group&, Machine*)> visit) {
 
 Group* Replicas::find(GroupId group) { return hub_->find(group); }
 
-bool Replicas::alive(HostId peer) const { return hub_->peers.alive(peer); }
-
 std::string Replicas::trouble() const { return hub_->budget.disk_trouble().value_or(Error{}).detail; }
 
 ReplicaStats Replicas::stats() const {

@@ -59,9 +59,6 @@ class Replicas {
   void for_each(FunctionRef<void(Group&, Machine*)> visit);
   [[nodiscard]] Group* find(GroupId group);  // Null if absent. Do not hold it across a suspension.
 
-  // Hosts that share a group watch each other. False if `peer` is such a host and has fallen silent or
-  // closed its connection; true for any other host.
-  [[nodiscard]] bool alive(HostId peer) const;
   // Why this host cannot take writes (a full, stuck or failing disk), for a person; empty if it can.
   [[nodiscard]] std::string trouble() const;
   [[nodiscard]] ReplicaStats stats() const;
