@@ -281,6 +281,40 @@ def test_a_lone_survivor_is_the_way_back_from_two_lost_disks(make_cluster, tmp_p
         wait_until(lambda: varde("status", "--url", survivor.url, check=False).returncode == 0)
 
 
+def test_status_shows_shards_that_wait_while_every_node_is_up(make_cluster):
+    cluster = make_cluster(nodes=6, shard_features=20)
+    varde("generate", "--url", cluster.url, "--features=2000")
+
+    def state():
+        return requests.get(f"{cluster.url}/cluster").json()
+
+    def victims():
+        """The leader and another replica of some shard, which leave the catalogue its majority."""
+        now = state()
+        for shard in now["shards"]:
+            spare = set(shard["replicas"]) - set(now["catalogue"]["replicas"])
+            if now["moves"] == 0 and len(spare) >= 2 and shard["leader"] in spare:
+                return [shard["leader"], (spare - {shard["leader"]}).pop()]
+        return None
+
+    lost = [cluster.node(node) for node in wait_until(victims)]
+    for node in lost:
+        node.wipe()
+    for node in lost:
+        node.start()
+    wait_until(lambda: all(node["up"] for node in state()["nodes"]))
+    wait_until(lambda: "but no leader" in varde("status", "--url", cluster.url, check=False).stdout)
+    assert "yet to catch up" in varde("status", "--url", cluster.url, check=False).stdout
+    assert "varde_shards_leaderless 0" not in requests.get(f"{cluster.url}/metrics?cluster=true").text
+
+    def overridden():
+        for node in lost:
+            varde("admin", "trust-disk", node.id, "--accept-loss", "--url", cluster.url)
+        return varde("status", "--url", cluster.url, check=False).returncode == 0
+
+    wait_until(overridden)
+
+
 def test_settings_can_be_changed(cluster):
     changed = json.loads(varde("admin", "settings", "--url", cluster.url, "--recent-window=2m").stdout)
     assert (changed["recentSeconds"], changed["shardFeatures"]) == (120, 500)

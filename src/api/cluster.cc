@@ -130,6 +130,7 @@ Reply get_cluster(Call& call) {
     return describe(node.info, {{"up", node.up},
                                 {"replicas", node.replicas},
                                 {"leaders", node.leaders},
+                                {"waiting", node.waiting},
                                 {"freeBytes", node.free_bytes},
                                 {"load", node.load},
                                 {"trouble", unless_empty(node.trouble)}});

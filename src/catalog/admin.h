@@ -22,6 +22,7 @@ struct NodeStatus {
   NodeInfo info;
   bool up = false;
   uint32_t replicas = 0, leaders = 0;  // Of shards. A draining node with no replicas can be removed.
+  uint32_t waiting = 0;                // Replicas that do not count towards a majority yet, after a restart.
   uint64_t free_bytes = 0;
   double load = 0;      // In cores, of the shards that it leads.
   std::string trouble;  // Why it takes no more work, such as a full disk; empty if it does.

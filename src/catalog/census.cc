@@ -18,6 +18,11 @@ bool Census::hear(HostId host, const Heartbeat& heartbeat, Instant now) {
             .trouble = heartbeat.trouble,
             .resting = heartbeat.shards.empty(),
             .free_bytes = heartbeat.free_bytes};
+  // Not a learner, whose promotion may be known here before its next heartbeat.
+  std::ranges::copy_if(heartbeat.waiting, std::back_inserter(record.waiting), [&](GroupId id) {
+    const ShardRecord* known = shard(id);
+    return known == nullptr || std::ranges::count(known->last.report.info.replicas, host) > 0;
+  });
   for (const LedShard& led : heartbeat.shards) {
     const auto [entry, is_new] = shards_.try_emplace(led.report.info.id);
     ShardRecord& shard = entry->second;
@@ -74,6 +79,11 @@ const Census::ShardRecord* Census::shard(GroupId id) const {
   return found == shards_.end() ? nullptr : &found->second;
 }
 
+bool Census::waits(HostId host, GroupId id) const {
+  const auto found = hosts_.find(host);
+  return found != hosts_.end() && found->second.up && std::ranges::binary_search(found->second.waiting, id);
+}
+
 void Census::prune(const ShardMap& map) {
   if (shards_.size() <= map.cells().size() * 5 / 4) return;
   std::erase_if(shards_, [&](const auto& entry) {
@@ -119,10 +129,16 @@ ClusterStatus describe_cluster(const CatalogState& state, const ShardMap& map, c
     const Census::ShardRecord* record = census.shard(info.id);
     ShardReport& shard = status.shards.emplace_back(record ? record->last.report : ShardReport{});
     shard.info = std::move(info);
+    // Only leaders report, so the map keeps the last one when no other can be elected.
+    const auto waits = [&](HostId host) { return census.waits(host, shard.info.id); };
+    if (waits(shard.info.leader) ||
+        2 * std::ranges::count_if(shard.info.replicas, waits) > std::ssize(shard.info.replicas))
+      shard.info.leader = kNoHost;
     for (const HostId host : shard.info.replicas) {
       const auto node = nodes.find(node_of(host));
       if (node == nodes.end()) continue;
       ++node->second.replicas;
+      node->second.waiting += waits(host) ? 1 : 0;
       if (host != shard.info.leader) continue;
       ++node->second.leaders;
       node->second.load += shard.load;

@@ -18,6 +18,7 @@ class Census {
     bool resting = true;  // Its last heartbeat, if any, reported no shards.
     bool roused = false;
     uint64_t free_bytes = 0;
+    std::vector<GroupId> waiting;  // Sorted.
   };
   struct ShardRecord {
     LedShard last;
@@ -39,6 +40,8 @@ class Census {
 
   [[nodiscard]] const std::map<HostId, HostRecord>& hosts() const { return hosts_; }
   [[nodiscard]] const ShardRecord* shard(GroupId id) const;  // Null if it has not been reported.
+  // Whether the host is up, but its replica does not count towards a majority yet.
+  [[nodiscard]] bool waits(HostId host, GroupId id) const;
   // Drops the records of shards that were merged away.
   void prune(const ShardMap& map);
   // Both grow with the cluster, up to a limit, so that more hosts cost the leader no more.

@@ -115,10 +115,11 @@ Task<> CatalogClient::beat() {
                       .relay_failed = std::exchange(relay_failed_, false),
                       .node = node_,
                       .trouble = retiring_ ? "it is stopping" : replicas_.trouble(),
-                      .free_bytes = env_.disk().free_bytes()};
+                      .free_bytes = env_.disk().free_bytes(),
+                      .waiting = replicas_.waiting()};
   Digests digests = add_reports(heartbeat);
   active_ = !heartbeat.shards.empty();
-  const bool quiet = !active_ && heartbeat.trouble.empty();
+  const bool quiet = !active_ && heartbeat.trouble.empty() && heartbeat.waiting.empty();
   if (quiet && env_.now() + period_ < rest_until_) co_return;
   rest_until_ = quiet ? env_.now() + rest_ : Instant{};
   const Result<Heartbeat::Reply> reply =

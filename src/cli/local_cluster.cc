@@ -207,6 +207,12 @@ Status LocalCluster::serving(const Node& node) const {
   for (const Node& listed : nodes_) {
     if (!up.contains(listed.id)) return not_yet(fmt::format("it does not see node {}", listed.id));
   }
+  // Shards may be waiting for a member that was started by hand, and is not ours to start.
+  if (up.size() < (*cluster)["nodes"].get_array().size()) return Done{};
+  for (const auto member : (*cluster)["nodes"]) {
+    if (uint64_t(member["waiting"]) > 0)
+      return not_yet(fmt::format("node {} is catching up", uint64_t(member["id"])));
+  }
   for (const auto shard : (*cluster)["shards"]) {
     if (shard["leader"].is_null())
       return not_yet(fmt::format("shard {} has no leader", uint64_t(shard["id"])));

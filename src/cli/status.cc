@@ -135,6 +135,11 @@ void diagnose_nodes(const Json& cluster, std::set<uint64_t>& up, std::vector<std
       continue;
     }
     up.insert(id);
+    if (const uint64_t waiting = node["waiting"]; waiting > 0) {
+      problems.push_back(fmt::format(
+          "Node {} has {} replicas that have yet to catch up. Stop no other node until they have.", id,
+          waiting));
+    }
     if (const std::string_view trouble = text_or_empty(node["trouble"]); !trouble.empty()) {
       problems.push_back(fmt::format("Node {} takes no work: {}. See its log.", id, trouble));
     } else if (free > 0 && free < kLowDiskBytes) {

@@ -35,6 +35,14 @@ Group* Replicas::find(GroupId group) { return hub_->find(group); }
 
 std::string Replicas::trouble() const { return hub_->budget.disk_trouble().value_or(Error{}).detail; }
 
+std::vector<GroupId> Replicas::waiting() const {
+  std::vector<GroupId> groups;
+  for (const auto& [id, replica] : hub_->replicas()) {
+    if (!replica->core().sound()) groups.push_back(id);
+  }
+  return groups;
+}
+
 ReplicaStats Replicas::stats() const {
   ReplicaStats stats = hub_->stats;
   stats.replicas = hub_->replicas().size();

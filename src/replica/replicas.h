@@ -61,6 +61,8 @@ class Replicas {
 
   // Why this host cannot take writes (a full, stuck or failing disk), for a person; empty if it can.
   [[nodiscard]] std::string trouble() const;
+  // The groups, in order, whose replicas here are in doubt, and so do not count towards a majority.
+  [[nodiscard]] std::vector<GroupId> waiting() const;
   [[nodiscard]] ReplicaStats stats() const;
 
   // For a planned stop: hands over every leadership, and takes no new one that another host could take.
