@@ -1,5 +1,7 @@
 """The routes under /cluster."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from cluster import wait_until
 from service import Service, point
 
@@ -58,3 +60,20 @@ def test_needed_nodes_stay(live):
     live.call("DELETE", "/cluster/nodes/1/drain", 204)
     live.call("DELETE", "/cluster/nodes/1", 409)
     live.call("PUT", "/cluster/nodes/99/drain", 404)
+
+
+def test_simultaneous_patches_do_not_undo_each_other(cluster, live):
+    collection = f"/collections/{live.collection()}"
+
+    def patch(node, path, body):
+        Service(node.url).call("PATCH", path, 200, json=body)
+
+    for turn in range(20):
+        named = [{"title": f"t{turn}"}, {"description": f"d{turn}"}]
+        timed = [{"repairSeconds": 30 + turn}, {"retrySeconds": 9000 + turn}]
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(patch, cluster.nodes, [collection] * 2, named))
+            list(pool.map(patch, cluster.nodes, ["/cluster/settings"] * 2, timed))
+        assert live.call("PATCH", collection, 200, json={}).json().items() >= (named[0] | named[1]).items()
+        settings = live.call("PATCH", "/cluster/settings", 200, json={}).json()
+        assert settings.items() >= (timed[0] | timed[1]).items()

@@ -209,9 +209,13 @@ Reply get_settings(Call& call) {
 Reply patch_settings(Call& call) {
   const Instant deadline = call.deadline();
   CO_TRY(co_await call.catalog.refresh(deadline));
-  const Settings settings = CO_TRY(patched(call.catalog.view().settings, call.request.body));
-  CO_TRY(co_await call.admin.change_settings(settings, deadline));
-  co_return respond(200, describe(settings));
+  for (;;) {
+    const Settings settings = CO_TRY(patched(call.catalog.view().settings, call.request.body));
+    const Status changed = co_await call.admin.change_settings(settings, deadline);
+    if (changed.is(Errc::stale)) continue;
+    CO_TRY(changed);
+    co_return respond(200, describe(settings));
+  }
 }
 
 Reply split_shards(Call& call) {

@@ -145,13 +145,18 @@ Reply get_collection(Call& call) {
 
 Reply patch_collection(Call& call) {
   const Instant deadline = call.deadline();
-  Collection collection = CO_TRY(co_await named_collection(call));
   JsonParser parser;
-  const JsonObject body =
-      CO_TRY(JsonObject::parse(parser, call.request.body, {"title", "description", "schema"}));
-  collection.description = CO_TRY(amended(Description::of(collection), body));
-  CO_TRY(co_await call.catalog.describe_collection(collection.id, collection.description, deadline));
-  co_return respond(200, co_await summarise(call, std::move(collection)));
+  for (;;) {
+    Collection collection = CO_TRY(co_await named_collection(call));
+    const JsonObject body =
+        CO_TRY(JsonObject::parse(parser, call.request.body, {"title", "description", "schema"}));
+    Bytes description = CO_TRY(amended(Description::of(collection), body));
+    const Status changed = co_await call.catalog.describe_collection(collection, description, deadline);
+    if (changed.is(Errc::stale)) continue;
+    CO_TRY(changed);
+    collection.description = std::move(description);
+    co_return respond(200, co_await summarise(call, std::move(collection)));
+  }
 }
 
 }  // namespace varde::api

@@ -200,8 +200,8 @@ Task<Result<Collection>> CatalogClient::create_collection(Collection collection,
   co_return collection;
 }
 
-Task<Status> CatalogClient::describe_collection(CollectionId id, Bytes description, Instant deadline) {
-  return change(command::DescribeCollection{id, std::move(description)}, deadline);
+Task<Status> CatalogClient::describe_collection(const Collection& was, Bytes description, Instant deadline) {
+  return change(command::DescribeCollection{was.id, std::move(description), was.description}, deadline);
 }
 
 Task<Status> CatalogClient::add_pin(Pin pin, Instant deadline) {

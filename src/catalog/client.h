@@ -40,7 +40,7 @@ class CatalogClient final : public Catalog {
   [[nodiscard]] bool has_other_hosts() const override { return state().nodes.size() > 1 || node_.lanes > 1; }
   void report_soon() override;
   Task<Result<Collection>> create_collection(Collection collection, Instant deadline) override;
-  Task<Status> describe_collection(CollectionId id, Bytes description, Instant deadline) override;
+  Task<Status> describe_collection(const Collection& was, Bytes description, Instant deadline) override;
   Task<Status> add_pin(Pin pin, Instant deadline) override;
   Task<Status> release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Instant deadline) override;
   Task<Status> add_pins(std::vector<Pin> pins, Instant deadline) override;

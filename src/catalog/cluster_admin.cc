@@ -83,7 +83,7 @@ Task<Status> ClusterAdmin::set_account(std::string name, std::optional<Account> 
 }
 
 Task<Status> ClusterAdmin::change_settings(Settings settings, Instant deadline) {
-  return catalog_.change(command::ChangeSettings{settings}, deadline);
+  return catalog_.change(command::ChangeSettings{settings, catalog_.view().settings}, deadline);
 }
 
 }  // namespace varde::catalog

@@ -33,6 +33,7 @@ Made run(CatalogState& state, const DescribeCollection& describe) {
   TRY(check_description(describe.description));
   for (auto& [name, collection] : state.view.collections) {
     if (collection.id != describe.id) continue;
+    if (collection.description != describe.replaces) return Error{Errc::stale};
     collection.description = describe.description;
     return 0;
   }
@@ -151,6 +152,7 @@ Made run(CatalogState& state, const ChangeSettings& change) {
   if (settings.recent_window < 1s) return refuse("the recent window must be at least a second");
   if (settings.retry_window < 1s) return refuse("the retry window must be at least a second");
   if (settings.repair_after < 1s) return refuse("the wait before repair must be at least a second");
+  if (state.view.settings != change.replaces) return Error{Errc::stale};
   state.view.settings = settings;
   return 0;
 }

@@ -20,6 +20,7 @@ struct CreateCollection {
 struct DescribeCollection {
   CollectionId id = 0;
   Bytes description;
+  Bytes replaces;  // Errc::stale if it is no longer that.
 };
 struct AddPin {
   Pin pin;
@@ -31,6 +32,7 @@ struct ReleasePins {
 };
 struct ChangeSettings {
   Settings settings;
+  Settings replaces;  // Errc::stale if they are no longer those.
 };
 struct AdmitNode {};
 struct DrainNode {

@@ -56,6 +56,8 @@ struct Settings {
   Duration recent_window = 5min;        // Timestamps this young are readable without a pin.
   Duration retry_window = 7 * 24h;
   Duration repair_after = 20s;  // A node that is silent for this long has its replicas rebuilt elsewhere.
+
+  bool operator==(const Settings&) const = default;
 };
 
 struct Account {
