@@ -34,6 +34,12 @@ void leave_stubs(Store& store, KeyRange keys, const command::Split& split) {
   for (const auto& [layer, stub] : stubs) store.put(layer, stub.feature(), stub.version);
 }
 
+// Opens the leaves whose boxes have keys on both sides of `edge`.
+void read_along(const Store& store, Key edge) {
+  for (const auto& [layer, info] : store.layers())
+    store.scan(layer, kWholeMap, {}, {edge, edge}, [](const Version& /*row*/) { return true; });
+}
+
 // Moves the entries for which `key_of` is at or above `at` into a new map.
 template <class Map, class KeyOf>
 Map take_upper(Map& map, Key at, KeyOf key_of) {
@@ -106,6 +112,9 @@ void ShardState::apply(const command::Finish& finish) {
 }
 
 void ShardState::rehearse(const Command& command) const {
+  if (const auto* split = std::get_if<command::Split>(&command)) {
+    for (const Key edge : {ledger_.keys.begin, split->at, ledger_.keys.end}) read_along(*store_, edge);
+  }
   const auto* accept = std::get_if<command::Accept>(&command);
   if (accept == nullptr) return;
   for (size_t i = 0; i < accept->part->writes.size(); ++i) {

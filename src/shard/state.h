@@ -19,7 +19,7 @@ class ShardState {
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   [[nodiscard]] Store& store() const { return *store_; }
 
-  // Looks up the rows that a commit will replace, which brings them into the cache.
+  // Looks up the rows that a commit will replace or a split will judge, which brings them into the cache.
   void rehearse(const Command& command) const;
   void apply(const command::Accept& accept);
   void apply(const command::Refuse& refuse);
