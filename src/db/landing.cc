@@ -97,18 +97,18 @@ Task<Result<Conflicts>> Lander::conflicts(uint32_t limit, std::string cursor) {
     listing = CO_TRY(verify<Listing>(context_, cursor));
     if (listing.workspace != id_) co_return Error{Errc::invalid, "the cursor belongs to another workspace"};
   }
-  co_return co_await list(listing, limit);
+  co_return co_await list(listing, limit, /*pin=*/cursor.empty());
 }
 
 // A listing is a pure function of the map and the workspace as they both were at its `up_to`.
-Task<Result<Conflicts>> Lander::list(Listing listing, uint32_t limit) {
+Task<Result<Conflicts>> Lander::list(Listing listing, uint32_t limit, bool pin) {
   advance(session_, listing.up_to);
   const Draft draft = CO_TRY(
       co_await Draft::read_open({context_, deadline_}, session_, id_, ReadTime::exactly(listing.up_to)));
   Recent<Findings>::Kept clashes = context_.listings.find(id_, listing.up_to);
   if (!clashes) {
     Findings findings = CO_TRY(co_await review(draft, draft.record.about.base, listing.up_to));
-    if (!listing.from) CO_TRY(co_await pin_review(draft, listing.up_to, findings));
+    if (pin) CO_TRY(co_await pin_review(draft, listing.up_to, findings));
     std::erase_if(findings, [](const Finding& finding) { return !finding.clash; });
     clashes = std::make_shared<Findings>(std::move(findings));
     if (clashes->size() > limit) context_.listings.keep(id_, listing.up_to, clashes);
@@ -254,8 +254,10 @@ Task<Status> Lander::heed_refusal() {
       CO_TRY(harmless(co_await find_retry_record(context_, refusal_record({}).row, deadline_)));
   if (!record) co_return Done{};
   const Listing listing{id_, decode_trusted<Timestamp>(record->feature().payload())};
-  Result<Conflicts> listed = co_await list(listing, kConflictsInRefusal);
-  if (listed.is(Errc::history_gone)) listed = co_await conflicts(kConflictsInRefusal, "");
+  Result<Conflicts> listed = co_await list(listing, kConflictsInRefusal, /*pin=*/true);
+  // Nobody may be waiting for this try, so a newer listing must not take the pin of the editor's own.
+  if (listed.is(Errc::history_gone))
+    listed = co_await list({id_, context_.clock.now()}, kConflictsInRefusal, /*pin=*/false);
   refused_ = CO_TRY(std::move(listed));
   co_return Error{Errc::conflict};
 }

@@ -28,7 +28,7 @@ class Lander {
   Task<Result<Findings>> review(const Draft& draft, Timestamp since, Timestamp up_to) {
     return review_changes(context_, draft, since, up_to, deadline_);
   }
-  Task<Result<Conflicts>> list(Listing listing, uint32_t limit);
+  Task<Result<Conflicts>> list(Listing listing, uint32_t limit, bool pin);
   Task<Result<Conflicts>> describe(const Draft& draft, Timestamp up_to, std::span<const Finding> clashes,
                                    uint32_t limit);
   Task<Status> pin_review(Draft draft, Timestamp up_to, const Findings& findings);

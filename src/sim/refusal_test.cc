@@ -37,10 +37,11 @@ TEST(RefusedLanding, IsRefusedAgainAfterARebase) {
   ASSERT_EQ(clash.rebase(refusal.document.up_to), 200);
   EXPECT_EQ(clash.stage.ask(2, clash.commit(1)).body, refusal.body);
 
-  ASSERT_EQ(clash.rebase(clash.stage.ask(1, check::get(clash.root + "/conflicts")).document.up_to), 200);
+  const std::string up_to = clash.stage.ask(1, check::get(clash.root + "/conflicts")).document.up_to;
   clash.stage.world.run_for(20s);
   EXPECT_EQ(clash.stage.ask(3, clash.commit(1)).status, 409) << "once the refusal's history is gone";
   EXPECT_EQ(clash.landed(), 0);
+  EXPECT_EQ(clash.rebase(up_to), 200) << "the editor's listing is still pinned";
 
   EXPECT_EQ(clash.stage.ask(1, clash.commit(2)).status, 200);
   EXPECT_EQ(clash.landed(), 1);
