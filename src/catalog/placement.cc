@@ -17,7 +17,8 @@ constexpr double kSizeMargin = 0.06, kSizeMarginAtWork = 0.3, kLeaderMargin = 0.
 constexpr double kFollowerShare = 0.15;
 constexpr double kNegligibleLoad = 0.002;   // Of a shard.
 constexpr double kLoadWorthCopying = 0.02;  // Of a shard.
-constexpr double kCalmHost = 0.1, kWarmHost = 0.15, kBusyHost = 0.4, kBusyOverMean = 1.1;
+constexpr double kCheapCopyBytes = 8 << 20;
+constexpr double kCalmHost = 0.1, kWarmHost = 0.15, kBusyHost = 0.4, kBusyOverMean = 1.3;
 constexpr double kSaturatedHost = 0.8, kHiddenDemand = 5;
 constexpr double kLeastLoadMargin = 0.05, kLoadMargin = 0.2, kLoadNoise = 0.15;
 
@@ -298,6 +299,14 @@ class Planner {
     return far_is_better ? far : best;
   }
 
+  // Copying costs by the byte, so short of saturation a large shard must carry more load to be worth it.
+  static bool is_worth_copying(const Shard& shard) {
+    const double size = shard.leader->measured > kSaturatedHost
+                            ? 0
+                            : static_cast<double>(shard.group.bytes) / kCheapCopyBytes;
+    return shard.load >= kLoadWorthCopying * (1 + size);
+  }
+
   // A handover is nearly free, so it is preferred unless it leaves the new leader busy too.
   void spread_load(Shard& shard) {
     const Seat* from = shard.leader;
@@ -307,7 +316,7 @@ class Planner {
     const double margin =
         kLoadMargin * std::clamp((kSaturatedHost - from->measured) / (kSaturatedHost - kBusyHost), 0.0, 1.0);
     const bool handover_helps = from->load > kWarmHost && relieves(from->load, after, margin);
-    if ((!handover_helps || after > busy()) && shard.load >= kLoadWorthCopying && shard.leader->can_send()) {
+    if ((!handover_helps || after > busy()) && is_worth_copying(shard) && shard.leader->can_send()) {
       const Team team = calmer_team(shard);
       if (!team.empty() && order(shard, team, team.front())) return;
     }

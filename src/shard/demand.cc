@@ -55,6 +55,12 @@ double steadied(double average, double sample, Duration elapsed, Duration age) {
   return average + (sample - average) * (elapsed * 1.0 / std::max(elapsed + std::min(age, memory), kGlimpse));
 }
 
+double LoadScale::follow(double measured, Duration elapsed) {
+  measured = std::clamp(measured, 1.0, kLargest);
+  usual_ += (measured - usual_) * (elapsed * 1.0 / (elapsed + (measured > usual_ ? 30s : 4s)));
+  return std::min(measured, usual_);
+}
+
 void Demand::note(Key key, Duration work) {
   work_ += work;
   if (keys_.size() < kSamples) {

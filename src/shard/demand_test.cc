@@ -64,6 +64,12 @@ TEST(Demand, FollowsALeapButNotNoise) {
   EXPECT_GT(steadied(0.1, 0.55, 500ms), 0.35);
 }
 
+TEST(Demand, ShardsAreNotBlamedForABurstOfOtherWork) {
+  LoadScale scale;
+  for (int tick = 0; tick < 60; ++tick) EXPECT_EQ(scale.follow(4, 500ms), 4);
+  for (int tick = 0; tick < 6; ++tick) EXPECT_LT(scale.follow(10, 500ms), 4.6);
+}
+
 TEST(Demand, AShardThatSwampsItsHostIsCutManyWaysUnlessItIsNew) {
   Instant now;
   Demand demand(now);

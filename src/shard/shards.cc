@@ -6,7 +6,6 @@ namespace varde {
 namespace {
 
 constexpr Duration kTick = 500ms;
-constexpr double kLargestLoadScale = 20;
 constexpr double kSaturation = 0.9;
 constexpr size_t kTicksToOutliveRequests = 24;
 
@@ -103,21 +102,22 @@ void Shards::tick() {
 }
 
 // Counts say how the work divides among shards, and the loop says how much there is: that depends on the
-// machine, the encoding and TLS. The cap keeps a quiet shard from being blamed for the host's other work.
+// machine, the encoding and TLS.
 void Shards::measure_load() {
   const Duration busy_time = context_.env.busy_time();
   const double share = std::min(1.0, (busy_time - std::exchange(busy_time_, busy_time)) * 1.0 / kTick);
   const bool saturated = share > kSaturation;
-  HostLoad host{.swamped = saturated && context_.catalog.has_calm_hosts(),
-                .alone = !context_.catalog.has_other_hosts()};
-  if (saturated) context_.catalog.report_soon();
+  HostLoad host{.alone = !context_.catalog.has_other_hosts()};
   busy_share_ = saturated ? share : steadied(busy_share_, share, kTick);
   for (const auto& [key, shard] : serving_) {
     Demand& demand = shard->leader()->demand();
     demand.tick(context_.env.now());
     host.estimate += demand.estimate();
   }
-  if (host.estimate > 0) host.scale = std::clamp(busy_share_ / host.estimate, 1.0, kLargestLoadScale);
+  if (host.estimate > 0) host.scale = scale_.follow(busy_share_ / host.estimate, kTick);
+  const bool by_clients = saturated && host.estimate * host.scale > kSaturation * kSaturation;
+  host.swamped = by_clients && context_.catalog.has_calm_hosts();
+  if (by_clients) context_.catalog.report_soon();
   for (const auto& [key, shard] : serving_) shard->leader()->demand().calibrate(host);
 }
 

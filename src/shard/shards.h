@@ -47,6 +47,7 @@ class Shards {
   std::deque<Timestamp> ticks_;    // Cluster time at the recent ticks.
   Duration busy_time_{};
   double busy_share_ = 0;
+  LoadScale scale_;
   Timer timer_;
   std::optional<Scope> folder_{std::in_place};
 };
