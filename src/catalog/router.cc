@@ -68,8 +68,7 @@ void Router::locate(Key key, Duration gap) {
 Task<> Router::watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<void()> abandon) {
   Duration patience = kFirstResend;
   Instant resend_at = env_.now() + patience;
-  for (;;) {
-    co_await sleep(env_, kWatchPeriod);
+  for (co_await sleep(env_, kWatchPeriod);; co_await changed_.wait_until(env_.now() + kWatchPeriod)) {
     locate_here(errand.key);
     if (map_.at(errand.key).shard.leader != errand.asked) break;
     locate(errand.key, kWatchPeriod / 2);

@@ -35,6 +35,32 @@ TEST_P(LeaderDeath, ItsShardsServeAgainSoonAndOthersDoNotNotice) {
   fmt::print("the longest of 50 outages lasted {:.3f} s\n", longest / 1.0s);
 }
 
+Task<> keep_writing(Stage& stage, NodeId through, Duration& last, Duration& longest_gap) {
+  for (;;) {
+    HttpRequest request = check::post("/transactions", check::transaction_body({}, {house_in(town(0))}));
+    const Result<HttpResponse> reply = co_await stage.cluster.send(through - 1, std::move(request), 10s);
+    const Duration now = stage.world.now();
+    if (reply && reply->status == 200) longest_gap = std::max(longest_gap, now - std::exchange(last, now));
+    co_await stage.cluster.sleep(10ms);
+  }
+}
+
+// Most nodes of a large cluster do not watch the leader, and must learn of its successor by asking.
+TEST_P(LeaderDeath, WritesUnderWayThroughADistantNodeGoOnSoon) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Stage stage({.nodes = 24, .zones = 3}, seed);
+    stage.world.network = {.latency = 500us, .jitter = 8ms};
+    const NodeId dead = stage.shard_of(0).leader;
+    Duration last = stage.world.now(), longest_gap{};
+    Scope writer;
+    writer.spawn(keep_writing(stage, after(dead + 11, 24), last, longest_gap));
+    stage.world.run_for(stage.world.random().between(Duration(1s), Duration(2s)));
+    stage.cluster.node(dead).crash(GetParam());
+    stage.world.run_for(3s);
+    EXPECT_LT(std::max(longest_gap, stage.world.now() - last), 1260ms) << seed;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Crashes, LeaderDeath, testing::Values(Crash::process, Crash::power));
 
 TEST(PlannedStop, LeavesNoGapInService) {
