@@ -163,6 +163,8 @@ def test_features_are_never_taken_for_another_crs_in_silence(cluster):
 
     assert "does not name a CRS" in complaint(document({"type": "link", "properties": {"href": "a.prj"}}))
     assert "differ in their CRS" in complaint(document(named("EPSG:25833")) + document(named("EPSG:25832")))
+    for in_degrees in (document(None, point(10, 60)), json.dumps([point(10, 60)]), json.dumps(point(10, 60))):
+        assert "differ in their CRS" in complaint(document(named("EPSG:25833")) + in_degrees)
     features = [point(10, 60, properties={"text": "x" * 4000})] * 5000
     assert "--crs EPSG:4230" in complaint(json.dumps({"features": features, "crs": named("EPSG:4230")}))
 

@@ -124,8 +124,9 @@ Result<BytesView> RecordReader::next_in_document() {
       ++position_;
       ++documents_;
       members_ = "{";
-      has_features_ = false;
+      has_features_ = has_crs_ = false;
       bare_array_ = byte == '[';
+      if (bare_array_) TRY(take_crs({}));
       place_ = bare_array_ ? Place::in_features : Place::in_members;
     } else if (place_ == Place::in_features && byte == ']') {
       ++position_;
@@ -139,6 +140,7 @@ Result<BytesView> RecordReader::next_in_document() {
     } else {
       ++position_;
       place_ = Place::between_documents;
+      if (!has_crs_) TRY(take_crs({}));
       if (has_features_) continue;
       ++number_;
       return BytesView(members_ += '}');
@@ -158,13 +160,17 @@ Status RecordReader::read_member() {
     return Done{};
   }
   const BytesView value = TRY(take_value());
-  if (name == R"("crs")" && !value.starts_with("null")) {
-    const std::string crs = crs_named_by(value);
-    if (documents_ > 1 && short_crs_name(crs) != short_crs_name(crs_name_))
-      return fail(Errc::unprocessable, "the input's documents differ in their CRS; import them one by one");
-    crs_name_ = crs;
-  }
+  if (name == R"("crs")" && !value.starts_with("null")) TRY(take_crs(crs_named_by(value)));
   members_.append(members_.size() > 1 ? "," : "").append(name).append(":").append(value);
+  return Done{};
+}
+
+// A document that names none is in longitude and latitude, whatever the one before it was in.
+Status RecordReader::take_crs(std::string name) {
+  if (documents_ > 1 && name != crs_name_ && short_crs_name(name) != short_crs_name(crs_name_))
+    return fail(Errc::unprocessable, "the input's documents differ in their CRS; import them one by one");
+  crs_name_ = std::move(name);
+  has_crs_ = true;
   return Done{};
 }
 

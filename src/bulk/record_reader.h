@@ -31,7 +31,7 @@ class RecordReader {
   // Records of about that many bytes in all, and none at the end of the input.
   Result<RecordChunk> next(size_t chunk_bytes);
 
-  // These hold once next() has been called.  A `crs` that follows the features may come with a later chunk.
+  // These hold once next() has been called. A `crs` that follows the features may come with a later chunk.
   [[nodiscard]] bool by_line() const { return by_line_; }
   [[nodiscard]] const std::string& crs_name() const { return crs_name_; }  // From an old `crs` member.
   [[nodiscard]] uint64_t bytes_read() const { return bytes_read_ - unread().size(); }
@@ -47,6 +47,7 @@ class RecordReader {
   Result<BytesView> next_in_document();
   Result<BytesView> take_value();
   Status read_member();
+  Status take_crs(std::string name);
   int peek_after(std::string_view skipped);  // The next other byte, or EOF.
   [[nodiscard]] Error malformed(std::string_view what) const;
 
@@ -57,7 +58,7 @@ class RecordReader {
   bool started_ = false, by_line_ = false;
   Place place_ = Place::between_documents;
   Bytes members_;  // Of the document being read, apart from its features.
-  bool has_features_ = false, bare_array_ = false;
+  bool has_features_ = false, has_crs_ = false, bare_array_ = false;
   std::string crs_name_;
   uint64_t documents_ = 0;
 };
