@@ -38,7 +38,7 @@ Result<Credential> make(const char* title, int days, Extensions extensions, cons
   X509_set_version(certificate, X509_VERSION_3);
   ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate),
                           std::stoull(new_secret().substr(0, 15), nullptr, 16));
-  X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);  // Other clocks may be behind.
+  X509_time_adj_ex(X509_getm_notBefore(certificate), -365, 0, nullptr);  // Other clocks may be behind.
   X509_time_adj_ex(X509_getm_notAfter(certificate), days, 0, nullptr);
   X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
                              reinterpret_cast<const unsigned char*>(title), -1, -1, 0);
