@@ -75,9 +75,8 @@ class Admin {
   // Bars a node and its certificate for good. Errc::conflict while it has replicas: drain it first, also if
   // it is dead.
   virtual Task<Status> remove_node(NodeId node, Instant deadline) = 0;
+  // Replaces those in this host's view. Errc::stale if they have changed since, which the view then shows.
   // Errc::unprocessable, naming the field, if a value is out of range.
-  // In place of those in this host's view. Errc::stale if they have changed since, and the view then shows
-  // it.
   virtual Task<Status> change_settings(Settings settings, Instant deadline) = 0;
   // The operator's word that a node's disk was not rolled back, or that the loss is accepted: its replicas
   // that wait for dead peers take part again. Returns how many did. It does not need the catalogue.

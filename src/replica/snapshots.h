@@ -21,8 +21,8 @@ class Snapshots {
   void forget_copies() { copies_.clear(); }  // One of them may be the damaged file.
   void checkpointed() { checkpointed_.notify(); }
   void tick();
-  [[nodiscard]] bool awaited(
-      GroupId group) const;  // A peer has asked for one, and has been offered no files.
+  // A peer has asked for one, and has been offered no files.
+  [[nodiscard]] bool awaited(GroupId group) const;
   // The receivers of its snapshots will need the entries after this.
   [[nodiscard]] raft::Index oldest_sent(GroupId group) const;
 
