@@ -15,9 +15,10 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 from typing import Any
+from unittest.mock import patch
 
 import requests
-from cluster import answers, wait_until
+from cluster import answers, varde, wait_until
 
 IMAGE = Path(os.environ.get("GUEST_IMAGE", "/nonexistent"))
 SUBNET = "192.0.2"
@@ -32,11 +33,13 @@ class Guest:
     def __init__(self, folder: Path, number: int) -> None:
         self.number = number
         self.address = f"{SUBNET}.{10 + number}"
-        self.url = f"http://{self.address}:7400"
+        self.url = f"https://{self.address}:7400"
         self.tap = f"tap{number}"
         self.disk = folder / f"disk-{number}.qcow2"
         self.console = folder / f"console-{number}.log"
         self.agent = folder / f"agent-{number}"
+        self.certificates = folder / "certs" / self.address
+        self.options = f"--listen {self.address}:7400 --tls /etc/varde/tls --zone {'abc'[number % 3]}"
         self.machine: subprocess.Popen[bytes] | None = None
         host(f"ip tuntap add {self.tap} mode tap")
         host(f"ip link set {self.tap} master guests up")
@@ -73,13 +76,18 @@ class Guest:
         assert self.machine
         self.machine.send_signal(SIGCONT)
 
-    def configure(self, options: str) -> None:
-        """Gives it an address, and starts its node as the operations guide says. Both survive a power cut."""
+    def configure(self, founder: bool = False) -> None:
+        """Gives it an address, and deploys its node as docs/operations.md says. Both survive a power cut."""
         network = f"[Match]\nType=ether\n[Network]\nAddress={self.address}/24"
         self.run(f"""echo '{network}' > /etc/systemd/network/guest.network &&
-            systemctl restart systemd-networkd && /lib/systemd/systemd-networkd-wait-online --any &&
-            echo 'VARDE_OPTIONS="--listen {self.address}:7400 --insecure {options}"' > /etc/default/varde &&
-            systemctl enable --now varde && sync""")
+            systemctl restart systemd-networkd && /lib/systemd/systemd-networkd-wait-online --any""")
+        archive = base64.b64encode(subprocess.check_output(["tar", "-cz", "."], cwd=self.certificates))
+        self.run(f"""mkdir -p /etc/varde/tls &&
+            echo {archive.decode()} | base64 -d | tar -xzC /etc/varde/tls &&
+            chown -R varde /etc/varde/tls && echo 'VARDE_OPTIONS="{self.options}"' > /etc/default/varde""")
+        if founder:
+            self.run("varde init --data /var/lib/varde")
+        self.run("systemctl enable --now varde && sync")
         self.await_node()
 
     def await_node(self) -> None:
@@ -123,28 +131,42 @@ def heal() -> None:
     host("nft flush chain bridge guests cuts")
 
 
+def cluster_status(guest: Guest) -> Any:
+    token = {"Authorization": f"Bearer {os.environ['VARDE_TOKEN']}"}
+    return requests.get(f"{guest.url}/cluster", headers=token, timeout=15).json()
+
+
 def all_replicated(guests: Sequence[Guest]) -> bool:
-    status = requests.get(f"{guests[0].url}/cluster", timeout=15).json()
+    status = cluster_status(guests[0])
     up = sum(node["up"] for node in status["nodes"])
     return up == len(guests) and all(len(shard["replicas"]) == 3 for shard in status["shards"])
 
 
+def make_certificates(folder: Path, guests: Sequence[Guest]) -> dict[str, str]:
+    """Returns the environment of an administrator's client."""
+    varde("certs", "--dir", folder, *(guest.address for guest in guests))
+    authority, token = str(folder / "ca.crt"), (folder / "root.token").read_text().strip()
+    return {"VARDE_CA": authority, "REQUESTS_CA_BUNDLE": authority, "VARDE_TOKEN": token}
+
+
 @contextmanager
 def guest_cluster(folder: Path, count: int, settings: str = "") -> Iterator[list[Guest]]:
-    """`settings` are options of the founding node."""
+    """`settings` are further options of every node."""
     assert [name for _, name in socket.if_nameindex() if name.startswith(("eth", "en", "wl"))] == []
     host("ip link set lo up")
     host("ip link add guests up type bridge")
     host(f"ip address add {SUBNET}.1/24 dev guests")
     host("nft -f -", "table bridge guests { chain cuts { type filter hook forward priority 0; }; }")
     guests = [Guest(folder, number) for number in range(1, count + 1)]
+    for guest in guests:
+        guest.options += f" --join {guests[0].url},{guests[1].url} {settings}"
     try:
-        with ThreadPoolExecutor(count) as pool:
-            list(pool.map(Guest.power_on, guests))
-            guests[0].configure(f"--found {settings}")
-            list(pool.map(Guest.configure, guests[1:], [f"--join {guests[0].url}"] * count))
-        wait_until(lambda: all_replicated(guests), BOOT_SECONDS)
-        yield guests
+        with patch.dict(os.environ, make_certificates(folder / "certs", guests)):
+            with ThreadPoolExecutor(count) as pool:
+                list(pool.map(Guest.power_on, guests))
+                list(pool.map(Guest.configure, guests, [guest is guests[0] for guest in guests]))
+            wait_until(lambda: all_replicated(guests), BOOT_SECONDS)
+            yield guests
     finally:
         for guest in guests:
             guest.cut_power()

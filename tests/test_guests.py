@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from cluster import varde, wait_until
 from faults import WINDOW, Troublemaker, checked
-from guests import BOOT_SECONDS, IMAGE, Guest, all_replicated, guest_cluster, heal, partition
+from guests import BOOT_SECONDS, IMAGE, Guest, all_replicated, cluster_status, guest_cluster, heal, partition
 
 pytestmark = pytest.mark.skipif(not IMAGE.exists(), reason="needs GUEST_IMAGE")
 
@@ -14,6 +14,10 @@ pytestmark = pytest.mark.skipif(not IMAGE.exists(), reason="needs GUEST_IMAGE")
 def reboot(guest: Guest) -> None:
     guest.power_on()
     guest.await_node()
+
+
+def ids_of(guest: Guest, asked: Guest) -> set[int]:
+    return {node["id"] for node in cluster_status(asked)["nodes"] if node["url"] == guest.url}
 
 
 class GuestNemesis(Troublemaker[Guest]):
@@ -60,10 +64,14 @@ class GuestNemesis(Troublemaker[Guest]):
 
     def replace_machine(self) -> None:
         guest, other = self.random.sample(self.nodes, 2)
+        (old_id,) = ids_of(guest, other)
         guest.cut_power()
         guest.new_disk()
         guest.power_on()
-        guest.configure(f"--join {other.url}")
+        guest.configure()
+        wait_until(lambda: ids_of(guest, other) - {old_id}, BOOT_SECONDS)
+        varde("admin", "remove", old_id, "--url", other.url)
+        wait_until(lambda: varde("status", "--url", other.url, check=False).returncode == 0, BOOT_SECONDS)
 
 
 def test_promises_hold_on_machines_that_fail(tmp_path):
