@@ -9,7 +9,7 @@
 namespace varde {
 namespace {
 
-constexpr Duration kAvoidFailedNodeFor = 1s, kAvoidDeposedNodeFor = 30s;
+constexpr Duration kAvoidFailedNodeFor = 1s, kAvoidSilentNodeFor = 30s;
 constexpr Duration kSlowReply = 80ms;
 constexpr size_t kLeastAllowance = 2;
 constexpr Duration kFirstBackoff = 4ms, kLongestBackoff = 250ms;
@@ -130,10 +130,12 @@ Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const C
   const Instant sent = now();
   if (peer.unanswered++ == 0) peer.owes_since = sent;
   Result<HttpResponse> reply = co_await http_.send(peer.url, request, options.timeout);
+  const bool peer_was_silent = peer.silent(now());
   --peer.unanswered;
   allowance.give_back(/*prompt=*/reply && reply->status != 429 && now() - sent < kSlowReply);
   if (!reply) {
-    peer.avoid_until = std::max(peer.avoid_until, now() + kAvoidFailedNodeFor);
+    const Duration rest = peer_was_silent ? kAvoidSilentNodeFor : kAvoidFailedNodeFor;
+    peer.avoid_until = std::max(peer.avoid_until, now() + rest);
     co_return reply;
   }
   peer.owes_since = now();
@@ -146,7 +148,7 @@ Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const C
   // The cluster has served this key without its silent leader, so the requests that wait there should move
   // on.
   if (expected && expected != leader && expected->silent(now())) {
-    expected->avoid_until = now() + kAvoidDeposedNodeFor;
+    expected->avoid_until = now() + kAvoidSilentNodeFor;
     http_.abandon(expected->url);
   }
   co_return reply;

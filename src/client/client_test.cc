@@ -1,6 +1,7 @@
 #include "client/client.h"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
 
 #include <boost/asio/detached.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -40,8 +41,17 @@ class SlowCluster : public testing::Test {
     return most_held_;
   }
 
+  // As if their machine had lost power.
+  void deafen_connections() {
+    sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+    const sock_fprog filter{1, &drop};
+    for (const int socket : sockets_)
+      ASSERT_EQ(setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  }
+
   asio::io_context io_{1};
   std::list<tcp::acceptor> doors_;
+  std::string seed_;
 
  private:
   Async<> accept(tcp::acceptor& door) {
@@ -49,6 +59,7 @@ class SlowCluster : public testing::Test {
   }
 
   Async<> serve(tcp::socket socket) {
+    sockets_.push_back(socket.native_handle());
     for (;;) {
       std::string head;
       co_await asio::async_read_until(socket, asio::dynamic_buffer(head), "\r\n\r\n", asio::use_awaitable);
@@ -64,7 +75,8 @@ class SlowCluster : public testing::Test {
     }
   }
 
-  std::string seed_, nodes_;
+  std::string nodes_;
+  std::vector<int> sockets_;
   size_t held_ = 0, most_held_ = 0;
 };
 
@@ -73,6 +85,13 @@ TEST_F(SlowCluster, ALeaderGetsFewRequestsAtOnce) { EXPECT_LE(ask_together(24), 
 TEST_F(SlowCluster, GoingRoundAFailedLeaderDoesNotMultiplyThem) {
   doors_.front().close();
   EXPECT_LE(ask_together(24), 10);
+}
+
+TEST_F(SlowCluster, ALongRequestIsRepeatedWhenItsConnectionHasDiedUnnoticed) {
+  Client client(io_, {.urls = {seed_}});
+  ASSERT_TRUE(block_on(io_, client.fetch({"GET", "/search"})));
+  deafen_connections();
+  EXPECT_TRUE(block_on(io_, client.fetch({"GET", "/search"}, {.timeout = 1min})));
 }
 
 }  // namespace

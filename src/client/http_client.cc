@@ -1,6 +1,7 @@
 #include "client/http_client.h"
 
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/as_tuple.hpp>
@@ -30,6 +31,18 @@ using Text = boost::beast::string_view;
 constexpr auto kAwait = asio::as_tuple(asio::use_awaitable);
 constexpr size_t kReadBufferBytes = 64 << 10;
 constexpr uint64_t kMaxReplyBytes = 1ULL << 30;
+
+// A machine without power or network closes no connection, so the kernel must end one whose bytes or probes
+// go unacknowledged.
+void watch_for_death(tcp::socket& socket) {
+  const auto set = [&](int level, int name, int value) {
+    setsockopt(socket.native_handle(), level, name, &value, sizeof value);
+  };
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, 3s / 1ms);
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 10);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 3);
+}
 
 // Parses straight into an HttpResponse, without Beast's container of fields.
 class ReplyParser final : public http::basic_parser<false> {
@@ -119,6 +132,7 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
     close_after(timeout);
     auto [error, endpoint] = co_await asio::async_connect(socket_, endpoints, kAwait);
     if (!error) error = socket_.set_option(tcp::no_delay(true), error);
+    if (!error) watch_for_death(socket_);
     co_return finish(error);
   }
 
@@ -265,6 +279,7 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
   buffer.clear();
   origin.spare_buffers.push_back(std::move(buffer));
   if (error) {
+    if (error == asio::error::timed_out) origin.idle.clear();  // They would look sound, and be as dead.
     const bool hung_up = !origin.tls && error == http::error::end_of_stream;
     co_return fail(Errc::outcome_unknown, "no reply from {}: {}{}", origin_url, error.message(),
                    hung_up ? " (a node with TLS needs https://)" : "");
