@@ -338,7 +338,7 @@ class Planner {
 
   // Whether `load` may pass between two hosts for another reason, without undoing spread_load().
   static bool keeps_load_even(double load, const Seat& from, const Seat& to) {
-    return load < kNegligibleLoad || to.load + load <= std::max(from.load * (1 - kLoadNoise), kCalmHost);
+    return load < kNegligibleLoad / 20 || to.load + load <= std::max(from.load * (1 - kLoadNoise), kCalmHost);
   }
 
   void spread_size(Shard& shard, double mean) {

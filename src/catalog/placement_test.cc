@@ -246,6 +246,20 @@ TEST_F(PlacementTest, NoisyLoadsDoNotKeepShardsMoving) {
   EXPECT_LE(loads().second, 2 * loads().first);
 }
 
+TEST_F(PlacementTest, NearlyIdleShardsDoNotCirculateAroundABusyTown) {
+  add_nodes(30);
+  add_shards(400);
+  settle();
+  Random random(7);
+  size_t moves = 0;
+  for (int i = 0; i < 250; ++i) {
+    for (Group& group : cluster_.groups) group.load = group.id <= 4 ? 0.25 : 0.001 + 0.002 * random.unit();
+    const size_t moved = round();
+    if (i >= 50) moves += moved;
+  }
+  EXPECT_LE(moves, 10);
+}
+
 TEST_F(PlacementTest, LargeShardsAreCopiedFewAtATimeAndNeverToAFullDisk) {
   add_nodes(5, 1);
   add_shards(50);
