@@ -9,7 +9,7 @@
 namespace varde::raft {
 namespace {
 
-constexpr uint64_t kNotableBacklogBytes = 1 << 20;
+constexpr uint64_t kNotableBacklogBytes = 16 << 10;
 
 }  // namespace
 

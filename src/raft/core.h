@@ -128,6 +128,7 @@ class Core {
   // How many bytes of the log a sound and reachable follower lacks or has yet to apply; nothing if it is not
   // keeping up.
   [[nodiscard]] std::optional<uint64_t> lag(HostId follower) const;
+  [[nodiscard]] bool has_nearly_applied(HostId follower, Index index) const;
 
  private:
   struct Follower {

@@ -48,7 +48,8 @@ class Script {
   // One replica's turn. False if it had nothing to do.
   bool speak(char name, const std::string& heard_by, std::vector<std::string>& transcript) {
     // A leader that never applies keeps its whole log, so nobody needs a snapshot.
-    if (!(*this)[name].leading()) (*this)[name].set_applied((*this)[name].commit());
+    if (!(*this)[name].leading() && replaying.find(name) == std::string::npos)
+      (*this)[name].set_applied((*this)[name].commit());
     Effects effects = (*this)[name].take_effects();
     effects.send.insert(effects.send.end(), effects.send_when_durable.begin(),
                         effects.send_when_durable.end());
@@ -82,6 +83,8 @@ class Script {
     settle(among);
     ASSERT_TRUE((*this)[name].leading());
   }
+
+  std::string replaying;  // These apply nothing.
 
  private:
   static std::string describe(const Message& message) {
@@ -178,6 +181,23 @@ TEST(Core, AnOldTermsEntryIsNotCommittedByCounting) {
   s['a'].step(host('b'), {s['a'].term(), Appended{old, old}});
   EXPECT_LT(s['a'].commit(), old);
   EXPECT_FALSE(s['a'].may_change_members());
+}
+
+TEST(Core, HoldingAnEntryIsNotHavingAppliedIt) {
+  Script s("abc");
+  s.elect('a', "abc");
+  const Index index = s['a'].propose(Bytes(100 << 10, 'x'));
+  s.settle("ab");
+  EXPECT_TRUE(s['a'].has_nearly_applied(host('b'), index));
+  EXPECT_FALSE(s['a'].has_nearly_applied(host('c'), index));
+
+  s.replaying = "c";
+  s.settle("abc");
+  ASSERT_EQ(s['c'].commit(), index);
+  EXPECT_FALSE(s['a'].has_nearly_applied(host('c'), index));
+  s.replaying.clear();
+  s.settle("abc");
+  EXPECT_TRUE(s['a'].has_nearly_applied(host('c'), index));
 }
 
 TEST(Core, ALearnerDoesNotCountTowardsAMajority) {

@@ -134,6 +134,12 @@ std::optional<uint64_t> Core::lag(HostId follower) const {
   return log_.bytes(found->held, log_.last().index) + found->backlog_bytes;
 }
 
+bool Core::has_nearly_applied(HostId follower, Index index) const {
+  return std::ranges::any_of(as_leader().followers, [&](const Progress& each) {
+    return each.host == follower && each.commit >= index && each.backlog_bytes == 0;
+  });
+}
+
 void Core::handle(HostId from, const Appended& appended) {
   Progress* follower = progress_of(from);
   if (follower == nullptr || appended.matched > log_.last().index) return;

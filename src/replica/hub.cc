@@ -216,12 +216,14 @@ void Hub::prefer(HostId follower) {
 
 void Hub::advance() {
   advance_scheduled_ = true;
-  uint64_t budget_bytes = kApplyBytesPerTurn;
+  // Clients wait for a leader, so it does not queue behind followers that replay their logs.
+  uint64_t for_leaders = kApplyBytesPerTurn, for_followers = kApplyBytesPerTurn;
   std::vector<GroupId> unfinished;
   for (; !to_advance_.empty(); to_advance_.pop_front()) {
     Replica* replica = find(to_advance_.front());
     if (replica == nullptr) continue;
     replica->to_advance = false;
+    uint64_t& budget_bytes = replica->core().leading() ? for_leaders : for_followers;
     // A long backlog in one group leaves the others an entry a turn at least.
     budget_bytes = std::max<uint64_t>(budget_bytes, 1);
     if (!replica->advance(budget_bytes)) unfinished.push_back(replica->id());

@@ -98,7 +98,8 @@ Future<Status> Replica::hand_over(HostId to) {
              hub_.peers.fitness(to) != Fitness::fit) {
     done.set(fail(Errc::unavailable, "node {} cannot take over shard {} now", node_of(to), id_));
   } else {
-    handover_ = {to, done, hub_.env.now() + kHandoverStage};
+    handover_ = {to, done, hub_.env.now() + kHandoverStage, core_.commit()};
+    core_.announce();
     hub_.advance_soon(*this);
   }
   return done;
@@ -112,7 +113,9 @@ void Replica::steer_handover() {
     return fail(Errc::unavailable, "node {} did not catch up on shard {}", node_of(handover_->to), id_);
   };
   if (handover_->stage == Handover::Stage::catching_up) {
-    if (lag && *lag <= kCaughtUpBytes) {
+    // From the next stage on, clients wait. A host that has just restarted may need seconds to apply its log.
+    if (lag && *lag <= kCaughtUpBytes &&
+        core_.has_nearly_applied(handover_->to, handover_->commit_at_start)) {
       handover_->stage = Handover::Stage::preparing;
       handover_->deadline = hub_.env.now() + kHandoverStage;
       core_.announce();

@@ -103,6 +103,7 @@ class Replica final : public Group {
     HostId to;
     Future<Status> done;
     Instant deadline;
+    raft::Index commit_at_start{};
     Stage stage = Stage::catching_up;
   };
   // What the hub's survey last saw.
