@@ -55,9 +55,13 @@ double steadied(double average, double sample, Duration elapsed, Duration age) {
   return average + (sample - average) * (elapsed * 1.0 / std::max(elapsed + std::min(age, memory), kGlimpse));
 }
 
-double LoadScale::follow(double measured, Duration elapsed) {
-  measured = std::clamp(measured, 1.0, kLargest);
-  usual_ += (measured - usual_) * (elapsed * 1.0 / (elapsed + (measured > usual_ ? 30s : 4s)));
+double LoadScale::follow(double busy_share, double estimate, Duration elapsed) {
+  constexpr Duration kLongestBurst = 3s;
+  const double measured = std::clamp(busy_share / estimate, 1.0, kLargest);
+  strain_ =
+      std::clamp<Duration>(strain_ + (busy_share > 0.8 ? elapsed : -2 * elapsed), 0s, 2 * kLongestBurst);
+  const Duration memory = measured <= usual_ ? 4s : strain_ > kLongestBurst ? 1s : 30s;
+  usual_ += (measured - usual_) * (elapsed * 1.0 / (elapsed + memory));
   return std::min(measured, usual_);
 }
 

@@ -18,15 +18,17 @@ struct HostLoad {
 // A moving average of loads that follows a leap at once and noise only slowly, since placement acts on it.
 double steadied(double average, double sample, Duration elapsed, Duration age = Duration::max());
 
-// How much dearer than estimated a host's work is. That changes seldom, so a rise is believed only slowly: it
-// is more likely a copy under way, and blaming the shards for that would set off further copies.
+// How much dearer than estimated a host's work is. A rise is believed only slowly, unless the host stays
+// saturated: it is more likely a copy under way, and blaming the shards for that would set off further
+// copies.
 class LoadScale {
  public:
-  double follow(double measured, Duration elapsed);
+  double follow(double busy_share, double estimate, Duration elapsed);
 
  private:
   static constexpr double kLargest = 20;  // A quiet shard is not to blame for the host's other work either.
   double usual_ = kLargest;
+  Duration strain_{};
 };
 
 class Demand {

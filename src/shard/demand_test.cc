@@ -64,10 +64,12 @@ TEST(Demand, FollowsALeapButNotNoise) {
   EXPECT_GT(steadied(0.1, 0.55, 500ms), 0.35);
 }
 
-TEST(Demand, ShardsAreNotBlamedForABurstOfOtherWork) {
+TEST(Demand, ShardsAreNotBlamedForABurstOfOtherWorkButAreForAHostThatStaysSlow) {
   LoadScale scale;
-  for (int tick = 0; tick < 60; ++tick) EXPECT_EQ(scale.follow(4, 500ms), 4);
-  for (int tick = 0; tick < 6; ++tick) EXPECT_LT(scale.follow(10, 500ms), 4.6);
+  for (int tick = 0; tick < 60; ++tick) EXPECT_DOUBLE_EQ(scale.follow(0.4, 0.1, 500ms), 4);
+  for (int tick = 0; tick < 6; ++tick) EXPECT_LT(scale.follow(1, 0.1, 500ms), 4.6);
+  for (int tick = 0; tick < 5; ++tick) scale.follow(1, 0.1, 500ms);
+  EXPECT_GT(scale.follow(1, 0.1, 500ms), 9);
 }
 
 TEST(Demand, AShardThatSwampsItsHostIsCutManyWaysUnlessItIsNew) {

@@ -114,7 +114,7 @@ void Shards::measure_load() {
     demand.tick(context_.env.now());
     host.estimate += demand.estimate();
   }
-  if (host.estimate > 0) host.scale = scale_.follow(busy_share_ / host.estimate, kTick);
+  if (host.estimate > 0) host.scale = scale_.follow(busy_share_, host.estimate, kTick);
   const bool by_clients = saturated && host.estimate * host.scale > kSaturation * kSaturation;
   host.swamped = by_clients && context_.catalog.has_calm_hosts();
   if (by_clients) context_.catalog.report_soon();
