@@ -52,15 +52,19 @@ Verdict judge(const Record& record, std::vector<Change> others, unsigned threads
 
 Verdict judge_in_folder(const Record& record, const std::vector<uint64_t>& merged, const std::string& folder,
                         unsigned threads) {
-  std::set<uint64_t> others(record.writers.begin(), record.writers.end());
-  for (const uint64_t run : merged) others.erase(run);
+  std::set<uint64_t> loaded(merged.begin(), merged.end());
   std::vector<Change> changes;
-  for (const uint64_t run : others) {
+  // A run that ended later may have read the writes of runs that this one never saw.
+  for (std::vector<uint64_t> wanted = record.writers; !wanted.empty();) {
+    const uint64_t run = wanted.back();
+    wanted.pop_back();
+    if (!loaded.insert(run).second) continue;
     const Result<Record> other = load_record(record_path(folder, run));
     if (!other)
       return {.unchecked =
                   "another run has edited the map, and its record is needed: " + other.error().detail};
     changes.insert(changes.end(), other->changes.begin(), other->changes.end());
+    wanted.insert(wanted.end(), other->writers.begin(), other->writers.end());
   }
   return judge(record, std::move(changes), threads);
 }
