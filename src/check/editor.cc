@@ -28,7 +28,7 @@ Task<bool> Editor::open() {
   open_.edit.bbox = random.chance(0.5) ? open_.district : everywhere(user_.recorder().options);
   const std::string bbox =
       open_.edit.bbox ? fmt::format(R"(,"bbox":[{}])", format_bbox(*open_.edit.bbox)) : "";
-  const HttpRequest request = post("/workspaces", fmt::format(R"({{"name":"edit"{}}})", bbox));
+  const HttpRequest request = post("/workspaces", fmt::format(R"({{"name":"{}"{}}})", kWorkspaceName, bbox));
   const Reply reply =
       co_await user_.ask(random.chance(0.5) ? with_retry_key(request, random.next()) : request, {201});
   if (reply.status == 0) co_return false;

@@ -163,7 +163,9 @@ Document to_document(Json json) {
   for_each(json["features"], add_feature);
   for_each(json["ids"], [&](Json id) { document.ids.emplace_back(std::string_view(id)); });
   for_each(json["snapshots"], [&](Json pin) { document.listed.push_back(parse_listed(pin, "snapshot")); });
-  for_each(json["workspaces"], [&](Json open) { document.listed.push_back(parse_listed(open, "base")); });
+  for_each(json["workspaces"], [&](Json open) {
+    if (text(open["name"]) == kWorkspaceName) document.listed.push_back(parse_listed(open, "base"));
+  });
   document.incomplete = json["incomplete"].error() == simdjson::SUCCESS;
   for_each(json["conflicts"], [&](Json clash) {
     document.conflicts.emplace_back(Ref{layer_named(clash["collection"]), text(clash["id"])},

@@ -14,6 +14,8 @@ struct FeedCommit {
 };
 
 // A pin or an open workspace.
+inline constexpr std::string_view kWorkspaceName = "edit";  // Other clients' are left out of listings.
+
 struct Listed {
   std::string id;
   Timestamp at{};
