@@ -42,3 +42,14 @@ A client limits its requests to each node. But once a leader had failed one, its
 and all of them passed the requests on to that leader. So the flood grew with the cluster. We found this by reading, after 976 machines had stalled
 on one trio ([scale.md](scale.md)), and could not run that size again: it is a likely cause, not a proven one. Requests that go round a leader
 now share one allowance, which `SlowCluster.*` checks.
+
+## A machine that vanishes
+
+A request that is not for a leader's key has nothing to learn from either. On 120 machines, long edits that had drawn a destroyed node waited on its kept connections,
+with a timeout of two minutes, and a node that had failed was shunned for only a second. The Python client probes `/health` after two silent seconds. In C++ that
+needs a watchdog with a lifetime of its own, so we let the kernel do it: bytes unacknowledged for 3 s end the connection, and so does an unanswered probe after 10 s of quiet.
+Probing sooner would cost 40,000 idle connections thousands of packets a second. A frozen process still acknowledges, and is left to the rules above. With one machine
+of twelve destroyed, the slowest operation then took 1.2 s.
+
+A node that forwards had a similar delay: it learned of a new leader, but looked only every 100 ms. Waking on the news took the median simulated failover from 1.28 to 1.19 s on
+24 nodes, and from 1.48 to 1.39 s on 120, where nodes ask more rarely so as not to flood the survivors.

@@ -157,3 +157,38 @@ waits for its files to be rewritten, since the sender trims them ([storage.md](s
 
 Logging each silence showed that nearly all were false. A host that no longer shared a group stopped pinging, and its peer took that for a
 death and gave up the calls that waited for it.
+
+## Copies that cause copies
+
+On 120 slow machines, steady load gave 306 copies in 40 s. A host's shards share out its busy time, so the work of sending a copy made them look hotter. At
+0.8 of a core the planner then assumed five times that demand, and ordered more copies. The factor between counted and measured work is now believed slowly when
+it rises, and a large shard must carry more load to be worth copying. The next run had 20 to 30 copies around a change of towns, and almost none between.
+
+**That was half wrong.** The independent check then saw one node's clients wait 9 s for 35 s. We suspected a new rule in the client. The node's metrics showed 66 s of
+turns on 29 s of processor: its host had starved it, and a memory of 30 s had taught it to ignore that. With four spinning processes put on one core of six, under 18,000
+operations a second, side by side and once each:
+
+| A rise is believed | Search p99 at worst | Under 100 ms again after |
+| --- | --: | --: |
+| Over 30 s | 11 s | 34 s |
+| Over 1 s, once the host has been saturated for 3 s | 6 s | 20 s |
+
+The second is built. It has not met 120 slow machines, where the copying might return.
+
+**Nearly idle shards circulated.** One rule moved any shard above 0.002 of a core off a busy host, and another gave it any shard below that, to even out the
+number of leaders. A planner test with loads scattered around the threshold made 9,266 moves in 200 rounds. The two thresholds are now a factor of 20 apart.
+
+## Handing over to a node that has just restarted
+
+After 8 of 24 power cuts, shards stalled for up to 1.8 s, not at the cut but at the return. An empty-handed node is given leaders at once. We reproduced it with six
+nodes, small shards and a write-heavy mix, counting restarts after which some operation took over 0.4 s:
+
+| Change, each on top of the last | Restarts with a stall |
+| --- | --- |
+| None | 4 of 4 |
+| Leaders apply their logs ahead of followers, and a successor must report no backlog | 1 of 4 |
+| A backlog counts from 16 KB instead of 1 MB | About 4 of 8 |
+| The successor must also have heard of the commits made before the handover began | 0 of 8 |
+
+The second row fooled us. Logging each stage showed handovers that began 10 to 50 ms after the restart, when the successor had yet to report any backlog. The leader
+stopped serving, waited a second for it, and gave up.

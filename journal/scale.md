@@ -99,6 +99,26 @@ One run, with 20 minutes to go. Forming, loading and rebuilding a zone worked as
 100% and the median at 43%, which looks like the first run on 120 again. With eight times the nodes, everything that each node sends to a hot trio is
 eight times as much, and 20 machines also lacked some of their links. We could not tell which it was.
 
+## 120 machines again
+
+The second visit had the stalls of [stalls.md](stalls.md) and [wide-commits.md](wide-commits.md) removed. It loaded in 228 s, cleared its cold start after 60 s,
+and settled at a search p99 of 15 to 45 ms, with the median machine at 85%. The planner was the visible fault: 306 copies and 418 handovers in 40 s
+of steady load. See [placement.md](placement.md#copies-that-cause-copies). That run was cut off before its answers were checked.
+
+The third visit, with that fixed, passed the gates at once and at twice the load. **We cannot say how much of that is the fix.** The machines were also
+much faster: the same day took 36% of one. On 24 of them that morning three times the day's load a node settled inside the gates, at a search p99 of 6 to 7 ms.
+On 119 it did not, with the median machine at 90%. Nodes reported about the same work in both, 0.35 and 0.39 of a core. Generators varied too, from a p99 of 26 ms to
+3 s against the same cluster. So some of the tail is theirs, and a run with more of them would tell.
+
+What this size found:
+
+- Six of nine generators did not finish. Each had a few connections to the destroyed machine with 197 unacknowledged bytes. See
+  [client-routes.md](client-routes.md#a-machine-that-vanishes).
+- Seven handovers a second went on for five minutes of steady load. See [placement.md](placement.md#copies-that-cause-copies).
+
+Thirty minutes at this size cost 80 core-hours, and a useful run on 1,000 machines about 200. Failed starts and the first visit had spent the
+allowance for both, which was our mistake: the 976 machines should have waited until 120 passed.
+
 ## Open
 
 One node with four threads once left a shard without a leader for five minutes during a bulk load, with no fault

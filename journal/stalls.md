@@ -67,6 +67,11 @@ there are two pools, and a job's is chosen when it starts. We did not try `SCHED
   a million. Reading the id index in one piece saved a fifth. Finding each side's rows on another thread was not built: followers would
   then always hear of a child before they had forked it.
 
+## The result
+
+Three runs on a quiet machine passed the gates up to 21,200, 23,200 and 24,900 a second, where one had passed 13,800. PostGIS stayed near 3,800. Some of the
+gain is the method's: each node now has its own core, and the trials close in on the limit instead of stepping past it.
+
 ## What is left
 
 - **When other towns become busy,** one node gets more than a core's worth until leaders move. Near the limit those
