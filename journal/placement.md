@@ -162,7 +162,7 @@ death and gave up the calls that waited for it.
 
 On 120 slow machines, steady load gave 306 copies in 40 s. A host's shards share out its busy time, so the work of sending a copy made them look hotter. At
 0.8 of a core the planner then assumed five times that demand, and ordered more copies. The factor between counted and measured work is now believed slowly when
-it rises, and a large shard must carry more load to be worth copying. The next run had 20 to 30 copies around a change of towns, and almost none between.
+it rises, and a large shard must carry more load to be worth copying. The next run had about 40 copies around a change of towns, and few between.
 
 **That was half wrong.** The independent check then saw one node's clients wait 9 s for 35 s. We suspected a new rule in the client. The node's metrics showed 66 s of
 turns on 29 s of processor: its host had starved it, and a memory of 30 s had taught it to ignore that. With four spinning processes put on one core of six, under 18,000
