@@ -200,7 +200,11 @@ Task<Result<Duration>> Lander::hold() {
     WorkspaceRecord& record = draft.record;
     if (context_.clock.now() >= record.hold_until) {
       const Duration lasted(raw(record.hold_until) - raw(record.hold_taken));
-      while (context_.clock.now() < record.hold_until + lasted / 2) co_await sleep(context_.env, 10ms);
+      while (context_.clock.now() < record.hold_until + lasted / 2) {
+        if (context_.env.now() >= deadline_)
+          co_return Error{Errc::overloaded, "the last hold ended too recently: ask again"};
+        co_await sleep(context_.env, 10ms);
+      }
       record.hold_taken = context_.clock.now();
     }
     const Timestamp now = context_.clock.now();

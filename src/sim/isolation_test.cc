@@ -145,6 +145,26 @@ INSTANTIATE_TEST_SUITE_P(Upheavals, Across,
                                          Upheaval::new_leaders, Upheaval::blackout, Upheaval::clock_jumps,
                                          Upheaval::lock_flood, Upheaval::long_wait));
 
+Task<> renew_later(Stage& stage, std::string target) {
+  co_await stage.cluster.sleep(4s);
+  std::ignore = co_await stage.cluster.send(0, check::post(target), 5s);
+}
+
+TEST(Hold, ThatIsDelayedUntilTheRestAfterAnotherIsStillAnsweredInTime) {
+  Stage stage;
+  const std::string target = stage.open_workspace() + "/hold";
+  stage.world.isolate(3);
+  stage.world.run_for(2s);
+  ASSERT_EQ(stage.ask(1, check::post(target)).status, 200);
+  stage.world.after(7100ms, [&] { stage.world.heal(); });
+  Scope renewal;
+  renewal.spawn(renew_later(stage, target));
+  const Duration began = stage.world.now();
+  const Answered late = stage.ask(3, check::post(target));
+  EXPECT_EQ(late.status, 429) << late.body;
+  EXPECT_LT(stage.world.now() - began, 10s);
+}
+
 TEST(Hold, OfACrashedClientEndsAndItsWorkspaceSurvives) {
   Stage stage;
   const std::string root = stage.open_workspace();
