@@ -5,6 +5,23 @@
 #include "check/draw.h"
 
 namespace varde::check {
+namespace {
+
+// The one way past a hold: a write that came before it, and has waited six seconds.
+bool only_starved_writes_clash(const Document& refusal, const Call& hold, const History& history) {
+  std::set<Ref> written;
+  for (const Transaction& each : history.transactions) {
+    const Call& call = each.call;
+    if (each.outcome != Transaction::Outcome::committed || call.answered - call.sent < 6s) continue;
+    if (hold.precedes(call) || call.precedes(hold)) continue;
+    for (const Write& write : each.writes) written.insert(write.ref);
+  }
+  return !refusal.conflicts.empty() && std::ranges::all_of(refusal.conflicts, [&](const auto& clash) {
+    return written.contains(clash.first);
+  });
+}
+
+}  // namespace
 
 std::string Editor::path(std::string_view rest) const {
   return fmt::format("/workspaces/{}{}", open_.edit.id, rest);
@@ -172,9 +189,11 @@ Task<> Editor::land() {
   Recorder& recorder = user_.recorder();
   for (int tries = 0; tries < 5 && !recorder.stopping; ++tries) {
     Duration held_until = kLongAgo;
+    Call hold_call;
     if (random.chance(tries == 0 ? 0.2 : 0.6)) {
       const Reply hold = co_await user_.ask(post(path("/hold")), {200, 409, 422});
       if (hold.status == 200 && !hold.in_doubt) {
+        hold_call = hold.call;
         held_until = hold.last_sent + std::chrono::duration_cast<Duration>(hold.document.seconds * 1s);
       }
       const size_t steps = open_.edit.steps.size();
@@ -206,7 +225,8 @@ Task<> Editor::land() {
     }
     if (reply.status == 0 && reply.in_doubt) co_return doubts_.push_back({std::move(open_.edit), commit});
     if (reply.status == 0 || raced) co_return;
-    if (recorder.options.calm && recorder.options.editors == 1 && reply.call.answered < held_until) {
+    if (recorder.options.calm && recorder.options.editors == 1 && reply.call.answered < held_until &&
+        !only_starved_writes_clash(reply.document, hold_call, recorder.history)) {
       user_.complain("hold", fmt::format("{} was held and rebased, and got {}", path(), reply.response.body));
     }
     // Before it met the clash, the commit may have moved the base past changes that merge.
