@@ -8,12 +8,13 @@ namespace varde::check {
 namespace {
 
 // The one way past a hold: a write that came before it, and has waited six seconds.
-bool only_starved_writes_clash(const Document& refusal, const Call& hold, const History& history) {
+bool only_starved_writes_clash(const Document& refusal, const Call& hold, Timestamp base,
+                               const History& history) {
   std::set<Ref> written;
   for (const Transaction& each : history.transactions) {
     const Call& call = each.call;
     if (each.outcome != Transaction::Outcome::committed || call.answered - call.sent < 6s) continue;
-    if (hold.precedes(call) || call.precedes(hold)) continue;
+    if (each.at <= base || hold.precedes(call) || call.precedes(hold)) continue;
     for (const Write& write : each.writes) written.insert(write.ref);
   }
   return !refusal.conflicts.empty() && std::ranges::all_of(refusal.conflicts, [&](const auto& clash) {
@@ -226,7 +227,8 @@ Task<> Editor::land() {
     if (reply.status == 0 && reply.in_doubt) co_return doubts_.push_back({std::move(open_.edit), commit});
     if (reply.status == 0 || raced) co_return;
     if (recorder.options.calm && recorder.options.editors == 1 && reply.call.answered < held_until &&
-        !only_starved_writes_clash(reply.document, hold_call, recorder.history)) {
+        !only_starved_writes_clash(reply.document, hold_call,
+                                   std::get<Edit::Rebase>(open_.edit.steps.back()).base, recorder.history)) {
       user_.complain("hold", fmt::format("{} was held and rebased, and got {}", path(), reply.response.body));
     }
     // Before it met the clash, the commit may have moved the base past changes that merge.
