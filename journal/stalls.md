@@ -72,6 +72,10 @@ there are two pools, and a job's is chosen when it starts. We did not try `SCHED
 Three runs on a quiet machine passed the gates up to 21,200, 23,200 and 24,900 a second, where one had passed 13,800. PostGIS stayed near 3,800. Some of the
 gain is the method's: each node now has its own core, and the trials close in on the limit instead of stepping past it.
 
+**The hot city's stalls were the disk's.** After all of the above, three runs on twelve nodes still missed the gates in about two seconds of three, by up to 1.4 s. The same run with
+its folders in memory missed none after the fifth second, and 24 machines with a disk each had no such stall. We had profiled the nodes for hours, and that
+one-minute experiment should have come first.
+
 ## What is left
 
 - **When other towns become busy,** one node gets more than a core's worth until leaders move. Near the limit those
