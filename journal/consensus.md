@@ -81,3 +81,12 @@ An idle node of three used 0.36% of a core, catalogue included.
 | A damaged replica needed a snapshot at an index that nobody else could commit without it | No progress, 1 of 5,000 |
 | A straggler from a follower's earlier life made the leader forget its doubt and fall quiet | No progress, 1 of 500 |
 | `leader()` named the likely successor during an election | Shard maps kept the guess for the whole term. "A hint" in the header was too weak a contract |
+
+## One follower notices first
+
+On separate machines, about one power cut in ten left a shard without a leader for 1.5 to 2.1 s, and pauses and partitions never did. Simulated power cuts, 400 of
+them with jitter, never did either. The difference was that a real machine boots again, and resets each connection when it is next used. One follower then campaigns
+early, is refused twice by the other, which still trusts the leader, and backs off. When the other at last campaigns and has the shorter log, it is refused in turn, and both wait.
+
+Resetting one connection in the simulator gave 26 slow failovers in 100, up to 2 s. A candidate now asks again at once whenever a rival with a shorter log shows that it has lost its
+leader too, and all 100 take under 1.26 s.

@@ -78,11 +78,12 @@ void Core::answer_trial(HostId from, Term term, const RequestVote& request) {
   if (leading()) probe(from);
   if (from == leader() && term >= this->term()) become_follower();
   bool granted = leader() == kNoHost && term >= this->term() && request.last >= log_.last();
-  if (const auto* rival = std::get_if<Candidate>(&role_); rival != nullptr && campaigns_ <= 1 && sound()) {
-    if (outranks(from, request.last)) {
+  if (const auto* rival = std::get_if<Candidate>(&role_); rival != nullptr && sound()) {
+    const bool first_try = campaigns_ <= 1;
+    if (first_try ? outranks(from, request.last) : request.last < log_.last()) {
       granted = false;
       if (rival->trial) request_vote(from);  // It may have refused while it still had a leader.
-    } else if (granted && rival->trial) {
+    } else if (first_try && granted && rival->trial) {
       become_follower();
     }
   }

@@ -63,6 +63,23 @@ TEST_P(LeaderDeath, WritesUnderWayThroughADistantNodeGoOnSoon) {
 
 INSTANTIATE_TEST_SUITE_P(Crashes, LeaderDeath, testing::Values(Crash::process, Crash::power));
 
+// A machine that boots again resets each connection only when it is next used.
+TEST(Failover, IsNotDelayedWhenOneFollowerNoticesFirst) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    Stage stage({}, seed);
+    const NodeId dead = stage.shard_of(0).leader, first = after(seed % 2 == 0 ? dead : after(dead));
+    Duration last = stage.world.now(), longest_gap{};
+    Scope writer;
+    writer.spawn(keep_writing(stage, after(dead), last, longest_gap));
+    stage.world.run_for(stage.world.random().between(Duration(1s), Duration(2s)));
+    stage.cluster.node(dead).crash(Crash::power);
+    stage.world.run_for(stage.world.random().between(Duration(0s), Duration(600ms)));
+    stage.world.close_connection(host_id(dead, 0), host_id(first, 0));
+    stage.world.run_for(4s);
+    EXPECT_LT(std::max(longest_gap, stage.world.now() - last), 1260ms) << seed;
+  }
+}
+
 TEST(PlannedStop, LeavesNoGapInService) {
   Stage stage;
   const NodeId leaving = stage.shard_of(0).leader;
