@@ -91,9 +91,13 @@ void SimNode::serve(HttpRequest request, Future<Result<HttpResponse>> reply) {
 
 Task<> SimNode::answer(Lane& lane, HttpRequest request, uint64_t number) {
   Timer overdue(lane.env);
-  overdue.start(10s, [this, interruptions = interruptions_, target = request.target] {
+  const std::function<void()> check = [&, due = lane.env.now() + 10s, interruptions = interruptions_,
+                                       target = request.target] {
+    // A timer comes early if the clock has slowed since it was set.
+    if (const Duration left = due - lane.env.now(); left > 1ms) return overdue.start(left, check);
     if (interruptions == interruptions_) complain("progress", target + " is unanswered after 10 seconds");
-  });
+  };
+  overdue.start(10s, check);
   if (request.target == "/cluster/splits") overdue.cancel();  // Bulk work: each key has its own ten seconds.
   HttpResponse response = co_await lane.host->handle(std::move(request));
   response.body += std::exchange(response.tail, {});
