@@ -28,3 +28,9 @@ become stubs, so a split between proposing and applying does no harm.
   from reasoning; no test provokes it.
 
 **Measured:** see `docs/backup.md`. Verifying takes as long as copying, because it re-encodes every feature.
+
+## A stub in a backup
+
+One seed in about 300,000 made a backup that restore refused. It held an ended stub of a large feature, at the feature's home, where there should be none. The likely way is a merge: the
+home shard had cleaned up that version, since no pin's area touched it, and its neighbour had not yet. A backup picks old versions by time alone, so it took the stub. It now skips ended
+stubs, and that seed's restored pins read correctly. A live stub at home would be a loss, so that is still passed on and refused loudly.

@@ -57,6 +57,8 @@ ArchiveRequest::Reply archive_page(const Store& store, KeyRange keys, const Arch
                  const ArchiveMark mark{layer, {first_key(feature.box()), feature.id()}, version.begin};
                  const bool seen_by_a_pin = *std::ranges::lower_bound(pinned, version.begin) < version.end;
                  if (!seen_by_a_pin || !homes.contains(feature.id().home) || mark < request.from) return true;
+                 // A merge brings home old stubs, which may outlive a version that no pin's area touches.
+                 if (feature.is_stub() && version.end <= request.at) return true;
                  page.offer(mark, {layer, version.begin, version.end > request.at ? kForever : version.end,
                                    feature.bytes()});
                  if (page.full() && page.next()->layer == layer) wanted.end = page.next()->position.key + 1;
