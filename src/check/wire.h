@@ -13,9 +13,9 @@ struct FeedCommit {
   std::vector<std::pair<std::string, Image>> changes;
 };
 
-// A pin or an open workspace.
 inline constexpr std::string_view kWorkspaceName = "edit";  // Other clients' are left out of listings.
 
+// A pin or an open workspace.
 struct Listed {
   std::string id;
   Timestamp at{};
