@@ -73,6 +73,22 @@ def test_a_founder_comes_back_without_founding_again(make_cluster, harm):
     assert first.log.read_text().count("(founding)") == 1
 
 
+def test_a_copy_of_a_clusters_folder_leaves_the_original_alone(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1)
+    url = cluster.url
+    fill(url, 10)
+    cluster.down()
+    copy = shutil.copytree(cluster.dir, tmp_path / "copy")
+    try:
+        varde("cluster", "up", "--dir", copy)
+        requests.post(f"{url}/collections/poles/items", json=point(9)).raise_for_status()
+        assert count(url) == 11
+    finally:
+        varde("cluster", "down", "--dir", copy)
+    cluster.up()
+    assert count(url) == 10
+
+
 def test_up_explains_a_failure_and_leaves_nothing_behind(tmp_path):
     port = free_ports(6)
     with socket.create_server(("127.0.0.1", port + 4)):

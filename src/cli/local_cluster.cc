@@ -60,7 +60,7 @@ Result<LocalCluster> LocalCluster::found(const fs::path& folder, size_t nodes, L
                                          const SettingsFlags& settings) {
   LocalCluster cluster(fs::weakly_canonical(fs::absolute(folder)));
   cluster.lock_ = TRY(cluster.lock());
-  if (fs::exists(cluster.folder_ / "cluster.json") || fs::exists(cluster.folder_ / "node-1")) {
+  if (fs::exists(cluster.folder_ / "cluster.json") || fs::exists(cluster.data_of(1))) {
     return fail(Errc::exists, "{} already holds a node's data", folder.native());
   }
   const std::string secret = new_secret();
@@ -93,8 +93,10 @@ Status LocalCluster::load() {
   name_ = std::string(file["name"]);
   options_ = {file["threads"], file["memory"], file["zones"], file["basePort"], file["tls"]};
   for (const auto node : file["nodes"]) {
-    nodes_.push_back({NodeId(uint64_t(node["id"])), std::string(node["url"]), std::string(node["peer"]),
-                      std::string(node["data"]), pid_t(int64_t(node["pid"]))});
+    const auto id = NodeId(uint64_t(node["id"]));
+    // Not the listed `data`, which in a copy of the folder names the original's.
+    nodes_.push_back(
+        {id, std::string(node["url"]), std::string(node["peer"]), data_of(id), pid_t(int64_t(node["pid"]))});
   }
   return Done{};
 }
@@ -121,7 +123,7 @@ Status LocalCluster::list_nodes(const std::vector<NodeId>& ids) {
     return Error{Errc::invalid, "the ports would pass 65535: lower --base-port"};
   for (const NodeId id : ids) {
     const Node node{id, fmt::format("{}://127.0.0.1:{}", options_.tls ? "https" : "http", port),
-                    fmt::format("127.0.0.1:{}", port + ids.size()), folder_ / fmt::format("node-{}", id)};
+                    fmt::format("127.0.0.1:{}", port + ids.size()), data_of(id)};
     for (const std::string_view address : {address_of(node.url), std::string_view(node.peer)}) {
       if (const Result<Fd> free = bind_socket(std::string(address)); !free) {
         return fail(Errc::exists, "{}; choose another --base-port", free.error().detail);
@@ -145,6 +147,8 @@ Remote LocalCluster::remote(const Node& node) const {
   return {node.url,
           {.token = exit_on_error(read_root_token(tls_folder())), .ca_file = tls_folder() / "ca.crt"}};
 }
+
+fs::path LocalCluster::data_of(NodeId id) const { return folder_ / fmt::format("node-{}", id); }
 
 fs::path LocalCluster::log_of(const Node& node) const {
   return folder_ / fmt::format("node-{}.log", node.id);

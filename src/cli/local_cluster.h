@@ -49,6 +49,7 @@ class LocalCluster {
   Status save() const;
   Status list_nodes(const std::vector<NodeId>& ids);
   Result<Node*> find(NodeId id);
+  [[nodiscard]] std::filesystem::path data_of(NodeId id) const;
   [[nodiscard]] std::filesystem::path log_of(const Node& node) const;
   Status spawn(Node& node, const std::vector<std::string>& founding = {});
   Status start_all();
