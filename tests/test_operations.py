@@ -146,7 +146,8 @@ def test_nodes_found_join_and_leave(tmp_path):
     assert "laid out for --threads 2" in rethreaded.stderr
 
 
-def test_the_founder_joins_like_any_other_node_on_a_new_disk(tmp_path):
+@pytest.mark.parametrize("init_again", [False, True])
+def test_the_founder_joins_like_any_other_node_on_a_new_disk(tmp_path, init_again):
     base = free_ports(6)
     urls = [f"http://127.0.0.1:{base + 2 * i}" for i in range(3)]
 
@@ -163,6 +164,8 @@ def test_the_founder_joins_like_any_other_node_on_a_new_disk(tmp_path):
         founder.terminate()
         founder.wait()
         assert "already holds" in varde("init", "--data", tmp_path / "a", check=False).stderr
+        if init_again:
+            varde("init", "--data", tmp_path / "new")
         with node(0, "new"):
             wait_until(lambda: count(urls[0]) == 10)
 

@@ -45,7 +45,7 @@ Result<Identity> taken_over(const NodeOptions& options, const Remote& remote) {
   return identity;
 }
 
-Result<Identity> join(const NodeOptions& options) {
+Result<HttpOptions> credentials(const NodeOptions& options) {
   for (const std::string& url : options.join) {
     if (url.starts_with(options.tls.empty() ? "https:" : "http:"))
       return fail(Errc::invalid, "cannot join {}: --tls and https:// go together", url);
@@ -57,6 +57,11 @@ Result<Identity> join(const NodeOptions& options) {
     // Where nodes show clients another authority's certificates, this one trusts what clients trust.
     if (!tls.shows_public_certificate()) http.ca_file = options.tls / "ca.crt";
   }
+  return http;
+}
+
+Result<Identity> join(const NodeOptions& options) {
+  const HttpOptions http = TRY(credentials(options));
   const Instant deadline = Loop::now() + kJoinPatience;
   for (size_t attempt = 0;; ++attempt) {
     const Remote remote{options.join[attempt % options.join.size()], http};
@@ -71,6 +76,18 @@ Result<Identity> join(const NodeOptions& options) {
   }
 }
 
+// A second `varde init`, on another machine or on a new disk, must not put an empty map beside the real one.
+Result<bool> may_found(const NodeOptions& options, const DataFolder& folder) {
+  if (!folder.marked_for_founding()) return options.found;
+  const HttpOptions http = TRY(credentials(options));
+  for (const std::string& url : options.join) {
+    if (!Remote{url, http}.call("GET", "/health")) continue;
+    spdlog::warn("{} already serves a cluster, so this node joins it despite `varde init`", url);
+    return false;
+  }
+  return true;
+}
+
 // Also decides whether this start founds the cluster: only one that finds the folder empty can.
 Result<Identity> first_identity(const NodeOptions& options, const DataFolder& folder, HostConfig& config) {
   if (options.id != 0) {
@@ -80,7 +97,7 @@ Result<Identity> first_identity(const NodeOptions& options, const DataFolder& fo
       config.founding = {options.founders, options.settings.over_defaults(), options.secret};
     return identity;
   }
-  if (!options.found && !folder.marked_for_founding()) {
+  if (!TRY(may_found(options, folder))) {
     if (!options.join.empty()) return join(options);
     return fail(Errc::invalid,
                 "{} holds no data: give --join URL to join a cluster, or run `varde init` to start a new one",
@@ -97,7 +114,10 @@ Result<Identity> identify(const NodeOptions& options, const DataFolder& folder, 
   Result<Identity> stored = folder.identity();
   const bool listed = options.id != 0;
   if (stored.is(Errc::not_found) && !listed && std::filesystem::exists(folder.lane(0))) {
-    return fail(Errc::io, "{} has lost its identity file: empty it and join again", options.data.native());
+    return fail(Errc::io,
+                "{} has lost its identity file: put that back or, if other nodes hold its shards, empty the "
+                "folder and join again",
+                options.data.native());
   }
   if (stored.is(Errc::not_found) || (stored.is(Errc::io) && listed)) {
     stored = TRY(first_identity(options, folder, config));
