@@ -194,6 +194,8 @@ def test_a_restore_that_stopped_shows_nothing_and_can_be_repeated(cluster, make_
     restored = Service(target.url)
     assert "restored" in restored.get("/collections", 503)["detail"]
     restored.post("/collections", {"id": "other"}, 503)
+    status = varde("status", "--url", target.url, check=False)
+    assert status.returncode == 2 and "if `varde restore` has stopped, run it again" in status.stdout
     varde("restore", "--url", target.url, small_backup)
     assert restored.features("roads") == Service(cluster.url).features("roads", limit=300)
     exports = {

@@ -257,6 +257,23 @@ def test_status_says_what_is_wrong_and_what_to_do(make_cluster):
     assert "The catalogue does not answer" in report().stdout
 
 
+def test_status_shows_a_shard_that_has_lost_every_replica(make_cluster):
+    cluster = make_cluster(nodes=2, shard_features=50)
+    fill(cluster.url, 400)
+    lost = cluster.nodes[1]
+
+    def holds_some():
+        state = cluster.status()
+        return state["moves"] == 0 and any(s["leader"] == lost.id and s["features"] for s in state["shards"])
+
+    wait_until(holds_some)
+    lost.wipe()
+    lost.start()
+    wait_until(lambda: all(node["up"] for node in cluster.status()["nodes"]))
+    status = varde("status", "--url", cluster.url, check=False)
+    assert status.returncode == 2 and "no leader" in status.stdout
+
+
 def test_the_operator_can_override_a_replica_that_waits(make_cluster):
     cluster = make_cluster()
     fill(cluster.url, 10)

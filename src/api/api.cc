@@ -109,7 +109,10 @@ Reply dispatch(Call& call) {
     CO_TRY(read_parameters(call, route, query));
     if (call.catalog.view().restoring() && concerns_the_map(call, route)) {
       co_await refresh_if_possible(call);
-      if (call.catalog.view().restoring()) co_return Error{Errc::unavailable, "a backup is being restored"};
+      if (call.catalog.view().restoring()) {
+        co_return Error{Errc::unavailable,
+                        "a backup is being restored; if `varde restore` has stopped, run it again"};
+      }
     }
     Result<HttpResponse> response = co_await route.handler(call);
     // A read has no outcome to be unsure of.

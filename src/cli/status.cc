@@ -191,7 +191,13 @@ std::vector<std::string> diagnose(const Json& cluster) {
 
 Status report(const Options& options) {
   const Json cluster = TRY(options.remote.call("GET", "/cluster"));
-  const std::vector<std::string> problems = diagnose(cluster);
+  std::vector<std::string> problems = diagnose(cluster);
+  if (problems.empty()) {
+    // The catalogue does not hear of a shard that has no sound replica left. This request asks every shard.
+    const Result<Json> probe = options.remote.call("GET", "/commits/" + std::string(cluster["horizon"]));
+    if (probe.is(Errc::unavailable))
+      problems.push_back(fmt::format("Requests for the map get 503: {}.", probe.error().detail));
+  }
   if (options.json) {
     fmt::print("{}\n", simdjson::minify(cluster.root()));
   } else {
