@@ -203,6 +203,20 @@ def test_a_machine_keeps_its_certificate_when_its_disk_is_replaced(make_cluster,
             node.wait(2)
 
 
+def test_certs_never_replaces_an_authority_or_a_root_token_in_silence(tmp_path):
+    def certs():
+        return varde("certs", "--dir", tmp_path, "127.0.0.1", check=False)
+
+    assert "The authority is new" in certs().stdout
+    assert "is new" not in certs().stdout
+    (tmp_path / "root.token").unlink()
+    assert "That token is new" in certs().stdout
+    key = (tmp_path / "ca.key").read_bytes()
+    (tmp_path / "ca.crt").unlink()
+    assert "cannot load" in certs().stderr
+    assert (tmp_path / "ca.key").read_bytes() == key
+
+
 def test_a_node_of_another_authority_cannot_join(secured, tmp_path):
     varde("certs", "--dir", tmp_path, "127.0.0.1")
     with (tmp_path / "127.0.0.1/ca.crt").open("a") as trusted:

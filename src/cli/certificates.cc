@@ -86,9 +86,7 @@ Result<Credential> load(const std::string& stem) {
 }
 
 Result<Credential> authority_in(const fs::path& folder) {
-  if (!fs::exists(folder / "root.token"))
-    TRY(replace_file(folder / "root.token", "root." + new_secret() + "\n"));
-  if (fs::exists(folder / "ca.crt")) return load(folder / "ca");
+  if (fs::exists(folder / "ca.crt") || fs::exists(folder / "ca.key")) return load(folder / "ca");
   const Extensions extensions{{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                               {NID_key_usage, "critical,keyCertSign,cRLSign"}};
   Credential authority = TRY(
@@ -112,6 +110,8 @@ Status issue_certificate(const fs::path& folder, const std::string& node,
   alternatives.reserve(names.size());
   for (const std::string& name : names) alternatives.push_back(TRY(alternative_name(name)));
   const Credential authority = TRY(authority_in(folder));
+  if (!fs::exists(folder / "root.token"))
+    TRY(replace_file(folder / "root.token", "root." + new_secret() + "\n"));
   const Extensions extensions{{NID_basic_constraints, "critical,CA:FALSE"},
                               {NID_key_usage, "critical,digitalSignature"},
                               {NID_ext_key_usage, "serverAuth,clientAuth"},
@@ -151,6 +151,8 @@ void add_certs_command(CLI::App& app) {
   certs.add_option("nodes", options->nodes, "For each node, its host names and addresses, joined by commas")
       ->required();
   certs.callback([options] {
+    const bool had_authority = fs::exists(options->dir / "ca.key");
+    const bool had_token = fs::exists(options->dir / "root.token");
     for (const std::string& node : options->nodes) {
       const std::vector<std::string> names = CLI::detail::split(node, ',');
       exit_on_error(issue_certificate(options->dir, names.front(), names, options->days));
@@ -158,6 +160,11 @@ void add_certs_command(CLI::App& app) {
     }
     fmt::print("Clients need {0}/ca.crt. The first admin's token is in {0}/root.token.\n",
                options->dir.native());
+    if (!had_authority) {
+      fmt::print("The authority is new, so these nodes cannot join a cluster that exists.\n");
+    } else if (!had_token) {
+      fmt::print("That token is new. Every other node accepts only the old one until it is renewed.\n");
+    }
   });
 }
 
