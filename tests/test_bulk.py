@@ -86,6 +86,11 @@ def test_a_resumed_import_stores_nothing_twice(cluster, tmp_path):
     )
 
 
+def test_another_files_resume_point_is_not_taken_for_success(cluster):
+    done = load(cluster, "skipped", "-", "--resume=abc-5", input=json.dumps(point(1, 1)), check=False)
+    assert done.returncode == 1 and "a longer file" in done.stderr
+
+
 def test_ids_are_not_dropped_unasked(cluster, tmp_path):
     load(cluster, "plain", "-", input=json.dumps(point(1, 1)))
     path = write_lines(tmp_path / "in.ndjson", [point(2, 2, id=7)])

@@ -125,6 +125,8 @@ class Import {
       progress_.note(how_to_resume());
       return loaded;
     }
+    if (chunks_read_ < start_.first_chunk)
+      return Error{Errc::invalid, "the value of --resume is from a longer file, so nothing was stored"};
     if (refused_ > 0)
       return fail(Errc::unprocessable, "{} of the records could not be stored", refused_.load());
     return Done{};
@@ -243,8 +245,9 @@ class Import {
   [[nodiscard]] std::string how_to_resume() const {
     const uint64_t first =
         unfinished_.empty() ? std::max(chunks_read_, start_.first_chunk) : *unfinished_.begin();
-    return fmt::format("to finish this import if it stops, run it again with --resume {:x}-{}", start_.name,
-                       first);
+    return fmt::format(
+        "to finish this import if it stops, run it again on the unchanged file with --resume {:x}-{}",
+        start_.name, first);
   }
 
   const ImportOptions& options_;
