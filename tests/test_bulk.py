@@ -137,6 +137,27 @@ def test_a_csv_row_loses_nothing_in_silence(cluster, tmp_path, text, others):
     ]
 
 
+@pytest.mark.parametrize("rows", ['1,1,5" pipe\n2,2,b\n3,3,6" pipe\n', '1,1,"open\n2,2,b\n'])
+def test_a_stray_quote_swallows_no_csv_rows(cluster, tmp_path, rows):
+    sound = '\ufeff"x",y,name\n0,0,"5"" pipe,\r\n""bent"""\n'
+    path = tmp_path / "in.csv"
+    path.write_text(sound + rows)
+    assert "line 4 has a quote" in load(cluster, tmp_path.name, path, check=False).stderr
+    path.write_text(sound)
+    load(cluster, tmp_path.name, path)
+    assert [one["properties"] for one in exported(cluster, tmp_path.name)] == [{"name": '5" pipe,\n"bent"'}]
+
+
+@pytest.mark.parametrize("ending", ["shp", "dbf"])
+def test_a_shapefile_that_was_cut_short_fails_the_import(cluster, tmp_path, ending):
+    points = write_lines(tmp_path / "in.geojsonl", [point(n, n, properties={"n": n}) for n in range(50)])
+    subprocess.run(["ogr2ogr", tmp_path / "in.shp", points], check=True)
+    part = tmp_path / f"in.{ending}"
+    part.write_bytes(part.read_bytes()[:-100])
+    done = load(cluster, tmp_path.name, tmp_path / "in.shp", check=False)
+    assert done.returncode == 1 and "it is damaged" in done.stderr
+
+
 def document(crs, *features):
     return json.dumps({"type": "FeatureCollection", "crs": crs, "features": features})
 

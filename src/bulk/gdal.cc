@@ -28,9 +28,13 @@ std::string dataset_name(const std::string& path) {
 }
 
 Result<Stream> start(const Arguments& arguments) {
-  std::string command = "exec";
+  std::string words;
   for (const std::string& argument : arguments)
-    command += " '" + boost::replace_all_copy(argument, "'", R"('\'')") + "'";
+    words += " '" + boost::replace_all_copy(argument, "'", R"('\'')") + "'";
+  // GDAL goes on past a part of a file that it cannot read, and exits with 0. Only its messages tell.
+  const std::string command = "exec 3>&1; said=$(exec" + words + R"sh( 2>&1 >&3); status=$?
+      [ -z "$said" ] || printf '%s\n' "$said" >&2
+      case $said in *"ERROR "[0-9]*) exit 1;; esac; exit $status)sh";
   Stream output(popen(command.c_str(), "r"), pclose);  // NOLINT(cert-env33-c): every argument is quoted.
   if (!output) return fail(Errc::io, "cannot run {}: {}", arguments.front(), std::strerror(errno));
   return output;
@@ -66,6 +70,7 @@ Result<Stream> read_layer(const std::string& path, std::string layer) {
   Bytes head(2, '\0');
   head.resize(std::fread(head.data(), 1, head.size(), file.get()));
   TRY(check_first_bytes(head));
+  if (is_csv(path)) TRY(check_csv_quotes(TRY(open_stream(path, "r")).get()));
   const std::vector<std::string> layers =
       captures(TRY(output_of({"ogrinfo", "-ro", "-q", "-nogeomtype", dataset_name(path)})), R"(\d+: (.+))");
   if (layer.empty() && layers.size() == 1) layer = layers.front();
