@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -9,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 import requests
-from cluster import varde, wait_until
+from cluster import VARDE, varde, wait_until
 from service import Service, delete, feature, insert, line, point, update
 
 
@@ -222,6 +223,25 @@ def test_a_node_refuses_what_is_forged_after_verifying(make_cluster, tmp_path, w
     varde("restore", "--url", target.url, tmp_path / "backup")
     assert Service(target.url).features(roads) == source.features(roads)
     assert at(target, edit).get("/dependencies") == edit.get("/dependencies")
+
+
+def test_a_node_whose_disk_is_nearly_full_can_be_backed_up(make_cluster, tmp_path):
+    if subprocess.run(["unshare", "-rm", "true"], check=False).returncode != 0:
+        pytest.skip("a small disk needs a mount namespace")
+    source = make_cluster(nodes=1)
+    live, node = Service(source.url), source.nodes[0]
+    roads = live.collection()
+    live.add(roads, *scatter(10, 1))
+    source.down()
+    (tmp_path / "small").mkdir()
+    script = f"""mount -t tmpfs -o size=200m none small && cp -a '{node.data}' small/data &&
+        exec '{VARDE}' node --data small/data --listen {node.url.removeprefix("http://")}"""
+    with subprocess.Popen(["unshare", "-rm", "sh", "-c", script], cwd=tmp_path) as process:
+        try:
+            wait_until(lambda: "nearly full" in varde("status", "--url", node.url, check=False).stdout)
+            assert f"{roads}: 10 features" in varde("backup", "--url", node.url, tmp_path / "backup").stdout
+        finally:
+            process.kill()
 
 
 def test_never_overwrites(cluster, small_backup):

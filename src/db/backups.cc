@@ -39,8 +39,9 @@ Task<Result<Manifest>> Backups::begin() {
   const Instant deadline = context_.deadline();
   const uint64_t id = context_.env.random().next();
   // Before the time is chosen: while this exists, shards keep the rows of workspaces that close.
-  const Pin first{Pin::Kind::backup, id, context_.clock.now(), std::nullopt, kPinLifetime};
-  const Status pinned = harmless(co_await context_.catalog.add_pin(first, deadline));
+  std::vector<Pin> first{{Pin::Kind::backup, id, context_.clock.now(), std::nullopt, kPinLifetime}};
+  // Unlike add_pin, this is accepted on a nearly full disk.
+  const Status pinned = harmless(co_await context_.catalog.add_pins(std::move(first), deadline));
   if (pinned.is(Errc::history_gone)) co_return Error{Errc::unavailable, "this node's clock was behind"};
   CO_TRY(pinned);
   while (true) {
