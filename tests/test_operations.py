@@ -89,6 +89,16 @@ def test_a_copy_of_a_clusters_folder_leaves_the_original_alone(make_cluster, tmp
     assert count(url) == 10
 
 
+def test_up_leaves_no_node_that_it_could_not_list(make_cluster):
+    cluster = make_cluster(nodes=1)
+    cluster.down()
+    (cluster.dir / "cluster.json.new").mkdir()
+    assert "cluster.json" in varde("cluster", "up", "--dir", cluster.dir, check=False).stderr
+    (cluster.dir / "cluster.json.new").rmdir()
+    with lone_node(cluster.nodes[0].data, free_ports(2)):
+        pass
+
+
 def test_up_explains_a_failure_and_leaves_nothing_behind(tmp_path):
     port = free_ports(6)
     with socket.create_server(("127.0.0.1", port + 4)):

@@ -181,7 +181,9 @@ Status LocalCluster::spawn(Node& node, const std::vector<std::string>& founding)
   arguments.insert(arguments.end(), founding.begin(), founding.end());
   node.pid = TRY(spawn_detached(arguments, log_of(node)));
   children_.insert(node.pid);
-  return save();
+  Status listed = save();
+  if (!listed) kill(node.pid, SIGKILL);  // No later command could find it.
+  return listed;
 }
 
 Status LocalCluster::await_answer(Node& node) {
