@@ -43,12 +43,14 @@ void Core::step(HostId from, const Message& message) {
 
 void Core::tick() {
   if (auto* leader = std::get_if<Leader>(&role_)) return tick(*leader);
-  if (leader() == kNoHost && (ticks_to_campaign_ == 0 || --ticks_to_campaign_ == 0)) campaign();
+  // A straggler can make this replica follow a leader that has already been reported gone.
+  if (leader() != kNoHost) return peer_changed(leader());
+  if (ticks_to_campaign_ == 0 || --ticks_to_campaign_ == 0) campaign();
 }
 
 bool Core::quiet() const {
   const auto* leader = std::get_if<Leader>(&role_);
-  if (leader == nullptr) return this->leader() != kNoHost || !could_win();
+  if (leader == nullptr) return this->leader() != kNoHost ? reachable_(this->leader()) : !could_win();
   return leader->confirmed == leader->round && commit_ >= leader->wanted && leader->lavish_ticks == 0 &&
          std::ranges::none_of(leader->followers, [&](const Progress& each) { return overdue(each); });
 }

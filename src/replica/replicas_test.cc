@@ -120,6 +120,22 @@ TEST(Replicas, ConfirmSucceedsThoughThoseAskedAreRemoved) {
   }
 }
 
+TEST(Replicas, ADeadLeadersLateMessagesDoNotKeepItsFollowers) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    Cluster cluster(3, 3, seed);
+    ASSERT_TRUE(cluster.write());
+    cluster.world.network.straggle = 0.5;
+    cluster.machine(1)->write(cluster.command(), Future<Status>(cluster.env(1)));
+    cluster.world.run_for(1ms);
+    cluster.world.network.straggle = 0;
+    cluster.world.cut(2, 3);  // So that no new term makes them stale.
+    cluster.crash(1);
+    cluster.world.run_for(200ms);
+    cluster.world.heal();
+    EXPECT_NE(cluster.await_leader(), 0) << seed << "\n" << cluster.describe(kGroup);
+  }
+}
+
 TEST(Replicas, ADeadLeaderIsReplacedInTime) {
   for (uint64_t seed = 0; seed < 50; ++seed) {
     for (const auto& [how, limit] : {std::pair(Crash::process, 20ms), std::pair(Crash::power, 1050ms)}) {
