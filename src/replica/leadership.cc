@@ -65,6 +65,8 @@ Result<std::optional<Membership>> Replica::next_members() const {
       if (!hub_.peers.alive(learner)) return unreachable(learner);
     }
     return std::nullopt;
+  } else if (has_dependants() || applied_ < core_.commit()) {
+    return std::nullopt;  // The voter's log may hold a fork that it has yet to apply.
   } else {
     next.voters.erase(std::ranges::min_element(next.voters, {}, [&](HostId host) {
       return std::tuple(target.votes(host), host == hub_.self, keeps_up(host));

@@ -230,6 +230,7 @@ bool Replica::advance(uint64_t& budget) {
   const auto usable = [&] { return machine_ && damage_.empty() && !removal_; };
   const auto behind = [&] { return usable() && applied_ < core_.commit() && !awaiting_disk_; };
   if (checkpoint_requested_ && parent_token_) start_checkpoint();
+  release_parent();
   while (behind() && budget > 0) {
     budget -= std::min(budget, kCostOfAnEntry + core_.log().at(applied_ + 1).data.size());
     guarded([&] { apply_next(/*patiently=*/true); });

@@ -131,6 +131,8 @@ class Replica final : public Group {
   // storage.cc
   void adopt(Base base);
   void inherit(Replica& parent, const std::function<std::unique_ptr<Machine>(Group&)>& make);
+  [[nodiscard]] bool has_committed() const { return core_.commit() > raft::kGenesis.index; }
+  void release_parent();
   void write_ballot();
   void write_entries(raft::Index first);
   void write_base();
@@ -165,8 +167,9 @@ class Replica final : public Group {
   bool checkpoint_requested_ = false, checkpointing_ = false;
   Instant checkpoint_not_before_;
   uint64_t unflushed_bytes_ = 0, log_bytes_ = 0;  // As last added to the hub's totals.
-  // Until a child's first checkpoint is in the log, only its parent's entries can remake it. It holds the
-  // parent's token for that long, and the parent neither checkpoints, installs a snapshot nor goes.
+  // Only the parent's entries can remake a child: here, until its first checkpoint is in the log, and on
+  // other hosts, until it has committed an entry. It holds the parent's token for that long, and the parent
+  // neither checkpoints, installs a snapshot, drops a voter nor goes.
   std::shared_ptr<Done> dependants_ = std::make_shared<Done>(), parent_token_;
   std::optional<Instant> forked_at_;
   bool awaits_fork_;  // It has had no state in this life, and the disk knew of none.

@@ -95,13 +95,14 @@ bool Replica::install(Base snapshot, raft::Term senders_term) {
 }
 
 void Replica::fork(GroupId child, const std::function<std::unique_ptr<Machine>(Group&)>& make) {
-  const Replica* existing = hub_.find(child);
+  Replica* existing = hub_.find(child);
   const bool has_state =
       existing != nullptr && (existing->base_.checkpoint || existing->machine_ ||
                               existing->applied_ > raft::kGenesis.index || existing->removal_);
   if (has_state || hub_.tombstone(child) != nullptr || !members_.has(hub_.self)) {
     Replica unused(hub_, child);
     make(unused);
+    if (has_state && !existing->has_committed()) existing->parent_token_ = dependants_;
     return;
   }
   const raft::Index index = applied_ + 1;
@@ -137,6 +138,12 @@ void Replica::inherit(Replica& parent, const std::function<std::unique_ptr<Machi
     core_.campaign();
   }
   replay_forks();
+}
+
+void Replica::release_parent() {
+  if (!parent_token_ || !base_.checkpoint || !has_committed()) return;
+  parent_token_.reset();
+  hub_.budget.review_soon();
 }
 
 void Replica::replay_forks() {
@@ -185,7 +192,7 @@ Task<> Replica::checkpoint() {
   hub_.wal.when_durable([replaced = std::exchange(base_, std::move(base))] {});
   oldest_batch_ = oldest;
   write_base();
-  parent_token_.reset();
+  release_parent();
   ++hub_.stats.checkpoints;
   hub_.snapshots.checkpointed();
 }

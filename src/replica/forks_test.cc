@@ -1,0 +1,74 @@
+// Until a child has a majority of its own, its parent's log is part of what makes it durable.
+#include "replica/test_cluster.h"
+
+namespace varde::replica::test {
+namespace {
+
+constexpr GroupId kChild = 8;
+
+// With more than the logs keep.
+void fill(Cluster& cluster) {
+  for (int i = 0; i < 200 && cluster.write(kGroup, 2000); ++i) continue;
+}
+
+void leave_node_3_far_behind(Cluster& cluster) {
+  ASSERT_TRUE(cluster.write());
+  cluster.world.isolate(3);
+  fill(cluster);
+}
+
+void expect_both_to_outlive_the_disk_of_node_1(Cluster& cluster) {
+  cluster.crash(1);
+  cluster.disk(1).restore({});
+  cluster.world.heal();
+  cluster.world.run_for(5s);
+  cluster.start(1);
+  cluster.world.run_for(5s);
+  EXPECT_TRUE(cluster.write(kChild)) << cluster.describe(kChild);
+  EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+}
+
+TEST(Forks, AreNotSkippedByASnapshotOfTheParent) {
+  for (const bool restarts : {false, true}) {
+    SCOPED_TRACE(restarts);
+    Cluster cluster;
+    leave_node_3_far_behind(cluster);
+    ASSERT_TRUE(cluster.write(kGroup, 0, kChild));
+    cluster.world.isolate(2);  // It has helped to commit the fork, and has not heard so.
+    cluster.world.run_for(100ms);
+    ASSERT_EQ(cluster.machine(2, kChild), nullptr);
+    if (restarts) {
+      cluster.crash(1);
+      cluster.start(1);
+      cluster.replicas(1).trust_disk();
+    }
+    cluster.replicas(1).find(kGroup)->request_checkpoint();
+    cluster.world.run_for(100ms);
+    cluster.world.heal();
+    cluster.world.isolate(2);
+    fill(cluster);
+    expect_both_to_outlive_the_disk_of_node_1(cluster);
+  }
+}
+
+TEST(Forks, AreNotDeletedWithAVoterThatLeavesTheParent) {
+  for (Duration delay = 0us; delay < 10ms && !HasFailure(); delay += 100us) {
+    SCOPED_TRACE(delay / 1us);
+    Cluster cluster(3, 4);
+    leave_node_3_far_behind(cluster);
+    Group& parent = *cluster.replicas(1).find(kGroup);
+    parent.reconfigure({host(1), host(3), host(4)});
+    cluster.world.run_for(delay);
+    cluster.env(2).pause(true);  // So that one answer may commit both the fork and the promotion of node 4.
+    cluster.machine(1)->write(cluster.command(0, kChild), Future<Status>(cluster.env(1)));
+    cluster.world.run_for(200ms);
+    cluster.env(2).pause(false);
+    cluster.world.run_for(100ms);
+    fill(cluster);
+    ASSERT_FALSE(parent.members().has(host(2)));
+    expect_both_to_outlive_the_disk_of_node_1(cluster);
+  }
+}
+
+}  // namespace
+}  // namespace varde::replica::test
