@@ -19,7 +19,7 @@ constexpr double kNegligibleLoad = 0.002;   // Of a shard.
 constexpr double kLoadWorthCopying = 0.02;  // Of a shard.
 constexpr double kCheapCopyBytes = 8 << 20;
 constexpr double kCalmHost = 0.1, kWarmHost = 0.15, kBusyHost = 0.4, kBusyOverMean = 1.3;
-constexpr double kSaturatedHost = 0.8, kHiddenDemand = 5;
+constexpr double kHiddenDemand = 5;
 constexpr double kLeastLoadMargin = 0.05, kLoadMargin = 0.2, kLoadNoise = 0.15;
 
 // What one host may have under way. A move stalls its shard for a few log rounds, so moving little of a

@@ -1,5 +1,5 @@
 // Everything that a host takes from the outside world. There are two implementations, runtime/ and
-// sim/, and the code above this interface cannot tell them apart: it reads no clock, draws no random
+// simenv/, and the code above this interface cannot tell them apart: it reads no clock, draws no random
 // number, starts no thread and lets no address or hash-table order decide anything.
 #pragma once
 
@@ -13,6 +13,9 @@
 #include "base/types.h"
 
 namespace varde {
+
+// A loop that works more than this share of the time may have more demand than it can show.
+inline constexpr double kSaturatedHost = 0.8;
 
 // Calls block, and any thread may make them. Errors are Errc::disk_full or Errc::io.
 class File {

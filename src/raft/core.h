@@ -128,6 +128,8 @@ class Core {
   // How many bytes of the log a sound and reachable follower lacks or has yet to apply; nothing if it is not
   // keeping up.
   [[nodiscard]] std::optional<uint64_t> lag(HostId follower) const;
+  // A small lag is not enough for a follower that has just restarted: it counts a backlog only up to the
+  // commit index that it has heard of.
   [[nodiscard]] bool has_nearly_applied(HostId follower, Index index) const;
 
  private:

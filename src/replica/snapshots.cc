@@ -17,7 +17,7 @@ constexpr Duration kTimeToAskForEntries = 200ms;
 constexpr Duration kLease = 10s;
 constexpr int kChunkAttempts = 3;
 // Between these shares of a core, a host has clients whose latency is worth guarding.
-constexpr double kIdleHost = 0.1, kSaturatedHost = 0.75;
+constexpr double kIdleHost = 0.1, kNearlySaturatedHost = kSaturatedHost - 0.05;
 constexpr uint64_t kGentleSlowdown = 5;
 
 Error not_now(GroupId group) { return fail(Errc::unavailable, "no snapshot of shard {} is ready", group); }
@@ -95,7 +95,7 @@ uint64_t Snapshots::bytes_per_second(GroupId group) const {
   const bool whole = replica != nullptr && replica->core().leading() &&
                      replica->members().voters.size() > 1 &&
                      std::ranges::all_of(replica->members().voters, keeps_up);
-  const bool gentle = whole && busy_share_ > kIdleHost && busy_share_ < kSaturatedHost;
+  const bool gentle = whole && busy_share_ > kIdleHost && busy_share_ < kNearlySaturatedHost;
   return hub_.options.snapshot_bytes_per_second / (gentle ? kGentleSlowdown : 1);
 }
 

@@ -58,8 +58,8 @@ double steadied(double average, double sample, Duration elapsed, Duration age) {
 double LoadScale::follow(double busy_share, double estimate, Duration elapsed) {
   constexpr Duration kLongestBurst = 3s;
   const double measured = std::clamp(busy_share / estimate, 1.0, kLargest);
-  strain_ =
-      std::clamp<Duration>(strain_ + (busy_share > 0.8 ? elapsed : -2 * elapsed), 0s, 2 * kLongestBurst);
+  strain_ = std::clamp<Duration>(strain_ + (busy_share > kSaturatedHost ? elapsed : -2 * elapsed), 0s,
+                                 2 * kLongestBurst);
   const Duration memory = measured <= usual_ ? 4s : strain_ > kLongestBurst ? 1s : 30s;
   usual_ += (measured - usual_) * (elapsed * 1.0 / (elapsed + memory));
   return std::min(measured, usual_);

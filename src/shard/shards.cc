@@ -6,7 +6,7 @@ namespace varde {
 namespace {
 
 constexpr Duration kTick = 500ms;
-constexpr double kSaturation = 0.9;
+constexpr double kRestlessShare = 0.9;  // Of one tick.
 constexpr size_t kTicksToOutliveRequests = 24;
 
 }  // namespace
@@ -106,16 +106,16 @@ void Shards::tick() {
 void Shards::measure_load() {
   const Duration busy_time = context_.env.busy_time();
   const double share = std::min(1.0, (busy_time - std::exchange(busy_time_, busy_time)) * 1.0 / kTick);
-  const bool saturated = share > kSaturation;
+  const bool restless = share > kRestlessShare;
   HostLoad host{.alone = !context_.catalog.has_other_hosts()};
-  busy_share_ = saturated ? share : steadied(busy_share_, share, kTick);
+  busy_share_ = restless ? share : steadied(busy_share_, share, kTick);
   for (const auto& [key, shard] : serving_) {
     Demand& demand = shard->leader()->demand();
     demand.tick(context_.env.now());
     host.estimate += demand.estimate();
   }
   if (host.estimate > 0) host.scale = scale_.follow(busy_share_, host.estimate, kTick);
-  const bool by_clients = saturated && host.estimate * host.scale > kSaturation * kSaturation;
+  const bool by_clients = restless && host.estimate * host.scale > kSaturatedHost;
   host.swamped = by_clients && context_.catalog.has_calm_hosts();
   if (by_clients) context_.catalog.report_soon();
   for (const auto& [key, shard] : serving_) shard->leader()->demand().calibrate(host);
