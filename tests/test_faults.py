@@ -125,6 +125,18 @@ def test_promises_hold_on_machines_with_bad_networks_disks_and_clocks(request, t
         await_service(nodes)
 
 
+def test_promises_hold_when_a_machine_is_destroyed(request, tmp_path):
+    if repeated_in_namespaces(f"{request.path}::{request.node.name}", tmp_path):
+        return
+    with (
+        machines(tmp_path, 5, "--shard-features=100", f"--recent-window={WINDOW}") as nodes,
+        checked(nodes, tmp_path, "--fixers=100"),
+    ):
+        MachineNemesis(nodes).rage([MachineNemesis.partition, MachineNemesis.pause])
+        await_service(nodes)
+        nodes.pop(SEED % len(nodes)).vanish()
+
+
 def test_promises_hold_with_tls_and_accounts(make_cluster, tmp_path, monkeypatch):
     cluster = make_cluster(nodes=3, threads=2, tls=True, shard_features=100, recent_window=WINDOW)
     monkeypatch.setenv("VARDE_CA", str(cluster.dir / "tls/ca.crt"))

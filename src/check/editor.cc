@@ -109,7 +109,7 @@ Task<bool> Editor::write(User& author) {
 }
 
 Task<> Editor::write_as_colleague() {
-  User colleague(user_.recorder(), 0, false);
+  User colleague = user_.stranger();
   co_await user_.recorder().gateway.sleep(user_.random().between(0ns, 10ms));
   co_await write(colleague);
 }

@@ -142,7 +142,7 @@ Task<bool> Fixer::settle() {
 }
 
 Task<bool> Fixer::settle_by_mark(Transaction transaction, uint64_t mark) {
-  User stranger(user_.recorder(), 0, false);  // A session token would permit an old answer.
+  User stranger = user_.stranger();  // A session token would permit an old answer.
   const Reply found =
       co_await stranger.ask(get(marks_target(mark, everywhere(user_.recorder().options))), {200});
   if (found.status == 0) co_return false;

@@ -5,6 +5,13 @@
 namespace varde::check {
 namespace {
 
+constexpr Duration kLongDial = 200ms;
+
+// Whether an attempt to connect was neither accepted nor refused.
+bool was_ignored(const Result<HttpResponse>& response, Duration waited) {
+  return response.is(Errc::unavailable) && waited >= kLongDial;
+}
+
 // Lets a Task await Asio's kind of coroutine. `complete` receives its result, if it has one.
 template <class T, class Complete>
 struct Spawned : std::suspend_always {
@@ -39,6 +46,24 @@ Task<> HttpGateway::sleep(Duration duration) {
 }
 
 Task<Result<HttpResponse>> HttpGateway::send(size_t node, HttpRequest request, Duration timeout) {
+  if (unreachable_.contains(node)) co_return fail(Errc::unavailable, "{} is unreachable", origins_[node]);
+  const Duration began = now();
+  Result<HttpResponse> response = co_await dial(node, std::move(request), timeout);
+  if (was_ignored(response, now() - began) && unreachable_.insert(node).second)
+    watchers_.spawn(await_return(node));
+  co_return response;
+}
+
+Task<> HttpGateway::await_return(size_t node) {
+  for (bool ignored = true; ignored;) {
+    const Duration began = now();
+    const Result<HttpResponse> response = co_await dial(node, {"GET", "/health"}, 2 * kLongDial);
+    ignored = was_ignored(response, now() - began);
+  }
+  unreachable_.erase(node);
+}
+
+Task<Result<HttpResponse>> HttpGateway::dial(size_t node, HttpRequest request, Duration timeout) {
   std::optional<Result<HttpResponse>> response;
   co_await spawned(io_, exchange(http_, origins_[node], std::move(request), timeout),
                    [&](std::optional<Result<HttpResponse>> result) { response = std::move(result); });

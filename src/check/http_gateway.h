@@ -1,6 +1,8 @@
 // The workload's way to real nodes.
 #pragma once
 
+#include <set>
+
 #include "check/gateway.h"
 #include "client/http_client.h"
 
@@ -28,10 +30,17 @@ class HttpGateway final : public Gateway {
   }
 
  private:
+  Task<Result<HttpResponse>> dial(size_t node, HttpRequest request, Duration timeout);
+  Task<> await_return(size_t node);
+
   std::vector<std::string> origins_;
   std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
   boost::asio::io_context io_{1};
   HttpClient http_{io_};
+  // Machines that ignore connections. Only a watcher dials each, and others' tries fail at once: users pick a
+  // node for every page, so one dead machine would otherwise draw a long search out for minutes.
+  std::set<size_t> unreachable_;
+  Scope watchers_;
 };
 
 }  // namespace varde::check

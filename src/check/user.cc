@@ -30,6 +30,12 @@ User::User(Recorder& recorder, uint32_t id, bool uses_token)
       uses_token_(uses_token),
       random_(Random(Random(recorder.options.seed).next() + id).next()) {}
 
+User User::stranger() {
+  User stranger(recorder_, 0, false);
+  stranger.random_ = Random(random_.next());
+  return stranger;
+}
+
 void User::complain(std::string promise, const std::string& detail) {
   recorder_.history.complaints.push_back(
       {std::move(promise),

@@ -63,6 +63,9 @@ class User {
  public:
   User(Recorder& recorder, uint32_t id, bool uses_token);
 
+  // A passing client with no session, which makes other random choices each time.
+  User stranger();
+
   enum class Repeat : uint8_t { always, only_if_refused };
   // Any status but those expected is a complaint, and counts as giving up in doubt.
   Task<Reply> ask(HttpRequest request, std::vector<int> expected, Repeat repeat = Repeat::always);
