@@ -70,5 +70,25 @@ TEST(Forks, AreNotDeletedWithAVoterThatLeavesTheParent) {
   }
 }
 
+TEST(Forks, CommitThoughOnlyACheckpointOfTheParentWouldMakeRoom) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write());
+  ASSERT_TRUE(cluster.write(kGroup, 2 * Cluster::small_limits().memory_bytes, kChild));
+  cluster.world.run_for(5s);
+  EXPECT_TRUE(cluster.write(kChild)) << cluster.describe(kChild);
+}
+
+TEST(Forks, DoNotHoldUpARestartedParentOnceTheyHaveCommitted) {
+  Cluster cluster(3, 3, 1, {});
+  ASSERT_TRUE(cluster.write(kGroup, 0, kChild));
+  ASSERT_TRUE(cluster.write(kChild));
+  cluster.world.run_for(2s);
+  for (const NodeId node : {1, 2, 3}) cluster.crash(node);
+  cluster.start(1);
+  cluster.replicas(1).find(kGroup)->request_checkpoint();
+  cluster.world.run_for(2s);
+  EXPECT_EQ(cluster.replicas(1).stats().checkpoints, 1);
+}
+
 }  // namespace
 }  // namespace varde::replica::test

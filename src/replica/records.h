@@ -23,8 +23,10 @@ struct LifeRecord {
 struct BallotRecord {
   GroupId group = 0;
   raft::Ballot ballot;
-  uint64_t sound_in = 0;    // The ordinal of the latest life in which the replica was sound.
-  raft::Index last_fork{};  // Recovery applies this far by itself, to remake the children.
+  uint64_t sound_in = 0;  // The ordinal of the latest life in which the replica was sound.
+  // Recovery applies this far by itself: past its last fork, to remake the children, and past its own first
+  // entry, so as not to hold up its parent.
+  raft::Index replay_to{};
 };
 
 // Replaces everything after `prev`.

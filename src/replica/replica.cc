@@ -31,12 +31,12 @@ Replica::Replica(Hub& hub, const Recovery::Stored& stored, BatchNumber oldest)
       members_(stored.base->members),
       base_{stored.base->at, members_},
       sound_in_(stored.ballot.sound_in),
-      last_fork_(stored.ballot.last_fork),
+      replay_to_(stored.ballot.replay_to),
       oldest_batch_(oldest),
       batches_{{applied_ + 1, oldest}},
       awaits_fork_(false) {
   core_.lose_state();
-  core_.know_committed(last_fork_);
+  core_.know_committed(replay_to_);
   if (!stored.base->checkpoint) return;
   base_.checkpoint = {stored.base->checkpoint->state};
   for (const uint64_t file : stored.base->checkpoint->files) {
@@ -149,7 +149,8 @@ void Replica::report_damage(const std::string& what) {
 }
 
 void Replica::brief_core() {
-  core_.set_congested(hub_.budget.congested());
+  // Relief may take a checkpoint of the parent, which waits for the child's first commit.
+  core_.set_congested(hub_.budget.congested() && has_committed());
   core_.set_reluctant(hub_.fitness() != Fitness::fit);
   if (hub_.peers.rolled_back()) core_.note_loss();
 }
@@ -308,6 +309,10 @@ void Replica::flush() {
   raft::Effects effects = core_.take_effects();
   if (effects.write_ballot) write_ballot();
   if (effects.write_from) write_entries(*effects.write_from);
+  if (replay_due_ > replay_to_) {
+    replay_to_ = replay_due_;
+    write_ballot();
+  }
   if (effects.preferred) hub_.prefer(*effects.preferred);
   if (effects.sync_now) hub_.wal.hurry();
   const uint64_t version = core_.log().members().version;

@@ -160,8 +160,8 @@ class Replica final : public Group {
 
   Base base_;
   uint64_t sound_in_ = 0;
-  raft::Index last_fork_{};
-  BatchNumber oldest_batch_ = UINT64_MAX;  // Recovery needs no record before it.
+  raft::Index replay_to_{}, replay_due_{};  // The second waits for its entries to be in the log.
+  BatchNumber oldest_batch_ = UINT64_MAX;   // Recovery needs no record before it.
   std::deque<std::pair<raft::Index, BatchNumber>>
       batches_;  // Where the entries from each index on were written.
   bool checkpoint_requested_ = false, checkpointing_ = false;

@@ -14,7 +14,7 @@ constexpr Duration kForkGrace = 1s;
 
 void Replica::write_ballot() {
   if (core_.sound()) sound_in_ = hub_.life().ordinal;
-  hub_.wal.append(BallotRecord{id_, core_.ballot(), sound_in_, last_fork_});
+  hub_.wal.append(BallotRecord{id_, core_.ballot(), sound_in_, replay_to_});
 }
 
 void Replica::write_entries(raft::Index first) {
@@ -105,8 +105,7 @@ void Replica::fork(GroupId child, const std::function<std::unique_ptr<Machine>(G
     if (has_state && !existing->has_committed()) existing->parent_token_ = dependants_;
     return;
   }
-  const raft::Index index = applied_ + 1;
-  if (std::exchange(last_fork_, std::max(last_fork_, index)) < index) write_ballot();
+  replay_due_ = applied_ + 1;
   if (serving()) core_.announce();
   hub_.flush_soon(*this);  // Before the child, so that followers fork before they hear of it.
   hub_.find_or_add(child).inherit(*this, make);
@@ -143,11 +142,12 @@ void Replica::inherit(Replica& parent, const std::function<std::unique_ptr<Machi
 void Replica::release_parent() {
   if (!parent_token_ || !base_.checkpoint || !has_committed()) return;
   parent_token_.reset();
+  replay_due_ = std::max(replay_due_, raft::kGenesis.index + 1);
   hub_.budget.review_soon();
 }
 
 void Replica::replay_forks() {
-  while (machine_ && damage_.empty() && applied_ < std::min(last_fork_, core_.commit())) {
+  while (machine_ && damage_.empty() && applied_ < std::min(replay_to_, core_.commit())) {
     guarded([&] { apply_next(); });
   }
 }
@@ -192,7 +192,6 @@ Task<> Replica::checkpoint() {
   hub_.wal.when_durable([replaced = std::exchange(base_, std::move(base))] {});
   oldest_batch_ = oldest;
   write_base();
-  release_parent();
   ++hub_.stats.checkpoints;
   hub_.snapshots.checkpointed();
 }
