@@ -211,6 +211,7 @@ class Core {
   Leader& as_leader() { return std::get<Leader>(role_); }
   [[nodiscard]] const Leader& as_leader() const { return std::get<Leader>(role_); }
   Progress* progress_of(HostId host);
+  [[nodiscard]] const Progress& progress_of_member(HostId host) const;
   void become_leader(const std::map<HostId, Vote>& unanimous);
   void track_members();
   void handle(HostId from, const Appended& appended);

@@ -13,7 +13,11 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr HostId host(char name) { return HostId{static_cast<uint32_t>(name)}; }
+// A capital letter is another thread of the same node.
+constexpr HostId host(char name) { return name < 'a' ? host_id(name - 'A' + 'a', 1) : host_id(name, 0); }
+constexpr char name_of(HostId id) {
+  return static_cast<char>(node_of(id) - (lane_of(id) == 1 ? 'a' - 'A' : 0));
+}
 
 // Replicas named by letters, with disks that sync at once and a network that moves when told to.
 class Script {
@@ -54,7 +58,7 @@ class Script {
     effects.send.insert(effects.send.end(), effects.send_when_durable.begin(),
                         effects.send_when_durable.end());
     for (const auto& [to, message] : effects.send) {
-      const char receiver = static_cast<char>(to);
+      const char receiver = name_of(to);
       if (heard_by.find(receiver) == std::string::npos) continue;
       transcript.push_back(fmt::format("{}>{} {}", name, receiver, describe(message)));
       (*this)[receiver].step(host(name), message);
@@ -210,6 +214,22 @@ TEST(Core, ALearnerDoesNotCountTowardsAMajority) {
   const Index index = s['a'].propose("x");
   s.settle("ac");
   EXPECT_LT(s['a'].commit(), index);
+}
+
+TEST(Core, TwoVotersOnOneNodeCountOnceAndOnlyTogether) {
+  Script s("abBc");
+  s.elect('a', "ac");
+  const Index index = s['a'].propose("x");
+  s['a'].hurry();
+  s.settle("ab");
+  EXPECT_LT(s['a'].commit(), index);
+  s.settle("abB");
+  EXPECT_EQ(s['a'].commit(), index);
+
+  Script cut_off("abBc");
+  cut_off['b'].campaign();
+  cut_off.settle("bB");
+  EXPECT_FALSE(cut_off['b'].leading() || cut_off['B'].leading());
 }
 
 TEST(Core, ASuccessorSkipsTheTrial) {

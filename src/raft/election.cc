@@ -15,9 +15,8 @@ constexpr uint64_t kLongBacklogBytes = 16 << 20;
 bool Core::could_win() const {
   const Membership& members = log_.members();
   if (!members.votes(self_) || (ballot_.lossy && members.voters.size() == 1)) return false;
-  const size_t present = std::ranges::count_if(
-      members.voters, [&](HostId voter) { return voter == self_ || reachable_(voter); });
-  return present >= (sound() ? members.majority() : members.voters.size());
+  const auto present = [&](HostId voter) { return voter == self_ || reachable_(voter); };
+  return sound() ? members.is_majority(present) : std::ranges::all_of(members.voters, present);
 }
 
 bool Core::unready() const {
@@ -117,9 +116,10 @@ void Core::handle(HostId from, const Vote& vote) {
 void Core::tally() {
   const auto& candidate = std::get<Candidate>(role_);
   const auto majority = [&](auto property) {
-    return std::cmp_greater_equal(
-        std::ranges::count_if(candidate.votes, [&](const auto& cast) { return property(cast.second); }),
-        log_.members().majority());
+    return log_.members().is_majority([&](HostId voter) {
+      const auto cast = candidate.votes.find(voter);
+      return cast != candidate.votes.end() && property(cast->second);
+    });
   };
   const bool unanimous = candidate.votes.size() == log_.members().voters.size() &&
                          !majority([](const Vote& each) { return each.lossy; });

@@ -1,5 +1,3 @@
-#include <boost/container/small_vector.hpp>
-
 #include "base/codec.h"
 #include "base/rules.h"
 #include "raft/core.h"
@@ -62,6 +60,10 @@ Core::Progress* Core::progress_of(HostId host) {
   if (leader == nullptr) return nullptr;
   const auto found = std::ranges::find(leader->followers, host, &Progress::host);
   return found == leader->followers.end() ? nullptr : &*found;
+}
+
+const Core::Progress& Core::progress_of_member(HostId host) const {
+  return *std::ranges::find(as_leader().followers, host, &Progress::host);
 }
 
 Index Core::propose(Bytes command) {
@@ -236,20 +238,15 @@ bool Core::counts(const Progress& follower) const {
 }
 
 bool Core::has_quorum(bool count_doubtful) const {
-  const size_t followers = std::ranges::count_if(as_leader().followers, [&](const Progress& each) {
-    return log_.members().votes(each.host) && reachable_(each.host) && (count_doubtful || admitted(each));
+  return log_.members().is_majority([&](HostId voter) {
+    return voter == self_ || (reachable_(voter) && (count_doubtful || admitted(progress_of_member(voter))));
   });
-  return followers + 1 >= log_.members().majority();
 }
 
 template <class Value>
 Value Core::reached_by_majority(Value own, Value Progress::* field) const {
-  boost::container::small_vector<Value, 8> values{own};
-  for (const Progress& follower : as_leader().followers) {
-    if (log_.members().votes(follower.host)) values.push_back(follower.*field);
-  }
-  std::sort(values.begin(), values.end(), std::greater());
-  return values[log_.members().majority() - 1];
+  return log_.members().reached_by_majority(
+      [&](HostId voter) { return voter == self_ ? own : progress_of_member(voter).*field; });
 }
 
 void Core::advance_commit() {

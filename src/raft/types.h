@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <vector>
 
 #include "base/types.h"
@@ -14,7 +15,26 @@ struct Membership {
 
   [[nodiscard]] bool votes(HostId host) const { return std::ranges::count(voters, host) > 0; }
   [[nodiscard]] bool has(HostId host) const { return votes(host) || std::ranges::count(learners, host) > 0; }
-  [[nodiscard]] size_t majority() const { return voters.size() / 2 + 1; }
+  [[nodiscard]] size_t majority() const { return voters.size() / 2 + 1; }  // How many voters to ask.
+  // The most that a majority of nodes has reached. A node has two voters while a replica moves between its
+  // threads. They count once, as the lesser, so that losing that node is still losing a minority.
+  template <class Progress, class Value = std::invoke_result_t<Progress, HostId>>
+  [[nodiscard]] Value reached_by_majority(Progress progress) const {
+    boost::container::small_vector<std::pair<Value, NodeId>, 8> nodes;
+    for (const HostId voter : voters) {
+      const auto same = std::ranges::find(nodes, node_of(voter), &std::pair<Value, NodeId>::second);
+      if (same == nodes.end()) {
+        nodes.emplace_back(progress(voter), node_of(voter));
+      } else {
+        same->first = std::min(same->first, progress(voter));
+      }
+    }
+    std::sort(nodes.begin(), nodes.end(), std::greater());
+    return nodes[nodes.size() / 2].first;
+  }
+  [[nodiscard]] bool is_majority(std::predicate<HostId> auto agrees) const {
+    return reached_by_majority(agrees);
+  }
   [[nodiscard]] std::vector<HostId> others(HostId self) const {
     std::vector<HostId> all = voters;
     all.insert(all.end(), learners.begin(), learners.end());

@@ -72,7 +72,7 @@ Result<std::optional<Membership>> Replica::next_members() const {
       return std::tuple(target.votes(host), host == hub_.self, keeps_up(host));
     }));
   }
-  if (std::cmp_greater_equal(std::ranges::count_if(next.voters, keeps_up), next.majority())) return next;
+  if (next.is_majority(keeps_up)) return next;
   for (const HostId voter : next.voters) {
     if (!hub_.peers.alive(voter)) return unreachable(voter);
   }
