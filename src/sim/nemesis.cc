@@ -12,6 +12,12 @@ constexpr Duration kShortestRollback = 1s;
 
 }  // namespace
 
+bool FaultPlan::keeps_every_vote() const {
+  return std::ranges::none_of(faults, [](Fault fault) {
+    return fault <= Fault::planned_stop || (fault >= Fault::corrupt_disk && fault <= Fault::old_disk);
+  });
+}
+
 Nemesis::Nemesis(Cluster& cluster, uint64_t seed)
     : cluster_(cluster), world_(cluster.world()), random_(seed), unlucky_(any_node().id()) {
   world_.watch = [this](HostId from, HostId to, BytesView message) {
@@ -63,6 +69,27 @@ void Nemesis::heal() {
   spdlog::info("healing");
   for (auto& [when, undo] : std::exchange(undos_, {})) undo();
   for (NodeId id = 1; id <= cluster_.nodes(); ++id) cluster_.node(id).start();
+}
+
+void Nemesis::destroy_a_node() {
+  world_.run_for(draw_span(100us, 2s));
+  SimNode& node = lie_in_wait();
+  spdlog::info("node {} is destroyed", node.id());
+  node.crash(random_.chance(0.5) ? Crash::process : Crash::power);
+  requests_.spawn(trust_the_survivors());
+}
+
+// A node that missed a split has a blank replica, which does not count until it is repaired or trusted
+// (docs/replication.md). No disk has lost anything, so trusting them all must do no harm.
+Task<> Nemesis::trust_the_survivors() {
+  for (int round = 0; round < 3; ++round) {
+    co_await cluster_.sleep(2s);
+    for (NodeId id = 1; id <= cluster_.nodes(); ++id) {
+      if (!cluster_.node(id).up()) continue;
+      std::ignore =
+          co_await cluster_.send(id - 1, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id)), 1s);
+    }
+  }
 }
 
 Nemesis::Undo Nemesis::strike(Fault fault, SimNode& node) {

@@ -44,6 +44,9 @@ inline constexpr std::array kFaultNames{
 struct FaultPlan {
   std::vector<Fault> faults;
   Duration mean_gap = 1s, longest = 6s;  // Between faults, and of one.
+
+  // Whether no node restarts or loses data. One that has may need all the others in order to rejoin.
+  [[nodiscard]] bool keeps_every_vote() const;
 };
 
 class Nemesis {
@@ -55,6 +58,8 @@ class Nemesis {
   void rage(const FaultPlan& plan, Duration duration);
   // Ends every fault, and starts every node that is down.
   void heal();
+  // One node vanishes for good, while the others are still recovering. Requires plan.keeps_every_vote().
+  void destroy_a_node();
 
  private:
   using Undo = std::function<void()>;
@@ -69,6 +74,7 @@ class Nemesis {
   SimNode& lie_in_wait();
   void keep_disk_image();
   Task<> administer(HttpRequest request);
+  Task<> trust_the_survivors();
   SimNode& any_node() { return cluster_.node(1 + random_.below(cluster_.nodes())); }
   Duration draw_span(Duration shortest, Duration longest);  // Evenly over the orders of magnitude.
 

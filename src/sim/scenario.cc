@@ -60,12 +60,15 @@ Scenario Scenario::draw(uint64_t seed) {
     scenario.workload.think_time = std::max<Duration>(scenario.workload.think_time, scenario.duration / 40);
     scenario.cluster.settings.shard_features = one_of(random, {2000U, 100'000U});
   }
+  scenario.destruction = scenario.cluster.nodes >= 3 && !scenario.plan.faults.empty() &&
+                         scenario.plan.keeps_every_vote() && random.chance(0.5);
   return scenario;
 }
 
 std::string Scenario::describe() const {
   std::vector<std::string_view> names;
   for (const Fault fault : plan.faults) names.emplace_back(kFaultNames[static_cast<size_t>(fault)]);
+  if (destruction) names.emplace_back("then a node is destroyed");
   return fmt::format(
       "{} nodes of {} lanes, {} KiB; {} replicas, shards of {}, window {} s; {} fixers, {} editors; faults: "
       "{}",
@@ -95,6 +98,7 @@ Verdict play(const Scenario& scenario) {
     workload.stop();
     world.run_for(scenario.lull);
     nemesis.heal();
+    if (scenario.destruction) nemesis.destroy_a_node();
     cluster.run(workload.finish());
   }
   check::History history = workload.history();

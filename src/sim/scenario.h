@@ -14,7 +14,8 @@ struct Scenario {
   FaultPlan plan;
   Duration duration = 10s;
   std::optional<Duration> backup_after;  // It is restored to another cluster in the end.
-  Duration lull{};  // The clients stop, and the faults of that moment stay for so much longer.
+  Duration lull{};           // The clients stop, and the faults of that moment stay for so much longer.
+  bool destruction = false;  // Just after the healing, one node is lost for good.
 
   // Each seed leaves out most faults, so that those it has meet each other often.
   static Scenario draw(uint64_t seed);
