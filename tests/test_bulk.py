@@ -3,11 +3,12 @@
 import gzip
 import json
 import re
+import signal
 import subprocess
 
 import pytest
 import requests
-from cluster import DATA, varde
+from cluster import DATA, VARDE, varde
 
 
 def point(x, y, **members):
@@ -84,6 +85,18 @@ def test_a_resumed_import_stores_nothing_twice(cluster, tmp_path):
     assert sorted(feature["properties"]["n"] for feature in exported(cluster, "resumed")) == list(
         range(10_000)
     )
+
+
+def test_an_interrupted_import_says_how_to_resume(cluster, tmp_path):
+    path = write_lines(tmp_path / "in.ndjson", [point(1, 1), *["broken"] * 20_000])
+    options = ["--url", cluster.url, "--collection=interrupted", "--max-refused=20000", path]
+    with subprocess.Popen([VARDE, "import", *options], stderr=subprocess.PIPE, text=True) as process:
+        process.stderr.readline()  # It cannot finish while its complaints go unread.
+        process.terminate()
+        [value] = re.findall(r"--resume (\S+)", process.stderr.read())
+    assert process.returncode == -signal.SIGTERM
+    varde("import", *options, "--resume", value, check=False)
+    assert len(exported(cluster, "interrupted")) == 1
 
 
 def test_another_files_resume_point_is_not_taken_for_success(cluster):

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <charconv>
+#include <csignal>
 #include <random>
 #include <set>
 
@@ -105,6 +106,20 @@ struct FirstLook {
   bool has_ids = false, on_earth = false, off_earth = false;
 };
 
+// Without this advice, a second try would store the features again.
+void print_when_interrupted(const std::string& advice) {
+  static std::string line;
+  line = "\n" + advice + "\n";
+  const auto print_and_end = [](int number) {
+    std::ignore = write(STDERR_FILENO, line.data(), line.size());
+    std::ignore = std::signal(number, SIG_DFL);
+    std::ignore = std::raise(number);
+  };
+  for (const int number : {SIGINT, SIGTERM}) {
+    if (std::signal(number, print_and_end) == SIG_IGN) std::ignore = std::signal(number, SIG_IGN);
+  }
+}
+
 class Import {
  public:
   Import(const ImportOptions& options, std::FILE* file, ResumePoint start)
@@ -115,6 +130,7 @@ class Import {
     TRY(prepare_cluster());
     const bool may_be_large = file_bytes_ == 0 && first_chunk_->text.size() >= kChunkBytes;
     if (may_be_large || file_bytes_ > 16 * kChunkBytes) progress_.note(how_to_resume());
+    print_when_interrupted(how_to_resume());
     Status loaded = run_in_threads(options_.threads, [this](unsigned) {
       Status status = load_chunks();
       if (!status) stopped_ = true;
