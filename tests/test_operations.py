@@ -57,6 +57,18 @@ def test_a_small_cluster_has_one_replica_until_it_grows(make_cluster, nodes):
     assert count(cluster.nodes[2].url) == 10
 
 
+def test_status_is_not_well_until_a_grown_cluster_has_its_replicas(make_cluster):
+    cluster = make_cluster(nodes=3, replicas=1)
+    varde("generate", "--url", cluster.url, "--features=200k")
+    varde("admin", "settings", "--replicas=3", "--url", cluster.url)
+
+    def well():
+        done = varde("status", "--json", "--url", cluster.url, check=False)
+        return done.returncode == 0 and json.loads(done.stdout)
+
+    assert min(len(shard["replicas"]) for shard in wait_until(well)["shards"]) >= 3
+
+
 @pytest.mark.parametrize("harm", ["wiped", "identity damaged"])
 def test_a_founder_comes_back_without_founding_again(make_cluster, harm):
     cluster = make_cluster()

@@ -149,6 +149,13 @@ void diagnose_nodes(const Json& cluster, std::set<uint64_t>& up, std::vector<std
   }
 }
 
+// The setting, or the largest odd number that the nodes allow.
+uint64_t replicas_due(const Json& cluster) {
+  uint64_t active = 0;
+  for (const Element node : cluster["nodes"]) active += bool(node["draining"]) ? 0 : 1;
+  return (std::clamp<uint64_t>(active, 1, cluster["settings"]["replicas"]) - 1) | 1;
+}
+
 std::vector<std::string> diagnose(const Json& cluster) {
   std::vector<std::string> problems;
   std::set<uint64_t> up;
@@ -165,7 +172,8 @@ std::vector<std::string> diagnose(const Json& cluster) {
                         ? fmt::format("A majority of its nodes is up. {}", kWhyNoLeader)
                         : fmt::format("Start a majority of nodes {}.", some_of(replicas))));
   }
-  std::vector<uint64_t> stranded, leaderless, weakened;
+  std::vector<uint64_t> stranded, leaderless, weakened, growing;
+  const uint64_t due = replicas_due(cluster);
   for (const Element shard : cluster["shards"]) {
     const std::vector<uint64_t> replicas = ids_in(shard["replicas"]);
     const size_t alive = count_up(replicas);
@@ -175,6 +183,8 @@ std::vector<std::string> diagnose(const Json& cluster) {
       leaderless.push_back(shard["id"]);
     } else if (alive < replicas.size()) {
       weakened.push_back(shard["id"]);
+    } else if (replicas.size() < due) {
+      growing.push_back(shard["id"]);
     }
   }
   const auto note = [&](const std::vector<uint64_t>& shards, std::string_view advice) {
@@ -186,6 +196,7 @@ std::vector<std::string> diagnose(const Json& cluster) {
        "gone.");
   note(leaderless, fmt::format("have a majority but no leader. {}", kWhyNoLeader));
   note(weakened, "lack a replica. It is rebuilt by itself if there is a spare node.");
+  note(growing, fmt::format("have yet to get {} replicas. Stop no node until they have.", due));
   return problems;
 }
 
