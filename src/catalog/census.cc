@@ -17,7 +17,8 @@ bool Census::hear(HostId host, const Heartbeat& heartbeat, Instant now) {
   record = {.up = true,
             .trouble = heartbeat.trouble,
             .resting = heartbeat.shards.empty(),
-            .free_bytes = heartbeat.free_bytes};
+            .free_bytes = heartbeat.free_bytes,
+            .blank = heartbeat.edition == 0};
   // Not a learner, whose promotion may be known here before its next heartbeat.
   std::ranges::copy_if(heartbeat.waiting, std::back_inserter(record.waiting), [&](GroupId id) {
     const ShardRecord* known = shard(id);
@@ -81,7 +82,8 @@ const Census::ShardRecord* Census::shard(GroupId id) const {
 
 bool Census::waits(HostId host, GroupId id) const {
   const auto found = hosts_.find(host);
-  return found != hosts_.end() && found->second.up && std::ranges::binary_search(found->second.waiting, id);
+  if (found == hosts_.end() || !found->second.up) return false;
+  return found->second.blank || std::ranges::binary_search(found->second.waiting, id);
 }
 
 void Census::prune(const ShardMap& map) {

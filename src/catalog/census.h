@@ -19,6 +19,7 @@ class Census {
     bool roused = false;
     uint64_t free_bytes = 0;
     std::vector<GroupId> waiting;  // Sorted.
+    bool blank = false;            // It had no catalogue, so it could not tell what it lacks.
   };
   struct ShardRecord {
     LedShard last;

@@ -43,6 +43,7 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
 
 void CatalogClient::start(std::function<std::vector<ShardReport>()> reports) {
   reports_ = std::move(reports);
+  refilling_ = replicas_.disk_was_empty();
   if (view().edition != 0) file_.save_within(0s);
   scope_.spawn(keep_beating());
 }
@@ -109,6 +110,20 @@ CatalogClient::Digests CatalogClient::add_reports(Heartbeat& heartbeat) {
   return digests;
 }
 
+// A replica appears on an empty disk only when its leader next sends to it, but is missed from the start.
+std::vector<GroupId> CatalogClient::waiting() {
+  std::vector<GroupId> groups = replicas_.waiting();
+  if (!refilling_ || view().edition == 0) return groups;
+  const size_t present = groups.size();
+  for (const auto& [end, cell] : state().shards.cells()) {
+    if (std::ranges::count(cell.shard.replicas, rpc_.self()) > 0 && !replicas_.find(cell.shard.id))
+      groups.push_back(cell.shard.id);
+  }
+  refilling_ = groups.size() > present;
+  std::ranges::sort(groups);
+  return groups;
+}
+
 Task<> CatalogClient::beat() {
   Heartbeat heartbeat{.cluster = cluster_digest(view()),
                       .edition = view().edition,
@@ -116,7 +131,7 @@ Task<> CatalogClient::beat() {
                       .node = node_,
                       .trouble = retiring_ ? "it is stopping" : replicas_.trouble(),
                       .free_bytes = env_.disk().free_bytes(),
-                      .waiting = replicas_.waiting()};
+                      .waiting = waiting()};
   Digests digests = add_reports(heartbeat);
   active_ = !heartbeat.shards.empty();
   const bool quiet = !active_ && heartbeat.trouble.empty() && heartbeat.waiting.empty();

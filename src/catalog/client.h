@@ -55,6 +55,7 @@ class CatalogClient final : public Catalog {
   void accept(const CatalogUpdate& update);
   Task<> keep_beating();
   Task<> beat();
+  std::vector<GroupId> waiting();
   // Adds the reports that the leader lacks, and returns the digests of all.
   Digests add_reports(Heartbeat& heartbeat);
   Task<> fetch_from(HostAddress relay);
@@ -80,7 +81,8 @@ class CatalogClient final : public Catalog {
   bool active_ = false;  // The last heartbeat had reports.
   bool calm_hosts_ = true;
   bool hurry_ = false, retiring_ = false, relay_failed_ = false;
-  std::string trouble_;  // The last one logged.
+  bool refilling_ = false;  // The disk was empty, and may still lack replicas that the map lists here.
+  std::string trouble_;     // The last one logged.
   Signal hurried_;
 
   std::vector<Future<Status>> next_refresh_;  // Callers whose round has not begun.

@@ -138,6 +138,26 @@ TEST_F(TestCluster, TheReplicasOfADeadCatalogueLeaderAreRebuiltAfterTheGracePeri
   EXPECT_TRUE(within(15s, spread_over(6, 10, 3)));
 }
 
+TEST_F(TestCluster, ANodeOnAnEmptyDiskWaitsFromItsFirstHeartbeat) {
+  found(3);
+  split_into(8);
+  world_.run_for(5s);
+  sim::SimEnv& env = nodes_.at(3)->env;
+  crash(3);
+  env.disk().restore({});
+  ASSERT_TRUE(within(10s, [](const ClusterStatus& now) { return !now.nodes.back().up; }));
+  world_.run_for(5s);
+  start(3);
+  for (int step = 0; step < 2000; ++step) {
+    world_.run_for(1ms);
+    if (const NodeStatus node = status().nodes.back(); !node.up || node.waiting > 0) continue;
+    const Replicas& replicas = nodes_.at(3)->member.replicas();
+    ASSERT_GE(replicas.stats().replicas, 8);
+    return;
+  }
+  FAIL() << "it never caught up";
+}
+
 TEST_F(TestCluster, HotShardsPartAndThenRest) {
   found(12);
   split_into(48);

@@ -34,7 +34,7 @@ struct Heartbeat {
   std::string trouble;  // Why it can take no more replicas or leaderships, or empty.
   uint64_t free_bytes = 0;
   std::vector<LedShard> shards;  // Those that changed since this leader last heard of them.
-  std::vector<GroupId> waiting;  // As in Replicas.
+  std::vector<GroupId> waiting;  // As in Replicas, and those that an empty disk still lacks.
 
   struct Reply {
     uint64_t term = 0;
