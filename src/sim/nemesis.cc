@@ -12,10 +12,9 @@ constexpr Duration kShortestRollback = 1s;
 
 }  // namespace
 
-bool FaultPlan::keeps_every_vote() const {
-  return std::ranges::none_of(faults, [](Fault fault) {
-    return fault <= Fault::planned_stop || (fault >= Fault::corrupt_disk && fault <= Fault::old_disk);
-  });
+bool FaultPlan::loses_data() const {
+  return std::ranges::any_of(
+      faults, [](Fault fault) { return fault >= Fault::corrupt_disk && fault <= Fault::old_disk; });
 }
 
 Nemesis::Nemesis(Cluster& cluster, uint64_t seed)
@@ -79,7 +78,7 @@ void Nemesis::destroy_a_node() {
   requests_.spawn(trust_the_survivors());
 }
 
-// A node that missed a split has a blank replica, which does not count until it is repaired or trusted
+// A node that has just restarted, or has missed a split, may need every other replica or an operator
 // (docs/replication.md). No disk has lost anything, so trusting them all must do no harm.
 Task<> Nemesis::trust_the_survivors() {
   for (int round = 0; round < 3; ++round) {

@@ -45,8 +45,7 @@ struct FaultPlan {
   std::vector<Fault> faults;
   Duration mean_gap = 1s, longest = 6s;  // Between faults, and of one.
 
-  // Whether no node restarts or loses data. One that has may need all the others in order to rejoin.
-  [[nodiscard]] bool keeps_every_vote() const;
+  [[nodiscard]] bool loses_data() const;
 };
 
 class Nemesis {
@@ -58,7 +57,7 @@ class Nemesis {
   void rage(const FaultPlan& plan, Duration duration);
   // Ends every fault, and starts every node that is down.
   void heal();
-  // One node vanishes for good, while the others are still recovering. Requires plan.keeps_every_vote().
+  // One node vanishes for good, while the others are still recovering. Requires that none has lost data.
   void destroy_a_node();
 
  private:

@@ -61,7 +61,7 @@ Scenario Scenario::draw(uint64_t seed) {
     scenario.cluster.settings.shard_features = one_of(random, {2000U, 100'000U});
   }
   scenario.destruction = scenario.cluster.nodes >= 3 && !scenario.plan.faults.empty() &&
-                         scenario.plan.keeps_every_vote() && random.chance(0.5);
+                         !scenario.plan.loses_data() && random.chance(0.5);
   return scenario;
 }
 
