@@ -70,6 +70,35 @@ TEST(Forks, AreNotDeletedWithAVoterThatLeavesTheParent) {
   }
 }
 
+TEST(Forks, AreCommittedByAMajorityOfTheChildsVoters) {
+  for (Duration delay = 0us; delay < 5ms && !HasFailure(); delay += 100us) {
+    Cluster cluster(4, 4);
+    ASSERT_TRUE(cluster.write());
+    cluster.world.isolate(3);
+    cluster.machine(1)->write(cluster.command(0, kChild), Future<Status>(cluster.env(1)));
+    cluster.world.run_for(delay);
+    cluster.replicas(1).find(kGroup)->reconfigure({host(1), host(3), host(4)});
+    EXPECT_TRUE(cluster.write(kChild)) << delay / 1us << "\n" << cluster.describe(kChild);
+  }
+}
+
+TEST(Forks, OutliveDamageToTheOnlyChildSoFar) {
+  Cluster cluster;
+  leave_node_3_far_behind(cluster);
+  ASSERT_TRUE(cluster.write(kGroup, 0, kChild));
+  cluster.world.isolate(2);
+  cluster.world.run_for(100ms);
+  cluster.replicas(1).find(kChild)->report_damage("a bad block");
+  cluster.replicas(1).find(kGroup)->request_checkpoint();
+  cluster.world.run_for(2s);
+  cluster.world.heal();
+  cluster.world.isolate(2);
+  fill(cluster);
+  cluster.world.heal();
+  cluster.world.run_for(10s);
+  EXPECT_TRUE(cluster.write(kChild)) << cluster.describe(kChild);
+}
+
 TEST(Forks, CommitThoughOnlyACheckpointOfTheParentWouldMakeRoom) {
   Cluster cluster;
   ASSERT_TRUE(cluster.write());

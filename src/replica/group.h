@@ -56,6 +56,8 @@ class Group {
   // An urgent command that nobody waits for. It may take a second, and so costs no message or sync of its
   // own.
   virtual Future<Status> propose_lazily(Bytes command) = 0;
+  // An urgent command that may call fork(). It commits before the members change.
+  virtual Future<Status> propose_fork(Bytes command) = 0;
   virtual void hurry() = 0;  // Whatever has been proposed leaves at once.
   // Succeeds if a majority still followed this leader at some time after the call; else Errc::moved.
   // Calls in one turn share one round, and nothing is written.

@@ -50,6 +50,8 @@ Result<std::optional<Membership>> Replica::next_members() const {
   std::ranges::copy_if(target.voters, std::back_inserter(next.learners),
                        [&](HostId h) { return !next.votes(h); });
   if (next.learners != members_.learners) return next;
+  // A child starts with the voters of its fork, and a majority of them must get to apply it.
+  if (applied_ < fork_proposed_ || has_dependants()) return std::nullopt;
 
   const auto keeps_up = [&](HostId host) {
     return host == hub_.self || core_.lag(host).value_or(UINT64_MAX) <= kCaughtUpBytes;
@@ -65,8 +67,6 @@ Result<std::optional<Membership>> Replica::next_members() const {
       if (!hub_.peers.alive(learner)) return unreachable(learner);
     }
     return std::nullopt;
-  } else if (has_dependants() || applied_ < core_.commit()) {
-    return std::nullopt;  // The voter's log may hold a fork that it has yet to apply.
   } else {
     next.voters.erase(std::ranges::min_element(next.voters, {}, [&](HostId host) {
       return std::tuple(target.votes(host), host == hub_.self, keeps_up(host));

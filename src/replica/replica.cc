@@ -109,6 +109,12 @@ Future<Status> Replica::propose_lazily(Bytes command) {
   return append(std::move(command), /*urgent=*/true);
 }
 
+Future<Status> Replica::propose_fork(Bytes command) {
+  Future<Status> done = propose(std::move(command), /*urgent=*/true);
+  if (!done.ready()) fork_proposed_ = core_.log().last().index;
+  return done;
+}
+
 void Replica::hurry() {
   if (!serving()) return;
   core_.hurry();
@@ -290,6 +296,7 @@ void Replica::stop_leading() {
     done.set(fail(Errc::outcome_unknown, "shard {} lost its leader during the write", id_));
   }
   for (const auto& [round, done] : std::exchange(confirms_, {})) done.set(not_leader());
+  fork_proposed_ = {};
   if (move_) std::exchange(move_, std::nullopt)->done.set(not_leader());
   if (handover_) std::exchange(handover_, std::nullopt)->done.set(not_leader());
 }
@@ -300,7 +307,6 @@ void Replica::drop_machine() {
   machine_.reset();
   core_.lose_state();
   checkpointing_ = checkpoint_requested_ = awaiting_disk_ = false;
-  parent_token_.reset();
   hub_.budget.count(-std::exchange(unflushed_bytes_, 0), 0);
   if (!damage_.empty()) abdicate();
 }

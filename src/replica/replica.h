@@ -35,6 +35,7 @@ class Replica final : public Group {
   [[nodiscard]] std::string trouble() const override;
   Future<Status> propose(Bytes command, bool urgent) override;
   Future<Status> propose_lazily(Bytes command) override;
+  Future<Status> propose_fork(Bytes command) override;
   void hurry() override;
   Future<Status> confirm() override;
   Future<Status> reconfigure(std::vector<HostId> voters) override;
@@ -169,13 +170,14 @@ class Replica final : public Group {
   uint64_t unflushed_bytes_ = 0, log_bytes_ = 0;  // As last added to the hub's totals.
   // Only the parent's entries can remake a child: here, until its first checkpoint is in the log, and on
   // other hosts, until it has committed an entry. It holds the parent's token for that long, and the parent
-  // neither checkpoints, installs a snapshot, drops a voter nor goes.
+  // neither checkpoints, installs a snapshot, changes its voters nor goes.
   std::shared_ptr<Done> dependants_ = std::make_shared<Done>(), parent_token_;
   std::optional<Instant> forked_at_;
   bool awaits_fork_;  // It has had no state in this life, and the disk knew of none.
 
   std::optional<raft::Term> led_term_;  // Between lead() and follow().
   std::deque<std::pair<raft::Index, Future<Status>>> proposals_;
+  raft::Index fork_proposed_{};
   std::deque<std::pair<uint64_t, Future<Status>>> confirms_;
   std::optional<Move> move_;
   std::optional<Handover> handover_;

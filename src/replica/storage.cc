@@ -140,8 +140,9 @@ void Replica::inherit(Replica& parent, const std::function<std::unique_ptr<Machi
 }
 
 void Replica::release_parent() {
-  if (!parent_token_ || !base_.checkpoint || !has_committed()) return;
+  if (!parent_token_ || (machine_ && !base_.checkpoint) || !has_committed()) return;
   parent_token_.reset();
+  if (core_.leading()) core_.announce();  // The followers' parents wait for the same news.
   replay_due_ = std::max(replay_due_, raft::kGenesis.index + 1);
   hub_.budget.review_soon();
 }

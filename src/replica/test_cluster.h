@@ -78,7 +78,8 @@ class ListMachine : public Machine {
   }
 
   Task<> propose(Command command, Future<Status> done) {
-    Status status = co_await group_.propose(encode(command));
+    Status status =
+        co_await (command.fork != 0 ? group_.propose_fork(encode(command)) : group_.propose(encode(command)));
     if (status) {
       const size_t count = std::ranges::find(values, command.value) - values.begin() + 1;
       if (count > values.size()) violate("acknowledged what it had not applied");

@@ -72,8 +72,11 @@ Task<Status> Leader::reshape(std::vector<Command> commands, Duration patience) {
   if (drained() && lower_ceiling()) {
     std::vector<Future<Status>> changes;
     changes.reserve(commands.size());
-    for (const Command& command : commands)
-      changes.push_back(group_.propose(encode_command(command), /*urgent=*/true));
+    for (const Command& command : commands) {
+      changes.push_back(std::holds_alternative<command::Split>(command)
+                            ? group_.propose_fork(encode_command(command))
+                            : group_.propose(encode_command(command), /*urgent=*/true));
+    }
     // However long it takes: votes must not resume while a change may still be applied.
     for (const Future<Status>& change : changes) status = co_await change;
   }
