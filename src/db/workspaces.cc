@@ -13,6 +13,11 @@ Change record_of_opening(const Workspace& workspace, const std::string& retry_ke
   return make_retry_record("open " + retry_key + workspace.owner, std::nullopt, encode(workspace));
 }
 
+// A workspace opens only together with this row, so whoever else inserts it knows that it never will.
+Change claim_on(WorkspaceId id) {
+  return make_retry_record(fmt::format("claim {}", id), record_row(id).id.home, encode(id));
+}
+
 }  // namespace
 
 Workspaces::Workspaces(const Context& context, Committer& committer)
@@ -44,7 +49,9 @@ Task<Result<Workspace>> Workspaces::create(Session& session, Workspace workspace
   context_.clock.observe(session.token.value_or(kNever));
   record.about.base =
       CO_TRY(co_await Reader(context_, deadline).settled_time(projected ? std::nullopt : record.pinned));
-  CO_TRY(harmless(co_await context_.catalog.add_pin(base_pin(record), deadline)));
+  const Status pinned = harmless(co_await context_.catalog.add_pin(base_pin(record), deadline));
+  if (pinned.is(Errc::history_gone)) co_return too_slow_to_commit();
+  CO_TRY(pinned);
 
   const RowKey row = record_row(record.about.id);
   const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
@@ -52,7 +59,12 @@ Task<Result<Workspace>> Workspaces::create(Session& session, Workspace workspace
     if (!retry_key.empty() && refusal == Vote::Kind::mismatched) {
       if (CO_TRY(co_await find_retry_record(context_, once.row, deadline))) co_return Error{Errc::exists};
     }
-    Plan plan{.after = record.about.base, .changes = {{row, std::nullopt, record_note(row, record), true}}};
+    const Change claim = claim_on(record.about.id);
+    if (refusal == Vote::Kind::mismatched &&
+        CO_TRY(co_await find_retry_record(context_, claim.row, deadline)))
+      co_return too_slow_to_commit();
+    Plan plan{.after = record.about.base,
+              .changes = {{row, std::nullopt, record_note(row, record), true}, claim}};
     if (!retry_key.empty()) plan.changes.push_back(once);
     co_return plan;
   };
@@ -126,9 +138,22 @@ Task<> Workspaces::release_orphaned_pins() {
     if (!records) continue;
     auto found = records->found.begin();
     for (const WorkspaceId owner : owners) {
-      if (!found++->row) co_await release_pins(owner);
+      if (!found++->row && co_await stays_closed(owner)) co_await release_pins(owner);
     }
   }
+}
+
+// A coordinator that has made the pin may only be slow.
+Task<bool> Workspaces::stays_closed(WorkspaceId id) {
+  const Instant deadline = context_.deadline();
+  const Change claim = claim_on(id);
+  const auto plan = [&](auto /*refusal*/) -> Task<Result<Plan>> {
+    if (!CO_TRY(co_await find_retry_record(context_, claim.row, deadline)))
+      co_return Plan{.changes = {claim}};
+    if (CO_TRY(co_await find_retry_record(context_, record_row(id), deadline))) co_return Error{Errc::exists};
+    co_return Plan{};
+  };
+  co_return bool(co_await committer_.commit(plan, deadline));
 }
 
 Task<Result<Timestamp>> Workspaces::amend(Session& session, WorkspaceId id, Instant deadline, Edit edit,

@@ -31,6 +31,7 @@ class Workspaces {
   Task<Result<Workspace>> create(Session& session, Workspace workspace, bool projected, std::string retry_key,
                                  Instant deadline);
   Task<> release_orphaned_pins();
+  Task<bool> stays_closed(WorkspaceId id);
 
   const Context& context_;
   Committer& committer_;

@@ -180,6 +180,25 @@ TEST(Hold, OfACrashedClientEndsAndItsWorkspaceSurvives) {
   EXPECT_THAT(stage.ask(3, look).document.features, SizeIs(1));
 }
 
+TEST(Pin, OfAWorkspaceThatIsSlowToOpenIsNotTakenForAnOrphan) {
+  for (Duration delay = 0us; delay < 8ms && !HasFailure(); delay += 200us) {
+    SCOPED_TRACE(delay / 1us);
+    Stage stage({.nodes = 4, .settings = {.recent_window = 1s}});
+    Scope scope;
+    const HttpRequest open = check::post("/workspaces", R"({"name":"slow"})");
+    const auto opened = start(stage.cluster.clients(), scope, stage.cluster.send(3, open, 20s));
+    stage.world.run_for(delay);
+    stage.cluster.node(4).pause(true);
+    stage.world.run_for(6s);
+    stage.cluster.node(4).pause(false);
+    ASSERT_THAT((*stage.world.run(opened))->status, testing::AnyOf(201, 503, 504));
+    stage.world.run_for(10s);
+    // It needs the base of every open workspace.
+    const Result<HttpResponse> backup = stage.cluster.call(1, {"POST", "/cluster/backups"});
+    EXPECT_LT(backup->status, 300) << backup->body;
+  }
+}
+
 TEST(Pin, HoldsOneVersionOfEachFeatureForThreeDays) {
   Stage stage;
   const Answered placed = stage.commit(1, std::vector(20, house_in(town(0))));
