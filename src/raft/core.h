@@ -91,6 +91,7 @@ class Core {
   void lose_state() { stateless_ = true; }
   // Ends doubt on the caller's word.
   void trust();
+  void use_up_freshness(Index through) { ballot_.fresh_after = std::max(ballot_.fresh_after, through); }
   void note_loss() { ballot_.lossy |= !sound(); }
   // A reluctant replica lets others campaign first. A congested one drops the entries sent to it.
   void set_reluctant(bool reluctant) { reluctant_ = reluctant; }

@@ -99,6 +99,43 @@ TEST(Forks, OutliveDamageToTheOnlyChildSoFar) {
   EXPECT_TRUE(cluster.write(kChild)) << cluster.describe(kChild);
 }
 
+TEST(Forks, ThatANodeMissedGoOnWhenAnotherDies) {
+  for (const NodeId dead : {1, 2}) {
+    for (const Duration delay : {0ms, 600ms}) {
+      SCOPED_TRACE(fmt::format("node {} after {} ms", dead, delay / 1ms));
+      Cluster cluster;
+      leave_node_3_far_behind(cluster);
+      ASSERT_TRUE(cluster.write(kGroup, 0, kChild));
+      cluster.world.run_for(delay);
+      if (delay > 0ms) fill(cluster);
+      cluster.crash(dead);
+      cluster.world.heal();
+      cluster.world.run_for(5s);
+      EXPECT_TRUE(cluster.write(kChild)) << cluster.describe(kChild);
+      EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+    }
+  }
+}
+
+TEST(Forks, ThatARolledBackNodeMayHaveKnownStayInDoubt) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write());
+  cluster.world.run_for(1s);
+  const sim::SimDisk::Image before = cluster.disk(3).image();
+  ASSERT_TRUE(cluster.write(kGroup, 0, kChild));
+  fill(cluster);
+  cluster.world.run_for(2s);
+  cluster.world.isolate(2);
+  ASSERT_TRUE(cluster.write(kChild));  // On nodes 1 and 3 alone.
+  cluster.crash(3);
+  cluster.crash(1);
+  cluster.disk(3).restore(before);
+  cluster.start(3);
+  cluster.world.heal();
+  cluster.world.run_for(10s);
+  EXPECT_EQ(cluster.leader(kChild), 0);
+}
+
 TEST(Forks, CommitThoughOnlyACheckpointOfTheParentWouldMakeRoom) {
   Cluster cluster;
   ASSERT_TRUE(cluster.write());

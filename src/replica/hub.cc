@@ -45,6 +45,9 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
   rpc.on<Roster>([this](HostId, const Roster& roster) {
     if (Replica* replica = find(roster.group)) replica->learn(roster.members);
   });
+  rpc.on<Forks>([this](HostId, const Forks& forks) {
+    if (Replica* replica = find(forks.group)) replica->learn(forks);
+  });
 }
 
 Status Hub::recover() {
@@ -191,6 +194,7 @@ void Hub::receive(HostId from, const Inquiry& inquiry) {
   const Membership* known = tombstone(inquiry.group);
   if (const Replica* replica = find(inquiry.group); known == nullptr && replica != nullptr) {
     known = &replica->members();
+    if (known->version > inquiry.members_version) replica->tell_forks(from);
   }
   if (known != nullptr && known->version > inquiry.members_version)
     rpc.send(from, Roster{inquiry.group, *known});

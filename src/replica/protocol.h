@@ -56,6 +56,12 @@ struct Roster {
   Membership members;  // Committed.
 };
 
+struct Forks {
+  static constexpr Verb kVerb = 9;
+  GroupId group = 0;
+  std::map<raft::Index, GroupId> children;  // By the committed entry that forked each.
+};
+
 // The sender keeps the files, and if it can the entries after them, for as long as they are being read.
 struct OpenSnapshot {
   static constexpr Verb kVerb = 6;

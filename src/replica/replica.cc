@@ -21,7 +21,11 @@ raft::Core make_core(Hub& hub, raft::Ballot ballot, raft::Log log) {
 }  // namespace
 
 Replica::Replica(Hub& hub, GroupId id)
-    : hub_(hub), id_(id), core_(make_core(hub, {}, {})), heard_at_(hub.env.now()), awaits_fork_(true) {}
+    : hub_(hub),
+      id_(id),
+      core_(make_core(hub, {}, {})),
+      heard_at_(hub.env.now()),
+      is_new_here_(hub.tombstone(id) == nullptr) {}
 
 Replica::Replica(Hub& hub, const Recovery::Stored& stored, BatchNumber oldest)
     : hub_(hub),
@@ -34,7 +38,7 @@ Replica::Replica(Hub& hub, const Recovery::Stored& stored, BatchNumber oldest)
       replay_to_(stored.ballot.replay_to),
       oldest_batch_(oldest),
       batches_{{applied_ + 1, oldest}},
-      awaits_fork_(false) {
+      is_new_here_(false) {
   core_.lose_state();
   core_.know_committed(replay_to_);
   if (!stored.base->checkpoint) return;

@@ -72,6 +72,9 @@ class Replica final : public Group {
   // Learns of a committed membership. One that excludes this host deletes the replica.
   void learn(const Membership& roster);
   void inquire();
+  // For a host that is about to skip them, by a snapshot or by its removal.
+  void tell_forks(HostId host) const;
+  void learn(const Forks& forks);
   // The tombstone, once the replica may be destroyed.
   [[nodiscard]] const Membership* removed() const;
   [[nodiscard]] bool abandoned() const;  // Blank, and nobody has spoken to it for a long time.
@@ -131,14 +134,17 @@ class Replica final : public Group {
 
   // storage.cc
   void adopt(Base base);
-  void inherit(Replica& parent, const std::function<std::unique_ptr<Machine>(Group&)>& make);
-  [[nodiscard]] bool has_committed() const { return core_.commit() > raft::kGenesis.index; }
-  void release_parent();
   void write_ballot();
   void write_entries(raft::Index first);
   void write_base();
   void rewrite();
   Task<> checkpoint();
+
+  // forks.cc
+  void inherit(Replica& parent, const std::function<std::unique_ptr<Machine>(Group&)>& make);
+  [[nodiscard]] bool has_committed() const { return core_.commit() > raft::kGenesis.index; }
+  void release_parent();
+  void remember_fork(raft::Index index, GroupId child);
 
   // leadership.cc
   void steer_move();
@@ -173,7 +179,8 @@ class Replica final : public Group {
   // neither checkpoints, installs a snapshot, changes its voters nor goes.
   std::shared_ptr<Done> dependants_ = std::make_shared<Done>(), parent_token_;
   std::optional<Instant> forked_at_;
-  bool awaits_fork_;  // It has had no state in this life, and the disk knew of none.
+  std::map<raft::Index, GroupId> forks_;  // The latest that it has applied or heard of, in this life.
+  bool is_new_here_;  // Neither the disk nor a tombstone knew of the group when this replica was made.
 
   std::optional<raft::Term> led_term_;  // Between lead() and follow().
   std::deque<std::pair<raft::Index, Future<Status>>> proposals_;

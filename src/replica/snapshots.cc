@@ -80,11 +80,15 @@ Task<Result<OpenSnapshot::Reply>> Snapshots::open(HostId from, OpenSnapshot requ
       for (const FileHandle& each : base.checkpoint->files)
         reply.files.push_back({each->id, each->file->size()});
       ++hub_.stats.snapshots_sent;
+      replica->tell_forks(from);
       co_return reply;
     }
     if (serves(replica->applied(), replica->members()) && !replica->checkpointing())
       replica->request_checkpoint();
   }
+  // The checkpoint may be waiting for a child, and the child for the asker's vote.
+  if (const Replica* replica = hub_.find(request.group); replica && replica->has_dependants())
+    replica->tell_forks(from);
   co_return not_now(request.group);
 }
 

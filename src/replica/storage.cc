@@ -1,4 +1,4 @@
-// A replica's records in the log, and the ways in which it comes by a state: founding, recovery, forks,
+// A replica's records in the log, and the ways in which it comes by a state: founding, recovery,
 // checkpoints and snapshots.
 #include <spdlog/spdlog.h>
 
@@ -8,7 +8,6 @@ namespace varde::replica {
 namespace {
 
 constexpr Duration kCheckpointRetry = 500ms;
-constexpr Duration kForkGrace = 1s;
 
 }  // namespace
 
@@ -55,7 +54,6 @@ void Replica::adopt(Base base) {
   core_.install(base_.at, base_.members);
   applied_ = base_.at.index;
   members_ = base_.members;
-  awaits_fork_ = false;
   damage_.clear();
   hub_.revive(id_);
   rewrite();
@@ -93,67 +91,6 @@ bool Replica::install(Base snapshot, raft::Term senders_term) {
   ++hub_.stats.snapshots_installed;
   return true;
 }
-
-void Replica::fork(GroupId child, const std::function<std::unique_ptr<Machine>(Group&)>& make) {
-  Replica* existing = hub_.find(child);
-  const bool has_state =
-      existing != nullptr && (existing->base_.checkpoint || existing->machine_ ||
-                              existing->applied_ > raft::kGenesis.index || existing->removal_);
-  if (has_state || hub_.tombstone(child) != nullptr || !members_.has(hub_.self)) {
-    Replica unused(hub_, child);
-    make(unused);
-    if (has_state && !existing->has_committed()) existing->parent_token_ = dependants_;
-    return;
-  }
-  replay_due_ = applied_ + 1;
-  if (serving()) core_.announce();
-  hub_.flush_soon(*this);  // Before the child, so that followers fork before they hear of it.
-  hub_.find_or_add(child).inherit(*this, make);
-}
-
-void Replica::inherit(Replica& parent, const std::function<std::unique_ptr<Machine>(Group&)>& make) {
-  const raft::EntryId fork = parent.core_.log().id(parent.applied_ + 1);
-  // This host can have forgotten promises to the child only if the parent's doubt goes back to the fork.
-  if (awaits_fork_ && fork.index > parent.core_.ballot().fresh_after) {
-    sound_in_ = parent.sound_in_;
-    if (parent.core_.sound()) core_.trust();
-  }
-  spdlog::debug("shard {}: forked from shard {}", id_, parent.id_);
-  adopt({raft::kGenesis, parent.members_});
-  try {
-    machine_ = make(*this);
-  } catch (const Damaged&) {
-    core_.lose_state();
-    throw;
-  }
-  parent_token_ = parent.dependants_;
-  forked_at_ = hub_.env.now();
-  checkpoint_requested_ = true;
-  consider_testimony();
-  // Only one host ever leads the term of the fork, and it applies the fork only once while it does.
-  if (parent.core_.leading() && parent.core_.term() == fork.term) {
-    core_.lead_first_term();
-  } else if (parent.core_.leading()) {
-    core_.campaign();
-  }
-  replay_forks();
-}
-
-void Replica::release_parent() {
-  if (!parent_token_ || (machine_ && !base_.checkpoint) || !has_committed()) return;
-  parent_token_.reset();
-  if (core_.leading()) core_.announce();  // The followers' parents wait for the same news.
-  replay_due_ = std::max(replay_due_, raft::kGenesis.index + 1);
-  hub_.budget.review_soon();
-}
-
-void Replica::replay_forks() {
-  while (machine_ && damage_.empty() && applied_ < std::min(replay_to_, core_.commit())) {
-    guarded([&] { apply_next(); });
-  }
-}
-
-bool Replica::just_forked() const { return forked_at_ && hub_.env.now() < *forked_at_ + kForkGrace; }
 
 void Replica::request_checkpoint() {
   checkpoint_requested_ = true;

@@ -1,0 +1,97 @@
+// How a group begets another. README.md has the argument.
+#include <spdlog/spdlog.h>
+
+#include "replica/hub.h"
+
+namespace varde::replica {
+namespace {
+
+constexpr Duration kForkGrace = 1s;
+constexpr size_t kForksRemembered = 256;
+
+}  // namespace
+
+void Replica::fork(GroupId child, const std::function<std::unique_ptr<Machine>(Group&)>& make) {
+  remember_fork(applied_ + 1, child);
+  Replica* existing = hub_.find(child);
+  const bool has_state =
+      existing != nullptr && (existing->base_.checkpoint || existing->machine_ ||
+                              existing->applied_ > raft::kGenesis.index || existing->removal_);
+  if (has_state || hub_.tombstone(child) != nullptr || !members_.has(hub_.self)) {
+    Replica unused(hub_, child);
+    make(unused);
+    if (has_state && !existing->has_committed()) existing->parent_token_ = dependants_;
+    return;
+  }
+  replay_due_ = applied_ + 1;
+  if (serving()) core_.announce();
+  hub_.flush_soon(*this);  // Before the child, so that followers fork before they hear of it.
+  hub_.find_or_add(child).inherit(*this, make);
+}
+
+void Replica::inherit(Replica& parent, const std::function<std::unique_ptr<Machine>(Group&)>& make) {
+  const raft::EntryId fork = parent.core_.log().id(parent.applied_ + 1);
+  // This host can have forgotten promises to the child only if the parent's doubt goes back to the fork.
+  if (is_new_here_ && fork.index > parent.core_.ballot().fresh_after) {
+    sound_in_ = parent.sound_in_;
+    if (parent.core_.sound()) core_.trust();
+  }
+  spdlog::debug("shard {}: forked from shard {}", id_, parent.id_);
+  adopt({raft::kGenesis, parent.members_});
+  try {
+    machine_ = make(*this);
+  } catch (const Damaged&) {
+    core_.lose_state();
+    throw;
+  }
+  parent_token_ = parent.dependants_;
+  forked_at_ = hub_.env.now();
+  checkpoint_requested_ = true;
+  consider_testimony();
+  // Only one host ever leads the term of the fork, and it applies the fork only once while it does.
+  if (parent.core_.leading() && parent.core_.term() == fork.term) {
+    core_.lead_first_term();
+  } else if (parent.core_.leading()) {
+    core_.campaign();
+  }
+  replay_forks();
+}
+
+void Replica::release_parent() {
+  if (!parent_token_ || (machine_ && !base_.checkpoint) || !has_committed()) return;
+  parent_token_.reset();
+  if (core_.leading()) core_.announce();  // The followers' parents wait for the same news.
+  replay_due_ = std::max(replay_due_, raft::kGenesis.index + 1);
+  hub_.budget.review_soon();
+}
+
+void Replica::remember_fork(raft::Index index, GroupId child) {
+  forks_.emplace(index, child);
+  if (forks_.size() > kForksRemembered) forks_.erase(forks_.begin());
+}
+
+void Replica::tell_forks(HostId host) const {
+  if (!forks_.empty()) hub_.rpc.send(host, Forks{id_, forks_});
+}
+
+// As in inherit(), this host can have promised nothing to a child that is younger than the parent's doubt.
+void Replica::learn(const Forks& forks) {
+  for (const auto& [index, child] : forks.children) {
+    remember_fork(index, child);
+    if (!core_.sound() || index <= std::max(applied_, core_.ballot().fresh_after)) continue;
+    // Only once: a blank replica is not recovered, so its votes would be forgotten.
+    core_.use_up_freshness(index);
+    write_ballot();
+    if (Replica& missed = hub_.find_or_add(child); missed.is_new_here_) missed.trust();
+  }
+}
+
+void Replica::replay_forks() {
+  while (machine_ && damage_.empty() && applied_ < std::min(replay_to_, core_.commit())) {
+    guarded([&] { apply_next(); });
+  }
+}
+
+bool Replica::just_forked() const { return forked_at_ && hub_.env.now() < *forked_at_ + kForkGrace; }
+
+}  // namespace varde::replica
