@@ -339,6 +339,44 @@ def test_a_lone_survivor_is_the_way_back_from_two_lost_disks(make_cluster, tmp_p
         wait_until(lambda: varde("status", "--url", survivor.url, check=False).returncode == 0)
 
 
+def test_two_lost_disks_take_the_operators_word_though_every_node_restarts(make_cluster):
+    cluster = make_cluster()
+    fill(cluster.url, 10)
+    *lost, survivor = cluster.nodes
+    cluster.down()
+    for node in lost:
+        node.wipe()
+    for _ in range(2):
+        cluster.down()
+        for node in cluster.nodes:
+            node.start()
+        assert count(survivor.url) is None
+
+    def accept_the_loss():
+        for node in lost:
+            varde("admin", "trust-disk", node.id, "--accept-loss", "--url", survivor.url, check=False)
+        return count(survivor.url) is not None
+
+    wait_until(accept_the_loss, timeout=60)
+
+
+def test_a_node_without_its_log_files_keeps_its_data_until_they_are_back(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1, shard_features=50)
+    fill(cluster.url, 400)
+    lane = cluster.nodes[0].data / "lane-0"
+    wait_until(lambda: any(lane.glob("*.data")))
+    cluster.down()
+    aside = tmp_path / "aside"
+    aside.mkdir()
+    for log in lane.glob("*.log"):
+        shutil.move(log, aside)
+    assert "lost its .log files" in varde("cluster", "up", "--dir", cluster.dir, check=False).stderr
+    for log in aside.iterdir():
+        shutil.move(log, lane)
+    cluster.up()
+    assert count(cluster.url) == 400
+
+
 def test_status_shows_shards_that_wait_while_every_node_is_up(make_cluster):
     cluster = make_cluster(nodes=6, shard_features=20)
     varde("generate", "--url", cluster.url, "--features=2000")

@@ -121,8 +121,10 @@ Result<Identity> identify(const NodeOptions& options, const DataFolder& folder, 
   }
   if (stored.is(Errc::not_found) || (stored.is(Errc::io) && listed)) {
     stored = TRY(first_identity(options, folder, config));
+    if (options.replace != 0 || (listed && !config.founding)) TRY(folder.mark_as_replacement());
     TRY(folder.set_identity(*stored));
   }
+  config.replaces_a_disk = folder.is_replacement();
   Identity identity = TRY(stored);
   if (listed && (identity.node != options.id || identity.cluster != options.cluster)) {
     return fail(Errc::invalid, "{} belongs to node {} of cluster {}", options.data.native(), identity.node,

@@ -16,6 +16,7 @@ uint64_t cache_bytes(const HostConfig& config) { return config.memory_bytes / 2;
 catalog::Member::Config member_config(const HostConfig& config) {
   ReplicaOptions replicas = config.replicas.value_or(ReplicaOptions{.memory_bytes = config.memory_bytes / 4});
   replicas.verify_file = verify_file;
+  replicas.replaces_a_disk = config.replaces_a_disk;
   return {.node = {node_of(config.id), config.url, config.peer_address, config.zone, config.lanes,
                    NodeInfo::State::active, config.certificate},
           .seeds = config.seeds,

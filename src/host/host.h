@@ -16,6 +16,7 @@ struct HostConfig {
   // Lane 0 of each founder holds a replica of the catalogue and of the first two shards.
   using Founding = catalog::Founding;
   std::optional<Founding> founding;
+  bool replaces_a_disk = false;  // As in ReplicaOptions.
   CertificateId certificate = 0;
   std::optional<Access> access;  // With it, every request needs a token.
   uint64_t memory_bytes = 1ULL << 30;

@@ -23,6 +23,8 @@ struct ReplicaOptions {
   uint64_t snapshot_bytes_per_second = 100 << 20;
   // How fast files are read through, to find damage while other replicas are still whole.
   uint64_t scrub_bytes_per_second = 1 << 20;
+  // The host has had another disk, so a replica that it lacks may be one that it lost.
+  bool replaces_a_disk = false;
   // Checks every checksum in a data file, on any thread, so that snapshots do not spread damage.
   std::function<Status(const File&)> verify_file;
 };

@@ -31,12 +31,21 @@ Result<Fd> lock_folder(const std::filesystem::path& path, Duration patience) {
 
 Result<DataFolder> DataFolder::lock(const std::filesystem::path& path) {
   DataFolder folder(path, TRY(lock_folder(path, 2s)));  // A killed process takes a moment to let go.
-  // Recovery would take a file that it may not read for a damaged one, and go on without it.
   for (uint8_t lane = 0; std::filesystem::exists(folder.lane(lane)); ++lane) {
+    std::set<std::string> endings;
     for (const auto& file : std::filesystem::directory_iterator(folder.lane(lane))) {
+      endings.insert(file.path().extension());
+      // Recovery would take a file that it may not read for a damaged one, and go on without it.
       if (access(file.path().c_str(), R_OK | W_OK) != 0 && errno == EACCES)
         return fail(Errc::forbidden, "this user may not use {}; was a node run here as another? Use chown -R",
                     file.path().native());
+    }
+    // Recovery would delete the data files, since no record names them.
+    if (endings.contains(".data") && !endings.contains(".log")) {
+      return fail(Errc::io,
+                  "{} has lost its .log files, which hold commits: put them back or, if other nodes hold its "
+                  "shards, empty the folder and join again",
+                  folder.lane(lane).native());
     }
   }
   return folder;
@@ -73,6 +82,8 @@ Status DataFolder::mark_for_founding() const {
     return fail(Errc::exists, "{} already holds a node's data", path_.native());
   return replace_file(founding_mark(), "");
 }
+
+Status DataFolder::mark_as_replacement() const { return replace_file(replacement_mark(), ""); }
 
 std::filesystem::path DataFolder::lane(uint8_t lane) const { return path_ / fmt::format("lane-{}", lane); }
 
