@@ -19,13 +19,13 @@ struct Options {
   uint64_t first = 1, count = 1, jobs = 1, most_failures = 20, twice_every = 50;
   std::optional<std::vector<std::string>> faults;
   std::string broken;
-  bool trace = false, wrong_answers_only = false;
+  bool trace = false, destroy = false, wrong_answers_only = false;
   std::string replay;  // The command, up to the seed.
 };
 
 // Shared by all the processes.
 struct Totals {
-  std::atomic<uint64_t> requests, commits, landed, events, seconds;
+  std::atomic<uint64_t> played, requests, commits, landed, events, seconds;
 };
 
 bool passes(uint64_t seed, const Options& options, Totals& totals) {
@@ -35,6 +35,9 @@ bool passes(uint64_t seed, const Options& options, Totals& totals) {
       return std::ranges::count(*options.faults, kFaultNames[static_cast<size_t>(fault)]) == 0;
     });
   }
+  scenario.destruction = options.destroy;
+  if (options.destroy && !scenario.survives_destruction()) return true;
+  ++totals.played;
   Verdict verdict = play(scenario);
   if (seed % options.twice_every == 0 && !options.trace && play(scenario).trace_hash != verdict.trace_hash) {
     verdict.violations.push_back({"replay", "a second run of the seed went differently"});
@@ -96,7 +99,7 @@ uint64_t play_all(const Options& options) {
   fmt::print(
       "{} of {} seeds failed; {} requests, {} commits, {} workspaces landed, {} events, {} simulated "
       "seconds\n",
-      failed, started, totals.requests.load(), totals.commits.load(), totals.landed.load(),
+      failed, totals.played.load(), totals.requests.load(), totals.commits.load(), totals.landed.load(),
       totals.events.load(), totals.seconds.load());
   return failed;
 }
@@ -120,6 +123,8 @@ int main(int argc, char** argv) {
   app.add_option("--faults", options.faults, "Leave out all faults but these")
       ->delimiter(',')
       ->check(CLI::IsMember(fault_names));
+  app.add_flag("--destroy", options.destroy,
+               "End by destroying a node, and skip the seeds whose clusters need not survive that");
   app.add_flag("--trace", options.trace, "Print every request, fault and log line");
 #ifdef VARDE_BREAKABLE
   app.add_option("--break", options.broken, "Switch this safety rule off");
@@ -131,6 +136,7 @@ int main(int argc, char** argv) {
 #endif
   if (!options.broken.empty()) options.replay += " --break " + options.broken;
   if (options.faults) options.replay += fmt::format(" --faults {}", fmt::join(*options.faults, ","));
+  if (options.destroy) options.replay += " --destroy";
   if (options.trace) setenv("SPDLOG_LEVEL", "debug", /*replace=*/0);
   return sim::play_all(options) == 0 ? 0 : 1;
 }

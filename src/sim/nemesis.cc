@@ -208,8 +208,8 @@ Nemesis::Undo Nemesis::lose_data(Fault fault) {
   spdlog::info("node {} loses data", unlucky_);
   if (fault != Fault::corrupt_disk || random_.chance(0.5))
     node.crash(random_.chance(0.5) ? Crash::process : Crash::power);
+  if (fault == Fault::empty_disk) node.replace_disks();
   node.for_each_env([&](SimEnv& env) {
-    if (fault == Fault::empty_disk) env.disk().restore({});
     if (fault == Fault::old_disk) env.disk().restore(images[lane_of(env.id())]);
     for (uint64_t flips = fault == Fault::corrupt_disk ? 1 + random_.below(4) : 0; flips > 0; --flips)
       env.disk().corrupt();

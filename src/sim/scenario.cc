@@ -60,15 +60,16 @@ Scenario Scenario::draw(uint64_t seed) {
     scenario.workload.think_time = std::max<Duration>(scenario.workload.think_time, scenario.duration / 40);
     scenario.cluster.settings.shard_features = one_of(random, {2000U, 100'000U});
   }
-  scenario.destruction = scenario.cluster.nodes >= 3 && !scenario.plan.faults.empty() &&
-                         !scenario.plan.loses_data() && random.chance(0.5);
   return scenario;
+}
+
+bool Scenario::survives_destruction() const {
+  return cluster.nodes >= 3 && !plan.faults.empty() && !plan.loses_data();
 }
 
 std::string Scenario::describe() const {
   std::vector<std::string_view> names;
   for (const Fault fault : plan.faults) names.emplace_back(kFaultNames[static_cast<size_t>(fault)]);
-  if (destruction) names.emplace_back("then a node is destroyed");
   return fmt::format(
       "{} nodes of {} lanes, {} KiB; {} replicas, shards of {}, window {} s; {} fixers, {} editors; faults: "
       "{}",

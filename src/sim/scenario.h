@@ -19,6 +19,7 @@ struct Scenario {
 
   // Each seed leaves out most faults, so that those it has meet each other often.
   static Scenario draw(uint64_t seed);
+  [[nodiscard]] bool survives_destruction() const;
   [[nodiscard]] std::string describe() const;
 };
 

@@ -43,6 +43,11 @@ void SimNode::restart() {
   start();
 }
 
+void SimNode::replace_disks() {
+  for (Lane& lane : lanes_) lane.env.disk().restore({});
+  config_.replaces_a_disk = true;
+}
+
 void SimNode::crash(Crash how) {
   spdlog::info("node {} {}", id(), how == Crash::power ? "loses power" : "is killed");
   for (Lane& lane : lanes_) {

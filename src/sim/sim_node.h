@@ -24,6 +24,7 @@ class SimNode {
   void crash(Crash how);
   void retire();  // A planned stop, which takes a while.
   void pause(bool paused);
+  void replace_disks();  // With empty ones, while it is down.
   void for_each_env(FunctionRef<void(SimEnv&)> visit);
 
   // Sets the reply as a client would see it, unless the machine is silent.
