@@ -135,6 +135,7 @@ def test_promises_hold_when_a_machine_is_destroyed(request, tmp_path):
         MachineNemesis(nodes).rage([MachineNemesis.partition, MachineNemesis.pause])
         await_service(nodes)
         nodes.pop(SEED % len(nodes)).vanish()
+        time.sleep(SECONDS / 4)
 
 
 def test_promises_hold_with_tls_and_accounts(make_cluster, tmp_path, monkeypatch):

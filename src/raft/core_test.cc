@@ -226,10 +226,11 @@ TEST(Core, TwoVotersOnOneNodeCountOnceAndOnlyTogether) {
   s.settle("abB");
   EXPECT_EQ(s['a'].commit(), index);
 
-  Script cut_off("abBc");
-  cut_off['b'].campaign();
-  cut_off.settle("bB");
-  EXPECT_FALSE(cut_off['b'].leading() || cut_off['B'].leading());
+  const uint64_t round = s['a'].confirm();
+  s.settle("aB");
+  EXPECT_LT(s['a'].confirmed(), round);
+  s.settle("ac");
+  EXPECT_EQ(s['a'].confirmed(), round);
 }
 
 TEST(Core, ASuccessorSkipsTheTrial) {
