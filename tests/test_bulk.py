@@ -161,6 +161,17 @@ def test_a_stray_quote_swallows_no_csv_rows(cluster, tmp_path, rows):
     assert [one["properties"] for one in exported(cluster, tmp_path.name)] == [{"name": '5" pipe,\n"bent"'}]
 
 
+@pytest.mark.parametrize("separator", ",;\t")
+def test_no_csv_value_is_dropped_for_lack_of_a_column(cluster, tmp_path, separator):
+    sound = 'x|y|name\r\n0|0|"Oslo| Norway"||""\r\n'
+    path = tmp_path / "in.csv"
+    path.write_text((sound + "1|1|Bergen| Norway\r\n").replace("|", separator))
+    assert "line 3 has more values" in load(cluster, tmp_path.name, path, check=False).stderr
+    path.write_text(sound.replace("|", separator))
+    load(cluster, tmp_path.name, path)
+    assert exported(cluster, tmp_path.name)[0]["properties"] == {"name": f"Oslo{separator} Norway"}
+
+
 @pytest.mark.parametrize("ending", ["shp", "dbf"])
 def test_a_shapefile_that_was_cut_short_fails_the_import(cluster, tmp_path, ending):
     points = write_lines(tmp_path / "in.geojsonl", [point(n, n, properties={"n": n}) for n in range(50)])

@@ -69,20 +69,4 @@ Result<Bytes> place_csv_row(Feature row) {
               json::excerpt(text_of(wkt->value)));
 }
 
-Status check_csv_quotes(std::FILE* file) {
-  constexpr std::string_view kBeforeValue = ",;\t\r\n\xbf";  // The last ends a byte-order mark.
-  uint64_t line = 1, opened_in = 0;
-  bool quoted = false, stray = false;
-  for (int last = '\n', next = 0; (next = getc_unlocked(file)) != EOF; last = next) {
-    if (next == '\n' && quoted && stray) break;
-    if (next == '\n') ++line;
-    if (next != '"' || std::exchange(quoted, !quoted) || last == '"') continue;
-    opened_in = line;
-    stray = kBeforeValue.find(static_cast<char>(last)) == std::string_view::npos;
-  }
-  if (!quoted) return Done{};
-  return fail(Errc::invalid, R"(line {} has a quote that is not closed; write 5" pipe as "5"" pipe")",
-              opened_in);
-}
-
 }  // namespace varde

@@ -2,8 +2,6 @@
 
 // The geometry of a CSV row, from its columns. GDAL would drop a column that it cannot read, without a word.
 
-#include <cstdio>
-
 #include "base/result.h"
 #include "feature/feature.h"
 
@@ -14,8 +12,5 @@ inline constexpr std::string_view kWktColumns = "wkt,geometry,geom,the_geom";
 
 // Takes a row as GDAL reads it, with every column kept. Those that make its geometry leave its properties.
 Result<Bytes> place_csv_row(Feature row);
-
-// Fails on a stray quote, as in 5" pipe, after which GDAL would take whole rows for part of one value.
-Status check_csv_quotes(std::FILE* file);
 
 }  // namespace varde

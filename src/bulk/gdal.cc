@@ -11,6 +11,7 @@
 #include <set>
 
 #include "bulk/csv_geometry.h"
+#include "bulk/csv_rows.h"
 
 namespace varde::gdal {
 namespace {
@@ -70,7 +71,7 @@ Result<Stream> read_layer(const std::string& path, std::string layer) {
   Bytes head(2, '\0');
   head.resize(std::fread(head.data(), 1, head.size(), file.get()));
   TRY(check_first_bytes(head));
-  if (is_csv(path)) TRY(check_csv_quotes(TRY(open_stream(path, "r")).get()));
+  if (is_csv(path)) TRY(check_csv_rows(TRY(open_stream(path, "r")).get()));
   const std::vector<std::string> layers =
       captures(TRY(output_of({"ogrinfo", "-ro", "-q", "-nogeomtype", dataset_name(path)})), R"(\d+: (.+))");
   if (layer.empty() && layers.size() == 1) layer = layers.front();
