@@ -90,3 +90,25 @@ early, is refused twice by the other, which still trusts the leader, and backs o
 
 Resetting one connection in the simulator gave 26 slow failovers in 100, up to 2 s. A candidate now asks again at once whenever a rival with a shorter log shows that it has lost its
 leader too, and all 100 take under 1.26 s.
+
+## A follower of the dead
+
+While timing the history checker on five real processes, I destroyed one just as a partition healed. In two runs of four, many shards and the catalogue
+then had no leader for good, with two of three voters up. My first guess was the restart rule, since nodes had restarted. But those two had not, and one of them reported no trouble at all, which means that it believed in a leader.
+
+A follower drops its leader when that peer is *reported* gone. A late message can make it follow a peer that was reported gone before, and no second report comes. It then refuses every
+trial vote. Dropping messages from such peers would do too, but would delay catching up after a partition. Instead a follower never rests while it cannot reach its leader.
+
+No seed could have found it, because every simulated node came back in the end, and that cures it.
+
+## Two voters on one node
+
+Once seeds could end by destroying a node, 2 in 8,000 stalled with voters like "1 2 3 2". A replica was moving between two threads of node 2, which
+for that moment held two votes of four.
+
+| Option | Why not, or why |
+| --- | --- |
+| Remove the old voter first | Two voters survive no failure at all |
+| Swap them in one step | The majorities before and after need not meet |
+| Joint consensus | The general answer, and it would cover zones too. A new stored form of membership, and every rule about doubt to argue again |
+| Count a node once, and only if all its voters agree | Chosen. For this swap it has the same quorums as joint consensus, and it stores nothing |

@@ -104,3 +104,11 @@ its commit index, so its state did not yet have those voters, so it would not se
 | Infer it: every membership in a log but the newest is committed | Chosen. One line, and nothing is stored |
 
 It needs a lost disk, so it is not what left a shard of one healthy node without a leader (see [scale.md](scale.md)).
+
+## Two replaced disks
+
+Only a peer that had kept running could tell a node that it had lost data. So if two disks were replaced and the third node restarted too, the election was
+unanimous, and a stale survivor took over without a word. That is outside the promise, but the manual said that the shard waits.
+
+Calling every blank replica lossy is wrong: one lost disk beside one node that missed a split would then need an operator. So a node that takes over an id
+marks its folder, and only its blank replicas count as lossy. Two disks that are merely old still cannot be told from a power cut.

@@ -141,6 +141,25 @@ After 75,000 seeds without a wrong answer, the next 32,000 on nearly the same co
 
 The first had been there from the start. The replication tests had lone voters and had crashes, but never both.
 
+## A machine that stays dead
+
+On separate machines `varde check` once gave no verdict: it was still dialling a destroyed server 418 s after its time. Five processes in namespaces reproduced that.
+
+| The checker, after one of five machines has gone | Finished after |
+| --- | --- |
+| As it was | 353 and 661 s |
+| Learning unknown outcomes side by side, and with the second cause below mended | 197 and 254 s |
+| Failing tries at an unreachable machine at once, while one watcher dials it | 27 to 34 s, in four processes |
+
+I had blamed the learning of outcomes, but most of the time went to long paged searches, which chose a node for each page and waited 2 s for the dead one.
+The second cause was that every passing client drew the same random numbers. With the seed of the run that never finished, each began at the twelfth server, which was the dead one.
+
+Those runs also found a real stall (see [consensus.md](consensus.md)), which showed that the simulator had never let a node stay dead. `--destroy` does, and found two
+more. I first made it the ending of some ordinary seeds. A review pointed out that these then no longer had to recover without an operator, so it is a mode of its own.
+
+The same batches found a workspace without a pin, which blocked every backup. Its coordinator had stalled between the pin and the record, and the sweep for orphaned pins came between.
+Checking again after the commit would not do, since the coordinator may die first. Both now insert one row, and only one can.
+
 ## What it cannot see
 
 Work takes no simulated time, and an offloaded job is atomic unless a crash cuts it short. So data races, starvation on a
