@@ -333,10 +333,12 @@ Task<Result<Outcome>> Lander::land(std::string retry_key) {
       CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_))).record.rows;
   const Committer::Planner planner = [this](auto /*refusal*/) { return plan_landing(); };
   const auto commit = [&]() -> Task<Result<Timestamp>> {
-    const Result<Timestamp> at = co_await committer_.commit(planner, deadline_);
-    // An earlier try may have landed meanwhile, or moved the base and released the pin at the old one.
-    if (!at.is(Errc::history_gone) && !at.is(Errc::not_found)) co_return at;
-    co_return co_await committer_.commit(planner, deadline_);
+    Result<Timestamp> at = co_await committer_.commit(planner, deadline_);
+    // An earlier try may meanwhile have moved the base and released the pin at the old one, and then landed.
+    for (const Errc overtaken : {Errc::history_gone, Errc::not_found}) {
+      if (at.is(overtaken)) at = co_await committer_.commit(planner, deadline_);
+    }
+    co_return at;
   };
   Result<Timestamp> at = co_await commit();
   while (at && merged_base_) {
