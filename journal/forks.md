@@ -46,5 +46,6 @@ node is cut off for a while, and another dies as it returns.
 | Before, among 8,000 seeds, with half of the eligible ones destroying a node | 17 |
 | After, among 30,000, with all of them doing so | 10 |
 
-That is about a twelfth of the rate. What is left: the trusted replica is forgotten after ten seconds without a message, or its parent was itself in doubt.
+That is about a twelfth of the rate. Some of the rest were chains of splits whose news came in the wrong order, which a second review scripted, and which now pass. What is left: the trusted replica is
+forgotten after ten seconds without a message, and the list of forks is lost when its holder restarts.
 Trust is given once, because a blank replica's votes are not recovered, and a second trust after a restart could vote twice in a term.

@@ -231,6 +231,11 @@ TEST(Core, TwoVotersOnOneNodeCountOnceAndOnlyTogether) {
   EXPECT_LT(s['a'].confirmed(), round);
   s.settle("ac");
   EXPECT_EQ(s['a'].confirmed(), round);
+
+  Script cut_off("abBc");
+  cut_off['b'].campaign();
+  cut_off.settle("bB");
+  EXPECT_FALSE(cut_off['b'].leading() || cut_off['B'].leading());
 }
 
 TEST(Core, ASuccessorSkipsTheTrial) {

@@ -78,11 +78,12 @@ void Replica::tell_forks(HostId host) const {
 void Replica::learn(const Forks& forks) {
   for (const auto& [index, child] : forks.children) {
     remember_fork(index, child);
-    if (!core_.sound() || index <= std::max(applied_, core_.ballot().fresh_after)) continue;
+    if (!core_.sound() || index <= core_.ballot().fresh_after || hub_.tombstone(child) != nullptr) continue;
     // Only once: a blank replica is not recovered, so its votes would be forgotten.
     core_.use_up_freshness(index);
     write_ballot();
-    if (Replica& missed = hub_.find_or_add(child); missed.is_new_here_) missed.trust();
+    Replica& missed = hub_.find_or_add(child);
+    if (missed.is_new_here_ && missed.trust()) missed.learn(Forks{child, missed.forks_});
   }
 }
 

@@ -1,4 +1,7 @@
 // Until a child has a majority of its own, its parent's log is part of what makes it durable.
+#include <gmock/gmock.h>
+
+#include "replica/protocol.h"
 #include "replica/test_cluster.h"
 
 namespace varde::replica::test {
@@ -117,13 +120,31 @@ TEST(Forks, ThatANodeMissedGoOnWhenAnotherDies) {
   }
 }
 
+TEST(Forks, ThatANodeMissedInAChainGoOnToo) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Cluster cluster(3, 3, seed);
+    leave_node_3_far_behind(cluster);
+    for (GroupId parent = kGroup; parent < kGroup + 4; ++parent)
+      ASSERT_TRUE(cluster.write(parent, 0, parent + 1));
+    cluster.world.run_for(Duration(1ms) * (seed % 5) * (seed % 5));
+    cluster.crash(1 + seed % 2);
+    cluster.world.heal();
+    cluster.world.run_for(20s);
+    for (GroupId id = kGroup; id <= kGroup + 4; ++id)
+      EXPECT_TRUE(cluster.write(id)) << seed << "\n" << cluster.describe(id);
+  }
+}
+
 TEST(Forks, ThatARolledBackNodeMayHaveKnownStayInDoubt) {
-  Cluster cluster;
+  Cluster cluster(3, 4);
   ASSERT_TRUE(cluster.write());
   cluster.world.run_for(1s);
   const sim::SimDisk::Image before = cluster.disk(3).image();
   ASSERT_TRUE(cluster.write(kGroup, 0, kChild));
-  fill(cluster);
+  // With a newer membership, node 3 is told of the fork as soon as it inquires.
+  Group& parent = *cluster.replicas(1).find(kGroup);
+  ASSERT_TRUE(cluster.finish(parent.reconfigure({host(1), host(2), host(3), host(4)})));
+  ASSERT_TRUE(cluster.finish(parent.reconfigure({host(1), host(2), host(3)})));
   cluster.world.run_for(2s);
   cluster.world.isolate(2);
   ASSERT_TRUE(cluster.write(kChild));  // On nodes 1 and 3 alone.
@@ -134,6 +155,36 @@ TEST(Forks, ThatARolledBackNodeMayHaveKnownStayInDoubt) {
   cluster.world.heal();
   cluster.world.run_for(10s);
   EXPECT_EQ(cluster.leader(kChild), 0);
+}
+
+// What node 3 says of its replica of the child, once it has been told of a fork that it has not reached.
+std::string trouble_after_news_of_a_fork(Cluster& cluster) {
+  cluster.rpc(1).send(host(3), Forks{kGroup, {{raft::Index{1000}, kChild}}});
+  cluster.world.run_for(100ms);
+  const Group* child = cluster.replicas(3).find(kChild);
+  return child != nullptr ? child->trouble() : "it has none";
+}
+
+TEST(Forks, VouchForAChildOnlyOnce) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write());
+  EXPECT_EQ(trouble_after_news_of_a_fork(cluster), "waiting for a snapshot from a peer");
+  cluster.world.run_for(1s);
+  cluster.crash(3);
+  cluster.start(3);
+  cluster.replicas(3).trust_disk();
+  EXPECT_EQ(trouble_after_news_of_a_fork(cluster), "it has none");
+}
+
+TEST(Forks, DoNotVouchForAChildThatTheDiskKnew) {
+  Cluster cluster(3, 4);
+  cluster.crash(4);
+  cluster.replicas(3).found(kChild, {host(3), host(4)}, {});
+  cluster.world.run_for(1s);
+  cluster.crash(3, sim::Crash::power);
+  cluster.start(3);
+  cluster.world.run_for(3s);
+  EXPECT_THAT(trouble_after_news_of_a_fork(cluster), testing::HasSubstr("may have been rolled back"));
 }
 
 TEST(Forks, CommitThoughOnlyACheckpointOfTheParentWouldMakeRoom) {

@@ -152,6 +152,7 @@ class Cluster {
   sim::SimEnv& env(NodeId node) { return world.host(host(node)); }
   sim::SimDisk& disk(NodeId node) { return env(node).disk(); }
   Replicas& replicas(NodeId node) { return programs_.at(node)->replicas; }
+  Rpc& rpc(NodeId node) { return programs_.at(node)->rpc; }
   [[nodiscard]] bool up(NodeId node) const { return programs_.contains(node); }
 
   void start(NodeId node) {
