@@ -111,4 +111,5 @@ Only a peer that had kept running could tell a node that it had lost data. So if
 unanimous, and a stale survivor took over without a word. That is outside the promise, but the manual said that the shard waits.
 
 Calling every blank replica lossy is wrong: one lost disk beside one node that missed a split would then need an operator. So a node that takes over an id
-marks its folder, and only its blank replicas count as lossy. Two disks that are merely old still cannot be told from a power cut.
+marks its folder until it is refilled. My first mark was for good, and covered only blank replicas. A review showed both wrong: a disk replaced long ago then counted as
+a second loss, and one snapshot ended the lossiness before the entries had followed. Two disks that are merely old still cannot be told from a power cut.

@@ -360,6 +360,17 @@ def test_two_lost_disks_take_the_operators_word_though_every_node_restarts(make_
     wait_until(accept_the_loss, timeout=60)
 
 
+def test_disks_that_are_replaced_in_turn_need_no_operator(make_cluster):
+    cluster = make_cluster()
+    fill(cluster.url, 10)
+    for node in cluster.nodes:
+        cluster.down()
+        node.wipe()
+        cluster.up()
+        wait_until(lambda: varde("status", "--url", cluster.url, check=False).returncode == 0)
+    assert count(cluster.url) == 10
+
+
 def test_a_node_without_its_log_files_keeps_its_data_until_they_are_back(make_cluster, tmp_path):
     cluster = make_cluster(nodes=1, shard_features=50)
     fill(cluster.url, 400)

@@ -43,7 +43,7 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
 
 void CatalogClient::start(std::function<std::vector<ShardReport>()> reports) {
   reports_ = std::move(reports);
-  refilling_ = replicas_.disk_was_empty();
+  lacks_replicas_ = replicas_.disk_was_empty() || replicas_.refilling();
   if (view().edition != 0) file_.save_within(0s);
   scope_.spawn(keep_beating());
 }
@@ -113,14 +113,17 @@ CatalogClient::Digests CatalogClient::add_reports(Heartbeat& heartbeat) {
 // A replica appears on an empty disk only when its leader next sends to it, but is missed from the start.
 std::vector<GroupId> CatalogClient::waiting() {
   std::vector<GroupId> groups = replicas_.waiting();
-  if (!refilling_ || view().edition == 0) return groups;
-  const size_t present = groups.size();
-  for (const auto& [end, cell] : state().shards.cells()) {
-    if (std::ranges::count(cell.shard.replicas, rpc_.self()) > 0 && !replicas_.find(cell.shard.id))
-      groups.push_back(cell.shard.id);
+  if (view().edition == 0) return groups;
+  if (lacks_replicas_) {
+    const size_t present = groups.size();
+    for (const auto& [end, cell] : state().shards.cells()) {
+      if (std::ranges::count(cell.shard.replicas, rpc_.self()) > 0 && !replicas_.find(cell.shard.id))
+        groups.push_back(cell.shard.id);
+    }
+    lacks_replicas_ = groups.size() > present;
+    std::ranges::sort(groups);
   }
-  refilling_ = groups.size() > present;
-  std::ranges::sort(groups);
+  if (groups.empty()) replicas_.refilled();
   return groups;
 }
 

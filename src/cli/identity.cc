@@ -78,6 +78,7 @@ Result<Identity> join(const NodeOptions& options) {
 
 // A second `varde init`, on another machine or on a new disk, must not put an empty map beside the real one.
 Result<bool> may_found(const NodeOptions& options, const DataFolder& folder) {
+  if (options.replace != 0) return false;
   if (!folder.marked_for_founding()) return options.found;
   const HttpOptions http = TRY(credentials(options));
   for (const std::string& url : options.join) {
@@ -121,10 +122,8 @@ Result<Identity> identify(const NodeOptions& options, const DataFolder& folder, 
   }
   if (stored.is(Errc::not_found) || (stored.is(Errc::io) && listed)) {
     stored = TRY(first_identity(options, folder, config));
-    if (options.replace != 0 || (listed && !config.founding)) TRY(folder.mark_as_replacement());
     TRY(folder.set_identity(*stored));
   }
-  config.replaces_a_disk = folder.is_replacement();
   Identity identity = TRY(stored);
   if (listed && (identity.node != options.id || identity.cluster != options.cluster)) {
     return fail(Errc::invalid, "{} belongs to node {} of cluster {}", options.data.native(), identity.node,

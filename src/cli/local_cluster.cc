@@ -178,6 +178,7 @@ Status LocalCluster::spawn(Node& node, const std::vector<std::string>& founding)
   for (const Node& seed : std::span(nodes_).first(std::min(nodes_.size(), kSeeds))) {
     arguments.insert(arguments.end(), {"--seed", std::to_string(seed.id), seed.peer});
   }
+  if (node.pid != 0) arguments.push_back(fmt::format("--replace={}", node.id));  // If its folder is gone.
   arguments.insert(arguments.end(), founding.begin(), founding.end());
   node.pid = TRY(spawn_detached(arguments, log_of(node)));
   children_.insert(node.pid);

@@ -104,7 +104,7 @@ Status run(const NodeOptions& options) {
   spdlog::set_level(spdlog::level::from_str(options.log_level));
 
   NodeSetup setup;
-  HostConfig config{.zone = options.zone};
+  HostConfig config{.zone = options.zone, .replaces_a_disk = options.replace != 0};
   if (!options.tls.empty()) {
     const Tls& tls = setup.peers.tls.emplace(TRY(Tls::load(options.tls)));
     config.certificate = tls.certificate();
@@ -156,8 +156,8 @@ void add_node_command(CLI::App& app) {
   auto* join =
       node.add_option("--join", options->join, "If the folder is empty, join the cluster at these URLs");
   join->delimiter(',');
-  node.add_option("--replace", options->replace, "Join with the id of this node, whose disk is gone for good")
-      ->needs(join);
+  node.add_option("--replace", options->replace,
+                  "Join with the id of this node, whose disk is gone for good");
   node.add_flag("--found", options->found,
                 "Whenever the folder is empty, start a new cluster; for lasting ones see `varde init`")
       ->excludes(join);

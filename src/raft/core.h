@@ -92,7 +92,6 @@ class Core {
   // Ends doubt on the caller's word.
   void trust();
   void use_up_freshness(Index through) { ballot_.fresh_after = std::max(ballot_.fresh_after, through); }
-  void set_blank_is_lossy(bool lossy) { blank_is_lossy_ = lossy; }
   void note_loss() { ballot_.lossy |= !sound(); }
   // A reluctant replica lets others campaign first. A congested one drops the entries sent to it.
   void set_reluctant(bool reluctant) { reluctant_ = reluctant; }
@@ -110,7 +109,6 @@ class Core {
   [[nodiscard]] HostId leader() const;
   [[nodiscard]] bool sound() const { return doubt_ == kSound; }
   [[nodiscard]] bool blank() const { return log_.start() < kGenesis; }
-  [[nodiscard]] bool lossy() const { return ballot_.lossy || (blank_is_lossy_ && blank() && !sound()); }
   [[nodiscard]] bool wants_snapshot() const { return stateless_ || behind_; }
   // The leader's history contradicts what this replica saw committed, as it may after trust() was abused.
   [[nodiscard]] bool diverged() const { return diverged_; }
@@ -202,7 +200,9 @@ class Core {
   void lose_leader();
   void start_round(bool trial);
   void request_vote(HostId to);
-  [[nodiscard]] Vote vote(uint64_t round, bool granted) const { return {round, granted, doubt_, lossy()}; }
+  [[nodiscard]] Vote vote(uint64_t round, bool granted) const {
+    return {round, granted, doubt_, ballot_.lossy};
+  }
   void answer_trial(HostId from, Term term, const RequestVote& request);
   void handle(HostId from, const RequestVote& request);
   void handle(HostId from, const Vote& vote);
@@ -249,7 +249,6 @@ class Core {
   bool wants_receipt_ = true;
   uint32_t ticks_to_campaign_ = 0, campaigns_ = 0;
   bool stateless_, behind_ = false, diverged_ = false, reluctant_ = false, congested_ = false;
-  bool blank_is_lossy_ = false;
   Effects effects_;
 };
 

@@ -11,6 +11,7 @@ constexpr Duration kGroupTick = 50ms;
 constexpr Duration kHedgeDelay = 8ms;
 constexpr uint64_t kApplyBytesPerTurn = 1 << 20;
 constexpr uint64_t kTicksPerInquiry = 8;
+constexpr const char* kRefillingMark = "refilling";
 
 uint64_t digest(GroupId group, raft::Term term) {
   return Random(Random(group).next() + static_cast<uint64_t>(term)).next();
@@ -60,6 +61,9 @@ Status Hub::recover() {
   }
   if (found.lossy) spdlog::error("part of the log is corrupt: every replica here needs its peers to go on");
   disk_was_empty_ = found.last == 0 && !found.lossy;
+  refilling_ = disk_was_empty_ && options.replaces_a_disk;
+  if (refilling_) std::ignore = env.disk().create(kRefillingMark);  // The new log's folder sync covers it.
+  refilling_ |= bool(env.disk().open(kRefillingMark));
   life_ = {self, {last.life.ordinal + 1, env.random().next()}, last.life.ordinal + 1};
   unbroken_if_vouched_ = last.unbroken_since;
   peers.start(life_.life, {last.life, found.last, recovery.life && !found.lossy});
@@ -105,6 +109,10 @@ void Hub::vouched() {
   wal.append(life_);
   schedule_flush();
   for (const auto& [id, replica] : replicas_) replica->consider_testimony();
+}
+
+void Hub::refilled() {
+  if (std::exchange(refilling_, false)) std::ignore = env.disk().remove(kRefillingMark);
 }
 
 void Hub::retire() {

@@ -20,6 +20,8 @@ class Hub {
 
   Status recover();
   [[nodiscard]] bool disk_was_empty() const { return disk_was_empty_; }
+  [[nodiscard]] bool refilling() const { return refilling_; }
+  void refilled();
   void retire();
 
   [[nodiscard]] const std::map<GroupId, std::unique_ptr<Replica>>& replicas() const { return replicas_; }
@@ -89,7 +91,7 @@ class Hub {
   uint64_t unbroken_if_vouched_ = 0;
   std::map<GroupId, Membership> tombstones_;
   BatchNumber own_batch_ = 0;
-  bool disk_was_empty_ = true, retiring_ = false;
+  bool disk_was_empty_ = true, refilling_ = false, retiring_ = false;
   Fitness fitness_ = Fitness::fit;
 
   std::deque<GroupId> to_advance_;

@@ -70,7 +70,7 @@ std::string Replica::trouble() const {
                        alone ? "there is no other replica to repair it from" : "being repaired from a peer");
   }
   if (!core_.sound() && core_.leader() == kNoHost) {
-    const std::string_view disk = core_.lossy() ? "has lost data" : "may have been rolled back";
+    const std::string_view disk = core_.ballot().lossy ? "has lost data" : "may have been rolled back";
     if (alone && core_.ballot().lossy)
       return "its disk has lost data, and there is no other replica: an operator must accept the loss";
     return fmt::format("its disk {}: waiting for {}, or for an operator's override", disk,
@@ -162,8 +162,7 @@ void Replica::brief_core() {
   // Relief may take a checkpoint of the parent, which waits for the child's first commit.
   core_.set_congested(hub_.budget.congested() && has_committed());
   core_.set_reluctant(hub_.fitness() != Fitness::fit);
-  core_.set_blank_is_lossy(hub_.options.replaces_a_disk);
-  if (hub_.peers.rolled_back()) core_.note_loss();
+  if (hub_.peers.rolled_back() || hub_.refilling()) core_.note_loss();
 }
 
 void Replica::receive(HostId from, const raft::Message& message) {

@@ -19,6 +19,10 @@ Status Replicas::recover() { return hub_->recover(); }
 
 bool Replicas::disk_was_empty() const { return hub_->disk_was_empty(); }
 
+bool Replicas::refilling() const { return hub_->refilling(); }
+
+void Replicas::refilled() { hub_->refilled(); }
+
 void Replicas::found(GroupId group, std::vector<HostId> voters, Checkpoint initial) {
   const Membership members{1, std::move(voters)};
   VARDE_CHECK(members.votes(hub_->self));
@@ -38,7 +42,7 @@ std::string Replicas::trouble() const { return hub_->budget.disk_trouble().value
 std::vector<GroupId> Replicas::waiting() const {
   std::vector<GroupId> groups;
   for (const auto& [id, replica] : hub_->replicas()) {
-    if (!replica->core().sound()) groups.push_back(id);
+    if (!replica->core().sound() || replica->core().blank()) groups.push_back(id);
   }
   return groups;
 }

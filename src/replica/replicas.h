@@ -23,7 +23,7 @@ struct ReplicaOptions {
   uint64_t snapshot_bytes_per_second = 100 << 20;
   // How fast files are read through, to find damage while other replicas are still whole.
   uint64_t scrub_bytes_per_second = 1 << 20;
-  // The host has had another disk, so a replica that it lacks may be one that it lost.
+  // If the disk is empty, it is known to replace one that was lost.
   bool replaces_a_disk = false;
   // Checks every checksum in a data file, on any thread, so that snapshots do not spread damage.
   std::function<Status(const File&)> verify_file;
@@ -52,6 +52,10 @@ class Replicas {
   Status recover();
   // Whether recover() found no trace of an earlier life.
   [[nodiscard]] bool disk_was_empty() const;
+  // From such a replacement until refilled(), through restarts, its replicas in doubt count as having lost
+  // data.
+  [[nodiscard]] bool refilling() const;
+  void refilled();
   // Only at a cluster's very first start, with the same arguments on each of the voters; the first voter
   // campaigns at once. Does nothing if this host has the group already. The files must be durable.
   // Every other replica appears by itself: by fork, or when a leader sends to this host.
@@ -63,7 +67,7 @@ class Replicas {
 
   // Why this host cannot take writes (a full, stuck or failing disk), for a person; empty if it can.
   [[nodiscard]] std::string trouble() const;
-  // The groups, in order, whose replicas here are in doubt, and so do not count towards a majority.
+  // The groups, in order, whose replicas here are blank or in doubt, and so hold nothing that counts.
   [[nodiscard]] std::vector<GroupId> waiting() const;
   [[nodiscard]] ReplicaStats stats() const;
 

@@ -83,8 +83,6 @@ Status DataFolder::mark_for_founding() const {
   return replace_file(founding_mark(), "");
 }
 
-Status DataFolder::mark_as_replacement() const { return replace_file(replacement_mark(), ""); }
-
 std::filesystem::path DataFolder::lane(uint8_t lane) const { return path_ / fmt::format("lane-{}", lane); }
 
 }  // namespace varde

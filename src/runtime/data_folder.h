@@ -30,16 +30,12 @@ class DataFolder {
   // The permission to found a cluster lies on the disk itself, so that a node on a new disk does not have it.
   Status mark_for_founding() const;
   [[nodiscard]] bool marked_for_founding() const { return std::filesystem::exists(founding_mark()); }
-  // It took over the id of a node whose disk was lost.
-  Status mark_as_replacement() const;
-  [[nodiscard]] bool is_replacement() const { return std::filesystem::exists(replacement_mark()); }
   [[nodiscard]] std::filesystem::path lane(uint8_t lane) const;
 
  private:
   DataFolder(std::filesystem::path path, Fd lock) : path_(std::move(path)), lock_(std::move(lock)) {}
 
   [[nodiscard]] std::filesystem::path founding_mark() const { return path_ / "found"; }
-  [[nodiscard]] std::filesystem::path replacement_mark() const { return path_ / "replacement"; }
 
   std::filesystem::path path_;
   Fd lock_;
