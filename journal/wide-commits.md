@@ -38,3 +38,21 @@ One run each. `WideCommit.*` counts the calls in the simulator.
 
 Each part still stores the list of the others, so a commit's size grows with the square of its shards. That is why one may involve
 2,000 at most.
+
+## Many wide commits at once
+
+On 13 saturated machines with no fault at work, the servers logged 22 answers of 503 or 504 in 20 s. The history checker had just written a feature over its whole map, and two
+dozen clients went on editing it. Nine nodes on one machine did not show that. The simulator does, once messages are slow. With 24 fixers, 6 editors, shards of 20 and 10 ms each way, 0 of 4 seeds
+had a failed request without that feature, and 2 of 4 with it. At 40 ms they fail without it too.
+
+Wide commits that share a row each win some shards. The oldest waits 100 ms for the others to give way, which is too short once a round takes that long, and then all start again.
+
+| Seeds of 12 with a failed request, with that feature | 10 ms | 25 ms |
+| --- | --: | --: |
+| As it is | 9 | 11 |
+| The older commit waits 1 s | 4 | 6 |
+| Retries back off from 30 to 500 ms | 7 | 9 |
+| Both | 1 | 10 |
+
+None cures it, and a longer wait keeps readers out for longer when a coordinator dies, so nothing was changed. Asking a contended row's home first, and the other
+shards only after it agrees, would make such commits queue. It costs a round, and is not built.
