@@ -6,12 +6,14 @@ import shutil
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 import requests
 from cluster import ROOT, wait_until
+from cluster import varde as run
 from shapely.geometry import LineString, MultiPoint, Point, box
 
 CLIENT = ROOT / "clients/python"
@@ -214,6 +216,21 @@ def test_no_update_is_lost_or_doubled_when_the_only_known_node_dies(make_cluster
     cluster.down()
     with pytest.raises(varde.Unavailable):
         add_counter(varde.Client(cluster.nodes[0].url, patience=0.2), "counters")
+
+
+def test_a_client_of_one_node_learns_of_those_that_join(make_cluster):
+    cluster = make_cluster(nodes=1)
+    db = varde.Client(cluster.url)
+    db.create_collection("counters")
+    id = add_counter(db, "counters")
+    cluster.up(nodes=3)
+    listed = [requests.get(f"{node.url}/cluster/nodes", timeout=30).json()["nodes"] for node in cluster.nodes]
+    assert [[one["url"] for one in nodes] for nodes in listed] == [[node.url for node in cluster.nodes]] * 3
+    wait_until(lambda: run("status", "--url", cluster.url, check=False).returncode == 0, 60)
+    time.sleep(1)
+    db.transact(count_up("counters", id))
+    cluster.nodes[0].kill()
+    assert db.get("counters", id).properties == {"n": 1}
 
 
 def test_a_search_goes_to_the_node_that_leads_its_area(make_cluster, monkeypatch):

@@ -211,8 +211,16 @@ Status LocalCluster::serving(const Node& node) const {
   for (const auto member : (*cluster)["nodes"]) {
     if (member["up"].get_bool().value()) up.insert(member["id"]);
   }
+  // Clients learn from this node's cache where else to go.
+  const Result<Json> cached = remote(node).call("GET", "/cluster/nodes");
+  if (!cached) return not_yet(cached.error().detail);
+  std::set<uint64_t> addressed;
+  for (const auto member : (*cached)["nodes"]) {
+    if (!std::string_view(member["url"]).empty()) addressed.insert(member["id"]);
+  }
   for (const Node& listed : nodes_) {
-    if (!up.contains(listed.id)) return not_yet(fmt::format("it does not see node {}", listed.id));
+    if (!up.contains(listed.id) || !addressed.contains(listed.id))
+      return not_yet(fmt::format("it does not see node {}", listed.id));
   }
   // Shards may be waiting for a member that was started by hand, and is not ours to start.
   if (up.size() < (*cluster)["nodes"].get_array().size()) return Done{};

@@ -34,11 +34,11 @@ class Routes:
         self._leaders: list[tuple[int, str | None]] = [(0, None)]  # Each holds until the next key.
         self._failed_at: dict[str, float] = {}
 
-    def learn_nodes(self, table: Json) -> None:
-        """From GET /cluster/nodes."""
-        self._urls = list(
-            {*self._seeds, *(node["url"] for node in table["nodes"] if self._allows(node["url"]))}
-        )
+    def learn_nodes(self, table: Json) -> int:
+        """From GET /cluster/nodes. Returns how many of them have an address that it can use."""
+        listed = {node["url"] for node in table["nodes"] if self._allows(node["url"])}
+        self._urls = list({*self._seeds, *listed})
+        return len(listed)
 
     def learn_leader(self, correction: str) -> None:
         """From a reply's Varde-Route header."""

@@ -21,6 +21,7 @@ _CONNECT_SECONDS = 2.0
 _REPLY_SECONDS = 12.0  # A node answers within 10.
 _SILENCE_SECONDS = 1.0
 _NODES_SECONDS = 300.0
+_FEW_NODES_SECONDS = 1.0  # A cluster that is forming or growing soon has more to fail over to.
 
 
 @dataclass(frozen=True)
@@ -122,7 +123,8 @@ class Transport:
         with suppress(VardeError):
             reply = self._try(self.routes.choose(None), "GET", "/cluster/nodes", None, {}, True)
             self._nodes_due = time.monotonic() + _NODES_SECONDS
-            self.routes.learn_nodes(reply.checked())
+            if self.routes.learn_nodes(reply.checked()) < 3:
+                self._nodes_due = time.monotonic() + _FEW_NODES_SECONDS
 
     def _try(
         self,
