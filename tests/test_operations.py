@@ -9,6 +9,7 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 import requests
@@ -225,6 +226,34 @@ def test_a_local_cluster_goes_on_without_a_removed_node(make_cluster):
     cluster.down()
     cluster.up(nodes=4)
     assert {node.id: count(node.url) for node in cluster.nodes} == dict.fromkeys((2, 3, 4, 5), 10)
+
+
+def test_removal_waits_for_a_replica_that_arrives_after_the_drain():
+    def state(*replicas):
+        return 200, {"catalogue": {"replicas": [1, 2, 3]}, "shards": [{"replicas": replicas}]}
+
+    replies = {
+        "/cluster/nodes/4/drain": [(200, {})] * 2,
+        "/cluster": [state(1, 2, 3), state(1, 2, 4), state(1, 2, 3)],
+        "/cluster/nodes/4": [(409, {"code": "conflict", "detail": "it still has 1 replicas"}), (200, {})],
+    }
+
+    class Scripted(BaseHTTPRequestHandler):
+        def answer(self):
+            status, body = replies[self.path].pop(0)
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(json.dumps(body))))
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+        do_GET = do_PUT = do_DELETE = answer
+
+    with HTTPServer(("127.0.0.1", 0), Scripted) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        done = varde("admin", "remove", 4, "--url", f"http://127.0.0.1:{server.server_port}", check=False)
+        server.shutdown()
+    assert done.returncode == 0, done.stderr
+    assert not any(replies.values())
 
 
 def test_a_rolling_restart_fails_no_request(make_cluster):

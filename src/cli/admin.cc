@@ -44,8 +44,13 @@ Status drain(const Options& options) {
 }
 
 Status remove(const Options& options) {
-  TRY(drain(options));
-  TRY(options.remote.call("DELETE", options.node_path()));
+  // A replica that was on its way to the node may arrive after the node has been seen empty.
+  while (true) {
+    TRY(drain(options));
+    const Result<Json> removed = options.remote.call("DELETE", options.node_path());
+    if (removed) break;
+    if (!removed.is(Errc::conflict)) return removed.error();
+  }
   fmt::print("Node {} is removed, and stops by itself. Delete its data folder.\n", options.node);
   return Done{};
 }
