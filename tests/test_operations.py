@@ -370,8 +370,9 @@ def test_a_lone_survivor_is_the_way_back_from_two_lost_disks(make_cluster, tmp_p
 
 def test_two_lost_disks_take_the_operators_word_though_every_node_restarts(make_cluster):
     cluster = make_cluster()
-    fill(cluster.url, 10)
     *lost, survivor = cluster.nodes
+    lost[0].stop()  # So that every commit needs the survivor's disk.
+    fill(survivor.url, 10)
     cluster.down()
     for node in lost:
         node.wipe()
@@ -384,7 +385,7 @@ def test_two_lost_disks_take_the_operators_word_though_every_node_restarts(make_
     def accept_the_loss():
         for node in lost:
             varde("admin", "trust-disk", node.id, "--accept-loss", "--url", survivor.url, check=False)
-        return count(survivor.url) is not None
+        return count(survivor.url) == 10
 
     wait_until(accept_the_loss, timeout=60)
 
