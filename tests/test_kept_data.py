@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 import requests
-from cluster import free_ports, lone_node, wait_until
+from cluster import free_ports, lone_node, varde, wait_until
 from service import delete, insert, line, point, update
 
 KEPT = Path(__file__).parent / "kept"
@@ -68,6 +68,7 @@ def test_a_kept_folder_opens(archive, tmp_path):
     port = free_ports(2)
     url = f"http://127.0.0.1:{port}"
     with lone_node(tmp_path / "data", port):
+        wait_until(lambda: varde("status", "--url", url, check=False).returncode == 0)
         for path, answer in expected["answers"].items():
             assert features(url + path) == answer
         request, result = expected["retry"]
