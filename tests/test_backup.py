@@ -56,10 +56,22 @@ def snapshot_of(output):
     return output.split("snapshot ")[1][:16]
 
 
+def set_window(cluster, seconds):
+    Service(cluster.url).call("PATCH", "/cluster/settings", 200, json={"recentSeconds": seconds})
+
+
+def outlast_window(cluster, collection, by_seconds):
+    """Gives clean-up its chance. The window is short only meanwhile, since a slower request would fail."""
+    now = int(Service(cluster.url).search(collection)["snapshot"], 16)
+    set_window(cluster, 1)
+    wait_until(lambda: int(cluster.status()["horizon"], 16) > now + by_seconds * 10**9)
+    set_window(cluster, 300)
+
+
 def test_workspaces_that_close_during_the_backup_are_open_after_the_restore(make_cluster, tmp_path):
     source = make_cluster(nodes=3, shard_features=2000)
     live = Service(source.url)
-    live.call("PATCH", "/cluster/settings", 200, json={"recentSeconds": 1, "copyBytes": 1000})
+    live.call("PATCH", "/cluster/settings", 200, json={"copyBytes": 1000})
     roads, wells = live.collection(title="Roads"), live.collection(ids="client", storageCrs="EPSG:25833")
     made = live.add(roads, *scatter(1500, 1, size=2000), feature(None))
     live.add(wells, *({**point(10, 60 + n / 100, depth=n), "id": n} for n in range(50)))
@@ -95,16 +107,15 @@ def test_workspaces_that_close_during_the_backup_are_open_after_the_restore(make
 
     expected = everything(source)
     assert [len(clashes) for clashes in expected[2]] == [0, 0, 2]
+    outlast_window(source, wells, by_seconds=0)
 
     def meddle(page):
         if page == 0:
             landing.post("/commit")
             discarded.call("DELETE", "", 204)
             live.call("DELETE", f"/snapshots/{pin['id']}", 204)
-            last = live.commit(*(delete(roads, one) for one in made[4:900]))["commit"]
-            for _ in range(3):  # Clean-up has its chance.
-                wait_until(lambda last=last: source.status()["horizon"] > last)
-                last = live.search(wells)["snapshot"]
+            live.commit(*(delete(roads, one) for one in made[4:900]))
+            outlast_window(source, wells, by_seconds=3)
         if page == 1:
             live.call("POST", "/cluster/splits", 204, json={"keys": [f"{n << 60:016x}" for n in (1, 2, 3)]})
         if page == 2:
@@ -121,6 +132,8 @@ def test_workspaces_that_close_during_the_backup_are_open_after_the_restore(make
         restored = Service(target.url)
         restored.call("PATCH", "/cluster/settings", 200, json={"recentSeconds": 1, "copyBytes": 500})
         varde("restore", "--url", target.url, tmp_path / "backup")
+        set_window(target, 300)
+        outlast_window(target, wells, by_seconds=1)
         assert everything(target) == expected
         for node in target.nodes:
             node.kill()
