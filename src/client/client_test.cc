@@ -8,6 +8,7 @@
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 #include <list>
+#include <thread>
 
 namespace varde {
 namespace {
@@ -92,6 +93,26 @@ TEST_F(SlowCluster, ALongRequestIsRepeatedWhenItsConnectionHasDiedUnnoticed) {
   ASSERT_TRUE(block_on(io_, client.fetch({"GET", "/search"})));
   deafen_connections();
   EXPECT_TRUE(block_on(io_, client.fetch({"GET", "/search"}, {.timeout = 1min})));
+}
+
+TEST(HttpClient, NoticesThatAConnectionWasClosedWhileItStalled) {
+  asio::io_context io(1);
+  tcp::acceptor door(io, tcp::endpoint(asio::ip::address_v4::loopback(), 0));
+  const std::string url = fmt::format("http://127.0.0.1:{}", door.local_endpoint().port());
+  const auto answer_once_a_connection = [&]() -> Async<> {
+    for (;;) {
+      tcp::socket socket = co_await door.async_accept(asio::use_awaitable);
+      std::string head;
+      co_await asio::async_read_until(socket, asio::dynamic_buffer(head), "\r\n\r\n", asio::use_awaitable);
+      asio::write(socket, asio::buffer(std::string_view("HTTP/1.1 204 No Content\r\n\r\n")));
+      socket.close();
+      std::this_thread::sleep_for(200ms);  // The client shares this thread.
+    }
+  };
+  asio::co_spawn(io, answer_once_a_connection, asio::detached);
+  HttpClient client(io, {});
+  const HttpRequest request{"GET", "/"};
+  for (int i = 0; i < 2; ++i) EXPECT_TRUE(block_on(io, client.send(url, request)));
 }
 
 }  // namespace

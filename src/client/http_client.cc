@@ -167,6 +167,10 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
   // Whether the server has left this idle connection alone. Sending on a closed one would leave the
   // caller not knowing whether the request was served.
   bool still_quiet() {
+    // A reply that was read just now is recent only if its request is: this process may have stalled.
+    constexpr Duration kRecentReply = 5ms, kRecentRequest = 100ms;
+    const Instant now = std::chrono::steady_clock::now();
+    if (now - finished_at_ < kRecentReply && now - began_at_ < kRecentRequest) return true;
     char byte = 0;
     return ::recv(socket_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN;
   }
@@ -176,10 +180,9 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
     ignored = socket_.close(ignored);
   }
 
-  Instant last_used;
-
  private:
   void close_after(Duration timeout) {
+    began_at_ = std::chrono::steady_clock::now();
     timer_.expires_after(timeout);
     timer_.async_wait([weak = weak_from_this(), use = uses_](error_code cancelled) {
       if (const auto self = weak.lock(); self && !cancelled && self->uses_ == use) {
@@ -192,25 +195,24 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
   error_code finish(error_code error) {
     ++uses_;
     timer_.cancel();
-    last_used = std::chrono::steady_clock::now();
+    finished_at_ = std::chrono::steady_clock::now();
     return error && timed_out_ ? asio::error::timed_out : error;
   }
 
   tcp::socket socket_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_;
   asio::steady_timer timer_;
+  Instant began_at_, finished_at_;  // Of the last use.
   uint64_t uses_ = 0;
   bool timed_out_ = false;
 };
 
 struct HttpClient::Origin {
   std::shared_ptr<Connection> take_idle(size_t min_connections) {
-    constexpr Duration kSurelyOpenFor = 5ms;
     while (idle.size() > min_connections) {
       std::shared_ptr<Connection> connection = std::move(min_connections > 0 ? idle.front() : idle.back());
       min_connections > 0 ? idle.pop_front() : idle.pop_back();
-      const Duration age = std::chrono::steady_clock::now() - connection->last_used;
-      if (age < kSurelyOpenFor || connection->still_quiet()) return connection;
+      if (connection->still_quiet()) return connection;
     }
     return nullptr;
   }
