@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import threading
@@ -287,6 +288,18 @@ def test_a_rolling_restart_fails_no_request(make_cluster):
             done.set()
     assert before.isdisjoint(n.pid for n in cluster.nodes)
     assert count(cluster.url) == 400 + sum(worker.result() for worker in workers)
+
+
+def test_a_stopping_node_answers_a_connection_that_it_has_yet_to_accept(tmp_path):
+    port = free_ports(2)
+    with lone_node(tmp_path, port, "--found", "--threads=1") as node:
+        node.send_signal(signal.SIGSTOP)
+        os.waitpid(node.pid, os.WUNTRACED)
+        node.terminate()
+        with socket.create_connection(("127.0.0.1", port), timeout=30) as client:
+            client.sendall(b"GET /conformance HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            node.send_signal(signal.SIGCONT)
+            assert client.makefile().readline().startswith("HTTP/1.1 200")
 
 
 def test_status_says_what_is_wrong_and_what_to_do(make_cluster):

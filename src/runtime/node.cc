@@ -1,5 +1,6 @@
 #include "runtime/node.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
@@ -113,7 +114,7 @@ void Node::run() {
     if (tasks_.size() < kMaxGreetings)
       tasks_.spawn(PeerNetwork::admit(loop_, setup_.peers, std::move(socket)));
   }));
-  http_port_->spawn(accept_all(loop_, std::move(setup_.http_socket),
+  http_port_->spawn(accept_all(loop_, Fd(fcntl(setup_.http_socket.get(), F_DUPFD_CLOEXEC, 0)),
                                [this](Fd socket) { give_to_a_lane(std::move(socket)); }));
   tasks_.spawn(stop_on_signal());
   spdlog::info("serving");
@@ -179,6 +180,7 @@ Task<> Node::stop_on_signal() {
   spdlog::info(hand_over ? "stopping: handing over leadership" : "stopping");
   stopping_ = true;
   http_port_.reset();
+  accept_last(std::move(setup_.http_socket), [this](Fd socket) { give_to_a_lane(std::move(socket)); });
   for (Running& running : lanes_) {
     running.lane->loop().post_from_any_thread(
         [=, this, &running] { running.tasks.spawn(stop_lane(running, hand_over)); });

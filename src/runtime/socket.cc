@@ -11,6 +11,12 @@
 namespace varde {
 namespace {
 
+constexpr int kBacklog = std::numeric_limits<uint16_t>::max();
+
+Fd accept_one(const Fd& listening) {
+  return Fd(accept4(listening.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
 void set_option(const Fd& socket, int level, int option, int value) {
   setsockopt(socket.get(), level, option, &value, sizeof value);
 }
@@ -84,13 +90,13 @@ uint16_t bound_port(const Fd& socket) {
 }
 
 Task<> accept_all(Loop& loop, Fd bound, std::function<void(Fd)> accepted) {
-  if (listen(bound.get(), std::numeric_limits<uint16_t>::max()) != 0) {
+  if (listen(bound.get(), kBacklog) != 0) {
     spdlog::critical(system_failure("listen on port", std::to_string(bound_port(bound))).detail);
     std::_Exit(EXIT_FAILURE);
   }
   Watch watch(loop, bound.get());
   while (true) {
-    Fd fd(accept4(bound.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    Fd fd = accept_one(bound);
     if (fd) {
       accepted(std::move(fd));
     } else if (errno == EAGAIN) {
@@ -99,6 +105,14 @@ Task<> accept_all(Loop& loop, Fd bound, std::function<void(Fd)> accepted) {
       spdlog::warn(system_failure("accept", "a connection").detail);
       co_await watch.writable(Loop::now() + 200ms);  // A pause: a listening socket is never writable.
     }
+  }
+}
+
+void accept_last(Fd listening, const std::function<void(Fd)>& accepted) {
+  for (int taken = 0; taken < kBacklog; ++taken) {
+    Fd fd = accept_one(listening);
+    if (!fd) return;
+    accepted(std::move(fd));
   }
 }
 

@@ -32,6 +32,8 @@ Result<Fd> bind_socket(const std::string& host_port);
 uint16_t bound_port(const Fd& socket);
 // Never ends: cancel it to close the socket.
 Task<> accept_all(Loop& loop, Fd bound, std::function<void(Fd)> accepted);
+// Closes a listening socket, but first takes the connections that wait there, which closing would reset.
+void accept_last(Fd listening, const std::function<void(Fd)>& accepted);
 // A refusal shows at the first write.
 Result<Fd> start_connecting(const Endpoint& endpoint);
 // Makes the kernel give up on a peer that acknowledges nothing for this long.
