@@ -14,6 +14,7 @@ struct WorkloadOptions {
   int32_t map_size = 48;  // The side of the lattice. A small map is a contended one.
   uint32_t ballast = 0;   // Marks that nobody reads. They make shards large enough to split by load.
   uint32_t crowd = 0;     // Roads to start with. Thousands make for long answers, conflict lists and edits.
+  bool blanket = false;   // It starts with a feature that covers the map, and that everybody may change.
   Duration think_time = 50ms;
   Duration recent_window = 5min;  // The cluster's setting.
   bool calm = false;              // No faults are planned, so no request may fail.

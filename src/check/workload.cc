@@ -42,6 +42,7 @@ Task<bool> Workload::set_up() {
   while (ballast.size() < recorder_.options.ballast)
     ballast.push_back({Shape{.bounds = draw_area(user.random(), map, 1)}});
   if (!ballast.empty()) co_await user.ask(post("/transactions", transaction_body({}, {}, ballast)), {200});
+  if (recorder_.options.blanket) co_await demand_progress(user);
   recorder_.options.calm = calm;
   co_return true;
 }

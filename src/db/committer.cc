@@ -10,7 +10,6 @@ namespace {
 // While one part is awaited, the others are prepared and in everybody's way.
 constexpr Duration kVotePatience = 3s;
 constexpr Duration kLongestBackoff = 32ms;
-constexpr Duration kSeniority = 4s;  // A retry keeps its place in line, but shards forget old transactions.
 
 constexpr size_t kMostParts = 2000;  // Each names all the others.
 constexpr size_t kMostWrittenBytes = 256 << 20;
@@ -26,7 +25,6 @@ Task<Result<Timestamp>> Committer::commit(Planner planner, Instant deadline) {
   using enum Vote::Kind;
   Env& env = context_.env;
   const Timestamp first_tried = context_.clock.now();
-  Timestamp started = kNever;
   Error excuse{Errc::unavailable, "it kept losing to other commits"};
   std::optional<Vote::Kind> refusal;
   for (Duration backoff = 250us;; backoff = std::min(2 * backoff, kLongestBackoff)) {
@@ -36,8 +34,8 @@ Task<Result<Timestamp>> Committer::commit(Planner planner, Instant deadline) {
     std::vector<Part> parts = CO_TRY(divide(std::move(plan), first_tried));
     if (parts.empty()) co_return after;
 
-    if (const Timestamp now = context_.clock.now(); started + kSeniority < now) started = now;
-    const Result<Vote> outcome = co_await attempt({started, env.random().next()}, std::move(parts), deadline);
+    const TxnId txn{context_.clock.now(), env.random().next()};
+    const Result<Vote> outcome = co_await attempt(txn, std::move(parts), deadline);
     if (!outcome && !outcome.is(Errc::unavailable)) co_return outcome.error();
     refusal = outcome ? outcome->kind : aborted;
     if (refusal == committed) co_return outcome->window.earliest;

@@ -10,18 +10,17 @@ using enum Vote::Kind;
 
 constexpr Duration kFarthestBack = 1s;  // How far into the past a commit may go.
 
-// A part that is alone holds nothing while it waits. Any other may be prepared elsewhere and blocking
-// readers there, so it waits briefly, and hardly at all for an older rival: that breaks deadlocks.
-constexpr Duration kPatienceAlone = 1s;
-constexpr Duration kPatienceOlder = 100ms;
-constexpr Duration kPatienceYounger = 3ms;
+// A part that is alone holds nothing while it waits. Any other may be prepared elsewhere, so it hardly waits
+// for an older rival: that breaks deadlocks, and lets the oldest through.
+constexpr Duration kPatience = 1s, kPatienceYounger = 3ms;
 
 // Holds in turn cannot starve a write: once it has waited this long, it passes those that came after it.
 constexpr Duration kStarvation = 6s, kClockSlack = 250ms;
 
 Duration patience_of(const Pending& waiter, const Pending& blocker) {
-  if (waiter.alone()) return kPatienceAlone;
-  return !blocker.alone() && blocker.txn < waiter.txn ? kPatienceYounger : kPatienceOlder;
+  const bool younger =
+      std::tie(blocker.part->first_tried, blocker.txn) < std::tie(waiter.part->first_tried, waiter.txn);
+  return younger && !waiter.alone() && !blocker.alone() ? kPatienceYounger : kPatience;
 }
 
 // Whether `mine` cannot be placed until the outcome of `theirs` is known.
@@ -45,7 +44,7 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
     const bool voting = refusing_.contains(key) || std::ranges::any_of(pending_, [&](const Pending& pending) {
                           return pending.txn == key.txn && pending.part->keys.begin == key.key;
                         });
-    Instant until = arrived + kPatienceAlone;
+    Instant until = arrived + kPatience;
     if (voting || reshaping_ || env_.now() < paused_until_) {
       if (env_.now() >= until) {
         co_return Error{voting ? Errc::outcome_unknown : Errc::moved,
@@ -116,7 +115,7 @@ std::optional<Leader::Obstacle> Leader::find_obstacle(const Pending& mine) {
     const Effect effect = mine.effect_on(space);
     if (effect == Effect::doubtful_merge || effect == (merges ? Effect::merge : Effect::clash)) {
       const Duration left(raw(until) - raw(now));
-      return Obstacle{mine.alone() ? std::min(left, kPatienceAlone) : 0ns, "a workspace holds this area",
+      return Obstacle{mine.alone() ? std::min(left, kPatience) : 0ns, "a workspace holds this area",
                       /*hold=*/true};
     }
   }

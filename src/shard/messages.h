@@ -99,7 +99,7 @@ struct StampRequest {
   std::optional<Timestamp> settle;
 };
 
-// One attempt at a commit. The order is also its priority: the older one waits, the younger gives way.
+// One attempt at a commit.
 struct TxnId {
   Timestamp started{};
   uint64_t nonce = 0;
@@ -131,7 +131,8 @@ struct Landing {
 struct Part {
   KeyRange keys;  // The shard's extent as the coordinator knew it.
   Timestamp after{};
-  Timestamp first_tried{};  // Holds that are taken after this stop it for a limited time in all.
+  // Its age over all its attempts. Younger commits give way, and later holds stop it for a limited time.
+  Timestamp first_tried{};
   std::vector<Premise> premises;
   std::vector<RowWrite> writes;  // Sorted by row, each row once.
   std::optional<Landing> landing;
