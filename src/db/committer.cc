@@ -19,23 +19,40 @@ RowWrite::Expect expectation_of(const Change& change) {
   return change.new_id ? new_id : change.before ? version : absent;
 }
 
+// False if the leader has not said yes by `until`.
+template <class Request>
+Task<Result<bool>> keep_asking(const Context& context, Request request, Instant until, Instant deadline) {
+  do {
+    if (CO_TRY(harmless(co_await context.router.call(request, deadline + kLongestWait)))) co_return true;
+  } while (context.env.now() + kLongestWait < until);
+  co_return false;
+}
+
 }  // namespace
 
 Task<Result<Timestamp>> Committer::commit(Planner planner, Instant deadline) {
+  Standing standing{context_.clock.now()};
+  Result<Timestamp> at = co_await keep_trying(planner, standing, deadline);
+  queue_at(standing, std::nullopt);
+  co_return at;
+}
+
+Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing& standing, Instant deadline) {
   using enum Vote::Kind;
   Env& env = context_.env;
-  const Timestamp first_tried = context_.clock.now();
+  // A turn that came later might leave the commit in doubt at its deadline.
+  const Instant last_turn = deadline - (deadline - env.now()) / 4;
   Error excuse{Errc::unavailable, "it kept losing to other commits"};
   std::optional<Vote::Kind> refusal;
   for (Duration backoff = 250us;; backoff = std::min(2 * backoff, kLongestBackoff)) {
     Plan plan = CO_TRY(co_await planner(refusal));
     if (plan.changes.size() >= kManyWrites) co_await give_way(env);
     const Timestamp after = plan.after;
-    std::vector<Part> parts = CO_TRY(divide(std::move(plan), first_tried));
+    const Parts parts = CO_TRY(divide(std::move(plan), standing.first_tried));
     if (parts.empty()) co_return after;
 
-    const TxnId txn{context_.clock.now(), env.random().next()};
-    const Result<Vote> outcome = co_await attempt(txn, std::move(parts), deadline);
+    const Result<Vote> outcome =
+        co_await attempt({context_.clock.now(), env.random().next()}, parts, deadline);
     if (!outcome && !outcome.is(Errc::unavailable)) co_return outcome.error();
     refusal = outcome ? outcome->kind : aborted;
     if (refusal == committed) co_return outcome->window.earliest;
@@ -47,11 +64,31 @@ Task<Result<Timestamp>> Committer::commit(Planner planner, Instant deadline) {
     if (!outcome) excuse = outcome.error();
     if (outcome && !outcome->detail.empty()) excuse.detail = outcome->detail;
     if (env.now() + 2 * kLongestBackoff >= deadline) co_return excuse;
-    if (backoff > 250us || refusal == busy) co_await sleep(env, env.random().between(0ns, backoff));
+    queue_at(standing, outcome ? outcome->contended : std::nullopt);
+    if (const std::optional<RowKey>& row = standing.queued_at) {
+      const TurnRequest turn{row->id.home, *row, standing.first_tried};
+      if (!CO_TRY(co_await keep_asking(context_, turn, last_turn, deadline)))
+        co_return Error{Errc::overloaded, "too many commits are waiting for the same feature"};
+    } else if (outcome && outcome->held) {
+      const auto part =
+          std::ranges::find(parts, *outcome->held, [](const auto& one) { return one->keys.begin; });
+      const ClearanceRequest clearance{*outcome->held, *part};
+      if (!CO_TRY(co_await keep_asking(context_, clearance, deadline, deadline))) co_return excuse;
+    } else if (backoff > 250us || refusal == busy) {
+      co_await sleep(env, env.random().between(0ns, backoff));
+    }
   }
 }
 
-Result<std::vector<Part>> Committer::divide(Plan plan, Timestamp first_tried) const {
+void Committer::queue_at(Standing& standing, std::optional<RowKey> row) {
+  const std::optional<RowKey> left = std::exchange(standing.queued_at, row);
+  if (!left || left == row) return;
+  announcements_.spawn([](const Context& context, TurnRequest leave) -> Task<> {
+    std::ignore = co_await context.router.call(leave, context.env.now() + 1s);
+  }(context_, {left->id.home, *left, standing.first_tried, /*leave=*/true}));
+}
+
+Result<Committer::Parts> Committer::divide(Plan plan, Timestamp first_tried) const {
   const AuthorNote author(plan);
   std::map<Key, Part> parts;
   const auto part_of = [&](KeyRange cell) -> Part& {
@@ -111,27 +148,39 @@ Result<std::vector<Part>> Committer::divide(Plan plan, Timestamp first_tried) co
   if (parts.size() > kMostParts)
     return fail(Errc::too_large, "this reads or writes {} shards, and one commit may involve {}",
                 parts.size(), kMostParts);
-  std::vector<Part> divided;
+  Parts divided;
   for (auto& [begin, part] : parts) {
     for (const auto& other : parts) {
       if (other.first != begin) part.others.push_back(other.first);
     }
     author.add_to(part, context_.env.random());
-    divided.push_back(std::move(part));
+    divided.push_back(std::make_shared<Part>(std::move(part)));
   }
   return divided;
 }
 
-Task<Result<Vote>> Committer::attempt(TxnId txn, std::vector<Part> parts, Instant deadline) {
+Task<Result<Vote>> Committer::attempt(TxnId txn, const Parts& parts, Instant deadline) {
   Env& env = context_.env;
   Router& router = context_.router;
   std::vector<Key> keys;
   std::vector<Task<Result<Vote>>> calls;
   const Instant patience = parts.size() == 1 ? deadline : std::min(deadline, env.now() + kVotePatience);
-  for (Part& part : parts) {
-    keys.push_back(part.keys.begin);
-    calls.push_back(
-        router.call(VoteRequest{keys.back(), txn, std::make_shared<Part>(std::move(part))}, patience));
+  // One refusal decides, so the parts that accept need not stay in the way until the slowest has voted.
+  bool refused = false;
+  std::vector<Key> prepared;
+  const auto ask_one_of_many = [&](VoteRequest request) -> Task<Result<Vote>> {
+    Result<Vote> vote = co_await router.call(request, patience);
+    if (vote && vote->kind == Vote::Kind::accepted) prepared.push_back(request.key);
+    refused |= vote && is_refusal(*vote);
+    if (refused && !prepared.empty())
+      announcements_.spawn(announce(router, env, txn, std::exchange(prepared, {}), std::nullopt));
+    co_return vote;
+  };
+  for (const auto& part : parts) {
+    keys.push_back(part->keys.begin);
+    VoteRequest request{keys.back(), txn, part};
+    calls.push_back(parts.size() == 1 ? router.call(std::move(request), patience)
+                                      : ask_one_of_many(std::move(request)));
   }
   std::vector<Result<Vote>> votes = co_await all(env, std::move(calls));
   for (const Result<Vote>& vote : votes) {
@@ -149,8 +198,12 @@ Task<Result<Vote>> Committer::attempt(TxnId txn, std::vector<Part> parts, Instan
 
   const bool decided = outcome ? outcome->kind != Vote::Kind::forgotten : !outcome.is(Errc::outcome_unknown);
   if (keys.size() > 1 && decided) {
+    std::vector<Key> untold;
+    for (size_t i = 0; i < keys.size(); ++i) {
+      if (!refused || !votes[i]) untold.push_back(keys[i]);
+    }
     const bool committed = outcome && outcome->kind == Vote::Kind::committed;
-    announcements_.spawn(announce(router, env, txn, std::move(keys),
+    announcements_.spawn(announce(router, env, txn, std::move(untold),
                                   committed ? std::optional(outcome->window.earliest) : std::nullopt));
   }
   co_return outcome;

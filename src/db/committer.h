@@ -34,8 +34,17 @@ class Committer {
   Task<Result<Timestamp>> commit(Planner planner, Instant deadline);
 
  private:
-  [[nodiscard]] Result<std::vector<Part>> divide(Plan plan, Timestamp first_tried) const;
-  Task<Result<Vote>> attempt(TxnId txn, std::vector<Part> parts, Instant deadline);
+  using Parts = std::vector<std::shared_ptr<const Part>>;
+  // What a commit keeps from one attempt to the next.
+  struct Standing {
+    Timestamp first_tried{};
+    std::optional<RowKey> queued_at;
+  };
+
+  Task<Result<Timestamp>> keep_trying(const Planner& planner, Standing& standing, Instant deadline);
+  void queue_at(Standing& standing, std::optional<RowKey> row);  // Leaves any other queue.
+  [[nodiscard]] Result<Parts> divide(Plan plan, Timestamp first_tried) const;
+  Task<Result<Vote>> attempt(TxnId txn, const Parts& parts, Instant deadline);
 
   const Context& context_;
   Scope announcements_;

@@ -11,6 +11,7 @@
 #include "shard/pending.h"
 #include "shard/settler.h"
 #include "shard/state.h"
+#include "shard/turns.h"
 #include "store/patient_read.h"
 
 namespace varde {
@@ -22,6 +23,8 @@ struct ShardContext {
   Catalog& catalog;
   Settler& settler;
 };
+
+inline constexpr Duration kVoteWait = 1s;  // The longest that a vote waits for anything.
 
 // A request keeps its Leader alive, but not the shard: after resign() nothing else may be touched. So every
 // wait goes through a helper that fails once the leader has resigned.
@@ -47,6 +50,9 @@ class Leader {
   Task<Result<Vote>> serve(const VoteRequest& request);
   Task<Status> serve(const FinishRequest& request);
   Task<Result<HoldRequest::Reply>> serve(const HoldRequest& request);
+  // leader_obstacles.cc
+  Task<Result<bool>> serve(const TurnRequest& request);
+  Task<Result<bool>> serve(const ClearanceRequest& request);
   // leader_upkeep.cc
   Task<Result<Timestamp>> serve(const OldestPreparedRequest& request);
   // leader_reshape.cc
@@ -92,10 +98,14 @@ class Leader {
   // leader_votes.cc
   [[nodiscard]] std::optional<Vote> recorded_vote(const VoteKey& key) const;
   bool fold_for(const Part& part);
-  std::optional<Obstacle> find_obstacle(const Pending& mine);
   Vote evaluate(const Pending& mine);
   Task<Result<Vote>> cast(VoteKey key, Vote vote, std::optional<Pending> pending);
   void conclude(TxnId txn, std::optional<Timestamp> commit);
+
+  // leader_obstacles.cc
+  std::optional<Duration> time_held(const Pending& mine);
+  std::optional<Obstacle> find_obstacle(const Pending& mine);
+  [[nodiscard]] std::optional<RowKey> contended_row(const Part& part) const;
 
   // leader_upkeep.cc
   Task<> recover(TxnId txn);
@@ -125,6 +135,7 @@ class Leader {
   Signal released_;  // the end of a hold. Thousands may wait for that, and must not wake at every commit.
   RegionLocks locks_;
   std::list<Pending> pending_;
+  Turns turns_{env_};
   std::set<VoteKey> refusing_;  // Refusals on their way into the log.
   uint64_t serial_ = 0;
 

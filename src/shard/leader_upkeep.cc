@@ -26,6 +26,7 @@ void Leader::tick(Timestamp long_ago) {
   // Placement is waiting to hear how the load of a split or a move came out.
   if (demand_.age() < kNewLeaderTime && demand_.load() > kHotLoad / 16) catalog_.report_soon();
   locks_.expire(clock_.now() - kLockLifetime);
+  turns_.expire();
   for (Pending& pending : pending_) {
     if (!pending.recovering && env_.now() - pending.since >= patience_for_coordinator(*pending.part) &&
         ledger().prepared.contains(pending.txn)) {

@@ -10,30 +10,6 @@ using enum Vote::Kind;
 
 constexpr Duration kFarthestBack = 1s;  // How far into the past a commit may go.
 
-// A part that is alone holds nothing while it waits. Any other may be prepared elsewhere, so it hardly waits
-// for an older rival: that breaks deadlocks, and lets the oldest through.
-constexpr Duration kPatience = 1s, kPatienceYounger = 3ms;
-
-// Holds in turn cannot starve a write: once it has waited this long, it passes those that came after it.
-constexpr Duration kStarvation = 6s, kClockSlack = 250ms;
-
-Duration patience_of(const Pending& waiter, const Pending& blocker) {
-  const bool younger =
-      std::tie(blocker.part->first_tried, blocker.txn) < std::tie(waiter.part->first_tried, waiter.txn);
-  return younger && !waiter.alone() && !blocker.alone() ? kPatienceYounger : kPatience;
-}
-
-// Whether `mine` cannot be placed until the outcome of `theirs` is known.
-bool must_follow(const Pending& mine, const Pending& theirs) {
-  if (mine.shares_a_row_with(theirs)) return true;
-  const auto& landing = mine.part->landing;
-  if (landing && (theirs.writes_to(landing->space) || theirs.effect_on(landing->space) != Effect::none))
-    return true;
-  if (!enforced("prepared-reads")) return false;
-  if (theirs.part->landing) return mine.effect_on(theirs.part->landing->space) != Effect::none;
-  return !theirs.alone() && theirs.window.latest == kForever && mine.writes_what_is_read_by(theirs);
-}
-
 }  // namespace
 
 Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
@@ -44,7 +20,7 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
     const bool voting = refusing_.contains(key) || std::ranges::any_of(pending_, [&](const Pending& pending) {
                           return pending.txn == key.txn && pending.part->keys.begin == key.key;
                         });
-    Instant until = arrived + kPatience;
+    Instant until = arrived + kVoteWait;
     if (voting || reshaping_ || env_.now() < paused_until_) {
       if (env_.now() >= until) {
         co_return Error{voting ? Errc::outcome_unknown : Errc::moved,
@@ -69,7 +45,12 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
         co_return co_await cast(key, vote, std::move(mine));
       }
       until = arrived + obstacle->patience;
-      if (env_.now() >= until) co_return co_await cast(key, {busy, {}, obstacle->detail}, std::nullopt);
+      if (env_.now() >= until) {
+        Vote refusal{busy, {}, obstacle->detail};
+        if (!obstacle->hold) refusal.contended = contended_row(*request.part);
+        if (obstacle->hold && !mine.alone()) refusal.held = request.part->keys.begin;
+        co_return co_await cast(key, std::move(refusal), std::nullopt);
+      }
       if (obstacle->hold) {
         co_await released_.wait_until(until);
         CO_TRY(owns(key.key));
@@ -99,32 +80,6 @@ bool Leader::fold_for(const Part& part) {
   });
 }
 
-std::optional<Leader::Obstacle> Leader::find_obstacle(const Pending& mine) {
-  const WorkspaceId own = mine.part->landing ? mine.part->landing->space : kLiveMap;
-  const auto& holds = ledger().holds;
-  const Timestamp now = holds.empty() ? kNever : clock_.now();
-  const auto own_hold = holds.find({own, false});
-  const Timestamp seniority =
-      own_hold != holds.end() && own_hold->second.until > now ? own_hold->second.taken : kForever;
-  for (const auto& [key, hold] : holds) {
-    const auto [space, merges] = key;
-    const Timestamp first_tried = mine.part->first_tried;
-    const Timestamp until =
-        hold.taken > first_tried + kClockSlack ? std::min(hold.until, first_tried + kStarvation) : hold.until;
-    if (!enforced("holds") || space == own || until <= now || seniority < hold.taken) continue;
-    const Effect effect = mine.effect_on(space);
-    if (effect == Effect::doubtful_merge || effect == (merges ? Effect::merge : Effect::clash)) {
-      const Duration left(raw(until) - raw(now));
-      return Obstacle{mine.alone() ? std::min(left, kPatience) : 0ns, "a workspace holds this area",
-                      /*hold=*/true};
-    }
-  }
-  for (const Pending& theirs : pending_) {
-    if (must_follow(mine, theirs)) return Obstacle{patience_of(mine, theirs), describe(theirs)};
-  }
-  return std::nullopt;
-}
-
 Vote Leader::evaluate(const Pending& mine) {
   const Part& part = *mine.part;
   const Store& store = state_.store();
@@ -140,7 +95,9 @@ Vote Leader::evaluate(const Pending& mine) {
     if (write.expect == absent && write.row.layer.kind != Layer::Kind::retries)
       above = std::max(above, ledger().newest);
     if (!part.keys.contains(write.row.id.home)) continue;
-    if (enforced("expected-version") && mine.touches[i].version != write.version) return {mismatched};
+    if (enforced("expected-version") && mine.touches[i].version != write.version)
+      return {.kind = mismatched,
+              .contended = write.expect == version ? std::optional(write.row) : std::nullopt};
   }
 
   for (size_t i = 0; i < part.premises.size(); ++i) {
@@ -187,6 +144,7 @@ Task<Result<Vote>> Leader::cast(VoteKey key, Vote vote, std::optional<Pending> p
         command::Accept{key.txn, vote.window, pending->part, std::exchange(pending->replaced, {})}));
     if (!done.ready()) {
       if (pending->alone()) vote.kind = committed;
+      turns_.pass_on(part);              // The next in line reads the row, which waits for this outcome.
       if (part.landing) group_.hurry();  // It is in many people's way, in all of its shards.
       add_pending(*std::move(pending)).window = vote.window;
       CO_TRY(co_await await(done));

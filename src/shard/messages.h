@@ -159,7 +159,9 @@ struct Vote {
   Kind kind{};
   Window window;
   std::string detail;
-  std::optional<ShardInfo> shard;  // If the coordinator's map was out of date.
+  std::optional<ShardInfo> shard;   // If the coordinator's map was out of date.
+  std::optional<RowKey> contended;  // If it lost to another writer of this row.
+  std::optional<Key> held;          // If a hold stopped one of several parts: where that begins.
 };
 
 // Without a part it is an inquiry: a shard that has not voted refuses for good.
@@ -168,6 +170,28 @@ struct VoteRequest {
   using Reply = Vote;
   Key key = 0;
   TxnId txn;
+  std::shared_ptr<const Part> part;
+};
+
+// A refused commit waits with these two, and so is in nobody's way. They reply whether the wait is over, and
+// soon enough that the router does not take them for lost.
+inline constexpr Duration kLongestWait = 400ms;
+
+// Queues at a contended row's home.
+struct TurnRequest {
+  static constexpr Verb kVerb = 77;
+  using Reply = bool;
+  Key key = 0;
+  RowKey row;
+  Timestamp first_tried{};
+  bool leave = false;
+};
+
+// Waits for the holds that stop a part.
+struct ClearanceRequest {
+  static constexpr Verb kVerb = 78;
+  using Reply = bool;
+  Key key = 0;
   std::shared_ptr<const Part> part;
 };
 

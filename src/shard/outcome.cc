@@ -1,6 +1,15 @@
 #include "shard/outcome.h"
 
 namespace varde {
+namespace {
+
+// Of several refusals, the coordinator acts on the one that tells it most.
+int weight_of(const Vote& refusal) {
+  if (refusal.kind == Vote::Kind::aborted) return 0;
+  return refusal.kind == Vote::Kind::clashed ? 4 : refusal.held ? 3 : refusal.contended ? 2 : 1;
+}
+
+}  // namespace
 
 Result<Vote> decide(std::span<const Result<Vote>> votes) {
   using enum Vote::Kind;
@@ -18,7 +27,7 @@ Result<Vote> decide(std::span<const Result<Vote>> votes) {
                 std::min(window.latest, vote->window.latest)};
     } else if (vote->kind == forgotten) {
       forgot = true;
-    } else if (!refusal || refusal->kind == aborted || vote->kind == clashed) {
+    } else if (!refusal || weight_of(*vote) > weight_of(*refusal)) {
       refusal = &*vote;
     }
   }

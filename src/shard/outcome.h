@@ -7,6 +7,11 @@
 
 namespace varde {
 
+[[nodiscard]] inline bool is_refusal(const Vote& vote) {
+  using enum Vote::Kind;
+  return vote.kind != accepted && vote.kind != committed && vote.kind != forgotten;
+}
+
 // One vote that stands for them all: `committed`, a refusal, or `forgotten`. An error if the votes that
 // are missing could still decide it. Errc::unavailable in `votes` means that the part will never accept.
 Result<Vote> decide(std::span<const Result<Vote>> votes);

@@ -18,10 +18,11 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, StoreContext stores)
       timer_(rpc.env()) {
   [&]<class... Requests>(std::type_identity<std::variant<Requests...>>) {
     (router.serve<Requests>([this](const Requests& request) { return dispatch(request); }), ...);
-  }(std::type_identity<std::variant<SearchRequest, FetchRequest, StampRequest, VoteRequest, FinishRequest,
-                                    OldestPreparedRequest, ReviewRequest, DependenciesRequest, HoldRequest,
-                                    SummaryRequest, ChangesRequest, AuthorsRequest, ArchiveRequest,
-                                    RestoreRequest, SplitRequest, MergeOffer, AbsorbRequest>>{});
+  }(std::type_identity<
+      std::variant<SearchRequest, FetchRequest, StampRequest, VoteRequest, TurnRequest, ClearanceRequest,
+                   FinishRequest, OldestPreparedRequest, ReviewRequest, DependenciesRequest, HoldRequest,
+                   SummaryRequest, ChangesRequest, AuthorsRequest, ArchiveRequest, RestoreRequest,
+                   SplitRequest, MergeOffer, AbsorbRequest>>{});
   router.set_local_knowledge([this](Key key) {
     std::vector<ShardInfo> known;
     for (const Shard* shard : replicas_) {

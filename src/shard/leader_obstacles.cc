@@ -1,0 +1,96 @@
+// What is in a part's way, and how long it waits for that.
+#include "base/rules.h"
+#include "shard/leader.h"
+
+namespace varde {
+namespace {
+
+// A part that is alone holds nothing while it waits. Any other may be prepared elsewhere, so it hardly waits
+// for an older rival: that breaks deadlocks, and lets the oldest through.
+constexpr Duration kPatienceYounger = 3ms;
+
+// Holds in turn cannot starve a write: once it has waited this long, it passes those that came after it.
+constexpr Duration kStarvation = 6s, kClockSlack = 250ms;
+
+Duration patience_of(const Pending& waiter, const Pending& blocker) {
+  // At the same age the later attempt waits, since the blocker may be its own last one, about to be undone.
+  const bool younger =
+      std::tie(blocker.part->first_tried, waiter.txn) < std::tie(waiter.part->first_tried, blocker.txn);
+  return younger && !waiter.alone() && !blocker.alone() ? kPatienceYounger : kVoteWait;
+}
+
+// Whether `mine` cannot be placed until the outcome of `theirs` is known.
+bool must_follow(const Pending& mine, const Pending& theirs) {
+  if (mine.shares_a_row_with(theirs)) return true;
+  const auto& landing = mine.part->landing;
+  if (landing && (theirs.writes_to(landing->space) || theirs.effect_on(landing->space) != Effect::none))
+    return true;
+  if (!enforced("prepared-reads")) return false;
+  if (theirs.part->landing) return mine.effect_on(theirs.part->landing->space) != Effect::none;
+  return !theirs.alone() && theirs.window.latest == kForever && mine.writes_what_is_read_by(theirs);
+}
+
+}  // namespace
+
+std::optional<Duration> Leader::time_held(const Pending& mine) {
+  const WorkspaceId own = mine.part->landing ? mine.part->landing->space : kLiveMap;
+  const auto& holds = ledger().holds;
+  const Timestamp now = holds.empty() ? kNever : clock_.now();
+  const auto own_hold = holds.find({own, false});
+  const Timestamp seniority =
+      own_hold != holds.end() && own_hold->second.until > now ? own_hold->second.taken : kForever;
+  for (const auto& [key, hold] : holds) {
+    const auto [space, merges] = key;
+    const Timestamp first_tried = mine.part->first_tried;
+    const Timestamp until =
+        hold.taken > first_tried + kClockSlack ? std::min(hold.until, first_tried + kStarvation) : hold.until;
+    if (!enforced("holds") || space == own || until <= now || seniority < hold.taken) continue;
+    const Effect effect = mine.effect_on(space);
+    if (effect == Effect::doubtful_merge || effect == (merges ? Effect::merge : Effect::clash))
+      return Duration(raw(until) - raw(now));
+  }
+  return std::nullopt;
+}
+
+std::optional<Leader::Obstacle> Leader::find_obstacle(const Pending& mine) {
+  if (const std::optional<Duration> left = time_held(mine))
+    return Obstacle{mine.alone() ? std::min(*left, kVoteWait) : 0ns, "a workspace holds this area",
+                    /*hold=*/true};
+  for (const RowWrite& write : mine.part->writes) {
+    if (turns_.is_behind(write.row, mine.part->first_tried))
+      return Obstacle{0ns, "older commits are waiting for the same feature"};
+  }
+  for (const Pending& theirs : pending_) {
+    if (must_follow(mine, theirs)) return Obstacle{patience_of(mine, theirs), describe(theirs)};
+  }
+  return std::nullopt;
+}
+
+std::optional<RowKey> Leader::contended_row(const Part& part) const {
+  for (const RowWrite& write : part.writes) {
+    const auto writes_it = [&](const Pending& theirs) { return theirs.writes_row(write.row); };
+    if (turns_.is_behind(write.row, part.first_tried) || std::ranges::any_of(pending_, writes_it))
+      return write.row;
+  }
+  return std::nullopt;
+}
+
+Task<Result<bool>> Leader::serve(const TurnRequest& request) {
+  if (!request.leave) co_return co_await turns_.wait(request.row, request.first_tried);
+  turns_.leave(request.row, request.first_tried);
+  co_return false;
+}
+
+Task<Result<bool>> Leader::serve(const ClearanceRequest& request) {
+  const Instant until = env_.now() + kLongestWait;
+  while (request.part && request.part->keys == ledger().keys && fold_for(*request.part)) {
+    const std::optional<Duration> left = time_held({state_.store(), {}, request.part});
+    if (!left) break;
+    if (env_.now() >= until) co_return false;
+    co_await released_.wait_until(std::min(until, env_.now() + *left));
+    CO_TRY(owns(request.key));
+  }
+  co_return true;
+}
+
+}  // namespace varde

@@ -1,0 +1,44 @@
+#include "shard/turns.h"
+
+namespace varde {
+namespace {
+
+constexpr Duration kLease = 1s;  // What a dead or slow coordinator costs those behind it.
+
+}  // namespace
+
+Task<bool> Turns::wait(const RowKey& row, Timestamp first_tried) {
+  const Future<bool> first(env_);
+  places_.insert_or_assign({row, first_tried}, Place{env_.now() + kLease, first});
+  if (!is_behind(row, first_tried)) co_return true;
+  co_return co_await within(env_, kLongestWait, first, false);
+}
+
+void Turns::leave(const RowKey& row, Timestamp first_tried) {
+  const auto place = places_.find({row, first_tried});
+  if (place == places_.end()) return;
+  const auto next = places_.erase(place);
+  if (next == places_.end() || next->first.first != row || is_behind(row, first_tried)) return;
+  next->second.lapses = env_.now() + kLease;
+  next->second.first.set(true);
+}
+
+void Turns::pass_on(const Part& accepted) {
+  for (const RowWrite& write : accepted.writes) leave(write.row, accepted.first_tried);
+}
+
+bool Turns::is_behind(const RowKey& row, Timestamp first_tried) const {
+  const auto head = places_.lower_bound({row, kNever});
+  return head != places_.end() && head->first < std::pair(row, first_tried);
+}
+
+// From the back, so that a lapsed place is not given the turn.
+void Turns::expire() {
+  std::vector<std::pair<RowKey, Timestamp>> lapsed;
+  for (const auto& [key, place] : places_) {
+    if (place.lapses <= env_.now()) lapsed.push_back(key);
+  }
+  for (; !lapsed.empty(); lapsed.pop_back()) leave(lapsed.back().first, lapsed.back().second);
+}
+
+}  // namespace varde

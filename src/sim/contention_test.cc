@@ -1,0 +1,125 @@
+// Commits that want the same feature, or an area that is held.
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+
+#include "shard/messages.h"
+#include "sim/scenario.h"
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+using check::Write;
+using testing::_;
+using testing::ElementsAre;
+using testing::Pair;
+
+class Contention : public testing::Test {
+ protected:
+  Contention() {
+    stage_.world.watch = [this](HostId, HostId, BytesView message) {
+      votes_ += Decoder(message).read<Verb>() == VoteRequest::kVerb ? 1 : 0;
+    };
+  }
+
+  // Adds the feature, and returns a request that changes one of its fields.
+  HttpRequest change_of(const Write& insert) {
+    const check::Ref ref{insert.ref.layer, stage_.commit(1, {insert}).document.ids.at(0)};
+    return check::single_write("", {Write::Op::update, ref, {.fields = {2}}, 1});
+  }
+
+  Task<size_t> keep_sending(size_t node, HttpRequest request, Duration until) {
+    size_t commits = 0;
+    while (stage_.world.now() < until) {
+      const Result<HttpResponse> reply = co_await stage_.cluster.send(node, request, 11s);
+      ++statuses_[reply ? reply->status : 0];
+      commits += reply && reply->status == 204 ? 1 : 0;
+    }
+    co_return commits;
+  }
+
+  // Each client's number of commits, in rising order.
+  std::vector<size_t> compete(size_t clients, const HttpRequest& request, Duration latency) {
+    stage_.world.network = {latency, latency};
+    std::vector<Task<size_t>> tasks;
+    while (tasks.size() < clients)
+      tasks.push_back(keep_sending(tasks.size() % kNodes, request, stage_.world.now() + 30s));
+    std::vector<size_t> commits = *stage_.cluster.run(all(stage_.cluster.clients(), std::move(tasks)));
+    std::ranges::sort(commits);
+    fmt::print("{} clients: statuses {}, {} to {} commits each, {} votes\n", clients, statuses_,
+               commits.front(), commits.back(), votes_);
+    return commits;
+  }
+
+  static constexpr uint32_t kNodes = 5;
+  Stage stage_{{.nodes = kNodes}};
+  std::map<int, size_t> statuses_;
+  size_t votes_ = 0;
+};
+
+TEST_F(Contention, EveryWriterOfARiverGetsItsTurn) {
+  const std::vector<size_t> commits = compete(50, change_of(river()), 2ms);
+  EXPECT_THAT(statuses_, ElementsAre(Pair(204, _)));
+  EXPECT_GT(2 * commits.front(), commits.back());
+  EXPECT_LT(votes_, 4 * kTowns * statuses_[204]);
+}
+
+TEST_F(Contention, EveryWriterOfAHouseGetsItsTurn) {
+  const std::vector<size_t> commits = compete(100, change_of(house_in(town(2))), 2ms);
+  EXPECT_THAT(statuses_, ElementsAre(Pair(204, _)));
+  EXPECT_GT(2 * commits.front(), commits.back());
+  EXPECT_LT(votes_, 4 * statuses_[204]);
+}
+
+TEST_F(Contention, WritersForWhomThereIsNoTimeGet429) {
+  compete(200, change_of(river()), 10ms);
+  EXPECT_THAT(statuses_, ElementsAre(Pair(204, testing::Gt(100)), Pair(429, _)));
+}
+
+TEST_F(Contention, TheQueueMovesOnWhenACoordinatorDies) {
+  const HttpRequest request = change_of(river());
+  const NodeId victim = stage_.shard_of(0).leader % kNodes + 1, witness = victim % kNodes + 1;
+  Scope scope;
+  for (int client = 0; client < 20; ++client)
+    start(stage_.cluster.clients(), scope, keep_sending(victim - 1, request, stage_.world.now() + 2s));
+  stage_.world.run_for(2s);
+  stage_.cluster.node(victim).crash(Crash::power);
+  const Duration struck = stage_.world.now();
+  EXPECT_EQ(stage_.ask(witness, request).status, 204);
+  EXPECT_LT(stage_.world.now() - struck, 4s);
+}
+
+TEST_F(Contention, ACommitThatWaitsForAHoldIsInNobodysWay) {
+  const HttpRequest request = change_of(river());
+  const std::string root = stage_.open_workspace();
+  ASSERT_EQ(stage_.ask(1, check::get(root + check::items_target({.area = town(0)}, 10))).status, 200);
+  ASSERT_EQ(stage_.ask(1, check::post(root + "/hold")).status, 200);
+  Scope scope;
+  const auto held = start(stage_.cluster.clients(), scope, stage_.cluster.send(1, request, 11s));
+  stage_.world.run_for(100ms);
+  votes_ = 0;
+  stage_.world.run_for(3s);
+  EXPECT_FALSE(held.ready());
+  EXPECT_EQ(votes_, 0);
+
+  ASSERT_EQ(stage_.ask(1, {"DELETE", root + "/hold"}).status, 204);
+  const Duration released = stage_.world.now();
+  EXPECT_EQ((*stage_.world.run(held))->status, 204);
+  EXPECT_LT(stage_.world.now() - released, 50ms);
+}
+
+TEST(ContendedMap, FailsNoRequestThoughNodesAreFarApart) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    const Verdict verdict = play(
+        {.seed = seed,
+         .cluster = {.nodes = 6, .settings = {.shard_features = 20}},
+         .workload =
+             {.seed = seed, .fixers = 24, .editors = 6, .map_size = 128, .blanket = true, .think_time = 20ms},
+         .latency = 10ms,
+         .duration = 15s});
+    for (const auto& [promise, detail] : verdict.violations) ADD_FAILURE() << promise << ": " << detail;
+  }
+}
+
+}  // namespace
+}  // namespace varde::sim
