@@ -296,7 +296,10 @@ Task<Result<Plan>> Lander::plan_landing() {
   Draft draft = CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_)));
   if (draft.record.about.commit) co_return Plan{.after = *draft.record.about.commit};
   CO_TRY(co_await heed_refusal());
-  if (std::exchange(revision_, draft.revision()) != draft.revision()) reviewed_ = draft.record.about.base;
+  // Only the base is pinned, and a wait for a hold can outlast a short recent window.
+  const bool lapsing = reviewed_ + context_.catalog.view().settings.recent_window / 2 < draft.at();
+  if (std::exchange(revision_, draft.revision()) != draft.revision() || lapsing)
+    reviewed_ = draft.record.about.base;
   context_.clock.observe(draft.at());
 
   for (int reviews = 1;; ++reviews) {

@@ -108,6 +108,19 @@ TEST_F(Contention, ACommitThatWaitsForAHoldIsInNobodysWay) {
   EXPECT_LT(stage_.world.now() - released, 50ms);
 }
 
+TEST(HeldLanding, OutlastsAShortRecentWindow) {
+  Stage stage({.settings = {.recent_window = 2s}});
+  const std::string holder = stage.open_workspace(), lander = stage.open_workspace();
+  ASSERT_EQ(
+      stage.ask(1, check::post(lander + "/transactions", check::transaction_body({}, {river()}))).status,
+      200);
+  ASSERT_EQ(stage.ask(1, check::get(holder + check::items_target({.area = town(0)}, 10))).status, 200);
+  ASSERT_EQ(stage.ask(1, check::post(holder + "/hold")).status, 200);
+  const Duration began = stage.world.now();
+  EXPECT_EQ(stage.ask(1, check::post(lander + "/commit")).status, 200);
+  EXPECT_GT(stage.world.now() - began, 4s);
+}
+
 TEST(ContendedMap, FailsNoRequestThoughNodesAreFarApart) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     const Verdict verdict = play(
