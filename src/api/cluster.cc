@@ -155,6 +155,7 @@ Reply get_cluster(Call& call) {
                                            {"nodes", nodes},
                                            {"shards", shards},
                                            {"catalogue", catalogue},
+                                           {"replicasDue", status.replicas_due},
                                            {"moves", status.moves},
                                            {"settings", describe(view.settings)},
                                            {"horizon", view.horizon},

@@ -149,13 +149,6 @@ void diagnose_nodes(const Json& cluster, std::set<uint64_t>& up, std::vector<std
   }
 }
 
-// The setting, or the largest odd number that the nodes allow.
-uint64_t replicas_due(const Json& cluster) {
-  uint64_t active = 0;
-  for (const Element node : cluster["nodes"]) active += bool(node["draining"]) ? 0 : 1;
-  return (std::clamp<uint64_t>(active, 1, cluster["settings"]["replicas"]) - 1) | 1;
-}
-
 std::vector<std::string> diagnose(const Json& cluster) {
   std::vector<std::string> problems;
   std::set<uint64_t> up;
@@ -173,7 +166,7 @@ std::vector<std::string> diagnose(const Json& cluster) {
                         : fmt::format("Start a majority of nodes {}.", some_of(replicas))));
   }
   std::vector<uint64_t> stranded, leaderless, weakened, growing;
-  const uint64_t due = replicas_due(cluster);
+  const uint64_t due = cluster["replicasDue"];
   for (const Element shard : cluster["shards"]) {
     const std::vector<uint64_t> replicas = ids_in(shard["replicas"]);
     const size_t alive = count_up(replicas);
