@@ -178,7 +178,7 @@ def test_a_removed_node_and_its_certificate_are_barred(make_cluster, tmp_path):
     with tls_node(secured, tmp_path / "fifth", new_keys("sound")):
         wait_until(lambda: members() == [1, 2, 3, 5])
     for folder in (unaware, tmp_path / "fifth"):
-        (folder / "lane-0/catalog.view").unlink()
+        (folder / "lane-0/catalog.view").unlink(missing_ok=True)
     secured.cluster.down()
     secured.cluster.up()
     assert "certificate has been revoked" in complaint(tmp_path / "fifth", renewed)
