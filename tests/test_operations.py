@@ -10,6 +10,7 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
@@ -300,6 +301,26 @@ def test_a_stopping_node_answers_a_connection_that_it_has_yet_to_accept(tmp_path
             client.sendall(b"GET /conformance HTTP/1.1\r\nHost: localhost\r\n\r\n")
             node.send_signal(signal.SIGCONT)
             assert client.makefile().readline().startswith("HTTP/1.1 200")
+
+
+def test_a_stopping_node_closes_idle_connections_without_waiting_for_its_exit(tmp_path):
+    """Otherwise a client takes one for sound, and its request is lost when the process ends."""
+    port = free_ports(2)
+    url = f"http://127.0.0.1:{port}"
+    with lone_node(tmp_path, port, "--found", "--threads=2") as node:
+        fill(url, 1)
+        for _ in range(24):
+            large = {**point(9), "properties": {"text": "x" * 500_000}}
+            requests.post(f"{url}/collections/poles/items", json=large).raise_for_status()
+        # The threads take connections in turn. The unread reply keeps one of them, and the process, going.
+        unread = requests.get(f"{url}/collections/poles/items?limit=100", stream=True)
+        idle = HTTPConnection("127.0.0.1", port, timeout=60)
+        idle.request("GET", "/health")
+        idle.getresponse().read()
+        node.terminate()
+        assert idle.sock.recv(1) == b""
+        assert len(unread.json()["features"]) == 25
+        assert node.wait(30) == 0
 
 
 def test_status_says_what_is_wrong_and_what_to_do(make_cluster):

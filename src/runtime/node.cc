@@ -197,6 +197,8 @@ Task<> Node::stop_lane(Running& running, bool hand_over) {
     co_await sleep(*running.lane, kQuietBeforeExit);
   }
   while (running.lane->metrics().requests.get() > 0) co_await sleep(*running.lane, 5ms);
+  // An exit may be slow, or wait for another lane, and a request sent meanwhile would be lost.
+  running.http.reset();
   if (++stopped_lanes_ == lanes_.size()) exit_stopped();
 }
 
