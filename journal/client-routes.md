@@ -53,3 +53,10 @@ of twelve destroyed, the slowest operation then took 1.2 s.
 
 A node that forwards had a similar delay: it learned of a new leader, but looked only every 100 ms. Waking on the news took the median simulated failover from 1.28 to 1.19 s on
 24 nodes, and from 1.48 to 1.39 s on 120, where nodes ask more rarely so as not to flood the survivors.
+
+## A list of nodes that came too early
+
+The Python client listed the nodes once in five minutes. A founder is in the catalogue before its address is, and `varde cluster up` returned up to half a second before the
+nodes' caches had the addresses. A client that began then knew one node, and failed when that one died. The test for this passed for days, until a slow machine ran it.
+With 20 clusters starting at once, 9 of 160 clients failed, and they were exactly those that knew one node. Now `cluster up` waits for the addresses, and a client that knows fewer than
+three nodes asks again each second, which also covers a cluster that grows. None of 160 failed after that.

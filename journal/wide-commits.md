@@ -54,5 +54,4 @@ Wide commits that share a row each win some shards. The oldest waits 100 ms for 
 | Retries back off from 30 to 500 ms | 7 | 9 |
 | Both | 1 | 10 |
 
-None cures it, and a longer wait keeps readers out for longer when a coordinator dies, so nothing was changed. Asking a contended row's home first, and the other
-shards only after it agrees, would make such commits queue. It costs a round, and is not built.
+None cured it. [contention.md](contention.md) has what did.

@@ -19,12 +19,19 @@ RowWrite::Expect expectation_of(const Change& change) {
   return change.new_id ? new_id : change.before ? version : absent;
 }
 
-// False if the leader has not said yes by `until`.
+// Whether the leaders all say yes before `until`.
 template <class Request>
-Task<Result<bool>> keep_asking(const Context& context, Request request, Instant until, Instant deadline) {
-  do {
-    if (CO_TRY(harmless(co_await context.router.call(request, deadline + kLongestWait)))) co_return true;
-  } while (context.env.now() + kLongestWait < until);
+Task<Result<bool>> keep_asking(const Context& context, std::vector<Request> requests, Instant until,
+                               Instant deadline) {
+  for (bool yes = false; context.env.now() < until;) {
+    if (std::exchange(yes, true)) co_return true;
+    std::vector<Task<Result<bool>>> calls;
+    calls.reserve(requests.size());
+    for (const Request& request : requests)
+      calls.push_back(context.router.call(request, deadline + kLongestWait));
+    for (Result<bool>& reply : co_await all(context.env, std::move(calls)))
+      yes &= CO_TRY(harmless(std::move(reply)));
+  }
   co_return false;
 }
 
@@ -33,15 +40,14 @@ Task<Result<bool>> keep_asking(const Context& context, Request request, Instant 
 Task<Result<Timestamp>> Committer::commit(Planner planner, Instant deadline) {
   Standing standing{context_.clock.now()};
   Result<Timestamp> at = co_await keep_trying(planner, standing, deadline);
-  queue_at(standing, std::nullopt);
+  leave_queues(standing);
   co_return at;
 }
 
 Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing& standing, Instant deadline) {
   using enum Vote::Kind;
   Env& env = context_.env;
-  // A turn that came later might leave the commit in doubt at its deadline.
-  const Instant last_turn = deadline - (deadline - env.now()) / 4;
+  const Instant last_try = deadline - 2 * kLongestBackoff;
   Error excuse{Errc::unavailable, "it kept losing to other commits"};
   std::optional<Vote::Kind> refusal;
   for (Duration backoff = 250us;; backoff = std::min(2 * backoff, kLongestBackoff)) {
@@ -63,29 +69,40 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
 
     if (!outcome) excuse = outcome.error();
     if (outcome && !outcome->detail.empty()) excuse.detail = outcome->detail;
-    if (env.now() + 2 * kLongestBackoff >= deadline) co_return excuse;
-    queue_at(standing, outcome ? outcome->contended : std::nullopt);
-    if (const std::optional<RowKey>& row = standing.queued_at) {
-      const TurnRequest turn{row->id.home, *row, standing.first_tried};
-      if (!CO_TRY(co_await keep_asking(context_, turn, last_turn, deadline)))
-        co_return Error{Errc::overloaded, "too many commits are waiting for the same feature"};
+    if (env.now() >= last_try) co_return excuse;
+    if (outcome && outcome->contended) {
+      CO_TRY(co_await await_turn(standing, *outcome->contended, deadline));
     } else if (outcome && outcome->held) {
+      leave_queues(standing);
       const auto part =
           std::ranges::find(parts, *outcome->held, [](const auto& one) { return one->keys.begin; });
-      const ClearanceRequest clearance{*outcome->held, *part};
-      if (!CO_TRY(co_await keep_asking(context_, clearance, deadline, deadline))) co_return excuse;
+      std::vector<ClearanceRequest> clearance{{*outcome->held, *part}};
+      if (!CO_TRY(co_await keep_asking(context_, std::move(clearance), last_try, deadline))) co_return excuse;
     } else if (backoff > 250us || refusal == busy) {
       co_await sleep(env, env.random().between(0ns, backoff));
     }
   }
 }
 
-void Committer::queue_at(Standing& standing, std::optional<RowKey> row) {
-  const std::optional<RowKey> left = std::exchange(standing.queued_at, row);
-  if (!left || left == row) return;
-  announcements_.spawn([](const Context& context, TurnRequest leave) -> Task<> {
-    std::ignore = co_await context.router.call(leave, context.env.now() + 1s);
-  }(context_, {left->id.home, *left, standing.first_tried, /*leave=*/true}));
+// It keeps its places at the rows that it lost before, or it could lose one or another for ever. All queues
+// are in order of age, so the oldest commit is first in each.
+Task<Status> Committer::await_turn(Standing& standing, RowKey row, Instant deadline) {
+  std::vector<TurnRequest>& places = standing.places;
+  // A turn that came later might leave the commit in doubt at its deadline.
+  if (places.empty()) standing.last_turn = deadline - (deadline - context_.env.now()) / 4;
+  if (std::ranges::count(places, row, &TurnRequest::row) == 0)
+    places.push_back({row.id.home, row, standing.first_tried});
+  if (CO_TRY(co_await keep_asking(context_, places, standing.last_turn, deadline))) co_return Done{};
+  co_return Error{Errc::overloaded, "too many commits are waiting for the same feature"};
+}
+
+void Committer::leave_queues(Standing& standing) {
+  for (TurnRequest& place : std::exchange(standing.places, {})) {
+    place.leave = true;
+    announcements_.spawn([](const Context& context, TurnRequest leave) -> Task<> {
+      std::ignore = co_await context.router.call(leave, context.env.now() + 1s);
+    }(context_, place));
+  }
 }
 
 Result<Committer::Parts> Committer::divide(Plan plan, Timestamp first_tried) const {

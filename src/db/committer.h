@@ -38,11 +38,13 @@ class Committer {
   // What a commit keeps from one attempt to the next.
   struct Standing {
     Timestamp first_tried{};
-    std::optional<RowKey> queued_at;
+    std::vector<TurnRequest> places;
+    Instant last_turn;
   };
 
   Task<Result<Timestamp>> keep_trying(const Planner& planner, Standing& standing, Instant deadline);
-  void queue_at(Standing& standing, std::optional<RowKey> row);  // Leaves any other queue.
+  Task<Status> await_turn(Standing& standing, RowKey row, Instant deadline);
+  void leave_queues(Standing& standing);
   [[nodiscard]] Result<Parts> divide(Plan plan, Timestamp first_tried) const;
   Task<Result<Vote>> attempt(TxnId txn, const Parts& parts, Instant deadline);
 

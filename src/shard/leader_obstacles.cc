@@ -76,9 +76,18 @@ std::optional<RowKey> Leader::contended_row(const Part& part) const {
 }
 
 Task<Result<bool>> Leader::serve(const TurnRequest& request) {
-  if (!request.leave) co_return co_await turns_.wait(request.row, request.first_tried);
-  turns_.leave(request.row, request.first_tried);
-  co_return false;
+  if (request.leave) {
+    turns_.leave(request.row, request.first_tried);
+    co_return false;
+  }
+  const bool first = co_await turns_.wait(request.row, request.first_tried);
+  CO_TRY(owns(request.key));
+  // The router asks again, and in the end gives the real cause and not the length of the queue.
+  for (const Pending& pending : pending_) {
+    if (!pending.trouble.empty() && pending.writes_row(request.row))
+      co_return Error{Errc::outcome_unknown, describe(pending)};
+  }
+  co_return first;
 }
 
 Task<Result<bool>> Leader::serve(const ClearanceRequest& request) {

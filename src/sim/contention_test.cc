@@ -22,10 +22,16 @@ class Contention : public testing::Test {
     };
   }
 
-  // Adds the feature, and returns a request that changes one of its fields.
-  HttpRequest change_of(const Write& insert) {
+  // Adds the feature, and returns a change of one of its fields.
+  Write update_of(const Write& insert) {
     const check::Ref ref{insert.ref.layer, stage_.commit(1, {insert}).document.ids.at(0)};
-    return check::single_write("", {Write::Op::update, ref, {.fields = {2}}, 1});
+    return {Write::Op::update, ref, {.fields = {2}}, 1};
+  }
+  HttpRequest change_of(const Write& insert) { return check::single_write("", update_of(insert)); }
+
+  void start_client(NodeId node, HttpRequest request, Duration span) {
+    start(stage_.cluster.clients(), scope_,
+          keep_sending(node - 1, std::move(request), stage_.world.now() + span));
   }
 
   Task<size_t> keep_sending(size_t node, HttpRequest request, Duration until) {
@@ -55,6 +61,7 @@ class Contention : public testing::Test {
   Stage stage_{{.nodes = kNodes}};
   std::map<int, size_t> statuses_;
   size_t votes_ = 0;
+  Scope scope_;
 };
 
 TEST_F(Contention, EveryWriterOfARiverGetsItsTurn) {
@@ -76,12 +83,42 @@ TEST_F(Contention, WritersForWhomThereIsNoTimeGet429) {
   EXPECT_THAT(statuses_, ElementsAre(Pair(204, testing::Gt(100)), Pair(429, _)));
 }
 
+TEST_F(Contention, ATransactionGetsItsTurnAtTenBusyHouses) {
+  std::vector<Write> updates;
+  while (updates.size() < 10)
+    updates.push_back(update_of(house_in(town(static_cast<int32_t>(updates.size()) % kTowns))));
+  stage_.world.network = {2ms, 2ms};
+  for (size_t i = 0; i < updates.size(); ++i)
+    start_client(i % kNodes + 1, check::single_write("", updates[i]), 10s);
+  stage_.world.run_for(200ms);
+  EXPECT_EQ(stage_.commit(3, updates).status, 200);
+  EXPECT_THAT(statuses_, ElementsAre(Pair(204, _)));
+}
+
+TEST_F(Contention, AQueueThatWaitsForAMajorityDoesNotPassForOverload) {
+  const HttpRequest request = change_of(river());
+  const ShardState home = stage_.shard_of(0);
+  const auto beside_home = [&](NodeId node) { return std::ranges::count(home.replicas, node) > 0; };
+  std::vector<NodeId> lost;
+  for (int32_t index = 1; index < kTowns && lost.empty(); ++index) {
+    std::vector<NodeId> replicas = stage_.shard_of(index).replicas;
+    std::erase(replicas, home.leader);
+    std::ranges::sort(replicas, {}, beside_home);
+    if (!beside_home(replicas[0])) lost = {replicas[0], replicas[1]};
+  }
+  ASSERT_EQ(lost.size(), 2);
+  for (int client = 0; client < 30; ++client) start_client(home.leader, request, 10s);
+  stage_.world.run_for(1s);
+  for (const NodeId node : lost) stage_.cluster.node(node).crash(Crash::power);
+  stage_.world.run_for(20s);
+  EXPECT_GT(statuses_[503], 0);
+  EXPECT_EQ(statuses_[429], 0);
+}
+
 TEST_F(Contention, TheQueueMovesOnWhenACoordinatorDies) {
   const HttpRequest request = change_of(river());
   const NodeId victim = stage_.shard_of(0).leader % kNodes + 1, witness = victim % kNodes + 1;
-  Scope scope;
-  for (int client = 0; client < 20; ++client)
-    start(stage_.cluster.clients(), scope, keep_sending(victim - 1, request, stage_.world.now() + 2s));
+  for (int client = 0; client < 20; ++client) start_client(victim, request, 2s);
   stage_.world.run_for(2s);
   stage_.cluster.node(victim).crash(Crash::power);
   const Duration struck = stage_.world.now();
@@ -94,8 +131,7 @@ TEST_F(Contention, ACommitThatWaitsForAHoldIsInNobodysWay) {
   const std::string root = stage_.open_workspace();
   ASSERT_EQ(stage_.ask(1, check::get(root + check::items_target({.area = town(0)}, 10))).status, 200);
   ASSERT_EQ(stage_.ask(1, check::post(root + "/hold")).status, 200);
-  Scope scope;
-  const auto held = start(stage_.cluster.clients(), scope, stage_.cluster.send(1, request, 11s));
+  const auto held = start(stage_.cluster.clients(), scope_, stage_.cluster.send(1, request, 11s));
   stage_.world.run_for(100ms);
   votes_ = 0;
   stage_.world.run_for(3s);
