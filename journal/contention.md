@@ -60,6 +60,7 @@ Turns are only in memory and only advice, so no argument for correctness changed
 - Keeping the age made cause 5 certain, where a random tie had made it an even chance. `f580d3d` has that livelock.
 - A landing that now waited quietly for a hold no longer renewed its review, which lapsed if the recent window was 2 s. Six seeds of 10,000 found it.
 - A commit first kept one place only. A reviewer showed that a transaction on seven houses, each with one other writer, then never won them all.
+  Keeping every place made a convoy: one that waited for a busy river held up a quiet house, whose writer fell from 1,052 commits to 3. So it waits out one queue alone, and then takes its places back.
 - The reviewer also showed that a queue behind a shard without a majority answered 429, and that the time for waiting had run out before a long hold ended.
 
 ## What remains

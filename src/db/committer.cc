@@ -40,7 +40,7 @@ Task<Result<bool>> keep_asking(const Context& context, std::vector<Request> requ
 Task<Result<Timestamp>> Committer::commit(Planner planner, Instant deadline) {
   Standing standing{context_.clock.now()};
   Result<Timestamp> at = co_await keep_trying(planner, standing, deadline);
-  leave_queues(standing);
+  leave(standing.places);
   co_return at;
 }
 
@@ -72,8 +72,11 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
     if (env.now() >= last_try) co_return excuse;
     if (outcome && outcome->contended) {
       CO_TRY(co_await await_turn(standing, *outcome->contended, deadline));
-    } else if (outcome && outcome->held) {
-      leave_queues(standing);
+      continue;
+    }
+    standing.last_turn.reset();
+    if (outcome && outcome->held) {
+      leave(std::exchange(standing.places, {}));
       const auto part =
           std::ranges::find(parts, *outcome->held, [](const auto& one) { return one->keys.begin; });
       std::vector<ClearanceRequest> clearance{{*outcome->held, *part}};
@@ -84,23 +87,28 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
   }
 }
 
-// It keeps its places at the rows that it lost before, or it could lose one or another for ever. All queues
-// are in order of age, so the oldest commit is first in each.
+// It needs the turn at every row that it has lost, or it could lose one or another for ever. But it waits out
+// the new queue alone, so as to hold up no other. Queues are in order of age, which then gives its places
+// back.
 Task<Status> Committer::await_turn(Standing& standing, RowKey row, Instant deadline) {
-  std::vector<TurnRequest>& places = standing.places;
   // A turn that came later might leave the commit in doubt at its deadline.
-  if (places.empty()) standing.last_turn = deadline - (deadline - context_.env.now()) / 4;
-  if (std::ranges::count(places, row, &TurnRequest::row) == 0)
-    places.push_back({row.id.home, row, standing.first_tried});
-  if (CO_TRY(co_await keep_asking(context_, places, standing.last_turn, deadline))) co_return Done{};
-  co_return Error{Errc::overloaded, "too many commits are waiting for the same feature"};
+  if (!standing.last_turn) standing.last_turn = deadline - (deadline - context_.env.now()) / 4;
+  std::erase_if(standing.places, [&](const TurnRequest& place) { return place.row == row; });
+  leave(standing.places);
+  standing.places.push_back({row.id.home, row, standing.first_tried});
+  std::vector newest{standing.places.back()};
+  bool first = CO_TRY(co_await keep_asking(context_, std::move(newest), *standing.last_turn, deadline));
+  if (first && standing.places.size() > 1)
+    first = CO_TRY(co_await keep_asking(context_, standing.places, *standing.last_turn, deadline));
+  if (!first) co_return Error{Errc::overloaded, "too many commits are waiting for the same feature"};
+  co_return Done{};
 }
 
-void Committer::leave_queues(Standing& standing) {
-  for (TurnRequest& place : std::exchange(standing.places, {})) {
-    place.leave = true;
-    announcements_.spawn([](const Context& context, TurnRequest leave) -> Task<> {
-      std::ignore = co_await context.router.call(leave, context.env.now() + 1s);
+void Committer::leave(std::span<const TurnRequest> places) {
+  for (const TurnRequest& place : places) {
+    announcements_.spawn([](const Context& context, TurnRequest request) -> Task<> {
+      request.leave = true;
+      std::ignore = co_await context.router.call(request, context.env.now() + 1s);
     }(context_, place));
   }
 }

@@ -39,12 +39,12 @@ class Committer {
   struct Standing {
     Timestamp first_tried{};
     std::vector<TurnRequest> places;
-    Instant last_turn;
+    std::optional<Instant> last_turn;  // Set while it loses to other writers only.
   };
 
   Task<Result<Timestamp>> keep_trying(const Planner& planner, Standing& standing, Instant deadline);
   Task<Status> await_turn(Standing& standing, RowKey row, Instant deadline);
-  void leave_queues(Standing& standing);
+  void leave(std::span<const TurnRequest> places);
   [[nodiscard]] Result<Parts> divide(Plan plan, Timestamp first_tried) const;
   Task<Result<Vote>> attempt(TxnId txn, const Parts& parts, Instant deadline);
 

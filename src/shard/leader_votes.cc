@@ -52,6 +52,7 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
         co_return co_await cast(key, std::move(refusal), std::nullopt);
       }
       if (obstacle->hold) {
+        turns_.pass_on(*request.part);
         co_await released_.wait_until(until);
         CO_TRY(owns(key.key));
         continue;

@@ -23,8 +23,8 @@ void Turns::leave(const RowKey& row, Timestamp first_tried) {
   next->second.first.set(true);
 }
 
-void Turns::pass_on(const Part& accepted) {
-  for (const RowWrite& write : accepted.writes) leave(write.row, accepted.first_tried);
+void Turns::pass_on(const Part& part) {
+  for (const RowWrite& write : part.writes) leave(write.row, part.first_tried);
 }
 
 bool Turns::is_behind(const RowKey& row, Timestamp first_tried) const {

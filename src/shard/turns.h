@@ -16,7 +16,7 @@ class Turns {
   // Takes a place in the queue, or keeps it. Yields true once it is the first, or soon false.
   Task<bool> wait(const RowKey& row, Timestamp first_tried);
   void leave(const RowKey& row, Timestamp first_tried);
-  void pass_on(const Part& accepted);
+  void pass_on(const Part& part);  // Leaves the queues of all its rows.
   [[nodiscard]] bool is_behind(const RowKey& row, Timestamp first_tried) const;
   // Drops the places that nobody has asked for lately.
   void expire();

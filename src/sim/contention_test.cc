@@ -95,6 +95,37 @@ TEST_F(Contention, ATransactionGetsItsTurnAtTenBusyHouses) {
   EXPECT_THAT(statuses_, ElementsAre(Pair(204, _)));
 }
 
+TEST_F(Contention, WaitingForARiverHoldsUpNoHouse) {
+  const Write house = update_of(house_in(town(0))), flood = update_of(river());
+  stage_.world.network = {2ms, 2ms};
+  for (NodeId client = 0; client < 300; ++client)
+    start_client(client % kNodes + 1, check::single_write("", flood), 5s);
+  stage_.world.run_for(1s);
+  start_client(1, check::post("/transactions", check::transaction_body({}, {house, flood})), 5s);
+  for (const Duration began = stage_.world.now(); stage_.world.now() < began + 3s;) {
+    const Duration sent = stage_.world.now();
+    ASSERT_EQ(stage_.commit(3, {house}).status, 200);
+    ASSERT_LT(stage_.world.now() - sent, 500ms);
+  }
+}
+
+TEST_F(Contention, AQueueOutlastsTheLongestHold) {
+  Write write = update_of(house_in(town(0)));
+  const std::string root = stage_.open_workspace();
+  ASSERT_EQ(stage_.ask(1, check::get(root + check::items_target({.area = town(0)}, 10))).status, 200);
+  stage_.world.network = {2ms, 2ms};
+  for (NodeId client = 0; client < 20; ++client) {
+    write.item.fields[0] = 10 + client;
+    start_client(client % kNodes + 1, check::single_write("", write), 2s);
+  }
+  for (const Duration pause : {1s, 3s}) {
+    stage_.world.run_for(pause);
+    ASSERT_EQ(stage_.ask(1, check::post(root + "/hold")).status, 200);
+  }
+  stage_.world.run_for(10s);
+  EXPECT_THAT(statuses_, ElementsAre(Pair(204, _)));
+}
+
 TEST_F(Contention, AQueueThatWaitsForAMajorityDoesNotPassForOverload) {
   const HttpRequest request = change_of(river());
   const ShardState home = stage_.shard_of(0);
