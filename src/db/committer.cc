@@ -75,11 +75,11 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
       continue;
     }
     standing.last_turn.reset();
-    if (outcome && outcome->held) {
+    const auto held = std::ranges::find_if(
+        parts, [&](const auto& part) { return outcome && outcome->held == part->keys.begin; });
+    if (held != parts.end()) {
       leave(std::exchange(standing.places, {}));
-      const auto part =
-          std::ranges::find(parts, *outcome->held, [](const auto& one) { return one->keys.begin; });
-      std::vector<ClearanceRequest> clearance{{*outcome->held, *part}};
+      std::vector<ClearanceRequest> clearance{{*outcome->held, *held}};
       if (!CO_TRY(co_await keep_asking(context_, std::move(clearance), last_try, deadline))) co_return excuse;
     } else if (backoff > 250us || refusal == busy) {
       co_await sleep(env, env.random().between(0ns, backoff));
@@ -88,8 +88,7 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
 }
 
 // It needs the turn at every row that it has lost, or it could lose one or another for ever. But it waits out
-// the new queue alone, so as to hold up no other. Queues are in order of age, which then gives its places
-// back.
+// the new queue alone, so as to hold up no other. Its age then gives it the other places back.
 Task<Status> Committer::await_turn(Standing& standing, RowKey row, Instant deadline) {
   // A turn that came later might leave the commit in doubt at its deadline.
   if (!standing.last_turn) standing.last_turn = deadline - (deadline - context_.env.now()) / 4;

@@ -188,7 +188,7 @@ TEST(HeldLanding, OutlastsAShortRecentWindow) {
   EXPECT_GT(stage.world.now() - began, 4s);
 }
 
-TEST(ContendedMap, FailsNoRequestThoughNodesAreFarApart) {
+TEST(ContendedMap, KeepsItsPromisesThoughNodesAreFarApart) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     const Verdict verdict = play(
         {.seed = seed,
