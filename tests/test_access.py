@@ -177,7 +177,8 @@ def test_a_removed_node_and_its_certificate_are_barred(make_cluster, tmp_path):
     # Those that know nothing of it are turned away by their peers, also after these have restarted.
     with tls_node(secured, tmp_path / "fifth", new_keys("sound")):
         wait_until(lambda: members() == [1, 2, 3, 5])
-    for folder in (unaware, tmp_path / "fifth"):
+    assert (secured.cluster.nodes[0].data / "lane-0/catalog.view").exists()
+    for folder in (unaware, tmp_path / "fifth"):  # A killed node may not have written it yet.
         (folder / "lane-0/catalog.view").unlink(missing_ok=True)
     secured.cluster.down()
     secured.cluster.up()

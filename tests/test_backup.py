@@ -118,6 +118,8 @@ def test_workspaces_that_close_during_the_backup_are_open_after_the_restore(make
             outlast_window(source, wells, by_seconds=3)
         if page == 1:
             live.call("POST", "/cluster/splits", 204, json={"keys": [f"{n << 60:016x}" for n in (1, 2, 3)]})
+        if page in (1, 2):
+            outlast_window(source, wells, by_seconds=0)
         if page == 2:
             source.nodes[2].kill()
 

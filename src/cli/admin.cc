@@ -50,6 +50,7 @@ Status remove(const Options& options) {
     const Result<Json> removed = options.remote.call("DELETE", options.node_path());
     if (removed) break;
     if (!removed.is(Errc::conflict)) return removed.error();
+    std::this_thread::sleep_for(500ms);
   }
   fmt::print("Node {} is removed, and stops by itself. Delete its data folder.\n", options.node);
   return Done{};
