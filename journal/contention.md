@@ -63,7 +63,15 @@ Turns are only in memory and only advice, so no argument for correctness changed
   Keeping every place made a convoy: one that waited for a busy river held up a quiet house, whose writer fell from 1,052 commits to 3. So it waits out one queue alone, and then takes its places back.
 - The reviewer also showed that a queue behind a shard without a majority answered 429, and that the time for waiting had run out before a long hold ended.
 
+## On separate machines
+
+Two runs on 13 saturated servers had no 503 or 504 outside the faults. Fifty writers of a feature over some 45 shards made 7.2 and 5.1 commits a second, and 30 and 111 of their requests got 429.
+The "22 answers" that began this were a lower bound: the log prints one such answer in 5 s for each thread. These runs counted from `/metrics`.
+
 ## What remains
 
 A feature takes one commit at a time, so a river's rate is about one in four round trips. Landings take no turns, since the writers ahead of them may be waiting for their hold.
 The two seeds that still fail at 25 ms are landings.
+
+Where some clients change both a small feature and a wide one, the median change to the small one alone took 0.42 s in the first of those runs, and 2.5 s in the second.
+Only the second had commits keep their places at several rows, but it also had slower machines, and I did not separate the two.
