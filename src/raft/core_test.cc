@@ -153,6 +153,30 @@ TEST(Core, AFollowerWithALeaderRefusesATrial) {
   EXPECT_EQ(s['c'].term(), s['a'].term());
 }
 
+TEST(Core, ALeaderThatMissedAMoveYieldsToTheNewMember) {
+  Script s("abc");
+  s.replaying = "bd";  // So that they keep their whole logs.
+  s.elect('a', "abc");
+  s['b'].step(host('a'), {s['a'].term(), Resigned{host('b')}});
+  s.settle("bc");
+  s.restart('d');
+  s['b'].change_members({2, {host('a'), host('b'), host('c')}, {host('d')}});
+  s.settle("bcd");
+  s['b'].change_members({3, {host('a'), host('b'), host('c'), host('d')}});
+  s.settle("bcd");
+  s['b'].change_members({4, {host('a'), host('b'), host('d')}});
+  s.settle("bcd");
+  // Now c is gone and b has lost its disk, so nobody that a knows of can tell it of the later term.
+  s.restart('b', {.lossy = true});
+  s['a'].peer_changed(host('b'));
+  s.settle("ab");
+  ASSERT_TRUE(s['a'].leading());
+  s['d'].campaign();
+  s.settle("abd");
+  EXPECT_TRUE(s['d'].leading());
+  EXPECT_TRUE(s['b'].sound());
+}
+
 TEST(Core, ADeposedLeaderNeitherConfirmsNorKeepsItsEntries) {
   Script s("abc");
   s.elect('a', "abc");

@@ -74,6 +74,9 @@ void Core::request_vote(HostId to) {
 }
 
 void Core::answer_trial(HostId from, Term term, const RequestVote& request) {
+  // Its log shows a later leader. Ours may never hear of that, if the members that it knows are gone or
+  // blank.
+  if (leader() != kNoHost) observe(request.last.term);
   if (leading()) probe(from);
   if (from == leader() && term >= this->term()) become_follower();
   bool granted = leader() == kNoHost && term >= this->term() && request.last >= log_.last();
