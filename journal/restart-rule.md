@@ -113,3 +113,12 @@ unanimous, and a stale survivor took over without a word. That is outside the pr
 Calling every blank replica lossy is wrong: one lost disk beside one node that missed a split would then need an operator. So a node that takes over an id
 marks its folder until it is refilled. My first mark was for good, and covered only blank replicas. A review showed both wrong: a disk replaced long ago then counted as
 a second loss, and one snapshot ended the lossiness before the entries had followed. Two disks that are merely old still cannot be told from a power cut.
+
+## A leader that nobody could tell
+
+Seed 35,009,378 stopped a shard for good. Its leader was cut off, and the other two elected one of themselves and moved a replica to a fourth node. Then the new leader lost its disk.
+When the network healed, the old leader knew two members: one had deleted its replica, and the other was blank and gladly followed it. It could commit nothing, so nothing was lost. But the fourth node,
+which had the whole log, was refused every trial vote, because both the others had a leader. A trial does not raise terms, and a leader asks only its own members for theirs.
+
+Now a replica that has a leader takes the term of a candidate's last entry, which proves that a later leader existed (`745ce59`). The candidate's own term would also do, but a node that merely
+lost an election could then unseat a sound leader. Neither was measured against the other.
