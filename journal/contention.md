@@ -53,7 +53,8 @@ Five nodes over loopback, 100 Python clients that `PATCH` for 10 s, three altern
 Two options were not built. Asking the home first costs every wide commit a round, and leaves cause 3. A claim that the home keeps for a refused commit needs no
 new message, but the others would go on sending doomed attempts, and a claimant that gives up would leave the row idle until its claim lapsed.
 
-Turns are only in memory and only advice, so no argument for correctness changed. A commit that meets nobody sends nothing more than before.
+Turns are only in memory and only advice, so no argument for correctness changed. A commit that meets nobody sends no more messages than before.
+Of the losing variants only `f580d3d` was committed; the others were temporary edits and switches.
 
 ## What went wrong on the way
 
