@@ -86,6 +86,14 @@ TEST_F(RouterTest, RepeatsALostRequest) {
   EXPECT_EQ(*call(), 1);
 }
 
+TEST_F(RouterTest, ALaterLifeOfACallerIsNotTakenForAnEarlierOne) {
+  for (int life = 0; life < 10'000; ++life) {
+    nodes_[4].reset();
+    nodes_[4] = std::make_unique<Node>(*this, 4);
+    ASSERT_TRUE(call()) << "life " << life;
+  }
+}
+
 TEST_F(RouterTest, ASlowRequestIsNotStartedOver) {
   work_ = 3s;
   EXPECT_EQ(*call(), 1);

@@ -7,7 +7,7 @@
 namespace varde {
 
 Rpc::Rpc(Env& env, HostId self, Format own_format)
-    : env_(env), self_(self), clock_(env), own_format_(own_format), next_call_(env.random().next() >> 16) {
+    : env_(env), self_(self), clock_(env), own_format_(own_format), next_call_(env.random().next() >> 1) {
   handlers_[kReply] = [this](HostId from, BytesView body) {
     Decoder decoder(body);
     const auto found = pending_.find(decoder.varint());
@@ -32,7 +32,7 @@ Rpc::Pending::Pending(Rpc& rpc, HostId to, std::function<void(std::optional<Byte
 }
 
 bool Rpc::first_delivery(HostId from, uint64_t call) {
-  auto& [newest, seen] = delivered_[{from, call >> 28}];  // Lives start far apart.
+  auto& [newest, seen] = delivered_[{from, call >> 28}];  // Two lives meet once in 2^35.
   if (call + seen.size() <= newest) return false;
   if (call >= newest + seen.size()) {
     seen.reset();

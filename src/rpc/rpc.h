@@ -166,7 +166,8 @@ class Rpc : Network::Receiver {
   ClusterClock clock_;
   Format own_format_, cluster_format_ = kFirstFormat;
   std::string why_too_old_;
-  uint64_t next_call_;  // Starts at random, so that a reply to an earlier life matches nothing.
+  // Starts at random, so that a reply to an earlier life matches nothing, and no call looks like its repeat.
+  uint64_t next_call_;
   std::map<uint64_t, const Pending*> pending_;
   std::map<std::pair<HostId, uint64_t>, Delivered> delivered_;
   std::map<std::pair<HostId, uint64_t>, std::coroutine_handle<>> errands_;  // That are being served.
