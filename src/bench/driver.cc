@@ -13,7 +13,8 @@
 namespace varde::bench {
 namespace {
 
-constexpr double kEditsPerOperationRate = 3000.0 / 68'000;
+constexpr double kEditsPerOperationRate = 3000.0 / 68'000, kTabletsPerOperationRate = 40'000.0 / 68'000;
+constexpr double kClosedLoopRate = 20'000;  // What is assumed in counting its tablets.
 constexpr uint32_t kLargeResult = 1000;
 constexpr size_t kMostUnderWay = 8192;   // In the process. Further operations wait, and their delay counts.
 constexpr Duration kLongestDelay = 10s;  // An operation that cannot start by then has failed.
@@ -55,8 +56,10 @@ class Lane {
 
   Result<Record> run(const TargetFactory& make_target) {
     target_ = make_target(io_, record_);
-    TRY(block_on(io_, target_->connect()));
     const double rate = options_.clients > 0 ? 0 : options_.rate;
+    const uint64_t tablets = options_.tablets.value_or(
+        std::llround(kTabletsPerOperationRate * (rate > 0 ? rate : kClosedLoopRate)));
+    TRY(block_on(io_, target_->connect(std::max<uint64_t>(share_of(tablets), 1))));
     record_.offered_rate = rate / lanes_;
     record_.open_edits =
         share_of(options_.traffic.edits.value_or(std::llround(rate * kEditsPerOperationRate)));

@@ -11,6 +11,7 @@ struct LoadOptions {
   TrafficOptions traffic;
   double rate = 1000;    // Operations a second of all parts together, started whatever is still under way.
   uint32_t clients = 0;  // If set, a closed loop of this many instead, which finds the peak but hides delays.
+  std::optional<uint64_t> tablets;  // Sessions; by default 40,000 per 68,000 operations a second.
   double seconds = 30, warm_up_seconds = 5;
   unsigned threads = 2;
   uint64_t seed = 0;

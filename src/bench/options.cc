@@ -67,6 +67,7 @@ void add_benchmark_options(CLI::App& command, BenchmarkOptions& options) {
       .add_flag("--find-highest-rate", options.find_highest_rate,
                 "Search from --rate for the highest that passes the gates")
       ->excludes(clients);
+  command.add_option("--tablets", load.tablets, "Sessions [40,000 per 68,000 operations a second]");
   command.add_option("--seconds", load.seconds, "How long to measure")->check(CLI::Range(1.0, 1e7));
   command.add_option("--warm-up", load.warm_up_seconds, "Seconds of load before that")
       ->check(CLI::Range(0.0, 1e7));

@@ -9,7 +9,7 @@ namespace varde::bench {
 namespace {
 
 // A file is this line, a CRC-32C of the rest, and the encoded Record.
-constexpr std::string_view kHeading = "varde bench record 2\n";
+constexpr std::string_view kHeading = "varde bench record 3\n";
 
 void add_second(Second& sum, const Second& other) {
   for (const auto& [operation, histogram] : other.microseconds) sum.microseconds[operation].add(histogram);
@@ -40,6 +40,8 @@ void Record::add(Record other) {
   append(samples, other.samples);
   append(edits, other.edits);
   stale_answers += other.stale_answers;
+  staleness_microseconds.add(other.staleness_microseconds);
+  reply_bytes.add(other.reply_bytes);
 }
 
 Second Record::total() const {

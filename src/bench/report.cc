@@ -92,6 +92,10 @@ std::string text_report(const Record& record, const Verdict& verdict) {
     fmt::format_to(out, "features per search: median {}, mean {:.0f}, p99 {}\n", sizes.quantile(0.5),
                    sizes.mean(), sizes.quantile(0.99));
   }
+  if (const Histogram& stale = record.staleness_microseconds; stale.count > 0) {
+    fmt::format_to(out, "the mean search's reply had {:.0f} bytes; staleness: p99 {:.1f} ms, most {:.1f}\n",
+                   record.reply_bytes.mean(), milliseconds(stale, 0.99), milliseconds(stale, 1));
+  }
   fmt::format_to(out, "{} operations failed; {} fix attempts met a conflict; {} requests were sent again\n",
                  total.failed, record.fix_conflicts, record.retries);
   for (const auto& [cause, count] : record.failures) fmt::format_to(out, "  {} x {}\n", count, cause);
@@ -117,15 +121,17 @@ std::string json_report(const Record& record, const Verdict& verdict) {
     timeline.push_back(fmt::format(R"({{"time":{},{}}})", time, json_members(second)));
   return fmt::format(
       R"({{"offered":{},"rate":{},"seconds":{},"serverCpuSeconds":{},"perCpuSecond":{},"passed":{},"checked":{},"wrong":{},)"
-      R"("fixConflicts":{},"meanResult":{},"edits":{{"landed":{},"writes":{},"withoutClash":{},"refusedNeedlessly":{},"withClash":{},)"
+      R"("fixConflicts":{},"meanResult":{},"meanReplyBytes":{},"mostStale":{},)"
+      R"("edits":{{"landed":{},"writes":{},"withoutClash":{},"refusedNeedlessly":{},"withClash":{},)"
       R"("withinThreeRebases":{},"commitP50":{},"commitMax":{}}},{},"timeline":[{}]}})"
       "\n",
       record.offered_rate, per(record.completed, record.seconds), record.seconds, record.server_cpu_seconds,
       per(record.completed, record.server_cpu_seconds),
       std::ranges::all_of(gates_of(record, verdict), &Gate::passed),
       verdict.unchecked.empty() ? record.samples.size() : 0, verdict.wrong.size(), record.fix_conflicts,
-      record.result_sizes.mean(), edits.commit_microseconds.count, edits.writes, verdict.edits_without_clash,
-      verdict.refused_needlessly, verdict.edits_with_clash, verdict.landed_within_three_rebases,
+      record.result_sizes.mean(), record.reply_bytes.mean(), milliseconds(record.staleness_microseconds, 1),
+      edits.commit_microseconds.count, edits.writes, verdict.edits_without_clash, verdict.refused_needlessly,
+      verdict.edits_with_clash, verdict.landed_within_three_rebases,
       milliseconds(edits.commit_microseconds, 0.5), milliseconds(edits.commit_microseconds, 1),
       json_members(total), fmt::join(timeline, ","));
 }

@@ -96,15 +96,17 @@ Async<Result<Answer>> Tablet::search(Search search) {
                     kCollection, box.min_x, box.min_y, box.max_x, box.max_y, search.parameters)};
     if (!cursor.empty()) request.target += "&cursor=" + cursor;
     if (!geojson_) request.headers.emplace_back("accept", binary::kMediaType);
-    const Result<Bytes> body = co_await client_.fetch(std::move(request), {.near = centre_key(box)});
+    const Result<Bytes> body =
+        co_await client_.fetch(std::move(request), {.near = centre_key(box), .token = search.token});
     if (!body) co_return body.error();
+    answer.bytes += body->size();
     cursor = CO_TRY((geojson_ ? add_geojson_page : add_binary_page)(answer, *body, search.detail));
   } while (!cursor.empty());
   co_return answer;
 }
 
 Async<Result<Timestamp>> Tablet::commit(std::string_view service, std::string receipt,
-                                        const std::vector<Write>& writes) {
+                                        const std::vector<Write>& writes, std::string* token) {
   const std::string media_type(geojson_ ? "application/json" : binary::kMediaType);
   HttpRequest request{
       "POST",
@@ -112,7 +114,7 @@ Async<Result<Timestamp>> Tablet::commit(std::string_view service, std::string re
       {{"content-type", media_type}, {"accept", media_type}, {"idempotency-key", client_.new_retry_key()}},
       geojson_ ? json_transaction(receipt, writes) : binary_transaction(receipt, writes)};
   const Key near = centre_key(map_.block(map_.block_of(writes.front().change.number)).box());
-  const Result<Bytes> body = co_await client_.fetch(std::move(request), {.near = near});
+  const Result<Bytes> body = co_await client_.fetch(std::move(request), {.near = near, .token = token});
   if (!body) co_return body.error();
   if (geojson_) co_return timestamp_member(*body, "commit");
   co_return CO_TRY(binary::read<binary::Committed>(*body)).commit;

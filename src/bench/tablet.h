@@ -1,4 +1,4 @@
-// The requests of the mix, in either encoding, as one client session.
+// The requests of the mix, in either encoding.
 #pragma once
 
 #include "bench/record.h"
@@ -15,6 +15,7 @@ struct Row {
 struct Answer {
   Timestamp snapshot{};
   uint32_t count = 0;
+  size_t bytes = 0;  // Of its pages' bodies.
   std::string receipt;
   std::vector<Row> rows;
 };
@@ -23,8 +24,9 @@ struct Search {
   enum class Detail : uint8_t { count, rows, digests };  // How much of the reply to decode.
   Box box;
   Detail detail{};
-  std::string_view service;     // A workspace's path, or empty for the live map.
-  std::string_view parameters;  // More of them, each after a '&'.
+  std::string_view service;      // A workspace's path, or empty for the live map.
+  std::string_view parameters;   // More of them, each after a '&'.
+  std::string* token = nullptr;  // As in CallOptions.
 };
 
 struct Write {
@@ -39,7 +41,7 @@ class Tablet {
   Async<Result<Answer>> search(Search search);  // All its pages.
   // In a workspace, the timestamp means nothing.
   Async<Result<Timestamp>> commit(std::string_view service, std::string receipt,
-                                  const std::vector<Write>& writes);
+                                  const std::vector<Write>& writes, std::string* token = nullptr);
 
   [[nodiscard]] Client& client() { return client_; }
   [[nodiscard]] const Map& map() const { return map_; }

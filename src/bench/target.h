@@ -22,7 +22,7 @@ class Target {
  public:
   virtual ~Target() = default;
 
-  virtual Async<Status> connect() = 0;
+  virtual Async<Status> connect(uint64_t tablets) = 0;  // Each operation comes from one of them, at random.
   virtual Async<Result<uint32_t>> search(Box box, bool sample) = 0;  // How many features it found.
   virtual Async<Status> fix(FixPlan plan, bool sample) = 0;          // Tries again after conflicts.
   virtual Async<Status> edit(EditPlan plan, Traffic& traffic, EditHost& host) = 0;

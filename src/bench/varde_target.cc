@@ -1,5 +1,7 @@
 #include "bench/varde_target.h"
 
+#include <deque>
+
 #include "bench/long_edit.h"
 
 namespace varde::bench {
@@ -48,35 +50,39 @@ class VardeTarget final : public Target {
     record_.retries += tablet_.client().retries() + cartographer_.client().retries();
   }
 
-  Async<Status> connect() override {
+  Async<Status> connect(uint64_t tablets) override {
+    sessions_.resize(tablets);
     if (const Status known = co_await tablet_.client().refresh(); !known) co_return known;
     co_return co_await cartographer_.client().refresh();
   }
 
   Async<Result<uint32_t>> search(Box box, bool sample) override {
     const Result<Answer> answer =
-        co_await read({box, sample ? Search::Detail::digests : Search::Detail::count});
+        co_await read(any_session(), {box, sample ? Search::Detail::digests : Search::Detail::count});
     if (!answer) co_return answer.error();
+    record_.reply_bytes.record(answer->bytes);
     if (sample) record_.samples.push_back(sample_of(box, *answer));
     co_return answer->count;
   }
 
   Async<Status> fix(FixPlan plan, bool sample) override {
+    Session& session = any_session();
     for (int attempt = 0; attempt < kMostFixAttempts; ++attempt) {
       Result<Answer> answer = Answer{};
       if (plan.box)
-        answer = co_await read({*plan.box, sample ? Search::Detail::digests : Search::Detail::rows});
+        answer = co_await read(session, {*plan.box, sample ? Search::Detail::digests : Search::Detail::rows});
       if (!answer) co_return answer.error();
       const std::vector<Write> writes = writes_for(plan, answer->rows, tablet_.map());
       if (writes.empty()) co_return Done{};
-      const Result<Timestamp> commit = co_await tablet_.commit({}, answer->receipt, writes);
+      const Result<Timestamp> commit = co_await tablet_.commit({}, answer->receipt, writes, &session.token);
       if (commit.is(Errc::conflict) || commit.is(Errc::not_found)) {
         ++record_.fix_conflicts;
         continue;
       }
       record_commit(record_, writes, commit);
       if (!commit) co_return commit.error();
-      newest_ = std::max(newest_, *commit);
+      session.newest = std::max(session.newest, *commit);
+      acknowledge(*commit);
       if (sample && plan.box) record_.samples.push_back(sample_of(*plan.box, *answer, *commit));
       co_return Done{};
     }
@@ -88,11 +94,35 @@ class VardeTarget final : public Target {
   }
 
  private:
-  Async<Result<Answer>> read(Search search) {
-    const Timestamp known = newest_;
+  struct Session {
+    std::string token;
+    Timestamp newest = kNever;  // That it has seen or written.
+  };
+  struct Acknowledged {
+    Timestamp commit{};
+    Instant heard;
+  };
+
+  Session& any_session() { return sessions_[random_.below(sessions_.size())]; }
+
+  void acknowledge(Timestamp commit) {
+    if (!acknowledged_.empty() && commit <= acknowledged_.back().commit) return;
+    acknowledged_.push_back({commit, std::chrono::steady_clock::now()});
+    if (acknowledged_.back().heard - acknowledged_.front().heard > 1min) acknowledged_.pop_front();
+  }
+
+  Async<Result<Answer>> read(Session& session, Search search) {
+    const Timestamp known = session.newest;
+    const Instant sent = std::chrono::steady_clock::now();
+    search.token = &session.token;
     Result<Answer> answer = co_await tablet_.search(search);
-    if (answer && with_token_ && answer->snapshot < known) ++record_.stale_answers;
-    if (answer) newest_ = std::max(newest_, answer->snapshot);
+    if (!answer) co_return answer;
+    if (with_token_ && answer->snapshot < known) ++record_.stale_answers;
+    session.newest = std::max(session.newest, answer->snapshot);
+    const auto missed = std::ranges::upper_bound(acknowledged_, answer->snapshot, {}, &Acknowledged::commit);
+    const Duration stale =
+        missed == acknowledged_.end() ? 0ns : std::max<Duration>(sent - missed->heard, 0ns);
+    record_.staleness_microseconds.record(stale / 1us);
     co_return answer;
   }
 
@@ -100,7 +130,9 @@ class VardeTarget final : public Target {
   Tablet cartographer_;  // On shared connections, an edit would queue behind the fixes that it holds.
   Record& record_;
   bool with_token_;
-  Timestamp newest_ = kNever;  // That the session has seen or written.
+  Random random_{fresh_seed()};
+  std::vector<Session> sessions_;
+  std::deque<Acknowledged> acknowledged_;  // Rising in both members.
 };
 
 }  // namespace

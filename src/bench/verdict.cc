@@ -79,6 +79,7 @@ std::vector<Gate> gates_of(const Record& record, const Verdict& verdict) {
       {"fix p99 at most 25 ms", std::max(p99_ms(Operation::fix), p99_ms(Operation::insert)) <= 25},
       {"at most 0.1% of operations fail", total.failed * 1000 <= operations_in(total) + total.failed},
       {"no answer is wrong", verdict.wrong.empty()},
+      {"no answer is more than 250 ms stale", record.staleness_microseconds.quantile(1) <= 250'000},
       {"long edits without a clash commit first time", verdict.refused_needlessly == 0},
       {"95% of the others land within three rebases",
        verdict.landed_within_three_rebases * 100 >= verdict.edits_with_clash * 95},

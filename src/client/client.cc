@@ -75,7 +75,8 @@ Client::Client(boost::asio::io_context& io, ClientOptions options)
 Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions options) {
   const bool repeatable = options.repeatable || request.method == "GET" ||
                           !find_header(request.headers, "idempotency-key").empty();
-  if (options_.session && !token_.empty()) request.headers.emplace_back(kSessionHeader, token_);
+  std::string& token = options.token != nullptr ? *options.token : token_;
+  if (options_.session && !token.empty()) request.headers.emplace_back(kSessionHeader, token);
   if (!options_.route) options.near.reset();
   if (options.near) request.headers.emplace_back("varde-near", format_hex(*options.near));
 
@@ -85,7 +86,7 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
     Result<HttpResponse> reply = co_await try_once(request, options);
     if (reply && reply->status != 429 && reply->status != 503 && reply->status != 504) {
       // Tokens start with their timestamp, so the larger is the newer.
-      if (const auto newer = find_header(reply->headers, kSessionHeader); newer > token_) token_ = newer;
+      if (const auto newer = find_header(reply->headers, kSessionHeader); newer > token) token = newer;
       co_return reply;
     }
     Error error = reply ? error_of(*reply) : reply.error();

@@ -40,6 +40,7 @@ struct CallOptions {
   std::optional<Key> near;          // Send it to the leader of the shard that owns this key.
   bool repeatable = false;          // GETs, and requests with an Idempotency-Key, always are.
   std::optional<Duration> timeout;  // Of each try.
+  std::string* token = nullptr;     // Of the caller's own session, instead of the client's.
 };
 
 class Client {

@@ -31,7 +31,7 @@ class PostgisTarget final : public Target {
   PostgisTarget(boost::asio::io_context& io, Record& record, const Map& map, const Server& server)
       : map_(map), server_(server), record_(record), searches_(io), fixes_(io) {}
 
-  Async<Status> connect() override {
+  Async<Status> connect(uint64_t /*tablets*/) override {
     CO_TRY(searches_.open(server_.address, server_.connections, server_.search_isolation,
                           fmt::format("SELECT n, shape, survey, properties, {} FROM search($1, $2, $3, $4)",
                                       server_.geojson ? "ST_AsGeoJSON(geom)" : "geom")));
