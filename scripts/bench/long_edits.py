@@ -14,7 +14,6 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, replace
-from pathlib import Path
 
 from one_node import seconds_until
 from servers import Report, Setup, Varde, in_background, varde
@@ -68,11 +67,6 @@ def measure(cluster: Varde, settling_seconds: int) -> tuple[range, float]:
 def spread(cluster: Varde, *load: object) -> None:
     """Lets the town's shards split and move before anything is measured."""
     cluster.bench(*load, "--edits", 0, "--warm-up", 0, "--seconds", 6)
-
-
-def peak_memory_mb(cluster: Varde) -> int:
-    statuses = (Path(f"/proc/{node['pid']}/status").read_text() for node in cluster.listing())
-    return max(int(status.partition("VmHWM:")[2].split()[0]) for status in statuses) // 1024
 
 
 class Runs:
@@ -173,7 +167,7 @@ class Runs:
                 load = (*CITY, "--rate", self.given.rate // 4)
                 spread(cluster, *load)
                 report = cluster.bench(*load, *edits, "--warm-up", 0, "--seconds", seconds)[0]
-                memory = peak_memory_mb(cluster)
+                memory = cluster.peak_memory_mb()
             landed, timeline = report["edits"], report["timeline"]
             landings = [index for index, second in enumerate(timeline) if "landing" in second]
             around = [second for index in landings for second in timeline[index : index + 2]]

@@ -190,6 +190,14 @@ class Varde(Database):
         stats = (Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2] for node in self.listing())
         return sum(int(ticks) for stat in stats for ticks in stat.split()[11:13]) / os.sysconf("SC_CLK_TCK")
 
+    def peak_memory_mb(self) -> int:
+        statuses = (Path(f"/proc/{node['pid']}/status").read_text() for node in self.listing())
+        return max(int(status.partition("VmHWM:")[2].split()[0]) for status in statuses) // 1024
+
+    def forget_peak_memory(self) -> None:
+        for node in self.listing():
+            Path(f"/proc/{node['pid']}/clear_refs").write_text("5")
+
     def wait_for(self, holds: Callable[[dict[str, Any]], bool], limit: float = 600) -> float:
         """The seconds until no move is under way and the status is as asked."""
         started = time.monotonic()

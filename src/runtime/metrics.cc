@@ -6,6 +6,7 @@
 
 #include <fstream>
 #include <functional>
+#include <utility>
 
 namespace varde {
 namespace {
@@ -57,13 +58,25 @@ int64_t resident_bytes() {
   return resident * getpagesize();
 }
 
-double cpu_seconds() {
+Duration cpu_time(clockid_t clock) {
   timespec used{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
-  return seconds(std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec));
+  clock_gettime(clock, &used);
+  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
 }
 
 }  // namespace
+
+void LongestTurn::note_turn(Instant now) {
+  if (now - sampled_ < 1ms) return;  // That clock takes a system call.
+  sampled_ = now;
+  if (now - period_began_ > 2s) {
+    period_began_ = now;
+    period_before_.set(period_.get());
+    period_.set(0);
+  }
+  const Duration before = std::exchange(used_, cpu_time(CLOCK_THREAD_CPUTIME_ID));
+  period_.set(std::max(period_.get(), (used_ - before).count()));
+}
 
 std::string format_metrics(std::span<const Metrics* const> lanes, std::span<const Figure> figures) {
   Exposition out(lanes);
@@ -76,6 +89,10 @@ std::string format_metrics(std::span<const Metrics* const> lanes, std::span<cons
   out.histogram("varde_http_read_seconds", &Metrics::reads, "Time to answer a GET.");
   out.histogram("varde_http_write_seconds", &Metrics::writes, "Time to answer any other request.");
   out.histogram("varde_loop_turn_seconds", &Metrics::turns, "Time that one turn of an event loop took.");
+  Duration longest_turn{};
+  for (const Metrics* lane : lanes) longest_turn = std::max(longest_turn, lane->longest_turn.get());
+  out.value("varde_loop_longest_turn_seconds", seconds(longest_turn),
+            "The most CPU time that one turn took, in the last two to four seconds.");
   out.histogram("varde_log_write_seconds", &Metrics::log_jobs, "Time to write and sync a batch of the log.");
   out.value("varde_http_connections", out.sum(&Metrics::connections), "Open client connections.");
   out.value("varde_http_requests", out.sum(&Metrics::requests), "Requests in progress.");
@@ -89,7 +106,8 @@ std::string format_metrics(std::span<const Metrics* const> lanes, std::span<cons
             "Dropped at a full queue.");
   for (const Figure& figure : figures) out.value(figure.name, figure.value, figure.help);
   out.value("varde_lanes", lanes.size(), "Event loops.");
-  out.value("process_cpu_seconds_total", cpu_seconds(), "User and system CPU time.");
+  out.value("process_cpu_seconds_total", seconds(cpu_time(CLOCK_PROCESS_CPUTIME_ID)),
+            "User and system CPU time.");
   out.value("process_resident_memory_bytes", resident_bytes(), "Resident memory.");
   return std::move(out.text);
 }

@@ -11,7 +11,8 @@ namespace varde {
 // One thread writes it, without a locked instruction, and any thread may read it.
 class Counter {
  public:
-  void add(int64_t amount) { value_.store(get() + amount, std::memory_order_relaxed); }
+  void set(int64_t value) { value_.store(value, std::memory_order_relaxed); }
+  void add(int64_t amount) { set(get() + amount); }
   [[nodiscard]] int64_t get() const { return value_.load(std::memory_order_relaxed); }
 
  private:
@@ -50,10 +51,24 @@ struct Histogram {
   }
 };
 
+// The most processor time that one turn has lately taken, to within a millisecond. Unlike a turn's duration,
+// it leaves out the time that other programs had the processor.
+class LongestTurn {
+ public:
+  void note_turn(Instant now);  // On the loop's thread.
+  [[nodiscard]] Duration get() const { return Duration(std::max(period_.get(), period_before_.get())); }
+
+ private:
+  Instant sampled_, period_began_;
+  Duration used_{};
+  Counter period_, period_before_;
+};
+
 // What one lane counts.
 struct Metrics {
   std::array<Counter, 600> replies;  // By HTTP status.
   Histogram reads, writes, turns, log_jobs;
+  LongestTurn longest_turn;
   Counter connections, requests, buffered_bytes, reply_bytes;
   Counter links, sent_bytes, received_bytes, dropped_messages;
 };
