@@ -5,7 +5,7 @@ namespace varde {
 
 Task<Result<ArchiveRequest::Reply>> Leader::serve(const ArchiveRequest& request) {
   if (catalog_.view().edition < request.edition) {
-    CO_TRY(co_await await(start(env_, *scope_, catalog_.refresh(env_.now() + 1s))));
+    CO_TRY(co_await tenure_.finish_anyway(catalog_.refresh(env_.now() + 1s)));
   }
   const auto pinned_times = [&]() -> Result<std::vector<Timestamp>> {
     std::vector<Timestamp> times;
@@ -17,8 +17,7 @@ Task<Result<ArchiveRequest::Reply>> Leader::serve(const ArchiveRequest& request)
   };
   CO_TRY(pinned_times());  // Only a time that is pinned may move the clock.
 
-  clock_.observe(request.at);
-  locks_.raise_floor(request.at);
+  concurrency_.lock_all(request.at);
   const auto any = [](const Pending& /*pending*/) { return true; };
   CO_TRY(co_await admit(request.key, request.at, any, [&] { return state_.fold_some(); }));
   const std::vector<Timestamp> pinned = CO_TRY(pinned_times());
@@ -28,11 +27,10 @@ Task<Result<ArchiveRequest::Reply>> Leader::serve(const ArchiveRequest& request)
 
 Task<Result<RestoreRequest::Reply>> Leader::serve(const RestoreRequest& request) {
   const uint64_t epoch = ledger().epoch;
-  clock_.observe(request.at);
-  locks_.raise_floor(request.at);
+  concurrency_.lock_all(request.at);
   const command::Restore restore{request.key, request.versions, request.at, request.edition,
                                  request.copy_bytes};
-  CO_TRY(co_await await(group_.propose(entry_for(restore))));
+  CO_TRY(co_await tenure_.await(group_.propose(tenure_.entry_for(restore))));
   if (ledger().epoch != epoch || ledger().frozen) co_return Error{Errc::moved, "it split or merged"};
   co_return RestoreRequest::Reply{ledger().keys.end};
 }

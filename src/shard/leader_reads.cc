@@ -10,8 +10,6 @@ namespace varde {
 namespace {
 
 constexpr size_t kMostBytesInATurn = 8 << 20;
-// How far ahead of its reads a leader keeps the ceiling. Cluster time leaps by up to this at a failover.
-constexpr Duration kCeilingLead = 2s;
 constexpr Duration kReadPatience = 1s;   // Then the router looks for another leader, or asks again.
 constexpr size_t kFetchBytes = 1 << 20;  // The row that passes this is a reply's last.
 constexpr size_t kFetchSlice = 256;      // Rows.
@@ -28,9 +26,9 @@ constexpr auto kNothingToFold = [] { return true; };
 Task<Result<Timestamp>> Leader::choose_time(Key key, ReadTime time, Blocks blocks) {
   if (time.mode == ReadTime::Mode::fresh || time.mode == ReadTime::Mode::peek) {
     // A prepared part may have been acknowledged at any time in its window, so its outcome is needed.
-    const uint64_t known = serial_;
+    const uint64_t known = concurrency_.last_serial();
     const bool fresh = time.mode == ReadTime::Mode::fresh;
-    if (fresh && enforced("confirm-leadership")) CO_TRY(co_await await(group_.confirm()));
+    if (fresh && enforced("confirm-leadership")) CO_TRY(co_await tenure_.await(group_.confirm()));
     const auto earlier = [&](const Pending& pending) {
       return pending.serial <= known && !(fresh && pending.alone()) && enforced("fresh-reads-wait") &&
              blocks(pending);
@@ -44,19 +42,16 @@ Task<Result<Timestamp>> Leader::choose_time(Key key, ReadTime time, Blocks block
 
 // Waits until a read at `at` can go ahead. kForever waits for the blocking parts whatever their windows.
 Task<Status> Leader::admit(Key key, Timestamp at, Blocks blocks, FunctionRef<bool()> fold) {
-  CO_TRY(owns(key));
+  CO_TRY(tenure_.owns(key));
   const Instant deadline = env_.now() + kReadPatience;
   while (true) {
-    const auto blocker = std::ranges::find_if(pending_, [&](const Pending& pending) {
-      return pending.window.earliest <= at && (at == kForever || enforced("readers-wait")) && blocks(pending);
-    });
-    const bool covered = at >= kLatest || under_ceiling(at);
-    if (blocker == pending_.end() && covered) {
+    const Pending* blocker = concurrency_.blocker(at, blocks);
+    const bool covered = at >= kLatest || tenure_.under_ceiling(at);
+    if (blocker == nullptr && covered) {
       if (!state_.folding() || fold()) co_return Done{};
-      CO_TRY(co_await pause(key));
+      CO_TRY(co_await tenure_.pause(key));
     } else if (env_.now() < deadline) {
-      CO_TRY(co_await wait_for_change(
-          key, env_.now() < paused_until_ ? std::min(paused_until_, deadline) : deadline));
+      CO_TRY(co_await tenure_.wait(key, covered ? outcome_of(*blocker) : kProgress, deadline));
     } else {
       co_return Error{Errc::outcome_unknown,
                       covered ? describe(*blocker) : "a majority of its replicas does not answer"};
@@ -66,28 +61,15 @@ Task<Status> Leader::admit(Key key, Timestamp at, Blocks blocks, FunctionRef<boo
 
 // Waits for what the last slice missed on the disk, or else lets other requests go first.
 Task<Status> Leader::next_slice(Key key, PatientRead& patient) {
-  CO_TRY(co_await (patient.missed() ? patient.fetch() : pause(key)));
-  co_return owns(key);
-}
-
-bool Leader::under_ceiling(Timestamp at) {
-  if (!enforced("ceiling")) return true;
-  if (lowering_ > 0) return false;
-  if (!reshaping_ && env_.now() >= paused_until_ &&
-      at + kCeilingLead / 2 > std::max(ledger().ceiling, ceiling_asked_)) {
-    const Timestamp wanted = clock_.now() + kCeilingLead;
-    if (!group_.propose_lazily(entry_for(command::RaiseCeiling{wanted})).ready()) {
-      ceiling_asked_ = wanted;
-    }
-  }
-  return at <= ledger().ceiling;
+  CO_TRY(co_await (patient.missed() ? patient.fetch() : tenure_.pause(key)));
+  co_return tenure_.owns(key);
 }
 
 // Without an area, any pin at that time will do.
 Status Leader::check_history(Timestamp at, std::optional<GridBox> area) {
   const CatalogView& view = catalog_.view();
   if (behind_clean_up(view, state_, at)) {
-    spawn([](Catalog& catalog, Instant deadline) -> Task<> {
+    tenure_.spawn([](Catalog& catalog, Instant deadline) -> Task<> {
       std::ignore = co_await catalog.refresh(deadline);
     }(catalog_, env_.now() + kReadPatience));
     return Error{Errc::moved, "its leader has yet to hear from the catalogue"};
@@ -111,7 +93,7 @@ bool Leader::turn_is_full() {
 
 Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
   if (request.bulky || Predicate::cost_to_compile(request.query) > env_.slice())
-    CO_TRY(co_await pause(request.key));
+    CO_TRY(co_await tenure_.pause(request.key));
   const Predicate read = CO_TRY(Predicate::compile(request.query));
   const CollectionId collection = request.query.collection;
   const Region map = Region::of({kLiveMap, request.kind, collection}, read);
@@ -122,18 +104,17 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
     const WorkspaceId space = request.overlay->space;
     const Timestamp base = request.overlay->base;
     const auto writes_overlay = [space](const Pending& pending) { return pending.writes_to(space); };
-    clock_.observe(base);
-    locks_.record(map, base);
+    concurrency_.lock(map, base);
     CO_TRY(co_await admit(request.key, base, writes_map, kNothingToFold));
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_overlay));
     CO_TRY(co_await admit(request.key, at, writes_overlay, kNothingToFold));
   } else {
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_map));
-    locks_.record(map, at);
+    concurrency_.lock(map, at);
     CO_TRY(co_await admit(request.key, at, writes_map, kNothingToFold));
   }
 
-  if (turn_is_full()) CO_TRY(co_await pause(request.key));
+  if (turn_is_full()) CO_TRY(co_await tenure_.pause(request.key));
 
   SearchReply reply{.at = at, .end = std::min(ledger().keys.end, request.end)};
   PatientRead patient(env_, 2 * request.limit);
@@ -146,7 +127,7 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
     from = search_slice(state_, request, read, *from, Meter(env_), patient, reply);
     if (!from) break;
     CO_TRY(co_await next_slice(request.key, patient));
-    CO_TRY(owns(reply.end - 1));
+    CO_TRY(tenure_.owns(reply.end - 1));
   }
   demand_.note_read(request.key, reply.rows.size());
   turn_bytes_ += reply.rows.size();
@@ -172,20 +153,20 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
   for (const Wanted& one : wanted) {
     const Timestamp at = one.at.value_or(reply.at);
     if (at == kLatest) continue;
-    locks_.record(Region::of(one.row), at);
+    concurrency_.lock(Region::of(one.row), at);
     newest = std::max(newest, at);
   }
   clock_.observe(newest);
   CO_TRY(co_await admit(request.key, newest, writes_any, kNothingToFold));
 
-  if (turn_is_full()) CO_TRY(co_await pause(request.key));
+  if (turn_is_full()) CO_TRY(co_await tenure_.pause(request.key));
   size_t bytes = 0;
   reply.found.reserve(wanted.size());
   PatientRead patient(env_, SIZE_MAX);
   while (reply.found.size() < wanted.size()) {
     const auto rest = wanted.subspan(reply.found.size());
     const Wanted& one = rest.front();
-    if (reply.found.size() % kFetchSlice == kFetchSlice - 1) CO_TRY(co_await pause(request.key));
+    if (reply.found.size() % kFetchSlice == kFetchSlice - 1) CO_TRY(co_await tenure_.pause(request.key));
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     const Timestamp at = one.at.value_or(reply.at);
     CO_TRY(check_open(one.row.layer.space));
@@ -219,8 +200,7 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
 
 Task<Result<StampRequest::Reply>> Leader::serve(const StampRequest& request) {
   if (request.settle) {
-    clock_.observe(*request.settle);
-    locks_.raise_floor(*request.settle);
+    concurrency_.lock_all(*request.settle);
     co_return StampRequest::Reply{*request.settle, ledger().keys.end};
   }
   const auto near = [&](const Pending& pending) { return pending.writes_near(request.area); };
@@ -232,7 +212,7 @@ Task<Result<ReviewRequest::Reply>> Leader::serve(const ReviewRequest& request) {
   const uint64_t epoch = ledger().epoch;
   const Timestamp newest = std::max(request.up_to, request.overlay_at);
   clock_.observe(newest);
-  locks_.raise_floor(request.up_to);
+  concurrency_.lock_all(request.up_to);
   const auto any = [](const Pending& /*pending*/) { return true; };
   CO_TRY(co_await admit(request.key, newest, any, [&] { return state_.fold_some(); }));
 
@@ -268,7 +248,6 @@ Task<Result<DependenciesRequest::Reply>> Leader::serve(const DependenciesRequest
 
 Task<Result<ChangesRequest::Reply>> Leader::serve(const ChangesRequest& request) {
   const uint64_t epoch = ledger().epoch;
-  clock_.observe(request.until);
   const Key end = ledger().keys.end;
   FirstMarks marks(request.limit);
   for (const Query& query : request.queries) {
@@ -276,7 +255,7 @@ Task<Result<ChangesRequest::Reply>> Leader::serve(const ChangesRequest& request)
     const Region map = Region::of(live_layer(query.collection), read);
     const auto writes_map = [&](const Pending& pending) { return pending.writes_in(map); };
     const auto fold = [&] { return state_.fold_some(query.collection, read.area()); };
-    locks_.record(map, request.until);
+    concurrency_.lock(map, request.until);
     CO_TRY(co_await admit(request.key, request.until, writes_map, fold));
     PatientRead patient(env_, SIZE_MAX);
     for (std::optional<Key> from = 0;;) {

@@ -8,7 +8,6 @@ namespace varde {
 namespace {
 
 constexpr Duration kNewLeaderTime = 1500ms;
-constexpr Duration kLockLifetime = 1s;
 constexpr Duration kForgetBatch = 2s;
 
 // Whoever finishes a transaction tells all its parts, so in a wide one the later parts give the first a
@@ -25,28 +24,27 @@ void Leader::tick(Timestamp long_ago) {
   if (ledger().frozen) return;
   // Placement is waiting to hear how the load of a split or a move came out.
   if (demand_.age() < kNewLeaderTime && demand_.load() > kHotLoad / 16) catalog_.report_soon();
-  locks_.expire(clock_.now() - kLockLifetime);
-  turns_.expire();
-  for (Pending& pending : pending_) {
+  concurrency_.expire(env_.now());
+  for (const Pending& pending : concurrency_.pending()) {
     if (!pending.recovering && env_.now() - pending.since >= patience_for_coordinator(*pending.part) &&
         ledger().prepared.contains(pending.txn)) {
-      pending.recovering = true;
-      spawn(recover(pending.txn));
+      tenure_.spawn(recover(pending.txn));
     }
   }
   const auto& votes = ledger().votes;
   if (!forgetting_ && !votes.empty() && votes.begin()->first.txn.started + kForgetBatch < long_ago) {
-    spawn(forget_votes(long_ago));
+    tenure_.spawn(forget_votes(long_ago));
   }
   drop_closed_workspaces();
-  consider_reshaping();
+  reshaper_.consider();
 }
 
 Task<> Leader::recover(TxnId txn) {
+  concurrency_.find(txn)->recovering = true;
   std::vector<Key> parts = ledger().prepared.at(txn)->others;
   parts.push_back(ledger().keys.begin);
   const Status outcome = co_await settler_.recover(txn, std::move(parts));
-  if (const auto pending = std::ranges::find(pending_, txn, &Pending::txn); pending != pending_.end()) {
+  if (Pending* pending = concurrency_.find(txn)) {
     pending->recovering = false;
     if (!outcome) pending->trouble = outcome.error().detail;
   }
@@ -71,7 +69,7 @@ Task<> Leader::forget_votes(Timestamp below) {
 
   // Whatever is undecided now, or was when we asked, may commit before this command is applied.
   command::Forget forget{below};
-  for (const Pending& pending : pending_) {
+  for (const Pending& pending : concurrency_.pending()) {
     if (pending.txn.started < below) forget.keep.insert(pending.txn);
   }
   for_each_old_vote([&](TxnId txn, const VoteRecord& record) {
@@ -81,13 +79,14 @@ Task<> Leader::forget_votes(Timestamp below) {
     };
     if (enforced("remember-outcomes") && std::ranges::any_of(record.others, may_ask)) forget.keep.insert(txn);
   });
-  if (!reshaping_) std::ignore = co_await await(group_.propose_lazily(entry_for(std::move(forget))));
+  if (tenure_.serving())
+    std::ignore = co_await tenure_.await(group_.propose_lazily(tenure_.entry_for(std::move(forget))));
   forgetting_ = false;
 }
 
 Task<Result<Timestamp>> Leader::serve(const OldestPreparedRequest& request) {
-  CO_TRY(co_await await(group_.confirm()));
-  CO_TRY(owns(request.key));
+  CO_TRY(co_await tenure_.await(group_.confirm()));
+  CO_TRY(tenure_.owns(request.key));
   co_return ledger().prepared.empty() ? kForever : ledger().prepared.begin()->first.started;
 }
 
@@ -95,7 +94,7 @@ Task<Result<Timestamp>> Leader::serve(const OldestPreparedRequest& request) {
 // the horizon, the view would show its pin; without one, it has been committed or discarded.
 void Leader::drop_closed_workspaces() {
   const CatalogView& view = catalog_.view();
-  if (env_.now() < next_drop_ || state_.folding() || reshaping_) return;
+  if (env_.now() < next_drop_ || state_.folding() || !tenure_.serving()) return;
   next_drop_ = env_.now() + view.settings.recent_window / 10;
 
   std::map<WorkspaceId, Timestamp> newest;
@@ -110,12 +109,12 @@ void Leader::drop_closed_workspaces() {
 
     if (pin.kind == Pin::Kind::workspace) newest.erase(pin.owner);
   }
-  for (const Pending& pending : pending_) {
+  for (const Pending& pending : concurrency_.pending()) {
     if (pending.part->landing) newest.erase(pending.part->landing->space);
   }
   command::DropWorkspaces drop{{}, view.edition, view.horizon};
   for (const auto& [space, at] : newest) drop.spaces.push_back(space);
-  if (!drop.spaces.empty()) group_.propose(entry_for(drop), /*urgent=*/true);
+  if (!drop.spaces.empty()) group_.propose(tenure_.entry_for(drop), /*urgent=*/true);
 }
 
 }  // namespace varde

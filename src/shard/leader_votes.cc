@@ -1,14 +1,11 @@
 // Voting on a part: wait out what is in its way, compute its window, and make the vote durable.
 #include "base/rules.h"
 #include "shard/leader.h"
-#include "shard/scans.h"
 
 namespace varde {
 namespace {
 
 using enum Vote::Kind;
-
-constexpr Duration kFarthestBack = 1s;  // How far into the past a commit may go.
 
 // The other parts are prepared meanwhile, and in people's way. So the coordinator is first told to read
 // again, which holds nobody up and leaves few changes to check.
@@ -27,7 +24,7 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
   std::optional<Validation> validation;
   bool lengthy = false;
   const Finally unlist([&] {
-    if (lengthy) std::erase(validations_, &*validation);
+    if (lengthy) concurrency_.unwatch(*validation);
   });
   const auto validated = [&] {
     Meter meter(env_);
@@ -37,16 +34,13 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
   for (Duration validating{};;) {
     const Instant round_began = env_.now();
     if (std::optional<Vote> vote = recorded_vote(key)) co_return *std::move(vote);
-    const bool voting = refusing_.contains(key) || std::ranges::any_of(pending_, [&](const Pending& pending) {
-                          return pending.txn == key.txn && pending.part->keys.begin == key.key;
-                        });
+    const bool voting = concurrency_.is_voting(key);
     Instant until = arrived + kVoteWait;
-    if (voting || reshaping_ || env_.now() < paused_until_) {
+    if (voting || !tenure_.serving()) {
       if (env_.now() >= until) {
         co_return Error{voting ? Errc::outcome_unknown : Errc::moved,
                         "a majority of its replicas does not answer"};
       }
-      if (env_.now() < paused_until_) until = std::min(until, paused_until_);
     } else if (key.txn.started < ledger().forgotten_below) {
       co_return Vote{forgotten};
     } else if (!request.part) {
@@ -58,34 +52,33 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
     } else if (!fold_for(*request.part)) {
       until = env_.now();
     } else if (!validated()) {
-      if (!std::exchange(lengthy, true)) validations_.push_back(&*validation);
+      if (!std::exchange(lengthy, true)) concurrency_.watch(*validation);
       if (const std::optional<Vote> refusal = refusal_after(validating, *request.part, clock_.now()))
         co_return co_await cast(key, *refusal, std::nullopt);
-      CO_TRY(co_await pause(key.key));
+      CO_TRY(co_await tenure_.pause(key.key));
       validating += env_.now() - round_began;
       continue;
     } else {
       Pending mine(state_.store(), request.txn, request.part, validation->regions());
-      const std::optional<Obstacle> obstacle = find_obstacle(mine);
+      const std::optional<Concurrency::Obstacle> obstacle = concurrency_.find_obstacle(mine);
       if (!obstacle) {
-        const Vote vote = evaluate(mine, validation->first_change());
+        const Vote vote = concurrency_.evaluate(mine, validation->first_change());
         co_return co_await cast(key, vote, std::move(mine));
       }
       until = arrived + obstacle->patience;
       if (env_.now() >= until) {
         Vote refusal{.kind = busy, .detail = obstacle->detail, .stuck = obstacle->stuck};
-        if (!obstacle->hold) refusal.contended = contended_row(*request.part);
+        if (!obstacle->hold) refusal.contended = concurrency_.contended_row(*request.part);
         if (obstacle->hold && !mine.alone()) refusal.held = request.part->keys.begin;
         co_return co_await cast(key, std::move(refusal), std::nullopt);
       }
       if (obstacle->hold) {
-        turns_.pass_on(*request.part);
-        co_await released_.wait_until(until);
-        CO_TRY(owns(key.key));
+        concurrency_.turns().pass_on(*request.part, env_.now());
+        CO_TRY(co_await tenure_.wait(key.key, kRelease, until));
         continue;
       }
     }
-    CO_TRY(co_await wait_for_change(key.key, until));
+    CO_TRY(co_await tenure_.wait(key.key, kProgress, until));
   }
 }
 
@@ -108,74 +101,18 @@ bool Leader::fold_for(const Part& part) {
   });
 }
 
-Vote Leader::evaluate(const Pending& mine, Timestamp first_change) {
-  const Part& part = *mine.part;
-  const Store& store = state_.store();
-  Timestamp above = part.after;
-  Timestamp latest = kForever;
-
-  for (size_t i = 0; i < part.writes.size(); ++i) {
-    using enum RowWrite::Expect;
-    const RowWrite& write = part.writes[i];
-    above = std::max(above, write.version);
-    if (write.expect == new_id) continue;
-    // An id that is free now may have been in use a moment ago.
-    if (write.expect == absent && write.row.layer.kind != Layer::Kind::retries)
-      above = std::max(above, ledger().newest);
-    if (!part.keys.contains(write.row.id.home)) continue;
-    if (enforced("expected-version") && mine.touches[i].version != write.version)
-      return {.kind = mismatched,
-              .contended = write.expect == version ? std::optional(write.row) : std::nullopt};
-  }
-
-  for (const Premise& premise : part.premises) {
-    // Clean-up may have removed a change that came after an old read. The coordinator can read again.
-    if (premise.at < store.cleaned_horizon()) return {clashed};
-    above = std::max(above, premise.at);
-  }
-  if (first_change != kForever && enforced("newer-versions")) latest = first_change - 1ns;
-  for (const Pending& theirs : pending_) {
-    if (enforced("prepared-writes") && theirs.writes_what_is_read_by(mine)) {
-      latest = std::min(latest, theirs.window.earliest - 1ns);
-    }
-    if (enforced("prepared-reads") && mine.writes_what_is_read_by(theirs)) {
-      above = std::max(above, theirs.alone() ? theirs.window.earliest : theirs.window.latest);
-    }
-  }
-
-  if (part.landing) {
-    if (part.landing->reviewed < store.cleaned_horizon()) return {clashed};
-    Review rest(store, part.keys, {0, part.landing->space, kLatest, part.landing->reviewed, kLatest});
-    while (rest.step()) {
-    }
-    if (enforced("last-review") && !rest.clean()) return {clashed};
-    above = std::max(above, part.landing->reviewed);
-  }
-
-  // This host's clock has seen every lock, so the present is above them all.
-  clock_.observe(above);
-  if (latest == kForever) return {accepted, {clock_.now()}};
-  above = std::max(above, clock_.now() - kFarthestBack);
-  if (enforced("read-locks")) above = locks_.latest(mine.touches, above);
-  if (above >= latest) return {clashed};
-  return {accepted, {above + 1ns, latest}};
-}
-
 Task<Result<Vote>> Leader::cast(VoteKey key, Vote vote, std::optional<Pending> pending) {
-  VARDE_CHECK(!reshaping_ && !refusing_.contains(key) && !recorded_vote(key));
+  VARDE_CHECK(tenure_.serving() && !recorded_vote(key));
   if (vote.kind == accepted) {
     const Part& part = *pending->part;
-    VARDE_CHECK(part.keys == ledger().keys && !ledger().frozen);
-    VARDE_CHECK(part.after < vote.window.earliest && vote.window.earliest <= vote.window.latest);
     demand_.note_commit(pending->bounds ? first_key(*pending->bounds) : key.key, part.writes.size());
-    const Future<Status> done = group_.propose(entry_for(
+    const Future<Status> done = group_.propose(tenure_.entry_for(
         command::Accept{key.txn, vote.window, pending->part, std::exchange(pending->replaced, {})}));
     if (!done.ready()) {
       if (pending->alone()) vote.kind = committed;
-      turns_.pass_on(part);              // The next in line reads the row, which waits for this outcome.
       if (part.landing) group_.hurry();  // It is in many people's way, in all of its shards.
-      add_pending(*std::move(pending)).window = vote.window;
-      CO_TRY(co_await await(done));
+      concurrency_.accept(*std::move(pending), vote.window, env_.now());
+      CO_TRY(co_await tenure_.await(done));
       co_return vote;
     }
     const Error error = (co_await done).error();
@@ -183,47 +120,54 @@ Task<Result<Vote>> Leader::cast(VoteKey key, Vote vote, std::optional<Pending> p
     vote = {error.code == Errc::disk_full ? disk_full : overloaded, {}, error.detail};
   }
   // A refusal is durable too: the same request may arrive again, and an inquiry must hear the same.
-  const Future<Status> done = group_.propose(entry_for(command::Refuse{key, vote.kind}), /*urgent=*/true);
-  if (!done.ready()) refusing_.insert(key);
-  CO_TRY(co_await await(done));
+  const Future<Status> done =
+      group_.propose(tenure_.entry_for(command::Refuse{key, vote.kind}), /*urgent=*/true);
+  if (!done.ready()) concurrency_.refuse(key);
+  CO_TRY(co_await tenure_.await(done));
   co_return vote;
 }
 
 Task<Status> Leader::serve(const FinishRequest& request) {
-  const auto mine = [&](const Pending& pending) {
-    return pending.txn == request.txn && pending.part->keys.begin == request.key;
-  };
-  const auto pending = std::ranges::find_if(pending_, mine);
-  if (pending == pending_.end()) co_return Done{};
+  const Pending* pending = concurrency_.find(request.txn);
+  if (pending == nullptr || pending->part->keys.begin != request.key) co_return Done{};
   VARDE_CHECK(!pending->alone() && (!request.commit || pending->window.contains(*request.commit)));
-  co_return co_await replicate(command::Finish{request.txn, request.commit});
-}
-
-void Leader::conclude(TxnId txn, std::optional<Timestamp> commit) {
-  const auto pending = std::ranges::find(pending_, txn, &Pending::txn);
-  if (pending == pending_.end()) return;
-  if (pending->part->landing) released_.notify();
-  if (commit) {
-    VARDE_CHECK(pending->window.contains(*commit));  // Or a reader that did not wait for it has missed it.
-    clock_.observe(*commit);
-    for (Validation* validation : validations_) {
-      if (enforced("writes-during-validation")) validation->note(*pending, *commit);
-    }
-    // What it read must now stay as it is up to its commit.
-    if (enforced("extend-locks")) {
-      for (const Region& read : pending->reads) locks_.record(read, *commit);
-      if (pending->part->landing) locks_.raise_floor(*commit);
-    }
-  }
-  pending_.erase(pending);
+  co_return co_await tenure_.replicate(command::Finish{request.txn, request.commit});
 }
 
 Task<Result<HoldRequest::Reply>> Leader::serve(const HoldRequest& request) {
   const uint64_t epoch = ledger().epoch;
-  CO_TRY(co_await replicate(command::SetHold{
+  CO_TRY(co_await tenure_.replicate(command::SetHold{
       {request.key, request.space, request.taken, request.merges, request.lease}, clock_.now()}));
   if (ledger().epoch != epoch || ledger().frozen) co_return Error{Errc::moved, "it split or merged"};
   co_return HoldRequest::Reply{ledger().keys.end};
+}
+
+Task<Result<bool>> Leader::serve(const TurnRequest& request) {
+  if (request.leave) {
+    concurrency_.turns().leave(request.row, request.first_tried, env_.now());
+    co_return false;
+  }
+  const std::optional<Awaited> turn = concurrency_.turns().take(request.row, request.first_tried, env_.now());
+  bool first = true;
+  if (turn) first = co_await tenure_.waiters().wait(*turn, env_.now() + kLongestWait);
+  CO_TRY(tenure_.owns(request.key));
+  // The router asks again, and in the end gives the real cause and not the length of the queue.
+  for (const Pending& pending : concurrency_.pending()) {
+    if (!pending.trouble.empty() && pending.writes_row(request.row))
+      co_return Error{Errc::outcome_unknown, describe(pending)};
+  }
+  co_return first;
+}
+
+Task<Result<bool>> Leader::serve(const ClearanceRequest& request) {
+  const Instant until = env_.now() + kLongestWait;
+  while (request.part && request.part->keys == ledger().keys && fold_for(*request.part)) {
+    const std::optional<Duration> left = concurrency_.time_held({state_.store(), {}, request.part, {}});
+    if (!left) break;
+    if (env_.now() >= until) co_return false;
+    CO_TRY(co_await tenure_.wait(request.key, kRelease, std::min(until, env_.now() + *left)));
+  }
+  co_return true;
 }
 
 }  // namespace varde

@@ -7,24 +7,23 @@ constexpr Duration kLease = 1s;  // What a dead or slow coordinator costs those 
 
 }  // namespace
 
-Task<bool> Turns::wait(const RowKey& row, Timestamp first_tried) {
-  const Future<bool> first(env_);
-  places_.insert_or_assign({row, first_tried}, Place{env_.now() + kLease, first});
-  if (!is_behind(row, first_tried)) co_return true;
-  co_return co_await within(env_, kLongestWait, first, false);
+std::optional<Awaited> Turns::take(const RowKey& row, Timestamp first_tried, Instant now) {
+  const Awaited turn{Awaited::Kind::turn, ++serial_};
+  places_.insert_or_assign({row, first_tried}, Place{now + kLease, turn});
+  return is_behind(row, first_tried) ? std::optional(turn) : std::nullopt;
 }
 
-void Turns::leave(const RowKey& row, Timestamp first_tried) {
+void Turns::leave(const RowKey& row, Timestamp first_tried, Instant now) {
   const auto place = places_.find({row, first_tried});
   if (place == places_.end()) return;
   const auto next = places_.erase(place);
   if (next == places_.end() || next->first.first != row || is_behind(row, first_tried)) return;
-  next->second.lapses = env_.now() + kLease;
-  next->second.first.set(true);
+  next->second.lapses = now + kLease;
+  waiters_.wake(next->second.turn);
 }
 
-void Turns::pass_on(const Part& part) {
-  for (const RowWrite& write : part.writes) leave(write.row, part.first_tried);
+void Turns::pass_on(const Part& part, Instant now) {
+  for (const RowWrite& write : part.writes) leave(write.row, part.first_tried, now);
 }
 
 bool Turns::is_behind(const RowKey& row, Timestamp first_tried) const {
@@ -33,12 +32,12 @@ bool Turns::is_behind(const RowKey& row, Timestamp first_tried) const {
 }
 
 // From the back, so that a lapsed place is not given the turn.
-void Turns::expire() {
+void Turns::expire(Instant now) {
   std::vector<std::pair<RowKey, Timestamp>> lapsed;
   for (const auto& [key, place] : places_) {
-    if (place.lapses <= env_.now()) lapsed.push_back(key);
+    if (place.lapses <= now) lapsed.push_back(key);
   }
-  for (; !lapsed.empty(); lapsed.pop_back()) leave(lapsed.back().first, lapsed.back().second);
+  for (; !lapsed.empty(); lapsed.pop_back()) leave(lapsed.back().first, lapsed.back().second, now);
 }
 
 }  // namespace varde

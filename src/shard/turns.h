@@ -2,33 +2,32 @@
 // Like holds, turns only delay: the votes decide as they would without them.
 #pragma once
 
-#include <map>
-
-#include "env/async.h"
 #include "shard/messages.h"
+#include "shard/wait_queue.h"
 
 namespace varde {
 
 class Turns {
  public:
-  explicit Turns(Env& env) : env_(env) {}
+  explicit Turns(WaitQueue& waiters) : waiters_(waiters) {}
 
-  // Takes a place in the queue, or keeps it. Yields true once it is the first, or soon false.
-  Task<bool> wait(const RowKey& row, Timestamp first_tried);
-  void leave(const RowKey& row, Timestamp first_tried);
-  void pass_on(const Part& part);  // Leaves the queues of all its rows.
+  // Takes a place in the queue, or keeps it. Returns what to wait for, unless it is the first.
+  std::optional<Awaited> take(const RowKey& row, Timestamp first_tried, Instant now);
+  void leave(const RowKey& row, Timestamp first_tried, Instant now);
+  void pass_on(const Part& part, Instant now);  // Leaves the queues of all its rows.
   [[nodiscard]] bool is_behind(const RowKey& row, Timestamp first_tried) const;
   // Drops the places that nobody has asked for lately.
-  void expire();
+  void expire(Instant now);
 
  private:
   struct Place {
     Instant lapses;
-    Future<bool> first;
+    Awaited turn;
   };
 
-  Env& env_;
+  WaitQueue& waiters_;
   std::map<std::pair<RowKey, Timestamp>, Place> places_;
+  uint64_t serial_ = 0;
 };
 
 }  // namespace varde

@@ -1,6 +1,7 @@
 // What is in a part's way, and how long it waits for that.
 #include "base/rules.h"
-#include "shard/leader.h"
+#include "env/promises.h"
+#include "shard/concurrency.h"
 
 namespace varde {
 namespace {
@@ -31,7 +32,12 @@ bool must_follow(const Pending& mine, const Pending& theirs) {
 
 }  // namespace
 
-std::optional<Duration> Leader::time_held(const Pending& mine) {
+std::string describe(const Pending& obstacle) {
+  if (obstacle.trouble.empty()) return "another commit to the same area is in progress";
+  return "a commit to the same area cannot be finished: " + obstacle.trouble;
+}
+
+std::optional<Duration> Concurrency::time_held(const Pending& mine) {
   const WorkspaceId own = mine.part->landing ? mine.part->landing->space : kLiveMap;
   const auto& holds = ledger().holds;
   const Timestamp now = holds.empty() ? kNever : clock_.now();
@@ -51,7 +57,7 @@ std::optional<Duration> Leader::time_held(const Pending& mine) {
   return std::nullopt;
 }
 
-std::optional<Leader::Obstacle> Leader::find_obstacle(const Pending& mine) {
+std::optional<Concurrency::Obstacle> Concurrency::find_obstacle(const Pending& mine) {
   if (const std::optional<Duration> left = time_held(mine))
     return Obstacle{mine.alone() ? std::min(*left, kVoteWait) : 0ns, "a workspace holds this area",
                     /*hold=*/true};
@@ -66,40 +72,13 @@ std::optional<Leader::Obstacle> Leader::find_obstacle(const Pending& mine) {
   return std::nullopt;
 }
 
-std::optional<RowKey> Leader::contended_row(const Part& part) const {
+std::optional<RowKey> Concurrency::contended_row(const Part& part) const {
   for (const RowWrite& write : part.writes) {
     const auto writes_it = [&](const Pending& theirs) { return theirs.writes_row(write.row); };
     if (turns_.is_behind(write.row, part.first_tried) || std::ranges::any_of(pending_, writes_it))
       return write.row;
   }
   return std::nullopt;
-}
-
-Task<Result<bool>> Leader::serve(const TurnRequest& request) {
-  if (request.leave) {
-    turns_.leave(request.row, request.first_tried);
-    co_return false;
-  }
-  const bool first = co_await turns_.wait(request.row, request.first_tried);
-  CO_TRY(owns(request.key));
-  // The router asks again, and in the end gives the real cause and not the length of the queue.
-  for (const Pending& pending : pending_) {
-    if (!pending.trouble.empty() && pending.writes_row(request.row))
-      co_return Error{Errc::outcome_unknown, describe(pending)};
-  }
-  co_return first;
-}
-
-Task<Result<bool>> Leader::serve(const ClearanceRequest& request) {
-  const Instant until = env_.now() + kLongestWait;
-  while (request.part && request.part->keys == ledger().keys && fold_for(*request.part)) {
-    const std::optional<Duration> left = time_held({state_.store(), {}, request.part, {}});
-    if (!left) break;
-    if (env_.now() >= until) co_return false;
-    co_await released_.wait_until(std::min(until, env_.now() + *left));
-    CO_TRY(owns(request.key));
-  }
-  co_return true;
 }
 
 }  // namespace varde

@@ -1,10 +1,4 @@
-// Splits, merges and handovers. Each first lowers the ceiling to the present, which stands in for the
-// leader's locks wherever the keys go next.
-//
-// A merge moves no replicas: the right-hand shard, which is small, freezes, and its state travels
-// to whichever shard then owns the key before it, as one entry of that shard's log. If that shard cannot take
-// it at once, it says so in its log, and the frozen one thaws.
-#include "shard/leader.h"
+#include "shard/reshaper.h"
 
 namespace varde {
 namespace {
@@ -13,6 +7,8 @@ constexpr double kColdLoad = 0.005;
 constexpr uint64_t kSmallestHotShard = 1000;  // Features. Below this, most searches would cross shards.
 constexpr Duration kDrainPatience = 50ms, kHotDrainPatience = 300ms;
 constexpr Duration kHandoverPause = 500ms;
+
+Error busy() { return {Errc::moved, "it is busy with other commits"}; }
 
 // In bytes. A merge stops its hosts for about 10 ms a megabyte, so a large one waits until they are quiet.
 uint64_t largest_merge(const Demand& demand) {
@@ -25,8 +21,26 @@ uint64_t features_in(const StoreStats& stats) { return stats.features + stats.dr
 
 }  // namespace
 
-void Leader::consider_reshaping() {
-  if (reshaping_) return;
+Reshaper::Reshaper(Context context)
+    : env_(context.env),
+      router_(context.router),
+      catalog_(context.catalog),
+      group_(context.group),
+      state_(context.state),
+      tenure_(context.tenure),
+      concurrency_(context.concurrency),
+      demand_(context.demand),
+      merge_backoff_(catalog_.view().settings.recent_window / 5),
+      next_merge_(env_.now() + merge_backoff_) {
+  if (ledger().frozen) tenure_.spawn(hand_to_neighbour());
+}
+
+void Reshaper::applied(const Command& command) {
+  if (std::holds_alternative<command::Freeze>(command)) tenure_.spawn(hand_to_neighbour());
+}
+
+void Reshaper::consider() {
+  if (!tenure_.serving()) return;
   const Settings& settings = catalog_.view().settings;
   const StoreStats stats = state_.store().stats();
   const uint64_t features = features_in(stats);
@@ -45,7 +59,7 @@ void Leader::consider_reshaping() {
     const size_t pieces = features > settings.shard_features * 3 / 2 ? 4 : 2;
     if (large && cuts.empty()) cuts = choose_cuts(state_.store(), ledger().keys, {}, pieces, 0);
     if (!cuts.empty()) {
-      spawn(split(std::move(cuts), hot));
+      tenure_.spawn(split(std::move(cuts), hot));
     } else {
       next_split_ = env_.now() + 3s;
     }
@@ -55,96 +69,93 @@ void Leader::consider_reshaping() {
   } else if (env_.now() >= next_merge_ && begin != 0 && begin != kOffMap) {
     merge_backoff_ = std::min<Duration>(2 * merge_backoff_, 1h);
     next_merge_ = env_.now() + env_.random().between(merge_backoff_ / 2, merge_backoff_);
-    spawn(offer_merge());
+    tenure_.spawn(offer_merge());
   }
 }
 
 // Stops voting, waits for prepared parts to finish, and replicates changes of extent.
-Task<Status> Leader::reshape(std::vector<Command> commands, Duration patience) {
-  const Error busy{Errc::moved, "it is busy with other commits"};
-  if (reshaping_ || env_.now() < paused_until_) co_return busy;
-  reshaping_ = true;
+Task<Status> Reshaper::reshape(std::vector<Command> commands, Duration patience) {
+  if (!tenure_.serving()) co_return busy();
+  tenure_.enter(Phase::draining);
   const Instant deadline = env_.now() + patience;
-  const auto drained = [&] { return std::ranges::all_of(pending_, &Pending::alone); };
-  while (!drained() && co_await changed_.wait_until(deadline)) {
+  while (!concurrency_.drained() && env_.now() < deadline) {
+    co_await tenure_.waiters().wait(kProgress, deadline);
+    if (tenure_.phase() != Phase::draining) co_return busy();  // A handover goes first.
   }
-  Status status = busy;
-  if (drained() && lower_ceiling()) {
-    VARDE_CHECK(ledger().prepared.empty());
-    std::vector<Future<Status>> changes;
-    changes.reserve(commands.size());
-    for (const Command& command : commands) {
-      changes.push_back(std::holds_alternative<command::Split>(command)
-                            ? group_.propose_fork(entry_for(command))
-                            : group_.propose(entry_for(command), /*urgent=*/true));
-    }
-    // However long it takes: votes must not resume while a change may still be applied.
-    for (const Future<Status>& change : changes) status = co_await change;
-  }
-  reshaping_ = false;
-  changed_.notify();
+  Status status = busy();
+  if (concurrency_.drained()) status = co_await change(commands);
+  tenure_.enter(Phase::serving);
   co_return status;
 }
 
-// Reads resume, under a ceiling raised anew, once it is applied and the shard has stopped reshaping.
-bool Leader::lower_ceiling() {
-  if (group_.propose(entry_for(command::LowerCeiling{clock_.now()}), /*urgent=*/true).ready()) return false;
-  ++lowering_;
-  ceiling_asked_ = kNever;
-  return true;
+Task<Status> Reshaper::change(const std::vector<Command>& commands) {
+  VARDE_CHECK(ledger().prepared.empty());
+  tenure_.enter(Phase::changing);
+  Status status = busy();
+  if (!tenure_.lower_ceiling()) co_return status;
+  std::vector<Future<Status>> changes;
+  changes.reserve(commands.size());
+  for (const Command& command : commands) {
+    changes.push_back(std::holds_alternative<command::Split>(command)
+                          ? group_.propose_fork(tenure_.entry_for(command))
+                          : group_.propose(tenure_.entry_for(command), /*urgent=*/true));
+  }
+  // However long it takes: votes must not resume while a change may still be applied.
+  for (const Future<Status>& change : changes) status = co_await change;
+  co_return status;
 }
 
-// The change belongs to the leader, so it goes on if the request that asked for it is cancelled.
-Task<Status> Leader::request_reshape(Command command) {
+Task<Status> Reshaper::request_reshape(Command command) {
   std::vector<Command> commands;
   commands.push_back(std::move(command));
-  return await(start(env_, *scope_, reshape(std::move(commands), kDrainPatience)));
+  return tenure_.finish_anyway(reshape(std::move(commands), kDrainPatience));
 }
 
-Task<> Leader::split(std::vector<Key> cuts, bool hot) {
+Task<> Reshaper::split(std::vector<Key> cuts, bool hot) {
   std::vector<Command> commands;
   commands.reserve(cuts.size());
   for (const Key at : cuts) commands.emplace_back(split_command(at));
   if (co_await reshape(std::move(commands), hot ? kHotDrainPatience : kDrainPatience)) {
     demand_.divide(cuts.size() + 1);
-    consider_reshaping();
+    consider();
   }
 }
 
-command::Split Leader::split_command(Key at) {
+command::Split Reshaper::split_command(Key at) {
   const GroupId child = (env_.random().next() >> 11) | (GroupId{1} << 52);
   return {at, child, catalog_.view().settings.copy_bytes};
 }
 
-Task<Status> Leader::serve(const SplitRequest& request) {
+Task<Status> Reshaper::serve(const SplitRequest& request) {
   if (request.key == ledger().keys.begin) co_return Done{};
   next_merge_ = std::max(next_merge_, env_.now() + merge_backoff_);
   co_return co_await request_reshape(split_command(request.key));
 }
 
-Task<> Leader::offer_merge() {
+Task<> Reshaper::offer_merge() {
   const StoreStats stats = state_.store().stats();
   const uint64_t epoch = ledger().epoch;
   const MergeOffer offer{ledger().keys.begin - 1, features_in(stats), stats.live_bytes};
   const Result<bool> welcome = co_await router_.call(offer, env_.now() + 1s);
   const StoreStats now = state_.store().stats();
-  if (welcome && *welcome && ledger().epoch == epoch && pending_.empty() && !group_.has_dependants() &&
-      now.live_bytes + now.history_bytes <= largest_merge(demand_)) {
+  if (welcome && *welcome && ledger().epoch == epoch && concurrency_.pending().empty() &&
+      !group_.has_dependants() && now.live_bytes + now.history_bytes <= largest_merge(demand_)) {
     std::ignore = co_await reshape({command::Freeze{}}, kDrainPatience);
   }
 }
 
-Task<Result<bool>> Leader::serve(const MergeOffer& offer) {
-  CO_TRY(co_await await(group_.confirm()));
-  CO_TRY(owns(offer.key));
+Task<Result<bool>> Reshaper::serve(const MergeOffer& offer) {
+  CO_TRY(co_await tenure_.await(group_.confirm()));
+  CO_TRY(tenure_.owns(offer.key));
   const Settings& settings = catalog_.view().settings;
   const StoreStats stats = state_.store().stats();
-  co_return pending_.empty() && demand_.load() < kHotLoad / 4 && offer.bytes <= largest_merge(demand_) &&
+  co_return concurrency_.pending().empty() && demand_.load() < kHotLoad / 4 &&
+      offer.bytes <= largest_merge(demand_) &&
       features_in(stats) + offer.features <= settings.shard_features / 2 &&
       stats.live_bytes + offer.bytes <= settings.shard_bytes / 2;
 }
 
-Task<> Leader::hand_to_neighbour() {
+Task<> Reshaper::hand_to_neighbour() {
   co_await sleep(env_, 0ns);  // Out of the call that applied the freeze.
   const AbsorbRequest request{ledger().keys.begin - 1, group_.id(), ledger().epoch, encode(ledger()),
                               state_.store().dump()};
@@ -155,32 +166,45 @@ Task<> Leader::hand_to_neighbour() {
       group_.dissolve();
       co_return;
     }
-    if (heir.is(Errc::conflict) && co_await replicate(command::Thaw{request.epoch})) co_return;
+    if (heir.is(Errc::conflict) && co_await tenure_.replicate(command::Thaw{request.epoch})) co_return;
     co_await sleep(env_, 100ms);
   }
 }
 
-Task<Result<ShardInfo>> Leader::serve(const AbsorbRequest& request) {
+Task<Result<ShardInfo>> Reshaper::serve(const AbsorbRequest& request) {
   const auto absorbed = [&] { return ledger().absorbed.contains(request.frozen); };
   const auto beside = [&] { return request.key + 1 == ledger().keys.end; };
   const auto declined = [&] { return beside() && request.epoch <= ledger().declined_epoch; };
   if (!absorbed() && beside() && !declined()) {
     const Status taken = co_await request_reshape(
         command::Absorb{request.key, request.frozen, request.epoch, request.ledger, request.rows});
-    CO_TRY(owns(request.key));
+    CO_TRY(tenure_.owns(request.key));
     // A part that is prepared here may be waiting for a vote of the frozen shard, which gives none.
-    if (!taken) CO_TRY(co_await replicate(command::Decline{request.key, request.epoch}));
+    if (!taken) CO_TRY(co_await tenure_.replicate(command::Decline{request.key, request.epoch}));
   }
   if (absorbed()) co_return describe_shard(group_, ledger());
   co_return Error{declined() ? Errc::conflict : Errc::moved, "it is busy, or not the neighbour"};
 }
 
-Task<> Leader::prepare_handover() {
-  paused_until_ = env_.now() + kHandoverPause;
-  if (!lower_ceiling()) co_return;
-  const Instant deadline = paused_until_;
-  while (!resigned_ && lowering_ > 0 && co_await changed_.wait_until(deadline)) {
+Task<> Reshaper::prepare_handover() {
+  const Instant deadline = env_.now() + kHandoverPause;
+  while (tenure_.phase() == Phase::changing && co_await tenure_.waiters().wait(kProgress, deadline)) {
   }
+  // A change that is still under way has lowered the ceiling already.
+  if (tenure_.phase() == Phase::changing || tenure_.phase() == Phase::resigned) co_return;
+  handover_ends_ = env_.now() + kHandoverPause;
+  if (tenure_.phase() != Phase::handing_over) {
+    tenure_.enter(Phase::handing_over);
+    tenure_.spawn(resume_unless_relieved());
+  }
+  if (!tenure_.lower_ceiling()) co_return;
+  while (tenure_.phase() == Phase::handing_over && tenure_.lowering_ceiling())
+    co_await tenure_.waiters().wait(kProgress, env_.now() + kHandoverPause);
+}
+
+Task<> Reshaper::resume_unless_relieved() {
+  while (env_.now() < handover_ends_) co_await sleep(env_, handover_ends_ - env_.now());
+  tenure_.enter(Phase::serving);
 }
 
 }  // namespace varde

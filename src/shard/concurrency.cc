@@ -1,0 +1,174 @@
+#include "shard/concurrency.h"
+
+#include "base/rules.h"
+#include "shard/scans.h"
+
+namespace varde {
+namespace {
+
+using enum Vote::Kind;
+
+constexpr Duration kLockLifetime = 1s;
+constexpr Duration kFarthestBack = 1s;  // How far into the past a commit may go.
+
+}  // namespace
+
+Concurrency::Concurrency(ShardState& state, ClusterClock& clock, WaitQueue& waiters, Instant now)
+    : state_(state), clock_(clock), waiters_(waiters) {
+  // No earlier lock was above the ceiling or the newest commit.
+  lock_all(std::max(enforced("new-leader-floor") ? ledger().ceiling : kNever,
+                    enforced("floor-above-commits") ? ledger().newest : kNever));
+  for (const auto& [txn, part] : ledger().prepared) {
+    for (const RowWrite& write : part->writes) state.fold(write.row);
+    std::vector<Region> reads;
+    for (const auto& [query, at] : part->premises)
+      reads.push_back({live_layer(query.collection), Predicate::area_of(query), query.id});
+    add({state.store(), txn, part, std::move(reads)}, ledger().votes.at({txn, part->keys.begin}).window, now);
+  }
+}
+
+void Concurrency::applied(const Command& command) {
+  if (const auto* accept = std::get_if<command::Accept>(&command)) {
+    if (accept->part->others.empty()) conclude(accept->txn, accept->window.earliest);
+  } else if (const auto* finish = std::get_if<command::Finish>(&command)) {
+    conclude(finish->txn, finish->commit);
+  } else if (const auto* refuse = std::get_if<command::Refuse>(&command)) {
+    refusing_.erase(refuse->vote);
+  } else if (std::holds_alternative<command::Absorb>(command)) {
+    for (Validation* validation : validations_) validation->scan_again();
+    lock_all(std::max(ledger().ceiling, ledger().newest));
+  } else if (std::holds_alternative<command::SetHold>(command) ||
+             std::holds_alternative<command::Split>(command)) {
+    waiters_.wake(kRelease);
+  }
+}
+
+void Concurrency::expire(Instant now) {
+  locks_.expire(clock_.now() - kLockLifetime);
+  turns_.expire(now);
+}
+
+void Concurrency::lock(const Region& region, Timestamp at) {
+  clock_.observe(at);
+  locks_.record(region, at);
+}
+
+void Concurrency::lock_all(Timestamp at) {
+  clock_.observe(at);
+  locks_.raise_floor(at);
+}
+
+const Pending* Concurrency::blocker(Timestamp at, Blocks blocks) const {
+  if (at != kForever && !enforced("readers-wait")) return nullptr;
+  const auto found = std::ranges::find_if(
+      pending_, [&](const Pending& pending) { return pending.window.earliest <= at && blocks(pending); });
+  return found == pending_.end() ? nullptr : &*found;
+}
+
+bool Concurrency::is_voting(const VoteKey& key) const {
+  return refusing_.contains(key) || std::ranges::any_of(pending_, [&](const Pending& pending) {
+           return pending.txn == key.txn && pending.part->keys.begin == key.key;
+         });
+}
+
+Vote Concurrency::evaluate(const Pending& mine, Timestamp first_change) {
+  const Part& part = *mine.part;
+  const Store& store = state_.store();
+  Timestamp above = part.after;
+  Timestamp latest = kForever;
+
+  for (size_t i = 0; i < part.writes.size(); ++i) {
+    using enum RowWrite::Expect;
+    const RowWrite& write = part.writes[i];
+    above = std::max(above, write.version);
+    if (write.expect == new_id) continue;
+    // An id that is free now may have been in use a moment ago.
+    if (write.expect == absent && write.row.layer.kind != Layer::Kind::retries)
+      above = std::max(above, ledger().newest);
+    if (!part.keys.contains(write.row.id.home)) continue;
+    if (enforced("expected-version") && mine.touches[i].version != write.version)
+      return {.kind = mismatched,
+              .contended = write.expect == version ? std::optional(write.row) : std::nullopt};
+  }
+
+  for (const Premise& premise : part.premises) {
+    // Clean-up may have removed a change that came after an old read. The coordinator can read again.
+    if (premise.at < store.cleaned_horizon()) return {clashed};
+    above = std::max(above, premise.at);
+  }
+  if (first_change != kForever && enforced("newer-versions")) latest = first_change - 1ns;
+  for (const Pending& theirs : pending_) {
+    if (enforced("prepared-writes") && theirs.writes_what_is_read_by(mine)) {
+      latest = std::min(latest, theirs.window.earliest - 1ns);
+    }
+    if (enforced("prepared-reads") && mine.writes_what_is_read_by(theirs)) {
+      above = std::max(above, theirs.alone() ? theirs.window.earliest : theirs.window.latest);
+    }
+  }
+
+  if (part.landing) {
+    if (part.landing->reviewed < store.cleaned_horizon()) return {clashed};
+    Review rest(store, part.keys, {0, part.landing->space, kLatest, part.landing->reviewed, kLatest});
+    while (rest.step()) {
+    }
+    if (enforced("last-review") && !rest.clean()) return {clashed};
+    above = std::max(above, part.landing->reviewed);
+  }
+
+  // This host's clock has seen every lock, so the present is above them all.
+  clock_.observe(above);
+  if (latest == kForever) return {accepted, {clock_.now()}};
+  above = std::max(above, clock_.now() - kFarthestBack);
+  if (enforced("read-locks")) above = locks_.latest(mine.touches, above);
+  if (above >= latest) return {clashed};
+  return {accepted, {above + 1ns, latest}};
+}
+
+void Concurrency::accept(Pending part, Window window, Instant now) {
+  VARDE_CHECK(part.part->keys == ledger().keys && !ledger().frozen);
+  VARDE_CHECK(part.part->after < window.earliest && window.earliest <= window.latest);
+  VARDE_CHECK(!is_voting({part.txn, part.part->keys.begin}));
+  turns_.pass_on(*part.part, now);  // The next in line reads the row, which waits for this outcome.
+  add(std::move(part), window, now);
+}
+
+void Concurrency::add(Pending part, Window window, Instant now) {
+  part.window = window;
+  part.serial = ++serial_;
+  part.since = now;
+  pending_.push_back(std::move(part));
+}
+
+void Concurrency::refuse(const VoteKey& key) {
+  VARDE_CHECK(!is_voting(key));
+  refusing_.insert(key);
+}
+
+Pending* Concurrency::find(TxnId txn) {
+  const auto found = std::ranges::find(pending_, txn, &Pending::txn);
+  return found == pending_.end() ? nullptr : &*found;
+}
+
+bool Concurrency::drained() const { return std::ranges::all_of(pending_, &Pending::alone); }
+
+void Concurrency::conclude(TxnId txn, std::optional<Timestamp> commit) {
+  const auto pending = std::ranges::find(pending_, txn, &Pending::txn);
+  if (pending == pending_.end()) return;
+  if (pending->part->landing) waiters_.wake(kRelease);
+  if (commit) {
+    VARDE_CHECK(pending->window.contains(*commit));  // Or a reader that did not wait for it has missed it.
+    clock_.observe(*commit);
+    for (Validation* validation : validations_) {
+      if (enforced("writes-during-validation")) validation->note(*pending, *commit);
+    }
+    // What it read must now stay as it is up to its commit.
+    if (enforced("extend-locks")) {
+      for (const Region& read : pending->reads) locks_.record(read, *commit);
+      if (pending->part->landing) locks_.raise_floor(*commit);
+    }
+  }
+  waiters_.wake(outcome_of(*pending));
+  pending_.erase(pending);
+}
+
+}  // namespace varde

@@ -1,0 +1,63 @@
+// When a shard splits or merges, and how it does that or changes leader. Each first lowers the ceiling to the
+// present, which stands in for the leader's locks wherever the keys go next. tenure.h has the phases.
+//
+// A merge moves no replicas: the right-hand shard, which is small, freezes, and its state travels
+// to whichever shard then owns the key before it, as one entry of that shard's log. If that shard cannot take
+// it at once, it says so in its log, and the frozen one thaws.
+#pragma once
+
+#include "catalog/router.h"
+#include "shard/concurrency.h"
+#include "shard/demand.h"
+#include "shard/tenure.h"
+
+namespace varde {
+
+class Reshaper {
+ public:
+  struct Context {
+    Env& env;
+    Router& router;
+    const Catalog& catalog;
+    Group& group;
+    const ShardState& state;
+    Tenure& tenure;
+    const Concurrency& concurrency;
+    Demand& demand;
+  };
+  explicit Reshaper(Context context);
+
+  void consider();  // Begins a split or a merge if one is due.
+  void applied(const Command& command);
+  Task<> prepare_handover();
+
+  Task<Status> serve(const SplitRequest& request);
+  Task<Result<bool>> serve(const MergeOffer& offer);
+  Task<Result<ShardInfo>> serve(const AbsorbRequest& request);
+
+ private:
+  [[nodiscard]] const Ledger& ledger() const { return state_.ledger(); }
+  Task<Status> reshape(std::vector<Command> commands, Duration patience);
+  Task<Status> change(const std::vector<Command>& commands);
+  Task<Status> request_reshape(Command command);
+  Task<> split(std::vector<Key> cuts, bool hot);
+  command::Split split_command(Key at);
+  Task<> offer_merge();
+  Task<> hand_to_neighbour();
+  Task<> resume_unless_relieved();
+
+  Env& env_;
+  Router& router_;
+  const Catalog& catalog_;
+  Group& group_;
+  const ShardState& state_;
+  Tenure& tenure_;
+  const Concurrency& concurrency_;
+  Demand& demand_;
+
+  Duration merge_backoff_;
+  Instant next_split_, next_merge_;
+  Instant handover_ends_;
+};
+
+}  // namespace varde
