@@ -144,6 +144,7 @@ void correct_route(const Call& call, HttpResponse& response) {
   if (const auto route = near ? call.admin.route_elsewhere(*near) : std::nullopt) {
     response.headers.emplace_back(
         "Varde-Route", fmt::format("{:016x} {:016x} {}", route->keys.begin, route->keys.end, route->url));
+    response.headers.emplace_back("Varde-Thread", std::to_string(route->lane));
   }
 }
 

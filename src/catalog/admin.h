@@ -46,6 +46,7 @@ struct ClusterStatus {
 struct Lead {
   KeyRange keys;
   std::string_view url;  // Of the node that leads them.
+  uint8_t lane = 0;
 };
 
 struct NodeAddress {
@@ -69,7 +70,7 @@ class Admin {
   // These three are from this host's cache, so they work while the catalogue is down.
   [[nodiscard]] virtual std::vector<NodeInfo> known_nodes() const = 0;
   [[nodiscard]] virtual std::vector<ShardInfo> known_shards() const = 0;  // In key order.
-  // Nothing if this node leads the key's shard, or does not know who does.
+  // Nothing if this host leads the key's shard, or does not know who does.
   [[nodiscard]] virtual std::optional<Lead> route_elsewhere(Key key) const = 0;
 
   // For a node that is about to start with an empty folder. It joins when its hosts first report.

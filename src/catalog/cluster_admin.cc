@@ -38,10 +38,10 @@ std::vector<NodeInfo> ClusterAdmin::known_nodes() const {
 std::optional<Lead> ClusterAdmin::route_elsewhere(Key key) const {
   const ShardMap::Cell& cell = router_.map().at(key);
   const HostId leader = cell.shard.leader;
-  if (leader == kNoHost || node_of(leader) == node_of(rpc_.self())) return std::nullopt;
+  if (leader == kNoHost || leader == rpc_.self()) return std::nullopt;
   const auto node = catalog_.state().nodes.find(node_of(leader));
   if (node == catalog_.state().nodes.end() || node->second.url.empty()) return std::nullopt;
-  return Lead{cell.keys, node->second.url};
+  return Lead{cell.keys, node->second.url, lane_of(leader)};
 }
 
 Task<Result<Admission>> ClusterAdmin::admit_node(Instant deadline) {

@@ -66,7 +66,7 @@ HttpLimits lane_limits(const NodeOptions& options, const HostConfig& config) {
   const int64_t room = raise_file_limit() * 3 / 4;  // The rest is for data files and peers.
   if (room < options.connections) spdlog::info("the limit on open files allows {} client connections", room);
   HttpLimits limits;
-  limits.connections = std::max<int64_t>(1, std::min(options.connections, room) / config.lanes);
+  limits.connections = std::max<int64_t>(1, std::min(options.connections, room));
   limits.buffered_bytes = std::max<int64_t>(2 * kMaxBodyBytes, config.memory_bytes / 4);
   return limits;
 }

@@ -130,7 +130,8 @@ Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const C
   Routes::Peer* const expected = routes_.leader_of(options.near);
   const Instant sent = now();
   if (peer.unanswered++ == 0) peer.owes_since = sent;
-  Result<HttpResponse> reply = co_await http_.send(peer.url, request, options.timeout);
+  Result<HttpResponse> reply =
+      co_await http_.send(peer.url, request, options.timeout, routes_.thread_of(options.near, peer));
   const bool peer_was_silent = peer.silent(now());
   --peer.unanswered;
   allowance.give_back(/*prompt=*/reply && reply->status != 429 && now() - sent < kSlowReply);
@@ -140,7 +141,8 @@ Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const C
     co_return reply;
   }
   peer.owes_since = now();
-  Routes::Peer* const leader = routes_.learn(find_header(reply->headers, "varde-route"));
+  Routes::Peer* const leader =
+      routes_.learn(find_header(reply->headers, "varde-route"), find_header(reply->headers, "varde-thread"));
   if (leader && expected && leader != expected) {
     for (const Path path : {Path::straight, Path::round}) allowance_of(*expected, path).wake_all();
   }

@@ -16,6 +16,7 @@
 #include <boost/beast/http/read.hpp>
 #include <deque>
 #include <list>
+#include <numeric>
 
 #include "base/finally.h"
 
@@ -97,7 +98,8 @@ Result<Address> parse_origin(std::string_view origin) {
   return address;
 }
 
-std::string request_head(const HttpRequest& request, const Address& address, const HttpOptions& options) {
+std::string request_head(const HttpRequest& request, const Address& address, const HttpOptions& options,
+                         std::optional<uint8_t> thread) {
   std::string head;
   head.reserve(request.target.size() + 320);
   const auto add = [&](std::string_view name, std::string_view value) {
@@ -107,6 +109,7 @@ std::string request_head(const HttpRequest& request, const Address& address, con
   add("host", address.authority);
   if (address.secure && !options.token.empty()) add("authorization", "Bearer " + options.token);
   for (const auto& [name, value] : request.headers) add(name, value);
+  if (thread) add("varde-thread", std::to_string(*thread));
   if (request.method != "GET") add("content-length", std::to_string(request.body.size()));
   return head.append("\r\n");
 }
@@ -180,6 +183,8 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
     ignored = socket_.close(ignored);
   }
 
+  std::optional<uint8_t> thread;  // The server's, if a request has named one.
+
  private:
   void close_after(Duration timeout) {
     began_at_ = std::chrono::steady_clock::now();
@@ -208,10 +213,21 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
 };
 
 struct HttpClient::Origin {
-  std::shared_ptr<Connection> take_idle(size_t min_connections) {
-    while (idle.size() > min_connections) {
-      std::shared_ptr<Connection> connection = std::move(min_connections > 0 ? idle.front() : idle.back());
-      min_connections > 0 ? idle.pop_front() : idle.pop_back();
+  using Pool = std::deque<std::shared_ptr<Connection>>;
+
+  // A new connection costs more than moving one, so a thread that has none to spare takes another's.
+  std::shared_ptr<Connection> take_idle(size_t min_connections, std::optional<uint8_t> thread) {
+    constexpr size_t kKeptForAThread = 4;
+    const auto size = [](const auto& pool) { return pool.second.size(); };
+    while (std::transform_reduce(idle.begin(), idle.end(), size_t{0}, std::plus(), size) > min_connections) {
+      Pool* pool = &idle[thread];
+      if (pool->empty()) {
+        auto& [other, largest] = *std::ranges::max_element(idle, {}, size);
+        if (thread && other && largest.size() <= kKeptForAThread) break;
+        pool = &largest;
+      }
+      std::shared_ptr<Connection> connection = std::move(min_connections > 0 ? pool->front() : pool->back());
+      min_connections > 0 ? pool->pop_front() : pool->pop_back();
       if (connection->still_quiet()) return connection;
     }
     return nullptr;
@@ -221,7 +237,7 @@ struct HttpClient::Origin {
   Address address;
   std::optional<asio::ssl::context> tls;
   tcp::resolver::results_type endpoints;
-  std::deque<std::shared_ptr<Connection>> idle;
+  std::map<std::optional<uint8_t>, Pool> idle;           // By their threads.
   std::vector<boost::beast::flat_buffer> spare_buffers;  // Pooled, so that idle connections stay small.
 };
 
@@ -229,7 +245,7 @@ HttpClient::HttpClient(asio::io_context& io, HttpOptions options) : io_(io), opt
 HttpClient::~HttpClient() = default;
 
 Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpRequest& request,
-                                             std::optional<Duration> timeout) {
+                                             std::optional<Duration> timeout, std::optional<uint8_t> thread) {
   auto known = origins_.find(origin_url);
   if (known == origins_.end()) {
     Address address = CO_TRY(parse_origin(origin_url));
@@ -246,7 +262,7 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
   const auto entry = origin.busy.emplace(origin.busy.end());
   const Finally done([kept = known->second, entry] { kept->busy.erase(entry); });
 
-  std::shared_ptr<Connection> connection = origin.take_idle(options_.min_connections);
+  std::shared_ptr<Connection> connection = origin.take_idle(options_.min_connections, thread);
   *entry = connection.get();
   if (!connection) {
     error_code error;
@@ -274,9 +290,10 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
     origin.spare_buffers.pop_back();
   }
   buffer.reserve(kReadBufferBytes);
+  if (thread) connection->thread = thread;
   ReplyParser parser;
   parser.skip(request.method == "HEAD");
-  const std::string head = request_head(request, origin.address, options_);
+  const std::string head = request_head(request, origin.address, options_, thread);
   const error_code error = co_await connection->exchange(head, request.body, parser, buffer, limit);
   buffer.clear();
   origin.spare_buffers.push_back(std::move(buffer));
@@ -286,7 +303,7 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
     co_return fail(Errc::outcome_unknown, "no reply from {}: {}{}", origin_url, error.message(),
                    hung_up ? " (a node with TLS needs https://)" : "");
   }
-  if (connection->is_open()) origin.idle.push_back(std::move(connection));
+  if (connection->is_open()) origin.idle[connection->thread].push_back(std::move(connection));
   co_return std::move(parser.response);
 }
 

@@ -34,8 +34,9 @@ class HttpClient {
 
   // `origin` is like "http://127.0.0.1:7400". Every status is a success here, and header names come in
   // lower case. Errc::unavailable: nothing was sent. Errc::outcome_unknown: no complete reply came.
+  // A connection moves to the server's `thread`, and is then kept for that thread's requests.
   Async<Result<HttpResponse>> send(std::string origin, const HttpRequest& request,
-                                   std::optional<Duration> timeout = {});
+                                   std::optional<Duration> timeout = {}, std::optional<uint8_t> thread = {});
   // Fails every exchange that is under way with the origin.
   void abandon(std::string_view origin);
 

@@ -15,25 +15,32 @@ Routes::Peer& Routes::peer_at(std::string_view url) {
   return *peers_.emplace_back(&by_url_.emplace(url, Peer{std::string(url)}).first->second);
 }
 
-void Routes::learn(KeyRange keys, Peer& leader) {
+void Routes::learn(KeyRange keys, Peer& leader, std::optional<uint8_t> thread) {
   const auto after = leaders_.try_emplace(keys.end, std::prev(leaders_.upper_bound(keys.end))->second).first;
   leaders_.erase(leaders_.lower_bound(keys.begin), after);
-  leaders_[keys.begin] = &leader;
+  leaders_[keys.begin] = {&leader, thread};
 }
 
-Routes::Peer* Routes::learn(std::string_view correction) {
+Routes::Peer* Routes::learn(std::string_view correction, std::string_view thread) {
   constexpr size_t kField = 17;  // A key's digits, and a space.
   if (correction.size() <= 2 * kField) return nullptr;
   const std::optional<Key> begin = parse_hex(correction.substr(0, kField - 1)),
                            end = parse_hex(correction.substr(kField, kField - 1));
   if (!begin || !end || *begin >= *end) return nullptr;
   Peer& leader = peer_at(correction.substr(2 * kField));
-  learn({*begin, *end}, leader);
+  learn({*begin, *end}, leader, parse_number<uint8_t>(thread));
   return &leader;
 }
 
-Routes::Peer* Routes::leader_of(std::optional<Key> key) const {
-  return key ? std::prev(leaders_.upper_bound(*key))->second : nullptr;
+Routes::Place Routes::place_of(std::optional<Key> key) const {
+  return key ? std::prev(leaders_.upper_bound(*key))->second : Place{};
+}
+
+Routes::Peer* Routes::leader_of(std::optional<Key> key) const { return place_of(key).peer; }
+
+std::optional<uint8_t> Routes::thread_of(std::optional<Key> key, const Peer& peer) const {
+  const Place place = place_of(key);
+  return place.peer == &peer ? place.thread : std::nullopt;
 }
 
 Routes::Peer& Routes::choose(std::optional<Key> near, Instant now) {

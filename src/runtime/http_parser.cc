@@ -55,6 +55,8 @@ HttpParser::HttpParser() : beast_(std::make_unique<Beast>()) {
   beast_->body_limit(kMaxBodyBytes);
 }
 
+HttpParser::HttpParser(HttpParser&& other) noexcept = default;
+HttpParser& HttpParser::operator=(HttpParser&& other) noexcept = default;
 HttpParser::~HttpParser() = default;
 
 std::optional<Refusal> HttpParser::feed(BytesView& input) {

@@ -24,6 +24,8 @@ struct Refusal {
 class HttpParser {
  public:
   HttpParser();
+  HttpParser(HttpParser&& other) noexcept;
+  HttpParser& operator=(HttpParser&& other) noexcept;
   ~HttpParser();
 
   // Removes what it can use from the front of `input`. Offer the rest again, with more behind it. Pauses

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/numbers.h"
 #include "env/reply_memory.h"
 
 namespace varde {
@@ -50,37 +51,79 @@ bool watches_the_node(const HttpRequest& request) {
 
 }  // namespace
 
+int64_t HttpServer::connections_of_node() const {
+  if (lanes_ == nullptr) return metrics_.connections.get();
+  int64_t sum = 0;
+  for (const Metrics* lane : lanes_->metrics) sum += lane->connections.get();
+  return sum;
+}
+
 void HttpServer::adopt(Connection connection) {
   // Just past the limit a client is told why. Far past it, telling would use up the descriptors.
-  if (metrics_.connections.get() > limits_.connections + limits_.connections / 16) return;
-  connections_.spawn(serve(std::move(connection)));
+  if (connections_of_node() > limits_.connections + limits_.connections / 16) return;
+  connections_.spawn(greet(std::move(connection)));
 }
 
-Task<> HttpServer::serve(Connection connection) {
+Task<> HttpServer::greet(Connection connection) {
   const Charge counted(metrics_.connections, 1);
-  const bool surplus = metrics_.connections.get() > limits_.connections;
+  const bool surplus = connections_of_node() > limits_.connections;
   Stream stream(loop_, std::move(connection));
   if (co_await stream.handshake(Loop::now() + limits_.patience) != Io::ok) co_return;
-  if (surplus) {
-    co_await reply(stream, overloaded("connections").response(), true, false);
-    co_return co_await stream.linger(Loop::now() + kLinger);
-  }
-  Bytes unread;
-  while (true) {
-    const Bytes pipelined = std::exchange(unread, {});
-    Stream::Input input{Io::ok, pipelined};
-    if (pipelined.empty()) input = co_await stream.read(Loop::now() + limits_.idle, kLargeBodyBytes);
-    if (input.status != Io::ok) co_return;
-    if (!co_await exchange(stream, input.bytes, unread))
-      co_return co_await stream.linger(Loop::now() + kLinger);
-  }
+  if (!surplus) co_return co_await converse(stream, {});
+  co_await reply(stream, overloaded("connections").response(), true, false);
+  co_await stream.linger(Loop::now() + kLinger);
 }
 
-Task<bool> HttpServer::exchange(Stream& stream, BytesView input, Bytes& unread) {
-  HttpParser parser;
-  if (const std::optional<Refusal> refusal = co_await receive(stream, parser, input, unread)) {
-    co_return co_await reply(stream, refusal->response(), parser.request().method != "HEAD", false);
+Task<> HttpServer::take_over(Connection connection, Backlog backlog) {
+  const Charge counted(metrics_.connections, 1);
+  Stream stream(loop_, std::move(connection));
+  co_await converse(stream, std::move(backlog));
+}
+
+Task<> HttpServer::converse(Stream& stream, Backlog backlog) {
+  for (bool open = true; open; backlog.request.reset()) {
+    if (!backlog.request) {
+      const Bytes pipelined = std::exchange(backlog.unread, {});
+      Stream::Input input{Io::ok, pipelined};
+      if (pipelined.empty()) input = co_await stream.read(Loop::now() + limits_.idle, kLargeBodyBytes);
+      if (input.status != Io::ok) co_return;
+      HttpParser& parser = backlog.request.emplace();
+      if (const auto refusal = co_await receive(stream, parser, input.bytes, backlog.unread)) {
+        co_await reply(stream, refusal->response(), parser.request().method != "HEAD", false);
+        break;
+      }
+      if (HttpServer* lane = lane_for(parser.request()); lane && hand_over(*lane, stream, backlog)) co_return;
+    }
+    open = co_await exchange(stream, *backlog.request);
   }
+  backlog = {};
+  co_await stream.linger(Loop::now() + kLinger);
+}
+
+HttpServer* HttpServer::lane_for(const HttpRequest& request) const {
+  if (lanes_ == nullptr || lanes_->servers.size() == 1) return nullptr;
+  const auto index = parse_number<size_t>(find_header(request.headers, "varde-thread"));
+  if (!index || *index >= lanes_->servers.size() || lanes_->servers[*index] == this) return nullptr;
+  return lanes_->servers[*index];
+}
+
+bool HttpServer::hand_over(HttpServer& lane, Stream& stream, Backlog& backlog) {
+  ++lanes_->moving;
+  if (lanes_->stopping) {
+    --lanes_->moving;
+    return false;
+  }
+  metrics_.moved_connections.add(1);
+  auto moved =
+      std::make_shared<std::pair<Connection, Backlog>>(std::move(stream).release(), std::move(backlog));
+  lane.loop_.post_from_any_thread([&lane, moved] {
+    lane.connections_.spawn(lane.take_over(std::move(moved->first), std::move(moved->second)));
+    --lane.lanes_->moving;
+  });
+  return true;
+}
+
+Task<bool> HttpServer::exchange(Stream& stream, HttpParser& parser) {
   HttpRequest& request = parser.request();
   request.secure = stream.secure();
   request.gone = [&stream] { return stream.hung_up(); };

@@ -69,7 +69,7 @@ struct Metrics {
   std::array<Counter, 600> replies;  // By HTTP status.
   Histogram reads, writes, turns, log_jobs;
   LongestTurn longest_turn;
-  Counter connections, requests, buffered_bytes, reply_bytes;
+  Counter connections, moved_connections, requests, buffered_bytes, reply_bytes;
   Counter links, sent_bytes, received_bytes, dropped_messages;
 };
 

@@ -66,9 +66,9 @@ class Node {
   Loop loop_;
   Workers background_{"background", std::max<unsigned>(2, setup_.lane_folders.size()), Priority::background};
   std::deque<Running> lanes_;
-  std::vector<const Metrics*> metrics_;
   size_t next_lane_ = 0;
-  std::atomic<bool> stopping_ = false, expelled_ = false;
+  HttpLanes http_{std::vector<HttpServer*>(setup_.lane_folders.size())};
+  std::atomic<bool> expelled_ = false;
   std::atomic<size_t> stopped_lanes_ = 0;
   std::optional<Scope> http_port_{std::in_place};
   Scope tasks_;
@@ -80,12 +80,12 @@ Status Node::start() {
     spdlog::error(
         "this node has been removed from its cluster, or its certificate has been revoked. To join again it "
         "needs an empty data folder and, with TLS, a new certificate from `varde certs`");
-    if (!stopping_) kill(getpid(), SIGQUIT);
+    if (!http_.stopping) kill(getpid(), SIGQUIT);
   };
   for (const auto& folder : setup_.lane_folders) {
     auto lane = std::make_unique<Lane>(TRY(open_disk(folder)), background_, setup_.peers, lanes_.size());
     setup_.peers.lanes.push_back(&lane->network());
-    metrics_.push_back(&lane->metrics());
+    http_.metrics.push_back(&lane->metrics());
     lanes_.emplace_back().lane = std::move(lane);
   }
   std::vector<std::future<Status>> opened;
@@ -103,8 +103,9 @@ void Node::run_lane(Running& running, uint8_t index, std::promise<Status> opened
   Result<Service> service = setup_.open(*running.lane, index);
   if (!service) return opened.set_value(service.error());
   running.service = *std::move(service);
-  running.http.emplace(running.lane->loop(), running.lane->metrics(), setup_.limits,
-                       [this, &running](HttpRequest request) { return answer(running, std::move(request)); });
+  http_.servers[index] = &running.http.emplace(
+      running.lane->loop(), running.lane->metrics(), setup_.limits,
+      [this, &running](HttpRequest request) { return answer(running, std::move(request)); }, &http_);
   opened.set_value(Done{});
   running.lane->loop().run();
 }
@@ -139,7 +140,7 @@ Task<HttpResponse> Node::answer(Running& running, HttpRequest request) {
   std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
   if (path.ends_with('/')) path.remove_suffix(1);
   if (request.method == "GET" && path == "/health") {
-    if (stopping_) co_return Refusal{503, "unavailable", "this node is stopping"}.response();
+    if (http_.stopping) co_return Refusal{503, "unavailable", "this node is stopping"}.response();
     co_return with_blank_session(
         {.headers = {{"Content-Type", "application/json"}}, .body = R"({"status":"ok"})"});
   }
@@ -152,7 +153,7 @@ Task<HttpResponse> Node::answer(Running& running, HttpRequest request) {
       figures.push_back({"varde_certificate_expiry_seconds", static_cast<uint64_t>(tls->expiry()),
                          "When this node's certificate or its authority expires, in Unix time."});
     }
-    response.tail += format_metrics(metrics_, figures);
+    response.tail += format_metrics(http_.metrics, figures);
   }
   response.headers.insert(response.headers.end(), cors.begin(), cors.end());
   co_return response;
@@ -179,7 +180,7 @@ Task<> Node::stop_on_signal() {
   while (read(signals_.get(), &signal, sizeof signal) != sizeof signal) co_await watch.readable();
   const bool hand_over = signal.ssi_signo != SIGQUIT;
   spdlog::info(hand_over ? "stopping: handing over leadership" : "stopping");
-  stopping_ = true;
+  http_.stopping = true;
   http_port_.reset();
   accept_last(std::move(setup_.http_socket), [this](Fd socket) { give_to_a_lane(std::move(socket)); });
   for (Running& running : lanes_) {
@@ -197,7 +198,7 @@ Task<> Node::stop_lane(Running& running, bool hand_over) {
     co_await running.service.retire();
     co_await sleep(*running.lane, kQuietBeforeExit);
   }
-  while (running.lane->metrics().requests.get() > 0) co_await sleep(*running.lane, 5ms);
+  while (http_.moving > 0 || running.lane->metrics().requests.get() > 0) co_await sleep(*running.lane, 5ms);
   // An exit may be slow, or wait for another lane, and a request sent meanwhile would be lost.
   running.http.reset();
   if (++stopped_lanes_ == lanes_.size()) exit_stopped();

@@ -19,7 +19,7 @@ struct NodeSetup {
   PeerContext peers;  // Without its lanes.
   std::vector<std::filesystem::path> lane_folders;
   Fd http_socket, peer_socket;  // Bound.
-  HttpLimits limits;            // Of each lane.
+  HttpLimits limits;
   OriginPolicy origins;
   // Called on each lane's own thread.
   std::function<Result<Service>(Env& env, uint8_t lane)> open;

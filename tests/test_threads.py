@@ -1,0 +1,80 @@
+"""A connection goes to the thread that its request names."""
+
+import http.client
+import json
+import re
+import socket
+import ssl
+from urllib.parse import urlsplit
+
+import pytest
+from cluster import wait_until
+
+THREADS = 3
+KEY = f"{1 << 40:016x}"
+
+
+class Caller:
+    def __init__(self, cluster, tls):
+        address = urlsplit(cluster.url).netloc
+        self.headers = {}
+        if tls:
+            folder = cluster.dir / "tls"
+            context = ssl.create_default_context(cafile=folder / "ca.crt")
+            self.connection = http.client.HTTPSConnection(address, context=context, timeout=30)
+            self.headers["Authorization"] = "Bearer " + (folder / "root.token").read_text().strip()
+        else:
+            self.connection = http.client.HTTPConnection(address, timeout=30)
+
+    def call(self, method, path, thread=None, body=None):
+        headers = {**self.headers, "Varde-Near": KEY, "Content-Type": "application/json"}
+        if thread is not None:
+            headers["Varde-Thread"] = thread
+        self.connection.request(method, path, body and json.dumps(body), headers)
+        reply = self.connection.getresponse()
+        text = reply.read().decode()
+        assert reply.status < 300, text
+        return reply.headers, text
+
+    def moves(self):
+        return int(
+            re.search(r"^varde_http_connection_moves_total (\d+)", self.call("GET", "/metrics")[1], re.M)[1]
+        )
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_only_the_leading_thread_gives_no_correction(make_cluster, tls):
+    caller = Caller(make_cluster(nodes=1, threads=THREADS, tls=tls), tls)
+
+    def corrections_agree():
+        named = [caller.call("GET", "/", thread)[0].get("Varde-Thread") for thread in range(THREADS)]
+        return any(
+            named == [None if t == leader else str(leader) for t in range(THREADS)]
+            for leader in range(THREADS)
+        )
+
+    wait_until(corrections_agree)
+    kept = caller.connection.sock
+    caller.call("POST", "/collections", 0, {"id": "places"})
+    before = caller.moves()
+    point = {"type": "Point", "coordinates": [1, 2]}
+    for number in range(1, 7):
+        feature = {"type": "Feature", "geometry": point, "properties": {"text": str(number) * 100_000}}
+        caller.call("POST", "/collections/places/items", number % THREADS, feature)
+    for stays in (0, None, THREADS, -1, "one", "1.0", 10**30):
+        page = json.loads(caller.call("GET", "/collections/places/items", stays)[1])
+        assert sorted(f["properties"]["text"] for f in page["features"]) == [
+            str(n) * 100_000 for n in range(1, 7)
+        ]
+    assert caller.moves() == before + 6
+    assert caller.connection.sock is kept
+
+
+def test_pipelined_requests_move_with_their_connection(make_cluster):
+    address = urlsplit(make_cluster(nodes=1, threads=THREADS).url)
+    ask = "GET /nowhere{} HTTP/1.1\r\nHost: localhost\r\nVarde-Thread: {}\r\n{}\r\n"
+    requests = [ask.format(n, n % THREADS, "Connection: close\r\n" * (n == 49)) for n in range(50)]
+    with socket.create_connection((address.hostname, address.port), timeout=30) as connection:
+        connection.sendall("".join(requests).encode())
+        replies = connection.makefile().read()
+    assert re.findall(r"/nowhere(\d+)", replies) == [str(n) for n in range(50)]
