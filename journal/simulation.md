@@ -208,6 +208,18 @@ The last is only narrowed: if such a node is all that the founder reaches, it lo
 So is the third. If those three nodes reach nobody who knows better before they vote, they cannot tell their state from one replaced disk and two reboots.
 Two disks of that former membership are then bad at once, so the ledger counts an image against the groups of its own time.
 
+## One seed in 100,000: a coincidence of call numbers
+
+Seed 38,766 at `4a58913` had no fault but a rolling upgrade. Ten seconds after it, one lane of node 3 got no answer from node 1 for the rest of the run.
+We suspected that day's changes, which were cancelled reads and pages that end early, and read both for a livelock. Both guesses were wrong, and the bug was in 0.1.0 too.
+
+The trace showed that only one lane was affected, and only towards hosts that had known its earlier life. A print in the filter for repeated calls settled it: the new life's calls
+began at `5bdfe64d8e57`, and the old one's had reached `5bdfe72803fa`. The filter tells lives apart by the bits above the lowest 28, and a life began at a random 48-bit number.
+So two lives shared a range once in 2^20, and half of those began lower and looked like old repeats. 100,000 seeds hold about that many restarts, and so does a fleet in some years.
+
+Lives now begin at 63 bits, which costs two bytes a call and makes it once in 2^35. A test with 10,000 lives of one caller failed at life 1,702 before the change.
+The other random identifiers that must not collide have 52 bits or more, apart from a disk's, which has 31 and is compared only with the same node's earlier disks.
+
 ## What it cannot see
 
 Work takes no simulated time, and an offloaded job is atomic unless a crash cuts it short. So data races, starvation on a

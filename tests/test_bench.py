@@ -1,12 +1,13 @@
 """varde generate and varde bench. These check answers and never speed."""
 
 import json
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import requests
-from cluster import varde
+from cluster import VARDE, free_ports, varde
 
 SHORT = ("--rate", 300, "--seconds", 3, "--warm-up", 0, "--samples", 1000)
 
@@ -54,6 +55,22 @@ def test_simultaneous_runs_merge(bench, tmp_path):
     report = json.loads((tmp_path / "report").read_text())
     assert (report["offered"], report["wrong"]) == (300, 0)
     assert report["checked"] > 0
+
+
+def test_the_floor_gives_replies_of_the_size_asked_for(tmp_path):
+    address = f"127.0.0.1:{free_ports(1)}"
+    with subprocess.Popen([VARDE, "floor", "--listen", address, "--scratch", tmp_path]) as floor:
+        try:
+            options = ("--floor", f"http://{address}", "--reply-bytes", 5000, "--records", tmp_path)
+            varde("bench", *SHORT, *options, "--json", tmp_path / "report")
+            assert len(requests.get(f"http://{address}/123").content) == 123
+            assert requests.get(f"http://{address}/99999999999").status_code == 404
+        finally:
+            floor.terminate()
+    report = json.loads((tmp_path / "report").read_text())
+    assert report["failed"] == 0
+    assert report["fix"]["count"] > 0
+    assert report["meanReplyBytes"] == pytest.approx(5000 * report["meanResult"] / 107, rel=0.02)
 
 
 def test_the_oracle_notices_a_write_that_it_was_not_told_of(make_cluster, tmp_path):

@@ -29,9 +29,6 @@ class Nation(Varde):
     def start(self, *options: object) -> None:
         super().start("--zones", ZONES, *options)
 
-    def command(self, name: str, *options: object) -> list[str]:
-        return self.setup.as_client(self.program, name, "--url", self.url, *options)
-
     def offer(self, loads: list[list[object]], seconds: int) -> Report:
         """Runs a generator for each load, all at once, and judges their records together."""
         records, report = self.folder / "records", self.reports or self.folder / "reports"
@@ -70,7 +67,7 @@ def hot_city(rate: int) -> list[object]:
 
 
 @contextmanager
-def old_snapshot(cluster: Nation) -> Iterator[None]:
+def old_snapshot(cluster: Varde) -> Iterator[None]:
     cluster.call("POST", "/snapshots", {})
     [snapshot] = [pin["snapshot"] for pin in cluster.status()["pins"] if pin["kind"] == "snapshot"]
     probe = cluster.command("probe", "search", "--searches", 2000, "--snapshot", snapshot)
@@ -82,7 +79,7 @@ def old_snapshot(cluster: Nation) -> Iterator[None]:
     print(f"the snapshot is unchanged, under {versions} old versions")
 
 
-def history_check(cluster: Nation) -> AbstractContextManager[None]:
+def history_check(cluster: Varde) -> AbstractContextManager[None]:
     """Its commits cross shards, and any node coordinates them. Raises if a promise was broken."""
     urls = ",".join(node["url"] for node in cluster.listing())
     return in_background(cluster.setup.as_client(cluster.program, "check", "--url", urls, "--seconds", 1e6))

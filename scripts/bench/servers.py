@@ -174,6 +174,9 @@ class Varde(Database):
     def cluster(self, action: str, *options: object) -> None:
         run(self.setup.as_server(self.program, "cluster", action, "--dir", self.folder, *options), quiet=True)
 
+    def command(self, name: str, *options: object) -> list[str]:
+        return self.setup.as_client(self.program, name, "--url", self.url, *options)
+
     def listing(self) -> list[dict[str, Any]]:
         return list(json.loads((self.folder / "cluster.json").read_text())["nodes"])
 

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <span>
 
+#include "bench/floor_target.h"
 #include "bench/registry.h"
 #include "bench/report.h"
 #include "bench/varde_target.h"
@@ -17,6 +18,13 @@ Status publish(const Judged& run, const std::string& json_path) {
     TRY(write_stream(TRY(open_stream(json_path, "a")), json_report(run.record, run.verdict)));
   if (!run.verdict.wrong.empty())
     return fail(Errc::invalid, "{} answers were wrong", run.verdict.wrong.size());
+  return Done{};
+}
+
+Status create_folder(const std::string& folder) {
+  std::error_code error;
+  std::filesystem::create_directories(folder, error);
+  if (error) return fail(Errc::io, "cannot create {}: {}", folder, error.message());
   return Done{};
 }
 
@@ -55,9 +63,7 @@ Result<Judged> run_on_cluster(const ClusterUnderLoad& target, const LoadOptions&
   const std::optional<MapSpec> spec = TRY(block_on(io, read_registry(client))).map;
   if (!spec)
     return fail(Errc::not_found, "the cluster holds no synthetic map; load one with varde generate --url");
-  std::error_code error;
-  std::filesystem::create_directories(target.folder, error);
-  if (error) return fail(Errc::io, "cannot create {}: {}", target.folder, error.message());
+  TRY(create_folder(target.folder));
 
   const Map map(*spec);
   const uint64_t run = fresh_seed();
@@ -72,6 +78,16 @@ Result<Judged> run_on_cluster(const ClusterUnderLoad& target, const LoadOptions&
   Verdict verdict = registry ? judge_in_folder(record, {run}, target.folder, load.threads)
                              : Verdict{.unchecked = registry.error().detail};
   return Judged{std::move(record), std::move(verdict)};
+}
+
+Result<Judged> run_on_floor(const ClusterUnderLoad& target, double reply_bytes, LoadOptions load) {
+  TRY(create_folder(target.folder));
+  load.traffic.edits = 0;
+  const Map map({.features = kFewestFeatures});
+  Record record = TRY(drive(map, load, floor_targets(target.cluster, reply_bytes)));
+  record.run = fresh_seed();
+  TRY(save_record(record, record_path(target.folder, record.run)));
+  return Judged{std::move(record), {}};
 }
 
 Status report_on_records(const std::vector<std::string>& paths, const std::string& json_path,

@@ -30,6 +30,8 @@ struct ClusterUnderLoad {
   std::string folder = "varde-bench";  // Keeps the records of all runs on the map, which the oracle needs.
 };
 Result<Judged> run_on_cluster(const ClusterUnderLoad& target, const LoadOptions& load);
+// The cluster's URLs are those of `varde floor`, and its searches get `reply_bytes` on average.
+Result<Judged> run_on_floor(const ClusterUnderLoad& target, double reply_bytes, LoadOptions load);
 
 // Reports on runs that were simultaneous. The records of the map's other runs must be in the first one's
 // folder.

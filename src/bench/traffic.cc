@@ -10,7 +10,6 @@ namespace {
 constexpr double kZipfExponent = 1.1;
 // Result sizes are log-normal: a median near 50, a mean near 100 and a 99th percentile near 1,000.
 constexpr double kMedianResult = 48, kResultSigma = 1.28, kLargestResult = 5000;
-constexpr double kFixResult = 10;
 
 double exponential(Random& random) { return -std::log(1 - random.unit()); }
 
@@ -27,6 +26,10 @@ double side_for(double features) { return (std::sqrt(18 * 18 + 4 * 50 * features
 uint64_t fresh_seed() {
   std::random_device entropy;
   return (uint64_t{entropy()} << 32 | entropy()) >> 12;  // Exact in any JSON reader.
+}
+
+double search_size(Random& random) {
+  return std::min(kMedianResult * std::exp(kResultSigma * normal(random)), kLargestResult);
 }
 
 Box EditPlan::rows_box(uint32_t first, uint32_t count) const {
@@ -74,7 +77,7 @@ Duration Traffic::next_gap(double rate) {
 }
 
 Box Traffic::search_box() {
-  const double features = std::min(kMedianResult * std::exp(kResultSigma * normal(random_)), kLargestResult);
+  const double features = search_size(random_);
   return box_in(busy_block(), features);
 }
 

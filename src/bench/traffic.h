@@ -45,6 +45,10 @@ struct EditPlan {
 
 uint64_t fresh_seed();
 
+// How many features a search aims to find, and the read of a fix.
+double search_size(Random& random);
+inline constexpr double kFixResult = 10;
+
 class Traffic {
  public:
   // Streams with the same seed agree on which towns are busy.

@@ -20,7 +20,8 @@ struct BenchOptions {
   bench::ClusterUnderLoad target;
   bench::MapSpec map;
   Remote remote;
-  std::vector<std::string> records;
+  std::vector<std::string> records, floor;
+  double reply_bytes = 14'000;
 };
 
 void add_client_options(CLI::App& command, bench::ClusterUnderLoad& target) {
@@ -77,6 +78,13 @@ void add_bench_command(CLI::App& app) {
       .add_option("--report", options->records,
                   "Run nothing, but merge and judge these records of simultaneous runs")
       ->default_str("");
+  CLI::Option* floor =
+      command.add_option("--floor", options->floor, "Offer the load to these URLs of varde floor instead")
+          ->delimiter(',')
+          ->default_str("");
+  command.add_option("--reply-bytes", options->reply_bytes, "The floor's mean reply to a search")
+      ->check(CLI::Range(0.0, 300'000.0))
+      ->needs(floor);
   add_client_options(command, options->target);
   CLI::Option* features =
       bench::add_map_options(*command.add_option_group("The map, if it was imported from a file"),
@@ -93,7 +101,12 @@ void add_bench_command(CLI::App& app) {
     options->remote.http.min_connections = target.cluster.http.min_connections;
     target.cluster.http = options->remote.http;
     if (*features) target.map = options->map;
-    exit_on_error(bench::run_benchmark(benchmark, std::bind_front(bench::run_on_cluster, target)));
+    bench::Trial trial = std::bind_front(bench::run_on_cluster, target);
+    if (!options->floor.empty()) {
+      target.cluster.urls = options->floor;
+      trial = std::bind_front(bench::run_on_floor, target, options->reply_bytes);
+    }
+    exit_on_error(bench::run_benchmark(benchmark, trial));
   });
 }
 

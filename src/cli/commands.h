@@ -22,6 +22,7 @@ void add_export_command(CLI::App& app);
 void add_backup_commands(CLI::App& app);
 void add_generate_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
+void add_floor_command(CLI::App& app);
 void add_probe_command(CLI::App& app);
 
 // Prints the error, and ends the program with status 1.

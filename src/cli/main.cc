@@ -28,6 +28,7 @@ int main(int argc, char** argv) try {
   varde::add_backup_commands(app);
   varde::add_generate_command(app);
   varde::add_bench_command(app);
+  varde::add_floor_command(app);
   varde::add_probe_command(app);
   varde::add_admin_command(app);
   varde::add_account_command(app);

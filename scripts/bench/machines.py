@@ -1,0 +1,289 @@
+#!/usr/bin/python3
+"""A whole benchmark on separate machines. Run the same command on each, with its own --name.
+
+A server runs a node and a floor, and samples them until it is stopped. The generators go through the steps
+together, and the first of them prints each verdict. They can be run again with further steps.
+A step is `load`, or KIND:SECONDS[:TIMES], which offers TIMES the --rate. The kinds:
+
+  floor     the day, to servers that do no work; it sets the gates of later steps
+  day       the Nordkart mix
+  fixed     the day, with the same towns busy throughout
+  plain     the day from plain clients: GeoJSON, any node, no token
+  crowd     the day from many connections that do not retry
+  hot       the hot city alone, begun cold
+  failures  the day and the hot city, over an old snapshot and beside `varde check`
+  checked   the day beside `varde check`
+"""
+
+import argparse
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import time
+from collections import Counter, deque
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import board
+import samples
+from national import NATIONAL_RATE, ZONES, history_check, hot_city, old_snapshot
+from servers import GATES, Report, Setup, Varde, p99, run
+
+NODE_PORT, FLOOR_PORT = 7400, 7402
+TABLETS = 40_000  # At the national rate.
+QUIET_FLOOR = 5  # Above this p99, in milliseconds, the floor sets the gates.
+PATIENCE = 900
+KINDS: dict[str, list[object]] = {
+    "floor": [],
+    "day": [],
+    "fixed": ["--shift-seconds", 1e7],
+    "plain": ["--geojson", "--any-node", "--no-token"],
+    "crowd": ["--no-retry", "--most-connections", 4096],
+    "hot": [],
+    "failures": [],
+    "checked": [],
+}
+
+
+def serve(given: argparse.Namespace) -> None:
+    place = given.servers.index(given.name)
+    role = ["--join", f"http://{given.servers[0]}:{NODE_PORT}"] if place > 0 else ["--found"]
+    node = [
+        "node",
+        "--data",
+        given.dir / "node",
+        "--listen",
+        f"{given.bind}:{NODE_PORT}",
+        "--insecure",
+        *role,
+    ]
+    node += ["--advertise", given.name, "--zone", f"zone{place % ZONES}", *given.node_options.split()]
+    floor = ["floor", "--listen", f"{given.bind}:{FLOOR_PORT}", "--scratch", given.dir / "floor"]
+    taken: deque[samples.Sample] = deque(maxlen=7200)
+    board.Board(given.bind, lambda page: samples.between(list(taken), *map(float, page.split("-"))))
+    with ExitStack() as programs:
+        for command in (node, floor):
+            programs.callback(programs.enter_context(subprocess.Popen([Varde.program, *command])).terminate)
+        for sample in samples.take_samples(f"http://{given.name}:{NODE_PORT}"):
+            taken.append(sample)
+
+
+class Cluster(Varde):
+    """One that is running already."""
+
+    def __init__(self, given: argparse.Namespace) -> None:
+        super().__init__(Setup(given.features, None, NODE_PORT, None, None, given.threads, 0), given.dir)
+        self.servers: list[str] = given.servers
+        self.url = f"http://{random.choice(self.servers)}:{NODE_PORT}"
+
+    def listing(self) -> list[dict[str, Any]]:
+        return [{"url": f"http://{name}:{NODE_PORT}"} for name in self.servers]
+
+    def census(self) -> str:
+        status = self.status()
+        up, shards = {node["id"] for node in status["nodes"] if node["up"]}, status["shards"]
+        unwell = sum(len(up.intersection(s["replicas"])) < 3 or s["leader"] not in up for s in shards)
+        leaders = Counter(shard["leader"] for shard in shards)
+        least, most = (pick(leaders[node] for node in up) for pick in (min, max))
+        return f"{len(up)} up, {unwell} unwell of {len(shards)} shards, {least} to {most} led by a node"
+
+    def await_nodes(self) -> None:
+        began, census = time.monotonic(), "no answer"
+        while not census.startswith(f"{len(self.servers)} up, 0 unwell"):
+            if time.monotonic() - began > 300:
+                raise TimeoutError(f"the cluster has not formed: {census}")
+            time.sleep(1)
+            if board.fetch(f"{self.url}/cluster/routes") is not None:
+                census = self.census()
+        print(f"formed after {time.monotonic() - began:.0f} s: {census}")
+
+
+class Generator:
+    def __init__(self, given: argparse.Namespace) -> None:
+        self.given = given
+        self.cluster = Cluster(given)
+        self.first = given.name == given.generators[0]
+        self.part = ["--part", f"{given.generators.index(given.name) + 1}/{len(given.generators)}"]
+        self.records: Path = given.dir / "records"
+        self.results: Path = given.results or given.dir / "results"
+        self.results.mkdir(parents=True, exist_ok=True)
+        self.pages: dict[str, bytes] = {}
+        self.meetings = 0
+        board.Board(given.bind, self.page)
+
+    def page(self, name: str) -> bytes | None:
+        record = self.records / Path(name).name
+        return record.read_bytes() if record.suffix == ".run" and record.exists() else self.pages.get(name)
+
+    def meet(self, mine: object = None) -> Report:
+        """Waits for all. Gives what each brought, a seed, and a time to begin."""
+        self.meetings += 1
+        here, go = f"here-{self.meetings}", f"go-{self.meetings}"
+        self.pages[here] = json.dumps(mine).encode()
+        if self.first:
+            brought = {
+                name: json.loads(board.wait_for(name, here, PATIENCE)) for name in self.given.generators
+            }
+            terms = {"brought": brought, "seed": random.getrandbits(40), "start": int(time.time()) + 3}
+            self.pages[go] = json.dumps(terms).encode()
+        return dict(json.loads(board.wait_for(self.given.generators[0], go, PATIENCE)))
+
+    def load(self) -> bool:
+        if self.first:
+            self.cluster.await_nodes()
+        self.meet()
+        began = time.time()
+        options = ["--features", self.given.features, "--threads", 2 * self.given.threads, *self.part]
+        status = subprocess.call(self.cluster.command("generate", *options))
+        failed = [name for name, code in self.meet(status)["brought"].items() if code != 0]
+        if self.first:
+            ended = time.time()
+            print(f"\n== load: {ended - began:.0f} s, {len(failed)} loaders failed; {self.cluster.census()}")
+            print(*samples.summary(self.sampled("load", began, ended), ended - began, 0), sep="\n")
+        return not failed
+
+    def loads(self, kind: str, rate: int) -> list[list[object]]:
+        given = self.given
+        lanes = len(given.generators) * given.threads
+        connections = -(-TABLETS * given.rate // (NATIONAL_RATE * lanes * len(given.servers)))
+        day = ["--rate", rate, "--connections", connections, *KINDS[kind]]
+        if kind == "floor":
+            floors = ",".join(f"http://{name}:{FLOOR_PORT}" for name in given.servers)
+            day += ["--floor", floors, "--reply-bytes", given.reply_bytes]
+        city = hot_city(rate)
+        return {"hot": [city], "failures": [day, city]}.get(kind, [day])
+
+    def offer(self, step: str) -> bool:
+        kind, seconds, times = (*step.split(":"), "1")[:3]
+        warm_up = 0 if kind == "hot" else self.given.warm_up
+        earlier = set(self.records.glob("*.run"))
+        with ExitStack() as beside:
+            if self.first and kind == "failures":
+                beside.enter_context(old_snapshot(self.cluster))
+            if self.first and kind in ("failures", "checked"):
+                beside.enter_context(history_check(self.cluster))
+            terms = self.meet()
+            common = ["--records", self.records, "--seconds", seconds, "--warm-up", warm_up, *self.part]
+            common += ["--start-at", terms["start"], "--seed", terms["seed"], "--threads", self.given.threads]
+            common += ["--samples", 10, "--audit", 300]
+            generators = [
+                subprocess.Popen(self.cluster.command("bench", *common, *load), stdout=subprocess.DEVNULL)
+                for load in self.loads(kind, round(self.given.rate * float(times)))
+            ]
+            if self.first and self.given.meanwhile:
+                time.sleep(max(terms["start"] + warm_up - time.time(), 0))
+                run([self.given.meanwhile, step])
+            for generator in generators:
+                generator.wait()
+            mine = [record.name for record in set(self.records.glob("*.run")) - earlier]
+            records = self.meet(mine)["brought"]
+        if len(mine) != len(generators):
+            raise AssertionError("a load generator left no record")
+        return not self.first or self.judge(step, records)
+
+    def sampled(self, step: str, first: float, last: float) -> dict[str, list[samples.Sample]]:
+        with ThreadPoolExecutor(32) as pool:
+            pages = pool.map(lambda name: board.read(name, f"{first}-{last}", 3), self.given.servers)
+        servers = {
+            name: json.loads(page) for name, page in zip(self.given.servers, pages, strict=True) if page
+        }
+        (self.results / f"{first:.0f}-{step}-samples.json").write_text(json.dumps(servers))
+        return servers
+
+    def gates(self) -> dict[str, float]:
+        """From the latest floor at the plain rate."""
+        floors = sorted(self.results.glob("*-floor-gates.json"))
+        floor = p99(json.loads(floors[-1].read_text()), "search") if floors else 0
+        scale = floor / QUIET_FLOOR if floor > QUIET_FLOOR else 1
+        return {kind: gate * scale for kind, gate in GATES.items()}
+
+    def judge(self, step: str, records: dict[str, list[str]]) -> bool:
+        paths = []
+        for generator, names in records.items():
+            for name in names:
+                paths.append(self.records / name)
+                if generator != self.given.name:
+                    paths[-1].write_bytes(board.wait_for(generator, name, 60))
+        print(f"\n== {step}")
+        reports = self.results / "reports.jsonl"
+        right = subprocess.call(
+            [Varde.program, "bench", "--json", reports, "--threads", "4", "--report", *paths]
+        )
+        report = json.loads(reports.read_text().splitlines()[-1])
+        timeline = report["timeline"]
+        began = timeline[0]["time"]
+        if step.startswith("floor") and report["offered"] < 1.01 * self.given.rate:
+            (self.results / f"{began}-floor-gates.json").write_text(json.dumps(report))
+        servers = self.sampled(step, began, timeline[-1]["time"] + 1)
+        operations = 0 if step.startswith("floor") else report["operations"]
+        print(*samples.summary(servers, report["seconds"], operations), sep="\n")
+        gates, saturated = self.gates(), samples.saturated_by_second(servers)
+        outside = [second for second in timeline if any(p99(second, kind) > gates[kind] for kind in gates)]
+        passed = all(p99(report, kind) <= gates[kind] for kind in gates)
+        print(
+            f"{'inside' if passed else 'OUTSIDE'} the gates of {gates['search']:.0f} and {gates['fix']:.0f} ms; "
+            f"{len(outside)} of {len(timeline)} seconds were outside; {self.cluster.census()}"
+        )
+        for second in sorted(outside, key=lambda second: -max(p99(second, kind) for kind in gates))[:8]:
+            figures = ", ".join(f"{kind} {p99(second, kind):.0f}" for kind in gates if kind in second)
+            full = saturated.get(second["time"], [])
+            print(f"  second {second['time'] - began}: p99 {figures} ms; {len(full)} saturated", *full[:4])
+        return right == 0
+
+    def go_through(self, steps: list[str]) -> bool:
+        """Whether the map was loaded and no answer was wrong."""
+        sound = True
+        for step in steps:
+            if step != "load":
+                sound &= self.offer(step)
+            elif not self.load():
+                return False
+        self.meet()
+        time.sleep(1 if self.first else 0)  # The others have yet to read of that meeting.
+        return sound
+
+
+def step_of(text: str) -> str:
+    kind, *numbers = text.split(":")
+    if text != "load" and not (kind in KINDS and len(numbers) in (1, 2) and all(map(float, numbers))):
+        raise ValueError
+    return text
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--name", required=True, help="of this machine, as the others reach it")
+    parser.add_argument(
+        "--servers", nargs="+", required=True, help="their names; the first founds the cluster"
+    )
+    parser.add_argument("--generators", nargs="+", required=True, help="their names")
+    parser.add_argument("--dir", type=Path, required=True, help="for a node's data, or a generator's records")
+    parser.add_argument("--results", type=Path, help="for reports and samples [DIR/results]")
+    default_steps = ["load", "floor:60", "day:600", "failures:180"]
+    parser.add_argument("--steps", nargs="+", type=step_of, default=default_steps, help="[%(default)s]")
+    parser.add_argument("--meanwhile", help="a program that causes faults; it gets each step as it begins")
+    parser.add_argument("--features", default="200M", help="[%(default)s]")
+    parser.add_argument("--rate", type=int, default=NATIONAL_RATE, help="[%(default)s]")
+    parser.add_argument("--reply-bytes", type=int, default=14_000, help="the floor's mean [%(default)s]")
+    parser.add_argument("--warm-up", type=int, default=20, help="seconds before each step [%(default)s]")
+    parser.add_argument("--threads", type=int, default=os.cpu_count(), help="of a generator [%(default)s]")
+    parser.add_argument("--node-options", default="", help="more options of varde node")
+    parser.add_argument("--bind", default="0.0.0.0", help="the address to listen on [%(default)s]")
+    given = parser.parse_args()
+    if given.name not in given.servers + given.generators:
+        parser.error(f"{given.name} is among neither the servers nor the generators")
+    given.dir = given.dir.resolve()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    sys.stdout = open(sys.stdout.fileno(), "w", buffering=1, closefd=False)  # noqa: SIM115
+    if given.name in given.servers:
+        serve(given)
+    sys.exit(0 if Generator(given).go_through(given.steps) else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,84 @@
+"""What each server of a benchmark uses, second by second, and what that says about a run."""
+
+import json
+import statistics
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from board import fetch
+
+Sample = dict[str, float]
+
+METRICS = {
+    "cpu": "process_cpu_seconds_total",
+    "memory": "process_resident_memory_bytes",
+    "links": "varde_peer_links",
+    "requests": "varde_http_requests",
+    "reads": "varde_http_read_seconds_count",
+    "writes": "varde_http_write_seconds_count",
+    "sent": "varde_peer_sent_bytes_total",
+    "silences": "varde_peer_silences_total",
+}
+SATURATED = 0.95
+
+
+def take_samples(url: str) -> Iterator[Sample]:
+    """Counters of the machine, and of its node while that answers."""
+    while True:
+        time.sleep(1 - time.time() % 1)
+        ticks = [int(field) for field in Path("/proc/stat").read_text().split(maxsplit=9)[1:9]]
+        sample = {"time": time.time(), "ticks": sum(ticks), "idle": ticks[3] + ticks[4], "stolen": ticks[7]}
+        lines = (fetch(f"{url}/metrics", timeout=0.8) or b"").decode().splitlines()
+        values = dict(line.rsplit(" ", 1) for line in lines if line[0] != "#")
+        yield sample | {name: float(values[metric]) for name, metric in METRICS.items() if metric in values}
+
+
+def between(samples: list[Sample], first: float, last: float) -> bytes:
+    return json.dumps([sample for sample in samples if first <= sample["time"] < last + 1]).encode()
+
+
+def growth(samples: list[Sample], name: str) -> float:
+    """A restart begins its counters again."""
+    values = [sample[name] for sample in samples if name in sample]
+    return sum(max(after - before, 0) for before, after in zip(values, values[1:], strict=False))
+
+
+def busy(samples: list[Sample]) -> float:
+    return 1 - growth(samples, "idle") / max(growth(samples, "ticks"), 1)
+
+
+def saturated_by_second(servers: dict[str, list[Sample]]) -> dict[int, list[str]]:
+    seconds: dict[int, list[str]] = {}
+    for name, samples in servers.items():
+        for before, after in zip(samples, samples[1:], strict=False):
+            if busy([before, after]) > SATURATED:
+                seconds.setdefault(int(before["time"]), []).append(name)
+    return seconds
+
+
+def summary(servers: dict[str, list[Sample]], seconds: float, operations: float) -> Iterator[str]:
+    def most(samples: list[Sample], name: str) -> float:
+        return max((sample.get(name, 0) for sample in samples), default=0)
+
+    columns = {
+        "the machine busy, %": lambda samples: 100 * busy(samples),
+        "of which its host took, %": lambda samples: (
+            100 * growth(samples, "stolen") / max(growth(samples, "ticks"), 1)
+        ),
+        "Varde's CPU, % of a core": lambda samples: 100 * growth(samples, "cpu") / seconds,
+        "requests a second": lambda samples: (growth(samples, "reads") + growth(samples, "writes")) / seconds,
+        "KB a second to peers": lambda samples: growth(samples, "sent") / seconds / 1000,
+        "most links": lambda samples: most(samples, "links"),
+        "most requests in progress": lambda samples: most(samples, "requests"),
+        "peers taken for dead": lambda samples: growth(samples, "silences"),
+        "most memory, MB": lambda samples: most(samples, "memory") / 1e6,
+    }
+    yield f"{f'of {len(servers)} servers':<28}{'least':>9}{'median':>9}{'most':>9}"
+    for title, figure in columns.items():
+        values = {name: figure(samples) for name, samples in servers.items()}
+        least, middle, top = (pick(values.values()) for pick in (min, statistics.median, max))
+        yield f"{title:<28}{least:9.0f}{middle:9.0f}{top:9.0f}  {max(values, key=values.__getitem__)}"
+    cpu = sum(growth(samples, "cpu") for samples in servers.values())
+    if operations > 0:
+        yield f"Varde used {1e6 * cpu / max(operations, 1):.0f} microseconds of CPU an operation"
