@@ -2,14 +2,18 @@
 // these structs in the encoding of base/codec.h. Views point into the message. Errors are always JSON.
 #pragma once
 
-#include "feature/feature.h"
+#include "feature/compact_rows.h"
 
 namespace varde::binary {
 
 inline constexpr std::string_view kMediaType = "application/vnd.varde.features";
 inline constexpr char kVersion = 1;
+// Asks for pages of version 2, which differ only in their rows. A node of release 0.1.0 answers with
+// version 1.
+inline constexpr std::string_view kCompactMediaType = "application/vnd.varde.features;version=2";
+inline constexpr char kCompactVersion = 2;
 
-// The page's rows (see for_each_row) follow it, up to the end of the body.
+// The page's rows (see for_each_row, or compact_rows.h) follow it, up to the end of the body.
 struct PageHeader {
   Timestamp snapshot{};
   uint32_t count = 0;
@@ -41,8 +45,8 @@ struct Committed {
 };
 
 template <class Message>
-Bytes write(const Message& message) {
-  Bytes out(1, kVersion);
+Bytes write(const Message& message, char version = kVersion) {
+  Bytes out(1, version);
   encode_to(out, message);
   return out;
 }
@@ -62,14 +66,22 @@ Result<Message> read(BytesView body) {
 struct Page {
   PageHeader header;
   BytesView rows;
+  bool compact = false;
+
+  // Trusts rows of version 1, which come from a server.
+  [[nodiscard]] Status for_each_row(FunctionRef<Status(const CompactRow&)> visit) const {
+    return compact ? for_each_compact_row(rows, visit) : for_each_compact_row(compact_rows(rows), visit);
+  }
+  // The rows in version 1, which adds their boxes.
+  [[nodiscard]] Result<Bytes> plain_rows() const { return compact ? expand_rows(rows) : Bytes(rows); }
 };
 
-// Trusts the rows, which come from a server.
 inline Result<Page> read_page(BytesView body) {
-  Decoder decoder(TRY(after_version(body)));
+  const bool compact = body.starts_with(kCompactVersion);
+  Decoder decoder(compact ? body.substr(1) : TRY(after_version(body)));
   const auto header = decoder.read<PageHeader>();
   if (!decoder.ok()) return Error{Errc::invalid, "malformed page header"};
-  return Page{header, decoder.rest()};
+  return Page{header, decoder.rest(), compact};
 }
 
 }  // namespace varde::binary

@@ -1,5 +1,7 @@
 #include "api/call.h"
 
+#include <ranges>
+
 #include "api/binary.h"
 #include "api/client_origin.h"
 
@@ -82,6 +84,17 @@ bool Call::wants_binary() const {
   return header("accept").value_or("").find(binary::kMediaType) != std::string_view::npos;
 }
 
+bool Call::wants_compact() const {
+  for (const auto range : std::views::split(header("accept").value_or(""), ',')) {
+    if (!trim({range.begin(), range.end()}).starts_with(binary::kMediaType)) continue;
+    for (const auto part : std::views::split(range, ';')) {
+      const std::string_view parameter = trim({part.begin(), part.end()});
+      if (parameter == "version=2" || parameter == R"(version="2")") return true;
+    }
+  }
+  return false;
+}
+
 bool Call::sent_binary() const { return header("content-type").value_or("").starts_with(binary::kMediaType); }
 
 std::string Call::origin() const { return client_origin(request); }
@@ -125,7 +138,7 @@ HttpResponse respond(int status, std::string_view type, Bytes body) {
   response.headers.reserve(6);
   response.headers.emplace_back("Content-Type", type);
   // Without this, QGIS and browsers may answer from their caches, and the map would go backwards.
-  if (type != binary::kMediaType) response.headers.emplace_back("Cache-Control", "no-store");
+  if (!type.starts_with(binary::kMediaType)) response.headers.emplace_back("Cache-Control", "no-store");
   return response;
 }
 

@@ -42,6 +42,7 @@ struct Call : Services {
   [[nodiscard]] Result<uint32_t> limit(uint32_t otherwise) const;  // At most kMaxLimit.
   [[nodiscard]] Result<bool> flag(std::string_view name, bool otherwise) const;
   [[nodiscard]] bool wants_binary() const;
+  [[nodiscard]] bool wants_compact() const;  // Version 2 of the binary encoding.
   [[nodiscard]] bool sent_binary() const;
   // Both are empty without an Idempotency-Key.
   [[nodiscard]] Result<std::string> retry_key() const;

@@ -63,11 +63,13 @@ Result<Search> parse_search(const Call& call, const Dataset& dataset) {
                 .ordered = !call.wants_binary()};
 }
 
-HttpResponse binary_page(Page page) {
+HttpResponse binary_page(const Call& call, Page page) {
+  const binary::PageHeader header{page.snapshot, page.count, page.receipt, page.next};
+  const bool compact = call.wants_compact();
   HttpResponse response =
-      respond(200, binary::kMediaType,
-              binary::write(binary::PageHeader{page.snapshot, page.count, page.receipt, page.next}));
-  response.tail = std::move(page.rows);
+      compact ? respond(200, binary::kCompactMediaType, binary::write(header, binary::kCompactVersion))
+              : respond(200, binary::kMediaType, binary::write(header));
+  response.tail = compact ? compact_rows(page.rows) : std::move(page.rows);
   return response;
 }
 
@@ -119,7 +121,7 @@ Reply search_items(Call& call) {
   const Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
-  if (call.wants_binary()) co_return binary_page(std::move(page));
+  if (call.wants_binary()) co_return binary_page(call, std::move(page));
   co_return in_crs(feature_collection(call, std::move(page)), presentation.crs);
 }
 
@@ -137,7 +139,7 @@ Reply get_item(Call& call) {
   }
   for_each_row(page.rows, [&](Feature feature, Timestamp version) {
     response = call.wants_binary()
-                   ? binary_page(page)
+                   ? binary_page(call, page)
                    : in_crs(respond(200, kGeoJson, linked_feature(call, feature)), presentation.crs);
     response.headers.emplace_back("ETag", format_etag(version));
   });

@@ -21,8 +21,10 @@ JsonText content(std::string_view schema) {
   if (schema == "Page" || schema == "Feature") type = kGeoJson;
   if (schema == "Patch") type = "application/merge-patch+json";
   const bool also_binary = schema == "Page" || schema == "Transaction";
-  return JsonText::object({{type, JsonText::object({{"schema", reference("schemas", schema)}})},
-                           {binary::kMediaType, also_binary ? JsonText::object({}) : JsonText()}});
+  return JsonText::object(
+      {{type, JsonText::object({{"schema", reference("schemas", schema)}})},
+       {binary::kMediaType, also_binary ? JsonText::object({}) : JsonText()},
+       {binary::kCompactMediaType, schema == "Page" ? JsonText::object({}) : JsonText()}});
 }
 
 JsonText operation(const Route& route, std::string_view path) {

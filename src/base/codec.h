@@ -29,6 +29,16 @@ inline void put_varint(Bytes& out, uint64_t value) {
   out.push_back(static_cast<char>(value));
 }
 
+// Of bytes that are known to be valid. Moves `at` past it.
+inline uint64_t read_trusted_varint(const char*& at) {
+  uint64_t value = 0;
+  for (int shift = 0;; shift += 7) {
+    const auto byte = static_cast<uint8_t>(*at++);
+    value |= static_cast<uint64_t>(byte & 0x7f) << shift;
+    if (byte < 0x80) return value;
+  }
+}
+
 template <class T>
 void put_fixed(Bytes& out, T value) {
   static_assert(std::endian::native == std::endian::little);

@@ -18,6 +18,13 @@ namespace varde {
 
 inline size_t varint_size(uint64_t value) { return (std::bit_width(value | 1) * 9 + 64) / 64; }
 
+// Returns its end.
+inline char* write_varint(char* out, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *out++ = static_cast<char>(value | 0x80);
+  *out = static_cast<char>(value);
+  return out + 1;
+}
+
 namespace codec {
 template <class T, template <class...> class Template>
 inline constexpr bool kIs = false;
@@ -123,12 +130,7 @@ struct Counter {
 };
 struct Writer {
   char* next;
-  void varint(uint64_t value) {
-    char* at = next;
-    for (; value >= 0x80; value >>= 7) *at++ = static_cast<char>(value | 0x80);
-    *at = static_cast<char>(value);
-    next = at + 1;
-  }
+  void varint(uint64_t value) { next = write_varint(next, value); }
   void bytes(const void* start, size_t count) {
     next = std::copy_n(static_cast<const char*>(start), count, next);
   }

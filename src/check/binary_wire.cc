@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "api/binary.h"
+#include "base/hash.h"
 #include "feature/geojson.h"
 
 namespace varde::check {
@@ -20,7 +21,7 @@ Result<Document> parse_page(std::string_view target, BytesView body) {
   const binary::Page page = TRY(binary::read_page(body));
   Bytes json;
   std::vector<Timestamp> versions;
-  for_each_row(page.rows, [&](Feature feature, Timestamp version) {
+  for_each_row(TRY(page.plain_rows()), [&](Feature feature, Timestamp version) {
     append_geojson(json.append(json.empty() ? "" : ","), feature);
     versions.push_back(version);
   });
@@ -35,7 +36,7 @@ Result<Document> parse_page(std::string_view target, BytesView body) {
 }
 
 Result<Document> parse_body(const HttpRequest& request, const HttpResponse& response) {
-  if (find_header(response.headers, "content-type") != binary::kMediaType)
+  if (!find_header(response.headers, "content-type").starts_with(binary::kMediaType))
     return parse_document(response.body);
   if (request.method == "GET") return parse_page(request.target, response.body);
   const auto committed = TRY(binary::read<binary::Committed>(response.body));
@@ -47,7 +48,8 @@ Result<Document> parse_body(const HttpRequest& request, const HttpResponse& resp
 }  // namespace
 
 HttpRequest accepting_binary(HttpRequest request) {
-  request.headers.emplace_back("accept", binary::kMediaType);
+  const bool compact = hash64(request.target) % 4 != 0;
+  request.headers.emplace_back("accept", compact ? binary::kCompactMediaType : binary::kMediaType);
   return request;
 }
 

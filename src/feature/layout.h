@@ -14,7 +14,8 @@ inline constexpr uint8_t kVersion = 0x10;
 inline constexpr uint8_t kNote = 1;         // The payload follows the header.
 inline constexpr uint8_t kHasGeometry = 2;  // With at least one vertex.
 inline constexpr uint8_t kHasCover = 4;
-inline constexpr uint8_t kStub = 8;  // It has a hash of the whole feature in place of its geometry.
+inline constexpr uint8_t kStub = 8;       // It has a hash of the whole feature in place of its geometry.
+inline constexpr uint8_t kAtHome = 0x80;  // Only in a coded feature: its home is the key of its first vertex.
 
 inline uint8_t flags(Feature feature) { return feature.bytes()[kFlagsAt]; }
 

@@ -189,18 +189,20 @@ Result<Geometry> unpack(BytesView bytes) {
   return geometry;
 }
 
-Vertex first_vertex(BytesView bytes) {
+std::optional<Key> birthplace(BytesView bytes) {
   Reader reader(bytes);
-  for (Node node = reader.node(); has_parts(node.type) || node.children == 0; node = reader.node()) {
-    VARDE_CHECK(reader.ok());
-  }
-  Vertex first;
+  Node node = reader.node();
+  while (reader.ok() && (has_parts(node.type) || node.children == 0)) node = reader.node();
+  std::optional<Key> key;
   reader.path([&](Run run) {
     run.vertices = 1;
-    for_each_vertex(run, reader.scales(), [&](const Vertex& vertex) { first = vertex; });
+    if (holds_its_numbers(run, reader.scales())) {
+      for_each_vertex(run, reader.scales(),
+                      [&](const Vertex& first) { key = key_of({to_grid(first.x), to_grid(first.y)}); });
+    }
     return true;
   });
-  return first;
+  return key;
 }
 
 bool is_one_path(BytesView bytes) {

@@ -88,13 +88,7 @@ void for_each_number(const Run& run, Scales scales, Visit&& visit) {
   const char* at = run.numbers.data();
   const auto next = [&at](uint64_t& number, Scale scale) {
     if (scale <= kMaxDecimals) {
-      uint64_t zigzag = 0;
-      for (int shift = 0;; shift += 7) {
-        const auto byte = static_cast<uint8_t>(*at++);
-        zigzag |= static_cast<uint64_t>(byte & 0x7f) << shift;
-        if (byte < 0x80) break;
-      }
-      number += from_zigzag(zigzag);
+      number += from_zigzag(read_trusted_varint(at));
     } else if (scale == kRaw) {
       number = load_fixed<uint64_t>(at);
       at += sizeof number;
@@ -112,9 +106,10 @@ void for_each_number(const Run& run, Scales scales, Visit&& visit) {
 Bytes pack(const Geometry& geometry);  // Requires check_shape().
 // Takes any bytes, but leaves check_shape() to the caller.
 Result<Geometry> unpack(BytesView bytes);
+// The key of the first vertex, if there is one. Takes any bytes.
+std::optional<Key> birthplace(BytesView bytes);
 
 // These take valid bytes of a geometry with a vertex.
-Vertex first_vertex(BytesView bytes);
 bool is_one_path(BytesView bytes);
 bool intersects(BytesView bytes, const Box& box);
 

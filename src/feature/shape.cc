@@ -11,10 +11,7 @@ Geometry Feature::geometry() const {
   return *std::move(geometry);
 }
 
-Key Feature::birthplace() const {
-  const Vertex first = packed::first_vertex(layout::split(*this).shape.geometry);
-  return key_of({to_grid(first.x), to_grid(first.y)});
-}
+Key Feature::birthplace() const { return packed::birthplace(layout::split(*this).shape.geometry).value(); }
 
 bool Feature::intersects(const Box& box) const { return intersects(box, to_grid(box)); }
 

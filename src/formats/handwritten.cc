@@ -6,6 +6,7 @@
 #include "catalog/piece_file.h"
 #include "db/retries.h"
 #include "db/tokens.h"
+#include "feature/compact_rows.h"
 #include "feature/geojson.h"
 #include "simenv/disk.h"
 #include "store/segment_writer.h"
@@ -48,6 +49,11 @@ void list_features(codec::Listing& listing) {
   Bytes rows;
   append_row(rows, Feature(feature_with("null")), kTime);
   listing.add_bytes("a row of a page", rows);
+  if (listing.as_of() < 2) return;
+  const Bytes point = feature_with(kGeometries[1].second);
+  const Bytes at_home = with_id(Feature(point), {Feature(point).birthplace(), kId.tag}, "");
+  for (int i = 0; i < 4; ++i) append_row(rows, Feature(at_home), kTime);
+  listing.add_bytes("compact rows of a page", compact_rows(rows));
 }
 
 Bytes contents(const File& file) {

@@ -1,0 +1,159 @@
+#include "feature/dictionary.h"
+
+#include "base/hash.h"
+#include "feature/coded_properties.h"
+#include "feature/json.h"
+#include "feature/layout.h"
+
+namespace varde {
+namespace {
+
+constexpr size_t kProbes = 8;
+// A member earns a code by coming this often within so many features.
+constexpr size_t kSightingsToLearn = 4, kFeaturesInSight = 128;
+// A dictionary is renewed when it has refused this many entries, but it serves this many features first.
+constexpr size_t kMostRefused = 64, kFewestServed = 4096;
+
+Dictionary::Code probe(uint64_t hash, size_t step) {
+  return 1 + (hash % (Dictionary::kCodes - 1) + step) % 255;
+}
+
+bool is_note(Feature feature) { return (layout::flags(feature) & layout::kNote) != 0; }
+
+// What comes before the properties and their length.
+BytesView before_properties(Feature feature, const layout::Sections& sections) {
+  return {feature.bytes().begin(), sections.client_id.end()};
+}
+
+size_t size_with(Feature coded, const layout::Sections& sections, size_t properties) {
+  return before_properties(coded, sections).size() + varint_size(properties) + properties +
+         sections.shape.geometry.size();
+}
+
+}  // namespace
+
+Dictionary::Dictionary(const Entries& entries) {
+  for (const auto& [code, text] : entries) put(code, text);
+}
+
+Dictionary::Entries Dictionary::entries() const {
+  Entries entries;
+  for (size_t code = 0; code < kCodes; ++code) {
+    if (slots_[code].size != 0) entries.emplace(code, (*this)[code]);
+  }
+  return entries;
+}
+
+void Dictionary::put(Code code, BytesView text) {
+  VARDE_CHECK(code != kNoCode && text.size() <= kLongestEntry);
+  slots_[code] = {static_cast<uint16_t>(texts_.size()), static_cast<uint8_t>(text.size())};
+  texts_.append(text);
+}
+
+Dictionary::Code Dictionary::find(BytesView text, uint64_t hash) const {
+  for (size_t step = 0; step < kProbes; ++step) {
+    const Code code = probe(hash, step);
+    if (slots_[code].size == 0) break;
+    if ((*this)[code] == text) return code;
+  }
+  return kNoCode;
+}
+
+Dictionary::Code Dictionary::add(BytesView text, uint64_t hash) {
+  for (size_t step = 0; step < kProbes; ++step) {
+    const Code code = probe(hash, step);
+    if (slots_[code].size != 0) continue;
+    put(code, text);
+    return code;
+  }
+  return kNoCode;
+}
+
+void Coder::renew_if_crowded() {
+  if (refused_ < kMostRefused || features_ < kFewestServed) return;
+  dictionaries_.emplace_back();
+  features_ = refused_ = 0;
+}
+
+Dictionary::Code Coder::learn(BytesView text, uint64_t hash) {
+  const Dictionary::Code code = dictionaries_.back().add(text, hash);
+  if (code == Dictionary::kNoCode) ++refused_;
+  return code;
+}
+
+Dictionary::Code Coder::code_of_member(BytesView member) {
+  if (member.size() > Dictionary::kLongestEntry) return Dictionary::kNoCode;
+  const uint64_t hash = hash64(member);
+  if (const Dictionary::Code code = dictionaries_.back().find(member, hash)) return code;
+  Sighting& sighting = sightings_[(hash >> 32) % sightings_.size()];
+  const auto check = static_cast<uint8_t>(hash >> 56);
+  sighting = {check, static_cast<uint8_t>(sighting.check == check ? sighting.count + 1 : 1)};
+  return sighting.count < kSightingsToLearn ? Dictionary::kNoCode : learn(member, hash);
+}
+
+Dictionary::Code Coder::code_of_key(BytesView key) {
+  if (key.size() > Dictionary::kLongestEntry) return Dictionary::kNoCode;
+  const uint64_t hash = hash64(key);
+  const Dictionary::Code code = dictionaries_.back().find(key, hash);
+  return code != Dictionary::kNoCode ? code : learn(key, hash);
+}
+
+void Coder::code_properties(BytesView properties) {
+  codes_.clear();
+  literals_.clear();
+  for (json::Members members(properties); const std::optional<json::Member> member = members.next();) {
+    BytesView literal(member->key.begin(), member->value.end());
+    Dictionary::Code code = code_of_member(literal);
+    if (code == Dictionary::kNoCode) {
+      code = code_of_key({member->key.begin(), member->value.begin()});
+      if (code != Dictionary::kNoCode) literal = member->value;
+      const bool quoted = literal.front() == '"' && literal.back() == '"';
+      if (quoted) literal = literal.substr(1, literal.size() - 2);
+      put_varint(literals_, 2 * literal.size() + (quoted ? 1 : 0));
+      literals_.append(literal);
+    }
+    codes_.push_back(static_cast<char>(code));
+  }
+}
+
+void Coder::code(Feature feature, Bytes& out) {
+  if (is_note(feature)) return void(out.append(feature.bytes()));
+  if (++features_ % kFeaturesInSight == 0) sightings_ = {};
+  const layout::Sections sections = layout::split(feature);
+  const size_t start = out.size();
+  out.append(before_properties(feature, sections));
+  if (feature.has_geometry() && !feature.is_stub() && feature.birthplace() == sections.id.home)
+    out[start + layout::kFlagsAt] |= layout::kAtHome;
+  if (sections.properties.starts_with('{')) {
+    code_properties(sections.properties);
+    put_varint(out, varint_size(codes_.size()) + codes_.size() + literals_.size());
+    put_varint(out, codes_.size());
+    out.append(codes_).append(literals_);
+  } else {
+    put_varint(out, 0);
+  }
+  out.append(sections.shape.geometry);
+}
+
+size_t expanded_size(Feature coded, const Dictionary& dictionary) {
+  if (is_note(coded)) return coded.bytes().size();
+  const layout::Sections sections = layout::split(coded);
+  return size_with(coded, sections, layout::spelt_size(sections.properties, dictionary).value());
+}
+
+char* expand(Feature coded, const Dictionary& dictionary, char* out) {
+  if (is_note(coded)) return layout::put_piece(out, coded.bytes());
+  const layout::Sections sections = layout::split(coded);
+  char* at = layout::put_piece(out, before_properties(coded, sections));
+  out[layout::kFlagsAt] &= ~layout::kAtHome;
+  at = write_varint(at, layout::spelt_size(sections.properties, dictionary).value());
+  return layout::put_piece(layout::spell_into(at, sections.properties, dictionary), sections.shape.geometry);
+}
+
+Feature expand(Feature coded, const Dictionary& dictionary, Bytes& buffer) {
+  buffer.resize(expanded_size(coded, dictionary));
+  expand(coded, dictionary, buffer.data());
+  return Feature(buffer);
+}
+
+}  // namespace varde
