@@ -3,7 +3,7 @@
 import json
 import statistics
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from board import fetch
@@ -61,7 +61,7 @@ def summary(servers: dict[str, list[Sample]], seconds: float, operations: float)
     def most(samples: list[Sample], name: str) -> float:
         return max((sample.get(name, 0) for sample in samples), default=0)
 
-    columns = {
+    columns: dict[str, Callable[[list[Sample]], float]] = {
         "the machine busy, %": lambda samples: 100 * busy(samples),
         "of which its host took, %": lambda samples: (
             100 * growth(samples, "stolen") / max(growth(samples, "ticks"), 1)

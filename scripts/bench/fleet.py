@@ -226,8 +226,8 @@ class Generator:
         outside = [second for second in timeline if any(p99(second, kind) > gates[kind] for kind in gates)]
         passed = all(p99(report, kind) <= gates[kind] for kind in gates)
         print(
-            f"{'inside' if passed else 'OUTSIDE'} the gates of {gates['search']:.0f} and {gates['fix']:.0f} ms; "
-            f"{len(outside)} of {len(timeline)} seconds were outside; {self.cluster.census()}"
+            f"{'inside' if passed else 'OUTSIDE'} the gates of {gates['search']:.0f} and {gates['fix']:.0f} "
+            f"ms; {len(outside)} of {len(timeline)} seconds were outside; {self.cluster.census()}"
         )
         for second in sorted(outside, key=lambda second: -max(p99(second, kind) for kind in gates))[:8]:
             figures = ", ".join(f"{kind} {p99(second, kind):.0f}" for kind in gates if kind in second)
