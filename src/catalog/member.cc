@@ -47,6 +47,10 @@ Status Member::start(ShardKeeper shards) {
   TRY(replicas_->recover());
   if (founding_ && replicas_->disk_was_empty()) found(*founding_);
   founding_.reset();
+  router_.set_local_witness([this](GroupId shard) {
+    const Group* group = replicas_ ? replicas_->find(shard) : nullptr;
+    return group != nullptr ? group->witness() : std::nullopt;
+  });
   router_.set_local_trouble([this](GroupId shard) {
     const Group* group = replicas_->find(shard);
     return group ? group->trouble() : std::string();

@@ -9,6 +9,7 @@
 #include "catalog/shard_map.h"
 #include "env/admission.h"
 #include "env/promises.h"
+#include "replica/group.h"
 #include "rpc/rpc.h"
 
 namespace varde {
@@ -32,6 +33,12 @@ class Router {
   // Why this host's replica of a shard cannot serve, or empty. Errors pass it on to the client.
   void set_local_trouble(std::function<std::string(GroupId)> trouble) { trouble_ = std::move(trouble); }
 
+  // The word of this host's replica of a shard, if it has one. A request with a `witness` takes it along to
+  // another host if it needs_witness().
+  void set_local_witness(std::function<std::optional<Witness>(GroupId)> witness) {
+    witness_ = std::move(witness);
+  }
+
   // Sends the request to the leader for `request.key`, which answers Errc::moved if it is not that. Follows
   // leader changes, splits and moves, and tries again after silence, so the request must be idempotent.
   // At the deadline the error names the shard: Errc::unavailable if no try can have been acted on, and
@@ -45,6 +52,10 @@ class Router {
     do {
       errand.asked = leader_for(errand.key);
       if (errand.asked == kNoHost) continue;
+      if constexpr (requires { request.witness; }) {
+        if (witness_ && errand.asked != rpc_.self() && request.needs_witness())
+          request.witness = witness_(map_.at(errand.key).shard.id);
+      }
       Result<Reply> reply =
           errand.asked == rpc_.self() ? co_await ask_here(request, deadline) : co_await ask(request, errand);
       if (reply) co_return reply;
@@ -170,6 +181,7 @@ class Router {
   ShardMap map_;
   std::function<std::vector<ShardInfo>(Key)> knowledge_;
   std::function<std::string(GroupId)> trouble_;
+  std::function<std::optional<Witness>(GroupId)> witness_;
   std::set<HostId> suspects_;  // Until they answer a Locate.
   std::map<GroupId, Inquiry> inquiries_;
   std::map<HostId, Instant> next_inquiry_;

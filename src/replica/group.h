@@ -36,6 +36,15 @@ class Machine {
   [[nodiscard]] virtual std::optional<Claim> claim() const { return std::nullopt; }
 };
 
+// A replica's word that it had heard of no term after this one. It stands for its answer to a round of
+// confirmation, and so holds only for a read that began before the word was given.
+struct Witness {
+  GroupId group = 0;
+  uint64_t term = 0;
+  HostId host = kNoHost;
+  bool operator==(const Witness&) const = default;
+};
+
 // One replica's handle on its Raft group. It outlives the machine.
 class Group {
  public:
@@ -63,6 +72,9 @@ class Group {
   // Succeeds if a majority still followed this leader at some time after the call; else Errc::moved.
   // Calls in one turn share one round, and nothing is written.
   virtual Future<Status> confirm() = 0;
+  [[nodiscard]] virtual std::optional<Witness> witness() const = 0;  // None if its word would not count.
+  // Whether this leader and the witness are a majority in one term, which makes confirm() needless.
+  [[nodiscard]] virtual bool confirmed_by(const Witness& witness) const = 0;
 
   // Leader only. Moves to these voters one safe step at a time: learners first, and a handover before the
   // leader itself leaves (Errc::moved: ask the next leader to finish). The first voter is its first choice.

@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/rules.h"
 #include "replica/hub.h"
 
 namespace varde::replica {
@@ -150,6 +151,17 @@ Future<Status> Replica::confirm() {
     hub_.flush_soon(*this);
   }
   return done;
+}
+
+std::optional<Witness> Replica::witness() const {
+  if (!core_.sound() || core_.leading() || is<Leaving>()) return std::nullopt;
+  return Witness{id_, term(), hub_.self};
+}
+
+bool Replica::confirmed_by(const Witness& witness) const {
+  const auto agrees = [&](HostId voter) { return voter == hub_.self || voter == witness.host; };
+  const bool enough = witness.group == id_ && witness.term == term() && members().is_majority(agrees);
+  return serving() && (enough || !enforced("witness"));
 }
 
 void Replica::report_damage(const std::string& what) {

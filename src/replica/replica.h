@@ -39,6 +39,8 @@ class Replica final : public Group {
   Future<Status> propose_fork(Bytes command) override;
   void hurry() override;
   Future<Status> confirm() override;
+  [[nodiscard]] std::optional<Witness> witness() const override;
+  [[nodiscard]] bool confirmed_by(const Witness& witness) const override;
   Future<Status> reconfigure(std::vector<HostId> voters) override;
   Future<Status> hand_over(HostId to) override;
   void fork(GroupId child, const std::function<std::unique_ptr<Machine>(Group&)>& make) override;

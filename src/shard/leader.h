@@ -66,7 +66,8 @@ class Leader {
   [[nodiscard]] const Ledger& ledger() const { return state_.ledger(); }
 
   // leader_reads.cc
-  Task<Result<Timestamp>> choose_time(Key key, ReadTime time, Blocks blocks);
+  Task<Result<Timestamp>> choose_time(Key key, ReadTime time, Blocks blocks,
+                                      std::optional<Witness> witness = {});
   Task<Status> admit(Key key, Timestamp at, Blocks blocks, FunctionRef<bool()> fold);
   Task<Status> next_slice(Key key, PatientRead& patient);
   bool turn_is_full();

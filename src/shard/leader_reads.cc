@@ -23,12 +23,15 @@ constexpr auto kNothingToFold = [] { return true; };
 
 }  // namespace
 
-Task<Result<Timestamp>> Leader::choose_time(Key key, ReadTime time, Blocks blocks) {
+Task<Result<Timestamp>> Leader::choose_time(Key key, ReadTime time, Blocks blocks,
+                                            std::optional<Witness> witness) {
   if (time.mode == ReadTime::Mode::fresh || time.mode == ReadTime::Mode::peek) {
     // A prepared part may have been acknowledged at any time in its window, so its outcome is needed.
     const uint64_t known = concurrency_.last_serial();
     const bool fresh = time.mode == ReadTime::Mode::fresh;
-    if (fresh && enforced("confirm-leadership")) CO_TRY(co_await tenure_.await(group_.confirm()));
+    const bool confirmed = witness && group_.confirmed_by(*witness);
+    if (fresh && !confirmed && enforced("confirm-leadership"))
+      CO_TRY(co_await tenure_.await(group_.confirm()));
     const auto earlier = [&](const Pending& pending) {
       return pending.serial <= known && !(fresh && pending.alone()) && enforced("fresh-reads-wait") &&
              blocks(pending);
@@ -106,10 +109,10 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
     const auto writes_overlay = [space](const Pending& pending) { return pending.writes_to(space); };
     concurrency_.lock(map, base);
     CO_TRY(co_await admit(request.key, base, writes_map, kNothingToFold));
-    at = CO_TRY(co_await choose_time(request.key, request.time, writes_overlay));
+    at = CO_TRY(co_await choose_time(request.key, request.time, writes_overlay, request.witness));
     CO_TRY(co_await admit(request.key, at, writes_overlay, kNothingToFold));
   } else {
-    at = CO_TRY(co_await choose_time(request.key, request.time, writes_map));
+    at = CO_TRY(co_await choose_time(request.key, request.time, writes_map, request.witness));
     concurrency_.lock(map, at);
     CO_TRY(co_await admit(request.key, at, writes_map, kNothingToFold));
   }
@@ -148,7 +151,8 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
     });
   };
 
-  FetchRequest::Reply reply{.at = CO_TRY(co_await choose_time(request.key, request.time, writes_any))};
+  FetchRequest::Reply reply{
+      .at = CO_TRY(co_await choose_time(request.key, request.time, writes_any, request.witness))};
   Timestamp newest = reply.at == kLatest ? kNever : reply.at;
   for (const Wanted& one : wanted) {
     const Timestamp at = one.at.value_or(reply.at);
@@ -204,7 +208,8 @@ Task<Result<StampRequest::Reply>> Leader::serve(const StampRequest& request) {
     co_return StampRequest::Reply{*request.settle, ledger().keys.end};
   }
   const auto near = [&](const Pending& pending) { return pending.writes_near(request.area); };
-  const Timestamp at = CO_TRY(co_await choose_time(request.key, {ReadTime::Mode::fresh}, near));
+  const Timestamp at =
+      CO_TRY(co_await choose_time(request.key, {ReadTime::Mode::fresh}, near, request.witness));
   co_return StampRequest::Reply{at, ledger().keys.end};
 }
 

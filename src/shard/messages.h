@@ -5,6 +5,7 @@
 #include "catalog/view.h"
 #include "feature/predicate.h"
 #include "feature/traits.h"
+#include "replica/group.h"
 #include "rpc/rpc.h"
 #include "shard/kept.h"
 
@@ -51,7 +52,10 @@ struct SearchRequest {
   bool bulky = false;      // It continues a large answer, and lets other requests go first.
   bool ordered = false;
   uint32_t max_row_bytes = 0;  // Unless it is zero, a larger row is withheld. At least `max_bytes`.
+  std::optional<Witness> witness;
   static constexpr std::tuple kAdded{Added{2, &SearchRequest::max_row_bytes}};
+
+  [[nodiscard]] bool needs_witness() const { return time.mode == ReadTime::Mode::fresh; }
 };
 
 struct Row {
@@ -78,6 +82,10 @@ struct FetchRequest {
   Key key = 0;
   std::vector<Wanted> wanted;
   ReadTime time;
+  std::optional<Witness> witness;
+  static constexpr std::tuple kAdded{Added{2, &FetchRequest::witness}};
+
+  [[nodiscard]] bool needs_witness() const { return time.mode == ReadTime::Mode::fresh; }
 };
 
 // Asks for a fresh timestamp for an area. With `settle`, it instead keeps later commits above that time.
@@ -90,6 +98,10 @@ struct StampRequest {
   Key key = 0;
   GridBox area;
   std::optional<Timestamp> settle;
+  std::optional<Witness> witness;
+  static constexpr std::tuple kAdded{Added{2, &StampRequest::witness}};
+
+  [[nodiscard]] bool needs_witness() const { return !settle; }
 };
 
 // Durable before it is sent, and never changed except from `accepted` to `committed` or `aborted`.

@@ -56,6 +56,43 @@ TEST_F(Narrow, AFreshReadOfAShardThatHasNotHeardOfTheCommit) {
   EXPECT_EQ(search(shards[deaf].leader, town(deaf)).read.answer.size(), 1);
 }
 
+NodeId follower_of(const ShardState& shard) {
+  return *std::ranges::find_if(shard.replicas, [&](NodeId node) { return node != shard.leader; });
+}
+
+TEST_F(Narrow, AFreshReadThroughAFollowerNeedsNoRoundOfConfirmation) {
+  const ShardState shard = stage_.shard_of(0);
+  World& world = stage_.world;
+  world.network.latency = 20ms;
+  search(follower_of(shard), town(0));  // Raises the ceiling.
+  const Duration began = world.now();
+  search(follower_of(shard), town(0));
+  EXPECT_LT(world.now() - began, 3 * world.network.latency);
+}
+
+class NarrowOfFive : public Narrow {
+ protected:
+  NarrowOfFive() : Narrow({.nodes = 5, .settings = {.replicas = 5}}) {}
+};
+
+TEST_F(NarrowOfFive, AFreshReadThroughAFollowerThatIsCutOffWithItsLeader) {
+  const ShardState shard = stage_.shard_of(0);
+  const NodeId follower = follower_of(shard);
+  World& world = stage_.world;
+  search(follower, town(0));
+  NodeId outside = 0;
+  for (const NodeId node : shard.replicas) {
+    if (node == shard.leader || node == follower) continue;
+    outside = node;
+    for (const NodeId inside : {shard.leader, follower}) {
+      world.cut(inside, node);
+      world.cut(node, inside);
+    }
+  }
+  ASSERT_EQ(commit(outside, {house_in(town(0))}), 200);
+  EXPECT_FALSE(try_search(follower, town(0)));
+}
+
 // The house is in the east only inside the workspace, so no change to the live map touches that search.
 TEST_F(Narrow, AChangeToAFeatureThatAWorkspaceMovedAndThenRead) {
   ASSERT_EQ(commit(1, {house_in(town(0))}), 200);
