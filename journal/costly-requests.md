@@ -50,4 +50,3 @@ that stops waiting now sends a cancellation instead.
 - The estimate is for a feature of ordinary size, and a slice cannot end between features at one grid point.
 - Reviews and holds evaluate a workspace's filters by rows, as before.
 - A commit of hundreds of thousands of writes is still parsed, logged and applied in long turns.
-- A feature that splits have spread over more than 2,000 shards cannot be changed. Every part names all the others, so lifting the limit is quadratic. Parts would have to name one anchor instead.

@@ -34,10 +34,19 @@ because its limit in bytes meant seconds of work when the messages were small.
 
 One run each. `WideCommit.*` counts the calls in the simulator.
 
-## What remains
+## An anchor
 
-Each part still stores the list of the others, so a commit's size grows with the square of its shards. That is why one may involve
-2,000 at most.
+Each part still stored the list of the others, so a commit's size grew with the square of its shards, and one could involve 2,000 at most.
+Splits could spread a stored polygon further than that, and it could then never be changed or deleted.
+
+Now, of more than eight parts, the first names all the rest and they name only it. We kept the full lists for fewer, since any part can then
+abort without the anchor's shard. The rule for forgetting did not change: a committed vote stays while a part that it names is prepared. What changed
+is the meaning of `forgotten`. It used to prove that no part was prepared, so a late recovery could announce an abort to all. Now it only
+speaks of the asker, and only the asker is told.
+
+The limit on bytes was a second form of the same fault: whole copies of a 60 KB feature in 4,500 shards pass 256 MiB. Copies beyond 8 MiB in all are now stubs.
+
+On one node with 3,301 shards, deleting a polygon that covers them all took 0.02 s. That is one run.
 
 ## Many wide commits at once
 

@@ -9,6 +9,13 @@ import requests
 from cluster import wait_until
 
 
+def patiently(method, url, **options):
+    """Repeats a request for as long as a busy node asks for that."""
+    while (reply := requests.request(method, url, **options)).status_code == 429:
+        time.sleep(0.1)
+    return reply
+
+
 def insert(url, collection, values):
     features = [
         {"type": "Feature", "geometry": {"type": "Point", "coordinates": [9 + v % 200 / 100, 47 + v / 1e5]}}
@@ -16,7 +23,7 @@ def insert(url, collection, values):
         for v in values
     ]
     writes = [{"op": "insert", "collection": collection, "feature": feature} for feature in features]
-    requests.post(f"{url}/transactions", json={"writes": writes}).raise_for_status()
+    patiently("POST", f"{url}/transactions", json={"writes": writes}).raise_for_status()
 
 
 def search(url, collection, condition):
@@ -69,3 +76,25 @@ def test_a_search_ends_on_every_node_when_its_client_has_gone(make_cluster):
         return ticks() - before < 20
 
     wait_until(idle)
+
+
+def test_a_feature_that_splits_have_spread_over_thousands_of_shards_can_be_changed(make_cluster):
+    cluster = make_cluster(nodes=1, shard_features=20)
+    requests.post(f"{cluster.url}/collections", json={"id": "c"}).raise_for_status()
+    ring = [[8, 46], [12, 46], [12, 49], [8, 49], [8, 46]]
+    country = {"type": "Feature", "geometry": {"type": "Polygon", "coordinates": [ring]}}
+    made = requests.post(
+        f"{cluster.url}/collections/c/items", json=country | {"properties": {"text": "x" * 100}}
+    )
+    for first in range(0, 35_000, 1000):
+        insert(cluster.url, "c", range(first, first + 1000))
+    wait_until(lambda: len(cluster.status()["shards"]) > 2100, timeout=120)
+
+    assert (
+        patiently("PATCH", made.headers["Location"], json={"properties": {"name": "new"}}).status_code == 204
+    )
+    assert [len(f["properties"]["text"]) for f in search(cluster.url, "c", "name = 'new'")["features"]] == [
+        100
+    ]
+    assert patiently("DELETE", made.headers["Location"]).status_code == 204
+    assert search(cluster.url, "c", "name = 'new'")["features"] == []

@@ -2,7 +2,7 @@
 // the note follows those features through splits, and adds no shard to the commit.
 #pragma once
 
-#include "db/committer.h"
+#include "db/plan.h"
 
 namespace varde {
 

@@ -6,10 +6,10 @@
 namespace varde {
 
 // Visits, in key order, the first key that the area has in each cell, and that cell.
-template <class Visit>
-void for_each_cell(const Router& router, const GridBox& area, KeyRange within, Visit visit) {
+template <class Map, class Visit>
+void for_each_cell(const Map& map, const GridBox& area, KeyRange within, Visit visit) {
   for (auto key = next_key_in(area, within.begin); key && *key < within.end;) {
-    const KeyRange cell = router.cell_of(*key);
+    const KeyRange cell = map.cell_of(*key);
     if (!visit(*key, cell) || cell.end == kEndKey) return;
     key = next_key_in(area, cell.end);
   }

@@ -1,7 +1,6 @@
 #include "db/committer.h"
 
-#include "db/authors.h"
-#include "db/cells.h"
+#include "env/fan_out.h"
 #include "shard/outcome.h"
 
 namespace varde {
@@ -12,14 +11,6 @@ constexpr Duration kVotePatience = 3s;
 constexpr Duration kLongestBackoff = 32ms;
 // For a round of votes between distant nodes. An attempt that the deadline cuts short is left in doubt.
 constexpr Duration kTimeToSettle = 350ms;
-
-constexpr size_t kMostParts = 2000;  // Each names all the others.
-constexpr size_t kMostWrittenBytes = 256 << 20;
-
-RowWrite::Expect expectation_of(const Change& change) {
-  using enum RowWrite::Expect;
-  return change.new_id ? new_id : change.before ? version : absent;
-}
 
 // Whether the leaders all say yes before `until`.
 template <class Request>
@@ -63,9 +54,8 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
         (planned.is(Errc::unavailable) || planned.is(Errc::outcome_unknown)))
       co_return give_up();
     Plan plan = CO_TRY(std::move(planned));
-    if (plan.changes.size() >= kManyWrites) co_await give_way(env);
     const Timestamp after = plan.after;
-    const Parts parts = CO_TRY(divide(std::move(plan), standing.first_tried));
+    const Parts parts = CO_TRY(co_await divide(context_, std::move(plan), standing.first_tried));
     if (parts.empty()) co_return after;
     // A landing has so many shards that one of them may well be changing its leader.
     if (hurried && env.now() + (parts.front()->landing ? 2 * kTimeToSettle : 0s) >= last_try())
@@ -132,88 +122,18 @@ void Committer::leave(std::span<const TurnRequest> places) {
   }
 }
 
-Result<Committer::Parts> Committer::divide(Plan plan, Timestamp first_tried) const {
-  const AuthorNote author(plan);
-  std::map<Key, Part> parts;
-  const auto part_of = [&](KeyRange cell) -> Part& {
-    return parts
-        .try_emplace(
-            cell.begin,
-            Part{.keys = cell, .after = plan.after, .first_tried = first_tried, .landing = plan.landing})
-        .first->second;
-  };
-  const auto cells_of = [&](const GridBox& area, KeyRange within, auto visit) {
-    for_each_cell(context_.router, area, within, [&](Key /*key*/, KeyRange cell) {
-      visit(cell);
-      return true;
-    });
-  };
-
-  for (const GridBox& area : plan.extent) cells_of(area, {}, part_of);
-  for (const Premise& premise : plan.premises) {
-    const Key end = premise.query.before ? premise.query.before->key + 1 : kEndKey;
-    cells_of(Predicate::area_of(premise.query), {0, end},
-             [&](KeyRange cell) { part_of(cell).premises.push_back(premise); });
-  }
-
-  std::ranges::sort(plan.changes, {}, &Change::row);
-  const uint64_t copy_bytes = context_.catalog.view().settings.copy_bytes;
-  std::vector<KeyRange> cells;
-  size_t bytes = 0;
-  for (Change& change : plan.changes) {
-    const KeyRange home = context_.router.cell_of(change.row.id.home);
-    cells.clear();
-    const auto add_cells = [&](Feature image) {
-      if (home.contains(first_key(image.box())) && home.contains(last_key(image.box()))) return;
-      image.cover([&](const GridBox& box) {
-        cells_of(box, {}, [&](KeyRange cell) {
-          if (cell != home && std::ranges::find(cells, cell) == cells.end()) cells.push_back(cell);
-        });
-      });
-    };
-    if (change.after) add_cells(Feature(*change.after));
-    const size_t with_image = cells.size();
-    if (change.before) add_cells(change.before->feature());
-
-    RowWrite write{change.row, expectation_of(change), change.before ? change.before->version : kNever};
-    const auto stub = with_image > 0 ? stub_for(Feature(*change.after), copy_bytes) : std::nullopt;
-    if (change.after) bytes += change.after->size() + with_image * (stub ? stub : change.after)->size();
-    if (bytes > kMostWrittenBytes)
-      return fail(Errc::too_large, "one request may write {} MB at most, counting each shard's copy",
-                  kMostWrittenBytes >> 20);
-    for (size_t i = 0; i < cells.size(); ++i) {
-      RowWrite& copy = part_of(cells[i]).writes.emplace_back(write);
-      if (i < with_image) copy.image = stub ? stub : change.after;
-    }
-    write.image = std::move(change.after);
-    part_of(home).writes.push_back(std::move(write));
-  }
-
-  if (parts.size() > kMostParts)
-    return fail(Errc::too_large, "this reads or writes {} shards, and one commit may involve {}",
-                parts.size(), kMostParts);
-  Parts divided;
-  for (auto& [begin, part] : parts) {
-    VARDE_CHECK(divided.empty() || divided.back()->keys.end <= begin);
-    for (const auto& other : parts) {
-      if (other.first != begin) part.others.push_back(other.first);
-    }
-    author.add_to(part, context_.env.random());
-    divided.push_back(std::make_shared<Part>(std::move(part)));
-  }
-  return divided;
-}
-
 Task<Result<Vote>> Committer::attempt(TxnId txn, const Parts& parts, Instant last_vote, Instant deadline) {
   Env& env = context_.env;
   Router& router = context_.router;
-  std::vector<Key> keys;
-  std::vector<Task<Result<Vote>>> calls;
   const Instant patience = parts.size() == 1 ? last_vote : std::min(last_vote, env.now() + kVotePatience);
+  const auto request_for = [&](size_t index) {
+    return VoteRequest{parts[index]->keys.begin, txn, parts[index]};
+  };
   // One refusal decides, so the parts that accept need not stay in the way until the slowest has voted.
   bool refused = false;
   std::vector<Key> prepared;
-  const auto ask_one_of_many = [&](VoteRequest request) -> Task<Result<Vote>> {
+  const auto ask_one_of_many = [&](size_t index) -> Task<Result<Vote>> {
+    const VoteRequest request = request_for(index);
     Result<Vote> vote = co_await router.call(request, patience);
     if (vote && vote->kind == Vote::Kind::accepted) prepared.push_back(request.key);
     refused |= vote && is_refusal(*vote);
@@ -221,31 +141,33 @@ Task<Result<Vote>> Committer::attempt(TxnId txn, const Parts& parts, Instant las
       announcements_.spawn(announce(router, env, txn, std::exchange(prepared, {}), std::nullopt));
     co_return vote;
   };
-  for (const auto& part : parts) {
-    keys.push_back(part->keys.begin);
-    VoteRequest request{keys.back(), txn, part};
-    calls.push_back(parts.size() == 1 ? router.call(std::move(request), patience)
-                                      : ask_one_of_many(std::move(request)));
+  std::vector<Result<Vote>> votes;
+  if (parts.size() == 1) {
+    votes.push_back(co_await router.call(request_for(0), patience));
+  } else {
+    votes = co_await fan_out(env, parts.size(), ask_one_of_many);
   }
-  std::vector<Result<Vote>> votes = co_await all(env, std::move(calls));
   for (const Result<Vote>& vote : votes) {
     if (vote && vote->shard) router.learn(*vote->shard);
   }
 
   Result<Vote> outcome = decide(votes);
   // A silent part has voted or can be made to refuse, once it has a leader.
-  for (size_t i = 0; i < keys.size() && outcome.is(Errc::outcome_unknown) && env.now() < deadline; ++i) {
-    if (votes[i]) continue;
-    if (Result<Vote> vote = co_await router.call(VoteRequest{keys[i], txn}, deadline))
-      votes[i] = std::move(vote);
+  if (outcome.is(Errc::outcome_unknown)) {
+    for (size_t i = 0; i < parts.size() && env.now() < deadline; ++i) {
+      if (votes[i]) continue;
+      if (Result<Vote> vote = co_await router.call(VoteRequest{parts[i]->keys.begin, txn}, deadline))
+        votes[i] = std::move(vote);
+      if (votes[i] && votes[i]->kind != Vote::Kind::accepted) break;
+    }
     outcome = decide(votes);
   }
 
   const bool decided = outcome ? outcome->kind != Vote::Kind::forgotten : !outcome.is(Errc::outcome_unknown);
-  if (keys.size() > 1 && decided) {
+  if (parts.size() > 1 && decided) {
     std::vector<Key> untold;
-    for (size_t i = 0; i < keys.size(); ++i) {
-      if (!refused || !votes[i]) untold.push_back(keys[i]);
+    for (size_t i = 0; i < parts.size(); ++i) {
+      if (!refused || !votes[i]) untold.push_back(parts[i]->keys.begin);
     }
     const bool committed = outcome && outcome->kind == Vote::Kind::committed;
     announcements_.spawn(announce(router, env, txn, std::move(untold),

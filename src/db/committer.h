@@ -1,26 +1,9 @@
 // The coordinator of a commit. It keeps nothing that the participants could not do without.
 #pragma once
 
-#include "db/context.h"
-#include "shard/messages.h"
+#include "db/plan.h"
 
 namespace varde {
-
-struct Change {
-  RowKey row;
-  std::optional<Row> before;  // The version that it was computed from. The row's home checks that.
-  std::optional<Bytes> after;
-  bool new_id = false;  // Nobody else can have used the id, so there is nothing to check.
-};
-
-struct Plan {
-  Timestamp after{};
-  std::vector<Premise> premises;
-  std::vector<Change> changes;  // Each row once.
-  std::optional<Landing> landing;
-  std::vector<GridBox> extent;  // Of the workspace that lands.
-  std::string author;           // Empty if there is none to record.
-};
 
 class Committer {
  public:
@@ -36,7 +19,6 @@ class Committer {
   Task<Result<Timestamp>> commit(Planner planner, Instant deadline, bool crowded = false);
 
  private:
-  using Parts = std::vector<std::shared_ptr<const Part>>;
   // What a commit keeps from one attempt to the next.
   struct Standing {
     Timestamp first_tried{};
@@ -48,7 +30,6 @@ class Committer {
   Task<Result<Timestamp>> keep_trying(const Planner& planner, Standing& standing, Instant deadline);
   Task<Status> await_turn(Standing& standing, RowKey row, Instant deadline);
   void leave(std::span<const TurnRequest> places);
-  [[nodiscard]] Result<Parts> divide(Plan plan, Timestamp first_tried) const;
   // A part that is silent at `last_vote` is asked to refuse.
   Task<Result<Vote>> attempt(TxnId txn, const Parts& parts, Instant last_vote, Instant deadline);
 

@@ -51,6 +51,9 @@ struct Part {
   std::vector<RowWrite> writes;  // Sorted by row, each row once.
   std::optional<Landing> landing;
   std::vector<Key> others;  // Where the other parts begin.
+  // In a wide commit only the first part, its anchor, names all the others. The rest name just the anchor.
+  bool anchored = false;
+  static constexpr std::tuple kAdded{Added{2, &Part::anchored}};
 };
 
 struct Window {

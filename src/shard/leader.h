@@ -75,7 +75,7 @@ class Leader {
   [[nodiscard]] Status check_open(WorkspaceId space) const;
 
   // leader_votes.cc
-  [[nodiscard]] std::optional<Vote> recorded_vote(const VoteKey& key) const;
+  [[nodiscard]] std::optional<Vote> recorded_vote(const VoteKey& key);
   bool fold_for(const Part& part);
   Task<Result<Vote>> cast(VoteKey key, Vote vote, std::optional<Pending> pending);
 

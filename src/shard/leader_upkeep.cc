@@ -1,6 +1,4 @@
 // A leader's chores: finishing for dead coordinators, and forgetting what nobody can ask for any more.
-#include <bit>
-
 #include "base/rules.h"
 #include "shard/leader.h"
 
@@ -10,12 +8,9 @@ namespace {
 constexpr Duration kNewLeaderTime = 1500ms;
 constexpr Duration kForgetBatch = 2s;
 
-// Whoever finishes a transaction tells all its parts, so in a wide one the later parts give the first a
-// start.
+// Recovery makes silent parts refuse, so it allows for the time that it takes to ask so many.
 Duration patience_for_coordinator(const Part& part) {
-  const auto rank =
-      static_cast<size_t>(std::ranges::lower_bound(part.others, part.keys.begin) - part.others.begin());
-  return 1s + 250ms * std::bit_width(rank / 8);
+  return 1s + std::min<Duration>(2s, 200us * part.others.size());
 }
 
 }  // namespace
@@ -41,9 +36,7 @@ void Leader::tick(Timestamp long_ago) {
 
 Task<> Leader::recover(TxnId txn) {
   concurrency_.find(txn)->recovering = true;
-  std::vector<Key> parts = ledger().prepared.at(txn)->others;
-  parts.push_back(ledger().keys.begin);
-  const Status outcome = co_await settler_.recover(txn, std::move(parts));
+  const Status outcome = co_await settler_.recover(txn, *ledger().prepared.at(txn));
   if (Pending* pending = concurrency_.find(txn)) {
     pending->recovering = false;
     if (!outcome) pending->trouble = outcome.error().detail;

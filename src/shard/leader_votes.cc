@@ -82,11 +82,13 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
   }
 }
 
-std::optional<Vote> Leader::recorded_vote(const VoteKey& key) const {
+std::optional<Vote> Leader::recorded_vote(const VoteKey& key) {
   if (ledger().votes.empty() || ledger().votes.rbegin()->first < key) return std::nullopt;
   const auto found = ledger().votes.find(key);
   if (found == ledger().votes.end()) return std::nullopt;
-  return Vote{found->second.kind, found->second.window};
+  Vote vote{found->second.kind, found->second.window};
+  if (const Pending* pending = concurrency_.find(key.txn)) vote.detail = pending->trouble;
+  return vote;
 }
 
 bool Leader::fold_for(const Part& part) {

@@ -1,5 +1,7 @@
 #include "shard/outcome.h"
 
+#include "env/fan_out.h"
+
 namespace varde {
 namespace {
 
@@ -49,10 +51,9 @@ Result<Vote> decide(std::span<const Result<Vote>> votes) {
 
 Task<> announce(Router& router, Env& env, TxnId txn, std::vector<Key> parts,
                 std::optional<Timestamp> commit) {
-  std::vector<Task<Status>> calls;
-  calls.reserve(parts.size());
-  for (const Key key : parts) calls.push_back(router.call(FinishRequest{key, txn, commit}, env.now() + 2s));
-  co_await all(env, std::move(calls));
+  co_await fan_out(env, parts.size(), [&](size_t index) {
+    return router.call(FinishRequest{parts[index], txn, commit}, env.now() + 2s);
+  });
 }
 
 }  // namespace varde

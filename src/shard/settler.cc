@@ -1,29 +1,49 @@
 #include "shard/settler.h"
 
+#include "base/rules.h"
+#include "env/fan_out.h"
 #include "shard/outcome.h"
 
 namespace varde {
+namespace {
 
-Future<Status> Settler::recover(TxnId txn, std::vector<Key> parts) {
-  const auto [recovery, is_new] = recoveries_.try_emplace(txn);
-  Future<Status> done = recovery->second.emplace_back(env_);
-  if (is_new) scope_->spawn(finish(txn, std::move(parts)));
+// An anchor that is still prepared will finish the transaction by itself.
+Result<Vote> outcome_by(const Result<Vote>& anchor) {
+  if (!anchor || anchor->kind != Vote::Kind::accepted) return anchor;
+  if (!enforced("wait-for-anchor")) return Vote{Vote::Kind::aborted};
+  return Error{Errc::outcome_unknown, anchor->detail};
+}
+
+}  // namespace
+
+Future<Status> Settler::recover(TxnId txn, const Part& part) {
+  const auto [recovery, is_new] = recoveries_.try_emplace({txn, part.anchored});
+  recovery->second.askers.push_back(part.keys.begin);
+  Future<Status> done = recovery->second.waiters.emplace_back(env_);
+  if (!is_new) return done;
+  std::vector<Key> parts = part.others;
+  if (!part.anchored) parts.push_back(part.keys.begin);
+  scope_->spawn(finish(recovery->first, std::move(parts)));
   return done;
 }
 
-Task<> Settler::finish(TxnId txn, std::vector<Key> parts) {
-  std::vector<Task<Result<Vote>>> inquiries;
-  inquiries.reserve(parts.size());
-  for (const Key key : parts) inquiries.push_back(router_.call(VoteRequest{key, txn}, env_.now() + 1s));
-  const Result<Vote> outcome = decide(co_await all(env_, std::move(inquiries)));
-  // A committed transaction is not forgotten while any part is prepared, so `forgotten` means aborted.
+Task<> Settler::finish(Errand errand, std::vector<Key> parts) {
+  const auto [txn, anchored] = errand;
+  const std::vector<Result<Vote>> votes = co_await fan_out(env_, parts.size(), [&](size_t index) {
+    return router_.call(VoteRequest{parts[index], errand.first}, env_.now() + 1s);
+  });
+  const Result<Vote> outcome = anchored ? outcome_by(votes.front()) : decide(votes);
   if (outcome) {
+    // A committed vote is kept while a part that it names is prepared. So `forgotten` means aborted to an
+    // asker that is still prepared, but says nothing about the rest, which that vote may not name.
+    if (anchored || outcome->kind == Vote::Kind::forgotten) parts = recoveries_.at(errand).askers;
     const bool committed = outcome->kind == Vote::Kind::committed;
-    co_await announce(router_, env_, txn, parts,
+    co_await announce(router_, env_, txn, std::move(parts),
                       committed ? std::optional(outcome->window.earliest) : std::nullopt);
   }
-  const auto recovery = recoveries_.extract(txn);
-  for (const Future<Status>& done : recovery.mapped()) done.set(outcome ? Status(Done{}) : outcome.error());
+  const auto recovery = recoveries_.extract(errand);
+  for (const Future<Status>& done : recovery.mapped().waiters)
+    done.set(outcome ? Status(Done{}) : outcome.error());
 }
 
 Future<Settler::Survey> Settler::survey(const std::set<Key>& keys) {

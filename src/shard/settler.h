@@ -1,5 +1,5 @@
 // What leaders ask of the other parts of their transactions, asked once for all the leaders of a host.
-// Each part names all the others, so if each asked for itself, a commit on N shards would cost N * N calls.
+// Many of them wait for the same answer, such as all the parts of a wide commit for that of its anchor.
 #pragma once
 
 #include "catalog/router.h"
@@ -16,17 +16,23 @@ class Settler {
   void stop() { scope_.reset(); }
 
   // Finishes a transaction for its coordinator, or joins the attempt that is under way.
-  Future<Status> recover(TxnId txn, std::vector<Key> parts);
+  Future<Status> recover(TxnId txn, const Part& part);
   // Every answer is to a question that was asked after this call.
   Future<Survey> survey(const std::set<Key>& keys);
 
  private:
-  Task<> finish(TxnId txn, std::vector<Key> parts);
+  using Errand = std::pair<TxnId, bool>;  // True if it only asks the anchor.
+  struct Recovery {
+    std::vector<Key> askers;
+    std::vector<Future<Status>> waiters;
+  };
+
+  Task<> finish(Errand errand, std::vector<Key> parts);
   Task<> run_surveys();
 
   Env& env_;
   Router& router_;
-  std::map<TxnId, std::vector<Future<Status>>> recoveries_;
+  std::map<Errand, Recovery> recoveries_;
   std::set<Key> wanted_;
   std::vector<Future<Survey>> surveyors_;
   bool surveying_ = false;

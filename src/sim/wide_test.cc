@@ -1,4 +1,4 @@
-// A commit on hundreds of shards, each of which knows of all the others.
+// Commits on hundreds of shards, whose cost must be linear in them.
 #include <gtest/gtest.h>
 
 #include "shard/messages.h"
@@ -20,14 +20,22 @@ class WideCommit : public testing::Test {
     const std::string everything = stage_.search(1, {0, 0, 80, 44}).document.receipt;
     commit_ = check::post("/transactions", check::transaction_body({everything}, {house_in(town(0))}));
     stage_.world.watch = [this](HostId, HostId, BytesView message) {
-      ++sent_[Decoder(message).read<Verb>()];
+      const auto verb = Decoder(message).read<Verb>();
+      ++sent_[verb];
+      bytes_[verb] += message.size();
     };
   }
 
-  std::map<Verb, size_t> sent_;
+  std::map<Verb, size_t> sent_, bytes_;
   Stage stage_{{.nodes = kNodes}};
   HttpRequest commit_;
 };
+
+TEST_F(WideCommit, DoesNotTellEachPartOfAllTheOthers) {
+  ASSERT_EQ(stage_.ask(1, commit_).status, 200);
+  ASSERT_GT(sent_[VoteRequest::kVerb], kShards / 2);
+  EXPECT_LT(bytes_[VoteRequest::kVerb], 200 * kShards);
+}
 
 TEST_F(WideCommit, IsForgottenWithAFewQuestionsFromEachHost) {
   ASSERT_EQ(stage_.ask(1, commit_).status, 200);

@@ -1,0 +1,148 @@
+#include "db/plan.h"
+
+#include "db/authors.h"
+#include "db/cells.h"
+#include "env/meter.h"
+
+namespace varde {
+namespace {
+
+// So few parts all name each other, and any of them can finish the commit. More have an anchor.
+constexpr size_t kMostPeers = 8;
+constexpr size_t kMostWrittenBytes = 256 << 20;
+// The whole copies of one feature take this much at most. Beyond it they are stubs, however small it is, or
+// splits could spread it so far that it could never be written again.
+constexpr size_t kMostCopiedBytes = 8 << 20;
+constexpr Duration kCell = 300ns;
+
+RowWrite::Expect expectation_of(const Change& change) {
+  using enum RowWrite::Expect;
+  return change.new_id ? new_id : change.before ? version : absent;
+}
+
+class Divider {
+ public:
+  Divider(const Context& context, const Plan& plan, Timestamp first_tried)
+      : context_(context), blank_{.after = plan.after, .first_tried = first_tried, .landing = plan.landing} {}
+
+  Task<Result<Parts>> run(Plan plan) {
+    const AuthorNote author(plan);
+    for (const GridBox& area : plan.extent) {
+      if (meter_.spent()) co_await meter_.refill();
+      cells_of(area, {}, [&](KeyRange cell) { part_of(cell); });
+    }
+    for (const Premise& premise : plan.premises) {
+      if (meter_.spent()) co_await meter_.refill();
+      const Key end = premise.query.before ? premise.query.before->key + 1 : kEndKey;
+      cells_of(Predicate::area_of(premise.query), {0, end},
+               [&](KeyRange cell) { part_of(cell).premises.push_back(premise); });
+    }
+    std::ranges::sort(plan.changes, {}, &Change::row);
+    for (Change& change : plan.changes) {
+      if (meter_.spent()) co_await meter_.refill();
+      CO_TRY(add(std::move(change)));
+    }
+    co_return link(author);
+  }
+
+  // The map may change between two slices, and parts must never overlap. So it keeps to the cells that it has
+  // used, and trims others to fit between them. A shard refuses a part that does not have its extent.
+  [[nodiscard]] KeyRange cell_of(Key key) const {
+    const auto next = parts_.upper_bound(key);
+    const Key free_from = next == parts_.begin() ? 0 : std::prev(next)->second.keys.end;
+    if (key < free_from) return std::prev(next)->second.keys;
+    const KeyRange cell = context_.router.cell_of(key);
+    return {std::max(cell.begin, free_from),
+            next == parts_.end() ? cell.end : std::min(cell.end, next->first)};
+  }
+
+ private:
+  void cells_of(const GridBox& area, KeyRange within, FunctionRef<void(KeyRange)> visit) {
+    for_each_cell(*this, area, within, [&](Key /*key*/, KeyRange cell) {
+      meter_.charge(kCell);
+      visit(cell);
+      return true;
+    });
+  }
+
+  Part& part_of(KeyRange cell) {
+    Part& part = parts_.try_emplace(cell.begin, blank_).first->second;
+    part.keys = cell;
+    return part;
+  }
+
+  // Other than its home, in order.
+  std::vector<KeyRange> cells_with_copies(Feature image, KeyRange home) {
+    std::vector<KeyRange> cells;
+    if (home.contains(first_key(image.box())) && home.contains(last_key(image.box()))) return cells;
+    image.cover([&](const GridBox& box) {
+      cells_of(box, {}, [&](KeyRange cell) {
+        if (cell != home) cells.push_back(cell);
+      });
+    });
+    std::ranges::sort(cells, {}, &KeyRange::begin);
+    cells.erase(std::unique(cells.begin(), cells.end()), cells.end());
+    return cells;
+  }
+
+  Status add(Change change) {
+    meter_.charge(kCell);
+    const KeyRange home = cell_of(change.row.id.home);
+    RowWrite write{change.row, expectation_of(change), change.before ? change.before->version : kNever};
+    std::vector<KeyRange> cells;
+    if (change.after) {
+      cells = cells_with_copies(Feature(*change.after), home);
+      const size_t largest_copy = std::min(context_.catalog.view().settings.copy_bytes,
+                                           kMostCopiedBytes / std::max<size_t>(cells.size(), 1));
+      const auto stub = cells.empty() ? std::nullopt : stub_for(Feature(*change.after), largest_copy);
+      const Bytes& copy = stub ? *stub : *change.after;
+      bytes_ += change.after->size() + cells.size() * copy.size();
+      if (bytes_ > kMostWrittenBytes) {
+        return fail(Errc::too_large, "one request may write {} MB at most, counting each shard's copy",
+                    kMostWrittenBytes >> 20);
+      }
+      for (const KeyRange cell : cells) part_of(cell).writes.emplace_back(write).image = copy;
+    }
+    if (change.before) {
+      for (const KeyRange cell : cells_with_copies(change.before->feature(), home)) {
+        if (!std::ranges::binary_search(cells, cell.begin, {}, &KeyRange::begin))
+          part_of(cell).writes.push_back(write);
+      }
+    }
+    write.image = std::move(change.after);
+    part_of(home).writes.push_back(std::move(write));
+    return Done{};
+  }
+
+  Parts link(const AuthorNote& author) {
+    const bool wide = parts_.size() > kMostPeers && context_.catalog.format() >= 2;
+    Parts linked;
+    linked.reserve(parts_.size());
+    for (auto& [begin, part] : parts_) {
+      VARDE_CHECK(linked.empty() || linked.back()->keys.end <= begin);
+      part.anchored = wide && !linked.empty();
+      for (const auto& other : parts_) {
+        if (other.first != begin) part.others.push_back(other.first);
+        if (part.anchored) break;
+      }
+      author.add_to(part, context_.env.random());
+      linked.push_back(std::make_shared<Part>(std::move(part)));
+    }
+    return linked;
+  }
+
+  const Context& context_;
+  const Part blank_;
+  Meter meter_{context_.env};
+  std::map<Key, Part> parts_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace
+
+Task<Result<Parts>> divide(const Context& context, Plan plan, Timestamp first_tried) {
+  Divider divider(context, plan, first_tried);
+  co_return co_await divider.run(std::move(plan));
+}
+
+}  // namespace varde
