@@ -16,6 +16,8 @@ struct AdmissionRules {
   double refusals_per_start;
 };
 
+inline constexpr AdmissionRules kClientAdmission{.slice = 1ms, .refusals_per_start = 0.25};
+
 // Lets requests take only a slice of each turn, so that however many are ready, replication and pings are
 // never far behind. Requests start in order until the oldest has waited a tenth of a second. Then the oldest
 // are refused and the newest start, so those that are served are still served promptly. None waits much

@@ -112,6 +112,9 @@ class Env {
   // idle gives them a small share of its time. Where work takes no time, that is the next turn.
   virtual void when_idle(Callback slice) { start_timer({}, std::move(slice)); }
   [[nodiscard]] virtual Duration slice() const { return 400us; }  // How much work such a slice should hold.
+  // How many features each stored one stands for: above 1 only where the simulator plays a large map with a
+  // sample of it. Multiply a shard's rows or bytes by it before comparing them with a constant.
+  [[nodiscard]] virtual uint64_t thinning() const { return 1; }
   // Runs `job` on another thread, then `done` on this one. Both are destroyed on this one.
   virtual void offload(Work kind, Callback job, Callback done) = 0;
 

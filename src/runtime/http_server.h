@@ -75,9 +75,8 @@ class HttpServer {
   Counter started_;  // Requests that were admitted and are not yet answered.
   Throttle failures_;
   // Writes queue apart, since most finish work that their clients' reads began.
-  static constexpr AdmissionRules kAdmission{.slice = 1ms, .refusals_per_start = 0.25};
-  AdmissionQueue<Loop> reads_{loop_, kAdmission, [this] { return full(); }};
-  AdmissionQueue<Loop> writes_{loop_, kAdmission, [this] { return full(); }};
+  AdmissionQueue<Loop> reads_{loop_, kClientAdmission, [this] { return full(); }};
+  AdmissionQueue<Loop> writes_{loop_, kClientAdmission, [this] { return full(); }};
   Scope connections_;
 };
 

@@ -44,18 +44,19 @@ void Reshaper::consider() {
   const Settings& settings = catalog_.view().settings;
   const StoreStats stats = state_.store().stats();
   const uint64_t features = features_in(stats);
+  const uint64_t rows = stats.rows * env_.thinning();
   const bool large = features > settings.shard_features || stats.live_bytes > settings.shard_bytes;
-  const bool hot = demand_.pieces(stats.rows) > 1 && stats.rows > kSmallestHotShard;
+  const bool hot = demand_.pieces(rows) > 1 && rows > kSmallestHotShard;
   const bool small = features <= settings.shard_features / 8 &&
-                     stats.live_bytes + stats.history_bytes <= largest_merge(demand_) &&
+                     stats.live_bytes + stats.history_bytes <= largest_merge(demand_) / env_.thinning() &&
                      demand_.load() < kColdLoad;
   const Key begin = ledger().keys.begin;
 
   if ((large || hot) && env_.now() >= next_split_) {
     std::vector<Key> cuts;
     if (hot)
-      cuts = choose_cuts(state_.store(), ledger().keys, demand_.recent_keys(), demand_.pieces(stats.rows),
-                         kSmallestHotShard);
+      cuts = choose_cuts(state_.store(), ledger().keys, demand_.recent_keys(), demand_.pieces(rows),
+                         kSmallestHotShard / env_.thinning());
     const size_t pieces = features > settings.shard_features * 3 / 2 ? 4 : 2;
     if (large && cuts.empty()) cuts = choose_cuts(state_.store(), ledger().keys, {}, pieces, 0);
     if (!cuts.empty()) {

@@ -72,6 +72,8 @@ SimNode& Cluster::add_node() {
                     .replicas = ReplicaOptions{.memory_bytes = options_.memory_bytes / 4,
                                                .log_bytes = options_.memory_bytes,
                                                .reserve_bytes = 16 << 10}};
+  config.replicas->snapshot_bytes_per_second /= world_.thinning;
+  config.replicas->scrub_bytes_per_second /= world_.thinning;
   config.seeds = first_nodes(options_.nodes);
   if (id <= options_.nodes) config.release = options_.release;
   const std::vector<NodeId> founders =

@@ -1,11 +1,13 @@
 // Starts a large simulated cluster, spreads shards over it, lets it rest and takes a zone away. For each
 // phase it prints how long that took and the traffic of the catalogue's leader, beside a typical node's.
 #include <simdjson.h>
+#include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 
 #include "sim/cluster.h"
+#include "sim/day.h"
 
 namespace varde::sim {
 namespace {
@@ -151,8 +153,39 @@ class Experiment {
   NodeId asked_ = 1;
 };
 
+void add_options(CLI::App& app, DayOptions& day) {
+  app.option_defaults()->always_capture_default();
+  app.add_option("--nodes", day.nodes)->check(CLI::Range(3, 10'000));
+  app.add_option("--seed", day.seed);
+  app.add_option("--features", day.features, "Of the map that is played")
+      ->check(CLI::Range(uint64_t{100'000}, bench::kMostFeatures));
+  app.add_option("--thinning", day.thinning, "One feature in so many is stored")->check(CLI::Range(50, 1000));
+  app.add_option("--shard-features", day.shard_features, "Before thinning")->check(CLI::PositiveNumber);
+  app.add_option("--rate", day.rate, "Operations a second")->check(CLI::PositiveNumber);
+  app.add_option("--seconds", day.seconds)->check(CLI::PositiveNumber);
+  app.add_option("--shift-seconds", day.traffic.shift_seconds)->check(CLI::PositiveNumber);
+  app.add_option("--searches", day.traffic.searches, "Parts of the mix")->check(CLI::NonNegativeNumber);
+  app.add_option("--fixes", day.traffic.fixes, "Parts of the mix")->check(CLI::NonNegativeNumber);
+  app.add_flag("--hot-city", day.traffic.hot_city, "Only one town is busy");
+  app.add_option("--rank", day.traffic.hot_city_rank, "The hot city's, by size")->check(CLI::PositiveNumber);
+  app.add_flag("--jump", day.traffic.jump, "The hot city changes at each shift");
+  app.add_flag("--plain", day.plain, "Clients ask any node, and send no token");
+  app.add_option("--speed", day.speed, "Of the median processor")->check(CLI::Range(0.01, 1000.0));
+  app.add_option("--spread", day.spread, "Speeds differ by up to this share")->check(CLI::Range(0.0, 0.9));
+  const std::map<std::string, Trouble> troubles{
+      {"network", Trouble::network}, {"disk", Trouble::disk},     {"processor", Trouble::processor},
+      {"kill", Trouble::kill},       {"freeze", Trouble::freeze}, {"restart", Trouble::restart}};
+  app.add_option("--trouble", day.trouble, "A slow network, disk or processor, or a kill, freeze or restart")
+      ->transform(CLI::CheckedTransformer(troubles).description(""));
+  app.add_option("--troubled", day.troubled, "The nodes that have it")->delimiter(',');
+  app.add_option("--trouble-at", day.trouble_at, "The second in which it begins");
+}
+
 }  // namespace
 }  // namespace varde::sim
+
+// Thousands of hosts take turns in one thread, so most of its time goes to missing the processor's caches.
+const char* malloc_conf = "thp:always";  // NOLINT(misc-use-internal-linkage): jemalloc reads it.
 
 int main(int argc, char** argv) {
   CLI::App app("Grows a simulated cluster, and makes it lose a zone");
@@ -161,7 +194,24 @@ int main(int argc, char** argv) {
   app.add_option("--nodes", nodes)->capture_default_str()->check(CLI::Range(6, 10'000));
   app.add_option("--shards", shards)->capture_default_str()->check(CLI::Range(2, 1'000'000));
   app.add_option("--seed", seed)->capture_default_str();
+  varde::sim::DayOptions day;
+  CLI::App* play = app.add_subcommand("day", "Plays Nordkart's mix on machines whose work takes time");
+  varde::sim::add_options(*play, day);
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::err);
+  spdlog::cfg::load_env_levels();
+  if (*play) {
+    // A cluster smaller than the brief's gets its share of the map and the traffic.
+    const double share = std::min(1.0, day.nodes / 120.0);
+    if (play->count("--rate") == 0) day.rate *= share;
+    if (play->count("--features") == 0)
+      day.features = std::llround(static_cast<double>(day.features) * share);
+    const auto played = play_day(day, [](const std::string& line) {
+      fmt::print("{}\n", line);
+      std::fflush(stdout);
+    });
+    if (!played) fmt::print(stderr, "{}\n", played.error().detail);
+    return played ? 0 : 1;
+  }
   return varde::sim::Experiment(nodes, seed).run(shards) ? 0 : 1;
 }

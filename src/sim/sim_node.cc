@@ -34,6 +34,8 @@ void SimNode::start() {
       return crash(Crash::process);
     }
     lane.host = *std::move(host);
+    for (auto* queue : {&lane.reads, &lane.writes})
+      *queue = std::make_unique<AdmissionQueue<Env>>(lane.env, kClientAdmission);
     lane.tasks = std::make_unique<Scope>();
   }
 }
@@ -88,6 +90,8 @@ void SimNode::crash(Crash how) {
   for (Lane& lane : lanes_) {
     lane.env.crash(how);
     lane.tasks.reset();
+    lane.reads.reset();
+    lane.writes.reset();
     lane.host.reset();
   }
   for (const auto& [number, reply] : std::exchange(unanswered_, {})) {
@@ -130,7 +134,19 @@ void SimNode::serve(HttpRequest request, Future<Result<HttpResponse>> reply) {
   });
 }
 
+// As the real HTTP server does.
+Task<HttpResponse> SimNode::admit_and_handle(Lane& lane, HttpRequest request) {
+  lane.env.charge(&CpuCosts::packet);
+  lane.env.charge(&CpuCosts::network_byte, request.body.size());
+  const bool queues = world_.costs && !request.target.starts_with("/cluster");
+  if (queues && !co_await (request.method == "GET" ? lane.reads : lane.writes)->wait())
+    co_return HttpResponse{.status = 429};
+  lane.env.charge(&CpuCosts::request);
+  co_return co_await lane.host->handle(std::move(request));
+}
+
 Task<> SimNode::answer(Lane& lane, HttpRequest request, uint64_t number) {
+  const bool thinned = request.method == "GET" && request.target.starts_with("/collections/");
   Timer overdue(lane.env);
   const std::function<void()> check = [&, due = lane.env.now() + 10s, interruptions = interruptions_,
                                        target = request.target] {
@@ -140,7 +156,7 @@ Task<> SimNode::answer(Lane& lane, HttpRequest request, uint64_t number) {
   };
   overdue.start(10s, check);
   if (request.target == "/cluster/splits") overdue.cancel();  // Bulk work: each key has its own ten seconds.
-  HttpResponse response = co_await lane.host->handle(std::move(request));
+  HttpResponse response = co_await admit_and_handle(lane, std::move(request));
   response.body += std::exchange(response.tail, {});
   for (auto more = std::exchange(response.more, {}); more;) {
     Bytes part;
@@ -149,7 +165,9 @@ Task<> SimNode::answer(Lane& lane, HttpRequest request, uint64_t number) {
   }
   response.reserved.reset();
   for (auto& [name, value] : response.headers) std::ranges::transform(name, name.begin(), ::tolower);
-  world_.after(kClientLatency,
+  lane.env.charge(&CpuCosts::packet);
+  lane.env.charge(&CpuCosts::network_byte, response.body.size() * (thinned ? world_.thinning : 1));
+  world_.after(kClientLatency + lane.env.send_delay + lane.env.local_time() - world_.now(),
                [reply = unanswered_.extract(number).mapped(), response = std::move(response)]() mutable {
                  reply.set(std::move(response));
                });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "check/history.h"
+#include "env/admission.h"
 #include "host/host.h"
 #include "simenv/world.h"
 
@@ -58,10 +59,12 @@ class SimNode {
   struct Lane {
     SimEnv& env;
     std::unique_ptr<Host> host;
+    std::unique_ptr<AdmissionQueue<Env>> reads, writes;  // Used only where work has costs.
     std::unique_ptr<Scope> tasks;
   };
 
   Task<> answer(Lane& lane, HttpRequest request, uint64_t number);
+  Task<HttpResponse> admit_and_handle(Lane& lane, HttpRequest request);
   Task<> retire(Lane& lane);
   void complain(std::string promise, const std::string& detail);
 

@@ -29,6 +29,7 @@ class SimDisk::Inode final : public File {
 
   Status read(uint64_t offset, char* into, size_t size) const override {
     if (offset > cached_.size || size > cached_.size - offset) return Error{Errc::io, "read past the end"};
+    disk_.bytes_moved_ += size;
     for (size_t done = 0, part = 0; done < size; done += part) {
       const size_t within = (offset + done) % kPageSize;
       part = std::min(size - done, kPageSize - within);
@@ -39,7 +40,7 @@ class SimDisk::Inode final : public File {
   }
 
   bool read_if_cached(uint64_t offset, char* into, size_t size) const override {
-    return !disk_.random_.chance(0.25) && read(offset, into, size);
+    return !disk_.random_.chance(disk_.faults.cache_miss) && read(offset, into, size);
   }
 
   Status write(uint64_t offset, BytesView bytes) override {
@@ -54,6 +55,7 @@ class SimDisk::Inode final : public File {
       part = std::min(bytes.size() - done, kPageSize - within);
       std::memcpy(cached_.writable((offset + done) / kPageSize).data() + within, bytes.data() + done, part);
     }
+    disk_.bytes_moved_ += bytes.size();
     mark_dirty(offset, offset + bytes.size());
     if (!fits) return Error{Errc::disk_full, "no space left on the disk"};
     return Done{};

@@ -11,6 +11,7 @@ namespace varde::sim {
 struct DiskFaults {
   uint64_t capacity = 1ULL << 40;  // Growing past it is Errc::disk_full.
   double sync_failure = 0;         // The chance that a sync fails, and forgets what it should have saved.
+  double cache_miss = 0.25;        // The chance that a read has to wait for the disk.
 };
 
 class SimDisk final : public Disk {
@@ -41,6 +42,7 @@ class SimDisk final : public Disk {
 
   DiskFaults faults;
   [[nodiscard]] uint64_t used_bytes() const;
+  [[nodiscard]] uint64_t bytes_moved() const { return bytes_moved_; }  // Read or written, ever.
   // Each unsynced page is kept, lost or torn, and each unsynced change of the folder is kept or lost.
   void lose_power();
   // Only so many more changes take effect, as when the process dies in the middle of its work.
@@ -68,6 +70,7 @@ class SimDisk final : public Disk {
   Folder cached_, durable_;
   std::vector<FolderChange> unsynced_;
   std::optional<uint64_t> changes_left_;
+  uint64_t bytes_moved_ = 0;
 };
 
 }  // namespace varde::sim

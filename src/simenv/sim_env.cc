@@ -24,13 +24,30 @@ SimEnv::SimEnv(World& world, HostId id)
       disk_(world.random().next()),
       clock_base_(timing_.between(1h, 1000h)) {}
 
-Instant SimEnv::now() { return clock_base_ + scaled(world_.now() - clock_based_at_, clock_rate_); }
+Duration SimEnv::local_time() const {
+  return in_turn_ ? std::max(world_.now(), processor.free_at()) : world_.now();
+}
 
-Timestamp SimEnv::wall_clock() { return kWorldBegins + world_.now() + wall_clock_error; }
+Instant SimEnv::clock_at(Duration time) const {
+  return clock_base_ + scaled(time - clock_based_at_, clock_rate_);
+}
+
+Instant SimEnv::now() { return clock_at(local_time()); }
+
+Instant SimEnv::turn_began() { return clock_at(world_.now()); }
+
+uint64_t SimEnv::thinning() const { return world_.thinning; }
+
+void SimEnv::charge(Duration CpuCosts::* price, uint64_t count) {
+  if (world_.costs) processor.spend(world_.now(), *world_.costs.*price * count);
+}
+
+Timestamp SimEnv::wall_clock() { return kWorldBegins + local_time() + wall_clock_error; }
 
 Duration SimEnv::busy_time() {
   const Duration passed = world_.now() - std::exchange(busy_asked_at_, world_.now());
-  return busy_time_ += looks_busy ? passed : 0ns;
+  busy_time_ += looks_busy ? passed : 0ns;
+  return busy_time_ + processor.loop_time(local_time());
 }
 
 void SimEnv::set_clock_rate(double rate) {
@@ -52,7 +69,8 @@ void SimEnv::at_turn_end(Callback callback) {
 }
 
 Env::TimerId SimEnv::start_timer(Duration delay, Callback callback) {
-  const Duration wait = scaled(std::clamp(delay, 0ns, kLongestTimer), 1 / clock_rate_);
+  const Duration wait =
+      local_time() - world_.now() + scaled(std::clamp(delay, 0ns, kLongestTimer), 1 / clock_rate_);
   const TimerId timer = world_.agenda_.add(wait + timing_.between(1us, 50us), this, std::move(callback));
   if (crashed_) cancel_timer(timer);
   return timer;
@@ -70,7 +88,8 @@ void SimEnv::start_job(Work kind) {
   if (worker(kind).busy || worker(kind).jobs.empty() || stuck_) return;
   worker(kind).busy = true;
   const Duration longest = kind == Work::background || kind == Work::spare ? 10 * job_time : job_time;
-  world_.agenda_.add(timing_.between(longest / 10, longest), this, [this, kind] { finish_job(kind); });
+  world_.agenda_.add(local_time() - world_.now() + timing_.between(longest / 10, longest), this,
+                     [this, kind] { finish_job(kind); });
 }
 
 // A job takes effect at the end of its time, so that nothing it syncs is durable early.
@@ -82,9 +101,32 @@ void SimEnv::finish_job(Work kind) {
   if (kind != Work::log) std::swap(jobs.front(), jobs[timing_.below(std::min<size_t>(jobs.size(), 2))]);
   Job job = std::move(jobs.front());
   jobs.pop_front();
+  const uint64_t moved_before = disk_.bytes_moved();
   job.run();
+  if (world_.costs && (kind == Work::background || kind == Work::spare)) {
+    const uint64_t bytes = (disk_.bytes_moved() - moved_before) * world_.thinning;
+    worker(kind).busy = true;
+    worker(kind).unpaid = std::move(job.done);
+    return work_off(kind, world_.costs->file_byte * bytes);
+  }
+  if (kind == Work::log) charge(&CpuCosts::sync);
   job.done();
   start_job(kind);
+}
+
+// The shares are what Linux gives the real threads beside a loop that never rests.
+void SimEnv::work_off(Work kind, Duration cost) {
+  if (cost <= 0ns) {
+    worker(kind).busy = false;
+    std::exchange(worker(kind).unpaid, nullptr)();
+    return start_job(kind);
+  }
+  world_.after(std::clamp<Duration>(cost, 100us, 1ms), [=, this, life = lives_,
+                                                        since = processor.mark(world_.now())] {
+    if (life != lives_) return;
+    const Duration left = processor.work_off(cost, since, world_.now(), kind == Work::spare ? 0.035 : 0.25);
+    left > 0ns ? work_off(kind, left) : post([=, this] { work_off(kind, 0ns); });
+  });
 }
 
 void SimEnv::stick_disk(bool stuck) {
@@ -106,7 +148,10 @@ void SimEnv::send(HostId to, Bytes message) {
 void SimEnv::receive(HostId from, std::shared_ptr<const Packet> packet) {
   if (heard_from_.insert(from).second) known_.insert(node_of(from));
   handle(world_.agenda_.add(0ns, this, [this, from, packet = std::move(packet)] {
+    if (node_of(from) != node_of(id_)) charge(&CpuCosts::packet);
     for (const Bytes& message : *packet) {
+      charge(&CpuCosts::message);
+      charge(&CpuCosts::network_byte, message.size());
       if (receiver_ != nullptr) receiver_->receive(from, message);
     }
   }));
@@ -120,7 +165,13 @@ void SimEnv::hear_closed(HostId peer) {
 
 void SimEnv::handle(Agenda::EventId event) {
   inbox_.push_back(event);
-  if (!paused_) run_turn();
+  if (paused_ || awaits_processor_) return;
+  if (processor.free_at() <= world_.now()) return run_turn();
+  awaits_processor_ = true;
+  world_.after(processor.free_at() - world_.now(), [this] {
+    awaits_processor_ = false;
+    if (!crashed_) handle(world_.agenda_.add(0ns, this, [] {}));
+  });
 }
 
 void SimEnv::want_turn() {
@@ -132,6 +183,7 @@ void SimEnv::run_turn() {
   in_turn_ = true;
   world_.running_ = id_;
   turn_wanted_ = false;
+  charge(&CpuCosts::turn);
   for (const Agenda::EventId event : inbox_) {
     if (const Callback callback = world_.agenda_.take(event)) callback();
   }
@@ -142,7 +194,12 @@ void SimEnv::run_turn() {
     queue.pop_front();
     callback();
   }
-  for (auto& [to, packet] : outbox_) world_.transmit(id_, to, std::move(packet));
+  for (auto& [to, packet] : outbox_) {
+    const bool remote = node_of(to) != node_of(id_);
+    if (remote) charge(&CpuCosts::packet);
+    for (const Bytes& message : packet) charge(&CpuCosts::network_byte, message.size());
+    world_.transmit(id_, to, std::move(packet), local_time() - world_.now() + (remote ? send_delay : 0ns));
+  }
   outbox_.clear();
   in_turn_ = false;
 }
@@ -156,7 +213,7 @@ void SimEnv::crash(Crash how) {
   VARDE_CHECK(!in_turn_);
   const bool was_up = !std::exchange(crashed_, how);
   for (Worker& worker : workers_) {
-    if (worker.busy && !stuck_ && timing_.chance(0.7)) {
+    if (worker.busy && !worker.unpaid && !stuck_ && timing_.chance(0.7)) {
       disk_.die_after(timing_.below(6));
       worker.jobs.front().run();
     }
@@ -168,6 +225,7 @@ void SimEnv::crash(Crash how) {
     forget_note();
   }
 
+  ++lives_;
   world_.agenda_.cancel_all(this);
   inbox_.clear();
   posted_.clear();

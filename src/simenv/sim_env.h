@@ -8,6 +8,7 @@
 
 #include "simenv/agenda.h"
 #include "simenv/disk.h"
+#include "simenv/processor.h"
 
 namespace varde::sim {
 
@@ -25,6 +26,8 @@ class SimEnv final : public Env, Network {
   Instant now() override;
   Timestamp wall_clock() override;
   Duration busy_time() override;
+  Instant turn_began() override;
+  [[nodiscard]] uint64_t thinning() const override;
   Random& random() override { return random_; }
   void post(Callback callback) override;
   void at_turn_end(Callback callback) override;
@@ -49,8 +52,14 @@ class SimEnv final : public Env, Network {
   // How fast the monotonic clock runs; 1 is true. Timers that are already set keep their time.
   void set_clock_rate(double rate);
 
+  // Where the world has costs, the rest of this turn happens that much later.
+  void charge(Duration CpuCosts::* price, uint64_t count = 1);
+  [[nodiscard]] Duration local_time() const;  // The world's, plus what this turn has taken so far.
+
+  Processor processor;
+  Duration send_delay{};  // Added to whatever leaves the machine.
   Duration wall_clock_error{};
-  bool looks_busy = false;  // To busy_time() only: work takes no simulated time.
+  bool looks_busy = false;  // To busy_time() only.
   Duration job_time = 1ms;  // An offloaded job takes up to this long; background work, ten times as long.
 
  private:
@@ -62,6 +71,7 @@ class SimEnv final : public Env, Network {
   struct Worker {
     std::deque<Job> jobs;
     bool busy = false;
+    Callback unpaid;  // The end of a job that has run, while its cost is worked off.
   };
 
   void listen(Receiver* receiver) override { receiver_ = receiver; }
@@ -76,6 +86,8 @@ class SimEnv final : public Env, Network {
   void run_turn();
   void start_job(Work kind);
   void finish_job(Work kind);
+  void work_off(Work kind, Duration cost);
+  [[nodiscard]] Instant clock_at(Duration time) const;
   Worker& worker(Work kind) { return workers_[static_cast<size_t>(kind)]; }
 
   World& world_;
@@ -88,9 +100,10 @@ class SimEnv final : public Env, Network {
   Duration clock_based_at_{};
   double clock_rate_ = 1;
   Duration busy_time_{}, busy_asked_at_{};
+  uint64_t lives_ = 0;
 
   std::optional<Crash> crashed_;
-  bool paused_ = false, stuck_ = false, in_turn_ = false, turn_wanted_ = false;
+  bool paused_ = false, stuck_ = false, in_turn_ = false, turn_wanted_ = false, awaits_processor_ = false;
   std::vector<Agenda::EventId> inbox_;
   std::deque<Callback> posted_, turn_end_;
   std::array<Worker, 4> workers_;

@@ -60,16 +60,16 @@ SimEnv* World::reachable(HostId from, HostId to) const {
                                                                                : found->second.get();
 }
 
-Duration World::delay_in_order(HostId from, HostId to) {
+Duration World::delay_in_order(HostId from, HostId to, Duration held) {
   const Duration delay = node_of(from) == node_of(to)
                              ? random_.between(1us, 20us)
                              : random_.between(network.latency, network.latency + network.jitter);
   Duration& last = last_arrival_[{from, to}];
-  last = std::max(last, now() + delay);
+  last = std::max(last, now() + held + delay);
   return last - now();
 }
 
-void World::transmit(HostId from, HostId to, SimEnv::Packet packet) {
+void World::transmit(HostId from, HostId to, SimEnv::Packet packet, Duration held) {
   for (const Bytes& message : packet) {
     trace_hash_ = hash64(message, trace_hash_);
     if (watch) watch(from, to, message);
@@ -84,7 +84,7 @@ void World::transmit(HostId from, HostId to, SimEnv::Packet packet) {
   const auto shared = std::make_shared<const SimEnv::Packet>(std::move(packet));
   const int copies = remote && random_.chance(network.repeat) ? 2 : 1;
   for (int copy = 0; copy < copies; ++copy) {
-    Duration delay = delay_in_order(from, to);
+    Duration delay = delay_in_order(from, to, held);
     if (copy > 0 || (remote && random_.chance(network.straggle))) {
       delay += random_.between(0ns, network.straggle_time);
     }

@@ -54,6 +54,8 @@ class World {
 
   NetworkFaults network;
   std::optional<Duration> slice;  // Instead of the real one, so that small requests take several too.
+  std::optional<CpuCosts> costs;  // Without them, work takes no time.
+  uint64_t thinning = 1;          // As in Env. Work on files costs as if they were whole.
   bool addresses_needed = false;  // Drop what is sent to a node whose address the sender has not learned.
   void cut(NodeId from, NodeId to) { cuts_.emplace(from, to); }  // One way.
   void isolate(NodeId node);
@@ -81,9 +83,9 @@ class World {
   static Task<> store(Future<T> future, std::optional<T>& result) {
     result.emplace(co_await future);
   }
-  void transmit(HostId from, HostId to, SimEnv::Packet packet);
+  void transmit(HostId from, HostId to, SimEnv::Packet packet, Duration held);
   void arrive(HostId from, HostId to, std::shared_ptr<const SimEnv::Packet> packet);
-  Duration delay_in_order(HostId from, HostId to);
+  Duration delay_in_order(HostId from, HostId to, Duration held = {});
   [[nodiscard]] SimEnv* reachable(HostId from, HostId to) const;
 
   Random random_;

@@ -1,0 +1,50 @@
+// Nordkart's day on a simulated cluster whose work takes time. The towns, boxes and rates are the benchmark's
+// own, but only a sample of the features is stored. Answers are not checked: this is for studying load.
+#pragma once
+
+#include "base/function_ref.h"
+#include "bench/histogram.h"
+#include "bench/traffic.h"
+
+namespace varde::sim {
+
+enum class Trouble : uint8_t {
+  none,
+  network,    // What it sends takes 60 ms longer.
+  disk,       // A sync takes up to 400 ms.
+  processor,  // It loses 60% of its speed.
+  kill,
+  freeze,
+  restart,  // A planned stop and a start, of one node after another.
+};
+
+struct DayOptions {
+  uint32_t nodes = 120;
+  uint64_t seed = 1;
+  uint64_t features = 200'000'000, thinning = 100, shard_features = 250'000;
+  double rate = 68'000;
+  uint32_t seconds = 40;
+  bench::TrafficOptions traffic{.shift_seconds = 20};
+  bool plain = false;
+  double speed = 1, spread = 0.2;
+  Trouble trouble = Trouble::none;
+  std::vector<NodeId> troubled{5, 6};
+  uint32_t trouble_at = 10;
+};
+
+// Of the operations that were due in some period.
+struct Latencies {
+  bench::Histogram searches, fixes;  // In microseconds.
+  uint64_t failed = 0;
+};
+
+struct DayResult {
+  Latencies whole;
+  double mean_busy = 0;
+  uint64_t trace_hash = 0;
+};
+
+// Tells `say` of its progress, and gives it a line for each second.
+Result<DayResult> play_day(const DayOptions& options, FunctionRef<void(const std::string&)> say);
+
+}  // namespace varde::sim

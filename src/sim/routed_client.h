@@ -1,0 +1,35 @@
+// What a thread of the load generator does with a request, in simulated time: the routes and allowances of
+// the C++ client, with its retries.
+#pragma once
+
+#include "client/allowance.h"
+#include "client/routes.h"
+#include "sim/cluster.h"
+
+namespace varde::sim {
+
+class RoutedClient {
+ public:
+  RoutedClient(Cluster& cluster, const std::string& routes_json, uint64_t seed);
+
+  // The first reply that asks for no retry, or nothing when patience has run out.
+  Task<std::optional<HttpResponse>> send(HttpRequest request, std::optional<Key> near);
+
+ private:
+  struct Line {
+    Allowance allowance;
+    std::deque<Future<bool>> waiting;
+  };
+
+  Task<Result<HttpResponse>> try_once(HttpRequest request, std::optional<Key> near);
+  Line& line_to(const Routes::Peer& peer);
+  [[nodiscard]] Instant now() const { return Instant(cluster_.now()); }
+
+  Cluster& cluster_;
+  Random random_;
+  Routes routes_;
+  boost::asio::io_context never_run_;
+  std::map<const Routes::Peer*, Line> lines_;
+};
+
+}  // namespace varde::sim
