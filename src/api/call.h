@@ -7,6 +7,7 @@
 #include "api/json_text.h"
 #include "api/url.h"
 #include "db/database.h"
+#include "env/meter.h"
 #include "env/promises.h"
 
 namespace varde::api {

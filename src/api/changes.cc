@@ -8,7 +8,6 @@ namespace varde::api {
 namespace {
 
 constexpr uint32_t kDefaultLimit = 1000;
-constexpr size_t kConversionsPerSlice = 256;
 
 struct Followed {
   std::string name;
@@ -82,7 +81,7 @@ Reply list_changes(Call& call) {
       change.feature = TRY(conversion.apply(Feature(change.feature)));
     return Done{};
   };
-  CO_TRY(co_await in_slices(call.env, count, kConversionsPerSlice, convert));
+  CO_TRY(co_await Meter(call.env).repeat(count, convert));
   const JsonText next = page.next.empty() ? JsonText() : link("next", kJson, call.page_url(page.next));
   JsonText rest = JsonText::object({{"upTo", page.up_to}, {"links", JsonText::array({next})}});
   co_return respond_with_list(

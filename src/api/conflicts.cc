@@ -8,11 +8,10 @@
 namespace varde::api {
 namespace {
 
-constexpr size_t kConflictsPerSlice = 64;
-
 Result<JsonText> describe(const Conflict& conflict, const Collection& collection, Crs crs,
                           bool with_features) {
   constexpr std::array<std::string_view, 3> kChanges{"inserted", "updated", "deleted"};
+  charge(1us);
   std::vector<JsonText::Member> members{{"collection", collection.name},
                                         {"id", id_json(conflict.id, conflict.client_id)},
                                         {"change", kChanges.at(static_cast<size_t>(conflict.change))}};
@@ -45,7 +44,7 @@ Task<Result<std::vector<JsonText>>> describe(Call& call, std::span<const Conflic
     list.push_back(TRY(describe(conflicts[i], collections.at(conflicts[i].collection), crs, with_features)));
     return Done{};
   };
-  CO_TRY(co_await in_slices(call.env, conflicts.size(), kConflictsPerSlice, add));
+  CO_TRY(co_await Meter(call.env).repeat(conflicts.size(), add));
   co_return list;
 }
 

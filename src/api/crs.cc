@@ -1,6 +1,7 @@
 #include "api/crs.h"
 
 #include "api/url.h"
+#include "base/effort.h"
 #include "feature/converted.h"
 
 namespace varde::api {
@@ -77,7 +78,12 @@ Result<Vertex> Conversion::apply(Vertex vertex) const {
   return *image;
 }
 
+Duration Conversion::cost(Feature feature) const {
+  return per_kilobyte(changes_nothing() ? 100ns : 100us, feature.bytes().size());
+}
+
 Result<Bytes> Conversion::apply(Feature feature) const {
+  charge(cost(feature));
   if (changes_nothing() || !feature.has_geometry()) return Bytes(feature.bytes());
   Geometry geometry = feature.geometry();
   std::optional<Error> failure;

@@ -31,6 +31,7 @@ class Conversion {
   [[nodiscard]] bool changes_nothing() const { return from_ == to_; }
   [[nodiscard]] Result<Vertex> apply(Vertex vertex) const;  // Keeps z.
   [[nodiscard]] Result<Bytes> apply(Feature feature) const;
+  [[nodiscard]] Duration cost(Feature feature) const;  // Of that.
 
  private:
   Conversion(Crs from, Crs to) : from_(from), to_(to) {}

@@ -50,11 +50,12 @@ Task<Result<PinScope>> pin_scope(Call& call, std::optional<Box> degrees) {
   }
   const std::vector systems(distinct.begin(), distinct.end());
   const auto include = [&](size_t i) -> Status {
+    charge(1ms);
     const Box cover = TRY(Area::of(degrees->grown(kMargin), {.storage = systems[i]})).cover();
     if (cover.touches(kWorld)) scope.box = scope.box->merged(cover.clipped(kWorld));
     return Done{};
   };
-  CO_TRY(co_await in_slices(call.env, systems.size(), 1, include));
+  CO_TRY(co_await Meter(call.env).repeat(systems.size(), include));
   co_return scope;
 }
 

@@ -11,7 +11,6 @@ namespace varde::api {
 namespace {
 
 constexpr uint32_t kDefaultLimit = 10;
-constexpr size_t kRowsAtOnce = 1024, kRowsPerSlice = 256;
 constexpr size_t kPresizedBytes = 192 << 10;
 
 // Most pages are shown at once. A large one gives way to other requests as it goes.
@@ -19,8 +18,9 @@ Task<Status> for_each_in(Env& env, const Page& page, FunctionRef<Status(Feature,
   std::vector<std::pair<Feature, Timestamp>> rows;
   rows.reserve(page.count);
   for_each_row(page.rows, [&](Feature feature, Timestamp version) { rows.emplace_back(feature, version); });
-  co_return co_await in_slices(env, rows.size(), rows.size() <= kRowsAtOnce ? kRowsAtOnce : kRowsPerSlice,
-                               [&](size_t i) { return visit(rows[i].first, rows[i].second); });
+  Meter meter(env);
+  co_return co_await meter.repeat(rows.size(),
+                                  [&](size_t i) { return visit(rows[i].first, rows[i].second); });
 }
 
 // How the rows of a page are to be shown.

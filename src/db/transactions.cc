@@ -71,8 +71,8 @@ class ShortTransaction {
       co_return fail(Errc::too_large, "a transaction may have {} receipts at most", kMostReceipts);
     Meter meter(context_.env);
     for (const std::string& text : transaction_.receipts) {
-      if (meter.spent()) co_await meter.refill();
-      meter.charge(1us + Duration(4ns) * text.size());
+      co_await meter.pace();
+      charge(1us + Duration(4ns) * text.size());
       receipts_.push_back(CO_TRY(verify<Receipt>(context_, text)));
       if (receipts_.back().overlay.value_or(OverlayView{}).space != transaction_.workspace) {
         co_return Error{Errc::unprocessable,

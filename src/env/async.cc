@@ -10,14 +10,6 @@ Task<> give_way(Env& env) {
   co_await turn;
 }
 
-Task<Status> in_slices(Env& env, size_t count, size_t slice, FunctionRef<Status(size_t)> step) {
-  for (size_t index = 0; index < count; ++index) {
-    if (index > 0 && index % slice == 0) co_await give_way(env);
-    CO_TRY(step(index));
-  }
-  co_return Done{};
-}
-
 Task<bool> Signal::wait_until(Instant deadline) {
   const Duration left = deadline - env_.now();
   if (left <= 0ns) co_return false;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/effort.h"
 #include "base/function_ref.h"
 #include "base/task.h"
 #include "env/env.h"
@@ -50,6 +51,7 @@ class Future {
     state_->value.emplace(std::move(value));
     if (!state_->waiter) return;
     state_->env.post([state = state_] {
+      effort.at_resumption = effort.total;
       if (auto waiter = std::exchange(state->waiter, {})) waiter.resume();
     });
   }
@@ -79,11 +81,8 @@ Task<T> within(Env& env, Duration timeout, Future<T> future, std::type_identity_
 
 Task<> sleep(Env& env, Duration delay);
 
-// Bulky work calls this before each slice of well under a millisecond, so that searches and fixes wait for
-// one slice at most, however much such work there is.
+// Waits until the loop has nothing more urgent to do. A Meter (meter.h) calls it between slices.
 Task<> give_way(Env& env);
-// Calls step(0) to step(count - 1) until one fails, and gives way after every `slice` of them.
-Task<Status> in_slices(Env& env, size_t count, size_t slice, FunctionRef<Status(size_t)> step);
 
 // Wakes every coroutine that is waiting for something to change.
 class Signal {

@@ -82,8 +82,9 @@ class Network {
 enum class Work : uint8_t {
   log,         // Short and urgent. Runs in order, and never behind background work.
   background,  // Long, and something waits for it: snapshots, and flushes that are due.
-  spare,  // Long, and can wait. It gets what time the loop leaves, and a few percent of a busy processor.
-  read,   // Waits for the disk on behalf of a request. Many run side by side.
+  spare,   // Long, and can wait. It gets what time the loop leaves, and a few percent of a busy processor.
+  read,    // Waits for the disk on behalf of a request. Many run side by side.
+  costly,  // Computes for a request, in one step that is too long for the loop.
 };
 
 // Only the host's own thread may call an Env, and all callbacks run there, never inside the call that

@@ -1,28 +1,46 @@
+// The one way to do work whose size a client chooses: in slices, between which other requests go first. A
+// single step that is too long for a slice runs on another thread.
 #pragma once
 
+#include "base/effort.h"
 #include "env/async.h"
 
 namespace varde {
 
-// Cuts work whose size a client chooses into slices, between which other requests go first. It adds up
-// estimates and reads no clock, so a seed replays, and a step that is charged costs one addition.
+// Counts its owner's effort. What others do while the owner waits is not counted.
 class Meter {
  public:
   explicit Meter(Env& env) : env_(env), left_(env.slice()) {}
 
-  void charge(Duration cost) { left_ -= cost; }
-  [[nodiscard]] bool spent() const { return left_ <= 0ns; }
+  [[nodiscard]] bool spent() { return left() <= 0ns; }
   // How many steps of this cost fit in the rest of the slice. At least one, so that work always advances.
-  [[nodiscard]] size_t affords(Duration each) const { return std::max<int64_t>(left_ / each, 1); }
+  [[nodiscard]] size_t affords(Duration each) { return std::max<int64_t>(left() / each, 1); }
   // Waits for the next slice.
-  Task<> refill() {
-    co_await give_way(env_);
-    left_ = env_.slice();
-  }
+  Task<> refill();
+  // Likewise, if this one is spent.
+  Task<> pace();
+  // Calls step(0) to step(count - 1) until one fails.
+  Task<Status> repeat(size_t count, FunctionRef<Status(size_t)> step);
 
  private:
+  Duration left() {
+    left_ -= effort.total - std::max(std::exchange(seen_, effort.total), effort.at_resumption);
+    return left_;
+  }
+
   Env& env_;
   Duration left_;
+  Duration seen_ = effort.total;
 };
+
+// Whether a step that cannot be cut is too long for the loop.
+inline bool is_too_long(const Env& env, Duration cost) { return cost > 2 * env.slice(); }
+
+// Runs such a step where it belongs. `job` must own, or share ownership of, all that it touches.
+template <class Job, class T = std::invoke_result_t<Job&>>
+Task<T> run_whole(Env& env, Duration cost, Job job) {
+  if (!is_too_long(env, cost)) co_return job();
+  co_return co_await offload(env, Work::costly, std::move(job));
+}
 
 }  // namespace varde

@@ -3,6 +3,7 @@
 
 #include <simdjson.h>
 
+#include "base/effort.h"
 #include "feature/patch.h"
 
 namespace varde {
@@ -24,5 +25,7 @@ Result<Patch> parse_patch(simdjson::dom::element json, std::string_view name = {
 // `id` is the client id, or else format_id(). Coordinates parse back to the doubles that were stored.
 void append_geojson(Bytes& out, Feature feature);
 Bytes to_geojson(Feature feature);
+
+inline Duration cost_to_write(Feature feature) { return 200ns + per_kilobyte(4us, feature.bytes().size()); }
 
 }  // namespace varde

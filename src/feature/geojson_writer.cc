@@ -202,7 +202,10 @@ class FeatureWriter {
 
 }  // namespace
 
-void append_geojson(Bytes& out, Feature feature) { FeatureWriter(out, layout::split(feature)).write(); }
+void append_geojson(Bytes& out, Feature feature) {
+  charge(cost_to_write(feature));
+  FeatureWriter(out, layout::split(feature)).write();
+}
 
 Bytes to_geojson(Feature feature) {
   Bytes out;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/effort.h"
 #include "feature/json.h"
 #include "feature/layout.h"
 
@@ -116,6 +117,7 @@ Bytes lay_over(Feature theirs, Feature mine, const FieldSet& fields) {
 }
 
 Bytes project(Feature feature, std::span<const std::string> properties) {
+  charge(300ns + per_kilobyte(500ns, feature.bytes().size()));
   layout::Sections sections = layout::split(feature);
   json::ObjectWriter out;
   for (json::Members walk(properties.empty() ? "" : sections.properties); const auto member = walk.next();) {

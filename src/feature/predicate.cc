@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/effort.h"
 #include "base/hash.h"
 #include "feature/filter.h"
 #include "feature/patch.h"
@@ -13,6 +14,7 @@ Result<Predicate> Predicate::compile(Query query) {
   if (query.id && (query.bbox || !query.filter.empty() || query.before)) {
     return fail(Errc::invalid, "a read by id takes no bbox, filter or cursor");
   }
+  charge(cost_to_compile(query));
   Predicate predicate;
   predicate.area_ = query.id ? box_of(query.id->home) : kEverywhere;
   if (!query.filter.empty()) {
@@ -51,6 +53,7 @@ Duration Predicate::cost() const {
 }
 
 bool Predicate::matches(Feature feature) const {
+  charge(cost());
   if (query_.id) return feature.id() == *query_.id;
   if (feature.is_stub()) {
     return feature.first_key_in(area_) && (!query_.before || position(feature) < *query_.before);

@@ -9,7 +9,7 @@ namespace varde {
 namespace {
 
 constexpr size_t kReviewSlice = 256;
-constexpr Duration kStackedRow = 200ns, kMarkedRow = 400ns, kLookUp = 500ns;
+constexpr Duration kStackedRow = 200ns, kMarkedRow = 400ns;
 
 struct Hit {
   Version version;
@@ -176,7 +176,7 @@ Key end_of_slice(const GridBox& area, KeyRange keys, size_t rows, Scan scan) {
 }  // namespace
 
 std::optional<Key> search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read,
-                                Key from, const Meter& meter, PatientRead& patient, SearchReply& reply) {
+                                Key from, Meter meter, PatientRead& patient, SearchReply& reply) {
   const size_t limit = request.limit - reply.count;
   Key reached = 0;
   std::optional<Lowest> lowest;
@@ -224,7 +224,7 @@ std::optional<Key> search_slice(const ShardState& state, const SearchRequest& re
 }
 
 std::optional<Key> changes_slice(const Store& store, const ChangesRequest& request, const Predicate& read,
-                                 Key from, const Meter& meter, PatientRead& patient, FirstMarks& marks) {
+                                 Key from, Meter meter, PatientRead& patient, FirstMarks& marks) {
   const CollectionId collection = read.query().collection;
   const auto by_box = [&](Feature feature) {
     return Position{first_key(feature.box().clipped(read.area()))};
@@ -252,9 +252,8 @@ std::optional<Key> changes_slice(const Store& store, const ChangesRequest& reque
   return lowest.keys().end == kEndKey ? std::nullopt : std::optional(lowest.keys().end);
 }
 
-bool changed_at(const Store& store, const Predicate& read, FeatureId id, Timestamp at, Meter& meter) {
+bool changed_at(const Store& store, const Predicate& read, FeatureId id, Timestamp at) {
   const Layer layer = live_layer(read.query().collection);
-  meter.charge(2 * (kLookUp + read.cost()));
   return read.affected_by(feature_of(store.find(layer, id, at - 1ns)), feature_of(store.find(layer, id, at)));
 }
 
@@ -262,9 +261,8 @@ std::optional<Key> first_change_slice(const Store& store, const Predicate& read,
                                       std::optional<Key> from, Meter& meter, Timestamp& first) {
   const Layer layer = live_layer(read.query().collection);
   const auto consider = [&](FeatureId id, Timestamp at) {
-    if (at < first && changed_at(store, read, id, at, meter)) first = at;
+    if (at < first && changed_at(store, read, id, at)) first = at;
   };
-  meter.charge(2 * kLookUp);
   if (const std::optional<FeatureId>& id = read.query().id) {
     if (std::optional<Version> version = store.find(layer, *id, since)) {
       for (; version && version->end < first; version = store.find(layer, *id, version->end))
@@ -288,7 +286,6 @@ std::optional<Key> first_change_slice(const Store& store, const Predicate& read,
   const KeyRange keys{from.value_or(0),
                       from ? end_of_slice(area, {*from}, meter.affords(each + kStackedRow), scan) : kEndKey};
   const bool whole = scan(keys, [&](const Version& version, Timestamp at) {
-    meter.charge(each);
     if (at < first && read.matches(version.feature)) consider(version.feature.id(), at);
     return from || !meter.spent();
   });

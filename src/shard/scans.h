@@ -13,15 +13,15 @@ namespace varde {
 // examine it stops after as many as `meter` affords, and returns the key at which to go on. If `patient` has
 // missed something, it adds nothing.
 std::optional<Key> search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read,
-                                Key from, const Meter& meter, PatientRead& patient, SearchReply& reply);
+                                Key from, Meter meter, PatientRead& patient, SearchReply& reply);
 
 // Adds the changes to the answer of `read`, from the key `from` on. It stops after as many as `meter`
 // affords, or if `patient` has missed something, and returns the key at which to go on.
 std::optional<Key> changes_slice(const Store& store, const ChangesRequest& request, const Predicate& read,
-                                 Key from, const Meter& meter, PatientRead& patient, FirstMarks& marks);
+                                 Key from, Meter meter, PatientRead& patient, FirstMarks& marks);
 
 // Whether a commit at `at` changed the answer to `read` by what it did to this feature.
-bool changed_at(const Store& store, const Predicate& read, FeatureId id, Timestamp at, Meter& meter);
+bool changed_at(const Store& store, const Predicate& read, FeatureId id, Timestamp at);
 
 // Lowers `first` to the time at which the answer to `read` first changed after `since`. If there are more
 // changes than `meter` affords, it returns the key at which to go on.

@@ -13,7 +13,6 @@ bool Validation::step(const Store& store, Meter& meter) {
   while (reads_.size() < premises_.size()) {
     if (meter.spent()) return false;
     const Query& query = premises_[reads_.size()].query;
-    meter.charge(Predicate::cost_to_compile(query));
     reads_.push_back(*Predicate::compile(query));
     regions_.push_back(Region::of(live_layer(query.collection), reads_.back()));
   }
@@ -35,9 +34,9 @@ bool Validation::catch_up(const Store& store, Meter& meter) {
     const auto& [touch, at] = noted_.front();
     for (; compared_ < premises_.size() && at < first_; ++compared_) {
       if (meter.spent()) return false;
-      meter.charge(kBoxTest);
+      charge(kBoxTest);
       if (at > premises_[compared_].at && touch.hits(regions_[compared_]) &&
-          changed_at(store, reads_[compared_], touch.row.id, at, meter))
+          changed_at(store, reads_[compared_], touch.row.id, at))
         first_ = at;
     }
   }

@@ -131,7 +131,8 @@ void SimEnv::work_off(Work kind, Duration cost) {
 
 void SimEnv::stick_disk(bool stuck) {
   stuck_ = stuck;
-  for (const Work kind : {Work::log, Work::background, Work::spare, Work::read}) start_job(kind);
+  for (const Work kind : {Work::log, Work::background, Work::spare, Work::read, Work::costly})
+    start_job(kind);
 }
 
 Duration SimEnv::slice() const { return world_.slice.value_or(Env::slice()); }

@@ -106,7 +106,7 @@ class SimEnv final : public Env, Network {
   bool paused_ = false, stuck_ = false, in_turn_ = false, turn_wanted_ = false, awaits_processor_ = false;
   std::vector<Agenda::EventId> inbox_;
   std::deque<Callback> posted_, turn_end_;
-  std::array<Worker, 4> workers_;
+  std::array<Worker, 5> workers_;
 
   Receiver* receiver_ = nullptr;
   std::set<NodeId> known_;

@@ -48,6 +48,7 @@ class Search {
   // Has a version visited, but only after a few more, by when its bytes have come from memory. False if the
   // visitor has stopped the search.
   bool offer(const Version& version) {
+    charge(kVisit);
     const BytesView bytes = version.feature.bytes();
     prefetch(bytes.data(), std::min(bytes.size(), kFeatureHeadBytes));
     const bool going = offered_ < kLag || visit_(waiting_[offered_ % kLag].version);

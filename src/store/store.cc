@@ -51,6 +51,8 @@ bool Tier::scan(const Layer& layer, Search& search) const {
 
 namespace {
 
+constexpr Duration kAddedRow = 1us;
+
 bool is_drafted(const Layer& layer) { return layer.space != kLiveMap && layer.kind == Layer::Kind::features; }
 
 void count_in(std::map<Layer, Store::LayerInfo>& layers, const storage::Run::LayerPart& part) {
@@ -64,6 +66,7 @@ void count_in(std::map<Layer, Store::LayerInfo>& layers, const storage::Run::Lay
 }  // namespace
 
 void Store::Impl::add(const Layer& layer, const Version& version) {
+  charge(kAddedRow + per_kilobyte(200ns, version.feature.bytes().size()));
   VARDE_CHECK(kNever < version.begin && version.begin < version.end);
   (version.end == kForever ? live : history).add(layer, version);
   count_in(layers, {layer, storage::Bounds::of(version), 1});
@@ -136,6 +139,7 @@ void Store::forget(WorkspaceId space) {
 }
 
 std::optional<Version> Store::find(Layer layer, FeatureId id, Timestamp at) const {
+  charge(kLookUp);
   auto found = impl_->live.find(layer, id, at);
   if (!found) found = impl_->history.find(layer, id, at);
   return found ? std::optional(found->row.version) : std::nullopt;
@@ -143,6 +147,7 @@ std::optional<Version> Store::find(Layer layer, FeatureId id, Timestamp at) cons
 
 void Store::scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
                  FunctionRef<bool(const Version&)> visit) const {
+  charge(kLookUp);
   storage::Search search(area, lifetimes, keys, visit);
   if (impl_->live.scan(layer, search) && impl_->history.scan(layer, search)) search.finish();
 }

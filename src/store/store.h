@@ -13,6 +13,9 @@
 
 namespace varde {
 
+// The effort of find() or of starting a scan(), and of each version that a scan visits.
+inline constexpr Duration kLookUp = 500ns, kVisit = 40ns;
+
 // Each layer is its own R-tree, with its own ids.
 struct Layer {
   enum class Kind : uint8_t {
