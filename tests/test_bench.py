@@ -35,7 +35,13 @@ def test_a_map_depends_only_on_seed_and_size():
 
 
 @pytest.mark.parametrize(
-    "mode", [(), ("--geojson", "--any-node", "--no-token"), ("--hot-city", "--inserts", 20)]
+    "mode",
+    [
+        (),
+        ("--geojson", "--gzip", "--any-node", "--no-token"),
+        ("--geojson",),
+        ("--hot-city", "--inserts", 20),
+    ],
 )
 def test_the_mix_with_long_edits_gives_right_answers(bench, tmp_path, mode):
     edits = ("--edits", 4, "--edit-seconds", 1, "--edit-size", 100, "--contested", 0.5)

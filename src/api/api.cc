@@ -3,6 +3,7 @@
 #include <simdjson.h>
 
 #include "api/access.h"
+#include "api/compression.h"
 #include "api/preconditions.h"
 #include "api/routes.h"
 #include "catalog/admin.h"
@@ -157,6 +158,7 @@ Task<HttpResponse> Api::handle(HttpRequest request) {
   response.headers.emplace_back("Varde-Session", services_.database.format_session(call.session));
   correct_route(call, response);
   response.reserved = std::move(call.session.reserved);
+  compress_if_asked(request, response);
   co_return std::move(response);
 }
 

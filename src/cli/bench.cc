@@ -27,6 +27,7 @@ struct BenchOptions {
 void add_client_options(CLI::App& command, bench::ClusterUnderLoad& target) {
   CLI::App& clients = *command.add_option_group("The clients");
   clients.add_flag("--geojson", target.geojson, "Use GeoJSON instead of the binary encoding");
+  clients.add_flag("--gzip", target.cluster.http.gzip, "Ask for GeoJSON to be compressed");
   clients.add_flag_callback(
       "--any-node", [&] { target.cluster.route = false; }, "Send to random nodes instead of leaders");
   clients.add_flag_callback("--no-token", [&] { target.cluster.session = false; }, "Send no session tokens");
@@ -98,6 +99,7 @@ void add_bench_command(CLI::App& app) {
     }
     bench::ClusterUnderLoad& target = options->target;
     target.cluster.urls = {options->remote.url};
+    options->remote.http.gzip = target.cluster.http.gzip;
     options->remote.http.min_connections = target.cluster.http.min_connections;
     target.cluster.http = options->remote.http;
     if (*features) target.map = options->map;

@@ -1,6 +1,7 @@
 #include "client/http_client.h"
 
 #include <fmt/format.h>
+#include <isa-l/igzip_lib.h>
 #include <netinet/tcp.h>
 
 #include <boost/algorithm/string/trim.hpp>
@@ -109,9 +110,31 @@ std::string request_head(const HttpRequest& request, const Address& address, con
   add("host", address.authority);
   if (address.secure && !options.token.empty()) add("authorization", "Bearer " + options.token);
   for (const auto& [name, value] : request.headers) add(name, value);
+  if (options.gzip) add("accept-encoding", "gzip");
   if (thread) add("varde-thread", std::to_string(*thread));
   if (request.method != "GET") add("content-length", std::to_string(request.body.size()));
   return head.append("\r\n");
+}
+
+Result<Bytes> gunzip(BytesView packed) {
+  thread_local const auto state = std::make_unique<inflate_state>();
+  isal_inflate_init(state.get());
+  state->crc_flag = ISAL_GZIP;
+  state->next_in = reinterpret_cast<uint8_t*>(const_cast<char*>(packed.data()));
+  state->avail_in = packed.size();
+  Bytes text;
+  for (state->avail_out = 0; state->avail_out == 0 && text.size() < kMaxReplyBytes;) {
+    const size_t done = text.size();
+    text.resize(std::min<size_t>(2 * done + 6 * packed.size() + 1, kMaxReplyBytes));
+    state->next_out = reinterpret_cast<uint8_t*>(&text[done]);
+    state->avail_out = text.size() - done;
+    if (isal_inflate(state.get()) != ISAL_DECOMP_OK) break;
+    if (state->block_state == ISAL_BLOCK_FINISH) {
+      text.resize(text.size() - state->avail_out);
+      return text;
+    }
+  }
+  return Error{Errc::outcome_unknown, "a compressed reply is damaged or too large"};
 }
 
 Result<asio::ssl::context> tls_context(const Address& address, const HttpOptions& options) {
@@ -304,7 +327,10 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
                    hung_up ? " (a node with TLS needs https://)" : "");
   }
   if (connection->is_open()) origin.idle[connection->thread].push_back(std::move(connection));
-  co_return std::move(parser.response);
+  HttpResponse& response = parser.response;
+  if (!response.body.empty() && find_header(response.headers, "content-encoding") == "gzip")
+    response.body = CO_TRY(gunzip(response.body));
+  co_return std::move(response);
 }
 
 void HttpClient::abandon(std::string_view origin_url) {
