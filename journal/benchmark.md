@@ -48,6 +48,27 @@ no notes. I fixed the generator and added a test; later heavy runs had no wrong 
 - **The highest passing rate as the headline.** It came out at 5.5 times PostGIS, which meets the target, and at 2.4
   times in an earlier search. With five-second trials it measures who met a stall. I do not claim it.
 
+## Four ways in which it flattered or misled
+
+| What it did | Why that mattered | Now |
+| --- | --- | --- |
+| A thread of the generator was one session | Its token was microseconds old, so only a leader could answer. A tablet's is about 600 ms old | A session for each tablet, and a gate on staleness |
+| Gated trials took 25 to 60 s | The towns never changed, and that is when the tail is worst | Short trials only find the rate. The one that counts spans two changes |
+| PostGIS had one pool size, and was also timed at 90% of its peak | The p99 rows measured its queue, not its speed | Five sizes are tried for each load, and those rows are gone |
+| Separate machines had no floor | A slow day looked like a slow build | `varde floor`, which sets the gates when its own p99 is above 5 ms |
+
+Staleness is measured against every commit that the generator's thread has heard of, anywhere on the map. That can only overstate it, and needs no clock but the generator's own.
+
+The first run of `fleet.py`, on 24 one-core machines with 40 million features and a fifth of the day, at `39f39bd`, shows the collapse as well as 120 machines do, for a fifth of the cost:
+
+| Step | Search p50, p99 (ms) | Fix p50, p99 | The median machine busy | Of which Varde |
+| --- | --- | --- | --- | --- |
+| The floor, with 26 KB replies | 2.0, 6.5 | 3.7, 9.1 | 30% | |
+| The day, 125 s | 2.8, 135 | 9.1, 225 | 53% | 20%, or 350 microseconds an operation |
+| Plain clients, 15 s; 80% completed | 5,636, 12,321 | 7,471, 15,598 | 95% | 26% |
+
+Each change of towns saturated exactly one machine, for ten seconds, with a p99 of 1.5 s. On these machines the network's tunnel costs more than Varde does, so bytes and packets count for more than on loopback.
+
 ## Where the time went
 
 `perf` on saturated nodes soon after the baseline. A search: `sendmsg` 23%, scanning files 24% and memtables 9%

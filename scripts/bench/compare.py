@@ -6,16 +6,16 @@ packages under [bench] in scripts/packages.txt; `make compare` sees to both.
 """
 
 import argparse
-import random
 import statistics
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
 
 from plot import plot_latency
-from servers import Database, Report, Setup, Varde, postgis, varde
+from servers import Database, Postgis, Report, Setup, Varde, postgis, varde
 
-SATURATE = ("--clients", 96)
+CLIENTS_PER_CORE = 32  # Enough to saturate it.
+POOLS = (1, 2, 4, 8, 16)
 # Long edits as the mix has them at 20,000 operations a second. PostGIS is spared them.
 LONG_EDITS = ("--edits", 880)
 
@@ -23,11 +23,9 @@ LONG_EDITS = ("--edits", 880)
 FIRST_SHARE, STEP = 0.6, 0.15
 # Long enough for the long edits to open, which in real use they do over an hour.
 TRIAL_WARM_UP = 15
+# Short trials find the limit roughly. Only a long one counts, and each failure lowers the rate this much.
+STEP_DOWN = 0.07
 PARTS = ("costs", "gates", "heavy")
-
-
-def median_rate(reports: Sequence[Report]) -> float:
-    return float(statistics.median(report["rate"] for report in reports))
 
 
 def next_rate(peak: float, trials: Sequence[Report]) -> float:
@@ -43,6 +41,7 @@ class Comparison:
     def __init__(self, given: argparse.Namespace) -> None:
         self.given = given
         self.timing = ("--seconds", given.seconds, "--warm-up", 3)
+        self.saturate = ("--clients", 3 * CLIENTS_PER_CORE * given.node_threads)
         self.trials: list[str] = []
         self.rows = [
             "| Measure | Varde | PostGIS | Varde is better by | Target |",
@@ -89,6 +88,17 @@ class Comparison:
         self.add(f"{measure}, per CPU-second", first, second, target)
         return sides
 
+    def with_best_pool(self, theirs: Postgis, *options: object) -> Callable[[int], Report]:
+        best = (0.0, 0)
+        for pool in POOLS:
+            theirs.pool = pool
+            print(f"\n== {theirs.name}: trying a pool of {pool}", *options, flush=True)
+            [report] = theirs.bench("--seconds", 3, "--warm-up", 1, "--seed", 1, *options)
+            best = max(best, (report["rate"], pool))
+        theirs.pool = best[1]
+        self.trials.append(f"PostGIS's pool for {' '.join(map(str, options))}: {theirs.pool} a thread")
+        return self.run(theirs, *options)
+
     def load(self, ours: Database, theirs: Database) -> None:
         self.add("Bulk load to searchable, seconds", [ours.load()], [theirs.load()], 4, less=True)
         self.add(
@@ -99,65 +109,62 @@ class Comparison:
             less=True,
         )
         for database in (ours, theirs):
-            self.run(database, *SATURATE, "--fixes", 0, "--shift-seconds", 0.1)(0)  # Fills the caches.
+            self.run(database, *self.saturate, "--fixes", 0, "--shift-seconds", 0.1)(0)  # Fills the caches.
 
-    def costs(self, ours: Database, theirs: Database) -> None:
-        searches = (*SATURATE, "--fixes", 0)
-        for encoding, option, target in (("binary", (), 6), ("GeoJSON", ("--geojson",), 4)):
+    def costs(self, ours: Database, theirs: Postgis) -> None:
+        searches = (*self.saturate, "--fixes", 0)
+        for encoding, option, target in (("binary", (), 8), ("GeoJSON", ("--geojson",), 5)):
             self.per_cpu(
                 f"Searches alone, {encoding}",
                 target,
                 self.run(ours, *searches, *option),
-                self.run(theirs, *searches, *option, "--unedited"),
+                self.with_best_pool(theirs, *searches, *option, "--unedited"),
             )
-        mix = self.per_cpu(
-            "The mix, binary, routed", 5, self.run(ours, *SATURATE, *LONG_EDITS), self.run(theirs, *SATURATE)
-        )
-        casual = self.run(ours, *SATURATE, *LONG_EDITS, "--geojson", "--any-node", "--no-token")
+        mix = self.run(ours, *self.saturate, *LONG_EDITS)
+        self.per_cpu("The mix, binary, routed", 8, mix, self.with_best_pool(theirs, *self.saturate))
+        plain = self.run(ours, *self.saturate, *LONG_EDITS, "--geojson", "--any-node", "--no-token")
         self.per_cpu(
-            "The mix, GeoJSON, any node, no token", 2.5, casual, self.run(theirs, *SATURATE, "--geojson")
+            "The mix, GeoJSON, any node, no token", 5, plain, self.run(theirs, *self.saturate, "--geojson")
         )
+        fixes = (*self.saturate, "--searches", 0)
+        self.per_cpu("Fixes alone", 7, self.run(ours, *fixes), self.with_best_pool(theirs, *fixes))
 
-        # At its very peak an open loop's queue grows without end.
-        rate = round(0.9 * median_rate(mix[1]))
-        sides = self.alternate(self.run(ours, "--rate", rate), self.run(theirs, "--rate", rate))
-        for kind in ("search", "fix"):
-            first, second = ([report[kind]["p99"] for report in side] for side in sides)
-            self.add(
-                f"p99 of a {kind} at {rate:,} a second (90% of PostGIS's peak), ms",
-                first,
-                second,
-                3,
-                less=True,
+    def trial(self, database: Database, rate: float, seconds: int) -> Report:
+        print(f"\n== {database.name}: {rate:.0f} a second for {seconds} s", flush=True)
+        timing = ("--seconds", seconds, "--warm-up", TRIAL_WARM_UP)
+        return database.bench(*timing, "--rate", round(rate, -2))[0]
+
+    def highest_rate(self, database: Database, peak: float, curve: list[Report]) -> float:
+        """That passed the gates in a long trial, or zero."""
+        for _ in range(self.given.trials):
+            curve.append(self.trial(database, next_rate(peak, curve), self.given.trial_seconds))
+        rate = max((run["offered"] for run in curve if run["passed"]), default=FIRST_SHARE * peak / 2)
+        long: list[Report] = []
+        while len(long) < self.given.long_trials and not any(run["passed"] for run in long):
+            long.append(self.trial(database, rate * (1 - STEP_DOWN) ** len(long), self.given.long_seconds))
+        self.trials.append(f"{database.name}, peak {peak:.0f}. Search/fix p99 in ms, * if inside the gates")
+        for name, runs in (("short", curve), ("long", long)):
+            figures = (
+                f"{run['offered']:.0f}: {run['search']['p99']:.1f}/{run['fix']['p99']:.1f}"
+                + "*" * run["passed"]
+                for run in runs
             )
-        fixes = (*SATURATE, "--searches", 0)
-        self.per_cpu("Fixes alone", 4, self.run(ours, *fixes), self.run(theirs, *fixes, "--connections", 12))
+            self.trials.append(f"  {name}: {'  '.join(figures)}")
+        return float(long[-1]["offered"] if long[-1]["passed"] else 0)
 
-    def gates(self, ours: Varde, theirs: Database) -> None:
+    def gates(self, ours: Varde, theirs: Postgis) -> None:
         # Otherwise the kernel often leaves two loops on one core for a tick. PostGIS's primary needs all.
         ours.give_each_node_a_core()
-        peaks = {database: self.run(database, *SATURATE)(1)["rate"] for database in (ours, theirs)}
-        curves: dict[str, list[Report]] = {database.name: [] for database in peaks}
-        timing = ("--seconds", self.given.trial_seconds, "--warm-up", TRIAL_WARM_UP)
-        for _ in range(self.given.trials):
-            seed = random.getrandbits(48)
-            for database, peak in peaks.items():
-                rate = round(next_rate(peak, curves[database.name]), -2)
-                print(f"\n== {database.name}: {rate / peak:.0%} of its peak", flush=True)
-                curves[database.name] += database.bench(*timing, "--seed", seed, "--rate", rate)
+        peaks = self.run(ours, *self.saturate), self.with_best_pool(theirs, *self.saturate)
+        curves: dict[str, list[Report]] = {ours.name: [], theirs.name: []}
+        first, second = (
+            self.highest_rate(database, peak(1)["rate"], curves[database.name])
+            for database, peak in zip((ours, theirs), peaks, strict=True)
+        )
         if self.given.plot:
             self.given.plot.write_text(plot_latency(curves))
-        for (name, runs), peak in zip(curves.items(), peaks.values(), strict=True):
-            self.trials.append(f"{name}, peak {peak:.0f}. Search/fix p99 in ms, * if inside the gates")
-            self.trials.append(
-                "  ".join(
-                    f"{run['offered']:.0f}: {run['search']['p99']:.1f}/{run['fix']['p99']:.1f}"
-                    + "*" * run["passed"]
-                    for run in runs
-                )
-            )
-        best = [max((run["offered"] for run in runs if run["passed"]), default=0) for runs in curves.values()]
-        self.add("Highest rate of the mix inside the gates, a second", best[:1], best[1:], 5)
+        target = 7 if self.given.tls else 8
+        self.add("Highest rate of the mix inside the gates, a second", [first], [second], target)
 
     def heavy(self, ours: Database, theirs: Database) -> None:
         for database in (ours, theirs):
@@ -170,7 +177,7 @@ class Comparison:
             for cgroup in self.given.heavy_cgroups:
                 limit_memory(cgroup, self.given.heavy_limit_mb)
         # The towns that are busy change often, as they would over a longer run.
-        mix = (*SATURATE, "--shift-seconds", 2)
+        mix = (*self.saturate, "--shift-seconds", 2)
         sides = self.per_cpu(
             f"The mix on it, {where}", 2, self.run(ours, *mix, "--edits", 40), self.run(theirs, *mix)
         )
@@ -189,8 +196,10 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=20, help="of each run [%(default)s]")
     parser.add_argument("--repeats", type=int, default=3, help="[%(default)s]")
     parser.add_argument("--plot", type=Path, help="write latency against throughput to this SVG file")
-    parser.add_argument("--trial-seconds", type=int, default=60, help="of each open loop [%(default)s]")
-    parser.add_argument("--trials", type=int, default=6, help="open loops for each database [%(default)s]")
+    parser.add_argument("--trials", type=int, default=5, help="short open loops of each [%(default)s]")
+    parser.add_argument("--trial-seconds", type=int, default=15, help="of a short one [%(default)s]")
+    parser.add_argument("--long-trials", type=int, default=5, help="of each, at most [%(default)s]")
+    parser.add_argument("--long-seconds", type=int, default=120, help="of a long one [%(default)s]")
     parser.add_argument("--only", nargs="+", choices=PARTS, default=PARTS, help="just these parts")
     parser.add_argument("--heavy-features", default="300k", help="[%(default)s]")
     parser.add_argument("--heavy-memory-mb", type=int, help="of each server for the heavy map")

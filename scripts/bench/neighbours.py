@@ -16,13 +16,13 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from dataclasses import replace
 from http.client import HTTPException
 from unittest.mock import patch
 
 from costly_requests import CASES, Job
 from neighbour import Neighbour, RefusedError
-from servers import GATES, Report, Setup, Varde, running, scratch_folder, varde
-from tls_cost import Secured
+from servers import GATES, Report, Setup, Varde, varde
 
 LONGEST_WAIT_MS = 100
 MEMORY_SLACK = 1.25
@@ -135,8 +135,7 @@ def main() -> None:
     print("|", " | ".join(heads), "|\n|" + " --- |" * len(heads), flush=True)
     all_met = True
     for name in filter(re.compile(given.only).search, CASES):
-        kind = Secured if name in WITH_TLS else Varde
-        with patch.dict(os.environ), scratch_folder(setup) as folder, running(cluster := kind(setup, folder)):
+        with patch.dict(os.environ), varde(replace(setup, tls=name in WITH_TLS)) as cluster:
             cells = measure(cluster, name, rate)
         all_met &= all(met for met, _ in cells)
         print("|", " | ".join(text if met else f"**{text}**" for met, text in cells), "|", flush=True)

@@ -77,7 +77,7 @@ def summary(servers: dict[str, list[Sample]], seconds: float, operations: float)
     yield f"{f'of {len(servers)} servers':<28}{'least':>9}{'median':>9}{'most':>9}"
     for title, figure in columns.items():
         values = {name: figure(samples) for name, samples in servers.items()}
-        least, middle, top = (pick(values.values()) for pick in (min, statistics.median, max))
+        least, middle, top = min(values.values()), statistics.median(values.values()), max(values.values())
         yield f"{title:<28}{least:9.0f}{middle:9.0f}{top:9.0f}  {max(values, key=values.__getitem__)}"
     cpu = sum(growth(samples, "cpu") for samples in servers.values())
     if operations > 0:

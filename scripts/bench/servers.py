@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import secrets
 import shutil
 import signal
 import subprocess
@@ -38,6 +39,8 @@ class Setup:
     memory_mb: int
     heavy: bool = False
     cgroup: Path | None = None
+    node_threads: int = 1
+    tls: bool = False
 
     @staticmethod
     def add_arguments(parser: argparse.ArgumentParser, features: str) -> None:
@@ -48,6 +51,8 @@ class Setup:
         parser.add_argument("--client-cpus", help="pin the load generator to these")
         parser.add_argument("--threads", type=int, default=3, help="of the load generator [%(default)s]")
         parser.add_argument("--memory-mb", type=int, default=4096, help="of each server [%(default)s]")
+        parser.add_argument("--node-threads", type=int, default=1, help="of each Varde node [%(default)s]")
+        parser.add_argument("--tls", action="store_true", help="with TLS on every link, and accounts")
 
     @staticmethod
     def of(given: argparse.Namespace) -> "Setup":
@@ -59,6 +64,8 @@ class Setup:
             given.client_cpus,
             given.threads,
             given.memory_mb,
+            node_threads=given.node_threads,
+            tls=given.tls,
         )
 
     def beside(self) -> "Setup":
@@ -169,7 +176,7 @@ class Varde(Database):
     def __init__(self, setup: Setup, folder: Path, nodes: int = 3) -> None:
         super().__init__(setup, folder)
         self.nodes = nodes
-        self.url = f"http://127.0.0.1:{setup.port}"
+        self.url = f"{'https' if setup.tls else 'http'}://127.0.0.1:{setup.port}"
 
     def cluster(self, action: str, *options: object) -> None:
         run(self.setup.as_server(self.program, "cluster", action, "--dir", self.folder, *options), quiet=True)
@@ -236,18 +243,22 @@ class Varde(Database):
 
     def give_each_node_a_core(self) -> None:
         """As on one-core machines, where a node's loop shares the core with its log and its merges."""
-        cores = self.setup.server_cores()
-        if len(cores) < len(nodes := self.listing()):
-            raise ValueError(f"{len(nodes)} nodes need as many processors, and have {len(cores)}")
-        for node, core in zip(nodes, cores, strict=False):
+        cores, each = self.setup.server_cores(), self.setup.node_threads
+        if len(cores) < (needed := each * len(nodes := self.listing())):
+            raise ValueError(f"the nodes need {needed} processors, and have {len(cores)}")
+        for index, node in enumerate(nodes):
             for thread in Path(f"/proc/{node['pid']}/task").iterdir():
-                os.sched_setaffinity(int(thread.name), [core])
+                os.sched_setaffinity(int(thread.name), cores[index * each : (index + 1) * each])
 
     def start(self, *options: object) -> None:
-        memory = f"{self.setup.memory_mb}MB"
-        self.cluster(
-            "up", "--nodes", self.nodes, "--base-port", self.setup.port, "--memory", memory, *options
-        )
+        setup = self.setup
+        sizes = ["--nodes", self.nodes, "--memory", f"{setup.memory_mb}MB", "--threads", setup.node_threads]
+        self.cluster("up", "--base-port", setup.port, *sizes, *["--tls"] * setup.tls, *options)
+        if setup.tls:
+            os.environ["VARDE_CA"] = str(self.folder / "tls/ca.crt")
+            os.environ["VARDE_TOKEN"] = (self.folder / "tls/root.token").read_text().strip()
+            account = [str(self.program), "account", "add", "bench", "--role", "editor", "--url", self.url]
+            os.environ["VARDE_TOKEN"] = subprocess.check_output(account, text=True).strip()
 
     def stop(self) -> None:
         self.cluster("down")
@@ -278,13 +289,33 @@ class Postgis(Database):
         super().__init__(setup, folder)
         self.tools = max(Path("/usr/lib/postgresql").glob("*/bin"))
         self.address = f"host=127.0.0.1 port={setup.port} user=postgres dbname=postgres"
+        self.password = secrets.token_hex()
+        if setup.tls:
+            self.address += f" sslmode=require password={self.password}"
+        self.pool = 4  # Connections of each of the generator's threads, for searches and for fixes each.
+
+    def create(self, data: Path) -> None:
+        """The standbys copy all of this, and so use TLS too."""
+        (password := self.folder / "password").write_text(self.password)
+        access = ["--auth=scram-sha-256", f"--pwfile={password}"] if self.setup.tls else ["--auth=trust"]
+        self.tool("initdb", "-D", data, "-U", "postgres", *access, "--locale=C", "-E", "UTF8")
+        with (data / "postgresql.conf").open("a") as settings:
+            settings.write((HERE / "postgresql.conf").read_text())
+            settings.write(f"shared_buffers = {self.setup.memory_mb}MB\n")
+            settings.write(f"maintenance_work_mem = {self.setup.memory_mb // 4}MB\n")
+            settings.write(f"ssl = {self.setup.tls}\n")
+        key, certificate = data / "server.key", data / "server.crt"
+        curve = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=localhost"]
+        run([*self.as_owner(), "openssl", "req", "-x509", *curve, "-keyout", key, "-out", certificate])
+
+    @staticmethod
+    def as_owner() -> list[str]:
+        """PostgreSQL refuses to run as root."""
+        user = ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups", "--reset-env"]
+        return user if os.geteuid() == 0 else []
 
     def tool(self, name: str, *options: object) -> None:
-        # PostgreSQL refuses to run as root.
-        user = (
-            ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups"] if os.geteuid() == 0 else []
-        )
-        run(self.setup.as_server(*user, self.tools / name, *options), quiet=True)
+        run(self.setup.as_server(*self.as_owner(), self.tools / name, *options), quiet=True)
 
     def sql(self, *statements: str) -> str:
         command = [str(self.tools / "psql"), self.address, "-qAtX", "-v", "ON_ERROR_STOP=1"]
@@ -298,11 +329,7 @@ class Postgis(Database):
         for index, server in enumerate(self.SERVERS):
             data = self.folder / server
             if index == 0:
-                self.tool("initdb", "-D", data, "-U", "postgres", "--auth=trust", "--locale=C", "-E", "UTF8")
-                with (data / "postgresql.conf").open("a") as settings:
-                    settings.write((HERE / "postgresql.conf").read_text())
-                    settings.write(f"shared_buffers = {self.setup.memory_mb}MB\n")
-                    settings.write(f"maintenance_work_mem = {self.setup.memory_mb // 4}MB\n")
+                self.create(data)
             else:
                 source = f"{self.address} application_name={server}"
                 self.tool("pg_basebackup", "-D", data, "-d", source, "-R", "-c", "fast", "-C", "-S", server)
@@ -336,7 +363,8 @@ class Postgis(Database):
 
     def generator(self) -> list[object]:
         pids = [(self.folder / server / "postmaster.pid").read_text().split()[0] for server in self.SERVERS]
-        return [self.program, "--server", self.address, *self.setup.map_options(), "--pids", ",".join(pids)]
+        server = ["--server", self.address, "--connections", self.pool, "--pids", ",".join(pids)]
+        return [self.program, *server, *self.setup.map_options()]
 
 
 @contextmanager

@@ -2,22 +2,11 @@
 """Runs the mix by turns on three nodes without TLS, and on three with TLS and an editor's account."""
 
 import argparse
-import os
 import statistics
-import subprocess
+from dataclasses import replace
 
 from ops_per_cpu import DEFAULT_LOAD
-from servers import Setup, Varde, running, scratch_folder, varde
-
-
-class Secured(Varde):
-    def start(self, *options: object) -> None:
-        self.url = self.url.replace("http:", "https:")
-        super().start("--tls", *options)
-        os.environ["VARDE_CA"] = str(self.folder / "tls/ca.crt")
-        os.environ["VARDE_TOKEN"] = (self.folder / "tls/root.token").read_text().strip()
-        command = [str(self.program), "account", "add", "bench", "--role", "editor", "--url", self.url]
-        os.environ["VARDE_TOKEN"] = subprocess.check_output(command, text=True).strip()
+from servers import Setup, Varde, varde
 
 
 def per_cpu(cluster: Varde) -> float:
@@ -33,11 +22,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=7, help="[%(default)s]")
     given = parser.parse_args()
     setup = Setup.of(given)
-    with (
-        varde(setup) as plain,
-        scratch_folder(setup) as folder,
-        running(secured := Secured(setup.beside(), folder)),
-    ):
+    with varde(setup) as plain, varde(replace(setup.beside(), tls=True)) as secured:
         for cluster in (plain, secured):
             cluster.load()
             cluster.bench(*DEFAULT_LOAD)  # Fills the caches, and lets the shards spread.
