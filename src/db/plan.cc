@@ -59,7 +59,7 @@ class Divider {
  private:
   void cells_of(const GridBox& area, KeyRange within, FunctionRef<void(KeyRange)> visit) {
     for_each_cell(*this, area, within, [&](Key /*key*/, KeyRange cell) {
-      meter_.charge(kCell);
+      charge(kCell);
       visit(cell);
       return true;
     });
@@ -86,7 +86,7 @@ class Divider {
   }
 
   Status add(Change change) {
-    meter_.charge(kCell);
+    charge(kCell);
     const KeyRange home = cell_of(change.row.id.home);
     RowWrite write{change.row, expectation_of(change), change.before ? change.before->version : kNever};
     std::vector<KeyRange> cells;

@@ -14,7 +14,7 @@ Task<std::vector<T>> fan_out(Env& env, size_t count, Call call) {
   futures.reserve(count);
   for (size_t index = 0; index < count; ++index) {
     if (meter.spent()) co_await meter.refill();
-    meter.charge(kCall);
+    charge(kCall);
     futures.push_back(start(env, scope, call(index)));
   }
   std::vector<T> results;
