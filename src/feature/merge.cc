@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/numbers.h"
 #include "feature/json.h"
 #include "feature/layout.h"
 
@@ -44,6 +45,8 @@ bool same_json(BytesView a, BytesView b) {
   if (a.empty()) a = "null";
   if (b.empty()) b = "null";
   if (a == b) return true;
+  // Most values that differ show it without a parser. Text has one spelling.
+  if (a.starts_with('"') || parse_number<double>(a) != parse_number<double>(b)) return false;
   simdjson::dom::parser left, right;
   return same_value(left.parse(a.data(), a.size()).value(), right.parse(b.data(), b.size()).value());
 }
@@ -83,7 +86,9 @@ Bytes merge_members(const Sides& object, const std::string& pointer, std::vector
   }
   json::ObjectWriter out;
   for (const BytesView key : keys) {
-    const Bytes value = merge_value(members[key], pointer_to(pointer, key), contested);
+    const Sides& sides = members[key];
+    const Bytes value = sides.theirs == sides.base ? Bytes(sides.mine)
+                                                   : merge_value(sides, pointer_to(pointer, key), contested);
     if (!value.empty()) out.add({key, value});
   }
   return out.finish();
@@ -91,7 +96,6 @@ Bytes merge_members(const Sides& object, const std::string& pointer, std::vector
 
 Bytes merge_value(const Sides& value, const std::string& pointer, std::vector<std::string>& contested) {
   const auto& [base, mine, theirs] = value;
-  if (theirs == base) return Bytes(mine);
   if (same_json(mine, base) || same_json(mine, theirs)) return Bytes(theirs);
   if (same_json(theirs, base)) return Bytes(mine);
   if (is_object(mine) && is_object(theirs)) return merge_members(value, pointer, contested);
