@@ -146,6 +146,10 @@ def proxied(tmp_path_factory):
     port = free_ports(2)
     url = f"http://127.0.0.1:{port}"
     trusted = ("--trust-origin=https://maps.example.org", "--trust-origin=http://plain.example.org")
+    trusted += (
+        "--trust-origin=https://maps.example.org:8443",
+        "--trust-origin=https://port.example.org:8443",
+    )
     with lone_node(tmp_path_factory.mktemp("proxied"), port, "--found", "--threads=1", *trusted):
         requests.post(f"{url}/collections", json={"id": "poles"}).raise_for_status()
         requests.post(f"{url}/collections/poles/items", json=POINT).raise_for_status()
@@ -157,6 +161,8 @@ def proxied(tmp_path_factory):
     [
         ({"Host": "maps.example.org"}, "https://maps.example.org"),
         ({"Host": "plain.example.org"}, "http://plain.example.org"),
+        ({"Host": "port.example.org", "X-Forwarded-Proto": "https"}, "https://port.example.org:8443"),
+        ({"Host": "maps.example.org", "X-Forwarded-Proto": "https"}, "https://maps.example.org"),
         ({"Host": "maps.example.org", "X-Forwarded-Proto": "http"}, "http://maps.example.org"),
         ({"X-Forwarded-Proto": "https"}, "https://gis"),
         ({"X-Forwarded-Proto": "HTTPS, http", "X-Forwarded-Host": "b.test:8443, c"}, "https://b.test:8443"),

@@ -131,6 +131,7 @@ void Node::give_to_a_lane(Fd socket) {
 }
 
 Task<HttpResponse> Node::answer(Running& running, HttpRequest request) {
+  setup_.origins.restore_port(request);
   if (const auto refusal = setup_.origins.check(request)) co_return refusal->response();
   request.secure |= setup_.origins.names_a_tls_proxy(request);
   const Headers cors = setup_.origins.cors_headers(request);

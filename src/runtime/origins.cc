@@ -34,6 +34,18 @@ std::optional<Refusal> OriginPolicy::check(const HttpRequest& request) const {
                  "a page from another origin may not write here, unless the node has it as --trust-origin"};
 }
 
+void OriginPolicy::restore_port(HttpRequest& request) const {
+  const std::string_view scheme = find_header(request.headers, "x-forwarded-proto");
+  if (scheme.empty() || !find_header(request.headers, "x-forwarded-port").empty()) return;
+  const auto host = std::ranges::find(request.headers, "host", &Headers::value_type::first);
+  if (host == request.headers.end()) return;
+  const std::string site = std::string(scheme) + "://" + std::string(host->second);
+  if (std::ranges::find(trusted, site) != trusted.end()) return;
+  const auto with_port = [start = site + ':'](const std::string& one) { return one.starts_with(start); };
+  if (const auto found = std::ranges::find_if(trusted, with_port); found != trusted.end())
+    host->second = authority_of(*found);
+}
+
 bool OriginPolicy::names_a_tls_proxy(const HttpRequest& request) const {
   return std::ranges::any_of(trusted, [&](const std::string& site) {
     return site.starts_with("https:") && authority_of(site) == find_header(request.headers, "host");

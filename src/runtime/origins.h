@@ -13,6 +13,9 @@ struct OriginPolicy {
   // so a request must then name the node by an address, by a name without dots or by a trusted name.
   bool check_host = false;
 
+  // Some proxies pass on the Host without its port, as nginx does with Debian's proxy_params. A trusted site
+  // of that name has it.
+  void restore_port(HttpRequest& request) const;
   [[nodiscard]] std::optional<Refusal> check(const HttpRequest& request) const;
   // Whether its Host is that of a trusted https site, for proxies that add no header to say so.
   [[nodiscard]] bool names_a_tls_proxy(const HttpRequest& request) const;
