@@ -37,6 +37,21 @@ During the first request on 25 shards, reads by id took 1.17 ms at the median an
 the type by itself, but it looks only at the first page. Now the field is left out only if the very first feature has such a value.
 An XML schema could say `long`, but was not tried. An `array` without `items` made GDAL read `[1]` as the text `(1:1)`, so lists now name their items.
 
-**What is left.** GDAL takes a `/` in a listed name for a path, so it still types `km/h` by the first page. QGIS read a layer of 1,900 fields, and
+**Wide layers.** QGIS read a layer of 1,900 fields, and
 showed no features of one with 2,500. Cutting the list short would bring back the silent loss, so it is cut only to what a user has declared, and otherwise QGIS is refused the collection.
-No spelling gets a `/` past GDAL's JSON reader, which splits the name without escapes. Its XML schema reader might take one, but would replace the JSON schema for every field, and was not tried.
+
+**Names that GDAL cannot take from a schema.** Its JSON reader splits a name at `/` without escapes, so a late 2.6 in `km/h` became 2.
+Trying 14 other names found two more. GDAL 3.6 dropped a listed empty name. A listed `id` that came first in the features was added a second
+time, with the first page's type, and that one got the values.
+
+| Option | |
+| --- | --- |
+| An XML schema | Not built, after reading its parser. It takes any name and knows 64 bits, but drops one of `ref` and `REF`, and is fetched without the `USERPWD` option, so with accounts GDAL would silently fall back to the first page |
+| Write the first page so that it leads to the right type | Built. One value is respelt, or a null added. What no spelling can lead to is refused |
+
+GDAL 3.6 sends no `User-Agent`, so it is known by that and its `Accept`. Its first page now costs a survey, which the schema has just warmed.
+
+**Dates.** GDAL types each page by itself before it copies the values, so `1999-12-31` reached a field of text as `1999/12/31`. A field of only
+dates is now listed as such. Where other text is mixed in, no schema helps.
+
+**The first request** reads the collection, and that is the price of the design: the sample took 5 ms and was wrong.

@@ -245,7 +245,20 @@ def test_filters_are_read_as_their_sender_means_them(live, roads):
     assert "2020" in live.get(f"/collections/{roads}/queryables")["properties"]
     live.http.headers["User-Agent"] = "Mozilla/5.0 QGIS/34407/Debian GNU/Linux 12"
     assert live.ids(roads, filter=r"name LIKE '1\\%'") == [percent]
-    assert set(live.get(f"/collections/{roads}/queryables")["properties"]) == {"geometry", "name"}
+    assert live.get(f"/collections/{roads}/queryables")["properties"] == {}
+    [odd] = live.add(roads, point(0, 0, TRUE=5, null=6))
+    assert set(live.get(f"/collections/{roads}/queryables")["properties"]) == {
+        "geometry",
+        "name",
+        "tRUE",
+        "null",
+    }
+    compiled = {"filter-lang": "cql2-text"}
+    assert live.ids(roads, filter="(((tRUE = 5) AND (null = 6)) = TRUE)", **compiled) == [odd]
+    for constant, count in {"(1 = 0)": 0, "NULL": 0, "0": 0, "1": 4, "TRUE": 4}.items():
+        assert len(live.ids(roads, filter=constant, **compiled)) == count
+    assert "would ignore the rest" in live.search(roads, 400, filter="(1 = 1)", **compiled)["detail"]
+    assert "to_date" in live.search(roads, 400, datetime="2024-01-31/9999-12-31T00:00:00Z")["detail"]
     for written in ("(name%20%3D%20'+47%201')", "name+%3D+'%2B47+1'"):
         [found] = live.get(f"/collections/{roads}/items?filter={written}")["features"]
         assert found["id"] == phone

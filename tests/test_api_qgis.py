@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from service import Service, insert, line, point
-from test_api_schema import read_late_values
+from test_api_schema import read_late_values, read_sampled_names
 
 PREFIX = os.environ.get("QGIS_PREFIX_PATH")
 
@@ -125,12 +125,23 @@ NOT "lit"
 "2nd" = 5
 intersects_bbox($geometry, geom_from_wkt('LINESTRING(10.5 59, 12.5 61)'))
 """.strip().splitlines()
+# QGIS would send only a part of these, or something else.
+UNSENDABLE = r"""
+"lit" AND upper("name") = 'IT''S'
+"lanes" >= 0 AND "2020" = 5
+"lit" AND "name" || '' = '100%'
+intersects_bbox($geometry, geom_from_wkt('LINESTRING(10.5 59, 12.5 61)')) AND abs("lanes") = 2
+"lanes" // 8 = 1
+"lanes" = 12 AND "ref" = 3
+""".strip().splitlines()
 KEYWORDS = ["not", "true", "False", "null", "and", "or", "is", "in", "like", "between", "date", "casei"]
+CAPITALS = ["NOT", "TRUE", "FALSE", "NULL", "AND", "IN", "IS", "END", "DATE"]
 FORMS = ['"{}" = 5', '"lanes" < "{}"', '"{}" IS NULL', 'NOT "{}" IN (5, 6)', '"{}" > 1 AND "lit" = true']
-EXPRESSIONS += [form.format(word) for word in KEYWORDS for form in FORMS]
+FORMS += ['"{}" = 5 AND "name" NOT ILIKE \'IT_S\'', '"{}" NOT BETWEEN 1 AND 5']
 
 
-def test_filters_select_the_same_at_the_server(cluster, tmp_path):
+@pytest.mark.parametrize("keywords", [[], KEYWORDS, CAPITALS], ids=["plain", "keywords", "capitals"])
+def test_filters_select_the_same_at_the_server(cluster, tmp_path, keywords):
     live = Service(cluster.url)
     roads = live.collection()
     columns = {
@@ -139,14 +150,17 @@ def test_filters_select_the_same_at_the_server(cluster, tmp_path):
         "width": [2.5, -0.5, None, 30.0, 1.0, 0.25],
         "lit": [True, False, None, True, False, True],
         "name": ["it's", "C:\\new", "one\ntwo", "100%", "Straße", "+47 1"],
-        **{odd: [5, 6, None, 5, 0, 1] for odd in ("2020", "2nd", *KEYWORDS)},
+        **{odd: [5, 6, None, 5, 0, 1] for odd in ("2020", "2nd", *keywords)},
+        "Ref": [3, 3, 3, 0, 0, 0],
+        "ref": [0, 1, 2, 3, 4, 5],
     }
     live.add(
         roads, *(point(10 + n, 60, n=n, **{key: row[n] for key, row in columns.items()}) for n in range(6))
     )
     many = " OR ".join(f'"lanes" = {lanes}' for lanes in range(60))
     script = Path(__file__).with_name("qgis_filters.py")
-    selected = json.loads(python(tmp_path, script, live.url, roads, many, *EXPRESSIONS))
+    others = [form.format(word) for word in keywords for form in FORMS] or UNSENDABLE
+    selected = json.loads(python(tmp_path, script, live.url, roads, many, '"ref" = 3', *EXPRESSIONS, *others))
     differing = [
         (text, remote, local) for text, (remote, local) in selected.items() if remote != local or not local
     ]
@@ -158,8 +172,9 @@ def test_a_split_keeps_what_only_a_late_feature_has(cluster, tmp_path, declared)
     live = Service(cluster.url)
     roads = live.collection(**declared)
     late = {"width": 2.6, "surface": "gravel", "osm": 2**62 + 1, "lit": True, "refs": ["E6", "E18"]}
+    late |= {"geometry": "straight", "km/h": 2.5}
     early = [line((10 + x / 1000, 60), (10 + x / 1000, 60.1), width=2) for x in range(1500)]
-    live.add(roads, *early, line((20, 70), (22, 70), **late))
+    live.add(roads, *early, {**line((20, 70), (22, 70)), "properties": late})
     edit = live.workspace()
     edit_in_qgis(tmp_path, edit.url, roads, "layer.splitFeatures([QgsPointXY(21, 69), QgsPointXY(21, 71)])")
     edit.post("/commit")
@@ -186,6 +201,7 @@ application.exitQgis()
 
 def test_a_recent_gdal_reads_late_values_whole(live):
     read_late_values(live, ["micromamba", "run", "-p", PREFIX, "ogr2ogr"])
+    read_sampled_names(live, ["micromamba", "run", "-p", PREFIX, "ogr2ogr"])
 
 
 def test_edits_reach_the_feature_and_the_keys_that_they_name(cluster, tmp_path):

@@ -170,6 +170,8 @@ LATE = {
     "object": (None, {"a": [1]}),
     "objects": (None, [{"a": 1}, 2]),
     "flags": (None, [True, False]),
+    "built": ("1999-12-31", "2024-02-29"),
+    "seen": ("1999-12-31T10:00:00Z", "2024-02-29T10:00:01+01:00"),
     "km": (1, 2.5),
     "km/h": (30, 50),
 }
@@ -194,3 +196,58 @@ def read_late_values(live, ogr2ogr):
 
 def test_gdal_reads_late_values_whole(live):
     read_late_values(live, ["ogr2ogr"])
+
+
+def read_with_gdal(live, ogr2ogr, properties, **options):
+    """More than a first page of features have the first properties, and a later one has the second."""
+    roads = live.collection(**options)
+    early, late = properties
+    shapes = [*row_of_points(30), point(20, 70)]
+    live.add(
+        roads, *({**new, "id": n, "properties": early if n < 30 else late} for n, new in enumerate(shapes))
+    )
+    command = [*ogr2ogr, "-f", "GeoJSON", "/vsistdout/", f"OAPIF:{live.url}", roads]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+# An early and a late value, and what GDAL gives for them. Text stands in where no other type can be had.
+SAMPLED = [
+    ((2, 2.6), (2, 2.6)),
+    ((2.5, 2**40), (2.5, 2**40)),
+    ((2, 2**40 + 1), (2, 2**40 + 1)),
+    ((2**40, 2**62 + 1), (2**40, 2**62 + 1)),
+    ((2, 2**62 + 1), ("2", str(2**62 + 1))),
+    ((2, "n/a"), ("2", "n/a")),
+    ((True, "n/a"), ("true", "n/a")),
+    ((None, "late"), (None, "late")),
+    ((None, 2.6), (None, "2.6")),
+    ((["a"], ["b", "c"]), (["a"], ["b", "c"])),
+]
+
+
+def read_sampled_names(live, ogr2ogr):
+    for name in ("km/h", "/", "", "id"):
+        # ogr2ogr takes a field of long integers that has no name for the feature's id.
+        for written, expected in SAMPLED if name else SAMPLED[:3]:
+            properties = [{"n": 1} if value is None else {name: value, "n": 1} for value in written]
+            done = read_with_gdal(live, ogr2ogr, properties, ids="client")
+            assert done.returncode == 0 and "Warning" not in done.stderr, done.stderr
+            first, *_, last = json.loads(done.stdout)["features"]
+            assert (first["properties"].get(name), last["properties"][name]) == expected, name
+    for properties in (
+        [{"km/h": [1]}, {"km/h": [2.6]}],
+        [{}, {"km/h": ["a"]}],
+        [{"from/to": "2024-02-29"}, {"from/to": "always"}],
+        [{"km/h": 1}, {"KM/H": 2}],
+    ):
+        done = read_with_gdal(live, ogr2ogr, properties)
+        assert done.returncode != 0 and "GDAL would misread the property" in done.stderr, properties
+
+
+def test_gdal_reads_or_refuses_names_that_a_schema_cannot_give_it(live):
+    read_sampled_names(live, ["ogr2ogr"])
+
+
+def test_only_gdal_gets_a_widened_page(live, roads):
+    live.add(roads, point(1, 1, **{"km/h": 2}), point(20, 70, **{"km/h": "n/a", "a/b": 1}))
+    assert live.search(roads, limit=1)["features"][0]["properties"] == {"km/h": 2}

@@ -90,7 +90,8 @@ def time_live_map(client: Stopwatch, area: str, ids: list[str]) -> None:
         client.time("Get by id", client.call, "GET", f"{ITEMS}/{id}")
     client.time("First 10 features of the map", client.call, "GET", ITEMS)
     client.time("Describe the collection", client.call, "GET", "/collections/nordkart")
-    client.time("The collection's schema", client.call, "GET", "/collections/nordkart/schema")
+    for when in ("after a load or edits", "again"):
+        client.time(f"The collection's schema, {when}", client.call, "GET", "/collections/nordkart/schema")
     client.time("The cluster's status", client.call, "GET", "/cluster")
     client.time("Search N features in pages of 100", client.pages, f"{area}&limit=100")
     whole = f"{area}&limit=10000"

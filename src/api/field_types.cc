@@ -100,6 +100,11 @@ std::optional<Bytes> definition_for_gdal(uint32_t kinds, BytesView declared, siz
     if (!first.empty() && (bits_of(kind_of(first)) & kLong) != 0) return std::nullopt;
     return write(&type_for(kinds | bits_of(real)), usual, place);
   }
+  // It reads each page's dates as dates, and would put them into a field of text as 2024/02/29.
+  for (const Type& time : kTypes) {
+    if (time.format.empty() || (kinds & time.holds) == 0 || !within(kinds, time.holds)) continue;
+    return write(nullptr, fmt::format(R"({{"type":{},"format":{}}})", time.name, time.format), place);
+  }
   // It keeps a list of objects, or of a mix, as JSON text.
   if (type->name != kArray || (type->items.empty() && within(kinds, bits_of(other_list)))) return usual;
   const bool integers = within(kinds, bits_of(empty_list, boolean_list, int32_list)) &&

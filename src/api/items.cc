@@ -1,5 +1,6 @@
 // Searches, and reads by id.
 #include "api/binary.h"
+#include "api/gdal.h"
 #include "api/json_stream.h"
 #include "api/preconditions.h"
 #include "api/qgis.h"
@@ -120,6 +121,7 @@ Reply search_items(Call& call) {
   Search search = CO_TRY(parse_search(call, dataset));
   const Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
+  if (is_sample_for_gdal(call)) CO_TRY(co_await widen_sample_for_gdal(call, dataset.id, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
   if (call.wants_binary()) co_return binary_page(call, std::move(page));
   co_return in_crs(feature_collection(call, std::move(page)), presentation.crs);

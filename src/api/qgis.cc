@@ -1,5 +1,6 @@
 #include "api/qgis.h"
 
+#include "feature/filter.h"
 #include "feature/json.h"
 
 namespace varde::api {
@@ -10,6 +11,17 @@ bool has_fragile_segment(std::string_view name) {
   const std::string path = fmt::format("/{}/", name);
   return std::ranges::any_of(std::array{"//", "/./", "/../"},
                              [&](const char* segment) { return path.find(segment) != std::string::npos; });
+}
+
+// Before QGIS tests a layer's filter itself, it writes it out and reads it again, and leaves these unquoted.
+constexpr std::array kKeywords{"and", "between", "case", "else", "end", "false", "ilike", "in",
+                               "is",  "like",    "not",  "null", "or",  "then",  "true",  "when"};
+
+// QGIS quotes no name that is all letters and digits, so a filter on the property 2020 would arrive as one on
+// that number.
+bool is_misread_without_quotes(std::string_view name) {
+  const auto letter_or_digit = [](uint8_t c) { return std::isalnum(c) != 0 || c >= 0x80; };
+  return name.find_first_of("0123456789") == 0 && std::ranges::all_of(name, letter_or_digit);
 }
 
 }  // namespace
@@ -24,6 +36,21 @@ std::optional<Bytes> with_id_for_qgis(Feature feature) {
   const std::string name = name_of_client_id(feature.client_id());
   if (name.find_first_of("#?%") == std::string::npos && !has_fragile_segment(name)) return std::nullopt;
   return with_id(feature, feature.id(), json::quote(percent_encode(name)));
+}
+
+std::map<std::string, std::string> queryables_for_qgis(std::span<const std::string> properties) {
+  std::multimap<std::string, std::string> by_folded_name;
+  for (const std::string& name : properties)
+    by_folded_name.emplace(cql::fold_case(name, cql::Dialect::qgis), name);
+  if (std::ranges::none_of(kKeywords, [&](const char* word) { return by_folded_name.contains(word); }))
+    return {};
+  std::map<std::string, std::string> spellings;
+  for (const auto& [folded, name] : by_folded_name) {
+    // It sends the first queryable that matches in any case, as that is spelt.
+    if (by_folded_name.count(folded) == 1 && !is_misread_without_quotes(name))
+      spellings[name] = cql::name_for_qgis(name);
+  }
+  return spellings;
 }
 
 }  // namespace varde::api

@@ -1,11 +1,11 @@
 #include "api/query.h"
 
-#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 
 #include "api/qgis.h"
 #include "feature/filter.h"
+#include "feature/json.h"
 
 namespace varde::api {
 namespace {
@@ -33,30 +33,24 @@ std::string with_qgis_wildcards(std::string_view filter) {
                                  R"(\_)");
 }
 
-// QGIS writes keywords in capitals, and leaves a name of letters unquoted. So its `true` is a property.
-std::string with_qgis_names_quoted(std::string_view filter) {
-  std::string quoted;
-  while (!filter.empty()) {
-    const bool in_quotes = filter[0] == '\'' || filter[0] == '"';
-    const size_t end = in_quotes ? std::min(filter.find(filter[0], 1), filter.size() - 1) + 1
-                                 : std::max<size_t>(filter.find_first_of(" (),'\""), 1);
-    const std::string_view token = filter.substr(0, end);
-    const auto is_name_like = [&](std::string_view keyword) {
-      return token != keyword && boost::iequals(token, keyword, std::locale::classic());
-    };
-    const bool misread = std::ranges::any_of(std::array{"NOT", "NULL", "TRUE", "FALSE"}, is_name_like);
-    quoted += misread ? fmt::format("\"{}\"", token) : std::string(token);
-    filter.remove_prefix(token.size());
-  }
-  return quoted;
+// Of a layer's filter `1 = 1 AND a`, QGIS sends the side that it can compile and forgets the other. When it
+// draws or selects, it sends such a side as a bare value, and tests the whole itself.
+Status check_whole_from_qgis(const Query& query) {
+  if (query.filter.find('(') == std::string::npos) return Done{};
+  const Filter filter = TRY(Filter::parse(query.filter, query.filter_frame));
+  const Bytes blank = TRY(make_feature({}, "null"));
+  if (!filter.properties().empty() || !filter.covers().empty() || !filter.accepts(Feature(blank)))
+    return Done{};
+  return fail(Errc::invalid, "filter: QGIS sent only {} and would ignore the rest; take that part out",
+              json::excerpt(query.filter));
 }
 
-Status set_filter(Query& query, std::string_view text, const Frame& frame) {
+Status set_filter(Query& query, std::string_view text, const Frame& frame, bool from_qgis) {
   query.filter = text;
-  query.filter_frame = FilterFrame{frame};
+  query.filter_frame = FilterFrame{.coordinates = frame, .from_qgis = from_qgis};
   if (frame.epsg != frame.storage)
     query.filter_frame->covers = TRY(Filter::parse(text, query.filter_frame)).covers();
-  return Done{};
+  return from_qgis ? check_whole_from_qgis(query) : Done{};
 }
 
 Status set_bbox(Query& query, const Box& box, const Frame& frame) {
@@ -67,7 +61,11 @@ Status set_bbox(Query& query, const Box& box, const Frame& frame) {
 }
 
 // Features have no time, so by Part 1 every instant and interval matches them all.
-Status check_datetime(std::string_view text) {
+Status check_datetime(const Call& call, std::string_view text) {
+  // A QGIS without CQL2 sends this for a test of any field of dates, and does not say which.
+  if (is_from_qgis(call))
+    return fail(Errc::invalid,
+                "QGIS does not say which field a date is for; write it as to_date('2024-01-31')");
   if (text.size() >= 10 && text.find_first_not_of("0123456789-+:./TtZz ") == std::string_view::npos) {
     return Done{};
   }
@@ -84,16 +82,16 @@ Result<Query> parse_query(const Call& call, const Dataset& dataset) {
   }
   if (const auto filter = call.parameter("filter")) {
     const Frame frame = dataset.frame_for(TRY(dataset.crs(call.parameter("filter-crs"), binary)));
-    std::string text = is_from_qgis(call) ? with_qgis_wildcards(*filter) : std::string(*filter);
+    const std::string text = is_from_qgis(call) ? with_qgis_wildcards(*filter) : std::string(*filter);
     // Its compiler always names the language, unlike most who write a filter into a URL by hand.
-    if (is_from_qgis(call) && call.parameter("filter-lang")) text = with_qgis_names_quoted(text);
-    if (!text.empty()) TRY(set_filter(query, text, frame));
+    const bool compiled = is_from_qgis(call) && call.parameter("filter-lang");
+    if (!text.empty()) TRY(set_filter(query, text, frame, compiled));
   }
   if (const auto bbox = call.parameter("bbox")) {
     const Frame frame = dataset.frame_for(TRY(dataset.crs(call.parameter("bbox-crs"), binary)));
     TRY(set_bbox(query, TRY(parse_bbox(*bbox)), frame));
   }
-  if (const auto datetime = call.parameter("datetime")) TRY(check_datetime(*datetime));
+  if (const auto datetime = call.parameter("datetime")) TRY(check_datetime(call, *datetime));
   if (const auto properties = call.parameter("properties")) {
     query.fields.emplace();
     for (std::string_view rest = *properties; !rest.empty();)

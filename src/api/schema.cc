@@ -2,6 +2,7 @@
 // tells GIS clients which fields to offer. Writes are not checked against it.
 #include "api/dataset.h"
 #include "api/field_types.h"
+#include "api/gdal.h"
 #include "api/qgis.h"
 #include "api/routes.h"
 
@@ -62,23 +63,31 @@ HttpResponse document(const Call& call, std::string_view path, const JsonText& p
                      .text());
 }
 
-// QGIS quotes no name that is all letters and digits, so a filter on the property 2020 would arrive as one on
-// that number. What is not listed as queryable, it tests itself.
-bool is_misread_without_quotes(std::string_view name) {
-  const auto letter_or_digit = [](uint8_t c) { return std::isalnum(c) != 0 || c >= 0x80; };
-  return name.find_first_of("0123456789") == 0 && std::ranges::all_of(name, letter_or_digit);
+// Clients know the geometry by its role, so it gives way to a property that has its name.
+Bytes geometry_key(const Schema& schema) {
+  Bytes key(kGeometryKey);
+  while (std::ranges::find(schema.fields, key, &Schema::Field::key) != schema.fields.end())
+    key.insert(key.size() - 1, "_");
+  return key;
 }
 
-Reply flat_schema(Call& call, std::string_view path, bool queryables_for_qgis = false) {
-  Collection collection;
-  const Schema schema = CO_TRY(co_await schema_of(call, collection));
+JsonText flat_properties(const Schema& schema, BytesView geometry) {
   json::ObjectWriter properties;
-  properties.add({kGeometryKey, JsonText(schema.geometry).text()});
+  if (!geometry.empty()) properties.add({geometry, JsonText(schema.geometry).text()});
   for (size_t place = 1; const auto& [key, kinds, declared] : schema.fields) {
-    if (queryables_for_qgis && is_misread_without_quotes(json::unquote(key))) continue;
-    if (key != kGeometryKey) properties.add({key, field_definition(kinds, declared, place++)});
+    if (key != geometry) properties.add({key, field_definition(kinds, declared, place++)});
   }
-  co_return document(call, path, JsonText::raw(properties.finish()));
+  return JsonText::raw(properties.finish());
+}
+
+JsonText properties_for_qgis(Schema schema) {
+  std::vector<std::string> names;
+  for (const Schema::Field& field : schema.fields) names.push_back(json::unquote(field.key));
+  const std::map<std::string, std::string> spellings = queryables_for_qgis(names);
+  std::erase_if(schema.fields,
+                [&](const auto& field) { return !spellings.contains(json::unquote(field.key)); });
+  for (Schema::Field& field : schema.fields) field.key = json::quote(spellings.at(json::unquote(field.key)));
+  return flat_properties(schema, spellings.empty() ? "" : kGeometryKey);
 }
 
 // The schema of a whole GeoJSON feature, which is the form that GDAL reads.
@@ -94,8 +103,7 @@ Reply feature_schema(Call& call) {
   });
   json::ObjectWriter properties;
   for (size_t place = 1; const auto& [key, kinds, declared] : schema.fields) {
-    // GDAL takes a slash for a path, and would make a field of what comes before it.
-    if (key.find('/') != Bytes::npos) continue;
+    if (is_from_gdal(call) ? gdal_must_sample(key) : key.find('/') != Bytes::npos) continue;
     if (const auto definition = definition_for_gdal(kinds, declared, place++, first[key]))
       properties.add({key, *definition});
   }
@@ -120,9 +128,17 @@ Reply get_schema(Call& call) {
   if (profile && *profile != "geojson")
     co_return fail(Errc::invalid, "profile must be geojson, not '{}'", *profile);
   if (profile) co_return co_await feature_schema(call);
-  co_return co_await flat_schema(call, "/schema");
+  Collection collection;
+  const Schema schema = CO_TRY(co_await schema_of(call, collection));
+  co_return document(call, "/schema", flat_properties(schema, geometry_key(schema)));
 }
 
-Reply get_queryables(Call& call) { return flat_schema(call, "/queryables", is_from_qgis(call)); }
+Reply get_queryables(Call& call) {
+  Collection collection;
+  const Schema schema = CO_TRY(co_await schema_of(call, collection));
+  co_return document(
+      call, "/queryables",
+      is_from_qgis(call) ? properties_for_qgis(schema) : flat_properties(schema, kGeometryKey));
+}
 
 }  // namespace varde::api

@@ -1,5 +1,4 @@
 // The landing page and the conformance declaration.
-#include "api/qgis.h"
 #include "api/routes.h"
 
 namespace varde::api {
@@ -19,7 +18,7 @@ Reply get_landing_page(Call& call) {
 
 Reply get_conformance(Call& call) {
   // Each has a test in tests/test_api_ogc.py, which fails on a class that has none.
-  std::vector<const char*> names{
+  const std::vector<const char*> names{
       "ogcapi-features-1/1.0/conf/core",
       "ogcapi-features-1/1.0/conf/geojson",
       "ogcapi-features-1/1.0/conf/oas30",
@@ -35,11 +34,9 @@ Reply get_conformance(Call& call) {
       "cql2/1.0/conf/cql2-text",
       "cql2/1.0/conf/basic-cql2",
       "cql2/1.0/conf/advanced-comparison-operators",
+      "cql2/1.0/conf/case-insensitive-comparison",
       "cql2/1.0/conf/basic-spatial-functions",
   };
-  // QGIS would send ILIKE as CASEI, which reads ß as two letters where ILIKE reads one. So it tests that
-  // itself.
-  if (!is_from_qgis(call)) names.push_back("cql2/1.0/conf/case-insensitive-comparison");
   const JsonText classes = JsonText::array_of(
       names, [](const char* name) { return std::string("http://www.opengis.net/spec/") + name; });
   co_return respond(200, JsonText::object({{"conformsTo", classes}}));

@@ -51,6 +51,9 @@ struct Condition {
 // Turns long lists, and long series of `property = literal OR ...`, into sets.
 void index_lists(Condition& condition);
 
+// How QGIS must spell a property for it not to be read as a keyword. It quotes no name of letters.
+std::string_view name_for_qgis(std::string_view property);
+
 }  // namespace cql
 
 class Filter {

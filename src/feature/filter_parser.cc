@@ -28,6 +28,15 @@ bool starts_name(char c) {
 }
 bool continues_name(char c) { return starts_name(c) || is_digit(c) || c == ':' || c == '.'; }
 
+Dialect dialect_of(const std::optional<FilterFrame>& frame) {
+  if (!frame) return Dialect::first;
+  return frame->from_qgis ? Dialect::qgis : Dialect::current;
+}
+
+// The keywords that can stand where a name can, each with the spelling that means a property in capitals.
+constexpr std::pair<std::string_view, std::string_view> kStandIns[] = {
+    {"NOT", "nOT"}, {"NULL", "nULL"}, {"TRUE", "tRUE"}, {"FALSE", "fALSE"}};
+
 Condition negation(Condition term) {
   Condition negated{Kind::negation};
   negated.terms.push_back(std::move(term));
@@ -45,14 +54,15 @@ Condition comparison(Operand left, uint8_t orders, Operand right) {
 class Parser {
  public:
   Parser(std::string_view text, const std::optional<FilterFrame>& frame)
-      : dialect(frame ? Dialect::current : Dialect::first), rest_(text), frame_(frame) {
+      : dialect(dialect_of(frame)), rest_(text), frame_(frame) {
     advance(0);
   }
 
   Result<Condition> whole() {
     Condition condition = TRY(junction(Kind::any, 0));
     // A lone name or value is more likely a slip than a test of its truth.
-    if (condition.kind == Kind::is_true && !std::holds_alternative<bool>(condition.operands[0].literal))
+    if (dialect != Dialect::qgis && condition.kind == Kind::is_true &&
+        !std::holds_alternative<bool>(condition.operands[0].literal))
       return expected("a comparison, LIKE, IN, BETWEEN or IS NULL");
     if (!rest_.empty()) return expected("AND, OR or the end");
     return condition;
@@ -180,8 +190,8 @@ class Parser {
       negative.slot = slots++;
       return negative;
     }
-    // At the top it is a slip. QGIS, which passes on whatever its user wrote, always adds parentheses.
-    if (depth > 0 && accept_word("NULL")) return Operand{};
+    // At the top it is a slip, but QGIS passes on whatever its user wrote.
+    if ((depth > 0 || dialect == Dialect::qgis) && accept_word("NULL")) return Operand{};
     return value();
   }
 
@@ -342,6 +352,9 @@ class Parser {
     if (rest_.starts_with('"')) return quoted('"');
     std::string text(word());
     advance(text.size());
+    for (const auto& [keyword, stand_in] : kStandIns) {
+      if (dialect == Dialect::qgis && text == stand_in) return std::string(keyword);
+    }
     return text;
   }
 
@@ -356,7 +369,7 @@ class Parser {
   // A doubled quote stands for itself, and so does a backslash that starts no escape.
   Result<std::string> quoted(char quote) {
     if (!rest_.starts_with(quote)) return expected("a quoted string");
-    const bool escapes = quote == '\'' && dialect == Dialect::current;
+    const bool escapes = quote == '\'' && dialect != Dialect::first;
     std::string text;
     for (size_t i = 1; i < rest_.size(); ++i) {
       if (escapes && rest_[i] == '\\' && i + 1 < rest_.size() && escaped(rest_[i + 1])) {
@@ -401,7 +414,8 @@ class Parser {
   }
 
   bool accept_word(std::string_view keyword) {
-    if (!boost::iequals(word(), keyword, std::locale::classic())) return false;
+    const bool exactly = dialect == Dialect::qgis && name_for_qgis(keyword) != keyword;
+    if (exactly ? word() != keyword : !boost::iequals(word(), keyword, std::locale::classic())) return false;
     advance(keyword.size());
     return true;
   }
@@ -432,6 +446,14 @@ class Parser {
 };
 
 }  // namespace
+
+std::string_view name_for_qgis(std::string_view property) {
+  for (const auto& [keyword, stand_in] : kStandIns) {
+    if (property == keyword) return stand_in;
+  }
+  return property;
+}
+
 }  // namespace cql
 
 Result<Filter> Filter::parse(std::string_view text, const std::optional<FilterFrame>& frame) {

@@ -80,7 +80,7 @@ Real apply(Real a, char operation, Real b) {
 }  // namespace
 
 std::string fold_case(std::string_view text, Dialect dialect) {
-  if (dialect == Dialect::first) return fold_letters(text);
+  if (dialect != Dialect::current) return fold_letters(text);
   std::string folded;
   icu::StringByteSink<std::string> sink(&folded);
   UErrorCode status = U_ZERO_ERROR;
@@ -150,7 +150,7 @@ std::partial_ordering order_of(const Value& left, const Value& right, Dialect di
     } else if constexpr (std::is_same_v<A, Moment> && std::is_same_v<B, std::string>) {
       if (const std::optional<Moment> moment = parse_moment(b)) return a <=> *moment;
     } else if constexpr (!std::is_empty_v<A> && !std::is_empty_v<B>) {
-      if (dialect == Dialect::current) return order_across_types(left, right);
+      if (dialect != Dialect::first) return order_across_types(left, right);
     }
     return std::partial_ordering::unordered;
   };

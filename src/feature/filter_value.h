@@ -12,7 +12,7 @@
 
 namespace varde::cql {
 
-enum class Dialect : uint8_t { first, current };  // See FilterFrame.
+enum class Dialect : uint8_t { first, current, qgis };  // See FilterFrame.
 
 struct Null {};
 struct Opaque {};  // An object, an array or the geometry: not null, and comparable with nothing.

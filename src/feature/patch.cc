@@ -116,16 +116,19 @@ Bytes lay_over(Feature theirs, Feature mine, const FieldSet& fields) {
   return layout::join(sections);
 }
 
+Bytes with_properties(Feature feature, BytesView properties) {
+  layout::Sections sections = layout::split(feature);
+  sections.properties = properties;
+  return layout::join(sections);
+}
+
 Bytes project(Feature feature, std::span<const std::string> properties) {
   charge(300ns + per_kilobyte(500ns, feature.bytes().size()));
-  layout::Sections sections = layout::split(feature);
   json::ObjectWriter out;
-  for (json::Members walk(properties.empty() ? "" : sections.properties); const auto member = walk.next();) {
+  for (json::Members walk(properties.empty() ? "" : feature.properties()); const auto member = walk.next();) {
     if (std::ranges::find(properties, json::unquote(member->key)) != properties.end()) out.add(*member);
   }
-  const Bytes chosen = out.finish();
-  sections.properties = chosen;
-  return layout::join(sections);
+  return with_properties(feature, out.finish());
 }
 
 }  // namespace varde

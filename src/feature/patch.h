@@ -32,6 +32,7 @@ Result<Bytes> apply_patch(Feature feature, const Patch& patch);
 FieldSet changed_fields(Feature before, Feature after);
 // `theirs`, with the given fields taken from `mine`.
 Bytes lay_over(Feature theirs, Feature mine, const FieldSet& fields);
+Bytes with_properties(Feature feature, BytesView properties);  // They are stored JSON.
 // Only the named properties.
 Bytes project(Feature feature, std::span<const std::string> properties);
 

@@ -21,6 +21,8 @@ struct Position {
 struct FilterFrame {
   Frame coordinates;
   std::vector<Box> covers;  // Of its places, in order, so that all nodes agree. Missing ones are computed.
+  // As QGIS compiles an expression: a word is a keyword only in capitals, and CASEI goes letter by letter.
+  bool from_qgis = false;
   bool operator==(const FilterFrame&) const = default;
 };
 

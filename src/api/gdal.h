@@ -1,0 +1,17 @@
+// There are names whose type GDAL cannot take from a schema. It types those by the collection's first page,
+// and forces later values into that type, so that 2.6 would become 2. That page is therefore written to lead
+// it to a type that holds every value.
+#pragma once
+
+#include "api/call.h"
+
+namespace varde::api {
+
+bool is_from_gdal(const Call& call);
+bool gdal_must_sample(BytesView key);  // The key has its quotes.
+bool is_sample_for_gdal(const Call& call);
+
+// Spells a few values otherwise, such as 2 as 2.0. Fails if no spelling would do.
+Task<Status> widen_sample_for_gdal(Call& call, CollectionId collection, Page& page);
+
+}  // namespace varde::api
