@@ -55,3 +55,4 @@ GDAL 3.6 sends no `User-Agent`, so it is known by that and its `Accept`. Its fir
 dates is now listed as such. Where other text is mixed in, no schema helps.
 
 **The first request** reads the collection, and that is the price of the design: the sample took 5 ms and was wrong.
+Just after loading 3 million features even a repeated request took 109 ms, against 1.7 later, probably because merges were replacing the files.

@@ -88,3 +88,9 @@ Once history is gone a digest says that the answer changed, but not how. We had 
 We built the last for answers of up to 32 features; a fix reads about ten. It also saves reading the old answer again for a
 recent conflict. For a larger answer, if the features without a newer version add up to the digest, the others have all arrived.
 Otherwise the refusal says that it is incomplete, and keeps suspects apart from clashes.
+
+## The cost of showing `merged`
+
+Listing 15,000 clashes got slower when each began to show its merged feature. The reply grew from 16.5 MB to 22.2, and the merge built two JSON
+parsers for each pair of differing values and a path for each field. It now does neither for plain values and untouched fields. In seven
+alternating runs under a load average of about 40, release 0.1.0 took 229 ms at the median (195 to 253), the first version 335 (310 to 374), and this one 297 (197 to 364).
