@@ -1,5 +1,6 @@
 #include "feature/geojson.h"
 
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include "feature/layout.h"
@@ -57,6 +58,29 @@ TEST(GeoJson, CoordinatesComeBackBitForBit) {
     const Bytes bytes = *make_feature(geometry, "{}", "1");
     ASSERT_EQ(Feature(bytes).geometry(), geometry);
     ASSERT_EQ(*parse_feature(to_geojson(Feature(bytes))), bytes);
+  }
+}
+
+// The writer keeps what comes before the decimals from one number, and one feature, to the next.
+TEST(GeoJson, NeighbouringNumbersAreWrittenEachByItself) {
+  Random random(3);
+  for (int round = 0; round < 20'000; ++round) {
+    const auto decimals = static_cast<int>(random.below(10));
+    const auto unit = static_cast<int64_t>(std::pow(10, decimals));
+    const auto number = [&] {
+      const auto whole = static_cast<int64_t>(random.below(5)) - 2 + (round % 7 == 0 ? 100'000 : 0);
+      const auto step = static_cast<int64_t>(random.below(round % 2 == 0 ? 5 : 40'000)) - 2;
+      std::string text = fmt::format("{:.{}f}", static_cast<double>(whole * unit + step) / unit, decimals);
+      if (decimals > 0) text.erase(text.find_last_not_of('0') + 1);
+      if (text.ends_with('.')) text.pop_back();
+      return text;
+    };
+    std::vector<std::string> vertices(4);
+    for (std::string& vertex : vertices) vertex = fmt::format("[{},{},{}]", number(), number(), number());
+    const std::string line =
+        fmt::format(R"({{"type":"LineString","coordinates":[{}]}})", fmt::join(vertices, ","));
+    ASSERT_THAT(round_trip(R"({"type":"Feature","properties":null,"geometry":)" + line + "}"),
+                HasSubstr(line));
   }
 }
 

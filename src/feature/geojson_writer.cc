@@ -31,32 +31,54 @@ char* write_trimmed(char* out, uint64_t digits) {
   return out + sizeof text - std::countl_zero(digits) / 8;
 }
 
-// Writes one axis of a geometry. Neighbouring vertices mostly share what is before the decimal point.
+// Writes one axis of a geometry, each number after the same punctuation. Neighbouring vertices mostly share
+// all that comes before the decimals, so that is kept as text.
 class AxisWriter {
  public:
   static constexpr size_t kMaxChars = 40;  // Including what is written past the returned end.
 
-  explicit AxisWriter(packed::Scale scale)
-      : scale_(scale),
-        unit_(scale <= packed::kMaxDecimals ? kPowersOfTen[scale] : 0),
-        to_eight_decimals_(scale <= 8 ? kPowersOfTen[8 - scale] : 0) {}
+  constexpr explicit AxisWriter(char lead) : prefix_{lead} {}
+
+  void set_scale(packed::Scale scale) {
+    if (std::exchange(scale_, scale) == scale) return;
+    widen_ = scale > packed::kMaxDecimals ? 0 : kPowersOfTen[(scale > 8 ? 16 : 8) - scale];
+    fractions_ = 0;
+  }
 
   [[gnu::always_inline]] char* write(char* out, int64_t number) {
-    if (scale_ == packed::kRaw) return json::write_double(out, std::bit_cast<double>(number));
-    *out = '-';
-    out += number < 0 ? 1 : 0;
-    const uint64_t magnitude = std::abs(number);
-    if (magnitude - whole_ >= unit_) set_whole(magnitude / unit_);
-    std::memcpy(out, whole_text_.data(), whole_text_.size());
-    out += whole_chars_;
-    const uint64_t fraction = magnitude - whole_;
-    if (fraction == 0) return out;
-    *out++ = '.';
-    if (scale_ > 8) return write_long_fraction(out, fraction * kPowersOfTen[16 - scale_]);
-    return write_trimmed(out, eight_digits(fraction * to_eight_decimals_));
+    const uint64_t fraction = (static_cast<uint64_t>(number) ^ sign_) - whole_;
+    if (fraction - 1 >= fractions_) [[unlikely]]
+      return write_afresh(out, number);
+    std::memcpy(out, prefix_.data(), prefix_.size());
+    return write_fraction(out + prefix_chars_, fraction);
   }
 
  private:
+  [[gnu::noinline]] char* write_afresh(char* out, int64_t number) {
+    char* const start = out;
+    *out++ = prefix_[0];
+    if (scale_ == packed::kRaw) return json::write_double(out, std::bit_cast<double>(number));
+    *out = '-';
+    out += number < 0 ? 1 : 0;
+    const uint64_t magnitude = std::abs(number), unit = kPowersOfTen[scale_], fraction = magnitude % unit;
+    out = std::to_chars(out, out + 16, magnitude / unit).ptr;
+    if (fraction == 0) return out;
+    *out++ = '.';
+    if (std::cmp_less_equal(out - start, prefix_.size())) {
+      prefix_chars_ = out - start;
+      std::memcpy(prefix_.data(), start, prefix_.size());
+      sign_ = number < 0 ? UINT64_MAX : 0;
+      whole_ = magnitude - fraction + sign_;
+      fractions_ = unit - 1;
+    }
+    return write_fraction(out, fraction);
+  }
+
+  [[gnu::always_inline]] char* write_fraction(char* out, uint64_t fraction) const {
+    fraction *= widen_;
+    return scale_ > 8 ? write_long_fraction(out, fraction) : write_trimmed(out, eight_digits(fraction));
+  }
+
   static char* write_long_fraction(char* out, uint64_t sixteen) {
     const uint64_t high = eight_digits(sixteen / kPowersOfTen[8]);
     const uint64_t low = eight_digits(sixteen % kPowersOfTen[8]);
@@ -66,30 +88,26 @@ class AxisWriter {
     return write_trimmed(out + sizeof text, low);
   }
 
-  void set_whole(uint64_t whole) {
-    whole_ = whole * unit_;
-    std::array<char, 16> text{};  // Not the member, so that a writer can stay in registers.
-    whole_chars_ = std::to_chars(text.begin(), text.end(), whole).ptr - text.begin();
-    whole_text_ = text;
-  }
-
-  packed::Scale scale_;
-  uint64_t unit_, to_eight_decimals_;
-  uint64_t whole_ = 0;  // Scaled.
-  std::array<char, 16> whole_text_{'0'};
-  size_t whole_chars_ = 1;
+  packed::Scale scale_ = packed::kAbsent;
+  uint64_t widen_ = 0;  // To eight decimals, or sixteen.
+  // The prefix fits the numbers for which (number ^ sign_) - whole_ is from 1 to fractions_.
+  uint64_t sign_ = 0, whole_ = 0, fractions_ = 0;
+  std::array<char, 16> prefix_;
+  size_t prefix_chars_ = 0;
 };
+
+// They outlast a feature, since the next one is mostly its neighbour.
+constinit thread_local AxisWriter x_writer('['), y_writer(','), z_writer(',');
 
 // Gathers text on the stack, so that a small feature is one append and no write checks for room.
 class FeatureWriter {
  public:
   FeatureWriter(Bytes& out, const layout::Sections& sections)
-      : out_(out),
-        sections_(sections),
-        reader_(sections.shape.geometry),
-        x_(reader_.scales().xy),
-        y_(reader_.scales().xy),
-        z_(reader_.scales().z) {}
+      : out_(out), sections_(sections), reader_(sections.shape.geometry) {
+    x_writer.set_scale(reader_.scales().xy);
+    y_writer.set_scale(reader_.scales().xy);
+    z_writer.set_scale(reader_.scales().z);
+  }
 
   void write() {
     put(R"({"type":"Feature","id":)");
@@ -169,19 +187,14 @@ class FeatureWriter {
     const packed::Scales scales = reader_.scales();
     reader_.path([&](const packed::Run& run) {
       make_room(run.vertices * kMaxVertexChars);
-      // Locals, since a store through a char pointer might alias any member.
+      // A local, since a store through a char pointer might alias any member.
       char* at = at_;
-      AxisWriter x_writer = x_, y_writer = y_;
       bool repeated = run.continues;
       packed::for_each_number(run, scales, [&](int64_t x, int64_t y, int64_t z) {
         if (std::exchange(repeated, false)) return;
-        *at++ = '[';
-        at = x_writer.write(at, x);
-        *at++ = ',';
-        at = y_writer.write(at, y);
+        at = y_writer.write(x_writer.write(at, x), y);
         if (scales.z != packed::kAbsent && !std::isnan(packed::to_double(z, scales.z))) {
-          *at++ = ',';
-          at = z_.write(at, z);
+          at = z_writer.write(at, z);
         }
         *at++ = ']';
         *at++ = ',';
@@ -195,7 +208,6 @@ class FeatureWriter {
   Bytes& out_;
   const layout::Sections& sections_;
   packed::Reader reader_;
-  AxisWriter x_, y_, z_;
   std::array<char, packed::kRunVertices * kMaxVertexChars + 2 * kSlack> buffer_;
   char* at_ = buffer_.data();
 };

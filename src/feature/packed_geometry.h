@@ -53,7 +53,7 @@ class Reader {
   explicit Reader(BytesView geometry) : decoder_(geometry), scales_{byte(), byte()} {}
 
   [[nodiscard]] bool ok() const { return decoder_.ok(); }
-  [[nodiscard]] Scales scales() const { return scales_; }
+  [[nodiscard]] const Scales& scales() const { return scales_; }
   Node node() { return {GeometryType{byte()}, decoder_.varint()}; }
 
   // Stops early, and returns true, when `visit` does.
@@ -82,13 +82,22 @@ class Reader {
   Scales scales_;
 };
 
+// The step between two vertices mostly takes one byte or two, and no branch could guess which.
+inline uint64_t read_step(const char*& at) {
+  const uint64_t first = static_cast<uint8_t>(at[0]), more = first >> 7,
+                 last = static_cast<uint8_t>(at[more]);
+  if (last >= 0x80) return from_zigzag(read_trusted_varint(at));
+  at += 1 + more;
+  return from_zigzag((first & 0x7f) | last << (7 * more));
+}
+
 // Visits each vertex of a valid run as three numbers for to_double().
 template <class Visit>
 void for_each_number(const Run& run, Scales scales, Visit&& visit) {
   const char* at = run.numbers.data();
   const auto next = [&at](uint64_t& number, Scale scale) {
     if (scale <= kMaxDecimals) {
-      number += from_zigzag(read_trusted_varint(at));
+      number += read_step(at);
     } else if (scale == kRaw) {
       number = load_fixed<uint64_t>(at);
       at += sizeof number;
