@@ -44,12 +44,15 @@ ssize_t send_some(int socket, std::span<BytesView> pieces) {
 }
 
 bool seal_some(TlsSession& tls, std::span<BytesView>& pieces) {
-  Bytes record;
+  size_t size = 0;
+  for (const BytesView piece : pieces) size += piece.size();
+  tls.expect(std::min(size, kSealBatchBytes));
   for (size_t sealed = 0; sealed < kSealBatchBytes && !pieces.empty(); sealed += kRecordBytes) {
     if (pieces.size() == 1 || pieces.front().size() >= kRecordBytes) {
       if (!tls.seal(take(pieces, kRecordBytes))) return false;
       continue;
     }
+    thread_local Bytes record;
     record.clear();
     while (record.size() < kRecordBytes && !pieces.empty())
       record += take(pieces, kRecordBytes - record.size());

@@ -137,7 +137,6 @@ TlsSession::Step TlsSession::read(std::span<char> into, size_t& size) {
 CertificateId TlsSession::peer_certificate() const { return id_of(SSL_get0_peer_certificate(ssl_)); }
 
 bool TlsSession::seal(BytesView plain) {
-  output_.reserve(output_.size() + plain.size() + plain.size() / 256 + 64);
   size_t written = 0;
   return plain.empty() || SSL_write_ex(ssl_, plain.data(), plain.size(), &written) == 1;
 }

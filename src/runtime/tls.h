@@ -30,6 +30,7 @@ class TlsSession {
   Step read(std::span<char> into, size_t& size);
   [[nodiscard]] bool has_input() const { return has_input_; }  // Buffered, so the socket will not say so.
   [[nodiscard]] CertificateId peer_certificate() const;        // After the handshake.
+  void expect(size_t plain_bytes) { output_.reserve(output_.size() + plain_bytes + plain_bytes / 256 + 64); }
   [[nodiscard]] bool seal(BytesView plain);
   Bytes take_output() { return std::exchange(output_, {}); }
 
