@@ -142,11 +142,16 @@ Reply dispatch(Call& call) {
 // Comes after the work, which has brought this host's own map up to date.
 void correct_route(const Call& call, HttpResponse& response) {
   const std::optional<Key> near = parse_hex(call.header("varde-near").value_or(""));
-  if (const auto route = near ? call.admin.route_elsewhere(*near) : std::nullopt) {
-    response.headers.emplace_back(
-        "Varde-Route", fmt::format("{:016x} {:016x} {}", route->keys.begin, route->keys.end, route->url));
-    response.headers.emplace_back("Varde-Thread", std::to_string(route->lane));
-  }
+  const bool wants_readers = call.header("varde-readers").has_value();
+  const std::optional<Lead> route = near ? call.admin.route_of(*near, wants_readers) : std::nullopt;
+  if (!route) return;
+  response.headers.emplace_back("Varde-Route", fmt::format("{:016x} {:016x} {}", route->keys.begin,
+                                                           route->keys.end, route->leader.url));
+  response.headers.emplace_back("Varde-Thread", std::to_string(route->leader.lane));
+  std::string readers;
+  for (const auto& [url, lane] : route->followers)
+    fmt::format_to(std::back_inserter(readers), "{}{} {}", readers.empty() ? "" : " ", url, lane);
+  if (!readers.empty()) response.headers.emplace_back("Varde-Readers", std::move(readers));
 }
 
 }  // namespace
@@ -155,6 +160,8 @@ Task<HttpResponse> Api::handle(HttpRequest request) {
   Call call{services_, request, {.gone = std::move(request.gone)}};
   Result<HttpResponse> result = co_await dispatch(call);
   HttpResponse response = result ? *std::move(result) : problem(result.error());
+  // A refusal may rest on the newest commits, so no follower may show the client a map without them.
+  if (response.status >= 400 && response.status < 429) services_.database.catch_up(call.session);
   response.headers.emplace_back("Varde-Session", services_.database.format_session(call.session));
   correct_route(call, response);
   response.reserved = std::move(call.session.reserved);

@@ -114,11 +114,20 @@ Bytes linked_feature(const Call& call, Feature feature) {
   return body + '}';
 }
 
+Result<ReadFrom> read_from(const Call& call) {
+  const std::string_view wish = call.header("varde-read").value_or("any");
+  if (wish == "any") return ReadFrom::any;
+  if (wish == "here") return ReadFrom::here;
+  if (wish == "leader") return ReadFrom::leader;
+  return Error{Errc::invalid, "Varde-Read must be any, here or leader"};
+}
+
 }  // namespace
 
 Reply search_items(Call& call) {
   const Dataset dataset = CO_TRY(co_await dataset_of(call));
   Search search = CO_TRY(parse_search(call, dataset));
+  search.from = CO_TRY(read_from(call));
   const Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
   if (is_sample_for_gdal(call)) CO_TRY(co_await widen_sample_for_gdal(call, dataset.id, page));

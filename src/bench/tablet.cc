@@ -96,8 +96,8 @@ Async<Result<Answer>> Tablet::search(Search search) {
                     kCollection, box.min_x, box.min_y, box.max_x, box.max_y, search.parameters)};
     if (!cursor.empty()) request.target += "&cursor=" + cursor;
     if (!geojson_) request.headers.emplace_back("accept", binary::kMediaType);
-    const Result<Bytes> body =
-        co_await client_.fetch(std::move(request), {.near = centre_key(box), .token = search.token});
+    const Result<Bytes> body = co_await client_.fetch(
+        std::move(request), {.near = centre_key(box), .token = search.token, .answerer = search.answerer});
     if (!body) co_return body.error();
     answer.bytes += body->size();
     cursor = CO_TRY((geojson_ ? add_geojson_page : add_binary_page)(answer, *body, search.detail));

@@ -27,6 +27,7 @@ struct Search {
   std::string_view service;      // A workspace's path, or empty for the live map.
   std::string_view parameters;   // More of them, each after a '&'.
   std::string* token = nullptr;  // As in CallOptions.
+  Answerer answerer{};
 };
 
 struct Write {

@@ -57,8 +57,8 @@ class VardeTarget final : public Target {
   }
 
   Async<Result<uint32_t>> search(Box box, bool sample) override {
-    const Result<Answer> answer =
-        co_await read(any_session(), {box, sample ? Search::Detail::digests : Search::Detail::count});
+    const Result<Answer> answer = co_await read(
+        any_session(), {box, sample ? Search::Detail::digests : Search::Detail::count}, Answerer::quickest);
     if (!answer) co_return answer.error();
     record_.reply_bytes.record(answer->bytes);
     if (sample) record_.samples.push_back(sample_of(box, *answer));
@@ -70,7 +70,8 @@ class VardeTarget final : public Target {
     for (int attempt = 0; attempt < kMostFixAttempts; ++attempt) {
       Result<Answer> answer = Answer{};
       if (plan.box)
-        answer = co_await read(session, {*plan.box, sample ? Search::Detail::digests : Search::Detail::rows});
+        answer = co_await read(session, {*plan.box, sample ? Search::Detail::digests : Search::Detail::rows},
+                               Answerer::leader);
       if (!answer) co_return answer.error();
       const std::vector<Write> writes = writes_for(plan, answer->rows, tablet_.map());
       if (writes.empty()) co_return Done{};
@@ -111,10 +112,11 @@ class VardeTarget final : public Target {
     if (acknowledged_.back().heard - acknowledged_.front().heard > 1min) acknowledged_.pop_front();
   }
 
-  Async<Result<Answer>> read(Session& session, Search search) {
+  Async<Result<Answer>> read(Session& session, Search search, Answerer answerer) {
     const Timestamp known = session.newest;
     const Instant sent = std::chrono::steady_clock::now();
     search.token = &session.token;
+    search.answerer = answerer;
     Result<Answer> answer = co_await tablet_.search(search);
     if (!answer) co_return answer;
     if (with_token_ && answer->snapshot < known) ++record_.stale_answers;

@@ -44,9 +44,13 @@ struct ClusterStatus {
 
 // What a client needs to go straight to leaders. Leaders are hints: any host serves any request.
 struct Lead {
+  struct Place {
+    std::string_view url;
+    uint8_t lane = 0;
+  };
   KeyRange keys;
-  std::string_view url;  // Of the node that leads them.
-  uint8_t lane = 0;
+  Place leader;
+  std::vector<Place> followers;  // That can answer searches.
 };
 
 struct NodeAddress {
@@ -70,8 +74,8 @@ class Admin {
   // These three are from this host's cache, so they work while the catalogue is down.
   [[nodiscard]] virtual std::vector<NodeInfo> known_nodes() const = 0;
   [[nodiscard]] virtual std::vector<ShardInfo> known_shards() const = 0;  // In key order.
-  // Nothing if this host leads the key's shard, or does not know who does.
-  [[nodiscard]] virtual std::optional<Lead> route_elsewhere(Key key) const = 0;
+  // Nothing if it is not known who leads the key's shard. Nor if this host does, unless `even_here`.
+  [[nodiscard]] virtual std::optional<Lead> route_of(Key key, bool even_here) const = 0;
 
   // For a node that is about to start with an empty folder. It joins when its hosts first report.
   virtual Task<Result<Admission>> admit_node(Instant deadline) = 0;

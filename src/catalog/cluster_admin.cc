@@ -35,13 +35,23 @@ std::vector<NodeInfo> ClusterAdmin::known_nodes() const {
   return nodes;
 }
 
-std::optional<Lead> ClusterAdmin::route_elsewhere(Key key) const {
+std::optional<Lead> ClusterAdmin::route_of(Key key, bool even_here) const {
   const ShardMap::Cell& cell = router_.map().at(key);
-  const HostId leader = cell.shard.leader;
-  if (leader == kNoHost || leader == rpc_.self()) return std::nullopt;
-  const auto node = catalog_.state().nodes.find(node_of(leader));
-  if (node == catalog_.state().nodes.end() || node->second.url.empty()) return std::nullopt;
-  return Lead{cell.keys, node->second.url, lane_of(leader)};
+  const ShardInfo& shard = cell.shard;
+  if (shard.leader == rpc_.self() && (!even_here || shard.replicas.size() == 1)) return std::nullopt;
+  const auto place_of = [&](HostId host) -> std::optional<Lead::Place> {
+    const auto node = catalog_.state().nodes.find(node_of(host));
+    if (node == catalog_.state().nodes.end() || node->second.url.empty()) return std::nullopt;
+    return Lead::Place{node->second.url, lane_of(host)};
+  };
+  const std::optional<Lead::Place> leader = place_of(shard.leader);
+  if (!leader) return std::nullopt;
+  Lead lead{cell.keys, *leader};
+  for (const HostId host : shard.replicas) {
+    if (const auto place = host != shard.leader ? place_of(host) : std::nullopt)
+      lead.followers.push_back(*place);
+  }
+  return lead;
 }
 
 Task<Result<Admission>> ClusterAdmin::admit_node(Instant deadline) {

@@ -12,7 +12,7 @@ class ClusterAdmin final : public Admin {
   Task<ClusterStatus> status(Instant deadline) override;
   [[nodiscard]] std::vector<NodeInfo> known_nodes() const override;
   [[nodiscard]] std::vector<ShardInfo> known_shards() const override { return router_.map().shards(); }
-  [[nodiscard]] std::optional<Lead> route_elsewhere(Key key) const override;
+  [[nodiscard]] std::optional<Lead> route_of(Key key, bool even_here) const override;
   Task<Result<Admission>> admit_node(Instant deadline) override;
   Task<Status> drain_node(NodeId node, bool drain, Instant deadline) override;
   Task<Status> remove_node(NodeId node, Instant deadline) override;

@@ -64,6 +64,14 @@ class Router {
     co_return out_of_time(errand);
   }
 
+  // One try at a host that need not lead. It may wait until the deadline for a dead one.
+  template <class Request>
+  Task<Result<typename Request::Reply>> call_at(HostId host, Request request, Instant deadline) {
+    if (host == rpc_.self()) co_return co_await ask_here(request, deadline);
+    Errand errand{request.key, deadline, host};
+    co_return co_await ask(request, errand, /*of_leader=*/false);
+  }
+
   // The request outlives the task that the server returns, so the server need not copy it. A request
   // type that declares `kSheddable` waits behind the host's other work when it comes from a peer, and
   // gets Errc::overloaded if too many do. One that declares `kCancellable` ends when its caller stops
@@ -128,7 +136,7 @@ class Router {
   }
 
   template <class Request, class Answer = typename Routed<Request>::Reply>
-  Task<Result<typename Request::Reply>> ask(const Request& request, Errand& errand) {
+  Task<Result<typename Request::Reply>> ask(const Request& request, Errand& errand, bool of_leader = true) {
     const Future<Result<Answer>> first(env_);
     const uint64_t id = env_.random().next() | 1;
     bool answered = false;
@@ -145,7 +153,7 @@ class Router {
       }
     });
     send();
-    tries.spawn(watch(errand, send, abandon));
+    if (of_leader) tries.spawn(watch(errand, send, abandon));
     Answer answer = CO_TRY(co_await first);
     answered = true;
     if (answer.index() == 0) co_return std::get<0>(std::move(answer));

@@ -123,6 +123,7 @@ Task<Reply> User::insist(HttpRequest request, std::vector<int> expected, Repeat 
   Gateway& gateway = recorder_.gateway;
   Reply reply{.call = {recorder_.options.seed, id_, !token_.empty(), gateway.now()}};
   if (!token_.empty()) request.headers.emplace_back("varde-session", token_);
+  if (request.method == "GET" && random_.chance(0.4)) request.headers.emplace_back("varde-read", "here");
   while (true) {
     reply.last_sent = gateway.now();
     Result<HttpResponse> response = co_await try_once(request, repeat);

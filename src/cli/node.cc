@@ -71,8 +71,13 @@ HttpLimits lane_limits(const NodeOptions& options, const HostConfig& config) {
   return limits;
 }
 
-std::vector<Figure> figures_of(const ReplicaStats& stats) {
+std::vector<Figure> figures_of(const Host& host) {
+  const ReplicaStats stats = host.stats();
+  const FollowerStats followers = host.follower_stats();
   return {
+      {"varde_follower_searches_total", followers.searches, "Searches that followers here answered."},
+      {"varde_follower_misses_total", followers.passed_on, "Searches that they left to their leaders."},
+      {"varde_grants_asked_total", followers.grants_asked, "Grants that they asked for."},
       {"varde_replicas", stats.replicas, "Replicas on this node."},
       {"varde_leaders", stats.leading, "Replicas here that lead."},
       {"varde_log_bytes", stats.log_bytes, "The log on disk."},
@@ -88,7 +93,7 @@ std::vector<Figure> figures_of(const ReplicaStats& stats) {
 Result<Service> open_host(Env& env, HostConfig config) {
   const std::shared_ptr<Host> host = TRY(Host::open(env, std::move(config)));
   return Service{[host](HttpRequest request) { return host->handle(std::move(request)); },
-                 [host] { return host->retire(); }, [host] { return figures_of(host->stats()); }};
+                 [host] { return host->retire(); }, [host] { return figures_of(*host); }};
 }
 
 Status run(const NodeOptions& options) {

@@ -2,6 +2,7 @@
 
 #include <simdjson.h>
 
+#include <boost/asio/detached.hpp>
 #include <random>
 
 #include "base/numbers.h"
@@ -24,6 +25,10 @@ uint64_t entropy() {
 }
 
 Key parse_key(std::string_view hex) { return parse_hex(hex).value_or(0); }
+
+bool calls_for_retry(const HttpResponse& reply) {
+  return reply.status == 429 || reply.status == 503 || reply.status == 504;
+}
 
 Errc code_of(int status) {
   static const std::map<int, Errc> kCodes{
@@ -79,12 +84,16 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
   if (options_.session && !token.empty()) request.headers.emplace_back(kSessionHeader, token);
   if (!options_.route) options.near.reset();
   if (options.near) request.headers.emplace_back("varde-near", format_hex(*options.near));
+  if (!options.near) options.answerer = Answerer::unspecified;
+  if (options.answerer == Answerer::leader) request.headers.emplace_back("varde-read", "leader");
+  if (options.answerer == Answerer::quickest && routes_.should_ask_for_readers(*options.near, now()))
+    request.headers.emplace_back("varde-readers", "?");
 
   const Instant give_up = now() + options_.patience;
   bool maybe_done = false;
   for (Duration backoff = kFirstBackoff;; backoff *= 2) {
     Result<HttpResponse> reply = co_await try_once(request, options);
-    if (reply && reply->status != 429 && reply->status != 503 && reply->status != 504) {
+    if (reply && !calls_for_retry(*reply)) {
       // Tokens start with their timestamp, so the larger is the newer.
       if (const auto newer = find_header(reply->headers, kSessionHeader); newer > token) token = newer;
       co_return reply;
@@ -111,30 +120,92 @@ Allowance& Client::allowance_of(const Routes::Peer& peer, Path path) {
       .first->second;
 }
 
-Async<Client::Turn> Client::await_turn(std::optional<Key> near) {
+Async<Client::Turn> Client::await_turn(const CallOptions& options) {
+  const std::optional<Key> near = options.near;
   for (Allowance* woken_by = nullptr;;) {
-    Routes::Peer& peer = routes_.choose(near, now());
+    const std::optional<Routes::Place> follower =
+        options.answerer == Answerer::quickest ? routes_.choose_follower(*near, now()) : std::nullopt;
+    Routes::Peer& peer = follower ? *follower->peer : routes_.choose(near, now());
     const Routes::Peer* leader = routes_.leader_of(near);
-    Allowance& allowance =
-        leader && leader != &peer ? allowance_of(*leader, Path::round) : allowance_of(peer, Path::straight);
+    Allowance& allowance = leader && leader != &peer && !follower ? allowance_of(*leader, Path::round)
+                                                                  : allowance_of(peer, Path::straight);
     const bool room = allowance.has_room();
     if (room) allowance.take();
     if (woken_by) woken_by->wake_if_room();
-    if (room) co_return Turn{peer, allowance};
+    if (room)
+      co_return Turn{follower.value_or(Routes::Place{&peer, routes_.thread_of(near, peer)}), allowance,
+                     follower.has_value()};
     co_await (woken_by = &allowance)->wait();
   }
 }
 
+// The first good reply withdraws the other request, and the caller waits until both have ended.
+struct Client::Race {
+  const HttpRequest& request;
+  const CallOptions& options;
+  boost::asio::steady_timer timer;  // Until the hedge leaves, and then until it has ended.
+  HttpClient::Leash first, second;
+  bool first_ended = false, hedging = false;
+  std::optional<HttpResponse> hedged;
+};
+
 Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const CallOptions& options) {
-  const auto [peer, allowance] = co_await await_turn(options.near);
+  const Turn turn = co_await await_turn(options);
+  const std::optional<Routes::Hedge> plan = options.answerer == Answerer::quickest
+                                                ? routes_.hedge_for(*options.near, turn.place, now())
+                                                : std::nullopt;
+  if (!plan) co_return co_await exchange(turn, request, options);
+
+  const auto race =
+      std::make_shared<Race>(Race{request, options, boost::asio::steady_timer(io_, plan->after)});
+  race->timer.async_wait([this, race, place = plan->place](boost::system::error_code /*cancelled*/) {
+    if (race->first_ended) return;
+    Allowance& allowance = allowance_of(*place.peer, Path::straight);
+    if (!allowance.has_room()) return;
+    allowance.take();
+    race->hedging = true;
+    boost::asio::co_spawn(io_, hedge(race, {place, allowance, /*follower=*/true}), boost::asio::detached);
+  });
+  Result<HttpResponse> reply = co_await exchange(turn, request, options, &race->first);
+  race->first_ended = true;
+  race->timer.expires_at(Instant::max());
+  if (reply && !calls_for_retry(*reply)) race->second.pull();
+  if (race->hedging) co_await race->timer.async_wait(boost::asio::as_tuple(boost::asio::use_awaitable));
+  if (race->hedged) co_return *std::move(race->hedged);
+  co_return reply;
+}
+
+Async<> Client::hedge(std::shared_ptr<Race> race, Turn turn) {
+  Result<HttpResponse> reply = co_await exchange(turn, race->request, race->options, &race->second);
+  if (reply && !calls_for_retry(*reply)) {
+    race->hedged = *std::move(reply);
+    race->first.pull();
+  }
+  race->hedging = false;
+  race->timer.cancel();
+}
+
+Async<Result<HttpResponse>> Client::exchange(Turn turn, const HttpRequest& request,
+                                             const CallOptions& options, HttpClient::Leash* leash) {
+  Routes::Peer& peer = *turn.place.peer;
   Routes::Peer* const expected = routes_.leader_of(options.near);
+  std::optional<HttpRequest> for_follower;
+  if (turn.follower) for_follower.emplace(request).headers.emplace_back("varde-read", "here");
+  const bool any_replica = options.answerer == Answerer::quickest;
   const Instant sent = now();
   if (peer.unanswered++ == 0) peer.owes_since = sent;
-  Result<HttpResponse> reply =
-      co_await http_.send(peer.url, request, options.timeout, routes_.thread_of(options.near, peer));
+  if (any_replica) turn.place.promptness().ask(sent);
+  Result<HttpResponse> reply = co_await http_.send(peer.url, for_follower ? *for_follower : request,
+                                                   options.timeout, turn.place.thread, leash);
+  if (any_replica) {
+    const bool answered = reply && reply->status == 200;
+    turn.place.promptness().end(sent, now(), answered);
+    if (answered) routes_.note_reply(now() - sent, now());
+  }
   const bool peer_was_silent = peer.silent(now());
   --peer.unanswered;
-  allowance.give_back(/*prompt=*/reply && reply->status != 429 && now() - sent < kSlowReply);
+  turn.allowance.give_back(/*prompt=*/reply && reply->status != 429 && now() - sent < kSlowReply);
+  if (!reply && leash && leash->pulled()) co_return reply;
   if (!reply) {
     const Duration rest = peer_was_silent ? kAvoidSilentNodeFor : kAvoidFailedNodeFor;
     peer.avoid_until = std::max(peer.avoid_until, now() + rest);
@@ -142,12 +213,13 @@ Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const C
   }
   peer.owes_since = now();
   Routes::Peer* const leader =
-      routes_.learn(find_header(reply->headers, "varde-route"), find_header(reply->headers, "varde-thread"));
+      routes_.learn(find_header(reply->headers, "varde-route"), find_header(reply->headers, "varde-thread"),
+                    find_header(reply->headers, "varde-readers"), now());
   if (leader && expected && leader != expected) {
     for (const Path path : {Path::straight, Path::round}) allowance_of(*expected, path).wake_all();
   }
   if (reply->status >= 400) co_return reply;
-  if (leader) leader->avoid_until = {};
+  if (leader && !any_replica) leader->avoid_until = {};
   // The cluster has served this key without its silent leader, so the requests that wait there should move
   // on.
   if (expected && expected != leader && expected->silent(now())) {

@@ -36,11 +36,19 @@ struct ClusterMap {
   [[nodiscard]] const Shard* shard_at(Key key) const;
 };
 
+// Who should answer a search of the live map that has a key.
+enum class Answerer : uint8_t {
+  unspecified,
+  leader,    // For a search that a commit will rest on: an older snapshot is more likely to be refused.
+  quickest,  // Any replica. It is hedged, so it should be cheap.
+};
+
 struct CallOptions {
   std::optional<Key> near;          // Send it to the leader of the shard that owns this key.
   bool repeatable = false;          // GETs, and requests with an Idempotency-Key, always are.
   std::optional<Duration> timeout;  // Of each try.
   std::string* token = nullptr;     // Of the caller's own session, instead of the client's.
+  Answerer answerer{};
 };
 
 class Client {
@@ -63,14 +71,20 @@ class Client {
   // Requests that go round a leader may all be passed on to it, so they share one allowance.
   enum class Path : uint8_t { straight, round };
   struct Turn {
-    Routes::Peer& peer;
+    Routes::Place place;
     Allowance& allowance;  // Taken.
+    bool follower = false;
   };
+  struct Race;
 
   Allowance& allowance_of(const Routes::Peer& peer, Path path);
-  Async<Turn> await_turn(std::optional<Key> near);
-  // One try, and what it shows about routes and nodes.
+  Async<Turn> await_turn(const CallOptions& options);
+  // One try, which may be hedged.
   Async<Result<HttpResponse>> try_once(const HttpRequest& request, const CallOptions& options);
+  Async<> hedge(std::shared_ptr<Race> race, Turn turn);
+  // One exchange, and what it shows about routes and nodes.
+  Async<Result<HttpResponse>> exchange(Turn turn, const HttpRequest& request, const CallOptions& options,
+                                       HttpClient::Leash* leash = nullptr);
 
   boost::asio::io_context& io_;
   ClientOptions options_;

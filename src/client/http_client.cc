@@ -268,7 +268,8 @@ HttpClient::HttpClient(asio::io_context& io, HttpOptions options) : io_(io), opt
 HttpClient::~HttpClient() = default;
 
 Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpRequest& request,
-                                             std::optional<Duration> timeout, std::optional<uint8_t> thread) {
+                                             std::optional<Duration> timeout, std::optional<uint8_t> thread,
+                                             Leash* leash) {
   auto known = origins_.find(origin_url);
   if (known == origins_.end()) {
     Address address = CO_TRY(parse_origin(origin_url));
@@ -282,8 +283,14 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
   }
   Origin& origin = *known->second;
   const Duration limit = timeout.value_or(options_.timeout);
+  const auto withdrawn = [&] { return leash != nullptr && leash->pulled(); };
+  if (withdrawn()) co_return Error{Errc::unavailable, "the request was withdrawn"};
   const auto entry = origin.busy.emplace(origin.busy.end());
-  const Finally done([kept = known->second, entry] { kept->busy.erase(entry); });
+  if (leash) leash->connection_ = &*entry;
+  const Finally done([kept = known->second, entry, leash] {
+    if (leash) leash->connection_ = nullptr;
+    kept->busy.erase(entry);
+  });
 
   std::shared_ptr<Connection> connection = origin.take_idle(options_.min_connections, thread);
   *entry = connection.get();
@@ -295,6 +302,7 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
       std::tie(error, endpoints) =
           co_await resolver.async_resolve(origin.address.host, origin.address.port, kAwait);
     }
+    if (withdrawn()) error = asio::error::operation_aborted;
     connection = std::make_shared<Connection>(io_);
     *entry = connection.get();
     if (!error) error = co_await connection->open(endpoints, std::min(limit, options_.connect_timeout));
@@ -331,6 +339,11 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
   if (!response.body.empty() && find_header(response.headers, "content-encoding") == "gzip")
     response.body = CO_TRY(gunzip(response.body));
   co_return std::move(response);
+}
+
+void HttpClient::Leash::pull() {
+  pulled_ = true;
+  if (connection_ && *connection_) (*connection_)->close();
 }
 
 void HttpClient::abandon(std::string_view origin_url) {

@@ -31,7 +31,21 @@ struct HttpOptions {
 };
 
 class HttpClient {
+  class Connection;
+
  public:
+  // Lets another coroutine fail one exchange, at the cost of its connection.
+  class Leash {
+   public:
+    void pull();
+    [[nodiscard]] bool pulled() const { return pulled_; }
+
+   private:
+    friend HttpClient;
+    Connection* const* connection_ = nullptr;  // While the exchange is under way.
+    bool pulled_ = false;
+  };
+
   explicit HttpClient(boost::asio::io_context& io, HttpOptions options = {});
   ~HttpClient();  // Requires that no exchange is under way, or that `io` will not run again.
 
@@ -39,12 +53,12 @@ class HttpClient {
   // lower case. Errc::unavailable: nothing was sent. Errc::outcome_unknown: no complete reply came.
   // A connection moves to the server's `thread`, and is then kept for that thread's requests.
   Async<Result<HttpResponse>> send(std::string origin, const HttpRequest& request,
-                                   std::optional<Duration> timeout = {}, std::optional<uint8_t> thread = {});
+                                   std::optional<Duration> timeout = {}, std::optional<uint8_t> thread = {},
+                                   Leash* leash = nullptr);
   // Fails every exchange that is under way with the origin.
   void abandon(std::string_view origin);
 
  private:
-  class Connection;
   struct Origin;
 
   boost::asio::io_context& io_;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/promptness.h"
 #include "base/random.h"
 #include "base/types.h"
 #include "geo/grid.h"
@@ -20,6 +21,7 @@ class Routes {
     size_t unanswered = 0;
     Instant owes_since;  // Its last reply, or the first request after that.
     Instant bypassed_at;
+    std::map<uint8_t, Promptness> threads;  // At searches.
 
     // A machine without power or network closes no connection, and shows only this way.
     [[nodiscard]] bool silent(Instant now) const { return unanswered > 0 && now - owes_since > 400ms; }
@@ -30,16 +32,24 @@ class Routes {
   struct Place {
     Peer* peer = nullptr;
     std::optional<uint8_t> thread;
+
+    [[nodiscard]] Promptness& promptness() const { return peer->threads[thread.value_or(0)]; }
+    bool operator==(const Place&) const = default;
+  };
+  struct Hedge {
+    Place place;
+    Duration after;
   };
 
   Routes(const std::vector<std::string>& seeds, uint64_t random_seed);
 
   // Peers are never forgotten, so requests under way may point to them.
   Peer& peer_at(std::string_view url);
-  void learn(KeyRange keys, Peer& leader, std::optional<uint8_t> thread = {});
-  // From a reply's Varde-Route and Varde-Thread, which may be empty. Returns the peer that they name, or
-  // null.
-  Peer* learn(std::string_view correction, std::string_view thread = {});
+  void learn(KeyRange keys, Peer& leader) { learn(keys, Range{{&leader}}); }
+  // From a reply's Varde-Route, Varde-Thread and Varde-Readers, which may be empty. Returns the leader that
+  // they name, or null.
+  Peer* learn(std::string_view correction, std::string_view thread = {}, std::string_view readers = {},
+              Instant now = {});
 
   [[nodiscard]] Peer* leader_of(std::optional<Key> key) const;  // Null if it is not known.
   [[nodiscard]] std::optional<uint8_t> thread_of(std::optional<Key> key, const Peer& peer) const;
@@ -49,13 +59,26 @@ class Routes {
   Peer& choose(std::optional<Key> near, Instant now);
   [[nodiscard]] size_t peer_count() const { return peers_.size(); }
 
+  // For searches that any replica may answer.
+  [[nodiscard]] bool should_ask_for_readers(Key key, Instant now) const;
+  std::optional<Place> choose_follower(Key key, Instant now);  // Nothing if the leader is the better choice.
+  [[nodiscard]] std::optional<Hedge> hedge_for(Key key, Place asked, Instant now) const;
+  void note_reply(Duration took, Instant now) { choice_.note_reply(took, now); }
+
  private:
-  [[nodiscard]] Place place_of(std::optional<Key> key) const;
+  struct Range {
+    Place leader;
+    std::vector<Place> followers;
+    Instant listed_at;
+  };
+  void learn(KeyRange keys, Range range);
+  [[nodiscard]] const Range& range_of(Key key) const { return std::prev(ranges_.upper_bound(key))->second; }
 
   Random random_;
   std::map<std::string, Peer, std::less<>> by_url_;
   std::vector<Peer*> peers_;
-  std::map<Key, Place> leaders_{{0, {}}};  // Each holds until the next key.
+  std::map<Key, Range> ranges_{{0, {}}};  // Each holds until the next key.
+  ReaderChoice choice_;
 };
 
 }  // namespace varde

@@ -2,6 +2,7 @@
 
 #include "db/database.h"
 #include "db/recent.h"
+#include "db/replica_reads.h"
 #include "db/shared_round.h"
 #include "db/whole_features.h"
 #include "env/promises.h"
@@ -18,6 +19,7 @@ struct Context {
   Router& router;
   Catalog& catalog;
   std::shared_ptr<ReplyMemory> reply_memory;
+  mutable ReplicaReads replica_reads;
   mutable WholeFeatures whole_features;
   mutable Recent<std::vector<Finding>> listings;  // Their clashes.
   mutable Recent<ChangeRun> feeds;

@@ -27,8 +27,12 @@ struct Database::Parts {
 };
 
 Database::Database(Rpc& rpc, Router& router, Catalog& catalog, size_t reply_bytes)
-    : parts_(new Parts{{rpc.env(), rpc.clock(), router, catalog,
-                        std::make_shared<ReplyMemory>(rpc.env(), reply_bytes)}}) {}
+    : parts_(new Parts{{rpc.env(),
+                        rpc.clock(),
+                        router,
+                        catalog,
+                        std::make_shared<ReplyMemory>(rpc.env(), reply_bytes),
+                        {rpc, router, catalog}}}) {}
 
 Database::~Database() = default;
 
@@ -79,6 +83,8 @@ std::string Database::format_session(const Session& session) {
   const Context& context = parts_->context;
   return sign_session(context.catalog.view().secret, session.token ? *session.token : context.clock.now());
 }
+
+void Database::catch_up(Session& session) { advance(session, parts_->context.clock.now()); }
 
 Result<std::optional<Timestamp>> Database::parse_session(std::string_view text) {
   return verify_session(parts_->context.catalog.view().secret, text);

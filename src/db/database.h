@@ -22,6 +22,13 @@ struct Session {
   std::shared_ptr<Reservation> reserved;  // For a large page. The caller keeps it until the reply has left.
 };
 
+// Which replicas may answer a search of the live map. A follower's snapshot may be a little older.
+enum class ReadFrom : uint8_t {
+  leader,
+  any,   // The leader while it is prompt.
+  here,  // This host's replica if it has one, since the client has chosen it.
+};
+
 struct Search {
   WorkspaceId workspace = kLiveMap;
   Query query;                        // With query.id, the page has one row or none.
@@ -30,6 +37,7 @@ struct Search {
   std::string cursor;                 // From an earlier page of the same query.
   bool track = true;                  // Workspaces only.
   bool ordered = false;  // By position also within a page, and not only from one page to the next.
+  ReadFrom from = ReadFrom::leader;
 };
 
 struct Page {
@@ -186,6 +194,7 @@ class Database {
   Task<Result<Traits>> survey(Session& session, WorkspaceId workspace, CollectionId collection);
   // The Varde-Session header. Without a token it stands for the present.
   [[nodiscard]] std::string format_session(const Session& session);
+  void catch_up(Session& session);  // Raises its token to the present.
   // A token that this cluster did not sign counts as none, which is always safe.
   [[nodiscard]] Result<std::optional<Timestamp>> parse_session(std::string_view text);
   // Errc::history_gone for a token from after the backup that was restored. No read can show all that it saw.

@@ -114,6 +114,19 @@ Task<Status> Reader::fetch_whole(CollectionId collection, View view, std::span<c
   co_return Done{};
 }
 
+// A time for a search of several shards. If followers are to answer, their grants should cover it already.
+Timestamp Reader::common_present(const GridBox& area, const View& view) {
+  constexpr Duration kGrantAge = 50ms;
+  bool spills = false;
+  size_t cells = 0;
+  for_each_cell(context_.router, area, {}, [&](Key key, KeyRange /*cell*/) {
+    spills = context_.replica_reads.may_spill(key, view.from);
+    return !spills && ++cells < kFirstWave;
+  });
+  const Timestamp now = context_.clock.now();
+  return spills ? std::max(view.time.at, now - kGrantAge) : now;
+}
+
 Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position from, uint32_t limit,
                                     PageRoom& room, Layer::Kind kind) {
   const GridBox area = kind == Layer::Kind::features ? read.area() : kOffMapBox;
@@ -127,7 +140,7 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
     if (!one_shard && view.time.mode != ReadTime::Mode::exact) {
       context_.clock.observe(view.time.at);
       const bool fresh = view.time.mode == ReadTime::Mode::fresh;
-      view.time = ReadTime::exactly(fresh ? CO_TRY(co_await fresh_time({area})) : context_.clock.now());
+      view.time = ReadTime::exactly(fresh ? CO_TRY(co_await fresh_time({area})) : common_present(area, view));
     }
     const size_t left = room.is_full(answer.rows.size()) ? 0 : room.left(answer.rows.size());
     const auto bytes = static_cast<uint32_t>(std::min({left, kSearchBytes, kWaveBytes / wave}));
@@ -137,11 +150,11 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
     std::vector<Task<Result<SearchReply>>> calls;
     for_each_cell(context_.router, area, {next, end}, [&](Key key, KeyRange cell) {
       asked.push_back({key, std::min(cell.end, end)});
-      calls.push_back(context_.router.call(
+      calls.push_back(context_.replica_reads.search(
           SearchRequest{key, key == from.key ? from.id : FeatureId{}, asked.back().end, kind, read.query(),
                         view.time, view.overlay, std::min(limit - answer.count, kSearchRows), bytes,
                         is_bulky(answer), view.ordered, row_bytes},
-          deadline_));
+          view.from, read.is_plain() && !is_bulky(answer), deadline_));
       return calls.size() < wave;
     });
     if (calls.empty()) break;

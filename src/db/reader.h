@@ -11,6 +11,7 @@ struct View {
   ReadTime time;
   std::optional<OverlayView> overlay;
   bool ordered = false;  // A page's rows come by position.
+  ReadFrom from = ReadFrom::leader;
 };
 
 // What a session's next read must see.
@@ -97,6 +98,7 @@ class Reader {
     }
   }
 
+  Timestamp common_present(const GridBox& area, const View& view);
   Task<Result<Answer>> page_by_id(const Predicate& read, View view);
   Task<Result<Answer>> gather(const Predicate& read, View view, Position from, uint32_t limit, PageRoom& room,
                               Layer::Kind kind);

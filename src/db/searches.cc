@@ -79,6 +79,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
       if (search.cursor.empty() || cursor.overlay->edition == draft->record.edition) view = draft->view();
     }
     view.ordered = search.ordered;
+    if (search.workspace == kLiveMap) view.from = search.from;
     PageRoom room(context, session, kCopiesOfAPage);
     Result<Answer> found = co_await room.fill(deadline, [&](size_t& bytes) -> Task<Result<Answer>> {
       Result<Answer> page = co_await reader.page(read, view, cursor.from, search.limit, room);

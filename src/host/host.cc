@@ -104,6 +104,8 @@ Task<> Host::retire() {
   while (parts_->requests > 0 && parts_->env.now() < deadline) co_await sleep(parts_->env, 5ms);
 }
 
+FollowerStats Host::follower_stats() const { return parts_->shards.follower_stats(); }
+
 ReplicaStats Host::stats() const { return parts_->member.replicas().stats(); }
 
 }  // namespace varde

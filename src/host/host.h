@@ -4,6 +4,7 @@
 #include "api/api.h"
 #include "catalog/member.h"
 #include "env/async.h"
+#include "shard/follower.h"
 
 namespace varde {
 
@@ -41,6 +42,7 @@ class Host {
   Task<> retire();
 
   [[nodiscard]] ReplicaStats stats() const;
+  [[nodiscard]] FollowerStats follower_stats() const;
 
  private:
   struct Parts;

@@ -130,6 +130,7 @@ class Core {
   [[nodiscard]] bool may_change_members() const;
   // Sends every follower all that it lacks and the commit index now, and is not thrifty for a while.
   void announce();
+  void inform(HostId follower);  // Its slow tick comes now.
   // Returns a round. Once confirmed() reaches it, a majority has followed this leader since the call.
   uint64_t confirm();
   [[nodiscard]] uint64_t confirmed() const { return as_leader().confirmed; }

@@ -137,6 +137,10 @@ void Core::announce() {
   for (Progress& follower : as_leader().followers) follower.due |= !follower.probing;
 }
 
+void Core::inform(HostId follower) {
+  if (Progress* found = progress_of(follower)) found->slow_due = !settled(*found) && !found->probing;
+}
+
 uint64_t Core::confirm() {
   as_leader().round_wanted = true;
   return as_leader().round + 1;

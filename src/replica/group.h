@@ -21,6 +21,8 @@ class Machine {
     apply(command);
     return std::nullopt;
   }
+  // More of the log has been applied, which need not have held a command.
+  virtual void caught_up() {}
   // This replica leads, and has applied everything that earlier leaders committed.
   virtual void lead() = 0;
   // It leads no more. Comes before any command of a later leader is applied.
@@ -75,6 +77,12 @@ class Group {
   [[nodiscard]] virtual std::optional<Witness> witness() const = 0;  // None if its word would not count.
   // Whether this leader and the witness are a majority in one term, which makes confirm() needless.
   [[nodiscard]] virtual bool confirmed_by(const Witness& witness) const = 0;
+
+  [[nodiscard]] virtual uint64_t applied_index() const = 0;
+  // Whether this replica is sound, and its machine has all that another's had at that applied_index().
+  [[nodiscard]] virtual bool has_applied(uint64_t index) const = 0;
+  // Leader only. Sends a follower what it lacks and the commit index now, and asks for no sync.
+  virtual void inform(HostId follower) = 0;
 
   // Leader only. Moves to these voters one safe step at a time: learners first, and a handover before the
   // leader itself leaves (Errc::moved: ask the next leader to finish). The first voter is its first choice.

@@ -164,6 +164,12 @@ bool Replica::confirmed_by(const Witness& witness) const {
   return serving() && (enough || !enforced("witness"));
 }
 
+void Replica::inform(HostId follower) {
+  if (!serving()) return;
+  core_.inform(follower);
+  hub_.flush_soon(*this);
+}
+
 void Replica::report_damage(const std::string& what) {
   if (!is<Staying>()) return;
   spdlog::error("shard {} is damaged: {}", id_, what);
@@ -249,6 +255,7 @@ bool Replica::advance(uint64_t& budget) {
     budget -= std::min(budget, kCostOfAnEntry + core_.log().at(applied_ + 1).data.size());
     guarded([&] { apply_next(/*patiently=*/true); });
   }
+  if (usable()) machine_->caught_up();
   if (!(usable() && serving())) stop_leading();
   if (usable() && tenure() == nullptr && core_.leading() && applied_ >= core_.term_start()) start_leading();
   if (is<Repairing>() && machine_) drop_machine();

@@ -41,6 +41,11 @@ class Replica final : public Group {
   Future<Status> confirm() override;
   [[nodiscard]] std::optional<Witness> witness() const override;
   [[nodiscard]] bool confirmed_by(const Witness& witness) const override;
+  [[nodiscard]] uint64_t applied_index() const override { return static_cast<uint64_t>(applied_); }
+  [[nodiscard]] bool has_applied(uint64_t index) const override {
+    return core_.sound() && is<Staying>() && index <= applied_index();
+  }
+  void inform(HostId follower) override;
   Future<Status> reconfigure(std::vector<HostId> voters) override;
   Future<Status> hand_over(HostId to) override;
   void fork(GroupId child, const std::function<std::unique_ptr<Machine>(Group&)>& make) override;

@@ -4,7 +4,8 @@
 namespace varde {
 
 Leader::Leader(ShardContext context, Group& group, ShardState& state)
-    : env_(context.env),
+    : rpc_(context.rpc),
+      env_(context.env),
       clock_(context.clock),
       catalog_(context.catalog),
       settler_(context.settler),

@@ -4,6 +4,7 @@
 #include "shard/archive.h"
 #include "shard/changes.h"
 #include "shard/reshaper.h"
+#include "shard/searcher.h"
 #include "shard/settler.h"
 #include "store/patient_read.h"
 #include "store/survey.h"
@@ -11,6 +12,7 @@
 namespace varde {
 
 struct ShardContext {
+  Rpc& rpc;
   Env& env;
   ClusterClock& clock;
   Router& router;
@@ -36,6 +38,8 @@ class Leader {
   Task<Result<SurveyRequest::Reply>> serve(const SurveyRequest& request);
   Task<Result<ChangesRequest::Reply>> serve(const ChangesRequest& request);
   Task<Result<AuthorsRequest::Reply>> serve(const AuthorsRequest& request);
+  // leader_grants.cc
+  Task<Result<std::optional<Grant>>> serve(const GrantRequest& request);
   // leader_archive.cc
   Task<Result<ArchiveRequest::Reply>> serve(const ArchiveRequest& request);
   Task<Result<RestoreRequest::Reply>> serve(const RestoreRequest& request);
@@ -70,9 +74,12 @@ class Leader {
                                       std::optional<Witness> witness = {});
   Task<Status> admit(Key key, Timestamp at, Blocks blocks, FunctionRef<bool()> fold);
   Task<Status> next_slice(Key key, PatientRead& patient);
-  bool turn_is_full();
   Status check_history(Timestamp at, std::optional<GridBox> area);
   [[nodiscard]] Status check_open(WorkspaceId space) const;
+
+  // leader_grants.cc
+  std::optional<Grant> grant();
+  void grant_now_and_then();  // After each search.
 
   // leader_votes.cc
   [[nodiscard]] std::optional<Vote> recorded_vote(const VoteKey& key);
@@ -84,6 +91,7 @@ class Leader {
   Task<> forget_votes(Timestamp below);
   void drop_closed_workspaces();
 
+  Rpc& rpc_;
   Env& env_;
   ClusterClock& clock_;
   Catalog& catalog_;
@@ -98,8 +106,9 @@ class Leader {
 
   bool forgetting_ = false;
   Instant next_drop_;
-  Instant counted_turn_;   // Of the loop,
-  size_t turn_bytes_ = 0;  // and the rows that searches have copied in it.
+  uint32_t searches_since_grant_ = 0;
+  Instant next_unasked_grant_;
+  Searcher searcher_{env_, state_};
   Surveyor surveyor_{env_};
   bool surveying_ = false;
   Signal surveyed_{env_};

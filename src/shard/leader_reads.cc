@@ -9,7 +9,6 @@
 namespace varde {
 namespace {
 
-constexpr size_t kMostBytesInATurn = 8 << 20;
 constexpr Duration kReadPatience = 1s;   // Then the router looks for another leader, or asks again.
 constexpr size_t kFetchBytes = 1 << 20;  // The row that passes this is a reply's last.
 constexpr size_t kFetchSlice = 256;      // Rows.
@@ -88,15 +87,8 @@ Status Leader::check_open(WorkspaceId space) const {
   return Done{};
 }
 
-// Reads that waited together would otherwise all hold their answers before the first could be sent.
-bool Leader::turn_is_full() {
-  if (const Instant turn = env_.turn_began(); std::exchange(counted_turn_, turn) != turn) turn_bytes_ = 0;
-  return turn_bytes_ > kMostBytesInATurn;
-}
-
 Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
-  if (request.bulky || Predicate::cost_to_compile(request.query) > env_.slice())
-    CO_TRY(co_await tenure_.pause(request.key));
+  if (searcher_.starts_slowly(request)) CO_TRY(co_await tenure_.pause(request.key));
   const Predicate read = CO_TRY(Predicate::compile(request.query));
   const CollectionId collection = request.query.collection;
   const Region map = Region::of({kLiveMap, request.kind, collection}, read);
@@ -117,23 +109,18 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
     CO_TRY(co_await admit(request.key, at, writes_map, kNothingToFold));
   }
 
-  if (turn_is_full()) CO_TRY(co_await tenure_.pause(request.key));
-
   SearchReply reply{.at = at, .end = std::min(ledger().keys.end, request.end)};
-  PatientRead patient(env_, 2 * request.limit);
-  for (std::optional<Key> from = request.key;;) {
+  const auto check = [&]() -> Status {
+    TRY(tenure_.owns(reply.end - 1));
     if (request.overlay) {
-      CO_TRY(check_open(request.overlay->space));
-      CO_TRY(check_history(request.overlay->base, read.area()));
+      TRY(check_open(request.overlay->space));
+      TRY(check_history(request.overlay->base, read.area()));
     }
-    CO_TRY(check_history(at, read.area()));
-    from = search_slice(state_, request, read, *from, Meter(env_), patient, reply);
-    if (!from) break;
-    CO_TRY(co_await next_slice(request.key, patient));
-    CO_TRY(tenure_.owns(reply.end - 1));
-  }
+    return check_history(at, read.area());
+  };
+  CO_TRY(co_await searcher_.search(request, read, reply, check));
   demand_.note_read(request.key, reply.rows.size());
-  turn_bytes_ += reply.rows.size();
+  grant_now_and_then();
   co_return reply;
 }
 
@@ -163,7 +150,7 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
   clock_.observe(newest);
   CO_TRY(co_await admit(request.key, newest, writes_any, kNothingToFold));
 
-  if (turn_is_full()) CO_TRY(co_await tenure_.pause(request.key));
+  if (searcher_.turn_is_full()) CO_TRY(co_await tenure_.pause(request.key));
   size_t bytes = 0;
   reply.found.reserve(wanted.size());
   PatientRead patient(env_, SIZE_MAX);
@@ -198,7 +185,7 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
     if (bytes > kFetchBytes) break;
   }
   if (reply.at != kLatest) demand_.note_read(request.key, bytes);
-  turn_bytes_ += bytes;
+  searcher_.count(bytes);
   co_return reply;
 }
 

@@ -53,9 +53,45 @@ struct SearchRequest {
   bool ordered = false;
   uint32_t max_row_bytes = 0;  // Unless it is zero, a larger row is withheld. At least `max_bytes`.
   std::optional<Witness> witness;
+  GroupId replica = 0;  // Unless it is zero, a follower in this group may answer, at a time a little past.
   static constexpr std::tuple kAdded{Added{2, &SearchRequest::max_row_bytes}};
 
   [[nodiscard]] bool needs_witness() const { return time.mode == ReadTime::Mode::fresh; }
+};
+
+inline constexpr Format kGrantsFormat = 2;
+
+// A region lock on a whole shard, and what a follower needs to answer beneath it: every commit to these keys
+// at or below `until` is in the group's log up to `index`, or else is one of the unsettled parts.
+// That is true for ever, whoever leads.
+struct Grant {
+  struct Unsettled {
+    Timestamp earliest{};
+    GridBox bounds;  // Of what it writes to the map.
+  };
+  GroupId group = 0;
+  KeyRange keys;
+  Timestamp until{};
+  uint64_t index = 0;
+  std::vector<Unsettled> unsettled;
+};
+
+// The grant covers every commit that was acknowledged before the request. None if the leader cannot give one
+// now.
+struct GrantRequest {
+  static constexpr Verb kVerb = 79;
+  using Reply = std::optional<Grant>;
+  Key key = 0;
+  HostId follower = kNoHost;
+  std::optional<Witness> witness;
+
+  [[nodiscard]] static bool needs_witness() { return true; }
+};
+
+// From a leader, unasked.
+struct Granted {
+  static constexpr Verb kVerb = 80;
+  Grant grant;
 };
 
 struct Row {

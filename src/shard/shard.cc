@@ -13,6 +13,7 @@ Shard::Shard(Shards& shards, Group& group, ShardState state)
 
 Shard::~Shard() {
   Shard::follow();
+  if (follower_) follower_->close();
   shards_.remove(*this);
 }
 
@@ -58,6 +59,13 @@ void Shard::follow() {
   if (!leader_) return;
   std::exchange(leader_, nullptr)->resign();
   shards_.stop_serving(*this);
+}
+
+const std::shared_ptr<Follower>& Shard::follower() {
+  if (!follower_)
+    follower_ = std::make_shared<Follower>(context_.rpc, context_.router, context_.catalog, group_, state_,
+                                           shards_.follower_stats_);
+  return follower_;
 }
 
 Task<> Shard::prepare_handover() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "shard/follower.h"
 #include "shard/leader.h"
 #include "store/patient_read.h"
 
@@ -7,7 +8,7 @@ namespace varde {
 
 class Shards;
 
-// One replica of one shard: its state, and a Leader while it leads.
+// One replica of one shard: its state, a Leader while it leads, and a Follower once it is searched as one.
 class Shard : public Machine {
  public:
   Shard(Shards& shards, Group& group, ShardState state);
@@ -17,6 +18,9 @@ class Shard : public Machine {
   std::optional<Task<Status>> try_apply(BytesView command) override;
   void lead() override;
   void follow() override;
+  void caught_up() override {
+    if (follower_) follower_->caught_up();
+  }
   Task<> prepare_handover() override;
   Future<Result<Checkpoint>> checkpoint() override { return checkpoint_for(CheckpointPurpose::routine); }
   Future<Result<Checkpoint>> checkpoint_for(CheckpointPurpose purpose) override {
@@ -32,6 +36,8 @@ class Shard : public Machine {
   [[nodiscard]] const Ledger& ledger() const { return state_.ledger(); }
   [[nodiscard]] ShardInfo info() const { return describe_shard(group_, ledger()); }
   [[nodiscard]] const std::shared_ptr<Leader>& leader() const { return leader_; }
+  const std::shared_ptr<Follower>& follower();
+  [[nodiscard]] GroupId id() const { return id_; }
 
  private:
   [[nodiscard]] Command decode(BytesView entry) const {
@@ -42,8 +48,10 @@ class Shard : public Machine {
   Shards& shards_;
   ShardContext context_;
   Group& group_;
+  GroupId id_ = group_.id();
   ShardState state_;
   std::shared_ptr<Leader> leader_;
+  std::shared_ptr<Follower> follower_;
   PatientRead patient_{context_.env, SIZE_MAX};
   bool damaged_ = false;
   Scope scope_;

@@ -13,16 +13,20 @@ constexpr size_t kTicksToOutliveRequests = 24;
 
 Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, StoreContext stores)
     : settler_(rpc.env(), router),
-      context_{rpc.env(), rpc.clock(), router, catalog, settler_},
+      context_{rpc, rpc.env(), rpc.clock(), router, catalog, settler_},
       stores_(std::move(stores)),
       timer_(rpc.env()) {
   [&]<class... Requests>(std::type_identity<std::variant<Requests...>>) {
     (router.serve<Requests>([this](const Requests& request) { return dispatch(request); }), ...);
   }(std::type_identity<
-      std::variant<SearchRequest, FetchRequest, StampRequest, VoteRequest, TurnRequest, ClearanceRequest,
+      std::variant<GrantRequest, FetchRequest, StampRequest, VoteRequest, TurnRequest, ClearanceRequest,
                    FinishRequest, OldestPreparedRequest, ReviewRequest, DependenciesRequest, HoldRequest,
                    SummaryRequest, SurveyRequest, ChangesRequest, AuthorsRequest, ArchiveRequest,
                    RestoreRequest, SplitRequest, MergeOffer, AbsorbRequest>>{});
+  router.serve<SearchRequest>([this](const SearchRequest& request) { return search(request); });
+  rpc.on<Granted>([this](HostId /*from*/, Granted granted) {
+    if (Shard* shard = replica_of(granted.grant.group)) shard->follower()->receive(std::move(granted.grant));
+  });
   router.set_local_knowledge([this](Key key) {
     std::vector<ShardInfo> known;
     for (const Shard* shard : replicas_) {
@@ -42,6 +46,22 @@ std::vector<ShardReport> Shards::reports() const {
   reports.reserve(serving_.size());
   for (const auto& [key, shard] : serving_) reports.push_back(shard->leader()->report());
   return reports;
+}
+
+void Shards::add(Shard& shard) {
+  replicas_.push_back(&shard);
+  by_group_.emplace(shard.id(), &shard);
+}
+
+void Shards::remove(Shard& shard) {
+  std::erase(replicas_, &shard);
+  const auto [first, last] = by_group_.equal_range(shard.id());
+  by_group_.erase(std::find_if(first, last, [&](const auto& each) { return each.second == &shard; }));
+}
+
+Shard* Shards::replica_of(GroupId group) const {
+  const auto found = by_group_.find(group);
+  return found == by_group_.end() ? nullptr : found->second;
 }
 
 void Shards::changed(Shard& shard) {
@@ -78,15 +98,23 @@ Task<> Shards::fold() {
 template <class Request>
 Task<Result<typename Request::Reply>> Shards::dispatch(const Request& request) {
   auto found = serving_.upper_bound(request.key);
-  if (found == serving_.begin() || !(--found)->second->ledger().keys.contains(request.key)) {
-    co_return Error{Errc::moved};
-  }
-  const std::shared_ptr<Leader> leader = found->second->leader();
+  const bool led = found != serving_.begin() && (--found)->second->ledger().keys.contains(request.key);
+  return serve(led ? found->second->leader() : nullptr, request);
+}
+
+Task<Result<SearchReply>> Shards::search(const SearchRequest& request) {
+  Shard* shard = request.replica != 0 ? replica_of(request.replica) : nullptr;
+  return shard != nullptr && !shard->leader() ? serve(shard->follower(), request) : dispatch(request);
+}
+
+template <class Role, class Request>
+Task<Result<typename Request::Reply>> Shards::serve(std::shared_ptr<Role> role, const Request& request) {
+  if (!role) co_return Error{Errc::moved};
   try {
-    co_return co_await leader->serve(request);
+    co_return co_await role->serve(request);
   } catch (const Damaged& damage) {
-    leader->report_damage(damage);
-    co_return Error{Errc::moved, "its leader found a damaged file"};
+    role->report_damage(damage);
+    co_return Error{Errc::moved, "a replica found a damaged file"};
   }
 }
 

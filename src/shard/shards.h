@@ -1,4 +1,4 @@
-// All the shard replicas of one host, and the door through which requests reach their leaders.
+// All the shard replicas of one host, and the door through which requests reach them.
 #pragma once
 
 #include <deque>
@@ -16,6 +16,7 @@ class Shards {
   static Checkpoint first_checkpoint(KeyRange keys) { return ShardState::first_checkpoint(keys); }
 
   [[nodiscard]] std::vector<ShardReport> reports() const;  // Of the shards led here.
+  [[nodiscard]] const FollowerStats& follower_stats() const { return follower_stats_; }
   Task<Status> split_at(Key key, Instant deadline) {
     return context_.router.call(SplitRequest{key}, deadline);
   }
@@ -27,8 +28,9 @@ class Shards {
 
  private:
   friend class Shard;
-  void add(Shard& shard) { replicas_.push_back(&shard); }
-  void remove(Shard& shard) { std::erase(replicas_, &shard); }
+  void add(Shard& shard);
+  void remove(Shard& shard);
+  [[nodiscard]] Shard* replica_of(GroupId group) const;
   void changed(Shard& shard);
   void stop_serving(Shard& shard);
   void fold_soon();
@@ -36,15 +38,20 @@ class Shards {
 
   template <class Request>
   Task<Result<typename Request::Reply>> dispatch(const Request& request);
+  Task<Result<SearchReply>> search(const SearchRequest& request);
+  template <class Role, class Request>
+  static Task<Result<typename Request::Reply>> serve(std::shared_ptr<Role> role, const Request& request);
   void tick();
   void measure_load();
 
   Settler settler_;
   ShardContext context_;
   StoreContext stores_;
+  FollowerStats follower_stats_;
   std::vector<Shard*> replicas_;
-  std::map<Key, Shard*> serving_;  // By first key.
-  std::deque<Timestamp> ticks_;    // Cluster time at the recent ticks.
+  std::multimap<GroupId, Shard*> by_group_;  // A group has two for a moment when its state is replaced.
+  std::map<Key, Shard*> serving_;            // By first key.
+  std::deque<Timestamp> ticks_;              // Cluster time at the recent ticks.
   Duration busy_time_{};
   double busy_share_ = 0;
   LoadScale scale_;

@@ -1,0 +1,31 @@
+#include "shard/searcher.h"
+
+#include "shard/scans.h"
+
+namespace varde {
+
+bool Searcher::turn_is_full() {
+  constexpr size_t kMostBytesInATurn = 8 << 20;
+  if (const Instant turn = env_.turn_began(); std::exchange(counted_turn_, turn) != turn) turn_bytes_ = 0;
+  return turn_bytes_ > kMostBytesInATurn;
+}
+
+Task<Status> Searcher::search(const SearchRequest& request, const Predicate& read, SearchReply& reply,
+                              FunctionRef<Status()> check) {
+  if (turn_is_full()) co_await give_way(env_);
+  PatientRead patient(env_, 2 * request.limit);
+  for (std::optional<Key> from = request.key;;) {
+    CO_TRY(check());
+    from = search_slice(state_, request, read, *from, Meter(env_), patient, reply);
+    if (!from) break;
+    if (patient.missed()) {
+      CO_TRY(co_await patient.fetch());
+    } else {
+      co_await give_way(env_);
+    }
+  }
+  count(reply.rows.size());
+  co_return Done{};
+}
+
+}  // namespace varde
