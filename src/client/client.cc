@@ -10,7 +10,6 @@
 namespace varde {
 namespace {
 
-constexpr Duration kAvoidFailedNodeFor = 1s, kAvoidSilentNodeFor = 30s;
 constexpr Duration kSlowReply = 80ms;
 constexpr size_t kLeastAllowance = 2;
 constexpr Duration kFirstBackoff = 4ms, kLongestBackoff = 250ms;
@@ -84,10 +83,8 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
   if (options_.session && !token.empty()) request.headers.emplace_back(kSessionHeader, token);
   if (!options_.route) options.near.reset();
   if (options.near) request.headers.emplace_back("varde-near", format_hex(*options.near));
-  if (!options.near) options.answerer = Answerer::unspecified;
-  if (options.answerer == Answerer::leader) request.headers.emplace_back("varde-read", "leader");
-  if (options.answerer == Answerer::quickest && routes_.should_ask_for_readers(*options.near, now()))
-    request.headers.emplace_back("varde-readers", "?");
+  if (options.near && options.answerer == Answerer::leader)
+    request.headers.emplace_back("varde-read", "leader");
 
   const Instant give_up = now() + options_.patience;
   bool maybe_done = false;
@@ -121,20 +118,16 @@ Allowance& Client::allowance_of(const Routes::Peer& peer, Path path) {
 }
 
 Async<Client::Turn> Client::await_turn(const CallOptions& options) {
-  const std::optional<Key> near = options.near;
   for (Allowance* woken_by = nullptr;;) {
-    const std::optional<Routes::Place> follower =
-        options.answerer == Answerer::quickest ? routes_.choose_follower(*near, now()) : std::nullopt;
-    Routes::Peer& peer = follower ? *follower->peer : routes_.choose(near, now());
-    const Routes::Peer* leader = routes_.leader_of(near);
-    Allowance& allowance = leader && leader != &peer && !follower ? allowance_of(*leader, Path::round)
-                                                                  : allowance_of(peer, Path::straight);
+    const Routes::Trip trip = routes_.plan(options.near, options.answerer == Answerer::quickest, now());
+    const Routes::Peer *peer = trip.place.peer, *leader = routes_.leader_of(options.near);
+    Allowance& allowance = leader && leader != peer && !trip.to_follower
+                               ? allowance_of(*leader, Path::round)
+                               : allowance_of(*peer, Path::straight);
     const bool room = allowance.has_room();
     if (room) allowance.take();
     if (woken_by) woken_by->wake_if_room();
-    if (room)
-      co_return Turn{follower.value_or(Routes::Place{&peer, routes_.thread_of(near, peer)}), allowance,
-                     follower.has_value()};
+    if (room) co_return Turn{trip, allowance};
     co_await (woken_by = &allowance)->wait();
   }
 }
@@ -151,20 +144,18 @@ struct Client::Race {
 
 Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const CallOptions& options) {
   const Turn turn = co_await await_turn(options);
-  const std::optional<Routes::Hedge> plan = options.answerer == Answerer::quickest
-                                                ? routes_.hedge_for(*options.near, turn.place, now())
-                                                : std::nullopt;
+  const std::optional<Routes::Hedge> plan = routes_.hedge_for(turn.trip, now());
   if (!plan) co_return co_await exchange(turn, request, options);
 
   const auto race =
       std::make_shared<Race>(Race{request, options, boost::asio::steady_timer(io_, plan->after)});
-  race->timer.async_wait([this, race, place = plan->place](boost::system::error_code /*cancelled*/) {
+  race->timer.async_wait([this, race, trip = plan->trip](boost::system::error_code /*cancelled*/) {
     if (race->first_ended) return;
-    Allowance& allowance = allowance_of(*place.peer, Path::straight);
+    Allowance& allowance = allowance_of(*trip.place.peer, Path::straight);
     if (!allowance.has_room()) return;
     allowance.take();
     race->hedging = true;
-    boost::asio::co_spawn(io_, hedge(race, {place, allowance, /*follower=*/true}), boost::asio::detached);
+    boost::asio::co_spawn(io_, hedge(race, {trip, allowance}), boost::asio::detached);
   });
   Result<HttpResponse> reply = co_await exchange(turn, request, options, &race->first);
   race->first_ended = true;
@@ -187,45 +178,18 @@ Async<> Client::hedge(std::shared_ptr<Race> race, Turn turn) {
 
 Async<Result<HttpResponse>> Client::exchange(Turn turn, const HttpRequest& request,
                                              const CallOptions& options, HttpClient::Leash* leash) {
-  Routes::Peer& peer = *turn.place.peer;
-  Routes::Peer* const expected = routes_.leader_of(options.near);
-  std::optional<HttpRequest> for_follower;
-  if (turn.follower) for_follower.emplace(request).headers.emplace_back("varde-read", "here");
-  const bool any_replica = options.answerer == Answerer::quickest;
-  const Instant sent = now();
-  if (peer.unanswered++ == 0) peer.owes_since = sent;
-  if (any_replica) turn.place.promptness().ask(sent);
-  Result<HttpResponse> reply = co_await http_.send(peer.url, for_follower ? *for_follower : request,
-                                                   options.timeout, turn.place.thread, leash);
-  if (any_replica) {
-    const bool answered = reply && reply->status == 200;
-    turn.place.promptness().end(sent, now(), answered);
-    if (answered) routes_.note_reply(now() - sent, now());
+  Routes::Trip& trip = turn.trip;
+  std::optional<HttpRequest> extended;
+  if (const Headers more = routes_.begin(trip, now()); !more.empty())
+    std::ranges::copy(more, std::back_inserter(extended.emplace(request).headers));
+  Result<HttpResponse> reply = co_await http_.send(trip.place.peer->url, extended ? *extended : request,
+                                                   options.timeout, trip.place.thread, leash);
+  const Routes::Lesson lesson = routes_.end(trip, reply, /*withdrawn=*/leash && leash->pulled(), now());
+  turn.allowance.give_back(/*prompt=*/reply && reply->status != 429 && now() - trip.sent < kSlowReply);
+  if (lesson.replaced) {
+    for (const Path path : {Path::straight, Path::round}) allowance_of(*trip.expected, path).wake_all();
   }
-  const bool peer_was_silent = peer.silent(now());
-  --peer.unanswered;
-  turn.allowance.give_back(/*prompt=*/reply && reply->status != 429 && now() - sent < kSlowReply);
-  if (!reply && leash && leash->pulled()) co_return reply;
-  if (!reply) {
-    const Duration rest = peer_was_silent ? kAvoidSilentNodeFor : kAvoidFailedNodeFor;
-    peer.avoid_until = std::max(peer.avoid_until, now() + rest);
-    co_return reply;
-  }
-  peer.owes_since = now();
-  Routes::Peer* const leader =
-      routes_.learn(find_header(reply->headers, "varde-route"), find_header(reply->headers, "varde-thread"),
-                    find_header(reply->headers, "varde-readers"), now());
-  if (leader && expected && leader != expected) {
-    for (const Path path : {Path::straight, Path::round}) allowance_of(*expected, path).wake_all();
-  }
-  if (reply->status >= 400) co_return reply;
-  if (leader && !any_replica) leader->avoid_until = {};
-  // The cluster has served this key without its silent leader, so the requests that wait there should move
-  // on.
-  if (expected && expected != leader && expected->silent(now())) {
-    expected->avoid_until = now() + kAvoidSilentNodeFor;
-    http_.abandon(expected->url);
-  }
+  if (lesson.deposed) http_.abandon(trip.expected->url);
   co_return reply;
 }
 

@@ -71,9 +71,8 @@ class Client {
   // Requests that go round a leader may all be passed on to it, so they share one allowance.
   enum class Path : uint8_t { straight, round };
   struct Turn {
-    Routes::Place place;
+    Routes::Trip trip;
     Allowance& allowance;  // Taken.
-    bool follower = false;
   };
   struct Race;
 

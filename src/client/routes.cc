@@ -7,6 +7,7 @@
 namespace varde {
 namespace {
 
+constexpr Duration kAvoidFailedNodeFor = 1s, kAvoidSilentNodeFor = 30s;
 // Followers move without a correction from the leader.
 constexpr Duration kReadersLifetime = 2s;
 constexpr Duration kUnsoundDelay = 1s;
@@ -60,12 +61,45 @@ Routes::Peer* Routes::leader_of(std::optional<Key> key) const {
   return key ? range_of(*key).leader.peer : nullptr;
 }
 
-std::optional<uint8_t> Routes::thread_of(std::optional<Key> key, const Peer& peer) const {
-  return leader_of(key) == &peer ? range_of(*key).leader.thread : std::nullopt;
+Routes::Trip Routes::plan(std::optional<Key> near, bool any_replica, Instant now) {
+  any_replica &= near.has_value();
+  if (const std::optional<Place> follower = any_replica ? choose_follower(*near, now) : std::nullopt)
+    return {near, *follower, any_replica, /*to_follower=*/true};
+  Peer& peer = choose(near, now);
+  return {near, leader_of(near) == &peer ? range_of(*near).leader : Place{&peer}, any_replica};
 }
 
-bool Routes::should_ask_for_readers(Key key, Instant now) const {
-  return now > range_of(key).listed_at + kReadersLifetime;
+Headers Routes::begin(Trip& trip, Instant now) {
+  trip.expected = leader_of(trip.near);
+  trip.sent = now;
+  if (trip.place.peer->unanswered++ == 0) trip.place.peer->owes_since = now;
+  if (!trip.any_replica) return {};
+  trip.place.promptness().ask(now);
+  if (trip.to_follower) return {{"varde-read", "here"}, {"varde-readers", "?"}};
+  if (now > range_of(*trip.near).listed_at + kReadersLifetime) return {{"varde-readers", "?"}};
+  return {};
+}
+
+Routes::Lesson Routes::end(const Trip& trip, const Result<HttpResponse>& reply, bool withdrawn, Instant now) {
+  Peer& peer = *trip.place.peer;
+  const bool was_silent = peer.silent(now), served = reply && reply->status < 400;
+  --peer.unanswered;
+  if (trip.any_replica) trip.place.promptness().end(trip.sent, now, served);
+  if (trip.any_replica && served) choice_.note_reply(now - trip.sent, now);
+  if (!reply) {
+    if (!withdrawn)
+      peer.avoid_until =
+          std::max(peer.avoid_until, now + (was_silent ? kAvoidSilentNodeFor : kAvoidFailedNodeFor));
+    return {};
+  }
+  peer.owes_since = now;
+  const auto header = [&](std::string_view name) { return find_header(reply->headers, name); };
+  Peer* const leader = learn(header("varde-route"), header("varde-thread"), header("varde-readers"), now);
+  if (served && leader && !trip.any_replica) leader->avoid_until = {};
+  if (trip.expected == nullptr || trip.expected == leader) return {};
+  const bool deposed = served && trip.expected->silent(now);
+  if (deposed) trip.expected->avoid_until = now + kAvoidSilentNodeFor;
+  return {.replaced = leader != nullptr, .deposed = deposed};
 }
 
 std::optional<Routes::Place> Routes::choose_follower(Key key, Instant now) {
@@ -77,15 +111,17 @@ std::optional<Routes::Place> Routes::choose_follower(Key key, Instant now) {
   return chosen == 0 ? std::nullopt : std::optional(range.followers[chosen - 1]);
 }
 
-std::optional<Routes::Hedge> Routes::hedge_for(Key key, Place asked, Instant now) const {
-  const Range& range = range_of(key);
+std::optional<Routes::Hedge> Routes::hedge_for(const Trip& first, Instant now) const {
+  if (!first.any_replica) return std::nullopt;
+  const Range& range = range_of(*first.near);
   std::optional<Place> best;
   Duration least = kUnsoundDelay;
   for (const Place& follower : range.followers) {
-    if (const Duration delay = delay_of(follower, now); follower.peer != asked.peer && delay < least)
+    if (const Duration delay = delay_of(follower, now); follower.peer != first.place.peer && delay < least)
       std::tie(best, least) = std::pair(follower, delay);
   }
-  return best ? std::optional(Hedge{*best, choice_.hedge_after(least)}) : std::nullopt;
+  if (!best) return std::nullopt;
+  return Hedge{{first.near, *best, /*any_replica=*/true, /*to_follower=*/true}, choice_.hedge_after(least)};
 }
 
 Routes::Peer& Routes::choose(std::optional<Key> near, Instant now) {

@@ -6,8 +6,10 @@
 #include <string>
 #include <vector>
 
+#include "api/http.h"
 #include "base/promptness.h"
 #include "base/random.h"
+#include "base/result.h"
 #include "base/types.h"
 #include "geo/grid.h"
 
@@ -36,9 +38,23 @@ class Routes {
     [[nodiscard]] Promptness& promptness() const { return peer->threads[thread.value_or(0)]; }
     bool operator==(const Place&) const = default;
   };
-  struct Hedge {
+  // One request's way to a node and back.
+  struct Trip {
+    std::optional<Key> near;
     Place place;
+    bool any_replica = false;  // It is a search that a follower may answer,
+    bool to_follower = false;  // and one has been chosen.
+    Peer* expected = nullptr;  // To lead, when it was sent.
+    Instant sent;
+  };
+  struct Hedge {
+    Trip trip;
     Duration after;
+  };
+  // What the end of a trip has shown about the leader that was expected.
+  struct Lesson {
+    bool replaced = false;  // Requests that wait for their turn there should choose again.
+    bool deposed = false;   // It is silent and the cluster has gone on, so give up those under way too.
   };
 
   Routes(const std::vector<std::string>& seeds, uint64_t random_seed);
@@ -52,18 +68,18 @@ class Routes {
               Instant now = {});
 
   [[nodiscard]] Peer* leader_of(std::optional<Key> key) const;  // Null if it is not known.
-  [[nodiscard]] std::optional<uint8_t> thread_of(std::optional<Key> key, const Peer& peer) const;
 
   // The leader for the key if it is known and has not failed lately; otherwise any peer, sound ones first.
   // Only a few requests go round a silent leader, to find out: it may just be busy.
   Peer& choose(std::optional<Key> near, Instant now);
   [[nodiscard]] size_t peer_count() const { return peers_.size(); }
 
-  // For searches that any replica may answer.
-  [[nodiscard]] bool should_ask_for_readers(Key key, Instant now) const;
-  std::optional<Place> choose_follower(Key key, Instant now);  // Nothing if the leader is the better choice.
-  [[nodiscard]] std::optional<Hedge> hedge_for(Key key, Place asked, Instant now) const;
-  void note_reply(Duration took, Instant now) { choice_.note_reply(took, now); }
+  Trip plan(std::optional<Key> near, bool any_replica, Instant now);
+  [[nodiscard]] std::optional<Hedge> hedge_for(const Trip& first, Instant now) const;
+  // Returns the headers to add. Each begin() needs an end().
+  [[nodiscard]] Headers begin(Trip& trip, Instant now);
+  // A trip is `withdrawn` if its caller has stopped waiting, which is no fault of the node's.
+  Lesson end(const Trip& trip, const Result<HttpResponse>& reply, bool withdrawn, Instant now);
 
  private:
   struct Range {
@@ -72,6 +88,7 @@ class Routes {
     Instant listed_at;
   };
   void learn(KeyRange keys, Range range);
+  std::optional<Place> choose_follower(Key key, Instant now);  // Nothing if the leader is the better choice.
   [[nodiscard]] const Range& range_of(Key key) const { return std::prev(ranges_.upper_bound(key))->second; }
 
   Random random_;

@@ -124,7 +124,7 @@ class Day {
     const bool searches = traffic_.next_operation() == bench::Operation::search;
     bool done = false;
     if (searches) {
-      done = (co_await search(tablet, traffic_.search_box())).has_value();
+      done = (co_await search(tablet, traffic_.search_box(), Answerer::quickest)).has_value();
     } else {
       done = co_await fix(tablet, map_.building_near(map_.whole().block_of(traffic_.insert().steps[0].pick)));
     }
@@ -138,22 +138,23 @@ class Day {
     --under_way_;
   }
 
-  Task<std::optional<HttpResponse>> send(size_t tablet, HttpRequest request, Box box) {
+  Task<std::optional<HttpResponse>> send(size_t tablet, HttpRequest request, Box box,
+                                         Answerer answerer = {}) {
     std::string& token = tokens_[tablet];
     if (!options_.plain && !token.empty()) request.headers.emplace_back("varde-session", token);
     const std::optional<Key> near = options_.plain ? std::nullopt : std::optional(bench::centre_key(box));
     std::optional<HttpResponse> reply =
-        co_await generators_[tablet % kGenerators].send(std::move(request), near);
+        co_await generators_[tablet % kGenerators].send(std::move(request), near, answerer);
     if (reply) token = std::max<std::string_view>(token, find_header(reply->headers, "varde-session"));
     co_return reply;
   }
 
-  Task<std::optional<Bytes>> search(size_t tablet, Box box) {
+  Task<std::optional<Bytes>> search(size_t tablet, Box box, Answerer answerer) {
     HttpRequest request{"GET",
                         fmt::format("/collections/{}/items?bbox={:.7f},{:.7f},{:.7f},{:.7f}&limit=10000",
                                     bench::kCollection, box.min_x, box.min_y, box.max_x, box.max_y),
                         {{"accept", std::string(binary::kMediaType)}}};
-    std::optional<HttpResponse> reply = co_await send(tablet, std::move(request), box);
+    std::optional<HttpResponse> reply = co_await send(tablet, std::move(request), box, answerer);
     if (!reply || reply->status != 200) co_return std::nullopt;
     co_return std::move(reply->body);
   }
@@ -161,7 +162,7 @@ class Day {
   // Changes one feature that is there, so that the thin map does not grow faster than the whole one would.
   Task<bool> fix(size_t tablet, Box box) {
     for (int attempt = 0; attempt < bench::kMostFixAttempts; ++attempt) {
-      const std::optional<Bytes> body = co_await search(tablet, box);
+      const std::optional<Bytes> body = co_await search(tablet, box, Answerer::leader);
       if (!body) break;
       const binary::Page page = *binary::read_page(*body);
       const Bytes patch = fmt::format(R"({{"survey":{}}})", traffic_.stamp());

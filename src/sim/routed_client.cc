@@ -1,7 +1,7 @@
 #include "sim/routed_client.h"
 
+#include "base/finally.h"
 #include "base/numbers.h"
-#include "client/client.h"
 
 namespace varde::sim {
 namespace {
@@ -22,11 +22,13 @@ RoutedClient::RoutedClient(Cluster& cluster, const std::string& routes_json, uin
   }
 }
 
-Task<std::optional<HttpResponse>> RoutedClient::send(HttpRequest request, std::optional<Key> near) {
+Task<std::optional<HttpResponse>> RoutedClient::send(HttpRequest request, std::optional<Key> near,
+                                                     Answerer answerer) {
   if (near) request.headers.emplace_back("varde-near", format_hex(*near));
+  if (near && answerer == Answerer::leader) request.headers.emplace_back("varde-read", "leader");
   const Instant give_up = now() + ClientOptions().patience;
   for (Duration backoff = 4ms; now() < give_up; backoff *= 2) {
-    Result<HttpResponse> reply = co_await try_once(request, near);
+    Result<HttpResponse> reply = co_await try_once(request, near, answerer == Answerer::quickest);
     if (reply && reply->status != 429 && reply->status != 503 && reply->status != 504)
       co_return *std::move(reply);
     backoff = reply && reply->status == 429 ? std::clamp<Duration>(backoff, 100ms, 2s)
@@ -41,16 +43,19 @@ RoutedClient::Line& RoutedClient::line_to(const Routes::Peer& peer) {
   return lines_.emplace(&peer, Line{{never_run_, 2, ClientOptions().most_under_way}}).first->second;
 }
 
-Task<Result<HttpResponse>> RoutedClient::try_once(HttpRequest request, std::optional<Key> near) {
-  const auto wake_one = [](Line& line) {
-    if (line.waiting.empty() || !line.allowance.has_room()) return;
-    line.waiting.front().set(true);
-    line.waiting.pop_front();
-  };
-  Routes::Peer* peer = nullptr;
+void RoutedClient::wake_one(Line& line) {
+  if (line.waiting.empty() || !line.allowance.has_room()) return;
+  line.waiting.front().set(true);
+  line.waiting.pop_front();
+}
+
+Task<Result<HttpResponse>> RoutedClient::try_once(HttpRequest request, std::optional<Key> near,
+                                                  bool any_replica) {
+  Routes::Trip trip;
   Line* line = nullptr;
   for (Line* woken_by = nullptr;; woken_by = line) {
-    line = &line_to(*(peer = &routes_.choose(near, now())));
+    trip = routes_.plan(near, any_replica, now());
+    line = &line_to(*trip.place.peer);
     const bool room = line->allowance.has_room();
     if (room) line->allowance.take();
     if (woken_by != nullptr) wake_one(*woken_by);
@@ -59,23 +64,47 @@ Task<Result<HttpResponse>> RoutedClient::try_once(HttpRequest request, std::opti
     co_await turn;
   }
 
-  Routes::Peer* const expected = routes_.leader_of(near);
-  const Instant sent = now();
-  if (peer->unanswered++ == 0) peer->owes_since = sent;
-  Result<HttpResponse> reply = co_await cluster_.send(index_of(*peer), std::move(request), 3s);
-  --peer->unanswered;
-  line->allowance.give_back(reply && reply->status != 429 && now() - sent < 80ms);
-  wake_one(*line);
-  if (!reply) {
-    peer->avoid_until = now() + 1s;
-    co_return reply;
-  }
-  peer->owes_since = now();
-  const Routes::Peer* const leader = routes_.learn(find_header(reply->headers, "varde-route"));
-  if (leader != nullptr && expected != nullptr && leader != expected) {
-    for (const Future<bool>& turn : std::exchange(line_to(*expected).waiting, {})) turn.set(true);
-  }
-  co_return reply;
+  const std::optional<Routes::Hedge> plan = routes_.hedge_for(trip, now());
+  Scope tries;
+  const Future<Result<HttpResponse>> first = start(cluster_.clients(), tries, exchange(request, trip));
+  if (plan) tries.spawn(hedge(std::move(request), *plan, first));
+  co_return co_await first;
+}
+
+Task<> RoutedClient::hedge(HttpRequest request, Routes::Hedge plan, Future<Result<HttpResponse>> first) {
+  co_await sleep(cluster_.clients(), plan.after);
+  Allowance& allowance = line_to(*plan.trip.place.peer).allowance;
+  if (!allowance.has_room()) co_return;
+  allowance.take();
+  Result<HttpResponse> reply = co_await exchange(std::move(request), plan.trip);
+  if (reply && reply->status == 200) first.set(std::move(reply));
+}
+
+Task<Result<HttpResponse>> RoutedClient::exchange(HttpRequest request, Routes::Trip trip) {
+  std::ranges::copy(routes_.begin(trip, now()), std::back_inserter(request.headers));
+  Line& line = line_to(*trip.place.peer);
+  Scope scope;
+  const auto under_way = line.under_way.insert(
+      line.under_way.end(),
+      start(cluster_.clients(), scope, cluster_.send(index_of(*trip.place.peer), std::move(request), 15s)));
+  std::optional<Result<HttpResponse>> reply;
+  const Finally end([&] {
+    line.under_way.erase(under_way);
+    const bool withdrawn = !reply;
+    if (withdrawn) reply.emplace(Error{Errc::outcome_unknown});
+    const Routes::Lesson lesson = routes_.end(trip, *reply, withdrawn, now());
+    line.allowance.give_back(*reply && (*reply)->status != 429 && now() - trip.sent < 80ms);
+    wake_one(line);
+    if (lesson.replaced) {
+      for (const Future<bool>& turn : std::exchange(line_to(*trip.expected).waiting, {})) turn.set(true);
+    }
+    if (lesson.deposed) {
+      for (const auto& each : line_to(*trip.expected).under_way)
+        each.set(Error{Errc::outcome_unknown, "abandoned"});
+    }
+  });
+  reply.emplace(co_await *under_way);
+  co_return *reply;
 }
 
 }  // namespace varde::sim

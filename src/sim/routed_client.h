@@ -2,8 +2,9 @@
 // the C++ client, with its retries.
 #pragma once
 
-#include "client/allowance.h"
-#include "client/routes.h"
+#include <list>
+
+#include "client/client.h"
 #include "sim/cluster.h"
 
 namespace varde::sim {
@@ -13,15 +14,20 @@ class RoutedClient {
   RoutedClient(Cluster& cluster, const std::string& routes_json, uint64_t seed);
 
   // The first reply that asks for no retry, or nothing when patience has run out.
-  Task<std::optional<HttpResponse>> send(HttpRequest request, std::optional<Key> near);
+  Task<std::optional<HttpResponse>> send(HttpRequest request, std::optional<Key> near, Answerer answerer);
 
  private:
   struct Line {
     Allowance allowance;
     std::deque<Future<bool>> waiting;
+    std::list<Future<Result<HttpResponse>>> under_way;
   };
 
-  Task<Result<HttpResponse>> try_once(HttpRequest request, std::optional<Key> near);
+  Task<Result<HttpResponse>> try_once(HttpRequest request, std::optional<Key> near, bool any_replica);
+  Task<> hedge(HttpRequest request, Routes::Hedge plan, Future<Result<HttpResponse>> first);
+  // Its line has been taken.
+  Task<Result<HttpResponse>> exchange(HttpRequest request, Routes::Trip trip);
+  static void wake_one(Line& line);
   Line& line_to(const Routes::Peer& peer);
   [[nodiscard]] Instant now() const { return Instant(cluster_.now()); }
 
