@@ -49,4 +49,3 @@ that stops waiting now sends a cancellation instead.
 - Receipts that share a box are still compared with each change one by one. An index on their filters would let the third row commit.
 - The estimate is for a feature of ordinary size, and a slice cannot end between features at one grid point.
 - Reviews and holds evaluate a workspace's filters by rows, as before.
-- A commit of hundreds of thousands of writes is still parsed, logged and applied in long turns.

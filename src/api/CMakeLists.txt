@@ -1,4 +1,5 @@
 varde_library(api varde_db varde_catalog varde_feature)
+target_link_libraries(api_test varde_simenv)
 
 # components.json becomes a string literal.
 file(READ components.json components)

@@ -1,10 +1,5 @@
 #include "api/edit.h"
 
-#include "api/binary.h"
-#include "api/json_object.h"
-#include "api/preconditions.h"
-#include "feature/geojson.h"
-
 namespace varde::api {
 namespace {
 
@@ -25,8 +20,9 @@ Status check_on_earth(Feature feature) {
               box.min_x, box.min_y, box.max_x, box.max_y);
 }
 
-Status to_stored_coordinates(const Call& call, const Dataset& dataset, Bytes& feature, Write& write) {
-  const Crs crs = TRY(dataset.crs(call.header("content-crs"), call.sent_binary()));
+Status to_stored_coordinates(const Target& target, Bytes& feature, Write& write) {
+  const Dataset& dataset = target.dataset;
+  const Crs crs = TRY(target.crs);
   if (!Feature(feature).has_geometry()) return Done{};
   if (crs.epsg != dataset.storage.epsg) {
     write.converted.geometry = std::make_shared<const Converted>(
@@ -66,109 +62,74 @@ Result<Bytes> identify(const Dataset& dataset, const Stated& stated, Write& writ
   return Bytes(client_id);
 }
 
-Result<Stated> read_write(JsonElement element) {
-  const JsonObject any =
-      TRY(JsonObject::of(element, "a write", {"op", "collection", "id", "feature", "patch", "ifMatch"}));
-  const auto op = TRY(any.require<std::string_view>("op"));
-  Stated stated{.collection = TRY(any.require<std::string_view>("collection"))};
-  if (op == "insert" || op == "upsert") {
-    stated.op = op == "insert" ? Op::insert : Op::upsert;
-    TRY(JsonObject::of(element, op, {"op", "collection", "feature"}));
-  } else if (op == "replace") {
-    stated.op = Op::replace;
-    TRY(JsonObject::of(element, op, {"op", "collection", "id", "feature", "ifMatch"}));
-  } else if (op == "update") {
-    stated.op = Op::update;
-    TRY(JsonObject::of(element, op, {"op", "collection", "id", "patch", "ifMatch"}));
-  } else if (op == "delete") {
-    stated.op = Op::erase;
-    TRY(JsonObject::of(element, op, {"op", "collection", "id", "ifMatch"}));
-  } else {
-    return fail(Errc::invalid, "\"op\" must be insert, replace, update, delete or upsert, not '{}'", op);
+struct Checked {
+  Write write;
+  Bytes client_id;
+};
+
+Result<Checked> check(const Target& target, Stated stated) {
+  Write write{.op = stated.op,
+              .collection = target.dataset.id,
+              .patch = std::move(stated.patch),
+              .if_match = std::move(stated.if_match),
+              .if_none_match = std::move(stated.if_none_match)};
+  Bytes client_id = TRY(identify(target.dataset, stated, write));
+  if (write.patch.geometry) TRY(to_stored_coordinates(target, *write.patch.geometry, write));
+  if (!stated.feature.empty()) {
+    write.feature = std::move(stated.feature);
+    TRY(to_stored_coordinates(target, write.feature, write));
+    const Feature feature(write.feature);
+    if (feature.client_id() != client_id) write.feature = with_id(feature, feature.id(), client_id);
   }
-  if (stated.op != Op::insert && stated.op != Op::upsert) stated.id = TRY(any.require<JsonId>("id")).json;
-  if (stated.op == Op::update) {
-    stated.patch = TRY(parse_patch(TRY(any.require<JsonElement>("patch")), name_of_client_id(stated.id)));
-  } else if (stated.op != Op::erase) {
-    stated.feature = TRY(parse_feature(TRY(any.require<JsonElement>("feature"))));
-  }
-  if (const auto tags = TRY(any.find<std::string_view>("ifMatch"))) stated.if_match = parse_if_match(*tags);
-  return stated;
+  return Checked{std::move(write), std::move(client_id)};
 }
 
-Result<Stated> read_write(const binary::Write& write) {
-  if (write.op > binary::Write::Op::upsert) return Error{Errc::invalid, "unknown op"};
-  if (!simdjson::validate_utf8(write.collection)) return Error{Errc::invalid, "the collection is not UTF-8"};
-  Stated stated{.op = static_cast<Op>(write.op), .collection = write.collection, .binary_id = write.id};
-  if (stated.op != Op::insert && stated.op != Op::upsert && !(write.id && parse_id(format_id(*write.id)))) {
-    return Error{Errc::invalid, "the id is missing or malformed"};
-  }
-  if (write.if_match) stated.if_match.emplace({*write.if_match});
-  if (stated.op == Op::update) {
-    if (!write.properties.empty()) {
-      JsonParser parser;
-      TRY(parse_json(parser, write.properties));  // Alone first, so that it cannot close the braces below.
-      stated.patch = TRY(parse_patch(fmt::format(R"({{"properties":{}}})", write.properties)));
-    }
-    if (!write.feature.empty()) stated.patch.geometry = TRY(Feature::validate(write.feature)).bytes();
-  } else if (stated.op != Op::erase) {
-    stated.feature = TRY(Feature::validate(write.feature)).bytes();
-  }
-  return stated;
-}
-
-template <class Writes>
-Status add_all(const Call& call, Edit& edit, const Writes& writes) {
-  edit.transaction.writes.reserve(writes.size());
-  for (const auto& write : writes) {
-    Result<Stated> stated = read_write(write);
-    const Status added = stated ? edit.add(call, *std::move(stated)) : stated.error();
-    if (!added)
-      return fail(added.error().code, "writes[{}]: {}", edit.client_ids.size(), added.error().detail);
-  }
-  return Done{};
+Duration cost_to_check(const Target& target, const Stated& stated) {
+  const size_t bytes = stated.feature.size() + (stated.patch.geometry ? stated.patch.geometry->size() : 0);
+  const Crs& storage = target.dataset.storage;
+  if (target.crs && target.crs->epsg != storage.epsg) return 3 * cost_to_convert(bytes);
+  return 200ns + per_kilobyte(storage.geographic ? 1us : 10us, bytes);
 }
 
 }  // namespace
 
-Result<Edit> Edit::begin(const Call& call) {
-  return Edit{{.workspace = call.workspace, .retry_key = TRY(call.retry_key())}};
+Task<Result<Edit>> Edit::begin(Call& call) {
+  // Smaller bodies are bounded by the limit on bodies in memory.
+  constexpr size_t kSmallBody = 4 << 20, kMemoryPerByte = 6;
+  Edit edit(call);
+  edit.transaction = {.workspace = call.workspace, .retry_key = CO_TRY(call.retry_key())};
+  if (const size_t bytes = call.request.body.size(); bytes > kSmallBody) {
+    edit.reserved_ =
+        CO_TRY(co_await call.database.reserve(kMemoryPerByte * bytes, call.env.now() + kRequestTime / 2));
+  }
+  co_return std::move(edit);
 }
 
-Status Edit::add(const Call& call, Stated stated) {
-  const Dataset dataset = TRY(find_dataset(call, stated.collection));
-  Write write{.op = stated.op,
-              .collection = dataset.id,
-              .patch = std::move(stated.patch),
-              .if_match = std::move(stated.if_match),
-              .if_none_match = std::move(stated.if_none_match)};
-  Bytes client_id = TRY(identify(dataset, stated, write));
-  if (write.patch.geometry) TRY(to_stored_coordinates(call, dataset, *write.patch.geometry, write));
-  if (!stated.feature.empty()) {
-    write.feature = std::move(stated.feature);
-    TRY(to_stored_coordinates(call, dataset, write.feature, write));
-    const Feature feature(write.feature);
-    if (feature.client_id() != client_id) write.feature = with_id(feature, feature.id(), client_id);
+Task<Status> Edit::add(Stated stated) {
+  Call& call = *call_;
+  if (!last_target_ || last_target_->first != stated.collection) {
+    const Dataset dataset =
+        CO_TRY(co_await look_up(call, [&] { return find_dataset(call, stated.collection); }));
+    last_target_ = {stated.collection,
+                    {dataset, dataset.crs(call.header("content-crs"), call.sent_binary())}};
   }
-  transaction.writes.push_back(std::move(write));
-  client_ids.push_back(std::move(client_id));
-  return Done{};
+  const Target& target = last_target_->second;
+  const Duration cost = cost_to_check(target, stated);
+  auto job = [target, cost, stated = std::move(stated)]() mutable {
+    charge(cost);
+    return check(target, std::move(stated));
+  };
+  Checked checked = CO_TRY(co_await run_whole(call.env, cost, std::move(job)));
+  if (!checked.client_id.empty()) {
+    client_ids.resize(transaction.size());
+    client_ids.push_back(std::move(checked.client_id));
+  }
+  transaction.add(std::move(checked.write));
+  co_return Done{};
 }
 
-Result<Edit> parse_transaction(const Call& call) {
-  Edit edit = TRY(Edit::begin(call));
-  if (call.sent_binary()) {
-    const auto body = TRY(binary::read<binary::Transaction>(call.request.body));
-    edit.transaction.receipts.assign(body.reads.begin(), body.reads.end());
-    TRY(add_all(call, edit, body.writes));
-    return edit;
-  }
-  JsonParser parser;
-  const JsonObject body = TRY(JsonObject::parse(parser, call.request.body, {"reads", "writes"}));
-  if (auto reads = TRY(body.find<std::vector<std::string>>("reads")))
-    edit.transaction.receipts = *std::move(reads);
-  TRY(add_all(call, edit, TRY(body.require<JsonArray>("writes"))));
-  return edit;
+Task<Result<Outcome>> Edit::commit() {
+  return call_->database.commit(call_->session, std::move(transaction), deadline_);
 }
 
 }  // namespace varde::api

@@ -1,4 +1,4 @@
-// From the bodies of requests to checked writes, in stored coordinates.
+// From what a request states to checked writes, in stored coordinates.
 #pragma once
 
 #include "api/dataset.h"
@@ -8,7 +8,7 @@ namespace varde::api {
 // A write as a request states it.
 struct Stated {
   Write::Op op{};
-  std::string_view collection;
+  std::string collection;
   Bytes id;                            // As JSON. Empty for an insert, whose feature may carry one.
   std::optional<FeatureId> binary_id;  // In place of `id`.
   Bytes feature;
@@ -16,17 +16,31 @@ struct Stated {
   std::optional<std::vector<Timestamp>> if_match, if_none_match;
 };
 
-// A transaction, and how to name its features in the reply.
-struct Edit {
-  Transaction transaction;
-  std::vector<Bytes> client_ids;  // One per write, as JSON. Empty where the server makes the ids.
-
-  static Result<Edit> begin(const Call& call);
-  // Reads the cached catalogue: see look_up().
-  Status add(const Call& call, Stated stated);
+// A collection, and the CRS in which the request writes to it.
+struct Target {
+  Dataset dataset;
+  Result<Crs> crs;
 };
 
-// The body of POST /transactions, in either encoding. Reads the cached catalogue.
-Result<Edit> parse_transaction(const Call& call);
+// A transaction, and how to name its features in the reply.
+class Edit {
+ public:
+  // Waits for memory if the body is large.
+  static Task<Result<Edit>> begin(Call& call);
+  Task<Status> add(Stated stated);
+  Task<Result<Outcome>> commit();
+
+  Transaction transaction;
+  std::vector<Bytes>
+      client_ids;  // By write, as JSON, up to the last that has one. Empty where the server makes the ids.
+
+ private:
+  explicit Edit(Call& call) : call_(&call), deadline_(call.deadline()) {}
+
+  Call* call_;
+  Instant deadline_;
+  std::unique_ptr<Reservation> reserved_;
+  std::optional<std::pair<std::string, Target>> last_target_;
+};
 
 }  // namespace varde::api

@@ -19,11 +19,23 @@ uint64_t hash64(BytesView bytes, uint64_t seed) {
 }
 
 std::array<uint64_t, 2> hash128(BytesView bytes) {
+  Hasher hasher;
+  hasher.add(bytes);
+  return hasher.finish();
+}
+
+Hasher::Hasher() {
+  static_assert(sizeof state_ >= sizeof(SHA256_CTX));
+  SHA256_Init(new (state_.data()) SHA256_CTX);
+}
+
+void Hasher::add(BytesView bytes) {
+  SHA256_Update(reinterpret_cast<SHA256_CTX*>(state_.data()), bytes.data(), bytes.size());
+}
+
+std::array<uint64_t, 2> Hasher::finish() {
   std::array<uint64_t, 4> digest{};
-  SHA256_CTX state;
-  SHA256_Init(&state);
-  SHA256_Update(&state, bytes.data(), bytes.size());
-  SHA256_Final(reinterpret_cast<unsigned char*>(digest.data()), &state);
+  SHA256_Final(reinterpret_cast<unsigned char*>(digest.data()), reinterpret_cast<SHA256_CTX*>(state_.data()));
   return {digest[0], digest[1]};
 }
 

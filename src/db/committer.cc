@@ -8,7 +8,7 @@ namespace {
 
 // While one part is awaited, the others are prepared and in everybody's way.
 constexpr Duration kVotePatience = 3s;
-constexpr Duration kLongestBackoff = 32ms;
+constexpr Duration kLongestBackoff = 32ms, kLongestRelief = 500ms;
 // For a round of votes between distant nodes. An attempt that the deadline cuts short is left in doubt.
 constexpr Duration kTimeToSettle = 350ms;
 
@@ -37,6 +37,15 @@ Task<Result<Timestamp>> Committer::commit(Planner planner, Instant deadline, boo
   co_return at;
 }
 
+Future<Result<Timestamp>> Committer::commit_apart(Plan plan, Instant deadline) {
+  return start(context_.env, apart_, insist(std::move(plan), deadline));
+}
+
+Task<Result<Timestamp>> Committer::insist(Plan plan, Instant deadline) {
+  plan.insists = true;
+  co_return co_await commit([&](auto /*refusal*/) -> Task<Result<Plan>> { co_return plan; }, deadline);
+}
+
 Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing& standing, Instant deadline) {
   using enum Vote::Kind;
   Env& env = context_.env;
@@ -46,6 +55,7 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
   Error excuse{Errc::unavailable, "it kept losing to other commits"};
   const auto give_up = [&] { return standing.crowded ? Error{Errc::overloaded, excuse.detail} : excuse; };
   std::optional<Vote::Kind> refusal;
+  Duration relief = 4ms;
   for (Duration backoff = 250us;; backoff = std::min(2 * backoff, kLongestBackoff)) {
     // Other commits have used up most of its time, so if the rest runs out, that is no sign of a fault.
     const bool hurried = standing.crowded && env.now() + kRequestTime / 2 > deadline;
@@ -55,6 +65,7 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
       co_return give_up();
     Plan plan = CO_TRY(std::move(planned));
     const Timestamp after = plan.after;
+    const bool insists = plan.insists;
     const Parts parts = CO_TRY(co_await divide(context_, std::move(plan), standing.first_tried));
     if (parts.empty()) co_return after;
     // A landing has so many shards that one of them may well be changing its leader.
@@ -72,7 +83,12 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
     }
     if (refusal == forgotten)
       co_return Error{Errc::outcome_unknown, "the commit took too long to be confirmed"};
-    if (refusal == overloaded) co_return Error{Errc::overloaded, outcome->detail};
+    if (refusal == overloaded) {
+      relief = std::min(2 * relief, kLongestRelief);
+      if (!insists || env.now() + relief + 2 * kTimeToSettle >= deadline)
+        co_return Error{Errc::overloaded, outcome->detail};
+      co_await sleep(env, relief);
+    }
     if (refusal == disk_full) co_return Error{Errc::disk_full, outcome->detail};
 
     standing.crowded = refusal == aborted ? hurried : !outcome->stuck;

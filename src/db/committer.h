@@ -17,6 +17,8 @@ class Committer {
   // One that loses its time to other commits ends in Errc::overloaded; `crowded` says that it has lost some
   // already.
   Task<Result<Timestamp>> commit(Planner planner, Instant deadline, bool crowded = false);
+  // For rows that only this coordinator writes. It insists, and goes on if the caller does not.
+  Future<Result<Timestamp>> commit_apart(Plan plan, Instant deadline);
 
  private:
   // What a commit keeps from one attempt to the next.
@@ -27,6 +29,7 @@ class Committer {
     bool crowded = false;              // What last stopped it was other work, and not a fault.
   };
 
+  Task<Result<Timestamp>> insist(Plan plan, Instant deadline);
   Task<Result<Timestamp>> keep_trying(const Planner& planner, Standing& standing, Instant deadline);
   Task<Status> await_turn(Standing& standing, RowKey row, Instant deadline);
   void leave(std::span<const TurnRequest> places);
@@ -34,7 +37,7 @@ class Committer {
   Task<Result<Vote>> attempt(TxnId txn, const Parts& parts, Instant last_vote, Instant deadline);
 
   const Context& context_;
-  Scope announcements_;
+  Scope announcements_, apart_;
 };
 
 }  // namespace varde

@@ -10,9 +10,6 @@
 
 namespace varde {
 
-// With this many writes, each stage of a commit takes milliseconds, and lets other requests go first.
-inline constexpr size_t kManyWrites = 256;
-
 struct Context {
   Env& env;
   ClusterClock& clock;
@@ -20,6 +17,7 @@ struct Context {
   Catalog& catalog;
   std::shared_ptr<ReplyMemory> reply_memory;
   mutable ReplicaReads replica_reads;
+  size_t largest_commit = kLargestCommit;
   mutable WholeFeatures whole_features;
   mutable Recent<std::vector<Finding>> listings;  // Their clashes.
   mutable Recent<ChangeRun> feeds;

@@ -26,13 +26,14 @@ struct Database::Parts {
   }
 };
 
-Database::Database(Rpc& rpc, Router& router, Catalog& catalog, size_t reply_bytes)
+Database::Database(Rpc& rpc, Router& router, Catalog& catalog, size_t reply_bytes, size_t largest_commit)
     : parts_(new Parts{{rpc.env(),
                         rpc.clock(),
                         router,
                         catalog,
                         std::make_shared<ReplyMemory>(rpc.env(), reply_bytes),
-                        {rpc, router, catalog}}}) {}
+                        {rpc, router, catalog},
+                        largest_commit}}) {}
 
 Database::~Database() = default;
 
@@ -114,9 +115,16 @@ Task<Result<Page>> Database::search(Session& session, Search search) {
   co_return std::move(page);
 }
 
-Task<Result<Outcome>> Database::commit(Session& session, Transaction transaction) {
+Task<Result<std::unique_ptr<Reservation>>> Database::reserve(size_t bytes, Instant deadline) {
+  auto reservation = std::make_unique<Reservation>(parts_->context.reply_memory);
+  if (!co_await reservation->await_resize(bytes, deadline))
+    co_return Error{Errc::overloaded, "other large requests have taken this node's memory"};
+  co_return std::move(reservation);
+}
+
+Task<Result<Outcome>> Database::commit(Session& session, Transaction transaction, Instant deadline) {
   return run_transaction(parts_->context, parts_->committer, parts_->workspaces, session,
-                         std::move(transaction));
+                         std::move(transaction), deadline);
 }
 
 Task<Result<FeedPage>> Database::changes(Session& session, Feed feed) {

@@ -4,9 +4,8 @@
 
 #include "catalog/catalog.h"
 #include "catalog/router.h"
+#include "db/transaction.h"
 #include "env/reply_memory.h"
-#include "feature/converted.h"
-#include "feature/patch.h"
 #include "feature/predicate.h"
 #include "feature/traits.h"
 
@@ -46,30 +45,6 @@ struct Page {
   Timestamp snapshot{};
   std::string receipt;
   std::string next;  // The cursor, if more remains.
-};
-
-struct Write {
-  enum class Op : uint8_t { insert, replace, update, erase, upsert };
-  Op op{};
-  CollectionId collection = 0;
-  std::optional<FeatureId> id;  // Absent only for an insert that leaves the id to the server.
-  Bytes feature;                // For insert, replace and upsert. Its FeatureId is ignored.
-  Patch patch;                  // For update.
-  std::optional<std::vector<Timestamp>> if_match;  // Empty: any version, but it must exist.
-  // If the geometry came in another CRS, this replaces it. A retry is recognised by the rest.
-  struct Origin {
-    static constexpr bool kLeftOutOfEncoding = true;
-    std::shared_ptr<const Converted> geometry;
-  } converted;
-  std::optional<std::vector<Timestamp>> if_none_match;  // Empty: it must not exist.
-  static constexpr std::tuple kAdded{Added{2, &Write::if_none_match}};
-};
-
-struct Transaction {
-  WorkspaceId workspace = kLiveMap;
-  std::vector<std::string> receipts;
-  std::vector<Write> writes;  // In order: a later one sees an earlier one to the same feature.
-  std::string retry_key;
 };
 
 struct Conflict {
@@ -186,7 +161,7 @@ class Backups;
 
 class Database {
  public:
-  Database(Rpc& rpc, Router& router, Catalog& catalog, size_t reply_bytes);
+  Database(Rpc& rpc, Router& router, Catalog& catalog, size_t reply_bytes, size_t largest_commit);
   ~Database();
 
   Task<Result<CollectionSummary>> summarise(CollectionId collection);
@@ -202,7 +177,9 @@ class Database {
   [[nodiscard]] Timestamp wall_time_of(Timestamp at) const;  // Roughly, for a person.
 
   Task<Result<Page>> search(Session& session, Search search);
-  Task<Result<Outcome>> commit(Session& session, Transaction transaction);
+  // Memory for reading a large request. It comes from that of pages.
+  Task<Result<std::unique_ptr<Reservation>>> reserve(size_t bytes, Instant deadline);
+  Task<Result<Outcome>> commit(Session& session, Transaction transaction, Instant deadline);
   Task<Result<FeedPage>> changes(Session& session, Feed feed);
   // Remembered as long as retry keys are. It asks every shard.
   Task<Result<std::set<std::string>>> authors_of(Timestamp commit);

@@ -1,7 +1,5 @@
 #include "db/draft.h"
 
-#include <cmath>
-
 #include "base/hash.h"
 #include "db/cells.h"
 #include "shard/history.h"
@@ -10,10 +8,7 @@
 namespace varde {
 namespace {
 
-constexpr size_t kExtentBoxes = 16;
 constexpr size_t kMostEarlierStates = 32, kMostEarlierBytes = 256 << 10;
-
-double area_of(const GridBox& box) { return (box.max_x - box.min_x + 1.0) * (box.max_y - box.min_y + 1.0); }
 
 Edit next_edit(const Lookup& was, const FieldSet& fields, const std::optional<Bytes>& image) {
   Edit edit{.fields = fields, .mergeable = !fields.all};
@@ -166,32 +161,35 @@ void Draft::keep_history_in(const GridBox& area) {
 void Draft::change(Change change) {
   if (!change.before && !change.after) return;
   if (change.after) {
-    extend(box_of(change.row.id.home));
-    extend(Feature(*change.after).box());
+    extend(record.extent, box_of(change.row.id.home));
+    extend(record.extent, Feature(*change.after).box());
   }
   ++record.rows;
-  changes_.push_back(std::move(change));
+  charge(300ns);
+  const Layer::Kind kind = change.row.layer.kind;
+  if (kind != Layer::Kind::features && kind != Layer::Kind::edits)
+    return changes_.push_back(std::move(change));
+  written_bytes_ += bytes_of(change);
+  writes_.push_back(std::move(change));
 }
 
-// Keeps a few boxes rather than one, so that edits in two far places do not involve all the shards between.
-void Draft::extend(const GridBox& box) {
-  std::vector<GridBox>& extent = record.extent;
-  if (std::ranges::any_of(extent, [&](const GridBox& known) { return known.contains(box); })) return;
-  extent.push_back(box);
-  if (extent.size() <= kExtentBoxes) return;
-  std::tuple<double, size_t, size_t> cheapest{INFINITY, 0, 0};
-  for (size_t j = 1; j < extent.size(); ++j) {
-    for (size_t i = 0; i < j; ++i) {
-      const double added = area_of(extent[i].merged(extent[j])) - area_of(extent[i]) - area_of(extent[j]);
-      cheapest = std::min(cheapest, {added, i, j});
-    }
-  }
-  const auto [added, kept, dropped] = cheapest;
-  extent[kept] = extent[kept].merged(extent[dropped]);
-  extent.erase(extent.begin() + static_cast<ptrdiff_t>(dropped));
+Task<Status> Draft::unload(const Context& context, Committer& committer, Instant deadline) {
+  if (!staging_ && Staging::is_needed(context, writes_.size() / 2, written_bytes_))
+    staging_ = std::make_shared<Staging>(context, committer, id(), deadline);
+  if (staging_) CO_TRY(co_await staging_->add(std::exchange(writes_, {})));
+  co_return Done{};
 }
 
-Task<Result<Plan>> Draft::finish(const Context& context, Instant deadline) && {
+void Draft::resume(const Draft& earlier) {
+  staging_ = earlier.staging_;
+  record.edition = earlier.record.edition;
+  record.rows = std::max(record.rows, earlier.record.rows) + 1;
+  for (const GridBox& box : earlier.record.extent) extend(record.extent, box);
+  if (earlier.record.pinned) keep_history_in(*earlier.record.pinned);
+}
+
+Task<Result<Plan>> Draft::finish(const Context& context, Committer& committer, Instant deadline) && {
+  CO_TRY(co_await unload(context, committer, deadline));
   const auto old = decode_trusted<WorkspaceRecord>(home_.feature().payload());
   VARDE_CHECK(!old.about.commit && old.about.base <= record.about.base);
   if (old.about.base != record.about.base || old.pinned != record.pinned) {
@@ -205,7 +203,10 @@ Task<Result<Plan>> Draft::finish(const Context& context, Instant deadline) && {
   }
   Bytes note = record_note(record_row(id()), record);
   if (note != home_.bytes) changes_.push_back({record_row(id()), std::move(home_), std::move(note)});
-  co_return Plan{.after = at_, .changes = std::move(changes_)};
+  std::ranges::move(changes_, std::back_inserter(writes_));
+  Plan plan{.after = at_, .changes = std::move(writes_)};
+  if (staging_) CO_TRY(co_await staging_->complete(plan));
+  co_return plan;
 }
 
 Plan Draft::touch() && { return {.after = at_, .changes = {{record_row(id()), home_, home_.bytes}}}; }

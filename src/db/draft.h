@@ -5,8 +5,8 @@
 // is half made.
 #pragma once
 
-#include "db/committer.h"
 #include "db/reader.h"
+#include "db/staging.h"
 
 namespace varde {
 
@@ -55,8 +55,14 @@ class Draft {
   // Changes to this feature must be found even after it is gone.
   void keep_history_of(FeatureId id, const std::optional<Row>& base);
 
+  // Once its writes have been too many for one commit, stages those that it has.
+  Task<Status> unload(const Context& context, Committer& committer, Instant deadline);
+  [[nodiscard]] const std::shared_ptr<Staging>& staging() const { return staging_; }
+  // Takes over the staged writes of a draft whose commit was refused, and that showed the same features.
+  void resume(const Draft& earlier);
+
   // The plan, which is empty if nothing changed. First pins the base, if it or its area is new.
-  Task<Result<Plan>> finish(const Context& context, Instant deadline) &&;
+  Task<Result<Plan>> finish(const Context& context, Committer& committer, Instant deadline) &&;
   // A plan that removes the home record.
   Plan close() &&;
   // One that rewrites it as it is, and so voids every other plan that was made from it.
@@ -66,12 +72,14 @@ class Draft {
 
  private:
   void change(Change change);
-  void extend(const GridBox& box);
   void keep_history_in(const GridBox& area);
 
   Row home_;
   Timestamp at_{};
-  std::vector<Change> changes_;
+  std::vector<Change> changes_;  // Of notes and records.
+  std::vector<Change> writes_;   // Of images and edits, until they are staged.
+  size_t written_bytes_ = 0;
+  std::shared_ptr<Staging> staging_;
 };
 
 }  // namespace varde

@@ -15,8 +15,6 @@ constexpr size_t kCopiesOfAPage = 5;  // Of conflicts: the features, and their t
 
 constexpr Duration kLease = 5s, kShortestRenewal = 1s;
 
-// A review this quick leaves so little for the votes that nobody notices their pause.
-constexpr Duration kQuickReview = 20ms;
 constexpr int kMostReviews = 4;
 constexpr int kMergesWithoutHold = 2;    // Each leaves less for the next, so the hold is short.
 constexpr Duration kTimePerRow = 100us;  // What a large workspace's commit may take beyond other requests.
@@ -347,12 +345,11 @@ Task<Result<Plan>> Lander::plan_landing() {
       if (++merges_ == kMergesWithoutHold) held_ = draft.record.extent;
       CO_TRY(co_await move_base(draft, up_to, findings, {}));
       merged_base_ = up_to;
-      co_return co_await std::move(draft).finish(context_, deadline_);
+      co_return co_await std::move(draft).finish(context_, committer_, deadline_);
     }
     reviewed_ = up_to;
-    // Reviews that have stopped getting quicker are all round trips, and another would leave no less.
     const Duration took = context_.env.now() - began;
-    if (took < kQuickReview || took > std::exchange(last_review, took) / 2 || reviews >= kMostReviews) break;
+    if (leaves_little(took, std::exchange(last_review, took)) || reviews >= kMostReviews) break;
   }
 
   const RowKey remains = committed_row(id_);

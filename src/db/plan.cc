@@ -1,5 +1,7 @@
 #include "db/plan.h"
 
+#include <cmath>
+
 #include "db/authors.h"
 #include "db/cells.h"
 #include "env/meter.h"
@@ -9,11 +11,13 @@ namespace {
 
 // So few parts all name each other, and any of them can finish the commit. More have an anchor.
 constexpr size_t kMostPeers = 8;
-constexpr size_t kMostWrittenBytes = 256 << 20;
+constexpr size_t kExtentBoxes = 16;
 // The whole copies of one feature take this much at most. Beyond it they are stubs, however small it is, or
 // splits could spread it so far that it could never be written again.
 constexpr size_t kMostCopiedBytes = 8 << 20;
 constexpr Duration kCell = 300ns;
+
+double area_of(const GridBox& box) { return (box.max_x - box.min_x + 1.0) * (box.max_y - box.min_y + 1.0); }
 
 RowWrite::Expect expectation_of(const Change& change) {
   using enum RowWrite::Expect;
@@ -23,7 +27,10 @@ RowWrite::Expect expectation_of(const Change& change) {
 class Divider {
  public:
   Divider(const Context& context, const Plan& plan, Timestamp first_tried)
-      : context_(context), blank_{.after = plan.after, .first_tried = first_tried, .landing = plan.landing} {}
+      : context_(context),
+        blank_{
+            .after = plan.after, .first_tried = first_tried, .landing = plan.landing, .staged = plan.staged} {
+  }
 
   Task<Result<Parts>> run(Plan plan) {
     const AuthorNote author(plan);
@@ -97,10 +104,7 @@ class Divider {
       const auto stub = cells.empty() ? std::nullopt : stub_for(Feature(*change.after), largest_copy);
       const Bytes& copy = stub ? *stub : *change.after;
       bytes_ += change.after->size() + cells.size() * copy.size();
-      if (bytes_ > kMostWrittenBytes) {
-        return fail(Errc::too_large, "one request may write {} MB at most, counting each shard's copy",
-                    kMostWrittenBytes >> 20);
-      }
+      if (bytes_ > kMostWrittenBytes) return writes_too_much();
       for (const KeyRange cell : cells) part_of(cell).writes.emplace_back(write).image = copy;
     }
     if (change.before) {
@@ -139,6 +143,23 @@ class Divider {
 };
 
 }  // namespace
+
+void extend(std::vector<GridBox>& extent, const GridBox& box) {
+  if (std::ranges::any_of(extent, [&](const GridBox& known) { return known.contains(box); })) return;
+  extent.push_back(box);
+  if (extent.size() <= kExtentBoxes) return;
+  charge(1us);
+  std::tuple<double, size_t, size_t> cheapest{INFINITY, 0, 0};
+  for (size_t j = 1; j < extent.size(); ++j) {
+    for (size_t i = 0; i < j; ++i) {
+      const double added = area_of(extent[i].merged(extent[j])) - area_of(extent[i]) - area_of(extent[j]);
+      cheapest = std::min(cheapest, {added, i, j});
+    }
+  }
+  const auto [added, kept, dropped] = cheapest;
+  extent[kept] = extent[kept].merged(extent[dropped]);
+  extent.erase(extent.begin() + static_cast<ptrdiff_t>(dropped));
+}
 
 Task<Result<Parts>> divide(const Context& context, Plan plan, Timestamp first_tried) {
   Divider divider(context, plan, first_tried);

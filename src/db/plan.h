@@ -13,14 +13,30 @@ struct Change {
   bool new_id = false;  // Nobody else can have used the id, so there is nothing to check.
 };
 
+inline size_t bytes_of(const Change& change) {
+  return (change.before ? change.before->bytes.size() : 0) + (change.after ? change.after->size() : 0);
+}
+
 struct Plan {
   Timestamp after{};
   std::vector<Premise> premises;
   std::vector<Change> changes;  // Each row once.
   std::optional<Landing> landing;
-  std::vector<GridBox> extent;  // Of the workspace that lands.
+  std::optional<Staged> staged;
+  std::vector<GridBox> extent;  // Of the rows that land or are staged.
   std::string author;           // Empty if there is none to record.
+  bool insists = false;         // It waits out an overload, since much work would be lost with it.
 };
+
+inline constexpr size_t kMostWrittenBytes = 256 << 20;
+inline Error writes_too_much() {
+  return fail(Errc::too_large, "one request may write {} MB at most, counting each shard's copy",
+              kMostWrittenBytes >> 20);
+}
+
+// Widens an extent to cover the box. It keeps a few boxes rather than one, so that rows in two far places do
+// not involve all the shards between.
+void extend(std::vector<GridBox>& extent, const GridBox& box);
 
 using Parts = std::vector<std::shared_ptr<const Part>>;  // In the order of their keys.
 

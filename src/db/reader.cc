@@ -13,7 +13,6 @@ constexpr size_t kFirstWave = 3, kWidestWave = 64;              // Shards asked 
 constexpr uint32_t kSearchRows = 1024;  // From one shard at a time, so that a large page comes in slices.
 constexpr size_t kFetchRows = 768;      // In one request.
 
-constexpr size_t kMostFetchedBytes = 128 << 20;
 constexpr size_t kBatch = 256;
 constexpr size_t kBatchBytes = 1 << 20;  // Of features that are fetched together, but need not be.
 
@@ -269,8 +268,7 @@ Task<Result<FetchRequest::Reply>> Reader::fetch(std::vector<FetchRequest::Wanted
     }
     fetched_bytes_ = std::max(fetched_bytes_, bytes);
     if (bytes > (in_batch_ && !still_missing.empty() ? kBatchBytes : kMostFetchedBytes))
-      co_return fail(Errc::too_large, "the features that one request names may take {} MB at most",
-                     kMostFetchedBytes >> 20);
+      co_return names_too_much();
     missing = std::move(still_missing);
     if (!missing.empty()) CO_TRY(co_await pause());
   }

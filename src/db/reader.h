@@ -44,6 +44,12 @@ struct FeatureKey {
   auto operator<=>(const FeatureKey&) const = default;
 };
 
+inline constexpr size_t kMostFetchedBytes = 128 << 20;
+inline Error names_too_much() {
+  return fail(Errc::too_large, "the features that one request names may take {} MB at most",
+              kMostFetchedBytes >> 20);
+}
+
 class Reader {
  public:
   // With a session, long reads end when its client has gone.

@@ -29,11 +29,16 @@ inline Instant last_look_deadline(Env& env, Instant deadline) {
   return std::min<Instant>(env.now() + 1500ms, deadline + 500ms);
 }
 
-// `request` includes the key and the user. `result` is what a later try needs to give the same answer.
-inline Change make_retry_record(BytesView request, std::optional<Key> home, BytesView result) {
-  const auto [place, tag] = hash128(request);
+// `request` is a hash that includes the key and the user. `result` is what a later try needs to give the same
+// answer.
+inline Change make_retry_record(std::array<uint64_t, 2> request, std::optional<Key> home, BytesView result) {
+  const auto [place, tag] = request;
   const FeatureId id{home.value_or(off_map_key(place)), tag};
   return {{{kLiveMap, Layer::Kind::retries}, id}, std::nullopt, make_note(id, box_of(id.home), result)};
+}
+
+inline Change make_retry_record(BytesView request, std::optional<Key> home, BytesView result) {
+  return make_retry_record(hash128(request), home, result);
 }
 
 // Fails with Errc::outcome_unknown if an earlier try cannot be ruled out.

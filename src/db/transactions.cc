@@ -3,14 +3,13 @@
 #include "base/rules.h"
 #include "db/receipts.h"
 #include "db/retries.h"
+#include "db/staged_writes.h"
 #include "db/writes.h"
 #include "env/meter.h"
 #include "shard/overlay.h"
 
 namespace varde {
 namespace {
-
-constexpr size_t kMostReceipts = 10'000;
 
 bool invites_a_retry(const Error& error) {
   return error.code == Errc::unavailable || error.code == Errc::overloaded || error.code == Errc::disk_full;
@@ -19,31 +18,32 @@ bool invites_a_retry(const Error& error) {
 // One request.
 class ShortTransaction {
  public:
-  ShortTransaction(const Context& context, Session& session, Transaction transaction)
+  ShortTransaction(const Context& context, Committer& committer, Session& session, Transaction transaction,
+                   Instant deadline)
       : context_(context),
+        committer_(committer),
         session_(session),
         transaction_(std::move(transaction)),
-        deadline_(context.deadline()),
+        deadline_(deadline),
         reader_(context, deadline_),
-        named_(features_named(transaction_.writes)) {
-    const uint64_t seed = context.env.random().next();
-    outcome_.ids = ids_of(transaction_.writes, seed);
-    if (transaction_.retry_key.empty() || !enforced("retry-keys")) return;
-    retry_record_ =
-        make_retry_record(encode(transaction_) + session.user, first_home(transaction_.writes), encode(seed));
-  }
+        rewriter_(context, transaction_, deadline_) {}
 
-  Task<Result<Outcome>> run(Committer& committer, Workspaces& workspaces) {
+  Task<Result<Outcome>> run(Workspaces& workspaces) {
+    const uint64_t seed = context_.env.random().next();
+    outcome_.ids = co_await rewriter_.identify(seed);
+    if (!transaction_.retry_key.empty() && enforced("retry-keys")) {
+      retry_record_ = make_retry_record(co_await fingerprint(context_.env, transaction_, session_.user),
+                                        first_home(transaction_), encode(seed));
+    }
     if (const Status verified = co_await verify_receipts(); !verified) {
       // A restore keeps the records of retry keys, but not the secret that signed their receipts.
       const Status looked = co_await find_earlier_try(deadline_);
       if (!done_before_) co_return (looked ? verified : looked).error();
       co_return conclude();
     }
-    if (transaction_.writes.size() >= kManyWrites) co_await give_way(context_.env);
     const Result<Timestamp> at =
         transaction_.workspace == kLiveMap
-            ? co_await committer.commit([this](auto refusal) { return plan(refusal); }, deadline_)
+            ? co_await committer_.commit([this](auto refusal) { return plan(refusal); }, deadline_)
             : co_await workspaces.amend(
                   session_, transaction_.workspace, deadline_, [this](Draft& draft) { return edit(draft); },
                   retry_record_);
@@ -53,7 +53,7 @@ class ShortTransaction {
       error_ = at.error();
       // The live map needs no old history, so another try can succeed, and this refusal must not be final.
       if (at.is(Errc::history_gone) && transaction_.workspace == kLiveMap) error_ = too_slow_to_commit();
-      const Status settled = co_await settle_failure(committer);
+      const Status settled = co_await settle_failure();
       if (!settled && !done_before_) co_return settled.error();
     }
     co_return conclude();
@@ -67,8 +67,9 @@ class ShortTransaction {
   }
 
   Task<Status> verify_receipts() {
-    if (transaction_.receipts.size() > kMostReceipts)
-      co_return fail(Errc::too_large, "a transaction may have {} receipts at most", kMostReceipts);
+    if (transaction_.receipts.size() > Transaction::kMostReceipts)
+      co_return fail(Errc::too_large, "a transaction may have {} receipts at most",
+                     Transaction::kMostReceipts);
     Meter meter(context_.env);
     for (const std::string& text : transaction_.receipts) {
       co_await meter.pace();
@@ -96,7 +97,8 @@ class ShortTransaction {
       advance(session_, record->version);
     } else {
       error_.reset();
-      outcome_ = {record->version, ids_of(transaction_.writes, CO_TRY(decode<uint64_t>(result)))};
+      const uint64_t seed = CO_TRY(decode<uint64_t>(result));
+      outcome_ = {record->version, co_await Rewriter(context_, transaction_, deadline).identify(seed)};
     }
     done_before_ = true;
     co_return Error{Errc::exists};
@@ -104,7 +106,7 @@ class ShortTransaction {
 
   // The failure may be the work of an earlier try, and one that the client gave up on may still be on its
   // way. So a refusal takes the retry record's place before it is told, and no other try can commit.
-  Task<Status> settle_failure(Committer& committer) {
+  Task<Status> settle_failure() {
     if (!retry_record_ || error_->code == Errc::outcome_unknown) co_return Done{};
     const Instant deadline = last_look_deadline(context_.env, deadline_);
     if (!invites_a_retry(*error_) && enforced("final-refusals")) {
@@ -115,7 +117,7 @@ class ShortTransaction {
         if (refusal == Vote::Kind::mismatched) CO_TRY(co_await find_earlier_try(deadline));
         co_return Plan{.changes = {{row, std::nullopt, note}}};
       };
-      const Result<Timestamp> recorded = co_await committer.commit(refuse, deadline);
+      const Result<Timestamp> recorded = co_await committer_.commit(refuse, deadline);
       if (recorded || done_before_) co_return Done{};
       error_ = recorded.error();
       outcome_.refused.reset();
@@ -130,11 +132,40 @@ class ShortTransaction {
     co_return Error{Errc::conflict};
   }
 
-  Task<Result<std::vector<Rewrite>>> rewrites_in(View view) {
-    Reader::Lookups lookups;
-    if (!named_.empty()) lookups = CO_TRY(co_await reader_.look_up(named_, view));
-    if (view.time.mode == ReadTime::Mode::fresh) advance(session_, lookups.at);
-    co_return rewrite(transaction_.writes, outcome_.ids, named_, std::move(lookups.found));
+  // Fails, and starts the staging, if they turn out to be too large for one commit.
+  Task<Status> add_changes(Plan& plan, ReadTime time) {
+    plan.changes.clear();
+    plan.changes.reserve(transaction_.size() + 1);
+    size_t bytes = 0;
+    const auto add = [&](std::vector<Rewrite> rewrites) -> Task<Status> {
+      for (Rewrite& feature : rewrites)
+        bytes += bytes_of(plan.changes.emplace_back(change_of(std::move(feature))));
+      if (!Staging::is_needed(context_, plan.changes.size(), bytes)) co_return Done{};
+      CO_TRY(co_await start_staging());
+      co_return Error{Errc::too_large};
+    };
+    const Status added = co_await rewriter_.run({time}, add);
+    if (time.mode == ReadTime::Mode::fresh) advance(session_, rewriter_.read_at());
+    co_return added;
+  }
+
+  Task<Status> start_staging() {
+    CO_TRY(co_await find_earlier_try(deadline_));  // Or only the last vote would tell.
+    staged_.emplace(context_, committer_, rewriter_, session_, deadline_);
+    co_return Done{};
+  }
+
+  Task<Status> add_writes(Plan& plan) {
+    if (!staged_ && Staging::is_needed(context_, transaction_.size(), 0)) CO_TRY(co_await start_staging());
+    if (!staged_) {
+      // The votes check a guess that leads to a commit. One that leads to an error has to be checked here.
+      Status added = co_await add_changes(plan, {ReadTime::Mode::peek});
+      if (!added && !done_before_ && !added.is(Errc::unavailable) && !added.is(Errc::too_large))
+        added = co_await add_changes(plan, {ReadTime::Mode::fresh});
+      if (!staged_) co_return added;
+      plan.changes.clear();
+    }
+    co_return co_await staged_->add_to(plan);
   }
 
   Task<Result<Plan>> plan(std::optional<Vote::Kind> refusal) {
@@ -143,26 +174,16 @@ class ShortTransaction {
     if (refusal == Vote::Kind::mismatched) CO_TRY(co_await find_earlier_try(deadline_));
     if (refusal == Vote::Kind::clashed) CO_TRY(co_await renew_receipts(present));
 
-    // The votes check a guess that leads to a commit. One that leads to an error has to be checked here.
-    Result<std::vector<Rewrite>> rewrites = co_await rewrites_in({{ReadTime::Mode::peek}});
-    if (!rewrites && !rewrites.is(Errc::unavailable) && !rewrites.is(Errc::too_large)) {
-      rewrites = co_await rewrites_in({{ReadTime::Mode::fresh}});
-      // If the client had seen the feature that is now missing or taken, the cause is a conflict.
-      if (rewrites.is(Errc::not_found) || rewrites.is(Errc::exists)) CO_TRY(co_await renew_receipts(present));
-    }
-    if (!rewrites) co_return rewrites.error();
-
-    Plan plan{.after = session_.token.value_or(kNever), .author = session_.user};
+    Plan plan{.author = session_.user};
+    const Status added = co_await add_writes(plan);
+    // If the client had seen the feature that is now missing or taken, the cause is a conflict.
+    if (!done_before_ && (added.is(Errc::not_found) || added.is(Errc::exists)))
+      CO_TRY(co_await renew_receipts(present));
+    CO_TRY(added);
+    plan.after = std::max(plan.after, session_.token.value_or(kNever));
     for (const Receipt& receipt : receipts_) plan.premises.push_back({receipt.query, receipt.at});
-    plan.changes.reserve(rewrites->size() + 1);
-    for (Rewrite& feature : *rewrites) {
-      plan.changes.push_back({{live_layer(feature.key.collection), feature.key.id},
-                              std::move(feature.was.base),
-                              std::move(feature.image),
-                              feature.new_id});
-    }
     if (retry_record_) plan.changes.push_back(*retry_record_);
-    if (plan.changes.empty() && plan.premises.empty()) plan.after = context_.clock.now();
+    if (plan.changes.empty() && plan.premises.empty() && !plan.staged) plan.after = context_.clock.now();
     co_return plan;
   }
 
@@ -179,20 +200,34 @@ class ShortTransaction {
     for (const Receipt& receipt : receipts_) reads.push_back(receipt.query);
     CO_TRY(co_await draft.depend_on(reader_, std::move(reads)));
 
-    std::vector<Rewrite> rewrites = CO_TRY(co_await rewrites_in(draft.view()));
-    for (Rewrite& feature : rewrites) {
-      draft.write(feature.key, feature.was, feature.was.base, std::move(feature.image), feature.fields,
-                  feature.new_id);
+    if (staged_draft_ && staged_edition_ == draft.record.edition && !staged_draft_->staging()->lapsed()) {
+      draft.resume(*staged_draft_);
+      co_return Done{};
     }
+    staged_draft_.reset();
+    staged_edition_ = draft.record.edition;
+    const auto write = [&](std::vector<Rewrite> rewrites) -> Task<Status> {
+      for (Rewrite& feature : rewrites) {
+        draft.write(feature.key, feature.was, feature.was.base, std::move(feature.image), feature.fields,
+                    feature.new_id);
+      }
+      co_return co_await draft.unload(context_, committer_, deadline_);
+    };
+    CO_TRY(co_await rewriter_.run(draft.view(), write));
+    if (draft.staging()) staged_draft_ = draft;
     co_return Done{};
   }
 
   const Context& context_;
+  Committer& committer_;
   Session& session_;
   Transaction transaction_;
   Instant deadline_;
   Reader reader_;
-  std::vector<FeatureKey> named_;
+  Rewriter rewriter_;
+  std::optional<StagedWrites> staged_;  // For the live map.
+  std::optional<Draft> staged_draft_;   // For a workspace,
+  uint64_t staged_edition_ = 0;         // and what that showed before.
   std::vector<Receipt> receipts_;
   std::optional<Change> retry_record_;
   Outcome outcome_;
@@ -204,8 +239,9 @@ class ShortTransaction {
 }  // namespace
 
 Task<Result<Outcome>> run_transaction(const Context& context, Committer& committer, Workspaces& workspaces,
-                                      Session& session, Transaction transaction) {
-  co_return co_await ShortTransaction(context, session, std::move(transaction)).run(committer, workspaces);
+                                      Session& session, Transaction transaction, Instant deadline) {
+  co_return co_await ShortTransaction(context, committer, session, std::move(transaction), deadline)
+      .run(workspaces);
 }
 
 }  // namespace varde

@@ -178,11 +178,18 @@ Task<Result<Timestamp>> Workspaces::amend(Session& session, WorkspaceId id, Inst
     amending_.erase(id);
     amended_.notify();
   });
-  const auto plan = [&](auto /*refusal*/) -> Task<Result<Plan>> {
+  // Staging splits shards, so its first commit is often refused. While the record stays, the plan is as good.
+  std::optional<Plan> staged;
+  Timestamp staged_on{};
+  const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
     Draft draft = CO_TRY(co_await Draft::read_open({context_, deadline}, session, id, present_for(session)));
     advance(session, draft.at());
+    const Timestamp revision = draft.revision();
+    if (staged && staged_on == revision && refusal != Vote::Kind::clashed) co_return *staged;
+    staged.reset();
     CO_TRY(co_await edit(draft));
-    Plan plan = CO_TRY(co_await std::move(draft).finish(context_, deadline));
+    Plan plan = CO_TRY(co_await std::move(draft).finish(context_, committer_, deadline));
+    if (plan.staged && !also) std::tie(staged, staged_on) = std::pair(plan, revision);
     if (also) plan.changes.push_back(*also);
     co_return plan;
   };

@@ -1,9 +1,15 @@
 #include "db/writes.h"
 
+#include "base/hash.h"
+#include "db/plan.h"
+#include "env/sort.h"
 #include "shard/overlay.h"
 
 namespace varde {
 namespace {
+
+constexpr size_t kFeaturesPerLookUp = 2048;
+constexpr size_t kRewritesAtOnce = 256, kBytesAtOnce = 256 << 10;
 
 std::optional<Key> home_of(const Write& write) {
   if (write.id) return write.id->home;
@@ -31,95 +37,260 @@ Status check(const Write& write, const Rewrite& state, size_t index) {
   return Done{};
 }
 
-// The writes with their converted geometries settled, or nothing if they have none. The halves of a split
-// road share its vertices, so each write looks among all the features that the transaction names.
-Result<std::vector<Write>> settle_vertices(std::span<const Write> writes, std::span<const FeatureKey> named,
-                                           std::span<const Lookup> found) {
-  if (std::ranges::none_of(writes, [](const Write& write) { return bool(write.converted.geometry); }))
-    return std::vector<Write>();
-  std::vector<Write> settled(writes.begin(), writes.end());
-  std::map<CollectionId, ShownVertices> shown;
-  for (Write& write : settled) {
-    if (!write.converted.geometry) continue;
-    const auto [known, is_new] = shown.try_emplace(write.collection, write.converted.geometry->frame());
-    for (size_t i = 0; is_new && i < named.size(); ++i) {
-      if (named[i].collection == write.collection && found[i].visible())
-        known->second.add(found[i].visible()->feature());
-    }
-    std::optional<Feature> before;
-    if (write.id) {
-      const auto& row =
-          found[std::ranges::lower_bound(named, FeatureKey{write.collection, *write.id}) - named.begin()]
-              .visible();
-      if (row) before = row->feature();
-    }
-    Bytes& feature = write.patch.geometry ? *write.patch.geometry : write.feature;
-    feature = TRY(with_geometry(Feature(feature), write.converted.geometry->settled(before, known->second)));
+// The write's feature, or its patch's, with each converted vertex settled.
+Status settle_vertices(Write& write, const Lookup& was, const ShownVertices& shown) {
+  const auto before = was.visible() ? std::optional(was.visible()->feature()) : std::nullopt;
+  Bytes& feature = write.patch.geometry ? *write.patch.geometry : write.feature;
+  feature = TRY(with_geometry(Feature(feature), write.converted.geometry->settled(before, shown)));
+  write.converted = {};
+  return Done{};
+}
+
+Duration cost_to_apply(const Write& write, const Rewrite& state) {
+  const size_t old = state.image ? state.image->size() : 0;
+  const size_t sent = write.feature.size() + (write.patch.geometry ? write.patch.geometry->size() : 0);
+  if (write.converted.geometry) return 2 * cost_to_convert(old + sent);
+  if (write.op == Write::Op::update)
+    return 1us + per_kilobyte(2us, old + sent) + per_kilobyte(20us, write.patch.properties.size());
+  return 200ns + per_kilobyte(200ns, sent);
+}
+
+Status apply(const Write& write, size_t index, const ShownVertices* shown, Rewrite& state) {
+  if (write.converted.geometry) {
+    Write settled = write;
+    TRY(settle_vertices(settled, state.was, *shown));
+    return apply(settled, index, shown, state);
   }
-  return settled;
+  TRY(check(write, state, index));
+  if (write.op == Write::Op::update) {
+    state.image = TRY(apply_patch(Feature(*state.image), write.patch));
+    state.fields.add(write.patch.fields());
+    return Done{};
+  }
+  state.fields = {.all = true};
+  if (write.op == Write::Op::erase) {
+    state.image.reset();
+  } else {
+    // An id keeps its JSON type, which a URL cannot state.
+    const BytesView client_id = Feature(state.image ? *state.image : write.feature).client_id();
+    state.image = with_id(Feature(write.feature), state.key.id, client_id);
+  }
+  return Done{};
+}
+
+Result<Rewrite> before_any_write(const FeatureKey& key, Lookup was) {
+  TRY(was.check_known());
+  Rewrite state{key, std::move(was)};
+  if (state.was.visible()) state.image = state.was.visible()->bytes;
+  if (state.was.edit) state.fields = decode_trusted<Edit>(state.was.edit->feature().payload()).fields;
+  charge(200ns + per_kilobyte(200ns, state.image ? state.image->size() : 0));
+  return state;
 }
 
 }  // namespace
 
-std::vector<FeatureId> ids_of(std::span<const Write> writes, uint64_t seed) {
+std::optional<Key> first_home(const Transaction& transaction) {
+  return transaction.writes.empty() ? std::nullopt : home_of(transaction.writes.front());
+}
+
+Task<std::array<uint64_t, 2>> fingerprint(Env& env, const Transaction& transaction, std::string_view user) {
+  constexpr size_t kPiece = 64 << 10;
+  codec::enrol<Transaction>();
+  Meter meter(env);
+  Hasher hasher;
+  const auto absorb = [&](BytesView bytes) -> Task<> {
+    for (; !bytes.empty(); bytes.remove_prefix(std::min(kPiece, bytes.size()))) {
+      co_await meter.pace();
+      charge(per_kilobyte(1us, std::min(kPiece, bytes.size())));
+      hasher.add(bytes.substr(0, kPiece));
+    }
+  };
+  Bytes text = encode(std::pair(transaction.workspace, transaction.receipts.size()));
+  for (const std::string& receipt : transaction.receipts) {
+    encode_to(text, receipt);
+    if (text.size() > kPiece) co_await absorb(std::exchange(text, {}));
+  }
+  encode_to(text, transaction.size());
+  for (const Write& write : transaction.writes) {
+    encode_to(text, write);
+    if (text.size() > kPiece) co_await absorb(std::exchange(text, {}));
+  }
+  hasher.add(text);
+  for (const Bytes& chunk : transaction.more.chunks()) co_await absorb(chunk);
+  hasher.add(encode(transaction.retry_key));
+  hasher.add(user);
+  co_return hasher.finish();
+}
+
+Task<std::vector<FeatureId>> Rewriter::identify(uint64_t seed) {
   Random tags(seed);
   std::vector<FeatureId> ids;
-  ids.reserve(writes.size());
-  for (const Write& write : writes) {
+  ids.reserve(transaction_.size());
+  steps_.reserve(transaction_.size());
+  Write scratch;
+  for (uint32_t index = 0; index < transaction_.size(); ++index) {
+    if (meter_.spent()) co_await meter_.refill();
+    charge(100ns);
+    const Write& write = transaction_.at(index, scratch);
     const uint64_t tag = tags.next();
     ids.push_back(write.id ? *write.id : FeatureId{home_of(write).value_or(off_map_key(tag)), tag});
+    steps_.push_back({{write.collection, ids.back()}, index, !write.id});
+    if (write.converted.geometry) frames_.try_emplace(write.collection, write.converted.geometry->frame());
   }
-  return ids;
+  co_await sort_in_slices(meter_, steps_);
+  co_return ids;
 }
 
-std::optional<Key> first_home(std::span<const Write> writes) {
-  return writes.empty() ? std::nullopt : home_of(writes.front());
+Task<std::vector<GridBox>> Rewriter::homes() {
+  std::vector<GridBox> homes;
+  for (const Step& step : steps_) {
+    if (meter_.spent()) co_await meter_.refill();
+    charge(20ns);
+    if (!step.new_id) extend(homes, box_of(step.key.id.home));
+  }
+  co_return homes;
 }
 
-std::vector<FeatureKey> features_named(std::span<const Write> writes) {
+Task<Status> Rewriter::run(View view, Take take) {
+  shown_.clear();
+  for (const auto& [collection, frame] : frames_) shown_[collection] = std::make_shared<ShownVertices>(frame);
+  return run(view, steps_, take);
+}
+
+Task<Status> Rewriter::run_again(View view, std::span<const FeatureKey> features, Take take) {
+  std::vector<Step> steps;
+  for (const FeatureKey& key : features) {
+    CO_TRY(co_await pace());
+    charge(300ns);
+    std::ranges::copy(std::ranges::equal_range(steps_, key, {}, &Step::key), std::back_inserter(steps));
+  }
+  co_return co_await run(view, steps, take);
+}
+
+Task<Status> Rewriter::run(View view, Steps steps, Take take) {
+  read_at_ = kNever;
+  const bool looks_twice = !shown_.empty() && steps.size() > kFeaturesPerLookUp;
+  for (Steps rest = steps; looks_twice && !rest.empty();) {
+    const Steps batch = next_batch(rest);
+    co_await note_vertices(batch, CO_TRY(co_await look_up(view, batch)));
+    CO_TRY(co_await pace());
+  }
+  for (size_t bytes = 0; !steps.empty();) {
+    const Steps batch = next_batch(steps);
+    std::vector<Lookup> found = CO_TRY(co_await look_up(view, batch));
+    for (const Lookup& lookup : found) bytes += lookup.visible() ? lookup.visible()->bytes.size() : 0;
+    if (bytes > kMostFetchedBytes) co_return names_too_much();
+    if (!shown_.empty() && !looks_twice) co_await note_vertices(batch, found);
+    CO_TRY(co_await rewrite(batch, std::move(found), take));
+  }
+  co_return Done{};
+}
+
+// All the writes to a feature are in one batch.
+Rewriter::Steps Rewriter::next_batch(Steps& steps) {
+  const FeatureKey last = steps[std::min(kFeaturesPerLookUp, steps.size()) - 1].key;
+  const Steps batch(steps.begin(), std::ranges::upper_bound(steps, last, {}, &Step::key));
+  steps = steps.subspan(batch.size());
+  return batch;
+}
+
+std::vector<FeatureKey> Rewriter::named_in(Steps batch) {
   std::vector<FeatureKey> named;
-  for (const Write& write : writes) {
-    if (write.id) named.push_back({write.collection, *write.id});
+  for (const Step& step : batch) {
+    if (!step.new_id && (named.empty() || named.back() != step.key)) named.push_back(step.key);
   }
-  std::ranges::sort(named);
-  named.erase(std::unique(named.begin(), named.end()), named.end());
   return named;
 }
 
-Result<std::vector<Rewrite>> rewrite(std::span<const Write> writes, std::span<const FeatureId> ids,
-                                     std::span<const FeatureKey> named, std::vector<Lookup> found) {
-  const std::vector<Write> settled = TRY(settle_vertices(writes, named, found));
-  if (!settled.empty()) writes = settled;
-  std::vector<Rewrite> rewrites;
-  rewrites.reserve(writes.size());
-  for (size_t i = 0; i < named.size(); ++i) {
-    TRY(found[i].check_known());
-    Rewrite& state = rewrites.emplace_back(named[i], std::move(found[i]));
-    if (state.was.visible()) state.image = state.was.visible()->bytes;
-    if (state.was.edit) state.fields = decode_trusted<Edit>(state.was.edit->feature().payload()).fields;
-  }
+Task<Result<std::vector<Lookup>>> Rewriter::look_up(View view, Steps batch) {
+  const std::vector<FeatureKey> named = named_in(batch);
+  if (named.empty()) co_return std::vector<Lookup>();
+  Reader::Lookups lookups = CO_TRY(co_await Reader(context_, deadline_).look_up(named, view));
+  read_at_ = std::max(read_at_, lookups.at);
+  co_return std::move(lookups.found);
+}
 
-  for (size_t i = 0; i < writes.size(); ++i) {
-    const Write& write = writes[i];
-    const FeatureKey key{write.collection, ids[i]};
-    Rewrite& state = write.id ? rewrites[std::ranges::lower_bound(named, key) - named.begin()]
-                              : rewrites.emplace_back(key, Lookup{}, /*new_id=*/true);
-    TRY(check(write, state, i));
-    if (write.op == Write::Op::update) {
-      state.image = TRY(apply_patch(Feature(*state.image), write.patch));
-      state.fields.add(write.patch.fields());
-      continue;
+Task<> Rewriter::note_vertices(Steps batch, std::span<const Lookup> found) {
+  const std::vector<FeatureKey> named = named_in(batch);
+  std::vector<std::pair<std::shared_ptr<ShownVertices>, Bytes>> features;
+  Duration cost{};
+  for (size_t i = 0; i < named.size(); ++i) {
+    const auto shown = shown_.find(named[i].collection);
+    if (shown == shown_.end() || !found[i].visible()) continue;
+    co_await meter_.pace();
+    const size_t bytes = features.emplace_back(shown->second, found[i].visible()->bytes).second.size();
+    charge(per_kilobyte(200ns, bytes));
+    cost += cost_to_convert(bytes);
+  }
+  auto add = [features = std::move(features)] {
+    for (const auto& [shown, bytes] : features) shown->add(Feature(bytes));
+    return Done{};
+  };
+  co_await run_whole(context_.env, cost, std::move(add));
+}
+
+// Of the batch's writes that fail, the first in the request gives the error.
+Task<Status> Rewriter::rewrite(Steps batch, std::vector<Lookup> found, Take take) {
+  std::optional<std::pair<uint32_t, Error>> failure;
+  std::vector<Rewrite> done;
+  size_t bytes = 0;
+  Write scratch;
+  for (auto lookup = found.begin(); !batch.empty();) {
+    const FeatureKey key = batch.front().key;
+    Rewrite state = batch.front().new_id ? Rewrite{.key = key, .new_id = true}
+                                         : CO_TRY(before_any_write(key, std::move(*lookup++)));
+    for (; !batch.empty() && batch.front().key == key; batch = batch.subspan(1)) {
+      const uint32_t index = batch.front().write;
+      if (failure && failure->first < index) continue;
+      if (meter_.spent()) CO_TRY(co_await pace());
+      const Write& write = transaction_.at(index, scratch);
+      const Duration cost = cost_to_apply(write, state);
+      Status applied = Done{};
+      if (is_too_long(context_.env, cost)) {
+        applied = co_await apply_elsewhere(write, index, state);
+      } else {
+        charge(cost);
+        applied = apply(write, index, shown_in(key.collection).get(), state);
+      }
+      if (!applied) failure = {index, applied.error()};
     }
-    state.fields = {.all = true};
-    if (write.op == Write::Op::erase) {
-      state.image.reset();
-    } else {
-      // An id keeps its JSON type, which a URL cannot state.
-      const BytesView client_id = Feature(state.image ? *state.image : write.feature).client_id();
-      state.image = with_id(Feature(write.feature), key.id, client_id);
+    if (failure) continue;
+    bytes += state.image ? state.image->size() : 0;
+    done.push_back(std::move(state));
+    if (batch.empty() || done.size() == kRewritesAtOnce || bytes > kBytesAtOnce) {
+      CO_TRY(co_await take(std::exchange(done, {})));
+      bytes = 0;
     }
   }
-  return rewrites;
+  co_return failure ? Status(failure->second) : Done{};
+}
+
+Task<Status> Rewriter::apply_elsewhere(Write write, size_t index, Rewrite& state) {
+  CO_TRY(check_time());
+  const auto shown = shown_in(write.collection);
+  auto job = [write = std::move(write), index, shown, state = std::move(state)]() mutable {
+    const Status applied = apply(write, index, shown.get(), state);
+    return std::pair(applied, std::move(state));
+  };
+  auto [applied, after] = co_await offload(context_.env, Work::costly, std::move(job));
+  state = std::move(after);
+  co_return applied;
+}
+
+std::shared_ptr<const ShownVertices> Rewriter::shown_in(CollectionId collection) const {
+  const auto found = shown_.find(collection);
+  return found == shown_.end() ? nullptr : found->second;
+}
+
+Status Rewriter::check_time() const {
+  if (context_.env.now() < deadline_) return Done{};
+  return Error{Errc::overloaded, "the node has too little time to spare for so large a transaction"};
+}
+
+Task<Status> Rewriter::pace() {
+  if (!meter_.spent()) co_return Done{};
+  co_await meter_.refill();
+  co_return check_time();
 }
 
 }  // namespace varde

@@ -1,15 +1,17 @@
-// From a client's writes to the features that they leave. Nothing here waits.
+// From a client's writes to the features that they leave, a few features at a time.
 #pragma once
 
 #include "db/reader.h"
+#include "env/meter.h"
 
 namespace varde {
 
-// The id of each write. Those that the server makes follow from `seed`, so a retry record need not list them.
-std::vector<FeatureId> ids_of(std::span<const Write> writes, uint64_t seed);
-
 // Where the first write is at home, as far as the request alone can tell.
-std::optional<Key> first_home(std::span<const Write> writes);
+std::optional<Key> first_home(const Transaction& transaction);
+
+// Tells requests apart: it is hash128() of the transaction's encoding, as if it had packed no write, and
+// `user`.
+Task<std::array<uint64_t, 2>> fingerprint(Env& env, const Transaction& transaction, std::string_view user);
 
 // What becomes of one feature.
 struct Rewrite {
@@ -20,11 +22,56 @@ struct Rewrite {
   FieldSet fields;
 };
 
-// The features that must be looked up first: those with an id of their own, sorted, each once.
-std::vector<FeatureKey> features_named(std::span<const Write> writes);
+class Rewriter {
+ public:
+  using Take = FunctionRef<Task<Status>(std::vector<Rewrite>)>;
 
-// Applies the writes in order to `found`, which matches `named`.
-Result<std::vector<Rewrite>> rewrite(std::span<const Write> writes, std::span<const FeatureId> ids,
-                                     std::span<const FeatureKey> named, std::vector<Lookup> found);
+  Rewriter(const Context& context, const Transaction& transaction, Instant deadline)
+      : context_(context), transaction_(transaction), deadline_(deadline), meter_(context.env) {}
+
+  // Comes first, and gives each write's id. Those that the server makes follow from `seed`, so a retry record
+  // need not list them.
+  Task<std::vector<FeatureId>> identify(uint64_t seed);
+  // Around the homes of the features that must be looked up, if there are any.
+  Task<std::vector<GridBox>> homes();
+
+  // Applies the writes to the features in `view`, and gives `take` the results in the order of their keys.
+  Task<Status> run(View view, Take take);
+  // Likewise for some features only, which are sorted.
+  Task<Status> run_again(View view, std::span<const FeatureKey> features, Take take);
+  [[nodiscard]] Timestamp read_at() const { return read_at_; }  // The latest time of the last run's reads.
+
+ private:
+  struct Step {
+    FeatureKey key;
+    uint32_t write = 0;
+    bool new_id = false;
+    auto operator<=>(const Step&) const = default;
+  };
+  using Steps = std::span<const Step>;
+  // The halves of a split road share its vertices, so each write looks among all the features that the
+  // transaction names.
+  using Shown = std::map<CollectionId, std::shared_ptr<ShownVertices>>;
+
+  Task<Status> run(View view, Steps steps, Take take);
+  static Steps next_batch(Steps& steps);
+  static std::vector<FeatureKey> named_in(Steps batch);
+  Task<Result<std::vector<Lookup>>> look_up(View view, Steps batch);
+  Task<> note_vertices(Steps batch, std::span<const Lookup> found);
+  Task<Status> rewrite(Steps batch, std::vector<Lookup> found, Take take);
+  Task<Status> apply_elsewhere(Write write, size_t index, Rewrite& state);
+  [[nodiscard]] std::shared_ptr<const ShownVertices> shown_in(CollectionId collection) const;
+  [[nodiscard]] Status check_time() const;
+  Task<Status> pace();
+
+  const Context& context_;
+  const Transaction& transaction_;
+  Instant deadline_;
+  Meter meter_;
+  std::vector<Step> steps_;               // Sorted.
+  std::map<CollectionId, Frame> frames_;  // Of the collections whose geometries came in another CRS.
+  Shown shown_;
+  Timestamp read_at_{};
+};
 
 }  // namespace varde

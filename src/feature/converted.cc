@@ -13,19 +13,13 @@ Path vertices_of(const Geometry& geometry) {
 
 }  // namespace
 
-ShownVertices::ShownVertices(const Frame& frame) : showing_(Projection::between(frame.storage, frame.epsg)) {}
-
 void ShownVertices::add(Feature feature) {
-  if (!showing_) return;
+  const Result<Projection> showing = Projection::between(frame_.storage, frame_.epsg);
+  if (!showing) return;
   for (const Vertex& vertex : vertices_of(feature.geometry())) {
-    if (const std::optional<Vertex> shown = showing_->apply(vertex))
+    if (const std::optional<Vertex> shown = showing->apply(vertex))
       stored_.try_emplace({shown->x, shown->y}, vertex);
   }
-}
-
-bool ShownVertices::shows(const Vertex& stored, const Vertex& at) const {
-  const std::optional<Vertex> shown = showing_ ? showing_->apply(stored) : std::nullopt;
-  return shown && shown->x == at.x && shown->y == at.y;
 }
 
 const Vertex* ShownVertices::find(const Vertex& shown) const {
@@ -57,11 +51,16 @@ Result<Converted> Converted::of(Geometry sent, const Frame& frame) {
 
 Geometry Converted::settled(std::optional<Feature> before, const ShownVertices& known) const {
   const Path old = before ? vertices_of(before->geometry()) : Path();
+  const Result<Projection> showing = Projection::between(frame_.storage, frame_.epsg);
+  const auto shows = [&](const Vertex& stored, const Vertex& at) {
+    const std::optional<Vertex> shown = showing ? showing->apply(stored) : std::nullopt;
+    return shown && shown->x == at.x && shown->y == at.y;
+  };
   Geometry geometry = placed_;
   size_t i = 0;
   for_each_vertex(geometry, [&](Vertex& vertex) {
     // Two stored vertices may be shown as one, so the one in the same position goes first.
-    const Vertex* same = i < old.size() && known.shows(old[i], sent_[i]) ? &old[i] : known.find(sent_[i]);
+    const Vertex* same = i < old.size() && shows(old[i], sent_[i]) ? &old[i] : known.find(sent_[i]);
     if (same != nullptr) vertex = {same->x, same->y, vertex.z};
     ++i;
   });

@@ -1,24 +1,24 @@
 // A geometry that was written in another CRS than the stored one. Saving what was read must move nothing.
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/effort.h"
 #include "feature/feature.h"
 #include "geo/area.h"
 
 namespace varde {
 
-// The stored vertices of some features, by where a client was shown them.
+// The stored vertices of some features, by where a client was shown them. Any thread may use it.
 class ShownVertices {
  public:
-  explicit ShownVertices(const Frame& frame);
+  explicit ShownVertices(const Frame& frame) : frame_(frame) {}
   void add(Feature feature);
-  [[nodiscard]] bool shows(const Vertex& stored, const Vertex& at) const;
   [[nodiscard]] const Vertex* find(const Vertex& shown) const;
 
  private:
-  Result<Projection> showing_;
-  std::map<std::pair<double, double>, Vertex> stored_;
+  Frame frame_;
+  boost::unordered_flat_map<std::pair<double, double>, Vertex> stored_;
 };
 
 class Converted {
@@ -35,6 +35,8 @@ class Converted {
   Path sent_;  // East first.
   Geometry placed_;
 };
+
+inline Duration cost_to_convert(size_t feature_bytes) { return per_kilobyte(100us, feature_bytes); }
 
 Error no_place_for(const Vertex& east_first, uint32_t from, uint32_t to);
 

@@ -11,6 +11,16 @@ namespace varde {
 // Skips a byte-order mark. The element lives until the parser is used again.
 Result<simdjson::dom::element> parse_json(simdjson::dom::parser& parser, std::string_view text);
 
+// Lends `use` a parser for a text of this size. It must not borrow another meanwhile.
+template <class Use>
+auto with_json_parser(size_t bytes, const Use& use) {
+  // A parser keeps about 15 times its largest input, so only small texts share one.
+  constexpr size_t kSmallText = 64 << 10;
+  thread_local simdjson::dom::parser shared;
+  simdjson::dom::parser own;
+  return use(bytes <= kSmallText ? shared : own);
+}
+
 // An encoded feature with a zero FeatureId, and `id`, if there is one, as its client id. Foreign
 // members, `bbox` and `crs` are ignored.
 Result<Bytes> parse_feature(std::string_view text);

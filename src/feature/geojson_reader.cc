@@ -16,11 +16,9 @@ using simdjson::dom::element_type;
 // Parses `text` and gives the result to `read`, which must not parse again.
 template <class Read>
 auto read_text(std::string_view text, const Read& read) -> decltype(read(element{})) {
-  // A parser keeps about 15 times its largest input, so only small texts share one.
-  constexpr size_t kSmallText = 64 << 10;
-  thread_local simdjson::dom::parser shared;
-  simdjson::dom::parser own;
-  return read(TRY(parse_json(text.size() <= kSmallText ? shared : own, text)));
+  return with_json_parser(text.size(), [&](simdjson::dom::parser& parser) -> decltype(read(element{})) {
+    return read(TRY(parse_json(parser, text)));
+  });
 }
 
 Status check_keys_differ(simdjson::dom::object object) {

@@ -49,14 +49,14 @@ struct Host::Parts {
     member.stop();
   }
 
-  Status start(uint64_t reply_bytes) {
+  Status start(uint64_t reply_bytes, size_t largest_commit) {
     TRY(member.start({
         .first_checkpoint = Shards::first_checkpoint,
         .open = [this](Group& group, const Checkpoint& checkpoint) { return shards.open(group, checkpoint); },
         .reports = [this] { return shards.reports(); },
         .split_at = [this](Key key, Instant deadline) { return shards.split_at(key, deadline); },
     }));
-    database.emplace(rpc, member.router(), member.catalog(), reply_bytes);
+    database.emplace(rpc, member.router(), member.catalog(), reply_bytes, largest_commit);
     api.emplace(Services{env, *database, member.catalog(), member.admin(), access ? &*access : nullptr});
     return Done{};
   }
@@ -78,7 +78,7 @@ Host::~Host() = default;
 
 Result<std::unique_ptr<Host>> Host::open(Env& env, HostConfig config) {
   auto parts = std::make_unique<Parts>(env, config);
-  TRY(parts->start(reply_bytes(config)));
+  TRY(parts->start(reply_bytes(config), config.largest_commit));
   return std::unique_ptr<Host>(new Host(std::move(parts)));
 }
 

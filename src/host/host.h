@@ -3,6 +3,7 @@
 
 #include "api/api.h"
 #include "catalog/member.h"
+#include "db/transaction.h"
 #include "env/async.h"
 #include "shard/follower.h"
 
@@ -25,6 +26,7 @@ struct HostConfig {
   Release release{.format = kFormat};  // The simulator may have it play an earlier one.
   std::optional<Access> access;        // With it, every request needs a token.
   uint64_t memory_bytes = 1ULL << 30;
+  size_t largest_commit = kLargestCommit;  // In the simulator, small commits may stage their rows too.
   // By default these follow from `memory_bytes`.
   std::optional<ReplicaOptions> replicas;
 };

@@ -107,6 +107,8 @@ Vote Concurrency::evaluate(const Pending& mine, Timestamp first_change) {
   }
 
   if (part.landing) {
+    // Its rows are not among the touches, so no lock on them would keep it from going into the past.
+    if (latest != kForever && enforced("land-in-the-present")) return {clashed};
     if (part.landing->reviewed < store.cleaned_horizon()) return {clashed};
     Review rest(store, part.keys, {0, part.landing->space, kLatest, part.landing->reviewed, kLatest});
     while (rest.step()) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "catalog/view.h"
+#include "env/promises.h"
 #include "shard/state.h"
 
 namespace varde {
@@ -24,5 +25,10 @@ Kept history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, c
 bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, Key home);
 // Whether the shard may have removed something of that time on the word of a newer catalogue than this.
 bool behind_clean_up(const CatalogView& view, const ShardState& state, Timestamp at);
+
+// No pin keeps staged rows. They stay for as long as a request can take, beyond the horizon.
+inline bool may_drop_staged(Timestamp written, Timestamp horizon) {
+  return written + kAnswerWithin < horizon;
+}
 
 }  // namespace varde

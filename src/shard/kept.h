@@ -41,6 +41,19 @@ struct Landing {
   Timestamp reviewed{};
 };
 
+// Rows that a huge commit has stored beforehand, in a space of their own (../db/staging.h). For the live map
+// they are an overlay, and the part has a Landing too. For a workspace they are delivered into its layers.
+struct Staged {
+  WorkspaceId space = kLiveMap;
+  WorkspaceId into = kLiveMap;
+  Timestamp since{};  // Below all of them.
+};
+
+// A workspace's id is odd. A space that stages rows is a multiple of four.
+inline bool is_staging(WorkspaceId space) { return space != kLiveMap && space % 2 == 0; }
+// Where a delivery has a note over each row that it replaces.
+inline WorkspaceId removals_of(WorkspaceId staging) { return staging + 2; }
+
 // One shard's share of a transaction.
 struct Part {
   KeyRange keys;  // The shard's extent as the coordinator knew it.
@@ -53,7 +66,10 @@ struct Part {
   std::vector<Key> others;  // Where the other parts begin.
   // In a wide commit only the first part, its anchor, names all the others. The rest name just the anchor.
   bool anchored = false;
+  std::optional<Staged> staged;
   static constexpr std::tuple kAdded{Added{2, &Part::anchored}};
+
+  [[nodiscard]] bool delivers() const { return staged && staged->into != kLiveMap; }
 };
 
 struct Window {

@@ -102,7 +102,7 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
     concurrency_.lock(map, base);
     CO_TRY(co_await admit(request.key, base, writes_map, kNothingToFold));
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_overlay, request.witness));
-    CO_TRY(co_await admit(request.key, at, writes_overlay, kNothingToFold));
+    CO_TRY(co_await admit(request.key, at, writes_overlay, [&] { return state_.deliver_some(space); }));
   } else {
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_map, request.witness));
     concurrency_.lock(map, at);
@@ -224,7 +224,8 @@ Task<Result<ReviewRequest::Reply>> Leader::serve(const ReviewRequest& request) {
 Task<Result<DependenciesRequest::Reply>> Leader::serve(const DependenciesRequest& request) {
   clock_.observe(request.at);
   const auto writes_overlay = [&](const Pending& pending) { return pending.writes_to(request.space); };
-  CO_TRY(co_await admit(request.key, request.at, writes_overlay, kNothingToFold));
+  CO_TRY(co_await admit(request.key, request.at, writes_overlay,
+                        [&] { return state_.deliver_some(request.space); }));
   CO_TRY(check_history(request.at, std::nullopt));
   DependenciesRequest::Reply reply{.end = ledger().keys.end};
   for (const auto& [layer, info] : Overlay(state_.store(), request.space).layers()) {
@@ -307,7 +308,8 @@ Task<Result<SurveyRequest::Reply>> Leader::serve(const SurveyRequest& request) {
     const auto writes_overlay = [space](const Pending& pending) { return pending.writes_to(space); };
     clock_.observe(std::max(view.base.at, request.at));
     CO_TRY(co_await admit(request.key, view.base.at, writes_map, kNothingToFold));
-    CO_TRY(co_await admit(request.key, request.at, writes_overlay, kNothingToFold));
+    CO_TRY(
+        co_await admit(request.key, request.at, writes_overlay, [&] { return state_.deliver_some(space); }));
   } else {
     CO_TRY(co_await choose_time(request.key, {ReadTime::Mode::fresh}, writes_map));
   }

@@ -1,5 +1,6 @@
 // A leader's chores: finishing for dead coordinators, and forgetting what nobody can ask for any more.
 #include "base/rules.h"
+#include "shard/history.h"
 #include "shard/leader.h"
 
 namespace varde {
@@ -94,7 +95,10 @@ void Leader::drop_closed_workspaces() {
   for (const auto& [layer, info] : state_.store().layers()) {
     if (layer.space != kLiveMap) newest[layer.space] = std::max(newest[layer.space], info.newest);
   }
-  std::erase_if(newest, [&](const auto& space) { return space.second >= view.horizon; });
+  std::erase_if(newest, [&](const auto& space) {
+    return is_staging(space.first) ? !may_drop_staged(space.second, view.horizon)
+                                   : space.second >= view.horizon;
+  });
   if (newest.empty() || view.edition < ledger().restored_edition) return;
   for (const auto& [at, pin] : view.pins) {
     // A backup may need one that has closed since it began.
@@ -104,6 +108,9 @@ void Leader::drop_closed_workspaces() {
   }
   for (const Pending& pending : concurrency_.pending()) {
     if (pending.part->landing) newest.erase(pending.part->landing->space);
+    if (!pending.part->delivers()) continue;
+    newest.erase(pending.part->staged->space);
+    newest.erase(removals_of(pending.part->staged->space));
   }
   command::DropWorkspaces drop{{}, view.edition, view.horizon};
   for (const auto& [space, at] : newest) drop.spaces.push_back(space);

@@ -1,5 +1,6 @@
 // Voting on a part: wait out what is in its way, compute its window, and make the vote durable.
 #include "base/rules.h"
+#include "shard/history.h"
 #include "shard/leader.h"
 
 namespace varde {
@@ -14,6 +15,10 @@ std::optional<Vote> refusal_after(Duration validating, const Part& part, Timesta
   if (!part.others.empty() && validating > std::max<Duration>(50ms, age / 2)) return Vote{clashed};
   if (validating < kLongestAtALeader - 2 * kVoteWait) return std::nullopt;
   return Vote{overloaded, {}, "its receipts take too long to check; search again, or send fewer"};
+}
+
+bool may_have_lost_rows(const Part& part, Timestamp horizon) {
+  return part.staged && may_drop_staged(part.staged->since, horizon) && enforced("staged-rows-kept");
 }
 
 }  // namespace
@@ -49,6 +54,9 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
     } else if (request.part->keys != ledger().keys) {
       co_return co_await cast(key, {.kind = mismatched, .shard = describe_shard(group_, ledger())},
                               std::nullopt);
+    } else if (may_have_lost_rows(*request.part,
+                                  std::max(catalog_.view().horizon, ledger().dropped_horizon))) {
+      co_return co_await cast(key, {clashed}, std::nullopt);
     } else if (!fold_for(*request.part)) {
       until = env_.now();
     } else if (!validated()) {

@@ -56,6 +56,10 @@ struct Ledger {
   uint64_t restored_edition = 0;
   std::map<GroupId, Key> absorbed;  // Former neighbours, by the key to which they were handed.
   uint64_t declined_epoch = 0;  // The right-hand neighbour is never absorbed at this epoch or an older one.
+
+  // Commits to workspaces whose staged rows this replica has yet to move there, in commit order.
+  std::vector<std::pair<Timestamp, Staged>> deliveries;
+  static constexpr std::tuple kAdded{Added{2, &Ledger::deliveries}};
 };
 
 namespace command {

@@ -26,7 +26,7 @@ bool must_follow(const Pending& mine, const Pending& theirs) {
   if (landing && (theirs.writes_to(landing->space) || theirs.effect_on(landing->space) != Effect::none))
     return true;
   if (!enforced("prepared-reads")) return false;
-  if (theirs.part->landing) return mine.effect_on(theirs.part->landing->space) != Effect::none;
+  if (theirs.part->landing && mine.effect_on(theirs.part->landing->space) != Effect::none) return true;
   return !theirs.alone() && theirs.window.latest == kForever && mine.writes_what_is_read_by(theirs);
 }
 
@@ -49,7 +49,10 @@ std::optional<Duration> Concurrency::time_held(const Pending& mine) {
     const Timestamp first_tried = mine.part->first_tried;
     const Timestamp until =
         hold.taken > first_tried + kClockSlack ? std::min(hold.until, first_tried + kStarvation) : hold.until;
-    if (!enforced("holds") || space == own || until <= now || seniority < hold.taken) continue;
+    // A workspace's hold is a promise, so it outranks that of a huge transaction whatever their ages.
+    const bool passes = seniority != kForever &&
+                        std::pair(is_staging(own), seniority) < std::pair(is_staging(space), hold.taken);
+    if (!enforced("holds") || space == own || until <= now || passes) continue;
     const Effect effect = mine.effect_on(space);
     if (effect == Effect::doubtful_merge || effect == (merges ? Effect::merge : Effect::clash))
       return Duration(raw(until) - raw(now));

@@ -84,7 +84,8 @@ std::vector<Query> Overlay::reads_of(CollectionId collection, Feature image) {
 
 Effect Overlay::effect_of(CollectionId collection, FeatureId id, std::optional<Feature> before,
                           std::optional<Feature> after, bool at_home) {
-  if (before && after && before->bytes() == after->bytes()) return Effect::none;
+  // A staged write may rest on the version, and not only on what that holds.
+  if (before && after && before->bytes() == after->bytes() && !is_staging(space_)) return Effect::none;
   const auto affected = [&](const Predicate& read) { return read.affected_by(before, after); };
   if (enforced("workspace-reads") && ((before && any_dependency(collection, *before, affected)) ||
                                       (after && any_dependency(collection, *after, affected)))) {

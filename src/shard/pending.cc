@@ -12,7 +12,7 @@ constexpr size_t kLargestReplaced = 4 << 10;
 
 Pending::Pending(const Store& store, TxnId txn, std::shared_ptr<const Part> shared, std::vector<Region> reads)
     : store(store), txn(txn), part(std::move(shared)), reads(std::move(reads)) {
-  if (part->landing) row_bits = UINT64_MAX;
+  if (part->landing || part->staged) row_bits = UINT64_MAX;
   touches.reserve(part->writes.size());
   for (const RowWrite& write : part->writes) {
     Touch& touch = touches.emplace_back(write.row);
@@ -49,12 +49,14 @@ bool Pending::writes_near(const GridBox& area) const {
 }
 
 bool Pending::writes_row(const RowKey& row) const {
+  if (delivers_to(row.layer.space)) return true;
   if (part->landing && row.layer == live_layer(row.layer.collection))
     return Overlay(store, part->landing->space).has_row_of(row.layer.collection, row.id);
   return std::ranges::binary_search(touches, row, {}, &Touch::row);
 }
 
 bool Pending::writes_to(WorkspaceId space) const {
+  if (delivers_to(space)) return true;
   const auto first = std::ranges::lower_bound(touches, RowKey{{space}}, {}, &Touch::row);
   return first != touches.end() && first->row.layer.space == space;
 }
@@ -65,6 +67,9 @@ bool Pending::writes_what_is_read_by(const Pending& reader) const {
 
 bool Pending::shares_a_row_with(const Pending& other) const {
   if ((row_bits & other.row_bits) == 0) return false;
+  if ((part->delivers() && other.writes_to(part->staged->into)) ||
+      (other.part->delivers() && writes_to(other.part->staged->into)))
+    return true;
   const auto size = [](const Pending& one) {
     return std::pair(one.part->landing.has_value(), one.touches.size());
   };

@@ -14,6 +14,9 @@ struct Pending {
 
   // A part that is alone is decided already, and only waits for replication.
   [[nodiscard]] bool alone() const { return part->others.empty(); }
+  [[nodiscard]] bool delivers_to(WorkspaceId space) const {
+    return part->delivers() && part->staged->into == space;
+  }
   // These may say yes when only the boxes meet.
   [[nodiscard]] bool writes_in(const Region& region) const;
   [[nodiscard]] bool writes_near(const GridBox& area) const;

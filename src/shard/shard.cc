@@ -21,6 +21,12 @@ void Shard::apply(BytesView command) { apply(decode(command)); }
 
 std::optional<Task<Status>> Shard::try_apply(BytesView command) {
   const Command decoded = decode(command);
+  if (!state_.fold_some_for(decoded)) {
+    return [](Env& env) -> Task<Status> {
+      co_await give_way(env);
+      co_return Done{};
+    }(context_.env);
+  }
   if (!patient_.attempt(state_.store(), [&] { state_.rehearse(decoded); })) return patient_.fetch();
   apply(decoded);
   return std::nullopt;

@@ -56,6 +56,17 @@ void leave_stubs(Store& store, KeyRange keys, const command::Split& split) {
   for (const auto& [layer, stub] : stubs) store.put(layer, stub.feature(), stub.version);
 }
 
+// Removes a row of something that took effect at `at`. Unless it is to end at some time, no history remains.
+std::optional<Bytes> take(Store& store, Layer layer, FeatureId id, Timestamp at,
+                          std::optional<Timestamp> ended = std::nullopt) {
+  const std::optional<Version> version = store.find(layer, id);
+  if (!version) return std::nullopt;
+  VARDE_CHECK(version->begin < at);
+  Bytes bytes(version->feature.bytes());
+  store.erase(layer, id, ended.value_or(version->begin));
+  return bytes;
+}
+
 // Opens the leaves whose boxes have keys on both sides of `edge`.
 void read_along(const Store& store, Key edge) {
   for (const auto& [layer, info] : store.layers())
@@ -108,6 +119,8 @@ void ShardState::apply(const command::Accept& accept) {
   const Part& part = *accept.part;
   VARDE_CHECK(part.keys == ledger_.keys && !ledger_.frozen);
   VARDE_CHECK(part.after < accept.window.earliest && accept.window.earliest <= accept.window.latest);
+  while (part.landing && !deliver_some(part.landing->space)) {
+  }
   const bool alone = part.others.empty();
   const size_t votes = ledger_.votes.size();
   ledger_.votes.emplace_hint(ledger_.votes.end(), VoteKey{accept.txn, part.keys.begin},
@@ -176,6 +189,7 @@ void ShardState::commit(const Part& part, Timestamp at, const command::AllReplac
     }
     if (write.image) store_->insert(write.row.layer, Feature(*write.image), at);
   }
+  if (part.delivers()) ledger_.deliveries.emplace_back(at, *part.staged);
   if (!part.landing) return;
   VARDE_CHECK(part.landing->reviewed < at && !has_landed(part.landing->space));
   std::erase_if(ledger_.holds, [&](const auto& hold) { return hold.first.first == part.landing->space; });
@@ -207,6 +221,7 @@ void ShardState::apply(const command::SetHold& hold) {
 void ShardState::apply(const command::DropWorkspaces& drop) {
   ledger_.dropped_edition = std::max(ledger_.dropped_edition, drop.edition);
   ledger_.dropped_horizon = std::max(ledger_.dropped_horizon, drop.horizon);
+  while (!ledger_.deliveries.empty()) fold_some();
   for (const WorkspaceId space : drop.spaces) {
     while (std::ranges::count(folding_, space, &std::pair<Timestamp, WorkspaceId>::second) > 0) fold_some();
     std::erase_if(ledger_.landed, [&](const auto& landed) { return landed.second == space; });
@@ -293,24 +308,39 @@ bool ShardState::has_landed(WorkspaceId space) const {
 }
 
 void ShardState::find_unfolded() {
-  std::ranges::copy_if(ledger_.landed, std::back_inserter(folding_),
-                       [&](const auto& landed) { return Overlay(*store_, landed.second).writes_anything(); });
+  std::ranges::copy_if(ledger_.landed, std::back_inserter(folding_), [&](const auto& landed) {
+    return is_staging(landed.second) || Overlay(*store_, landed.second).writes_anything();
+  });
 }
 
 void ShardState::fold(const RowKey& row) {
-  if (row.layer != live_layer(row.layer.collection)) return;
+  if (row.layer == live_layer(row.layer.collection)) return fold_landed(row);
+  if (ledger_.deliveries.empty()) return;
+  // Whoever finds an edit expects its image.
+  deliver({image_layer(row.layer.space, row.layer.collection), row.id});
+  deliver({edit_layer(row.layer.space, row.layer.collection), row.id});
+}
+
+void ShardState::fold_landed(const RowKey& row) {
   for (const auto& [at, space] : folding_) {
-    const Layer images = image_layer(space, row.layer.collection);
     const Layer edits = edit_layer(space, row.layer.collection);
-    if (const std::optional<Version> mine = store_->find(images, row.id)) {
-      VARDE_CHECK(mine->begin < at);  // A workspace does not change once it has landed.
-      store_->put(row.layer, Feature(Bytes(mine->feature.bytes())), at);
-      store_->erase(images, row.id, at);
-    } else if (store_->find(edits, row.id)) {
+    // An overlay keeps its history, for a backup that began before it landed. None has staged rows.
+    const std::optional<Timestamp> ended = is_staging(space) ? std::nullopt : std::optional(at);
+    const bool edited = take(*store_, edits, row.id, at, ended).has_value();
+    const auto image = take(*store_, image_layer(space, row.layer.collection), row.id, at, ended);
+    if (edited || (image && !is_staging(space))) store_->erase(row.layer, row.id, at);
+    if (image) store_->insert(row.layer, Feature(*image), at);
+  }
+}
+
+void ShardState::deliver(const RowKey& row) {
+  const auto [space, kind, collection] = row.layer;
+  for (const auto& [at, staged] : ledger_.deliveries) {
+    if (staged.into != space) continue;
+    if (take(*store_, {removals_of(staged.space), kind, collection}, row.id, at))
       store_->erase(row.layer, row.id, at);
-    }
-    // The overlay keeps its history, for a backup that began before it landed.
-    store_->erase(edits, row.id, at);
+    if (const auto image = take(*store_, {staged.space, kind, collection}, row.id, at))
+      store_->insert(row.layer, Feature(*image), at);
   }
 }
 
@@ -326,27 +356,56 @@ bool ShardState::fold_some(CollectionId collection, const GridBox& area) {
   return ids.size() < kFoldSlice;
 }
 
+// Deliveries come first, since their workspace may land.
+void ShardState::list_rows_to_fold() {
+  const bool delivering = !ledger_.deliveries.empty();
+  const Staged next = delivering ? ledger_.deliveries.front().second : Staged{folding_.front().second};
+  std::vector<std::pair<Layer, Store::LayerInfo>> layers = Overlay(*store_, next.space).layers();
+  if (delivering)
+    std::ranges::copy(Overlay(*store_, removals_of(next.space)).layers(), std::back_inserter(layers));
+  for (const auto& [layer, info] : layers) {
+    if (layer.kind != Layer::Kind::features && layer.kind != Layer::Kind::edits) continue;
+    store_->scan(layer, kEverywhere, Lifetimes::visible_at(kLatest), {}, [&](const Version& row) {
+      to_fold_.push_back({image_layer(next.into, layer.collection), row.feature.id()});
+      return to_fold_.size() < kFoldsListedAtOnce;
+    });
+    if (!to_fold_.empty()) return;
+  }
+  to_fold_.shrink_to_fit();
+  if (delivering) {
+    ledger_.deliveries.erase(ledger_.deliveries.begin());
+    return;
+  }
+  // Nothing of it is left to drop.
+  if (is_staging(next.space)) std::erase(ledger_.landed, folding_.front());
+  folding_.erase(folding_.begin());
+}
+
+bool ShardState::deliver_some(WorkspaceId into) {
+  const auto done = [&] {
+    return std::ranges::none_of(ledger_.deliveries, [&](const auto& one) { return one.second.into == into; });
+  };
+  if (!done()) fold_some();
+  return done();
+}
+
+bool ShardState::fold_some_for(const Command& command) {
+  if (const auto* accept = std::get_if<command::Accept>(&command))
+    return !accept->part->landing || deliver_some(accept->part->landing->space);
+  const bool folds_all = std::holds_alternative<command::Freeze>(command) ||
+                         std::holds_alternative<command::Absorb>(command) ||
+                         std::holds_alternative<command::DropWorkspaces>(command);
+  return !folds_all || fold_some();
+}
+
 bool ShardState::fold_some() {
-  if (folding_.empty()) return true;
-  if (to_fold_.empty()) {
-    const Overlay overlay(*store_, folding_.front().second);
-    for (const CollectionId collection : overlay.collections()) {
-      overlay.for_each_write(collection, kEverywhere, [&](Feature row) {
-        to_fold_.push_back({live_layer(collection), row.id()});
-        return to_fold_.size() < kFoldsListedAtOnce;
-      });
-      if (!to_fold_.empty()) break;
-    }
-  }
-  if (to_fold_.empty()) {
-    to_fold_.shrink_to_fit();
-    folding_.erase(folding_.begin());
-  }
+  if (!folding()) return true;
+  if (to_fold_.empty()) list_rows_to_fold();
   for (size_t left = kFoldSlice; left > 0 && !to_fold_.empty(); --left) {
     fold(to_fold_.back());
     to_fold_.pop_back();
   }
-  return folding_.empty();
+  return !folding();
 }
 
 }  // namespace varde

@@ -2,7 +2,8 @@
 //
 // A workspace that lands is part of the map from that moment, but its rows are folded into the live
 // layers later and at each replica's own pace. Searches read through them; whoever else looks at live rows
-// folds the ones concerned first.
+// folds the ones concerned first. The staged rows of a huge commit to a workspace are folded into its layers
+// likewise, but nobody reads through those.
 #pragma once
 
 #include "shard/ledger.h"
@@ -37,22 +38,27 @@ class ShardState {
   ShardState split(const command::Split& split);  // Returns the upper part.
 
   [[nodiscard]] bool has_landed(WorkspaceId space) const;
-  [[nodiscard]] bool folding() const { return !folding_.empty(); }
+  [[nodiscard]] bool folding() const { return !folding_.empty() || !ledger_.deliveries.empty(); }
   // In the order of their landing.
   [[nodiscard]] const std::vector<std::pair<Timestamp, WorkspaceId>>& unfolded() const { return folding_; }
   void fold(const RowKey& row);
   // These do under a millisecond of work, and return whether that was all.
   bool fold_some(CollectionId collection, const GridBox& area);
   bool fold_some();
+  bool deliver_some(WorkspaceId into);
+  bool fold_some_for(const Command& command);  // Of what applying it would fold in one go.
 
  private:
   void commit(const Part& part, Timestamp at, const command::AllReplaced& replaced = {});
   void find_unfolded();
+  void fold_landed(const RowKey& row);
+  void deliver(const RowKey& row);
+  void list_rows_to_fold();
 
   Ledger ledger_;
   std::unique_ptr<Store> store_;
   std::vector<std::pair<Timestamp, WorkspaceId>> folding_;  // Those of ledger_.landed with rows left to fold.
-  std::vector<RowKey> to_fold_;                             // Some live rows that folding_.front() writes.
+  std::vector<RowKey> to_fold_;                             // Some rows that the first in line writes.
 };
 
 }  // namespace varde

@@ -69,6 +69,7 @@ SimNode& Cluster::add_node() {
                     .peer_address = peer_address(id),
                     .zone = fmt::format("zone{}", id % options_.zones),
                     .memory_bytes = options_.memory_bytes,
+                    .largest_commit = options_.largest_commit,
                     .replicas = ReplicaOptions{.memory_bytes = options_.memory_bytes / 4,
                                                .log_bytes = options_.memory_bytes,
                                                .reserve_bytes = 16 << 10}};

@@ -15,6 +15,7 @@ struct ClusterOptions {
   uint32_t zones = 1;
   Settings settings;
   uint64_t memory_bytes = 64 << 20;
+  size_t largest_commit = kLargestCommit;
   Release release = HostConfig().release;  // Of the first nodes. Those that join later are up to date.
 };
 

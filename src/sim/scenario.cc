@@ -85,6 +85,11 @@ Scenario Scenario::draw(uint64_t seed) {
     scenario.cluster.settings.shard_features = one_of(random, {2000U, 100'000U});
   }
   if (random.chance(0.25)) scenario.cluster.release = kOldRelease;
+  if (scenario.workload.ballast + scenario.workload.crowd > 0) {
+    if (random.chance(0.3)) scenario.cluster.largest_commit = 200;
+  } else if (random.chance(0.2)) {
+    scenario.cluster.largest_commit = one_of(random, {1U, 2U});
+  }
   return scenario;
 }
 
@@ -95,6 +100,7 @@ bool Scenario::survives_destruction() const {
 std::string Scenario::describe() const {
   std::vector<std::string_view> names;
   if (cluster.release == kOldRelease) names.emplace_back("upgrade");
+  if (cluster.largest_commit < kLargestCommit) names.emplace_back("staging");
   for (const Fault fault : plan.faults) names.emplace_back(kFaultNames[static_cast<size_t>(fault)]);
   return fmt::format(
       "{} nodes of {} lanes, {} KiB; {} replicas, shards of {}, window {} s; {} fixers, {} editors; faults: "
