@@ -84,12 +84,19 @@ bool Call::wants_binary() const {
   return header("accept").value_or("").find(binary::kMediaType) != std::string_view::npos;
 }
 
-bool Call::wants_compact() const {
+bool Call::wants_compact() const { return wants_binary_with("version", "2"); }
+
+bool Call::wants_order() const { return !wants_binary() || wants_binary_with("order", "position"); }
+
+bool Call::wants_binary_with(std::string_view name, std::string_view value) const {
   for (const auto range : std::views::split(header("accept").value_or(""), ',')) {
     if (!trim({range.begin(), range.end()}).starts_with(binary::kMediaType)) continue;
     for (const auto part : std::views::split(range, ';')) {
-      const std::string_view parameter = trim({part.begin(), part.end()});
-      if (parameter == "version=2" || parameter == R"(version="2")") return true;
+      std::string_view given = trim({part.begin(), part.end()});
+      if (take_until(given, '=') != name) continue;
+      if (given.size() > 1 && given.starts_with('"') && given.ends_with('"'))
+        given = given.substr(1, given.size() - 2);
+      if (given == value) return true;
     }
   }
   return false;

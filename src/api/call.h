@@ -44,6 +44,8 @@ struct Call : Services {
   [[nodiscard]] Result<bool> flag(std::string_view name, bool otherwise) const;
   [[nodiscard]] bool wants_binary() const;
   [[nodiscard]] bool wants_compact() const;  // Version 2 of the binary encoding.
+  [[nodiscard]] bool wants_order() const;    // Of the rows within a page.
+  [[nodiscard]] bool wants_binary_with(std::string_view name, std::string_view value) const;
   [[nodiscard]] bool sent_binary() const;
   // Both are empty without an Idempotency-Key.
   [[nodiscard]] Result<std::string> retry_key() const;

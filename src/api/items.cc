@@ -61,7 +61,7 @@ Result<Search> parse_search(const Call& call, const Dataset& dataset) {
                 .snapshot = TRY(timestamp_parameter(call, "snapshot")),
                 .cursor = std::string(call.parameter("cursor").value_or("")),
                 .track = TRY(call.flag("track", true)),
-                .ordered = !call.wants_binary()};
+                .ordered = call.wants_order()};
 }
 
 HttpResponse binary_page(const Call& call, Page page) {

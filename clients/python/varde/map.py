@@ -8,11 +8,13 @@ from typing import Any
 from urllib.parse import quote
 
 from .errors import Conflict, OutcomeUnknown
+from .pages import MEDIA_TYPE, VERSION, Page, read_page
 from .routing import key_of
 from .transport import Transport, back_off, next_cursor
 from .values import BBox, Commit, Feature, FeatureId, Features, Geometry, Json, as_geojson, as_wkt
 
 _PAGE = 10_000
+_CRS_PARAMETERS = ("crs", "bbox-crs", "filter-crs")
 
 
 def _key_of_first_vertex(geometry: Json | None) -> int | None:
@@ -83,12 +85,10 @@ class _Reader:
         receipt = None
         while True:
             query["limit"] = page_size if limit is None else min(limit, page_size)
-            json = self._transport.send("GET", self._items(collection), query=query, near=near).checked()
-            page = Features(
-                map(Feature.parse, json["features"]), json["snapshot"], json["receipt"], self._crs
-            )
+            read = self._page(collection, query, near)
+            page = Features(read.features, read.snapshot, read.receipt, self._crs)
             self._note_read(page.receipt, receipt, near)
-            receipt, query["cursor"] = page.receipt, next_cursor(json)
+            receipt, query["cursor"] = page.receipt, read.cursor
             limit = None if limit is None else limit - len(page)
             yield page
             if query["cursor"] is None or limit == 0:
@@ -103,12 +103,25 @@ class _Reader:
         self._note_read(receipt, None, _key_of_first_vertex(feature.geometry) if feature else None)
         return feature
 
+    def _page(self, collection: str, query: dict[str, object], near: int | None) -> Page:
+        path = self._items(collection)
+        named = query | dict.fromkeys(
+            _CRS_PARAMETERS, self._wire_crs or "OGC:CRS84"
+        )  # Or binary means as stored.
+        reply = self._transport.send("GET", path, query=named, headers={"Accept": MEDIA_TYPE}, near=near)
+        reply.checked()
+        if reply.body.startswith(VERSION):
+            return read_page(reply.body)
+        json = self._transport.send("GET", path, query=query, near=near).checked()  # From release 0.1.0.
+        features = [Feature.parse(feature) for feature in json["features"]]
+        return Page(features, json["snapshot"], json["receipt"], next_cursor(json))
+
     def _area_query(self, bbox: BBox | None, filter: str | None) -> dict[str, object]:
         edges = None if bbox is None else ",".join(repr(float(edge)) for edge in bbox)
         return {
             "bbox": edges,
             "filter": filter,
-            **dict.fromkeys(("crs", "bbox-crs", "filter-crs"), self._wire_crs),
+            **dict.fromkeys(_CRS_PARAMETERS, self._wire_crs),
         }
 
     def _items(self, collection: str) -> str:

@@ -6,22 +6,33 @@ import operator
 import random
 import time
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from .values import Json
 
 _AVOID_SECONDS = 3.0
+_SPREAD = [int(format(bits, "b"), 4) for bits in range(2048)]  # A zero before each bit.
 _first_key = operator.itemgetter(0)
+
+
+def _spread(coordinate: float) -> int:
+    if -256 < coordinate < 256:
+        step = 2**30 + math.floor(coordinate * 2**21)
+    else:
+        inner = math.copysign(256, coordinate)
+        far = 2**30 + inner * 2**21 + (coordinate - inner) * 16 // 1
+        step = int(min(2**31 - 1, far)) if far > 0 else 0
+    return _SPREAD[step >> 22] << 44 | _SPREAD[step >> 11 & 2047] << 22 | _SPREAD[step & 2047]
 
 
 def key_of(x: float, y: float) -> int:
     """A place's key on the curve that shards divide, as docs/encoding.md defines it."""
+    return _spread(x) | _spread(y) << 1
 
-    def spread(coordinate: float) -> int:
-        inner = min(max(coordinate, -256.0), 256.0)
-        step = 2.0**30 + math.floor(inner * 2**21) + (coordinate - inner) * 16 // 1
-        return int(format(int(min(2**31 - 1, step)) if step > 0 else 0, "b"), 4)
 
-    return spread(x) | spread(y) << 1
+class _Leader(NamedTuple):
+    url: str  # Each is empty if it is not known.
+    thread: str
 
 
 class Routes:
@@ -31,7 +42,7 @@ class Routes:
         self._seeds = [url.rstrip("/") for url in seeds]
         self._urls = self._seeds
         self._secure = any(url.startswith("https:") for url in self._seeds)
-        self._leaders: list[tuple[int, str | None]] = [(0, None)]  # Each holds until the next key.
+        self._leaders: list[tuple[int, _Leader]] = [(0, _Leader("", ""))]  # Each holds until the next key.
         self._failed_at: dict[str, float] = {}
 
     def learn_nodes(self, table: Json) -> int:
@@ -40,30 +51,39 @@ class Routes:
         self._urls = list({*self._seeds, *listed})
         return len(listed)
 
-    def learn_leader(self, correction: str) -> None:
-        """From a reply's Varde-Route header."""
+    def learn_leader(self, correction: str, thread: str = "") -> None:
+        """From a reply's Varde-Route and Varde-Thread."""
         first, last, url = correction.split(" ", 2)
         if not self._allows(url):
             return
         begin, end, leaders = int(first, 16), int(last, 16), self._leaders
         low = bisect.bisect_left(leaders, begin, key=_first_key)
         high = bisect.bisect_right(leaders, end, key=_first_key)
-        self._leaders = [*leaders[:low], (begin, url), (end, leaders[high - 1][1]), *leaders[high:]]
+        self._leaders = [
+            *leaders[:low],
+            (begin, _Leader(url, thread)),
+            (end, leaders[high - 1][1]),
+            *leaders[high:],
+        ]
 
     def _allows(self, url: str) -> bool:
         """A client that began with TLS never leaves it."""
         return url.startswith("https:" if self._secure else "http")
 
+    def _leader_of(self, key: int | None) -> _Leader:
+        leaders = self._leaders
+        if key is None:
+            return _Leader("", "")
+        return leaders[bisect.bisect_right(leaders, key, key=_first_key) - 1][1]
+
+    def thread_of(self, key: int | None, url: str) -> str:
+        leader = self._leader_of(key)
+        return leader.thread if leader.url == url else ""
+
     def choose(self, key: int | None) -> str:
-        leaders, urls, now = self._leaders, self._urls, time.monotonic()
-
-        def rested(url: str) -> bool:
-            return now - self._failed_at.get(url, -math.inf) > _AVOID_SECONDS
-
-        if key is not None:
-            leader = leaders[bisect.bisect_right(leaders, key, key=_first_key) - 1][1]
-            if leader and rested(leader):
-                return leader
+        leader, urls = self._leader_of(key).url, self._urls
+        if leader and time.monotonic() - self._failed_at.get(leader, -math.inf) > _AVOID_SECONDS:
+            return leader
         # A node that fails slowly must not keep its turn ahead of one that never has.
         sound = [url for url in urls if url not in self._failed_at]
         return random.choice(sound) if sound else min(urls, key=lambda url: self._failed_at.get(url, 0))

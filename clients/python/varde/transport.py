@@ -29,6 +29,7 @@ class Reply:
     status: int
     headers: Message
     json: Json
+    body: bytes
 
     def checked(self) -> Json:
         if self.status >= 300:
@@ -101,8 +102,11 @@ class Transport:
         attempt = 0
         while True:
             self._refresh_nodes()
+            url = self.routes.choose(near)
+            thread = self.routes.thread_of(near, url)
+            aimed = {**headers, "Varde-Thread": thread} if thread else headers
             try:
-                reply = self._try(self.routes.choose(near), method, target, payload, headers, repeatable)
+                reply = self._try(url, method, target, payload, aimed, repeatable)
             except (Unavailable, OutcomeUnknown) as error:
                 in_doubt |= isinstance(error, OutcomeUnknown) and method != "GET"
                 if (in_doubt and not repeatable) or time.monotonic() >= deadline:
@@ -151,7 +155,7 @@ class Transport:
             self.routes.failed(url)
             raise OutcomeUnknown("outcome-unknown", f"{url}: {error}") from error
         is_json = "json" in response.headers.get_content_type() and text
-        reply = Reply(response.status, response.headers, json.loads(text) if is_json else {})
+        reply = Reply(response.status, response.headers, json.loads(text) if is_json else {}, text)
         with self._lock:
             # Tokens start with their timestamp, so the greatest is the newest.
             self.session = max(self.session, response.headers.get("Varde-Session", ""))
@@ -161,7 +165,7 @@ class Transport:
             else:
                 connection.close()
         if correction := response.headers.get("Varde-Route"):
-            self.routes.learn_leader(correction)
+            self.routes.learn_leader(correction, response.headers.get("Varde-Thread", ""))
         if reply.status == 429 or reply.status >= 500:
             self.routes.failed(url)
             raise error_of(reply.status, reply.json)

@@ -4,7 +4,11 @@ from __future__ import annotations
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
+from functools import lru_cache
+from itertools import chain
 from typing import TYPE_CHECKING, Any, Literal, Protocol
+
+from . import packed
 
 if TYPE_CHECKING:
     from geopandas import GeoDataFrame
@@ -59,6 +63,21 @@ class Feature:
     def parse(json: Json) -> Feature:
         return Feature(json["id"], json["geometry"], json["properties"] or {})
 
+    @staticmethod
+    def from_row(id: FeatureId, geometry: bytes, properties: Json) -> Feature:
+        """Its geometry becomes GeoJSON when it is first asked for."""
+        feature = object.__new__(Feature)
+        fields = feature.__dict__
+        fields["id"], fields["_packed"], fields["properties"] = id, geometry, properties
+        return feature
+
+    if not TYPE_CHECKING:  # Or a checker would accept any name.
+
+        def __getattr__(self, name: str) -> Json | None:
+            if name != "geometry":
+                raise AttributeError(f"a Feature has no attribute {name!r}")
+            return vars(self).setdefault(name, packed.as_geojson(self._packed))
+
     @property
     def shape(self) -> BaseGeometry | None:
         """The geometry in Shapely."""
@@ -69,6 +88,13 @@ class Feature:
     @property
     def __geo_interface__(self) -> Json:
         return {"type": "Feature", "id": self.id, "geometry": self.geometry, "properties": self.properties}
+
+
+@lru_cache
+def _crs_named(name: str) -> object:
+    import pyproj
+
+    return pyproj.CRS(name)
 
 
 class Features(list[Feature]):
@@ -83,22 +109,27 @@ class Features(list[Feature]):
     def to_geopandas(self) -> GeoDataFrame:
         """Indexed by id. A column of integers with gaps holds objects, since floats would round them."""
         import geopandas
+        import numpy
         import pandas
 
         def column(name: str) -> object:
-            values = [feature.properties.get(name) for feature in self]
-            with_gaps = any(value is None for value in values)
-            integers = any(type(value) is int for value in values)
-            return pandas.Series(values, dtype=object if with_gaps and integers else None)
+            values = [row.get(name) for row in rows]
+            if not {int, type(None)} <= set(map(type, values)):
+                return values
+            return numpy.fromiter(values, object, len(values))
 
-        names = dict.fromkeys(name for feature in self for name in feature.properties)
-        frame = geopandas.GeoDataFrame(
-            {name: column(name) for name in names},
-            geometry=[feature.shape for feature in self],
-            crs=self.crs or "OGC:CRS84",
+        # A geometry that has been asked for may have been changed since.
+        wkb = packed.as_wkb(
+            [None if "geometry" in fields else fields["_packed"] for fields in map(vars, self)]
         )
-        frame.index = pandas.Index([feature.id for feature in self], name="id")
-        return frame
+        for index, text in enumerate(wkb):
+            if text is None and (shape := self[index].shape) is not None:
+                wkb[index] = shape.wkb
+        shapes = geopandas.array.from_wkb(wkb, crs=_crs_named(self.crs or "OGC:CRS84"))
+        rows = [feature.properties for feature in self]
+        columns = {name: column(name) for name in dict.fromkeys(chain.from_iterable(rows))}
+        ids = pandas.Index([feature.id for feature in self], name="id")
+        return geopandas.GeoDataFrame(columns | {"geometry": shapes}, index=ids)
 
 
 @dataclass(frozen=True)
