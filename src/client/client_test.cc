@@ -1,6 +1,6 @@
 #include "client/client.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <linux/filter.h>
 
 #include <boost/asio/detached.hpp>
@@ -113,6 +113,67 @@ TEST(HttpClient, NoticesThatAConnectionWasClosedWhileItStalled) {
   HttpClient client(io, {});
   const HttpRequest request{"GET", "/"};
   for (int i = 0; i < 2; ++i) EXPECT_TRUE(block_on(io, client.send(url, request)));
+}
+
+// Node 0 leads every key, and node 1 follows. Each answers with its number.
+class TwoReplicas : public testing::Test {
+ protected:
+  TwoReplicas() {
+    for (size_t node = 0; node < 2; ++node) {
+      tcp::acceptor& door = doors_.emplace_back(io_, tcp::endpoint(asio::ip::address_v4::loopback(), 0));
+      urls_.push_back(fmt::format("http://127.0.0.1:{}", door.local_endpoint().port()));
+      asio::co_spawn(io_, accept(door, node), asio::detached);
+    }
+    client_.emplace(io_, ClientOptions{.urls = {urls_[0]}});
+  }
+
+  Bytes search(Answerer answerer) {
+    const Result<Bytes> body =
+        block_on(io_, client_->fetch({"GET", "/search"}, {.near = 5, .answerer = answerer}));
+    return body ? *body : body.error().detail;
+  }
+
+  std::array<bool, 2> frozen_{};
+  std::array<std::string, 2> last_head_;
+
+ private:
+  Async<> accept(tcp::acceptor& door, size_t node) {
+    for (;;)
+      asio::co_spawn(io_, serve(co_await door.async_accept(asio::use_awaitable), node), asio::detached);
+  }
+
+  Async<> serve(tcp::socket socket, size_t node) {
+    for (;;) {
+      std::string head;
+      co_await asio::async_read_until(socket, asio::dynamic_buffer(head), "\r\n\r\n", asio::use_awaitable);
+      last_head_.at(node) = head;
+      if (frozen_.at(node)) continue;
+      const std::string reply = fmt::format(
+          "HTTP/1.1 200 OK\r\nVarde-Route: {:016x} {:016x} {}\r\nVarde-Readers: {} 3\r\nContent-Length: "
+          "1\r\n\r\n{}",
+          0, kEndKey, urls_[0], urls_[1], node);
+      co_await asio::async_write(socket, asio::buffer(reply), asio::use_awaitable);
+    }
+  }
+
+  asio::io_context io_{1};
+  std::list<tcp::acceptor> doors_;
+  std::vector<std::string> urls_;
+  std::optional<Client> client_;
+};
+
+TEST_F(TwoReplicas, ASearchThatTheLeaderLeavesUnansweredGoesToTheFollower) {
+  EXPECT_EQ(search(Answerer::quickest), "0");
+  EXPECT_THAT(last_head_[0], testing::HasSubstr("varde-readers: ?"));
+  frozen_[0] = true;
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(search(Answerer::quickest), "1");
+  EXPECT_THAT(last_head_[1], testing::HasSubstr("varde-read: here"));
+  EXPECT_THAT(last_head_[1], testing::HasSubstr("varde-thread: 3"));
+
+  frozen_ = {false, true};
+  EXPECT_EQ(search(Answerer::leader), "0");
+  EXPECT_THAT(last_head_[0], testing::HasSubstr("varde-read: leader"));
+  EXPECT_EQ(search(Answerer::quickest), "0");
 }
 
 }  // namespace

@@ -116,12 +116,15 @@ std::optional<Routes::Hedge> Routes::hedge_for(const Trip& first, Instant now) c
   const Range& range = range_of(*first.near);
   std::optional<Place> best;
   Duration least = kUnsoundDelay;
-  for (const Place& follower : range.followers) {
-    if (const Duration delay = delay_of(follower, now); follower.peer != first.place.peer && delay < least)
-      std::tie(best, least) = std::pair(follower, delay);
-  }
+  const auto consider = [&](const Place& place) {
+    if (const Duration delay = delay_of(place, now); place.peer != first.place.peer && delay < least)
+      std::tie(best, least) = std::pair(place, delay);
+  };
+  std::ranges::for_each(range.followers, consider);
+  if (first.to_follower) consider(range.leader);
   if (!best) return std::nullopt;
-  return Hedge{{first.near, *best, /*any_replica=*/true, /*to_follower=*/true}, choice_.hedge_after(least)};
+  return Hedge{{first.near, *best, /*any_replica=*/true, /*to_follower=*/*best != range.leader},
+               choice_.hedge_after(least)};
 }
 
 Routes::Peer& Routes::choose(std::optional<Key> near, Instant now) {

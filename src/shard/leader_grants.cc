@@ -26,7 +26,7 @@ std::optional<GridBox> bounds_on_the_map(const Pending& pending) {
 
 std::optional<Grant> Leader::grant() {
   const Timestamp until = clock_.now();
-  if (!tenure_.under_ceiling(until) && enforced("grant-ceiling")) return std::nullopt;
+  if (!tenure_.under_ceiling(until)) return std::nullopt;
   if (enforced("grant-lock")) concurrency_.lock_all(until);
   Grant grant{group_.id(), ledger().keys, until, group_.applied_index()};
   for (const Pending& pending : concurrency_.pending()) {
