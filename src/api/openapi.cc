@@ -35,6 +35,7 @@ JsonText operation(const Route& route, std::string_view path) {
   }
   names.insert(names.end(), route.parameters.begin(), route.parameters.end());
   names.emplace_back("Varde-Session");
+  if (route.handler == search_items) names.emplace_back("Varde-Read");
   if (route.method != "GET" &&
       (route.path == "/transactions" || route.path.find("/items") != std::string::npos)) {
     names.emplace_back("Idempotency-Key");
