@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <array>
 #include <span>
-#include <thread>
 
 #include "runtime/posix.h"
 
@@ -197,8 +196,6 @@ struct Watch::State : std::enable_shared_from_this<State> {
 void Loop::wait_for_input() {
   const bool idle = slices_.empty() && !has_work();
   const Instant from = now();
-  static const Duration nap = std::chrono::microseconds(getenv("VARDE_NAP") ? atoi(getenv("VARDE_NAP")) : 0);
-  if (idle && from < turn_began_ + nap) std::this_thread::sleep_until(turn_began_ + nap);
   if (idle) reactor_->ring_at(timers_.empty() ? Instant::max() : due(timers_.begin()->first));
   for (const epoll_event& event : reactor_->poll(idle)) {
     if (event.data.ptr == &reactor_->alarm) {
