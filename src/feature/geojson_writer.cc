@@ -11,17 +11,23 @@ namespace {
 
 using packed::kPowersOfTen;
 
-constexpr auto kFourDigits = [] {
-  std::array<uint32_t, 10'000> digits{};
-  for (uint32_t n = 0; n < digits.size(); ++n)
-    digits[n] = n / 1000 | n / 100 % 10 << 8 | n / 10 % 10 << 16 | n % 10 << 24;
-  return digits;
-}();
+using Quads = uint64_t __attribute__((vector_size(16)));
+using Pairs = uint32_t __attribute__((vector_size(16)));
+using Singles = uint16_t __attribute__((vector_size(16)));
 
-// The digits of a number below 10^8, one a byte, the first in the lowest.
-uint64_t eight_digits(uint64_t number) {
-  const auto small = static_cast<uint32_t>(number);
-  return kFourDigits[small / 10'000] | uint64_t{kFourDigits[small % 10'000]} << 32;
+// The digits of two numbers below 10^8, one a byte, the first in the lowest. Each step halves all the groups
+// of digits at once. A table is as quick only while it is in the processor's cache, which in a server it is
+// not.
+Quads eight_digits(uint64_t first, uint64_t second) {
+  const auto halves = [](uint64_t number) {
+    const uint64_t high = static_cast<uint32_t>(number) / 10'000;
+    return (number << 32) - high * ((uint64_t{10'000} << 32) - 1);
+  };
+  const auto fours = std::bit_cast<Singles>(Quads{halves(first), halves(second)});
+  const Singles hundreds = fours / 100;
+  const auto twos = std::bit_cast<Singles>(std::bit_cast<Pairs>(fours - hundreds * 100) << 16) | hundreds;
+  const Singles tens = twos / 10;
+  return std::bit_cast<Quads>((twos - tens * 10) << 8 | tens);
 }
 
 // Writes eight bytes, and returns the end of those before any trailing zeros. Requires a digit above zero.
@@ -45,16 +51,30 @@ class AxisWriter {
     fractions_ = 0;
   }
 
-  [[gnu::always_inline]] char* write(char* out, int64_t number) {
-    const uint64_t fraction = (static_cast<uint64_t>(number) ^ sign_) - whole_;
-    if (fraction - 1 >= fractions_) [[unlikely]]
-      return write_afresh(out, number);
-    std::memcpy(out, prefix_.data(), prefix_.size());
-    return write_fraction(out + prefix_chars_, fraction);
+  [[gnu::noinline]] char* write(char* out, int64_t number) {
+    return fits(number) ? write_fraction(write_prefix(out), fraction_of(number)) : write_afresh(out, number);
+  }
+
+  // Then `next`, which has the same scale, writes its own number.
+  [[gnu::always_inline]] char* write_with(AxisWriter& next, char* out, int64_t own, int64_t other) {
+    if (!fits(own) || !next.fits(other) || scale_ > 8) [[unlikely]]
+      return next.write(write(out, own), other);
+    const Quads digits = eight_digits(fraction_of(own) * widen_, next.fraction_of(other) * widen_);
+    return write_trimmed(next.write_prefix(write_trimmed(write_prefix(out), digits[0])), digits[1]);
   }
 
  private:
-  [[gnu::noinline]] char* write_afresh(char* out, int64_t number) {
+  [[nodiscard]] uint64_t fraction_of(int64_t number) const {
+    return (static_cast<uint64_t>(number) ^ sign_) - whole_;
+  }
+  [[nodiscard]] bool fits(int64_t number) const { return fraction_of(number) - 1 < fractions_; }
+
+  char* write_prefix(char* out) const {
+    std::memcpy(out, prefix_.data(), prefix_.size());
+    return out + prefix_chars_;
+  }
+
+  char* write_afresh(char* out, int64_t number) {
     char* const start = out;
     *out++ = prefix_[0];
     if (scale_ == packed::kRaw) return json::write_double(out, std::bit_cast<double>(number));
@@ -74,23 +94,19 @@ class AxisWriter {
     return write_fraction(out, fraction);
   }
 
-  [[gnu::always_inline]] char* write_fraction(char* out, uint64_t fraction) const {
+  char* write_fraction(char* out, uint64_t fraction) const {
     fraction *= widen_;
-    return scale_ > 8 ? write_long_fraction(out, fraction) : write_trimmed(out, eight_digits(fraction));
-  }
-
-  static char* write_long_fraction(char* out, uint64_t sixteen) {
-    const uint64_t high = eight_digits(sixteen / kPowersOfTen[8]);
-    const uint64_t low = eight_digits(sixteen % kPowersOfTen[8]);
-    if (low == 0) return write_trimmed(out, high);
-    const uint64_t text = high | 0x3030303030303030;
+    const Quads digits = eight_digits(fraction / kPowersOfTen[8], fraction % kPowersOfTen[8]);
+    if (scale_ <= 8) return write_trimmed(out, digits[1]);
+    if (digits[1] == 0) return write_trimmed(out, digits[0]);
+    const uint64_t text = digits[0] | 0x3030303030303030;
     std::memcpy(out, &text, sizeof text);
-    return write_trimmed(out + sizeof text, low);
+    return write_trimmed(out + sizeof text, digits[1]);
   }
 
   packed::Scale scale_ = packed::kAbsent;
   uint64_t widen_ = 0;  // To eight decimals, or sixteen.
-  // The prefix fits the numbers for which (number ^ sign_) - whole_ is from 1 to fractions_.
+  // Of the numbers that the prefix fits, whose fractions are from 1 to fractions_.
   uint64_t sign_ = 0, whole_ = 0, fractions_ = 0;
   std::array<char, 16> prefix_;
   size_t prefix_chars_ = 0;
@@ -103,11 +119,7 @@ constinit thread_local AxisWriter x_writer('['), y_writer(','), z_writer(',');
 class FeatureWriter {
  public:
   FeatureWriter(Bytes& out, const layout::Sections& sections)
-      : out_(out), sections_(sections), reader_(sections.shape.geometry) {
-    x_writer.set_scale(reader_.scales().xy);
-    y_writer.set_scale(reader_.scales().xy);
-    z_writer.set_scale(reader_.scales().z);
-  }
+      : out_(out), sections_(sections), reader_(sections.shape.geometry) {}
 
   void write() {
     put(R"({"type":"Feature","id":)");
@@ -185,6 +197,9 @@ class FeatureWriter {
 
   void put_positions() {
     const packed::Scales scales = reader_.scales();
+    x_writer.set_scale(scales.xy);
+    y_writer.set_scale(scales.xy);
+    z_writer.set_scale(scales.z);
     reader_.path([&](const packed::Run& run) {
       make_room(run.vertices * kMaxVertexChars);
       // A local, since a store through a char pointer might alias any member.
@@ -192,7 +207,7 @@ class FeatureWriter {
       bool repeated = run.continues;
       packed::for_each_number(run, scales, [&](int64_t x, int64_t y, int64_t z) {
         if (std::exchange(repeated, false)) return;
-        at = y_writer.write(x_writer.write(at, x), y);
+        at = x_writer.write_with(y_writer, at, x, y);
         if (scales.z != packed::kAbsent && !std::isnan(packed::to_double(z, scales.z))) {
           at = z_writer.write(at, z);
         }

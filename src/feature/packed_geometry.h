@@ -53,7 +53,7 @@ class Reader {
   explicit Reader(BytesView geometry) : decoder_(geometry), scales_{byte(), byte()} {}
 
   [[nodiscard]] bool ok() const { return decoder_.ok(); }
-  [[nodiscard]] const Scales& scales() const { return scales_; }
+  [[nodiscard]] Scales scales() const { return scales_; }
   Node node() { return {GeometryType{byte()}, decoder_.varint()}; }
 
   // Stops early, and returns true, when `visit` does.
