@@ -70,7 +70,7 @@ struct Page {
 
   // Trusts rows of version 1, which come from a server.
   [[nodiscard]] Status for_each_row(FunctionRef<Status(const CompactRow&)> visit) const {
-    return compact ? for_each_compact_row(rows, visit) : for_each_compact_row(compact_rows(rows), visit);
+    return compact ? for_each_compact_row(rows, visit) : for_each_plain_row(rows, visit);
   }
   // The rows in version 1, which adds their boxes.
   [[nodiscard]] Result<Bytes> plain_rows() const { return compact ? expand_rows(rows) : Bytes(rows); }

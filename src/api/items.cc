@@ -70,7 +70,7 @@ HttpResponse binary_page(const Call& call, Page page) {
   HttpResponse response =
       compact ? respond(200, binary::kCompactMediaType, binary::write(header, binary::kCompactVersion))
               : respond(200, binary::kMediaType, binary::write(header));
-  response.tail = compact ? compact_rows(page.rows) : std::move(page.rows);
+  response.tail = compact && !page.compact ? compact_rows(page.rows) : std::move(page.rows);
   return response;
 }
 
@@ -129,6 +129,7 @@ Reply search_items(Call& call) {
   Search search = CO_TRY(parse_search(call, dataset));
   search.from = CO_TRY(read_from(call));
   const Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
+  search.compact = call.wants_compact() && presentation.as_stored();
   Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
   if (is_sample_for_gdal(call)) CO_TRY(co_await widen_sample_for_gdal(call, dataset.id, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));

@@ -29,6 +29,11 @@ inline void put_varint(Bytes& out, uint64_t value) {
   out.push_back(static_cast<char>(value));
 }
 
+inline uint64_t to_zigzag(int64_t value) {
+  return static_cast<uint64_t>(value) << 1 ^ static_cast<uint64_t>(value >> 63);
+}
+inline uint64_t from_zigzag(uint64_t zigzag) { return (zigzag >> 1) ^ -(zigzag & 1); }
+
 // Of bytes that are known to be valid. Moves `at` past it.
 inline uint64_t read_trusted_varint(const char*& at) {
   uint64_t value = 0;
@@ -44,6 +49,19 @@ void put_fixed(Bytes& out, T value) {
   static_assert(std::endian::native == std::endian::little);
   codec::enrol_fixed<T>();
   out.append(reinterpret_cast<const char*>(&value), sizeof value);
+}
+
+// These two return the end of what they wrote.
+inline char* write_bytes(char* out, BytesView bytes) {
+  if (!bytes.empty()) std::memcpy(out, bytes.data(), bytes.size());
+  return out + bytes.size();
+}
+
+template <class T>
+char* write_fixed(char* out, T value) {
+  codec::enrol_fixed<T>();
+  std::memcpy(out, &value, sizeof value);
+  return out + sizeof value;
 }
 
 template <class T>

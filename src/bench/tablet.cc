@@ -23,17 +23,17 @@ Integer integer_of(std::string_view text, int base = 10) {
 }
 
 // Features that were planted beside the load are not part of the map that the oracle knows.
-void add_row(Answer& answer, Feature feature, FeatureId id, Search::Detail detail) {
+void add_row(Answer& answer, FeatureId id, BytesView properties, FunctionRef<Geometry()> geometry,
+             Search::Detail detail) {
   Row row{.id = id};
-  json::Members members(feature.properties());
+  json::Members members(properties);
   while (const auto member = members.next()) {
     if (member->key == R"("planted")") return;
     if (member->key == R"("n")") row.found.number = integer_of<uint64_t>(member->value);
     if (member->key == R"("shape")") row.found.revision.shape = integer_of<uint32_t>(member->value);
     if (member->key == R"("survey")") row.found.revision.survey = integer_of<uint32_t>(member->value);
   }
-  if (detail == Search::Detail::digests)
-    row.found.digest = digest_of(feature.geometry(), feature.properties());
+  if (detail == Search::Detail::digests) row.found.digest = digest_of(geometry(), properties);
   answer.rows.push_back(row);
 }
 
@@ -41,12 +41,14 @@ void add_row(Answer& answer, Feature feature, FeatureId id, Search::Detail detai
 Result<std::string> add_binary_page(Answer& answer, BytesView body, Search::Detail detail) {
   const binary::Page page = TRY(binary::read_page(body));
   answer.snapshot = page.header.snapshot;
-  answer.count += page.header.count;
-  if (detail != Search::Detail::count) {
-    answer.receipt = page.header.receipt;
-    for_each_row(page.rows,
-                 [&](Feature feature, Timestamp) { add_row(answer, feature, feature.id(), detail); });
-  }
+  if (detail != Search::Detail::count) answer.receipt = page.header.receipt;
+  TRY(page.for_each_row([&](const CompactRow& row) -> Status {
+    ++answer.count;
+    const Bytes feature = detail == Search::Detail::digests ? TRY(row.feature()) : Bytes();
+    if (detail != Search::Detail::count)
+      add_row(answer, row.id, row.properties, [&] { return Feature(feature).geometry(); }, detail);
+    return Done{};
+  }));
   return std::string(page.header.next);
 }
 
@@ -63,7 +65,9 @@ Result<std::string> add_geojson_page(Answer& answer, BytesView body, Search::Det
     for (const simdjson::dom::element json : features) {
       const Bytes encoded = TRY(parse_feature(json));
       const std::optional<FeatureId> id = parse_id(name_of_client_id(Feature(encoded).client_id()));
-      add_row(answer, Feature(encoded), id.value_or(FeatureId{}), detail);
+      add_row(
+          answer, id.value_or(FeatureId{}), Feature(encoded).properties(),
+          [&] { return Feature(encoded).geometry(); }, detail);
     }
   }
   return next_cursor(body.substr(0, body.find(R"("features":)")));
@@ -95,7 +99,7 @@ Async<Result<Answer>> Tablet::search(Search search) {
         fmt::format(FMT_COMPILE("{}/collections/{}/items?bbox={},{},{},{}&limit=10000{}"), search.service,
                     kCollection, box.min_x, box.min_y, box.max_x, box.max_y, search.parameters)};
     if (!cursor.empty()) request.target += "&cursor=" + cursor;
-    if (!geojson_) request.headers.emplace_back("accept", binary::kMediaType);
+    if (!geojson_) request.headers.emplace_back("accept", binary::kCompactMediaType);
     const Result<Bytes> body = co_await client_.fetch(
         std::move(request), {.near = centre_key(box), .token = search.token, .answerer = search.answerer});
     if (!body) co_return body.error();

@@ -37,6 +37,7 @@ struct Search {
   bool track = true;                  // Workspaces only.
   bool ordered = false;  // By position also within a page, and not only from one page to the next.
   ReadFrom from = ReadFrom::leader;
+  bool compact = false;  // The caller would rather have compact rows.
 };
 
 struct Page {
@@ -44,7 +45,8 @@ struct Page {
   uint32_t count = 0;
   Timestamp snapshot{};
   std::string receipt;
-  std::string next;  // The cursor, if more remains.
+  std::string next;      // The cursor, if more remains.
+  bool compact = false;  // The rows are as in compact_rows.h instead.
 };
 
 struct Conflict {

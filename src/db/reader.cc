@@ -20,12 +20,16 @@ bool is_bulky(const Answer& answer) {
   return answer.count >= kSearchRows || answer.rows.size() >= kSearchBytes / 2;
 }
 
+Position after(Position last) {
+  if (++last.id.tag == 0) ++last.id.home;
+  return last;
+}
+
 Position after_last(const Predicate& read, BytesView rows) {
   Position last;
   for_each_row(
       rows, [&](Feature feature, Timestamp /*version*/) { last = std::max(last, read.position(feature)); });
-  if (++last.id.tag == 0) ++last.id.home;
-  return last;
+  return after(last);
 }
 
 }  // namespace
@@ -41,6 +45,7 @@ Task<Result<Answer>> Reader::page(const Predicate& read, View view, Position fro
   Task<Result<Answer>> first = gather(read, view, from, limit, room, kind);
   Answer part = CO_TRY(co_await (read.is_plain() ? std::move(first) : while_wanted(std::move(first))));
   if (!part.stubs) co_return part;
+  if (std::exchange(view.compact, false)) co_return co_await page(read, view, from, limit, room, kind);
 
   Answer answer{.at = part.at};
   view.time = ReadTime::exactly(part.at);
@@ -133,7 +138,8 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
 
   // One shard can choose the time by itself. That saves a round, unless the map turns out to be wrong.
   bool one_shard = context_.router.cell_of(first_key(area)).end >= end;
-  Answer answer{.at = view.time.at};
+  Answer answer{.at = view.time.at, .compact = view.compact};
+  Position last;
   size_t wave = kFirstWave;
   for (Key next = from.key; next < end;) {
     if (!one_shard && view.time.mode != ReadTime::Mode::exact) {
@@ -152,7 +158,8 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
       calls.push_back(context_.replica_reads.search(
           SearchRequest{key, key == from.key ? from.id : FeatureId{}, asked.back().end, kind, read.query(),
                         view.time, view.overlay, std::min(limit - answer.count, kSearchRows), bytes,
-                        is_bulky(answer), view.ordered, row_bytes},
+                        is_bulky(answer), view.ordered, row_bytes, /*witness=*/{}, /*replica=*/0,
+                        view.compact},
           view.from, read.is_plain() && !is_bulky(answer), deadline_));
       return calls.size() < wave;
     });
@@ -176,6 +183,10 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
       answer.count += reply.count;
       answer.digest += reply.digest;
       answer.stubs |= reply.stubs;
+      if (answer.stubs && answer.compact) co_return answer;
+      last = std::max(last, reply.last);
+      if (answer.roster.empty()) std::swap(answer.roster, reply.roster);
+      std::ranges::move(reply.roster, std::back_inserter(answer.roster));
       const size_t last_part = reply.count > 0 ? answer.rows.size() : 0;
       if (answer.rows.empty()) {
         answer.rows = std::move(reply.rows);
@@ -183,7 +194,8 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
         answer.rows += reply.rows;
       }
       if (reply.more) {
-        if (answer.count > 0) from = after_last(read, BytesView(answer.rows).substr(last_part));
+        if (answer.count > 0)
+          from = answer.compact ? after(last) : after_last(read, BytesView(answer.rows).substr(last_part));
         bool ends = answer.count == limit || room.is_full(answer.rows.size());
         if (!ends && reply.withheld != 0) {
           replies.clear();

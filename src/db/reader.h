@@ -12,6 +12,7 @@ struct View {
   std::optional<OverlayView> overlay;
   bool ordered = false;  // A page's rows come by position.
   ReadFrom from = ReadFrom::leader;
+  bool compact = false;  // They may come as in compact_rows.h.
 };
 
 // What a session's next read must see.
@@ -26,6 +27,8 @@ struct Answer {
   Timestamp at{};
   bool stubs = false;            // Never in an answer that leaves the Reader.
   std::optional<Position> next;  // Just after the last row, if more remains.
+  bool compact = false;
+  std::vector<Seen> roster;  // Of a few compact rows.
 };
 
 // One feature in a view.

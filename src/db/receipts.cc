@@ -3,11 +3,7 @@
 namespace varde {
 namespace {
 
-constexpr size_t kRosterFeatures = 32, kRosterIdBytes = 2048;
-
-Seen seen_by(const Predicate& read, Feature feature) {
-  return {feature.id(), read.fingerprint(feature), Bytes(feature.client_id())};
-}
+constexpr size_t kRosterIdBytes = 2048;
 
 using Features = std::map<FeatureId, Seen>;
 
@@ -21,7 +17,7 @@ struct Reading {
 Task<Result<Reading>> read_all(Reader& reader, const Predicate& read, View view, Timestamp since) {
   Reading reading;
   const auto note = [&](Feature feature, Timestamp version) {
-    reading.digest += (reading.features[feature.id()] = seen_by(read, feature)).fingerprint;
+    reading.digest += (reading.features[feature.id()] = read.seen(feature)).fingerprint;
     if (version > since) reading.rewritten.push_back(feature.id());
   };
   reading.at = CO_TRY(co_await reader.for_each(read, view, note));
@@ -95,14 +91,16 @@ Task<Status> list_differences(Reader& reader, const Predicate& read, const Recei
 
 }  // namespace
 
-std::optional<std::vector<Seen>> roster_of(const Predicate& read, const Answer& answer) {
+std::optional<std::vector<Seen>> take_roster(const Predicate& read, Answer& answer) {
   if (answer.count > kRosterFeatures) return std::nullopt;
-  std::vector<Seen> roster;
-  roster.reserve(answer.count);
+  std::vector<Seen> roster = std::move(answer.roster);
+  if (!answer.compact) {
+    roster.reserve(answer.count);
+    for_each_row(answer.rows,
+                 [&](Feature feature, Timestamp /*version*/) { roster.push_back(read.seen(feature)); });
+  }
   size_t id_bytes = 0;
-  for_each_row(answer.rows, [&](Feature feature, Timestamp /*version*/) {
-    id_bytes += roster.emplace_back(seen_by(read, feature)).client_id.size();
-  });
+  for (const Seen& seen : roster) id_bytes += seen.client_id.size();
   if (id_bytes > kRosterIdBytes && answer.count > 1) return std::nullopt;
   return roster;
 }

@@ -6,7 +6,7 @@
 namespace varde {
 
 // Nothing if the answer is too large for a receipt to list.
-std::optional<std::vector<Seen>> roster_of(const Predicate& read, const Answer& answer);
+std::optional<std::vector<Seen>> take_roster(const Predicate& read, Answer& answer);
 
 // Repeats the receipts' searches in `now`. A receipt whose answer still stands is renewed to that time.
 // If any does not stand, returns the features by which the answers differ.

@@ -80,6 +80,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     }
     view.ordered = search.ordered;
     if (search.workspace == kLiveMap) view.from = search.from;
+    view.compact = search.compact && context.catalog.format() >= 2;
     PageRoom room(context, session, kCopiesOfAPage);
     Result<Answer> found = co_await room.fill(deadline, [&](size_t& bytes) -> Task<Result<Answer>> {
       Result<Answer> page = co_await reader.page(read, view, cursor.from, search.limit, room);
@@ -112,9 +113,10 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   advance(session, answer.at);
   cursor.digest += answer.digest;
   Receipt receipt{std::move(covered), answer.at, view.overlay, cursor.digest};
-  if (search.cursor.empty()) receipt.roster = roster_of(read, answer);
+  if (search.cursor.empty()) receipt.roster = take_roster(read, answer);
   Page page{std::move(answer.rows), answer.count, view.overlay ? view.overlay->base : answer.at,
             sign(context, receipt)};
+  page.compact = answer.compact;
   if (answer.next) {
     page.next = sign(context, Cursor{query_hash(), answer.at, view.overlay, *answer.next, cursor.digest,
                                      std::max(cursor.pinned, answer.at)});

@@ -7,13 +7,6 @@
 
 namespace varde {
 
-// One feature of an answer.
-struct Seen {
-  FeatureId id;
-  uint64_t fingerprint = 0;
-  Bytes client_id;
-};
-
 // What a search read, and when.
 struct Receipt {
   static constexpr char kTag = 'r';

@@ -5,49 +5,43 @@
 
 namespace varde::layout {
 
-// Calls put(text) with each piece of their JSON. False if they are malformed.
-template <class Entries, class Put>
-bool spell_properties(BytesView coded, const Entries& entries, Put put) {
-  using namespace std::string_view_literals;
-  if (coded.empty()) return put("null"sv), true;
+// Their JSON, in `buffer`, unless they are malformed. Dictionary::kPadding bytes can be read after each
+// entry.
+template <class Entries>
+std::optional<BytesView> spell_properties(BytesView coded, const Entries& entries, Bytes& buffer) {
+  if (coded.empty()) return "null";
   Decoder decoder(coded);
   const BytesView codes = decoder.take(decoder.varint());
-  put("{"sv);
-  for (bool first = true; const char byte : codes) {
-    const auto code = static_cast<Dictionary::Code>(byte);
+  size_t spelt = codes.size();
+  for (const Dictionary::Code code : codes) spelt += entries[code].size();
+  if (spelt > kMaxFeatureBytes) return std::nullopt;
+  const size_t most = spelt + 2 * coded.size() + Dictionary::kPadding;
+  if (buffer.size() < most) buffer.resize(most);
+
+  char* const start = buffer.data();
+  char* out = start;
+  for (const Dictionary::Code code : codes) {
     const BytesView entry = entries[code];
-    if (entry.empty() != (code == Dictionary::kNoCode)) return false;
-    if (!std::exchange(first, false)) put(","sv);
-    if (!entry.empty()) put(entry);
-    if (!entry.empty() && entry.back() != ':') continue;
-    const uint64_t head = decoder.varint();
+    *out++ = ',';
+    for (size_t at = 0; at < entry.size(); at += Dictionary::kPadding)
+      std::memcpy(out + at, entry.data() + at, Dictionary::kPadding);
+    out += entry.size();
+    if (entry.empty() ? code != Dictionary::kNoCode : entry.back() != ':') {
+      if (entry.empty()) return std::nullopt;
+      continue;
+    }
+    const uint64_t head = decoder.varint(), quoted = head & 1;
     const BytesView literal = decoder.take(head >> 1);
-    if ((head & 1) != 0) put("\""sv);
-    if (!literal.empty()) put(literal);
-    if ((head & 1) != 0) put("\""sv);
+    *out = '"';
+    out = write_bytes(out + quoted, literal);
+    *out = '"';
+    out += quoted;
   }
-  put("}"sv);
-  return decoder.ok() && decoder.rest().empty();
-}
-
-// Nothing if they are malformed.
-template <class Entries>
-std::optional<size_t> spelt_size(BytesView coded, const Entries& entries) {
-  size_t size = 0;
-  if (!spell_properties(coded, entries, [&](BytesView piece) { size += piece.size(); })) return std::nullopt;
-  return size;
-}
-
-inline char* put_piece(char* out, BytesView piece) {
-  std::memcpy(out, piece.data(), piece.size());
-  return out + piece.size();
-}
-
-// Requires spelt_size() bytes of room, and returns their end.
-template <class Entries>
-char* spell_into(char* out, BytesView coded, const Entries& entries) {
-  spell_properties(coded, entries, [&](BytesView piece) { out = put_piece(out, piece); });
-  return out;
+  if (!decoder.ok() || !decoder.rest().empty()) return std::nullopt;
+  *start = '{';
+  out += codes.empty() ? 1 : 0;
+  *out++ = '}';
+  return BytesView(start, out);
 }
 
 }  // namespace varde::layout

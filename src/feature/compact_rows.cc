@@ -13,16 +13,24 @@ constexpr int kSizeShift = 3;
 constexpr size_t kLongestHead = 5 + sizeof(Timestamp) + sizeof(FeatureId);
 
 template <class T>
-char* write_fixed(char* out, T value) {
-  std::memcpy(out, &value, sizeof value);
-  return out + sizeof value;
-}
-
-template <class T>
 T read_fixed(Decoder& decoder) {
   const BytesView bytes = decoder.take(sizeof(T));
   return bytes.empty() ? T{} : load_fixed<T>(bytes.data());
 }
+
+// The dictionary as far as a page has told it.
+class Told {
+ public:
+  BytesView operator[](Dictionary::Code code) const { return {texts_[code].data(), sizes_[code]}; }
+  void set(Dictionary::Code code, BytesView text) {
+    sizes_[code] = static_cast<uint8_t>(text.copy(texts_[code].data(), Dictionary::kLongestEntry));
+  }
+
+ private:
+  static_assert((Dictionary::kLongestEntry + 1) % Dictionary::kPadding == 0);
+  std::array<uint8_t, Dictionary::kCodes> sizes_{};
+  std::array<std::array<char, Dictionary::kLongestEntry + 1>, Dictionary::kCodes> texts_;
+};
 
 Error malformed() { return {Errc::invalid, "the page's rows are malformed"}; }
 
@@ -42,7 +50,7 @@ void CompactWriter::define(Dictionary::Code code, const Dictionary& dictionary) 
   const BytesView text = dictionary[code];
   if (code == Dictionary::kNoCode || (before != nullptr && (*before)[code] == text)) return;
   char* at = write_varint(room_for(kLongestHead + text.size()), text.size() << kSizeShift | kIsEntry);
-  size_ = layout::put_piece(write_fixed(at, code), text) - out_.data();
+  size_ = write_bytes(write_fixed(at, code), text) - out_.data();
 }
 
 void CompactWriter::add(Feature feature, Timestamp version, const Dictionary* dictionary) {
@@ -74,7 +82,7 @@ void CompactWriter::add(Feature feature, Timestamp version, const Dictionary* di
                    rest.size() << kSizeShift | (has_version ? kHasVersion : 0) | (has_home ? kHasHome : 0));
   if (has_version) at = write_fixed(at, version);
   if (has_home) at = write_fixed(at, feature.id().home);
-  size_ = layout::put_piece(write_fixed(at, feature.id().tag), rest) - out_.data();
+  size_ = write_bytes(write_fixed(at, feature.id().tag), rest) - out_.data();
 }
 
 Bytes compact_rows(BytesView rows) {
@@ -92,15 +100,17 @@ Result<Bytes> CompactRow::feature() const {
 }
 
 Status for_each_compact_row(BytesView rows, FunctionRef<Status(const CompactRow&)> visit) {
-  std::array<BytesView, Dictionary::kCodes> entries;
+  Told entries;
   std::optional<Timestamp> version;
-  Bytes properties;
+  Bytes buffer;
   for (Decoder decoder(rows); !decoder.rest().empty();) {
     const uint64_t head = decoder.varint();
     if ((head & kIsEntry) != 0) {
       const auto code = read_fixed<Dictionary::Code>(decoder);
-      entries[code] = decoder.take(head >> kSizeShift);
-      if (!decoder.ok() || code == Dictionary::kNoCode) return malformed();
+      const BytesView text = decoder.take(head >> kSizeShift);
+      if (!decoder.ok() || code == Dictionary::kNoCode || text.size() > Dictionary::kLongestEntry)
+        return malformed();
+      entries.set(code, text);
       continue;
     }
     if ((head & kHasVersion) != 0) version = read_fixed<Timestamp>(decoder);
@@ -110,14 +120,20 @@ Status for_each_compact_row(BytesView rows, FunctionRef<Status(const CompactRow&
     Decoder fields(decoder.take(head >> kSizeShift));
     const auto client_id = fields.read<BytesView>(), coded = fields.read<BytesView>();
     if (!home) home = packed::birthplace(fields.rest());
-    const std::optional<size_t> size = layout::spelt_size(coded, entries);
-    if (!decoder.ok() || !fields.ok() || !version || !home || !size || *size > kMaxFeatureBytes)
-      return malformed();
-    if (properties.size() < *size) properties.resize(*size);
-    layout::spell_into(properties.data(), coded, entries);
-    TRY(visit({{*home, tag}, *version, client_id, {properties.data(), *size}, fields.rest()}));
+    const std::optional<BytesView> properties = layout::spell_properties(coded, entries, buffer);
+    if (!decoder.ok() || !fields.ok() || !version || !home || !properties) return malformed();
+    TRY(visit({{*home, tag}, *version, client_id, *properties, fields.rest()}));
   }
   return Done{};
+}
+
+Status for_each_plain_row(BytesView rows, FunctionRef<Status(const CompactRow&)> visit) {
+  Status status = Done{};
+  for_each_row(rows, [&](Feature feature, Timestamp version) {
+    const auto [id, client_id, properties, shape] = layout::split(feature);
+    if (status) status = visit({id, version, client_id, properties, shape.geometry});
+  });
+  return status;
 }
 
 Result<Bytes> expand_rows(BytesView rows) {

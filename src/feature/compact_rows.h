@@ -49,6 +49,8 @@ struct CompactRow {
 
 // Takes any bytes. A row's views are valid during its visit.
 Status for_each_compact_row(BytesView rows, FunctionRef<Status(const CompactRow&)> visit);
+// Likewise for valid rows as for_each_row() takes them.
+Status for_each_plain_row(BytesView rows, FunctionRef<Status(const CompactRow&)> visit);
 Result<Bytes> expand_rows(BytesView rows);  // Undoes compact_rows().
 
 }  // namespace varde

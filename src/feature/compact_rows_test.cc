@@ -50,7 +50,7 @@ Bytes any_feature(samples::Shapes& shapes, uint64_t dialect) {
 TEST(Coder, GivesEveryFeatureBackThroughRenewalsAndSavedDictionaries) {
   samples::Shapes shapes{Random(1), 9, 1e7};
   Coder coder;
-  Bytes buffer;
+  Expander expander;
   for (uint64_t i = 0; i < 10'000; ++i) {
     const Bytes feature = i % 100 == 0 ? make_note({1, i}, {}, "note") : any_feature(shapes, i / 1000);
     coder.renew_if_crowded();
@@ -60,7 +60,7 @@ TEST(Coder, GivesEveryFeatureBackThroughRenewalsAndSavedDictionaries) {
     ASSERT_EQ(Feature(coded).geometry(), Feature(feature).geometry());
     const Dictionary& dictionary = coder.dictionaries().back();
     ASSERT_EQ(
-        expand(Feature(coded), i % 64 == 0 ? Dictionary(dictionary.entries()) : dictionary, buffer).bytes(),
+        expander.expand(Feature(coded), i % 64 == 0 ? Dictionary(dictionary.entries()) : dictionary).bytes(),
         feature);
   }
   EXPECT_GT(coder.dictionaries().size(), 1);

@@ -25,11 +25,6 @@ BytesView before_properties(Feature feature, const layout::Sections& sections) {
   return {feature.bytes().begin(), sections.client_id.end()};
 }
 
-size_t size_with(Feature coded, const layout::Sections& sections, size_t properties) {
-  return before_properties(coded, sections).size() + varint_size(properties) + properties +
-         sections.shape.geometry.size();
-}
-
 }  // namespace
 
 Dictionary::Dictionary(const Entries& entries) {
@@ -46,8 +41,9 @@ Dictionary::Entries Dictionary::entries() const {
 
 void Dictionary::put(Code code, BytesView text) {
   VARDE_CHECK(code != kNoCode && text.size() <= kLongestEntry);
-  slots_[code] = {static_cast<uint16_t>(texts_.size()), static_cast<uint8_t>(text.size())};
-  texts_.append(text);
+  const size_t start = texts_.size() - kPadding;
+  slots_[code] = {static_cast<uint16_t>(start), static_cast<uint8_t>(text.size())};
+  texts_.insert(start, text);
 }
 
 Dictionary::Code Dictionary::find(BytesView text, uint64_t hash) const {
@@ -135,25 +131,31 @@ void Coder::code(Feature feature, Bytes& out) {
   out.append(sections.shape.geometry);
 }
 
-size_t expanded_size(Feature coded, const Dictionary& dictionary) {
-  if (is_note(coded)) return coded.bytes().size();
+template <class Room>
+BytesView Expander::expand_into(Room room, Feature coded, const Dictionary& dictionary) {
+  if (is_note(coded)) {
+    char* out = room(coded.bytes().size());
+    return {out, write_bytes(out, coded.bytes())};
+  }
   const layout::Sections sections = layout::split(coded);
-  return size_with(coded, sections, layout::spelt_size(sections.properties, dictionary).value());
+  const BytesView head = before_properties(coded, sections), geometry = sections.shape.geometry;
+  const BytesView properties = layout::spell_properties(sections.properties, dictionary, properties_).value();
+  char* out = room(head.size() + varint_size(properties.size()) + properties.size() + geometry.size());
+  char* at = write_varint(write_bytes(out, head), properties.size());
+  out[layout::kFlagsAt] = static_cast<char>(layout::flags(coded) & ~layout::kAtHome);
+  return {out, write_bytes(write_bytes(at, properties), geometry)};
 }
 
-char* expand(Feature coded, const Dictionary& dictionary, char* out) {
-  if (is_note(coded)) return layout::put_piece(out, coded.bytes());
-  const layout::Sections sections = layout::split(coded);
-  char* at = layout::put_piece(out, before_properties(coded, sections));
-  out[layout::kFlagsAt] &= ~layout::kAtHome;
-  at = write_varint(at, layout::spelt_size(sections.properties, dictionary).value());
-  return layout::put_piece(layout::spell_into(at, sections.properties, dictionary), sections.shape.geometry);
+char* Expander::write(char* out, Feature coded, const Dictionary& dictionary) {
+  return out + expand_into([&](size_t /*bytes*/) { return out; }, coded, dictionary).size();
 }
 
-Feature expand(Feature coded, const Dictionary& dictionary, Bytes& buffer) {
-  buffer.resize(expanded_size(coded, dictionary));
-  expand(coded, dictionary, buffer.data());
-  return Feature(buffer);
+Feature Expander::expand(Feature coded, const Dictionary& dictionary) {
+  const auto room = [&](size_t bytes) {
+    if (feature_.size() < bytes) feature_.resize(bytes);
+    return feature_.data();
+  };
+  return Feature(expand_into(room, coded, dictionary));
 }
 
 }  // namespace varde

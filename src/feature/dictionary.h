@@ -20,6 +20,8 @@ class Dictionary {
   using Code = uint8_t;
   static constexpr Code kNoCode = 0;  // Its text is empty.
   static constexpr size_t kCodes = 256, kLongestEntry = 127;
+  static constexpr size_t kPadding =
+      32;  // Follows the texts, so that they can be copied in pieces of one size.
   using Entries = std::map<Code, Bytes>;
 
   Dictionary() = default;
@@ -40,7 +42,7 @@ class Dictionary {
   void put(Code code, BytesView text);
 
   std::array<Slot, kCodes> slots_{};
-  Bytes texts_;
+  Bytes texts_ = Bytes(kPadding, 0);
 };
 
 // Codes features one after another, and learns as it goes: every key, and the members that are frequent.
@@ -69,9 +71,17 @@ class Coder {
   Bytes codes_, literals_;
 };
 
-size_t expanded_size(Feature coded, const Dictionary& dictionary);
-// Writes the feature as it was, and returns its end.
-char* expand(Feature coded, const Dictionary& dictionary, char* out);
-Feature expand(Feature coded, const Dictionary& dictionary, Bytes& buffer);
+// Gives coded features back as they were.
+class Expander {
+ public:
+  char* write(char* out, Feature coded, const Dictionary& dictionary);  // Returns the feature's end.
+  Feature expand(Feature coded, const Dictionary& dictionary);          // Valid until the next call.
+
+ private:
+  template <class Room>
+  BytesView expand_into(Room room, Feature coded, const Dictionary& dictionary);
+
+  Bytes properties_, feature_;
+};
 
 }  // namespace varde

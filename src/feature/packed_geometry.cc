@@ -82,7 +82,7 @@ class Packer {
     const std::optional<int64_t> number = to_integer(coordinate, scale);
     VARDE_CHECK(number);
     const int64_t delta = *number - std::exchange(previous, *number);
-    put_varint(numbers_, static_cast<uint64_t>(delta * 2 ^ delta >> 63));
+    put_varint(numbers_, to_zigzag(delta));
   }
 
   Scales scales_;

@@ -26,8 +26,6 @@ inline double to_double(int64_t number, Scale scale) {
   return scale == kRaw ? std::bit_cast<double>(number) : kNoZ;
 }
 
-inline uint64_t from_zigzag(uint64_t zigzag) { return (zigzag >> 1) ^ -(zigzag & 1); }
-
 struct Scales {
   Scale xy = 0, z = kAbsent;
 };

@@ -141,7 +141,7 @@ class PlainGeometry {
     const auto take_number = [&](uint64_t& number, Axis& axis) {
       const uint64_t zigzag = decoder.varint();
       size_ += varint_size(zigzag);
-      number += packed::from_zigzag(zigzag);
+      number += from_zigzag(zigzag);
       axis.add(static_cast<int64_t>(number));
     };
     uint64_t x = 0, y = 0, z = 0;

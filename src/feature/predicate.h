@@ -48,6 +48,15 @@ struct Query {
   bool operator==(const Query&) const = default;
 };
 
+// One feature of an answer.
+struct Seen {
+  FeatureId id;
+  uint64_t fingerprint = 0;
+  Bytes client_id;
+};
+
+inline constexpr size_t kRosterFeatures = 32;  // A receipt lists an answer of up to this many.
+
 class Filter;
 
 // Cheap to copy, and cheap to make when there is no filter.
@@ -74,6 +83,9 @@ class Predicate {
   // Of a match: a hash of what was read, which is the id, the geometry, the fields and the filtered fields.
   // Summed over an answer, it is the answer's digest. `hash` is hash64() of the feature, or 0 if unknown.
   [[nodiscard]] uint64_t fingerprint(Feature feature, uint64_t hash = 0) const;
+  [[nodiscard]] Seen seen(Feature feature, uint64_t hash = 0) const {
+    return {feature.id(), fingerprint(feature, hash), Bytes(feature.client_id())};
+  }
   // Whether replacing `before` with `after` changes the answer. An absent image is a missing feature.
   [[nodiscard]] bool affected_by(std::optional<Feature> before, std::optional<Feature> after) const;
 

@@ -33,6 +33,9 @@ struct SearchReply {
   bool more = false;      // A limit left matches out.
   Key end = 0;            // Otherwise the answer is complete up to here.
   uint32_t withheld = 0;  // The size of the next row, if that is why the reply ends.
+  // For compact rows, which do not tell these:
+  Position last;             // The highest, unless the reply is the whole answer.
+  std::vector<Seen> roster;  // Complete if there are no more than kRosterFeatures.
   static constexpr std::tuple kAdded{Added{2, &SearchReply::withheld}};
 };
 
@@ -53,7 +56,8 @@ struct SearchRequest {
   bool ordered = false;
   uint32_t max_row_bytes = 0;  // Unless it is zero, a larger row is withheld. At least `max_bytes`.
   std::optional<Witness> witness;
-  GroupId replica = 0;  // Unless it is zero, a follower in this group may answer, at a time a little past.
+  GroupId replica = 0;   // Unless it is zero, a follower in this group may answer, at a time a little past.
+  bool compact = false;  // As in compact_rows.h, which has no stubs. If there are any, the rows are void.
   static constexpr std::tuple kAdded{Added{2, &SearchRequest::max_row_bytes}};
 
   [[nodiscard]] bool needs_witness() const { return time.mode == ReadTime::Mode::fresh; }

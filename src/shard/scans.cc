@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/rules.h"
+#include "feature/compact_rows.h"
 
 namespace varde {
 namespace {
@@ -52,11 +53,8 @@ class Lowest {
     return keys_.end;
   }
 
-  // Sorted if asked, or if they may not all fit in a page with this much room.
-  std::vector<Hit> for_page(size_t max_bytes, bool ordered) && {
-    const bool fit = hits_.size() < keep_ && offered_bytes_ < max_bytes;
-    return fit && !ordered ? std::move(hits_) : std::move(*this).sorted();
-  }
+  [[nodiscard]] bool fits_in(size_t bytes) const { return hits_.size() < keep_ && offered_bytes_ < bytes; }
+  std::vector<Hit> unsorted() && { return std::move(hits_); }
 
   std::vector<Hit> sorted() && {
     if (hits_.size() > keep_) trim();
@@ -95,6 +93,7 @@ class Stack {
   Stack(const ShardState& state, const SearchRequest& request, const GridBox& area, Timestamp at)
       : store_(state.store()),
         area_(area),
+        form_(request.compact && !request.query.fields ? Form::coded : Form::plain),
         bottom_{kLiveMap, request.kind, request.query.collection},
         bottom_at_(request.overlay ? request.overlay->base : at) {
     if (request.kind != Layer::Kind::features) return;
@@ -111,17 +110,22 @@ class Stack {
   void scan(const KeyRange& keys, Visit visit) const {
     for (size_t level = overlays_.size(); level > 0; --level) {
       const Level& overlay = overlays_[level - 1];
-      store_.scan(image_layer(overlay.space, bottom_.collection), area_, Lifetimes::visible_at(overlay.at),
-                  keys, [&](const Version& image) {
-                    visit(Version{image.feature, overlay.landed.value_or(image.begin), image.end, image.hash},
-                          level);
-                    return true;
-                  });
+      store_.scan(
+          image_layer(overlay.space, bottom_.collection), area_, Lifetimes::visible_at(overlay.at), keys,
+          [&](Version image) {
+            image.begin = overlay.landed.value_or(image.begin);
+            visit(image, level);
+            return true;
+          },
+          form_);
     }
-    store_.scan(bottom_, area_, Lifetimes::visible_at(bottom_at_), keys, [&](const Version& version) {
-      visit(version, 0);
-      return true;
-    });
+    store_.scan(
+        bottom_, area_, Lifetimes::visible_at(bottom_at_), keys,
+        [&](const Version& version) {
+          visit(version, 0);
+          return true;
+        },
+        form_);
   }
 
   // An edit's note has the box of what it hides, so one walk finds all that matter within these keys.
@@ -155,6 +159,7 @@ class Stack {
 
   const Store& store_;
   GridBox area_;
+  Form form_;
   Layer bottom_;
   Timestamp bottom_at_;
   std::vector<Level> overlays_;
@@ -173,6 +178,32 @@ Key end_of_slice(const GridBox& area, KeyRange keys, size_t rows, Scan scan) {
   return lowest.trimmed_end();
 }
 
+// These two return how many of the hits they have added.
+size_t add_plain_rows(std::span<const Hit> hits, size_t bytes, SearchReply& reply) {
+  const size_t earlier = reply.rows.size();
+  reply.rows.resize(bytes);
+  char* out = &reply.rows[earlier];
+  for (const Hit& hit : hits) out = write_row(out, hit.version.feature, hit.version.begin);
+  return hits.size();
+}
+
+// `bytes` does not count dictionary entries, so a page may turn out to be full early.
+size_t add_compact_rows(std::span<const Hit> hits, size_t bytes, size_t full_at, const Predicate& read,
+                        SearchReply& reply) {
+  CompactWriter writer(reply.rows, bytes - reply.rows.size());
+  size_t count = 0;
+  for (; count < hits.size() && writer.size() < full_at; ++count) {
+    const auto& [row, position] = hits[count];
+    writer.add(row.feature, row.begin, row.dictionary);
+    reply.last = std::max(reply.last, position);
+  }
+  if (reply.count + count > kRosterFeatures) return count;
+  reply.roster.reserve(reply.count + count);
+  for (const Hit& hit : hits.first(count))
+    reply.roster.push_back(read.seen(hit.version.feature, hit.version.hash));
+  return count;
+}
+
 }  // namespace
 
 std::optional<Key> search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read,
@@ -180,6 +211,7 @@ std::optional<Key> search_slice(const ShardState& state, const SearchRequest& re
   const size_t limit = request.limit - reply.count;
   Key reached = 0;
   std::optional<Lowest> lowest;
+  Expander expander;
   const auto place = [&](Feature feature) { return read.position(feature); };
   const auto find_hits = [&] {
     Stack stack(state, request, read.area(), reply.at);
@@ -192,13 +224,18 @@ std::optional<Key> search_slice(const ShardState& state, const SearchRequest& re
     lowest.emplace(read.area(), Position{from, from == request.key ? request.first_id : FeatureId{}}, reached,
                    limit, place);
     stack.scan(lowest->keys(), [&](const Version& version, size_t level) {
-      if (!stack.hides(version.feature.id(), level) && read.matches(version.feature)) lowest->offer(version);
+      if (stack.hides(version.feature.id(), level)) return;
+      const bool expand = version.dictionary != nullptr && !read.query().filter.empty();
+      if (read.matches(expand ? expander.expand(version.feature, *version.dictionary) : version.feature))
+        lowest->offer(version);
     });
   };
   if (!patient.attempt(state.store(), find_hits)) return from;
 
-  const std::vector<Hit> hits = std::move(*lowest).for_page(
-      request.max_bytes - std::min<size_t>(request.max_bytes, reply.rows.size()), request.ordered);
+  const bool sorted =
+      request.ordered ||
+      !lowest->fits_in(request.max_bytes - std::min<size_t>(request.max_bytes, reply.rows.size()));
+  const std::vector<Hit> hits = sorted ? std::move(*lowest).sorted() : std::move(*lowest).unsorted();
   size_t count = 0, bytes = reply.rows.size();
   while (count < std::min(hits.size(), limit) && bytes < request.max_bytes) {
     const size_t size = hits[count].version.feature.bytes().size();
@@ -207,19 +244,17 @@ std::optional<Key> search_slice(const ShardState& state, const SearchRequest& re
       break;
     }
     bytes += kRowHeaderBytes + size;
-    ++count;
+    reply.stubs |= hits[count++].version.feature.is_stub();
   }
+  if (request.compact && reply.stubs) return std::nullopt;
+  const std::span page = std::span(hits).first(count);
+  count = request.compact ? add_compact_rows(page, bytes, sorted ? request.max_bytes : SIZE_MAX, read, reply)
+                          : add_plain_rows(page, bytes, reply);
+  if (count < page.size()) reply.withheld = 0;
+  for (const Hit& hit : page.first(count))
+    reply.digest += read.fingerprint(hit.version.feature, hit.version.hash);
   reply.count += count;
   reply.more = count < hits.size();
-  const size_t earlier = reply.rows.size();
-  reply.rows.resize(bytes);
-  char* out = &reply.rows[earlier];
-  for (const Hit& hit : std::span(hits).first(count)) {
-    const Version& row = hit.version;
-    out = write_row(out, row.feature, row.begin);
-    reply.digest += read.fingerprint(row.feature, row.hash);
-    reply.stubs |= row.feature.is_stub();
-  }
   return reply.more || reached == reply.end ? std::nullopt : std::optional(reached);
 }
 

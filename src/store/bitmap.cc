@@ -14,7 +14,7 @@ bool Bitmap::for_each_word(RowRange rows, Visit visit) {
   return true;
 }
 
-bool Bitmap::contains_all(RowRange rows) const {
+bool Bitmap::contains_each(RowRange rows) const {
   return count_ >= rows.size() &&
          for_each_word(rows, [&](size_t index, uint64_t bits) { return (word(index) & bits) == bits; });
 }

@@ -22,7 +22,17 @@ class Bitmap {
   [[nodiscard]] bool contains(RowNumber row) const {
     return (word(row / kWordBits) >> row % kWordBits & 1) != 0;
   }
-  [[nodiscard]] bool contains_all(RowRange rows) const;
+  // A bit for each of 32 rows.
+  [[nodiscard]] uint32_t from(RowNumber row) const {
+    return (word(row / kWordBits) | __uint128_t{word(row / kWordBits + 1)} << kWordBits) >> row % kWordBits;
+  }
+  // It will soon be asked about this row.
+  void expect(RowNumber row) const {
+    if (row / kWordBits < words_.size()) __builtin_prefetch(&words_[row / kWordBits]);
+  }
+  [[nodiscard]] bool contains_all(RowRange rows) const {
+    return rows.size() == 0 || (contains(rows.begin) && contains_each(rows));
+  }
   [[nodiscard]] uint32_t count() const { return count_; }
   [[nodiscard]] uint32_t count(RowRange rows) const;
 
@@ -50,6 +60,7 @@ class Bitmap {
   // Calls visit(word index, the bits of `rows` in that word) until it returns false.
   template <class Visit>
   static bool for_each_word(RowRange rows, Visit visit);
+  [[nodiscard]] bool contains_each(RowRange rows) const;
   [[nodiscard]] uint64_t word(size_t index) const { return index < words_.size() ? words_[index] : 0; }
   void add_bits(size_t index, uint64_t bits) {
     if (index >= words_.size()) words_.resize(index + 1);

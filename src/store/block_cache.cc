@@ -27,12 +27,22 @@ Block& BlockCache::add(Block*& slot, uint32_t size, uint32_t child_count) {
   std::ranges::fill(slot->children(), nullptr);
   clock_.push_back(slot);
   bytes_ += cost(*slot);
-  if (bytes_ > budget_bytes_ && !std::exchange(trim_posted_, true)) {
-    env_.post([weak = weak_from_this()] {
-      if (const auto cache = weak.lock()) cache->trim();
-    });
-  }
+  if (bytes_ > budget_bytes_) trim_soon();
   return *slot;
+}
+
+BytesView BlockCache::keep(BytesView bytes) {
+  constexpr size_t kWorthFreeing = 64 << 10;
+  char* copy = kept_.allocate(bytes.size());
+  if (kept_.bytes() > kWorthFreeing) trim_soon();
+  return {copy, write_bytes(copy, bytes)};
+}
+
+void BlockCache::trim_soon() {
+  if (std::exchange(trim_posted_, true)) return;
+  env_.post([weak = weak_from_this()] {
+    if (const auto cache = weak.lock()) cache->trim();
+  });
 }
 
 void BlockCache::remove(Block* block) {
@@ -49,6 +59,7 @@ void BlockCache::remove(Block* block) {
 // Whoever uses a block has just used its parent, so an unused branch takes only unused children with it.
 void BlockCache::trim() {
   trim_posted_ = false;
+  kept_ = {};
   while (bytes_ > budget_bytes_) {
     if (++hand_ >= clock_.size()) hand_ = 0;
     if (!std::exchange(clock_[hand_]->used, false)) remove(clock_[hand_]);

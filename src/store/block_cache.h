@@ -5,6 +5,7 @@
 #include <span>
 
 #include "env/env.h"
+#include "store/arena.h"
 #include "store/file_usage.h"
 
 namespace varde {
@@ -55,6 +56,10 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
   // For a block on its way in.
   Bytes& scratch() { return scratch_; }
+  Bytes& leaf_scratch() { return leaf_scratch_; }
+  Expander& expander() { return expander_; }
+  // A copy that stays as long as a block would.
+  BytesView keep(BytesView bytes);
 
   storage::MergeQueue& merges() { return merges_; }
   storage::FileUsage& usage() { return usage_; }
@@ -62,6 +67,7 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   PatientRead* patient = nullptr;  // Whose attempt is under way.
 
  private:
+  void trim_soon();
   void trim();
 
   Env& env_;
@@ -70,7 +76,9 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   std::vector<storage::Block*> clock_;
   size_t hand_ = 0;
   bool trim_posted_ = false;
-  Bytes scratch_;
+  Bytes scratch_, leaf_scratch_;
+  Expander expander_;
+  storage::Arena kept_;
   storage::MergeQueue merges_;
   storage::FileUsage usage_;
 };

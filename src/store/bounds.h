@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "base/prefetch.h"
+#include "store/box_columns.h"
 #include "store/store.h"
 
 namespace varde::storage {
@@ -28,6 +29,9 @@ struct Bounds {
     return lifetimes.begun_after < last_begin && first_begin <= lifetimes.begun_by &&
            lifetimes.ended_after < last_end && first_end <= lifetimes.ended_by;
   }
+  [[nodiscard]] bool holds_only(const Lifetimes& lifetimes) const {
+    return lifetimes.admits(first_begin, first_end) && lifetimes.admits(last_begin, last_end);
+  }
   [[nodiscard]] Timestamp newest() const { return last_end == kForever ? last_begin : last_end; }
 };
 
@@ -37,13 +41,14 @@ inline constexpr size_t kMaxFanout = 32;
 // One call of Store::scan.
 class Search {
  public:
-  Search(const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
+  Search(const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys, Form form,
          FunctionRef<bool(const Version&)> visit)
-      : area(area), lifetimes(lifetimes), keys(keys), visit_(visit) {}
+      : area(area), lifetimes(lifetimes), keys(keys), form(form), visit_(visit) {}
 
   const GridBox area;
   const Lifetimes& lifetimes;  // May narrow during any visit.
   const KeyRange& keys;        // Its end may fall during any visit.
+  const Form form;
 
   // Has a version visited, but only after a few more, by when its bytes have come from memory. False if the
   // visitor has stopped the search.
@@ -75,22 +80,18 @@ class Search {
 
   // Calls enter(index) for the children that may hold an answer, lowest keys first, until it returns false.
   // Before the first, it calls expect(index) for them all.
-  template <class BoundsAt, class Expect, class Enter>
-  bool descend(size_t children, BoundsAt bounds_at, Expect expect, Enter enter) const {
+  template <class MayHold, class Expect, class Enter>
+  bool descend(BoxColumns boxes, MayHold may_hold, Expect expect, Enter enter) const {
     struct Candidate {
       Key first;
       size_t index;
     };
     std::array<Candidate, kMaxFanout> candidates;  // NOLINT(*-member-init): filled as far as it is read.
     size_t count = 0;
-    uint32_t touching = 0;  // No branch in this loop can be mispredicted.
-    for (size_t index = 0; index < children; ++index)
-      touching |= uint32_t{bounds_at(index).box.touches(area)} << index;
-    for (; touching != 0; touching &= touching - 1) {
+    for (uint32_t touching = boxes.touching(area); touching != 0; touching &= touching - 1) {
       const size_t index = std::countr_zero(touching);
-      const Bounds& bounds = bounds_at(index);
-      if (!bounds.may_hold(lifetimes)) continue;
-      const std::optional<Key> first = first_key_of(bounds.box);
+      if (!may_hold(index)) continue;
+      const std::optional<Key> first = first_key_of(boxes[index]);
       if (!first) continue;
       expect(index);
       size_t place = count++;

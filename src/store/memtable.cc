@@ -2,10 +2,12 @@
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
+#include "base/hash.h"
+
 namespace varde::storage {
 namespace {
 
-constexpr size_t kSmallestChunk = 512, kLargestChunk = size_t{256} << 10;
+constexpr size_t kLargestCoded = 2048, kMostCodedInAScan = 2048;
 constexpr size_t kIndexBytesPerRow =
     124;  // Its slot, pointer, id entry and, if searched, part of a tree node.
 constexpr size_t kBytesPerTable = 512;
@@ -51,7 +53,7 @@ void Memtable::add(const Layer& layer, const Version& version) {
   const FeatureId id = version.feature.id();
   const RowNumber row = summary_.rows++;
   const Header header{version.begin, version.end, static_cast<uint32_t>(bytes.size())};
-  char* stored = allocate(sizeof header + bytes.size());
+  char* stored = arena_.allocate(sizeof header + bytes.size());
   std::memcpy(stored, &header, sizeof header);
   bytes.copy(stored + sizeof header, bytes.size());
   rows_.push_back(stored);
@@ -66,17 +68,6 @@ void Memtable::add(const Layer& layer, const Version& version) {
   summary_.bytes += sizeof header + bytes.size() + kIndexBytesPerRow + (is_new ? kBytesPerTable : 0);
 }
 
-char* Memtable::allocate(size_t size) {
-  if (size > spare_.size()) {
-    const size_t chunk = std::clamp<size_t>(summary_.bytes / 4, kSmallestChunk, kLargestChunk);
-    const bool alone = size > chunk / 4;
-    char* fresh = arena_.emplace_back(std::make_unique_for_overwrite<char[]>(alone ? size : chunk)).get();
-    if (alone) return fresh;
-    spare_ = {fresh, chunk};
-  }
-  return std::exchange(spare_, spare_.subspan(size)).data();
-}
-
 const Memtable::Table* Memtable::table_of(const Layer& layer) const {
   const auto found = tables_.find(layer);
   return found == tables_.end() ? nullptr : &found->second;
@@ -85,6 +76,40 @@ const Memtable::Table* Memtable::table_of(const Layer& layer) const {
 Version Memtable::read(RowNumber row) const {
   const auto header = load_fixed<Header>(rows_[row]);
   return {Feature({rows_[row] + sizeof header, header.size}), header.begin, header.end};
+}
+
+const char* Memtable::coded_copy(RowNumber row) const {
+  return coded_ && row < coded_->rows.size() ? coded_->rows[row] : nullptr;
+}
+
+Version Memtable::read_coded(RowNumber row, size_t& allowance) const {
+  if (const char* copy = coded_copy(row)) {
+    CodedHeader stored;
+    std::memcpy(&stored, copy, sizeof stored);
+    const auto& [header, hash, dictionary] = stored;
+    return {Feature({copy + sizeof(CodedHeader), header.size}), header.begin, header.end, hash, dictionary};
+  }
+  const Version plain = read(row);
+  if (allowance == 0 || plain.feature.bytes().size() > kLargestCoded) return plain;
+  --allowance;
+  if (!coded_) {
+    coded_ = std::make_unique<CodedRows>();
+    summary_.bytes += sizeof(CodedRows) + 2 * sizeof(Dictionary);
+  }
+  auto& [coder, rows, arena, coded] = *coded_;
+  coded.clear();
+  coder.renew_if_crowded();
+  coder.code(plain.feature, coded);
+  const CodedHeader header{{plain.begin, plain.end, static_cast<uint32_t>(coded.size())},
+                           hash64(plain.feature.bytes()),
+                           &coder.dictionaries().back()};
+  char* copy = arena.allocate(sizeof header + coded.size());
+  std::memcpy(copy, &header, sizeof header);
+  write_bytes(copy + sizeof header, coded);
+  summary_.bytes += sizeof header + coded.size() + sizeof copy * (rows_.size() - rows.size());
+  rows.resize(rows_.size());
+  rows[row] = copy;
+  return read_coded(row, allowance);
 }
 
 void Memtable::index_some(const Table& table, const Bitmap& dead) const {
@@ -109,10 +134,15 @@ bool Memtable::scan(const Layer& layer, Search& search, const Bitmap& dead) cons
 
   // Rows are scattered, so a few are gathered and their cache misses overlap.
   boost::container::static_vector<RowNumber, kRowsPerVisit> batch;
+  const bool coded = search.form == Form::coded;
+  size_t allowance = kMostCodedInAScan;
   const auto visit_batch = [&] {
-    for (const RowNumber row : batch) prefetch(rows_[row], kRowHeadBytes);
+    for (const RowNumber row : batch) {
+      const char* copy = coded ? coded_copy(row) : nullptr;
+      prefetch(copy != nullptr ? copy : rows_[row], kRowHeadBytes);
+    }
     const bool going = std::ranges::all_of(batch, [&](RowNumber row) {
-      const Version version = read(row);
+      const Version version = coded ? read_coded(row, allowance) : read(row);
       return !search.lifetimes.admits(version.begin, version.end) || search.offer(version);
     });
     batch.clear();
@@ -122,7 +152,7 @@ bool Memtable::scan(const Layer& layer, Search& search, const Bitmap& dead) cons
     if (!dead.contains(row)) batch.push_back(row);
     return batch.size() < kRowsPerVisit || visit_batch();
   };
-  if (!table->tree.scan(search, offer)) return false;
+  if (!table->tree.scan(search, table->bounds, offer)) return false;
   const auto wanted = [&](const GridBox& box) {
     return box.touches(search.area) && search.first_key_of(box);
   };

@@ -2,14 +2,15 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "store/arena.h"
 #include "store/rtree.h"
 #include "store/run.h"
 
 namespace varde::storage {
 
 // The run that takes a store's new versions. Searches build its R-trees, a bounded piece each, and look
-// through the remainder row by row, and look-ups build its indexes of ids. So followers and bulk loads never
-// pay for an index that nobody reads.
+// through the remainder row by row, and look-ups build its indexes of ids. Searches for coded features keep a
+// coded copy of each row that they find. So followers and bulk loads never pay for what nobody reads.
 class Memtable final : public Run {
  public:
   explicit Memtable(bool history) { summary_.history = history; }
@@ -46,6 +47,17 @@ class Memtable final : public Run {
     Timestamp begin, end;
     uint32_t size;
   };
+  struct CodedHeader {
+    Header row;
+    uint64_t hash;
+    const Dictionary* dictionary;
+  };
+  struct CodedRows {
+    Coder coder;
+    std::vector<const char*> rows;  // Null for one without a copy.
+    Arena arena;
+    Bytes scratch;
+  };
   struct Slot {
     GridBox box;
     FeatureId id;
@@ -64,7 +76,9 @@ class Memtable final : public Run {
   };
 
   [[nodiscard]] const Table* table_of(const Layer& layer) const;
-  char* allocate(size_t size);
+  [[nodiscard]] const char* coded_copy(RowNumber row) const;
+  // It makes a copy if there is none and `allowance` is not used up, and otherwise gives the row as it is.
+  Version read_coded(RowNumber row, size_t& allowance) const;
   static void index_ids(const Table& table);
   // Visits the rows with this id, newest first, until `visit` returns false.
   void for_each_row(const Layer& layer, FeatureId id, const Bitmap& dead,
@@ -73,8 +87,8 @@ class Memtable final : public Run {
 
   std::map<Layer, Table> tables_;
   std::vector<const char*> rows_;
-  std::vector<std::unique_ptr<char[]>> arena_;
-  std::span<char> spare_;
+  Arena arena_;
+  mutable std::unique_ptr<CodedRows> coded_;
   bool frozen_ = false;
   mutable int scans_under_way_ = 0;  // A visitor may scan too, and must not move the nodes under its caller.
 };

@@ -1,6 +1,7 @@
 // Drives stores and a plain list of versions through the same random life, and compares all their answers.
 #include <set>
 
+#include "base/hash.h"
 #include "geo/geometry.h"
 #include "store/test_host.h"
 
@@ -88,6 +89,7 @@ class Trial {
     const double x = coordinate(), y = coordinate();
     return to_grid(Box{x, y, x + coordinate() / 3, y + coordinate() / 3});
   }
+  Form any_form() { return random_.chance(0.5) ? Form::coded : Form::plain; }
   Timestamp any_time() { return Timestamp{1 + random_.below(raw(now_) + 1)}; }
 
   Bytes any_feature(FeatureId id) {
@@ -98,7 +100,9 @@ class Trial {
     for (uint64_t left = 1 + random_.below(12); left > 0; --left) {
       path.push_back({path.back().x + coordinate() * stride, path.back().y + coordinate() * stride});
     }
-    const Bytes feature = *make_feature(Geometry::line(path), fmt::format(R"({{"a":"{}"}})", filler), "");
+    const Bytes feature = *make_feature(
+        Geometry::line(path),
+        fmt::format(R"({{"a":"{}","k{}":{}}})", filler, random_.below(20), random_.below(3)), "");
     return with_id(Feature(feature), id, "");
   }
 
@@ -180,18 +184,28 @@ class Trial {
   }
 
   static std::set<Entry> scan(const Store& store, Layer layer, const GridBox& area,
-                              const Lifetimes& lifetimes) {
+                              const Lifetimes& lifetimes, Form form) {
     std::set<Entry> found;
-    store.scan(layer, area, lifetimes, {}, [&](const Version& version) {
-      EXPECT_TRUE(found.insert(entry_of(layer, version)).second) << "visited twice";
-      return true;
-    });
+    Expander expander;
+    store.scan(
+        layer, area, lifetimes, {},
+        [&](Version version) {
+          EXPECT_TRUE(form == Form::coded || version.dictionary == nullptr);
+          if (version.dictionary != nullptr)
+            version.feature = expander.expand(version.feature, *version.dictionary);
+          if (version.dictionary != nullptr || version.hash != 0)
+            EXPECT_EQ(version.hash, hash64(version.feature.bytes()));
+          EXPECT_TRUE(found.insert(entry_of(layer, version)).second) << "visited twice";
+          return true;
+        },
+        form);
     return found;
   }
 
-  static std::set<Entry> contents(const Store& store) {
+  std::set<Entry> contents(const Store& store) {
+    const Form form = any_form();
     std::set<Entry> all;
-    for (const Layer& layer : kLayers) all.merge(scan(store, layer, kEverywhere, {}));
+    for (const Layer& layer : kLayers) all.merge(scan(store, layer, kEverywhere, {}, form));
     return all;
   }
 
@@ -245,7 +259,7 @@ class Trial {
         expected.insert(entry);
       }
     }
-    ASSERT_TRUE(scan(store, kLayers[0], area, lifetimes) == expected);
+    ASSERT_TRUE(scan(store, kLayers[0], area, lifetimes, any_form()) == expected);
 
     // A page of one: the lowest key from some point on, found by narrowing the range.
     KeyRange keys{key_of({area.min_x / 2 + area.max_x / 2, area.min_y}), kEndKey};

@@ -11,6 +11,16 @@ GridPoint centre(const GridBox& box) {
 
 }  // namespace
 
+void RTree::Node::outline(size_t first, size_t end) {
+  count = std::min(entries.size(), kFanout);
+  leaf = entries.empty() || !entries.front().child;
+  for (size_t index = first; index < std::min<size_t>(end, count); ++index) {
+    const Entry& entry = entries[index];
+    BoxColumns::set(boxes.data(), index, entry.bounds.box);
+    targets[index] = leaf ? Target{.row = entry.row} : Target{.child = entry.child.get()};
+  }
+}
+
 void RTree::insert(const Bounds& bounds, RowNumber row, const Bitmap& dead) {
   if (!root_) root_ = std::make_unique<Node>();
   std::unique_ptr<Node> sibling = insert(*root_, {bounds, nullptr, row}, dead);
@@ -18,24 +28,30 @@ void RTree::insert(const Bounds& bounds, RowNumber row, const Bitmap& dead) {
   std::unique_ptr<Node> old_root = std::exchange(root_, std::make_unique<Node>());
   root_->entries.push_back(entry_for(std::move(old_root)));
   root_->entries.push_back(entry_for(std::move(sibling)));
+  root_->outline();
 }
 
 std::unique_ptr<RTree::Node> RTree::insert(Node& node, Entry entry, const Bitmap& dead) {
   auto& entries = node.entries;
-  if (node.is_leaf()) {
+  if (node.leaf) {
     if (entries.size() == kFanout) {
       const auto gone =
           std::ranges::remove_if(entries, [&](const Entry& old) { return dead.contains(old.row); });
       entries.erase(gone.begin(), gone.end());
+      node.outline();
     }
     entries.push_back(std::move(entry));
+    node.outline(entries.size() - 1);
   } else {
     Entry& subtree = choose_subtree(node, entry.bounds.box);
     subtree.bounds.add(entry.bounds);
     if (std::unique_ptr<Node> sibling = insert(*subtree.child, std::move(entry), dead)) {
       subtree = entry_for(std::move(subtree.child));
       entries.push_back(entry_for(std::move(sibling)));
+      node.outline(entries.size() - 1);
     }
+    const size_t index = &subtree - entries.data();
+    node.outline(index, index + 1);
   }
   return entries.size() > kFanout ? split(node) : nullptr;
 }
@@ -71,6 +87,8 @@ std::unique_ptr<RTree::Node> RTree::split(Node& node) {
   const auto middle = entries.begin() + kFanout / 2;
   std::move(middle, entries.end(), std::back_inserter(sibling->entries));
   entries.erase(middle, entries.end());
+  node.outline();
+  sibling->outline();
   return sibling;
 }
 
@@ -80,19 +98,27 @@ RTree::Entry RTree::entry_for(std::unique_ptr<Node> node) {
   return {bounds, std::move(node)};
 }
 
-bool RTree::scan(const Search& search, FunctionRef<bool(RowNumber)> visit) const {
-  return !root_ || scan(*root_, search, visit);
+bool RTree::scan(const Search& search, const Bounds& all, FunctionRef<bool(RowNumber)> visit) const {
+  return !root_ || scan(*root_, search, all, visit);
 }
 
-bool RTree::scan(const Node& node, const Search& search, FunctionRef<bool(RowNumber)> visit) {
-  if (node.is_leaf()) {
-    return std::ranges::all_of(
-        node.entries, [&](const Entry& entry) { return !search.reaches(entry.bounds) || visit(entry.row); });
+bool RTree::scan(const Node& node, const Search& search, const Bounds& all,
+                 FunctionRef<bool(RowNumber)> visit) {
+  const BoxColumns boxes(node.boxes.data(), node.count);
+  const auto may_hold = [&, only = all.holds_only(search.lifetimes)](size_t index) {
+    return only || node.entries[index].bounds.may_hold(search.lifetimes);
+  };
+  if (!node.leaf) {
+    return search.descend(
+        boxes, may_hold,
+        [&](size_t index) { prefetch(node.targets[index].child, sizeof(Node) - sizeof node.entries); },
+        [&](size_t index) { return scan(*node.targets[index].child, search, all, visit); });
   }
-  return search.descend(
-      node.entries.size(), [&](size_t index) -> const Bounds& { return node.entries[index].bounds; },
-      [&](size_t index) { prefetch(node.entries[index].child.get(), sizeof(Node)); },
-      [&](size_t index) { return scan(*node.entries[index].child, search, visit); });
+  for (uint32_t touching = boxes.touching(search.area); touching != 0; touching &= touching - 1) {
+    const size_t index = std::countr_zero(touching);
+    if (may_hold(index) && !visit(node.targets[index].row)) return false;
+  }
+  return true;
 }
 
 }  // namespace varde::storage

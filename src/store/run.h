@@ -101,7 +101,7 @@ class Run {
   virtual void find_residents(std::span<Side> sides, const Bitmap& dead) const = 0;
 
  protected:
-  RunSummary summary_;
+  mutable RunSummary summary_;  // Searches add to a memtable's bytes.
 };
 
 // A run as one store sees it.

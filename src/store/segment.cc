@@ -7,6 +7,8 @@
 namespace varde::storage {
 namespace {
 
+constexpr size_t kLargestToExpand = 16 << 10;
+
 template <class Entry>
 std::span<const Entry> entries_of(Block& block) {
   return {reinterpret_cast<const Entry*>(block.data()), block.size / sizeof(Entry)};
@@ -30,14 +32,21 @@ size_t count_below(std::span<const Entry> sorted, IdKey key) {
 // Reads past the cache, which belongs to the host's thread.
 class Segment::LeafCursor final : public Cursor {
  public:
-  LeafCursor(const Segment& segment, const Tree& tree, const Bitmap& dead)
-      : segment_(segment), dead_(dead), ahead_{{tree.root.extent(), tree.rows(), tree.height}} {}
+  LeafCursor(const Segment& segment, const OpenTree& tree, const Bitmap& dead)
+      : segment_(segment),
+        dead_(dead),
+        coded_(tree.coded),
+        ahead_{{tree.root.extent(), tree.rows(), tree.height}} {}
 
   std::optional<Row> next() override {
     while (next_ < rows_.end || open_next_leaf()) {
       const RowNumber row = next_++;
       if (dead_.contains(row)) continue;
-      return Row{row, Leaf(leaf_.data(), rows_.size(), segment_.summary_.history).version(row - rows_.begin)};
+      const LeafShape shape = segment_.shape_of(rows_);
+      if (!coded_) return Row{row, Leaf(leaf_.data(), shape.rows, shape.history).version(row - rows_.begin)};
+      Version version = CachedLeaf(leaf_.data(), shape).version(row - rows_.begin);
+      version.feature = expander_.expand(version.feature, segment_.dictionary_of(row));
+      return Row{row, version};
     }
     return std::nullopt;
   }
@@ -56,8 +65,9 @@ class Segment::LeafCursor final : public Cursor {
       if (dead_.contains_all(rows)) continue;
       const BytesView block = read_block(*segment_.file_->file, extent, buffer_);
       if (height == 0) {
-        leaf_.resize(unpacked_size(block));
-        unpack_leaf(block, leaf_.data());
+        const LeafShape shape = segment_.shape_of(rows);
+        leaf_.resize(coded_ ? coded_leaf_bytes(block, shape) : unpacked_size(block));
+        coded_ ? unpack_coded_leaf(block, shape, leaf_.data()) : unpack_leaf(block, leaf_.data());
         rows_ = rows;
         next_ = rows.begin;
         return true;
@@ -73,16 +83,22 @@ class Segment::LeafCursor final : public Cursor {
 
   const Segment& segment_;
   const Bitmap& dead_;
+  bool coded_;
   std::vector<Subtree> ahead_;  // The next is last.
   Bytes buffer_, leaf_;
+  Expander expander_;
   RowRange rows_;
   RowNumber next_ = 0;
 };
 
 Segment::Node Segment::Node::child(Block& branch, size_t index) const {
-  const auto entries = entries_of<Child>(branch);
-  return {&entries[index], &branch.children()[index], index == 0 ? first_row : entries[index - 1].end_row,
-          height - 1};
+  const CachedBranch cached = view(branch);
+  const auto ends = cached.end_rows();
+  return {&cached.entries()[index],
+          &branch.children()[index * slots_per_child()],
+          {index == 0 ? rows.begin : ends[index - 1], ends[index]},
+          height - 1,
+          coded};
 }
 
 Segment::Segment(FileHandle file, const RunSummary& summary, std::shared_ptr<BlockCache> cache)
@@ -92,7 +108,7 @@ Segment::Segment(FileHandle file, const RunSummary& summary, std::shared_ptr<Blo
 
 Segment::~Segment() {
   for (const OpenTree& tree : trees_) {
-    cache_->remove(tree.cached_root);
+    for (Block* root : tree.cached_root) cache_->remove(root);
     cache_->remove(tree.cached_id_root);
   }
 }
@@ -101,7 +117,9 @@ std::span<Segment::OpenTree> Segment::trees() const {
   if (trees_.empty()) {
     const Directory directory = read_directory(*file_->file);
     trees_.reserve(directory.trees.size());
-    for (const Tree& tree : directory.trees) trees_.push_back({tree});
+    for (const auto& [first_row, entries] : directory.dictionaries) dictionaries_.emplace(first_row, entries);
+    for (const Tree& tree : directory.trees)
+      trees_.push_back({tree, !dictionaries_.empty() && tree.layer.kind == Layer::Kind::features});
   }
   return trees_;
 }
@@ -112,6 +130,10 @@ Segment::OpenTree* Segment::tree_of(const Layer& layer) const {
   return found != all.end() && found->layer == layer ? &*found : nullptr;
 }
 
+const Dictionary& Segment::dictionary_of(RowNumber row) const {
+  return dictionaries_.lower_bound(row)->second;
+}
+
 std::optional<Stretch> Segment::fetch(Extent first, Extent last, size_t rows) const {
   if (cache_->patient == nullptr) return Stretch(*file_->file, first, last, cache_->scratch());
   std::optional<Stretch> stretch = Stretch::if_cached(*file_->file, first, last, cache_->scratch());
@@ -119,9 +141,9 @@ std::optional<Stretch> Segment::fetch(Extent first, Extent last, size_t rows) co
   return stretch;
 }
 
-Block* Segment::load(Block*& slot, Extent extent, uint32_t child_count, size_t rows) const {
+Block* Segment::load_ids(Block*& slot, Extent extent, uint32_t child_count) const {
   if (slot == nullptr) {
-    const std::optional<Stretch> stretch = fetch(extent, extent, rows);
+    const std::optional<Stretch> stretch = fetch(extent, extent, 1);
     if (!stretch) return nullptr;
     const BytesView block = stretch->block(extent);
     block.copy(cache_->add(slot, extent.size, child_count).data(), block.size());
@@ -131,49 +153,92 @@ Block* Segment::load(Block*& slot, Extent extent, uint32_t child_count, size_t r
 }
 
 Block* Segment::load_branch(const Node& node) const {
-  return load(*node.slot, node.entry->extent(), node.entry->size / sizeof(Child), node.rows().size());
+  Block*& slot = *node.slots;
+  if (slot == nullptr) {
+    const Extent extent = node.entry->extent();
+    const std::optional<Stretch> stretch = fetch(extent, extent, node.rows.size());
+    if (!stretch) return nullptr;
+    const BytesView branch = stretch->block(extent);
+    const size_t children = branch.size() / sizeof(Child);
+    CachedBranch::unpack(branch, cache_
+                                     ->add(slot, CachedBranch::head_bytes(children) + branch.size(),
+                                           children * node.slots_per_child())
+                                     .data());
+  }
+  slot->used = true;
+  return slot;
 }
 
-void Segment::cache_leaf(const Node& node, BytesView packed) const {
-  const uint32_t rows = node.rows().size();
-  CachedLeaf::unpack(packed, rows, summary_.history,
-                     cache_->add(*node.slot, CachedLeaf::size_for(packed, rows), 0).data());
+void Segment::cache_leaf(const Node& node, Form form, BytesView packed) const {
+  const LeafShape shape = shape_of(node.rows);
+  const auto add = [&](size_t bytes) { return cache_->add(node.slot(form), bytes, 0).data(); };
+  if (!node.coded) return CachedLeaf::unpack(packed, shape, add(shape.added_bytes() + unpacked_size(packed)));
+  const size_t bytes = coded_leaf_bytes(packed, shape);
+  if (form == Form::coded) return unpack_coded_leaf(packed, shape, add(bytes));
+  Bytes& coded = cache_->leaf_scratch();
+  if (coded.size() < bytes) coded.resize(bytes);
+  unpack_coded_leaf(packed, shape, coded.data());
+  cache_expanded(node, {coded.data(), bytes});
+}
+
+void Segment::cache_expanded(const Node& node, BytesView coded) const {
+  const LeafShape shape = shape_of(node.rows);
+  Block& block = cache_->add(node.slot(Form::plain), expanded_leaf_bytes(coded, shape), 0);
+  expand_leaf(coded, shape, dictionary_of(node.rows.begin), cache_->expander(), block.data());
 }
 
 // Siblings lie side by side in the file, and a short gap is cheaper to read than to skip.
 void Segment::load_leaves(const Node& parent, Block& branch, const Search& search, const Bitmap& dead) const {
   constexpr uint64_t kLongestGap = 8 << 10;
-  const auto entries = entries_of<Child>(branch);
+  const auto entries = parent.view(branch).entries();
   boost::container::static_vector<size_t, kBranchFanout> wanted;
   for (size_t index = 0; index < entries.size(); ++index) {
-    if (branch.children()[index] == nullptr && search.reaches(entries[index].bounds) &&
-        !dead.contains_all(parent.child(branch, index).rows()))
-      wanted.push_back(index);
+    if (!search.reaches(entries[index].bounds)) continue;
+    const Node leaf = parent.child(branch, index);
+    if (!leaf.at_hand(search.form) && !dead.contains_all(leaf.rows)) wanted.push_back(index);
   }
   const auto far_apart = [&](size_t one, size_t next) {
     return entries[next].offset - entries[one + 1].offset > kLongestGap;
   };
   for (auto next = wanted.begin(); next != wanted.end();) {
     const auto last = std::min(std::adjacent_find(next, wanted.end(), far_apart), wanted.end() - 1);
-    const RowRange rows{parent.child(branch, *next).first_row, entries[*last].end_row};
+    const RowRange rows{parent.child(branch, *next).rows.begin, entries[*last].end_row};
     const std::optional<Stretch> stretch =
         fetch(entries[*next].extent(), entries[*last].extent(), rows.size());
     for (; next <= last; ++next) {
-      if (stretch) cache_leaf(parent.child(branch, *next), stretch->block(entries[*next].extent()));
+      if (stretch)
+        cache_leaf(parent.child(branch, *next), search.form, stretch->block(entries[*next].extent()));
     }
   }
 }
 
-std::optional<CachedLeaf> Segment::load_leaf(const Node& node) const {
-  Block*& slot = *node.slot;
-  if (slot == nullptr) {
+std::optional<CachedLeaf> Segment::load_leaf(const Node& node, Form form) const {
+  Block*& slot = node.slot(form);
+  if (!node.at_hand(form)) {
     const Extent extent = node.entry->extent();
-    const std::optional<Stretch> stretch = fetch(extent, extent, node.rows().size());
+    const std::optional<Stretch> stretch = fetch(extent, extent, node.rows.size());
     if (!stretch) return std::nullopt;
-    cache_leaf(node, stretch->block(extent));
+    cache_leaf(node, form, stretch->block(extent));
+  } else if (slot == nullptr) {
+    Block& coded = *node.slot(Form::coded);
+    cache_expanded(node, {coded.data(), coded.size});
   }
   slot->used = true;
-  return CachedLeaf(slot->data(), node.rows().size(), summary_.history);
+  const bool coded = node.coded && form == Form::coded;
+  return CachedLeaf(slot->data(), shape_of(node.rows), coded ? &dictionary_of(node.rows.begin) : nullptr);
+}
+
+// A large row is expanded once, into the cache, and not each time that it is found.
+std::optional<CachedLeaf> Segment::load_cheapest(const Node& node) const {
+  const bool plain =
+      node.slot(Form::plain) != nullptr || (node.rows.size() == 1 && node.entry->size > kLargestToExpand);
+  return load_leaf(node, plain ? Form::plain : Form::coded);
+}
+
+Version Segment::plain(Version version) const {
+  if (const Dictionary* dictionary = std::exchange(version.dictionary, nullptr))
+    version.feature = Feature(cache_->keep(cache_->expander().expand(version.feature, *dictionary).bytes()));
+  return version;
 }
 
 std::vector<Run::LayerPart> Segment::layers(const Bitmap& dead) const {
@@ -191,53 +256,51 @@ std::unique_ptr<Cursor> Segment::cursor(const Layer& layer, const Bitmap& dead) 
 
 bool Segment::scan(const Layer& layer, Search& search, const Bitmap& dead) const {
   OpenTree* tree = tree_of(layer);
-  return tree == nullptr || !search.reaches(tree->root.bounds) || scan(Node::root_of(*tree), search, dead);
+  return tree == nullptr || !search.reaches(tree->root.bounds) ||
+         scan(Node::root_of(*tree), tree->root.bounds, search, dead);
 }
 
-bool Segment::scan(const Node& node, Search& search, const Bitmap& dead) const {
-  if (dead.contains_all(node.rows())) return true;
+bool Segment::scan(const Node& node, const Bounds& around, Search& search, const Bitmap& dead) const {
+  if (dead.contains_all(node.rows)) return true;
   if (cache_->patient != nullptr && cache_->patient->has_enough()) return false;
   if (node.height == 0) return scan_leaf(node, search, dead);
   Block* loaded = load_branch(node);
   if (loaded == nullptr) return true;
   Block& branch = *loaded;
   bool leaves_loaded = false;
-  const auto entries = entries_of<Child>(branch);
+  const CachedBranch view = node.view(branch);
+  const bool all_in_time = around.holds_only(search.lifetimes);
   return search.descend(
-      entries.size(), [&](size_t index) -> const Bounds& { return entries[index].bounds; },
+      view.boxes(),
+      [&](size_t index) { return all_in_time || view.entries()[index].bounds.may_hold(search.lifetimes); },
       [&](size_t index) {
         const Node child = node.child(branch, index);
-        if (*child.slot == nullptr) return;
-        prefetch(
-            *child.slot,
-            sizeof(Block) + (child.height == 0 ? CachedLeaf::head_bytes(child.rows().size(), summary_.history)
-                                               : child.entry->size + kBranchFanout * sizeof(Block*)));
+        const Block* block = child.slot(search.form);
+        if (block == nullptr) return;
+        prefetch(block, sizeof(Block) + (child.height == 0
+                                             ? shape_of(child.rows).head_bytes()
+                                             : kBranchFanout * child.slots_per_child() * sizeof(Block*) +
+                                                   CachedBranch::head_bytes(kBranchFanout)));
+        dead.expect(child.rows.begin);
       },
       [&](size_t index) {
         const Node child = node.child(branch, index);
-        if (child.height == 0 && *child.slot == nullptr) {
+        if (child.height == 0 && !child.at_hand(search.form)) {
           if (!std::exchange(leaves_loaded, true)) load_leaves(node, branch, search, dead);
-          if (*child.slot == nullptr) return true;
+          if (!child.at_hand(search.form)) return true;
         }
-        return scan(child, search, dead);
+        return scan(child, all_in_time ? around : child.entry->bounds, search, dead);
       });
 }
 
 bool Segment::scan_leaf(const Node& node, Search& search, const Bitmap& dead) const {
-  const std::optional<CachedLeaf> leaf = load_leaf(node);
+  const std::optional<CachedLeaf> leaf = load_leaf(node, search.form);
   if (!leaf) return true;
   static_assert(kLeafRows <= 32);
-  uint32_t touching = 0;
-  for (uint32_t bit = 1; const GridBox& box : leaf->boxes()) {
-    touching |= box.touches(search.area) ? bit : 0;
-    bit <<= 1;
-  }
-  for (; touching != 0; touching &= touching - 1) {
-    const int index = std::countr_zero(touching);
-    const Version version = leaf->version(index);
-    if (dead.contains(node.first_row + index) || !search.lifetimes.admits(version.begin, version.end))
-      continue;
-    if (!search.offer(version)) return false;
+  for (uint32_t found = leaf->boxes().touching(search.area) & ~dead.from(node.rows.begin); found != 0;
+       found &= found - 1) {
+    const Version version = leaf->version(std::countr_zero(found));
+    if (search.lifetimes.admits(version.begin, version.end) && !search.offer(version)) return false;
   }
   return true;
 }
@@ -248,9 +311,8 @@ std::optional<Segment::Node> Segment::locate(OpenTree& tree, RowNumber row,
   while (node.height > 0 && node.entry->bounds.may_hold(lifetimes)) {
     Block* branch = load_branch(node);
     if (branch == nullptr) return std::nullopt;
-    const auto entries = entries_of<Child>(*branch);
-    prefetch(entries.data(), entries.size_bytes());
-    node = node.child(*branch, std::ranges::upper_bound(entries, row, {}, &Child::end_row) - entries.begin());
+    const auto ends = node.view(*branch).end_rows();
+    node = node.child(*branch, std::ranges::count_if(ends, [&](RowNumber end) { return end <= row; }));
   }
   return node;
 }
@@ -258,7 +320,7 @@ std::optional<Segment::Node> Segment::locate(OpenTree& tree, RowNumber row,
 bool Segment::scan_ids(const IdChild& entry, Block*& slot, uint32_t height, IdKey first,
                        FunctionRef<bool(std::span<const IdEntry>)> visit) const {
   if (entry.key() < first) return true;
-  Block* loaded = load(slot, entry.extent(), height == 0 ? 0 : entry.size / sizeof(IdChild), 1);
+  Block* loaded = load_ids(slot, entry.extent(), height == 0 ? 0 : entry.size / sizeof(IdChild));
   if (loaded == nullptr) return false;
   Block& block = *loaded;
   if (height == 0) {
@@ -283,14 +345,14 @@ std::optional<Row> Segment::find(const Layer& layer, FeatureId id, Timestamp at,
     for (const IdEntry& entry : entries) {
       if (entry.key() != key) return false;
       if (dead.contains(entry.row)) continue;
-      if (!node || entry.row >= node->rows().end) node = locate(*tree, entry.row, visible);
+      if (!node || entry.row >= node->rows.end) node = locate(*tree, entry.row, visible);
       if (!node) return false;
       if (!node->entry->bounds.may_hold(visible)) continue;
-      const std::optional<CachedLeaf> leaf = load_leaf(*node);
+      const std::optional<CachedLeaf> leaf = load_cheapest(*node);
       if (!leaf) return false;
-      const Version version = leaf->version(entry.row - node->first_row);
+      const Version version = leaf->version(entry.row - node->rows.begin);
       if (version.feature.id() == id && visible.admits(version.begin, version.end)) {
-        found = Row{entry.row, version};
+        found = Row{entry.row, plain(version)};
         return false;
       }
     }
@@ -318,7 +380,7 @@ Version Segment::read(RowNumber row) const {
       *std::ranges::upper_bound(trees(), row, {}, [](const Tree& each) { return each.rows().end; });
   const Node node = locate(tree, row, {}).value();
   VARDE_CHECK(node.height == 0);
-  return load_leaf(node).value().version(row - node.first_row);
+  return plain(load_cheapest(node).value().version(row - node.rows.begin));
 }
 
 std::vector<Outline> Segment::outlines() const { return read_directory(*file_->file).outlines; }
@@ -364,17 +426,17 @@ void Segment::find_at_home(std::span<const IdChild> siblings, uint32_t height, S
 
 void Segment::find_covering(const Node& node, Side& side, const Bitmap& dead) const {
   const Side::Overlap overlap = side.overlap(node.entry->bounds.box);
-  if (overlap == Side::Overlap::none || dead.contains_all(node.rows())) return;
+  if (overlap == Side::Overlap::none || dead.contains_all(node.rows)) return;
   if (overlap == Side::Overlap::whole) {
-    side.residents.add(node.rows());
+    side.residents.add(node.rows);
   } else if (node.height > 0) {
     Block& branch = *load_branch(node);
-    for (size_t index = 0; index < branch.child_count; ++index)
+    for (size_t index = 0; index < node.view(branch).entries().size(); ++index)
       find_covering(node.child(branch, index), side, dead);
   } else {
-    const CachedLeaf leaf = load_leaf(node).value();
-    for (uint32_t index = 0; index < node.rows().size(); ++index) {
-      if (leaf.version(index).feature.resides_in(side.keys)) side.residents.add(node.first_row + index);
+    const CachedLeaf leaf = load_cheapest(node).value();
+    for (uint32_t index = 0; index < node.rows.size(); ++index) {
+      if (leaf.version(index).feature.resides_in(side.keys)) side.residents.add(node.rows.begin + index);
     }
   }
 }

@@ -1,12 +1,14 @@
 #pragma once
 
 #include "store/block_cache.h"
-#include "store/segment_format.h"
+#include "store/coded_leaf.h"
 
 namespace varde::storage {
 
 // A run in an immutable file of packed R-trees. It reads nothing until it is used, and throws Damaged for
 // a block that cannot be read or fails its checksum. Destroy it on the host's thread.
+//
+// The cache may hold a coded leaf in either form or both, as searches have asked for it.
 class Segment final : public Run {
  public:
   Segment(FileHandle file, const RunSummary& summary, std::shared_ptr<BlockCache> cache);
@@ -33,36 +35,54 @@ class Segment final : public Run {
  private:
   class LeafCursor;
   struct OpenTree : Tree {
-    Block* cached_root = nullptr;
+    bool coded = false;
+    std::array<Block*, 2> cached_root{};
     Block* cached_id_root = nullptr;
   };
   // A node of an R-tree, cached or not.
   struct Node {
     const Child* entry;
-    Block** slot;
-    RowNumber first_row;
+    Block** slots;  // One for a branch, and one for each Form of a leaf.
+    RowRange rows;
     uint32_t height;
+    bool coded;
 
     static Node root_of(OpenTree& tree) {
-      return {&tree.root, &tree.cached_root, tree.first_row, tree.height};
+      return {&tree.root, tree.cached_root.data(), tree.rows(), tree.height, tree.coded};
     }
-    [[nodiscard]] RowRange rows() const { return {first_row, entry->end_row}; }
+    [[nodiscard]] Block*& slot(Form form) const {
+      return slots[height == 0 && coded && form == Form::coded ? 1 : 0];
+    }
+    // Whether it can be had in this form without reading.
+    [[nodiscard]] bool at_hand(Form form) const {
+      return slot(form) != nullptr || slot(Form::coded) != nullptr;
+    }
+    [[nodiscard]] size_t slots_per_child() const { return height == 1 && coded ? 2 : 1; }
+    [[nodiscard]] CachedBranch view(Block& branch) const {
+      return {branch.data(), branch.child_count >> (slots_per_child() - 1)};
+    }
     [[nodiscard]] Node child(Block& branch, size_t index) const;
   };
 
   [[nodiscard]] std::span<OpenTree> trees() const;
   [[nodiscard]] OpenTree* tree_of(const Layer& layer) const;
-  // These five come back empty only during the attempt of a PatientRead.
+  [[nodiscard]] const Dictionary& dictionary_of(RowNumber row) const;
+  [[nodiscard]] LeafShape shape_of(RowRange rows) const { return {rows.size(), summary_.history}; }
+  // These six come back empty only during the attempt of a PatientRead.
   [[nodiscard]] std::optional<Stretch> fetch(Extent first, Extent last, size_t rows) const;
-  [[nodiscard]] Block* load(Block*& slot, Extent extent, uint32_t child_count, size_t rows) const;
+  [[nodiscard]] Block* load_ids(Block*& slot, Extent extent, uint32_t child_count) const;
   [[nodiscard]] Block* load_branch(const Node& node) const;
-  [[nodiscard]] std::optional<CachedLeaf> load_leaf(const Node& node) const;
+  [[nodiscard]] std::optional<CachedLeaf> load_leaf(const Node& node, Form form) const;
+  [[nodiscard]] std::optional<CachedLeaf> load_cheapest(const Node& node) const;  // For a few of its rows.
   // The leaf that holds the row, or the first node on the way to it that has nothing of `lifetimes`.
   [[nodiscard]] std::optional<Node> locate(OpenTree& tree, RowNumber row, const Lifetimes& lifetimes) const;
-  void cache_leaf(const Node& node, BytesView packed) const;
+  [[nodiscard]] Version plain(Version version) const;
+  void cache_leaf(const Node& node, Form form, BytesView packed) const;
+  void cache_expanded(const Node& node, BytesView coded) const;
   void load_leaves(const Node& parent, Block& branch, const Search& search, const Bitmap& dead) const;
 
-  bool scan(const Node& node, Search& search, const Bitmap& dead) const;
+  // `around` is the node's own bounds, or an ancestor's.
+  bool scan(const Node& node, const Bounds& around, Search& search, const Bitmap& dead) const;
   bool scan_leaf(const Node& node, Search& search, const Bitmap& dead) const;
   // Visits the id entries from `first` on, a leaf at a time, until `visit` returns false.
   bool scan_ids(const IdChild& entry, Block*& slot, uint32_t height, IdKey first,
@@ -73,6 +93,7 @@ class Segment final : public Run {
   FileHandle file_;
   std::shared_ptr<BlockCache> cache_;
   mutable std::vector<OpenTree> trees_;  // Empty until first used; then it never moves.
+  mutable std::map<RowNumber, Dictionary, std::greater<>> dictionaries_;  // Likewise.
 };
 
 // Null for a memtable.

@@ -5,8 +5,7 @@
 namespace varde {
 namespace storage {
 
-// What compresses is what neighbours repeat: boxes, property names and times. Leaves of a few large
-// features are mostly coordinates, which are packed already.
+// What compresses is what neighbours repeat: boxes and times. A few large rows have little of that.
 void pack_leaf(BytesView leaf, uint32_t rows, Bytes& packed) {
   constexpr uint32_t kFewestRows = 4;
   int size = 0;
@@ -32,21 +31,6 @@ void unpack_leaf(BytesView packed, char* into) {
     std::memcpy(into, packed.data(), size);
   } else {
     VARDE_CHECK(LZ4_decompress_safe(packed.data(), into, stored, size) == size);
-  }
-}
-
-uint32_t CachedLeaf::size_for(BytesView packed, uint32_t rows) {
-  return rows * kAddedBytes + unpacked_size(packed);
-}
-
-void CachedLeaf::unpack(BytesView packed, uint32_t rows, bool history, char* into) {
-  unpack_leaf(packed, into + rows * kAddedBytes);
-  const Leaf leaf(into + rows * kAddedBytes, rows, history);
-  auto* boxes = reinterpret_cast<GridBox*>(into);
-  auto* hashes = reinterpret_cast<uint64_t*>(boxes + rows);
-  for (uint32_t index = 0; index < rows; ++index) {
-    boxes[index] = leaf.feature(index).box();
-    hashes[index] = hash64(leaf.feature(index).bytes());
   }
 }
 
@@ -86,9 +70,9 @@ Directory read_directory(const File& file) {
   Bytes buffer;
   const Extent last{file.size() - sizeof(Footer) - kChecksumBytes, sizeof(Footer)};
   const auto footer = load_fixed<Footer>(read_block(file, last, buffer).data());
-  if (footer.format != kSegmentFormat) {
+  if (footer.format != kPlainFormat && footer.format != kCodedFormat) {
     throw Damaged(
-        fmt::format("a data file has format {}, and this build reads {}", footer.format, kSegmentFormat));
+        fmt::format("a data file has format {}, and this build reads up to {}", footer.format, kCodedFormat));
   }
   const BytesView block = read_block(file, {footer.directory_offset, footer.directory_size}, buffer);
   Result<Directory> directory = decode<Directory>(block);

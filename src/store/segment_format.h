@@ -9,7 +9,8 @@
 
 namespace varde::storage {
 
-inline constexpr uint32_t kSegmentFormat = 1;
+// In format 2, the leaves of Kind::features are coded (coded_leaf.h). A file without any has format 1.
+inline constexpr uint32_t kPlainFormat = 1, kCodedFormat = 2;
 
 inline constexpr size_t kLeafBytes = 4096;  // Of features. One that is larger has a leaf to itself.
 inline constexpr size_t kLeafRows = 32;
@@ -42,7 +43,7 @@ struct Child {
 };
 static_assert(sizeof(Child) == 64);
 
-// A leaf is three arrays, then the features: where each feature ends (4 bytes, from the first feature),
+// A plain leaf is three arrays, then the features: where each feature ends (4 bytes, from the first feature),
 // each row's begin (8 bytes) and, in history only, each row's end (8 bytes).
 class Leaf {
  public:
@@ -70,39 +71,8 @@ class Leaf {
   const char *limits_, *begins_, *ends_, *features_;
 };
 
-// A leaf in the block cache. Before it come each row's box and then each row's hash, so that a search reads
-// only the features that it finds, and those only to copy them.
-class CachedLeaf {
- public:
-  CachedLeaf(const char* block, uint32_t rows, bool history)
-      : boxes_(reinterpret_cast<const GridBox*>(block), rows),
-        hashes_(reinterpret_cast<const uint64_t*>(block + boxes_.size_bytes())),
-        leaf_(block + rows * kAddedBytes, rows, history) {}
-
-  static uint32_t size_for(BytesView packed, uint32_t rows);
-  static void unpack(BytesView packed, uint32_t rows, bool history, char* into);
-  // Of all that comes before the features.
-  static size_t head_bytes(uint32_t rows, bool history) {
-    return rows * (kAddedBytes + sizeof(uint32_t) + (history ? 2 : 1) * sizeof(Timestamp));
-  }
-
-  [[nodiscard]] std::span<const GridBox> boxes() const { return boxes_; }
-  [[nodiscard]] Version version(size_t index) const {
-    Version version = leaf_.version(index);
-    version.hash = hashes_[index];
-    return version;
-  }
-
- private:
-  static constexpr size_t kAddedBytes = sizeof(GridBox) + sizeof(uint64_t);  // For each row.
-
-  std::span<const GridBox> boxes_;
-  const uint64_t* hashes_;
-  Leaf leaf_;
-};
-
-// On disk a leaf is packed: its bytes, as they are or as one LZ4 block, and then their plain size (4 bytes).
-// The packed bytes are shorter than that size exactly if they are compressed.
+// On disk a plain leaf is packed: its bytes, as they are or as one LZ4 block, and then their plain size (4
+// bytes). The packed bytes are shorter than that size exactly if they are compressed.
 void pack_leaf(BytesView leaf, uint32_t rows, Bytes& packed);
 uint32_t unpacked_size(BytesView packed);
 void unpack_leaf(BytesView packed, char* into);  // Requires that it has passed its checksum.
@@ -157,13 +127,15 @@ struct Tree {
 struct Directory {
   std::vector<Tree> trees;  // By layer.
   std::vector<Outline> outlines;
+  std::map<RowNumber, Dictionary::Entries> dictionaries;  // Each serves the leaves from that row on.
+  static constexpr std::tuple kAdded{Added{2, &Directory::dictionaries}};
 };
 
 // The last block, at a fixed distance from the end.
 struct Footer {
   uint64_t directory_offset = 0;
   uint32_t directory_size = 0;
-  uint32_t format = kSegmentFormat;
+  uint32_t format = kPlainFormat;
 };
 static_assert(sizeof(Footer) == 16);
 

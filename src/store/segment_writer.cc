@@ -32,13 +32,10 @@ SegmentWriter::SegmentWriter(File& file, bool history, uint64_t expected_rows)
 RowNumber SegmentWriter::add(const Layer& layer, const Version& version) {
   if (tree_ && tree_->layer != layer) finish_tree();
   if (!tree_) tree_ = Tree{.layer = layer, .first_row = summary_.rows};
-  const BytesView bytes = version.feature.bytes();
-  if (limits_.size() == kLeafRows || features_.size() + bytes.size() > kLeafBytes) finish_leaf();
-
-  features_.append(bytes);
-  limits_.push_back(static_cast<uint32_t>(features_.size()));
-  begins_.push_back(version.begin);
-  if (summary_.history) ends_.push_back(version.end);
+  const size_t held = coded_leaf_.feature_bytes() + features_.size();
+  if (leaf_rows_ == kLeafRows || held + version.feature.bytes().size() > kLeafBytes) finish_leaf();
+  layer.kind == Layer::Kind::features ? add_coded(version) : add_plain(version);
+  ++leaf_rows_;
   leaf_bounds_.add(Bounds::of(version));
 
   const RowNumber row = summary_.rows++;
@@ -48,10 +45,27 @@ RowNumber SegmentWriter::add(const Layer& layer, const Version& version) {
   return row;
 }
 
+void SegmentWriter::add_coded(const Version& version) {
+  if (leaf_rows_ == 0) coder_.renew_if_crowded();
+  dictionary_starts_.resize(coder_.dictionaries().size(), summary_.rows);
+  coded_leaf_.add(version, coder_);
+}
+
+void SegmentWriter::add_plain(const Version& version) {
+  features_.append(version.feature.bytes());
+  limits_.push_back(static_cast<uint32_t>(features_.size()));
+  begins_.push_back(version.begin);
+  if (summary_.history) ends_.push_back(version.end);
+}
+
 void SegmentWriter::finish_leaf() {
-  if (limits_.empty()) return;
-  leaf_.assign(bytes_of(limits_)).append(bytes_of(begins_)).append(bytes_of(ends_)).append(features_);
-  pack_leaf(leaf_, static_cast<uint32_t>(limits_.size()), packed_);
+  if (std::exchange(leaf_rows_, 0) == 0) return;
+  if (limits_.empty()) {
+    coded_leaf_.finish(packed_);
+  } else {
+    leaf_.assign(bytes_of(limits_)).append(bytes_of(begins_)).append(bytes_of(ends_)).append(features_);
+    pack_leaf(leaf_, static_cast<uint32_t>(limits_.size()), packed_);
+  }
   const Extent extent = write_block(packed_);
   leaves_.push_back({std::exchange(leaf_bounds_, {}), extent.offset, extent.size, summary_.rows});
   limits_.clear();
@@ -106,8 +120,11 @@ void SegmentWriter::drain() {
 
 Result<RunSummary> SegmentWriter::finish() {
   if (tree_) finish_tree();
+  for (size_t index = 0; const RowNumber start : dictionary_starts_)
+    directory_.dictionaries[start] = coder_.dictionaries()[index++].entries();
+  const uint32_t format = dictionary_starts_.empty() ? kPlainFormat : kCodedFormat;
   const Extent directory = write_block(encode(directory_));
-  write_block(bytes_of(std::array{Footer{directory.offset, directory.size}}));
+  write_block(bytes_of(std::array{Footer{directory.offset, directory.size, format}}));
   drain();
   TRY(status_);
   summary_.bytes = written_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/segment_format.h"
+#include "store/coded_leaf.h"
 
 namespace varde::storage {
 
@@ -18,6 +18,8 @@ class SegmentWriter {
   Result<RunSummary> finish();
 
  private:
+  void add_coded(const Version& version);
+  void add_plain(const Version& version);
   void finish_leaf();
   void finish_tree();
   Extent write_block(BytesView block);
@@ -37,6 +39,10 @@ class SegmentWriter {
   std::vector<IdEntry> ids_;
 
   Bounds leaf_bounds_;  // The leaf under way.
+  uint32_t leaf_rows_ = 0;
+  Coder coder_;
+  std::vector<RowNumber> dictionary_starts_;
+  CodedLeafPacker coded_leaf_;
   std::vector<uint32_t> limits_;
   std::vector<Timestamp> begins_, ends_;
   Bytes features_, leaf_, packed_;

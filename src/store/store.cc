@@ -146,9 +146,9 @@ std::optional<Version> Store::find(Layer layer, FeatureId id, Timestamp at) cons
 }
 
 void Store::scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
-                 FunctionRef<bool(const Version&)> visit) const {
+                 FunctionRef<bool(const Version&)> visit, Form form) const {
   charge(kLookUp);
-  storage::Search search(area, lifetimes, keys, visit);
+  storage::Search search(area, lifetimes, keys, form, visit);
   if (impl_->live.scan(layer, search) && impl_->history.scan(layer, search)) search.finish();
 }
 

@@ -9,7 +9,7 @@
 
 #include "env/async.h"
 #include "env/file_pool.h"
-#include "feature/feature.h"
+#include "feature/dictionary.h"
 
 namespace varde {
 
@@ -38,7 +38,12 @@ struct Version {
   Timestamp begin;
   Timestamp end;      // kForever while it is live.
   uint64_t hash = 0;  // hash64() of the feature, where the store has that at hand.
+  const Dictionary* dictionary =
+      nullptr;  // If there is one, `feature` is coded, and `hash` is of the plain one.
 };
+
+// Whether a scan's visitor can take coded features, which is how they are stored.
+enum class Form : uint8_t { plain, coded };
 
 // A version on its way from one store to another.
 struct LayerVersion {
@@ -120,7 +125,7 @@ class Store {
   // may lower keys.end as it goes, and the walk favours low keys so that this prunes well. It may narrow
   // `lifetimes` too. Either takes effect a few visits later. `visit` may read this store but not change it.
   void scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
-            FunctionRef<bool(const Version&)> visit) const;
+            FunctionRef<bool(const Version&)> visit, Form form = Form::plain) const;
 
   struct LayerInfo {
     uint64_t rows = 0;   // Live, copies included.

@@ -3,8 +3,11 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <fstream>
 
 #include "bench/areas.h"
+#include "feature/compact_rows.h"
+#include "feature/geojson.h"
 #include "runtime/posix_disk.h"
 #include "store/block_cache.h"
 #include "store/store.h"
@@ -16,7 +19,7 @@ namespace {
 constexpr Layer kLayer{.collection = 1};
 constexpr uint64_t kAmpleCache = uint64_t{16} << 30;
 constexpr uint64_t kFlushBytes = 32 << 20;
-constexpr int kSearches = 20'000;
+constexpr size_t kSearches = 20'000;
 
 template <class Action>
 double microseconds(Action action, clockid_t clock = CLOCK_THREAD_CPUTIME_ID) {
@@ -34,18 +37,57 @@ void print(std::string_view what, double value, std::string_view unit) {
   fmt::print("{:<44}{:>10.2f} {}\n", what, value, unit);
 }
 
+// Features with their ids, and boxes around about 100 of them.
+struct Data {
+  std::vector<Bytes> features;
+  std::vector<Box> areas;
+
+  void add(Feature feature) {
+    features.push_back(with_id(feature, {feature.birthplace(), Random(features.size()).next()}, ""));
+  }
+
+  static Data generate(bench::MapSpec spec) {
+    Data data;
+    const bench::Map map(spec);
+    for (uint64_t block = 0; block < map.blocks(); ++block) {
+      for (uint64_t slot = 0; map.number(block, slot) < spec.features; ++slot)
+        data.add(Feature(map.feature(map.number(block, slot), {})));
+    }
+    Random random(1);
+    while (data.areas.size() < kSearches) data.areas.push_back(bench::any_area(map, random));
+    return data;
+  }
+
+  static Data read(const std::string& path) {
+    constexpr size_t kAreas = 2000, kAround = 80;
+    Data data;
+    std::ifstream file(path);
+    for (std::string line; std::getline(file, line);) {
+      const Result<Bytes> feature = parse_feature(line);
+      if (feature && Feature(*feature).has_geometry()) data.add(Feature(*feature));
+    }
+    VARDE_CHECK(data.features.size() > kAround);
+    std::vector<Box> boxes;
+    for (const Bytes& feature : data.features) boxes.push_back(from_grid(box_of(Feature(feature).id().home)));
+    for (Random random(1); data.areas.size() < kAreas;) {
+      const Box centre = boxes[random.below(boxes.size())];
+      const auto distance = [&](const Box& box) {
+        return std::max(std::abs(box.min_x - centre.min_x), std::abs(box.min_y - centre.min_y));
+      };
+      std::ranges::nth_element(boxes, boxes.begin() + kAround, {}, distance);
+      data.areas.push_back(centre.grown(distance(boxes[kAround])));
+    }
+    return data;
+  }
+};
+
 class Benchmark {
  public:
-  Benchmark(const std::filesystem::path& folder, bench::MapSpec spec)
-      : folder_(folder), env_(*open_disk(folder)), map_(spec), count_(static_cast<double>(spec.features)) {
-    for (uint64_t block = 0; block < map_.blocks(); ++block) {
-      for (uint64_t slot = 0; map_.number(block, slot) < spec.features; ++slot) {
-        const uint64_t number = map_.number(block, slot);
-        const Bytes feature = map_.feature(number, {});
-        features_.push_back(with_id(Feature(feature), {Feature(feature).birthplace(), number}, ""));
-      }
-    }
-  }
+  Benchmark(const std::filesystem::path& folder, Data data)
+      : folder_(folder),
+        env_(*open_disk(folder)),
+        features_(std::move(data.features)),
+        areas_(std::move(data.areas)) {}
   ~Benchmark() {
     store_.reset();
     env_.turn();
@@ -63,7 +105,7 @@ class Benchmark {
     search("search, cached", kLatest);
     const auto find = [&] {
       Random random(2);
-      for (int i = 0; i < kSearches; ++i) {
+      for (size_t i = 0; i < kSearches; ++i) {
         VARDE_CHECK(store_->find(kLayer, Feature(features_[random.below(features_.size())]).id()));
         env_.turn();
       }
@@ -75,13 +117,12 @@ class Benchmark {
     print("find, from the page cache", microseconds(find) / kSearches, "us");
 
     constexpr int kColdSearches = 200;
-    Random random(3);
     double cold = 0;
     double loaded = 0;
     for (int i = 0; i < kColdSearches; ++i) {
       const auto cache = reopen(kAmpleCache);
       empty_page_cache();
-      cold += microseconds([&] { count(bench::any_area(map_, random), kLatest); }, CLOCK_MONOTONIC);
+      cold += microseconds([&] { page(areas_[i], kLatest, Form::coded); }, CLOCK_MONOTONIC);
       loaded += static_cast<double>(cache->bytes());
     }
     print("search, from the disk (wall time)", cold / kColdSearches, "us");
@@ -163,26 +204,42 @@ class Benchmark {
     }
   }
 
-  uint64_t count(const Box& area, Timestamp at) {
-    uint64_t found = 0;
-    store_->scan(kLayer, to_grid(area), Lifetimes::visible_at(at), {},
-                 [&](const Version&) { return ++found > 0; });
+  // The rows of a reply, by boxes alone. Returns how many there are.
+  uint64_t page(const Box& area, Timestamp at, Form form) {
+    hits_.clear();
+    size_t bytes = 0;
+    const auto note = [&](const Version& version) {
+      bytes += kRowHeaderBytes + hits_.emplace_back(version).feature.bytes().size();
+      return true;
+    };
+    store_->scan(kLayer, to_grid(area), Lifetimes::visible_at(at), {}, note, form);
+    Bytes rows;
+    if (form == Form::coded) {
+      CompactWriter writer(rows, bytes);
+      for (const Version& hit : hits_) writer.add(hit.feature, hit.begin, hit.dictionary);
+    } else {
+      rows.resize(bytes);
+      for (char* out = rows.data(); const Version& hit : hits_) out = write_row(out, hit.feature, hit.begin);
+    }
+    sent_ += rows.size();
     env_.turn();
-    return found;
+    return hits_.size();
   }
 
   // The best of three passes over the same areas.
   void search(std::string_view name, Timestamp at) {
-    uint64_t found = 0;
-    const auto pass = [&] {
-      Random random(1);
-      found = 0;
-      for (int i = 0; i < kSearches; ++i) found += count(bench::any_area(map_, random), at);
-    };
-    const double best = std::min({microseconds(pass), microseconds(pass), microseconds(pass)});
-    VARDE_CHECK(found == found_.value_or(found));
-    found_ = found;
-    print(name, best / kSearches, fmt::format("us for {} features", found / kSearches));
+    for (const Form form : {Form::coded, Form::plain}) {
+      uint64_t found = 0;
+      const auto pass = [&] {
+        found = sent_ = 0;
+        for (const Box& area : areas_) found += page(area, at, form);
+      };
+      const double best = std::min({microseconds(pass), microseconds(pass), microseconds(pass)});
+      VARDE_CHECK(found == found_.value_or(found));
+      found_ = found;
+      print(form == Form::coded ? name : "  with plain rows", best / static_cast<double>(areas_.size()),
+            fmt::format("us for {} features in {} bytes", found / areas_.size(), sent_ / areas_.size()));
+    }
   }
 
   std::filesystem::path folder_;
@@ -190,9 +247,11 @@ class Benchmark {
   FilePool files_{env_};
   std::unique_ptr<Store> store_ =
       std::make_unique<Store>(StoreContext{env_, files_, make_block_cache(env_, kAmpleCache)});
-  bench::Map map_;
-  double count_;
   std::vector<Bytes> features_;
+  std::vector<Box> areas_;
+  double count_ = static_cast<double>(features_.size());
+  std::vector<Version> hits_;
+  uint64_t sent_ = 0;
   Timestamp now_ = kNever;
   Retention retention_;
   std::optional<uint64_t> found_;  // Updates change no box, so every pass must find the same.
@@ -202,8 +261,8 @@ class Benchmark {
 }  // namespace varde
 
 int main(int argc, char** argv) {
-  CLI::App app("Measures one store on a synthetic map.");
-  std::string folder;
+  CLI::App app("Measures one store.");
+  std::string folder, file;
   varde::bench::MapSpec spec{.features = 1'000'000};
   int rounds = 0;
   app.add_option("folder", folder, "A folder to make for the data files")
@@ -211,11 +270,13 @@ int main(int argc, char** argv) {
       ->check(CLI::NonexistentPath);
   app.add_option("--features", spec.features)
       ->check(CLI::Range(varde::bench::kFewestFeatures, varde::bench::kMostFeatures));
+  app.add_option("--file", file, "A real map instead, with one GeoJSON feature a line")
+      ->check(CLI::ExistingFile);
   app.add_flag("--heavy", spec.heavy, "Features of 6 KB");
   app.add_option("--updates", rounds, "How often to update every feature, with every version pinned");
   CLI11_PARSE(app, argc, argv);
   {
-    varde::Benchmark benchmark(folder, spec);
+    varde::Benchmark benchmark(folder, file.empty() ? varde::Data::generate(spec) : varde::Data::read(file));
     benchmark.load();
     benchmark.read();
     if (rounds > 0) benchmark.update(rounds);
