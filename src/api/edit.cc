@@ -62,26 +62,22 @@ Result<Bytes> identify(const Dataset& dataset, const Stated& stated, Write& writ
   return Bytes(client_id);
 }
 
-struct Checked {
-  Write write;
-  Bytes client_id;
-};
-
-Result<Checked> check(const Target& target, Stated stated) {
+// Leaves in `stated.id` the client id that the feature is to carry.
+Result<Write> check(const Target& target, Stated& stated) {
   Write write{.op = stated.op,
               .collection = target.dataset.id,
               .patch = std::move(stated.patch),
               .if_match = std::move(stated.if_match),
               .if_none_match = std::move(stated.if_none_match)};
-  Bytes client_id = TRY(identify(target.dataset, stated, write));
+  stated.id = TRY(identify(target.dataset, stated, write));
   if (write.patch.geometry) TRY(to_stored_coordinates(target, *write.patch.geometry, write));
   if (!stated.feature.empty()) {
     write.feature = std::move(stated.feature);
     TRY(to_stored_coordinates(target, write.feature, write));
     const Feature feature(write.feature);
-    if (feature.client_id() != client_id) write.feature = with_id(feature, feature.id(), client_id);
+    if (feature.client_id() != stated.id) write.feature = with_id(feature, feature.id(), stated.id);
   }
-  return Checked{std::move(write), std::move(client_id)};
+  return write;
 }
 
 Duration cost_to_check(const Target& target, const Stated& stated) {
@@ -105,7 +101,7 @@ Task<Result<Edit>> Edit::begin(Call& call) {
   co_return std::move(edit);
 }
 
-Task<Status> Edit::add(Stated stated) {
+Task<Status> Edit::add(Stated& stated) {
   Call& call = *call_;
   if (!last_target_ || last_target_->first != stated.collection) {
     const Dataset dataset =
@@ -115,17 +111,26 @@ Task<Status> Edit::add(Stated stated) {
   }
   const Target& target = last_target_->second;
   const Duration cost = cost_to_check(target, stated);
-  auto job = [target, cost, stated = std::move(stated)]() mutable {
+  if (!is_too_long(call.env, cost)) {
     charge(cost);
-    return check(target, std::move(stated));
-  };
-  Checked checked = CO_TRY(co_await run_whole(call.env, cost, std::move(job)));
-  if (!checked.client_id.empty()) {
-    client_ids.resize(transaction.size());
-    client_ids.push_back(std::move(checked.client_id));
+    co_return append(check(target, stated), std::move(stated.id));
   }
-  transaction.add(std::move(checked.write));
-  co_return Done{};
+  auto job = [target, stated = std::move(stated)]() mutable {
+    Result<Write> write = check(target, stated);
+    return std::pair(std::move(write), std::move(stated.id));
+  };
+  auto [write, client_id] = co_await offload(call.env, Work::costly, std::move(job));
+  co_return append(std::move(write), std::move(client_id));
+}
+
+Status Edit::append(Result<Write>&& write, Bytes&& client_id) {
+  if (!write) return write.error();
+  if (!client_id.empty()) {
+    client_ids.resize(transaction.size());
+    client_ids.push_back(std::move(client_id));
+  }
+  transaction.add(std::move(*write));
+  return Done{};
 }
 
 Task<Result<Outcome>> Edit::commit() {

@@ -27,7 +27,7 @@ class Edit {
  public:
   // Waits for memory if the body is large.
   static Task<Result<Edit>> begin(Call& call);
-  Task<Status> add(Stated stated);
+  Task<Status> add(Stated& stated);  // Takes its contents.
   Task<Result<Outcome>> commit();
 
   Transaction transaction;
@@ -36,6 +36,8 @@ class Edit {
 
  private:
   explicit Edit(Call& call) : call_(&call), deadline_(call.deadline()) {}
+
+  Status append(Result<Write>&& write, Bytes&& client_id);
 
   Call* call_;
   Instant deadline_;

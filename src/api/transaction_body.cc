@@ -11,6 +11,9 @@ namespace {
 
 using Op = Write::Op;
 
+constexpr size_t kPieceBytes = 32 << 10;
+constexpr Duration kBinaryKilobyte = 3us;
+
 Result<Stated> read_write(JsonElement element) {
   const JsonObject any =
       TRY(JsonObject::of(element, "a write", {"op", "collection", "id", "feature", "patch", "ifMatch"}));
@@ -102,6 +105,7 @@ Result<std::array<std::optional<uint64_t>, 2>> read_skeleton(std::string_view te
 
 Result<Piece> read_binary_writes(BytesView run) {
   Piece piece;
+  piece.writes.reserve(std::min(run.size(), kPieceBytes) / 128);
   for (Decoder decoder(run); !decoder.rest().empty();) {
     if (!piece.writes.emplace_back(read_write(decoder.read<binary::Write>()))) break;
   }
@@ -133,7 +137,9 @@ class BodyReader {
       if (meter_.spent()) co_await meter_.refill();
       add_receipt(decoder.read<BytesView>());
     }
-    for (uint64_t left = decoder.varint(); left > 0;) {
+    uint64_t left = decoder.varint();
+    edit_.transaction.writes.reserve(std::min({left, decoder.rest().size(), kLargestCommit}));
+    while (left > 0) {
       const BytesView from = decoder.rest();
       const auto length = [&] { return from.size() - decoder.rest().size(); };
       for (; left > 0 && decoder.ok() && length() < kPieceBytes; --left) decoder.read<binary::Write>();
@@ -144,9 +150,6 @@ class BodyReader {
   }
 
  private:
-  static constexpr size_t kPieceBytes = 32 << 10;
-  static constexpr Duration kBinaryKilobyte = 3us;
-
   void add_receipt(std::string_view receipt) {
     charge(50ns + per_kilobyte(200ns, receipt.size()));
     // One too many is enough for the refusal.
@@ -159,7 +162,7 @@ class BodyReader {
     for (const std::string& receipt : piece.receipts) add_receipt(receipt);
     for (Result<Stated>& write : piece.writes) {
       if (meter_.spent()) co_await meter_.refill();
-      const Status added = write ? co_await edit_.add(*std::move(write)) : write.error();
+      const Status added = write ? co_await edit_.add(*write) : write.error();
       if (!added)
         co_return fail(added.error().code, "writes[{}]: {}", edit_.transaction.size(), added.error().detail);
     }

@@ -57,7 +57,7 @@ Reply write_item(Call& call, Op op) {
   const Dataset dataset = CO_TRY(co_await dataset_of(call));
   Edit edit = CO_TRY(co_await Edit::begin(call));
   Stated stated = CO_TRY(co_await read_single_write(call, dataset, op));
-  CO_TRY(co_await edit.add(std::move(stated)));
+  CO_TRY(co_await edit.add(stated));
   const Outcome outcome = CO_TRY(co_await edit.commit());
   if (outcome.refused) co_return co_await refuse(call, *outcome.refused);
 

@@ -44,7 +44,8 @@ class Divider {
       cells_of(Predicate::area_of(premise.query), {0, end},
                [&](KeyRange cell) { part_of(cell).premises.push_back(premise); });
     }
-    std::ranges::sort(plan.changes, {}, &Change::row);
+    if (!std::ranges::is_sorted(plan.changes, {}, &Change::row))
+      std::ranges::sort(plan.changes, {}, &Change::row);
     for (Change& change : plan.changes) {
       if (meter_.spent()) co_await meter_.refill();
       CO_TRY(add(std::move(change)));

@@ -6,7 +6,7 @@
 namespace varde {
 namespace {
 
-constexpr size_t kUnpackedWrites = 64, kChunkBytes = 256 << 10;
+constexpr size_t kChunkBytes = 256 << 10;
 
 void charge_for_copying(size_t bytes) { charge(100ns + per_kilobyte(200ns, bytes)); }
 
@@ -34,8 +34,8 @@ Write PackedWrites::at(size_t index) const {
   return write;
 }
 
-void Transaction::add(Write write) {
-  writes.size() < kUnpackedWrites ? writes.push_back(std::move(write)) : more.add(write);
+void Transaction::add(Write&& write) {
+  writes.size() < kLargestCommit ? writes.push_back(std::move(write)) : more.add(write);
 }
 
 const Write& Transaction::at(size_t index, Write& scratch) const {

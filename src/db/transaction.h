@@ -50,12 +50,12 @@ struct Transaction {
 
   WorkspaceId workspace = kLiveMap;
   std::vector<std::string> receipts;
-  // In order: a later one sees an earlier one to the same feature. All but the first few are in `more`.
+  // In order: a later one sees an earlier one to the same feature. Those beyond kLargestCommit are in `more`.
   std::vector<Write> writes;
   std::string retry_key;
   PackedWrites more;
 
-  void add(Write write);
+  void add(Write&& write);
   [[nodiscard]] size_t size() const { return writes.size() + more.size(); }
   // The result may be in `scratch`.
   [[nodiscard]] const Write& at(size_t index, Write& scratch) const;

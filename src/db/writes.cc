@@ -256,6 +256,7 @@ Task<Status> Rewriter::rewrite(Steps batch, std::vector<Lookup> found, Take take
     }
     if (failure) continue;
     bytes += state.image ? state.image->size() : 0;
+    if (done.empty()) done.reserve(std::min(batch.size() + 1, kRewritesAtOnce));
     done.push_back(std::move(state));
     if (batch.empty() || done.size() == kRewritesAtOnce || bytes > kBytesAtOnce) {
       CO_TRY(co_await take(std::exchange(done, {})));

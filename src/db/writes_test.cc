@@ -17,14 +17,14 @@ class WritesTest : public testing::Test {
 
 // Retry records that earlier versions stored go by the hash of the plain encoding.
 TEST_F(WritesTest, PackingChangesNeitherTheWritesNorTheFingerprint) {
-  for (const size_t count : {0, 1, 64, 65, 5000}) {
+  for (const size_t count : {size_t{0}, size_t{1}, kLargestCommit, kLargestCommit + 1, 2 * kLargestCommit}) {
     Transaction packed{7, {"one", Bytes(100'000, 'r'), "three"}, {}, "key"};
     Transaction plain = packed;
     for (size_t index = 0; index < count; ++index) {
       Write write{Write::Op::replace, 3, FeatureId{index, 1}, Bytes(index % 1000 == 9 ? 300'000 : 90, 'f')};
       if (index % 7 == 0) write.if_none_match.emplace();
       plain.writes.push_back(write);
-      packed.add(write);
+      packed.add(std::move(write));
     }
     ASSERT_EQ(packed.size(), count);
     Write scratch;

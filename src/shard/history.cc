@@ -50,6 +50,10 @@ bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, Ke
   return at < whole_from && history_kept(view, state.ledger(), at, box_of(home)) != Kept::everything;
 }
 
+Timestamp retries_horizon_of(const CatalogView& view, Format format, const Store& store) {
+  return format >= 2 && view.edition >= store.cleaned_edition() ? view.retries_horizon : kForever;
+}
+
 bool behind_clean_up(const CatalogView& view, const ShardState& state, Timestamp at) {
   const Ledger& ledger = state.ledger();
   if (view.edition < ledger.restored_edition) return true;

@@ -26,6 +26,9 @@ bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, Ke
 // Whether the shard may have removed something of that time on the word of a newer catalogue than this.
 bool behind_clean_up(const CatalogView& view, const ShardState& state, Timestamp at);
 
+// No retry record that began after this has been dropped here. kForever if that cannot be told, or sent.
+Timestamp retries_horizon_of(const CatalogView& view, Format format, const Store& store);
+
 // No pin keeps staged rows. They stay for as long as a request can take, beyond the horizon.
 inline bool may_drop_staged(Timestamp written, Timestamp horizon) {
   return written + kAnswerWithin < horizon;

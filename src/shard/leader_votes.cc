@@ -117,7 +117,8 @@ Task<Result<Vote>> Leader::cast(VoteKey key, Vote vote, std::optional<Pending> p
     const Part& part = *pending->part;
     demand_.note_commit(pending->bounds ? first_key(*pending->bounds) : key.key, part.writes.size());
     const Future<Status> done = group_.propose(tenure_.entry_for(
-        command::Accept{key.txn, vote.window, pending->part, std::exchange(pending->replaced, {})}));
+        command::Accept{key.txn, vote.window, pending->part, std::exchange(pending->replaced, {}),
+                        retries_horizon_of(catalog_.view(), catalog_.format(), state_.store())}));
     if (!done.ready()) {
       if (pending->alone()) vote.kind = committed;
       if (part.landing) group_.hurry();  // It is in many people's way, in all of its shards.

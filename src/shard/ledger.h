@@ -79,6 +79,10 @@ struct Accept {
   Window window;
   std::shared_ptr<const Part> part;
   AllReplaced replaced;
+  // The leader has every retry record that began after this. So where it found none, a replica that cleans up
+  // at its own pace need only look among the older ones.
+  Timestamp retries_horizon = kForever;
+  static constexpr std::tuple kAdded{Added{2, &Accept::retries_horizon}};
 };
 struct Refuse {
   VoteKey vote;

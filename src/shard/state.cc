@@ -127,7 +127,7 @@ void ShardState::apply(const command::Accept& accept) {
                              VoteRecord{alone ? Vote::Kind::committed : Vote::Kind::accepted, accept.window});
   VARDE_CHECK(ledger_.votes.size() == votes + 1);  // A part votes once.
   if (alone) {
-    commit(part, accept.window.earliest, accept.replaced);
+    commit(part, accept.window.earliest, accept.replaced, accept.retries_horizon);
   } else {
     ledger_.prepared.emplace(accept.txn, accept.part);
   }
@@ -169,13 +169,24 @@ void ShardState::rehearse(const Command& command) const {
     const RowWrite& write = accept->part->writes[i];
     if (i < accept->replaced.size() && accept->replaced[i]) {
       store_->rehearse_end(write.row.layer, accept->replaced[i]->version());
-    } else if (write.expect != RowWrite::Expect::new_id) {
+    } else if (may_have(write, accept->retries_horizon)) {
       std::ignore = store_->find(write.row.layer, write.row.id);
     }
   }
 }
 
-void ShardState::commit(const Part& part, Timestamp at, const command::AllReplaced& replaced) {
+// Whether this replica may have a live version of the row.
+bool ShardState::may_have(const RowWrite& write, Timestamp retries_horizon) const {
+  using enum RowWrite::Expect;
+  if (write.expect == new_id) return !write.image;
+  const bool leader_had_none = write.expect == absent && ledger_.keys.contains(write.row.id.home);
+  if (!leader_had_none || write.row.layer.kind != Layer::Kind::retries || retries_horizon == kForever)
+    return true;
+  return store_->find(write.row.layer, write.row.id, retries_horizon).has_value();
+}
+
+void ShardState::commit(const Part& part, Timestamp at, const command::AllReplaced& replaced,
+                        Timestamp retries_horizon) {
   ledger_.newest = std::max(ledger_.newest, at);
   for (size_t i = 0; i < part.writes.size(); ++i) {
     const RowWrite& write = part.writes[i];
@@ -184,7 +195,7 @@ void ShardState::commit(const Part& part, Timestamp at, const command::AllReplac
     if (i < replaced.size() && replaced[i]) {
       VARDE_CHECK(replaced[i]->begin < at);
       store_->end(write.row.layer, replaced[i]->version(), at);
-    } else if (write.expect != RowWrite::Expect::new_id || !write.image) {
+    } else if (may_have(write, retries_horizon)) {
       store_->erase(write.row.layer, write.row.id, at);
     }
     if (write.image) store_->insert(write.row.layer, Feature(*write.image), at);

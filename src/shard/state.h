@@ -49,7 +49,9 @@ class ShardState {
   bool fold_some_for(const Command& command);  // Of what applying it would fold in one go.
 
  private:
-  void commit(const Part& part, Timestamp at, const command::AllReplaced& replaced = {});
+  void commit(const Part& part, Timestamp at, const command::AllReplaced& replaced = {},
+              Timestamp retries_horizon = kForever);
+  [[nodiscard]] bool may_have(const RowWrite& write, Timestamp retries_horizon) const;
   void find_unfolded();
   void fold_landed(const RowKey& row);
   void deliver(const RowKey& row);

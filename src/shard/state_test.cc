@@ -64,5 +64,24 @@ TEST_F(CommittedVotes, StillNameThemAfterAMergeWithAShardThatHasNone) {
   expect_whole(lower, kVotes);
 }
 
+class RetryRecords : public testing::Test, protected TestHost {};
+
+// The leader has dropped the key's first record, and this replica has not got round to that.
+TEST_F(RetryRecords, AKeyThatIsUsedAgainAfterItExpiredHasOneRecord) {
+  ShardState state = *ShardState::restore(context(), ShardState::first_checkpoint({0, kMiddle}));
+  const RowKey row{{kLiveMap, Layer::Kind::retries}, {1, 2}};
+  const auto record = [&](Timestamp at, BytesView result, Timestamp retries_horizon) {
+    const RowWrite write{row, RowWrite::Expect::absent, kNever,
+                         make_note(row.id, box_of(row.id.home), result)};
+    const auto part = std::make_shared<const Part>(Part{.keys = {0, kMiddle}, .writes = {write}});
+    state.apply(command::Accept{{at}, {at}, part, {}, retries_horizon});
+    EXPECT_EQ(state.store().stats().rows, 1);
+    EXPECT_EQ(state.store().find(row.layer, row.id).value().feature.payload(), result);
+  };
+  record(Timestamp{10}, "first", kNever);
+  record(Timestamp{30}, "second", Timestamp{11});
+  record(Timestamp{50}, "third", kForever);
+}
+
 }  // namespace
 }  // namespace varde
