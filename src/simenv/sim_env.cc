@@ -85,7 +85,7 @@ void SimEnv::offload(Work kind, Callback job, Callback done) {
 }
 
 void SimEnv::start_job(Work kind) {
-  if (worker(kind).busy || worker(kind).jobs.empty() || stuck_) return;
+  if (worker(kind).busy || worker(kind).jobs.empty() || is_stuck(kind)) return;
   worker(kind).busy = true;
   const Duration longest = kind == Work::background || kind == Work::spare ? 10 * job_time : job_time;
   world_.agenda_.add(local_time() - world_.now() + timing_.between(longest / 10, longest), this,
@@ -96,7 +96,7 @@ void SimEnv::start_job(Work kind) {
 void SimEnv::finish_job(Work kind) {
   std::deque<Job>& jobs = worker(kind).jobs;
   worker(kind).busy = false;
-  if (stuck_) return;
+  if (is_stuck(kind)) return;
   // Jobs that share a pool of threads may overtake each other.
   if (kind != Work::log) std::swap(jobs.front(), jobs[timing_.below(std::min<size_t>(jobs.size(), 2))]);
   Job job = std::move(jobs.front());

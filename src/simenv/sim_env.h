@@ -84,6 +84,9 @@ class SimEnv final : public Env, Network {
   void hear_closed(HostId peer);
   void want_turn();
   void run_turn();
+  [[nodiscard]] bool is_stuck(Work kind) const {
+    return stuck_ && kind != Work::costly;
+  }  // That needs no disk.
   void start_job(Work kind);
   void finish_job(Work kind);
   void work_off(Work kind, Duration cost);
