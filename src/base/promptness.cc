@@ -6,6 +6,9 @@ namespace varde {
 namespace {
 
 constexpr Duration kHalfForgotten = 500ms;
+// A busy machine stalls for a few milliseconds now and then. That is over before anybody can act on it, and
+// followers have cold caches, so only slowness that lasts may count (journal/follower-reads.md).
+constexpr Duration kHiccup = 10ms, kLasting = 40ms;
 constexpr Duration kHarmlessQueue = 2ms;
 constexpr Duration kLeastHedge = 25ms;
 constexpr double kClearlySlower = 1.5;
@@ -20,7 +23,9 @@ void Promptness::end(Instant sent, Instant now, bool replied) {
   --unanswered_;
   if (replied) owes_since_ = now;
   const Duration before = remembered(now), took = replied ? now - sent : std::max(now - sent, before);
-  usual_ = before + (took - before) / 8;
+  // The replies that follow one stall come together, and so count as one.
+  const double weight = took < before ? 0.5 : std::min(0.125, (now - sampled_at_) * 1.0 / kLasting);
+  usual_ = before + std::chrono::duration_cast<Duration>((took - before) * weight);
   sampled_at_ = now;
 }
 
@@ -30,7 +35,7 @@ Duration Promptness::remembered(Instant now) const {
 }
 
 Duration Promptness::delay(Instant now) const {
-  return std::max(remembered(now), unanswered_ > 0 ? now - owes_since_ : Duration{});
+  return std::max(remembered(now), unanswered_ > 0 ? now - owes_since_ - kHiccup : Duration{});
 }
 
 void ReaderChoice::note_reply(Duration took, Instant now) {

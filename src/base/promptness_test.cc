@@ -35,13 +35,28 @@ TEST(ReaderChoice, TheSlowerALeaderTheLessItGets) {
   EXPECT_EQ(spread(200us, {60ms, 80ms, 1ms})[1], 0);
 }
 
-TEST(Promptness, SilenceCountsAtOnceAndSlownessFades) {
+TEST(Promptness, ALongSilenceCountsAndSlownessFades) {
   Promptness host;
   host.ask(kNow);
-  EXPECT_EQ(host.delay(kNow + 80ms), 80ms);
+  EXPECT_EQ(host.delay(kNow + 5ms), 0ms);
+  EXPECT_GT(host.delay(kNow + 80ms), 60ms);
   host.end(kNow, kNow + 80ms, /*replied=*/false);
   EXPECT_GT(host.delay(kNow + 80ms), 5ms);
   EXPECT_LT(host.delay(kNow + 1min), 1ms);
+}
+
+TEST(Promptness, AStandingQueueCountsButOneStallDoesNot) {
+  const auto delay_after = [](Duration between_replies) {
+    Promptness host;
+    Instant now = kNow;
+    for (int reply = 0; reply < 100; ++reply, now += between_replies) {
+      host.ask(now - 10ms);
+      host.end(now - 10ms, now, /*replied=*/true);
+    }
+    return host.delay(now);
+  };
+  EXPECT_LT(delay_after(10us), 2ms);
+  EXPECT_GT(delay_after(1ms), 8ms);
 }
 
 }  // namespace
