@@ -6,6 +6,7 @@
 #include "bench/registry.h"
 #include "bench/tablet.h"
 #include "bench/target.h"
+#include "sim/message_tally.h"
 #include "sim/routed_client.h"
 #include "sim/thin_map.h"
 
@@ -40,13 +41,15 @@ class Day {
     TRY(map_.load(*cluster_, options_.shard_features));
     const HttpResponse routes = TRY(cluster_->call(1, {"GET", "/cluster/routes"}));
     while (generators_.size() < kGenerators)
-      generators_.emplace_back(*cluster_, routes.body, world_.random().next());
+      generators_.emplace_back(*cluster_, routes.body, world_.random().next(),
+                               (options_.crowd + kGenerators - 1) / kGenerators);
     for_each_env([&](SimEnv& env) {
       env.processor.speed = options_.speed * (1 + options_.spread * (2 * world_.random().unit() - 1));
     });
     world_.costs.emplace();
-    world_.watch = [this](HostId from, HostId to, BytesView) {
+    world_.watch = [this](HostId from, HostId to, BytesView message) {
       peers_[node_of(from) - 1].insert(node_of(to));
+      if (options_.messages) tally_.count(node_of(from), node_of(to), message);
     };
     began_ = world_.now();
     world_.after(options_.trouble_at * 1s, [this] { make_trouble(); });
@@ -69,7 +72,11 @@ class Day {
                     milliseconds(whole_.searches, 0.5), milliseconds(whole_.searches, 0.99),
                     milliseconds(whole_.fixes, 0.5), milliseconds(whole_.fixes, 0.99),
                     whole_.failed + under_way_, 100 * busy, 1e6 * busy * options_.nodes / options_.rate));
-    return DayResult{whole_, busy, world_.trace_hash()};
+    if (options_.trouble != Trouble::none)
+      say_(
+          fmt::format("the slowest operation after the trouble began took {} ms", slowest_in_trouble_ / 1ms));
+    if (options_.messages) say_(tally_.table(world_.now() - began_));
+    return DayResult{whole_, slowest_in_trouble_, busy, world_.trace_hash()};
   }
 
  private:
@@ -85,8 +92,8 @@ class Day {
 
   void make_trouble() {
     if (options_.trouble == Trouble::restart) return restart_in_turn(0);
+    if (options_.trouble == Trouble::none || options_.trouble == Trouble::surge) return;
     for (const NodeId id : options_.troubled) {
-      if (options_.trouble == Trouble::none) return;
       SimNode& node = cluster_->node(id);
       if (options_.trouble == Trouble::kill) node.crash(Crash::process);
       if (options_.trouble == Trouble::freeze) node.crash(Crash::power);
@@ -116,7 +123,9 @@ class Day {
     ++under_way_;
     ++seconds_[due / 1s].unfinished;
     operations_.spawn(operate(due));
-    world_.after(traffic_.next_gap(options_.rate), [this] { arrive(); });
+    const Duration troubled_for = due - options_.trouble_at * 1s;
+    const bool surges = options_.trouble == Trouble::surge && troubled_for >= 0s && troubled_for < 15s;
+    world_.after(traffic_.next_gap(options_.rate * (surges ? 3 : 1)), [this] { arrive(); });
   }
 
   Task<> operate(Duration due) {
@@ -133,6 +142,7 @@ class Day {
       (searches ? latencies->searches : latencies->fixes).record((finished - due) / 1us);
       latencies->failed += done ? 0 : 1;
     }
+    if (due >= options_.trouble_at * 1s) slowest_in_trouble_ = std::max(slowest_in_trouble_, finished - due);
     if (done && finished < options_.seconds * 1s) ++seconds_[finished / 1s].done;
     --seconds_[due / 1s].unfinished;
     --under_way_;
@@ -221,7 +231,9 @@ class Day {
   std::vector<std::string> tokens_;  // By tablet.
   std::vector<Second> seconds_;
   std::vector<Duration> busy_{options_.nodes};
+  MessageTally tally_;
   Latencies whole_;
+  Duration slowest_in_trouble_{};
   Survey survey_;
   Duration began_{};
   uint64_t under_way_ = 0, fixes_ = 0;
@@ -233,7 +245,8 @@ class Day {
 
 Result<DayResult> play_day(const DayOptions& options, FunctionRef<void(const std::string&)> say) {
   for (const NodeId node : options.troubled) {
-    if (options.trouble != Trouble::none && (node == 0 || node > options.nodes))
+    if (options.trouble != Trouble::none && options.trouble != Trouble::surge &&
+        (node == 0 || node > options.nodes))
       return fail(Errc::invalid, "there is no node {} to trouble", node);
   }
   if (options.shard_features < 2 * options.thinning)

@@ -16,6 +16,7 @@ enum class Trouble : uint8_t {
   kill,
   freeze,
   restart,  // A planned stop and a start, of one node after another.
+  surge,    // Of the traffic, which is three times as much for 15 s.
 };
 
 struct DayOptions {
@@ -25,7 +26,8 @@ struct DayOptions {
   double rate = 68'000;
   uint32_t seconds = 40;
   bench::TrafficOptions traffic{.shift_seconds = 20};
-  bool plain = false;
+  bool plain = false, messages = false;
+  uint32_t crowd = 0;  // Connections to each node, from clients that neither slow down nor retry.
   double speed = 1, spread = 0.2;
   Trouble trouble = Trouble::none;
   std::vector<NodeId> troubled{5, 6};
@@ -40,6 +42,7 @@ struct Latencies {
 
 struct DayResult {
   Latencies whole;
+  Duration slowest_in_trouble{};
   double mean_busy = 0;
   uint64_t trace_hash = 0;
 };

@@ -12,8 +12,8 @@ size_t index_of(const Routes::Peer& peer) {
 
 }  // namespace
 
-RoutedClient::RoutedClient(Cluster& cluster, const std::string& routes_json, uint64_t seed)
-    : cluster_(cluster), random_(seed), routes_({}, random_.next()) {
+RoutedClient::RoutedClient(Cluster& cluster, const std::string& routes_json, uint64_t seed, size_t crowd)
+    : cluster_(cluster), crowd_(crowd), random_(seed), routes_({}, random_.next()) {
   const ClusterMap map = *ClusterMap::parse(routes_json);
   std::map<NodeId, Routes::Peer*> peers;
   for (const ClusterMap::Node& node : map.nodes) peers[node.id] = &routes_.peer_at(node.url);
@@ -31,6 +31,7 @@ Task<std::optional<HttpResponse>> RoutedClient::send(HttpRequest request, std::o
     Result<HttpResponse> reply = co_await try_once(request, near, answerer == Answerer::quickest);
     if (reply && reply->status != 429 && reply->status != 503 && reply->status != 504)
       co_return *std::move(reply);
+    if (crowd_ > 0) break;
     backoff = reply && reply->status == 429 ? std::clamp<Duration>(backoff, 100ms, 2s)
                                             : std::min<Duration>(backoff, 250ms);
     co_await cluster_.sleep(random_.between(backoff / 2, backoff));
@@ -40,7 +41,10 @@ Task<std::optional<HttpResponse>> RoutedClient::send(HttpRequest request, std::o
 
 RoutedClient::Line& RoutedClient::line_to(const Routes::Peer& peer) {
   if (const auto found = lines_.find(&peer); found != lines_.end()) return found->second;
-  return lines_.emplace(&peer, Line{{never_run_, 2, ClientOptions().most_under_way}}).first->second;
+  return lines_
+      .emplace(&peer, Line{{never_run_, crowd_ > 0 ? crowd_ : 2,
+                            crowd_ > 0 ? crowd_ : ClientOptions().most_under_way}})
+      .first->second;
 }
 
 void RoutedClient::wake_one(Line& line) {
@@ -60,6 +64,7 @@ Task<Result<HttpResponse>> RoutedClient::try_once(HttpRequest request, std::opti
     if (room) line->allowance.take();
     if (woken_by != nullptr) wake_one(*woken_by);
     if (room) break;
+    if (crowd_ > 0) co_return Error{Errc::overloaded, "every connection is in use"};
     const Future<bool> turn = line->waiting.emplace_back(cluster_.clients());
     co_await turn;
   }
@@ -93,7 +98,8 @@ Task<Result<HttpResponse>> RoutedClient::exchange(HttpRequest request, Routes::T
     const bool withdrawn = !reply;
     if (withdrawn) reply.emplace(Error{Errc::outcome_unknown});
     const Routes::Lesson lesson = routes_.end(trip, *reply, withdrawn, now());
-    line.allowance.give_back(*reply && (*reply)->status != 429 && now() - trip.sent < 80ms);
+    line.allowance.adjust(*reply && (*reply)->status != 429 && now() - trip.sent < 80ms);
+    line.allowance.give_back();
     wake_one(line);
     if (lesson.replaced) {
       for (const Future<bool>& turn : std::exchange(line_to(*trip.expected).waiting, {})) turn.set(true);

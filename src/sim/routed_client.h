@@ -11,7 +11,8 @@ namespace varde::sim {
 
 class RoutedClient {
  public:
-  RoutedClient(Cluster& cluster, const std::string& routes_json, uint64_t seed);
+  // With a `crowd`, it has that many connections to each node, and gives up rather than wait or retry.
+  RoutedClient(Cluster& cluster, const std::string& routes_json, uint64_t seed, size_t crowd);
 
   // The first reply that asks for no retry, or nothing when patience has run out.
   Task<std::optional<HttpResponse>> send(HttpRequest request, std::optional<Key> near, Answerer answerer);
@@ -32,6 +33,7 @@ class RoutedClient {
   [[nodiscard]] Instant now() const { return Instant(cluster_.now()); }
 
   Cluster& cluster_;
+  size_t crowd_;
   Random random_;
   Routes routes_;
   boost::asio::io_context never_run_;

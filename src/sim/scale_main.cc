@@ -170,12 +170,16 @@ void add_options(CLI::App& app, DayOptions& day) {
   app.add_option("--rank", day.traffic.hot_city_rank, "The hot city's, by size")->check(CLI::PositiveNumber);
   app.add_flag("--jump", day.traffic.jump, "The hot city changes at each shift");
   app.add_flag("--plain", day.plain, "Clients ask any node, and send no token");
+  app.add_flag("--messages", day.messages, "List the messages between nodes by kind");
+  app.add_option("--crowd", day.crowd, "Connections to each node, of clients that never slow down or retry");
   app.add_option("--speed", day.speed, "Of the median processor")->check(CLI::Range(0.01, 1000.0));
   app.add_option("--spread", day.spread, "Speeds differ by up to this share")->check(CLI::Range(0.0, 0.9));
   const std::map<std::string, Trouble> troubles{
       {"network", Trouble::network}, {"disk", Trouble::disk},     {"processor", Trouble::processor},
-      {"kill", Trouble::kill},       {"freeze", Trouble::freeze}, {"restart", Trouble::restart}};
-  app.add_option("--trouble", day.trouble, "A slow network, disk or processor, or a kill, freeze or restart")
+      {"kill", Trouble::kill},       {"freeze", Trouble::freeze}, {"restart", Trouble::restart},
+      {"surge", Trouble::surge}};
+  app.add_option("--trouble", day.trouble,
+                 "A slow network, disk or processor, or a kill, freeze, restart or surge")
       ->transform(CLI::CheckedTransformer(troubles).description(""));
   app.add_option("--troubled", day.troubled, "The nodes that have it")->delimiter(',');
   app.add_option("--trouble-at", day.trouble_at, "The second in which it begins");
