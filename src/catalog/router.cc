@@ -7,13 +7,18 @@ constexpr Duration kWatchPeriod = 100ms;
 constexpr Duration kFirstResend = 500ms;
 constexpr Duration kLongestPause = 50ms;
 constexpr Duration kTroubleLifetime = 1s;
+constexpr Duration kLongestInquiryGap = 1s;
 constexpr uint32_t kFreeRedirects = 3;
 constexpr size_t kMaxInquiries = 4096;
 
 }  // namespace
 
 Router::Router(Rpc& rpc) : rpc_(rpc), env_(rpc.env()), changed_(env_) {
-  rpc_.on<Locate>([this](HostId from, Locate locate) { rpc_.send(from, locate_here(locate.key)); });
+  rpc_.on<Locate>([this](HostId from, Locate locate) {
+    rpc_.send(from, locate_here(locate.key));
+    const ShardInfo& shard = map_.at(locate.key).shard;
+    if (shard.leader != rpc_.self()) askers_[from] = {shard.id, shard.leader, env_.now()};
+  });
   rpc_.on<Located>([this](HostId from, const Located& located) {
     if (suspects_.erase(from) != 0) changed_.notify();
     for (const ShardInfo& shard : located.shards) learn(shard);
@@ -28,11 +33,22 @@ Router::Router(Rpc& rpc) : rpc_(rpc), env_(rpc.env()), changed_(env_) {
 
 void Router::set_cluster_size(size_t nodes) {
   constexpr int64_t kFewNodes = 16;
-  inquiry_gap_ = std::clamp<Duration>((static_cast<int64_t>(nodes) - kFewNodes) * 2ms, 0s, 1s);
+  inquiry_gap_ =
+      std::clamp<Duration>((static_cast<int64_t>(nodes) - kFewNodes) * 2ms, 0s, kLongestInquiryGap);
 }
 
 void Router::learn(const ShardInfo& shard) {
-  if (map_.learn(shard)) changed_.notify();
+  const HostId last_leader = map_.at(shard.keys.begin).shard.leader;
+  if (!map_.learn(shard)) return;
+  changed_.notify();
+  if (shard.leader == rpc_.self() && last_leader != rpc_.self()) tell_askers(shard, last_leader);
+}
+
+void Router::tell_askers(const ShardInfo& shard, HostId last_leader) {
+  std::erase_if(askers_, [&](const auto& each) { return env_.now() - each.second.at > kLongestInquiryGap; });
+  for (const auto& [host, asker] : askers_) {
+    if (asker.shard == shard.id || asker.leader == last_leader) rpc_.send(host, Located{{shard}});
+  }
 }
 
 void Router::set_local_knowledge(std::function<std::vector<ShardInfo>(Key)> knowledge) {

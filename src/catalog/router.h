@@ -113,6 +113,12 @@ class Router {
     std::string trouble;
     Instant trouble_heard_at;
   };
+  // Another host's latest inquiry: which shard it waited for, and who led that then.
+  struct Asker {
+    GroupId shard = 0;
+    HostId leader = kNoHost;
+    Instant at;
+  };
   // One call's progress.
   struct Errand {
     Key key = 0;
@@ -183,6 +189,8 @@ class Router {
   // Asks the shard's replicas who leads, unless that was done within `gap`.
   void locate(Key key, Duration gap);
   Located locate_here(Key key);
+  // This host now leads the shard. Those who wait for it, or for its last leader, need not ask again.
+  void tell_askers(const ShardInfo& shard, HostId last_leader);
 
   Rpc& rpc_;
   Env& env_;
@@ -193,6 +201,7 @@ class Router {
   std::set<HostId> suspects_;  // Until they answer a Locate.
   std::map<GroupId, Inquiry> inquiries_;
   std::map<HostId, Instant> next_inquiry_;
+  std::map<HostId, Asker> askers_;
   Duration inquiry_gap_{};  // To one host, about whichever shard.
   Signal changed_;
   // A longer slice than new requests get, since work has been spent on these. Refusing them costs little.

@@ -5,7 +5,9 @@
 namespace varde::replica {
 namespace {
 
-constexpr Duration kSilence = 1s;
+// Both outlast a stall of 700 ms. A leader at work pings twice a tick, so that a successor serves within a
+// second.
+constexpr Duration kSilence = 1s, kBriskSilence = 840ms;
 constexpr uint32_t kSilentTicks = 3;
 constexpr Duration kLongestUntoldRest = 400ms;
 
@@ -46,7 +48,16 @@ void Peers::tick() {
     if (disagrees && peer.disagreeing_ticks % 2 == 0) listener_.disagrees(host);
   }
   suspect_the_silent();
+  const bool at_work = env_.now() - durable_at_ < kSilence;
+  for (auto& [host, peer] : peers_) peer.brisk = at_work && peer.shared && peer.shared->led != 0;
   ping_all();
+  if (at_work) half_tick_.start(kTick / 2, [this] { ping_briskly(); });
+}
+
+void Peers::ping_briskly() {
+  for (const auto& [host, peer] : peers_) {
+    if (peer.brisk) send_ping(host, peer);
+  }
 }
 
 void Peers::suspect_the_silent() {
@@ -54,12 +65,13 @@ void Peers::suspect_the_silent() {
   Instant next = Instant::max();
   for (auto& [host, peer] : peers_) {
     if (!peer.audible() || peer.silent_ticks < kSilentTicks) continue;
-    peer.silent = now >= peer.heard_at + kSilence;
+    const Duration limit = peer.ping && peer.ping->brisk ? kBriskSilence : kSilence;
+    peer.silent = now >= peer.heard_at + limit;
     if (peer.silent) {
       ++silences_;
-      spdlog::warn("node {} has been silent for a second", node_of(host));
+      spdlog::warn("node {} has been silent for {} ms", node_of(host), limit / 1ms);
     } else {
-      next = std::min(next, peer.heard_at + kSilence);
+      next = std::min(next, peer.heard_at + limit);
     }
     update(host, peer);
   }
@@ -149,7 +161,8 @@ void Peers::send_ping(HostId to, const Peer& peer) {
                      .sent_at = env_.now().time_since_epoch(),
                      .your_nonce = peer.ping ? peer.ping->self.life.nonce : 0,
                      .your_run = lives_.run_of(to),
-                     .your_last_life = peer.last_life});
+                     .your_last_life = peer.last_life,
+                     .brisk = peer.brisk});
 }
 
 void Peers::ping(HostId peer) {

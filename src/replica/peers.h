@@ -43,6 +43,7 @@ class Peers {
     std::optional<Shared> shared;  // Absent if only the peer watches.
     uint32_t silent_ticks = 0, disagreeing_ticks = 0;
     bool closed = false, silent = false, alive = true;
+    bool brisk = false;  // This host pings it twice in this tick.
     Instant heard_at;
     std::optional<Ping> ping;  // The latest.
     std::optional<LifeSeen> last_life;
@@ -55,6 +56,7 @@ class Peers {
   void closed(HostId host);
   void send_ping(HostId to, const Peer& peer);
   [[nodiscard]] const Ping* last_ping(HostId peer) const;
+  void ping_briskly();
   void suspect_the_silent();
   void update(HostId host, Peer& peer, bool changed = false);
 
@@ -68,7 +70,7 @@ class Peers {
   BatchNumber durable_ = 0;
   Fitness fitness_ = Fitness::fit;
   Instant durable_at_;
-  Timer suspicion_{env_};
+  Timer suspicion_{env_}, half_tick_{env_};
 };
 
 }  // namespace varde::replica

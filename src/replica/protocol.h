@@ -37,6 +37,8 @@ struct Ping {
   uint64_t your_nonce = 0;
   Run your_run;  // The newest that the sender has on its disk.
   std::optional<LifeSeen> your_last_life;
+  bool brisk = false;  // The next ping follows within half a tick.
+  static constexpr std::tuple kAdded{Added{2, &Ping::brisk}};
 };
 
 // The groups in which the sender follows the receiver. Sent when Ping::leads disagrees.
