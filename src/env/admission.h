@@ -20,8 +20,9 @@ inline constexpr AdmissionRules kClientAdmission{.slice = 1ms, .refusals_per_sta
 
 // Lets requests take only a slice of each turn, so that however many are ready, replication and pings are
 // never far behind. Requests start in order until the oldest has waited a tenth of a second. Then the oldest
-// are refused and the newest start, so those that are served are still served promptly. None waits much
-// over two seconds, unless few wait. `Loop` is an Env, or the real loop beneath one.
+// are refused and the newest start, so those that are served are still served promptly. Those between
+// wait, which keeps their clients from sending more. They get what time is left, but none starts after two
+// seconds or waits over eight, unless few wait. `Loop` is an Env, or the real loop beneath one.
 template <class Loop>
 class AdmissionQueue {
  public:
@@ -70,7 +71,7 @@ class AdmissionQueue {
   Wait wait() { return Wait(*this); }
 
  private:
-  static constexpr Duration kLongWait = 100ms, kLongestWait = 2s;
+  static constexpr Duration kLongWait = 100ms, kLatestStart = 2s, kLongestWait = 8s;
   static constexpr size_t kShortQueue = 64;  // A few clients with heavy requests are slow, but no overload.
   static constexpr double kMostSavedRefusals = 4096;
 
@@ -89,11 +90,16 @@ class AdmissionQueue {
     for (Instant now = began; !waiting_.empty() && now - began < rules_.slice; now = loop_.now()) {
       const Duration waited = now - waiting_.front()->since_;
       const bool full = is_full(), standing = waiting_.size() > kShortQueue && waited > kLongWait;
-      if ((standing && refusals_ >= 1) || ((standing || full) && waited > kLongestWait)) {
+      const Duration newest_waited = now - waiting_.back()->since_;
+      if ((standing && (refusals_ >= 1 || waited > kLongestWait)) || (full && waited > kLatestStart)) {
         refusals_ = std::max(refusals_ - 1, 0.0);
         waiting_.front()->end(false);
       } else if (full) {
         return schedule(rules_.slice);
+      } else if (standing && newest_waited > kLongWait) {
+        // One a turn, so that a backlog yields to the loop's newer work.
+        waiting_.back()->end(newest_waited <= kLatestStart);
+        break;
       } else {
         refusals_ = std::min(refusals_ + rules_.refusals_per_start, kMostSavedRefusals);
         (standing ? waiting_.back() : waiting_.front())->end(true);
