@@ -1,7 +1,5 @@
 #include "bench/driver.h"
 
-#include <sys/resource.h>
-
 #include <atomic>
 #include <cmath>
 #include <csignal>
@@ -225,13 +223,6 @@ class Lane {
   Instant next_sample_;
 };
 
-void allow_many_connections() {
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
-}
-
 void stop_on_signals() {
   struct sigaction action{};
   action.sa_handler = [](int) { stop_requested = true; };
@@ -259,7 +250,6 @@ void measure_cpu(const std::stop_token& abandoned, const LoadOptions& options, c
 }  // namespace
 
 Result<Record> drive(const Map& map, const LoadOptions& options, const TargetFactory& make_target) {
-  allow_many_connections();
   stop_on_signals();
   const Schedule schedule = plan_schedule(options);
   Record record{.seed = options.seed, .map = map.spec()};

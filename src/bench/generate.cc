@@ -35,7 +35,7 @@ void append_line(Bytes& out, const Map& map, uint64_t number) {
 Status prepare_cluster(const Map& map, Part part, const ClientOptions& cluster, bool split_first,
                        Progress& progress) {
   boost::asio::io_context io(1);
-  Client client(io, cluster);
+  Client client(io, telling_of_waits(cluster));
   TRY(block_on(io, client.refresh()));
   TRY(block_on(io, register_map(client, map.spec())));
   TRY(block_on(io, ensure_collection(client, {std::string(kCollection)})));

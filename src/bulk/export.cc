@@ -8,6 +8,7 @@
 #include "api/url.h"
 #include "base/numbers.h"
 #include "bulk/converter.h"
+#include "bulk/loader.h"
 #include "bulk/prepare.h"
 #include "bulk/progress.h"
 #include "bulk/staging.h"
@@ -73,7 +74,7 @@ Status write_features(const ExportOptions& options, const Stream& output,
                       const std::function<Status(const CollectionShape&)>& complete) {
   uint64_t count = 0;
   boost::asio::io_context io(1);
-  Client client(io, options.cluster);
+  Client client(io, telling_of_waits(options.cluster));
   TRY(block_on(io, client.refresh()));
   const CollectionShape collection = TRY(block_on(io, describe_collection(client, options.collection)));
   Progress progress("exported");

@@ -201,7 +201,7 @@ class Import {
 
   Status prepare_cluster() {
     boost::asio::io_context io(1);
-    Client client(io, options_.cluster);
+    Client client(io, telling_of_waits(options_.cluster));
     TRY(block_on(io, client.refresh()));
     const FirstLook look(*first_chunk_, options_);
     if (!look.has_ids && !look.without_id.empty())

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "api/binary.h"
+#include "bulk/progress.h"
 
 namespace varde {
 namespace {
@@ -41,10 +42,15 @@ bool blames_the_records(const Error& error) {
 
 }  // namespace
 
+ClientOptions telling_of_waits(ClientOptions options) {
+  options.on_long_wait = [](const std::string& line) { print_note(line); };
+  return options;
+}
+
 ClientOptions for_bulk_work(ClientOptions options) {
   options.patience = 5min;
   options.http.timeout = 60s;
-  return options;
+  return telling_of_waits(std::move(options));
 }
 
 Loader::Loader(ClientOptions cluster, std::string collection, OnRefusal on_refusal, OnStored on_stored)

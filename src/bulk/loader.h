@@ -38,7 +38,8 @@ class Loader {
   OnStored on_stored_;
 };
 
-ClientOptions for_bulk_work(ClientOptions options);  // The same, with more patience.
+ClientOptions telling_of_waits(ClientOptions options);  // On standard error.
+ClientOptions for_bulk_work(ClientOptions options);     // That, and more patience.
 
 // Runs `work` on that many threads, each given its index, and returns the first error.
 Status run_in_threads(unsigned count, const std::function<Status(unsigned)>& work);

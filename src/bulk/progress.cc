@@ -5,6 +5,8 @@
 
 namespace varde {
 
+constexpr std::string_view kClearLine = "\r\033[K";
+
 Progress::Progress(std::string verb)
     : verb_(std::move(verb)),
       terminal_(isatty(STDERR_FILENO) != 0),
@@ -21,8 +23,11 @@ void Progress::add(uint64_t features, double share_done) {
 
 void Progress::note(std::string_view line) {
   const std::scoped_lock lock(mutex_);
-  clear_line();
-  fmt::print(stderr, "{}\n", line);
+  print_note(line);
+}
+
+void print_note(std::string_view line) {
+  fmt::print(stderr, "{}{}\n", isatty(STDERR_FILENO) != 0 ? kClearLine : "", line);
 }
 
 void Progress::finish() {
@@ -41,7 +46,7 @@ void Progress::print(double share_done) {
 }
 
 void Progress::clear_line() const {
-  if (terminal_) fmt::print(stderr, "\r\033[K");
+  if (terminal_) fmt::print(stderr, "{}", kClearLine);
 }
 
 }  // namespace varde

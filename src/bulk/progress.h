@@ -28,4 +28,6 @@ class Progress {
   Instant started_, printed_;
 };
 
+void print_note(std::string_view line);  // At a terminal it replaces the line of progress.
+
 }  // namespace varde

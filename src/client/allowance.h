@@ -22,8 +22,10 @@ class Allowance {
   [[nodiscard]] bool has_room() const { return taken_ < size_; }
   void take() { ++taken_; }
   // It grows only while it is used, so a node that is suddenly wanted does not get a flood from each client.
-  void give_back(bool prompt) {
+  void adjust(bool prompt) {
     size_ = prompt ? std::min(size_ + (2 * taken_ >= size_ ? 1 : 0), most_) : std::max(size_ * 3 / 4, least_);
+  }
+  void give_back() {
     --taken_;
     wake_if_room();
   }

@@ -5,12 +5,14 @@
 #include <boost/asio/detached.hpp>
 #include <random>
 
+#include "base/finally.h"
 #include "base/numbers.h"
+#include "client/alarm.h"
 
 namespace varde {
 namespace {
 
-constexpr Duration kSlowReply = 80ms;
+constexpr Duration kSlowReply = 80ms, kLongestLease = 200ms;
 constexpr size_t kLeastAllowance = 2;
 constexpr Duration kFirstBackoff = 4ms, kLongestBackoff = 250ms;
 constexpr Duration kBackoffWhenOverloaded = 100ms, kLongestWhenOverloaded = 2s;
@@ -24,6 +26,8 @@ uint64_t entropy() {
 }
 
 Key parse_key(std::string_view hex) { return parse_hex(hex).value_or(0); }
+
+bool is_write(const HttpRequest& request) { return request.method != "GET"; }
 
 bool calls_for_retry(const HttpResponse& reply) {
   return reply.status == 429 || reply.status == 503 || reply.status == 504;
@@ -67,6 +71,35 @@ const ClusterMap::Shard* ClusterMap::shard_at(Key key) const {
   return above == shards.begin() ? nullptr : &*std::prev(above);
 }
 
+// Says now and then what a request is waiting for.
+class Client::Wait {
+ public:
+  Wait(Client& client, const HttpRequest& request)
+      : options_(client.options_), request_(request), alarm_(client.io_) {
+    if (options_.on_long_wait) watch();
+  }
+
+  const Routes::Peer* asked = nullptr;  // Null between tries.
+  std::optional<Error> last_error;
+
+ private:
+  void watch() {
+    alarm_.set(options_.long_wait, [this] {
+      const std::string_view path = std::string_view(request_.target).substr(0, request_.target.find('?'));
+      std::string line = fmt::format("{} {} has taken {} s", request_.method, path, (now() - began_) / 1s);
+      if (asked != nullptr) line += fmt::format("; waiting for {}", asked->url);
+      if (last_error) line += "; the last try failed: " + last_error->detail;
+      options_.on_long_wait(line);
+      watch();
+    });
+  }
+
+  const ClientOptions& options_;
+  const HttpRequest& request_;
+  Instant began_ = now();
+  Alarm alarm_;
+};
+
 Client::Client(boost::asio::io_context& io, ClientOptions options)
     : io_(io),
       options_(std::move(options)),
@@ -88,8 +121,9 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
 
   const Instant give_up = now() + options_.patience;
   bool maybe_done = false;
+  Wait wait(*this, request);
   for (Duration backoff = kFirstBackoff;; backoff *= 2) {
-    Result<HttpResponse> reply = co_await try_once(request, options);
+    Result<HttpResponse> reply = co_await try_once(request, options, wait);
     if (reply && !calls_for_retry(*reply)) {
       // Tokens start with their timestamp, so the larger is the newer.
       if (const auto newer = find_header(reply->headers, kSessionHeader); newer > token) token = newer;
@@ -103,6 +137,7 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
       co_return error;
     }
     ++retries_;
+    wait.last_error = error;
     // Quick retries would only add to an overload.
     backoff = error.code == Errc::overloaded
                   ? std::clamp(backoff, kBackoffWhenOverloaded, kLongestWhenOverloaded)
@@ -111,19 +146,20 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
   }
 }
 
-Allowance& Client::allowance_of(const Routes::Peer& peer, Path path) {
+Allowance& Client::allowance_of(const Routes::Peer& peer, Path path, bool writes) {
   const size_t most = options_.most_under_way;
-  return allowances_.try_emplace({&peer, path}, io_, options_.patience > 0s ? kLeastAllowance : most, most)
+  return allowances_
+      .try_emplace({&peer, path, writes}, io_, options_.patience > 0s ? kLeastAllowance : most, most)
       .first->second;
 }
 
-Async<Client::Turn> Client::await_turn(const CallOptions& options) {
+Async<Client::Turn> Client::await_turn(const CallOptions& options, bool writes) {
   for (Allowance* woken_by = nullptr;;) {
     const Routes::Trip trip = routes_.plan(options.near, options.answerer == Answerer::quickest, now());
     const Routes::Peer *peer = trip.place.peer, *leader = routes_.leader_of(options.near);
     Allowance& allowance = leader && leader != peer && !trip.to_follower
-                               ? allowance_of(*leader, Path::round)
-                               : allowance_of(*peer, Path::straight);
+                               ? allowance_of(*leader, Path::round, writes)
+                               : allowance_of(*peer, Path::straight, writes);
     const bool room = allowance.has_room();
     if (room) allowance.take();
     if (woken_by) woken_by->wake_if_room();
@@ -142,8 +178,11 @@ struct Client::Race {
   std::optional<HttpResponse> hedged;
 };
 
-Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const CallOptions& options) {
-  const Turn turn = co_await await_turn(options);
+Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const CallOptions& options,
+                                             Wait& wait) {
+  const Turn turn = co_await await_turn(options, is_write(request));
+  wait.asked = turn.trip.place.peer;
+  const Finally answered([&] { wait.asked = nullptr; });
   const std::optional<Routes::Hedge> plan = routes_.hedge_for(turn.trip, now());
   if (!plan) co_return co_await exchange(turn, request, options);
 
@@ -151,7 +190,7 @@ Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const C
       std::make_shared<Race>(Race{request, options, boost::asio::steady_timer(io_, plan->after)});
   race->timer.async_wait([this, race, trip = plan->trip](boost::system::error_code /*cancelled*/) {
     if (race->first_ended) return;
-    Allowance& allowance = allowance_of(*trip.place.peer, Path::straight);
+    Allowance& allowance = allowance_of(*trip.place.peer, Path::straight, /*writes=*/false);
     if (!allowance.has_room()) return;
     allowance.take();
     race->hedging = true;
@@ -182,12 +221,22 @@ Async<Result<HttpResponse>> Client::exchange(Turn turn, const HttpRequest& reque
   std::optional<HttpRequest> extended;
   if (const Headers more = routes_.begin(trip, now()); !more.empty())
     std::ranges::copy(more, std::back_inserter(extended.emplace(request).headers));
+  // A write may wait seconds for a long edit's hold, at no cost to the node. Others must not wait with it.
+  bool holds_turn = true;
+  const auto give_back = [&] {
+    if (std::exchange(holds_turn, false)) turn.allowance.give_back();
+  };
+  Alarm lease(io_);
+  if (is_write(request)) lease.set(kLongestLease, give_back);
   Result<HttpResponse> reply = co_await http_.send(trip.place.peer->url, extended ? *extended : request,
                                                    options.timeout, trip.place.thread, leash);
   const Routes::Lesson lesson = routes_.end(trip, reply, /*withdrawn=*/leash && leash->pulled(), now());
-  turn.allowance.give_back(/*prompt=*/reply && reply->status != 429 && now() - trip.sent < kSlowReply);
+  turn.allowance.adjust(/*prompt=*/reply && reply->status != 429 && now() - trip.sent < kSlowReply);
+  give_back();
   if (lesson.replaced) {
-    for (const Path path : {Path::straight, Path::round}) allowance_of(*trip.expected, path).wake_all();
+    for (const Path path : {Path::straight, Path::round}) {
+      for (const bool writes : {false, true}) allowance_of(*trip.expected, path, writes).wake_all();
+    }
   }
   if (lesson.deposed) http_.abandon(trip.expected->url);
   co_return reply;
@@ -202,9 +251,9 @@ Async<Result<Bytes>> Client::fetch(HttpRequest request, CallOptions options) {
 
 Async<Status> Client::refresh() {
   const HttpRequest request{.method = "GET", .target = "/cluster/routes"};
-  Error error;
+  Wait wait(*this, request);
   for (size_t tries = 0; tries <= routes_.peer_count(); ++tries) {
-    const Result<HttpResponse> reply = co_await try_once(request, {.timeout = 5s});
+    const Result<HttpResponse> reply = co_await try_once(request, {.timeout = 5s}, wait);
     if (reply && reply->status == 200) {
       map_ = CO_TRY(ClusterMap::parse(reply->body));
       std::map<NodeId, Routes::Peer*> peers;
@@ -216,9 +265,9 @@ Async<Status> Client::refresh() {
       }
       co_return Done{};
     }
-    error = reply ? error_of(*reply) : reply.error();
+    wait.last_error = reply ? error_of(*reply) : reply.error();
   }
-  co_return error;
+  co_return *wait.last_error;
 }
 
 std::string Client::new_retry_key() { return fmt::format("{:016x}{:016x}", random_.next(), random_.next()); }

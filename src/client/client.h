@@ -16,6 +16,9 @@ struct ClientOptions {
   Duration patience = 30s;        // How long to go on retrying one request.
   HttpOptions http;
   size_t most_under_way = 48;  // With one node. Fewer while it is slow, unless there is no patience.
+  // Is told what a request waits for, each time that it has taken `long_wait` more.
+  std::function<void(const std::string&)> on_long_wait;
+  Duration long_wait = 10s;
 };
 
 // As GET /cluster/routes gives it.
@@ -75,11 +78,12 @@ class Client {
     Allowance& allowance;  // Taken.
   };
   struct Race;
+  class Wait;
 
-  Allowance& allowance_of(const Routes::Peer& peer, Path path);
-  Async<Turn> await_turn(const CallOptions& options);
+  Allowance& allowance_of(const Routes::Peer& peer, Path path, bool writes);
+  Async<Turn> await_turn(const CallOptions& options, bool writes);
   // One try, which may be hedged.
-  Async<Result<HttpResponse>> try_once(const HttpRequest& request, const CallOptions& options);
+  Async<Result<HttpResponse>> try_once(const HttpRequest& request, const CallOptions& options, Wait& wait);
   Async<> hedge(std::shared_ptr<Race> race, Turn turn);
   // One exchange, and what it shows about routes and nodes.
   Async<Result<HttpResponse>> exchange(Turn turn, const HttpRequest& request, const CallOptions& options,
@@ -91,7 +95,8 @@ class Client {
   Random random_;
   ClusterMap map_;
   Routes routes_;
-  std::map<std::pair<const Routes::Peer*, Path>, Allowance> allowances_;
+  // Reads and writes have one each, so that slow commits neither narrow nor fill that of searches.
+  std::map<std::tuple<const Routes::Peer*, Path, bool>, Allowance> allowances_;
   std::string token_;
   uint64_t retries_ = 0;
 };

@@ -95,6 +95,63 @@ TEST_F(SlowCluster, ALongRequestIsRepeatedWhenItsConnectionHasDiedUnnoticed) {
   EXPECT_TRUE(block_on(io_, client.fetch({"GET", "/search"}, {.timeout = 1min})));
 }
 
+// Answers at once, but for /held, which waits to be released, and /busy, which is refused.
+class Holding : public testing::Test {
+ protected:
+  Holding() { asio::co_spawn(io_, accept(), asio::detached); }
+
+  asio::io_context io_{1};
+  tcp::acceptor door_{io_, tcp::endpoint(asio::ip::address_v4::loopback(), 0)};
+  std::string url_ = fmt::format("http://127.0.0.1:{}", door_.local_endpoint().port());
+  bool release_ = false;
+
+ private:
+  Async<> accept() {
+    for (;;) asio::co_spawn(io_, serve(co_await door_.async_accept(asio::use_awaitable)), asio::detached);
+  }
+
+  Async<> serve(tcp::socket socket) {
+    for (;;) {
+      std::string head;
+      co_await asio::async_read_until(socket, asio::dynamic_buffer(head), "\r\n\r\n", asio::use_awaitable);
+      while (head.find("/held") != std::string::npos && !release_) co_await sleep_for(1ms);
+      const std::string body = R"({"detail":"the disk is behind"})";
+      const std::string reply =
+          fmt::format("HTTP/1.1 {} X\r\nContent-Length: {}\r\n\r\n{}",
+                      head.find("/busy") != std::string::npos ? 429 : 200, body.size(), body);
+      co_await asio::async_write(socket, asio::buffer(reply), asio::use_awaitable);
+    }
+  }
+};
+
+TEST_F(Holding, HeldWritesKeepNeitherSearchesNorOtherWritesWaiting) {
+  Client client(io_, {.urls = {url_}, .most_under_way = 4});
+  size_t ended = 0;
+  const auto hold = [&]() -> Async<> {
+    EXPECT_TRUE(co_await client.fetch({"POST", "/held"}));
+    ++ended;
+  };
+  for (int i = 0; i < 8; ++i) asio::co_spawn(io_, hold, asio::detached);
+  EXPECT_TRUE(block_on(io_, client.fetch({"GET", "/search"})));
+  EXPECT_TRUE(block_on(io_, client.fetch({"POST", "/fix"})));
+  EXPECT_EQ(ended, 0);
+  release_ = true;
+  while (ended < 8) io_.run_one();
+}
+
+TEST_F(Holding, AClientThatMakesNoProgressSaysWhatItWaitsFor) {
+  std::string said;
+  Client client(io_, {.urls = {url_},
+                      .patience = 300ms,
+                      .on_long_wait = [&](const std::string& line) { said += line + "\n"; },
+                      .long_wait = 10ms});
+  EXPECT_FALSE(block_on(io_, client.fetch({"POST", "/held?secret"}, {.timeout = 300ms})));
+  EXPECT_THAT(said, testing::ContainsRegex("POST /held has taken [0-9]+ s; waiting for " + url_ + "\n"));
+  EXPECT_FALSE(block_on(io_, client.fetch({"POST", "/busy"})));
+  EXPECT_THAT(
+      said, testing::ContainsRegex("POST /busy has taken [0-9]+ s; the last try failed: the disk is behind"));
+}
+
 TEST(HttpClient, NoticesThatAConnectionWasClosedWhileItStalled) {
   asio::io_context io(1);
   tcp::acceptor door(io, tcp::endpoint(asio::ip::address_v4::loopback(), 0));

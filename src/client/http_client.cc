@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <isa-l/igzip_lib.h>
 #include <netinet/tcp.h>
+#include <sys/resource.h>
 
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/as_tuple.hpp>
@@ -44,6 +45,14 @@ void watch_for_death(tcp::socket& socket) {
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
   set(IPPROTO_TCP, TCP_KEEPIDLE, 10);
   set(IPPROTO_TCP, TCP_KEEPINTVL, 3);
+}
+
+// Each thread keeps a connection to every node that it has used, and the usual limit is 1,024 in all.
+void allow_many_connections() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
 }
 
 // Parses straight into an HttpResponse, without Beast's container of fields.
@@ -264,7 +273,9 @@ struct HttpClient::Origin {
   std::vector<boost::beast::flat_buffer> spare_buffers;  // Pooled, so that idle connections stay small.
 };
 
-HttpClient::HttpClient(asio::io_context& io, HttpOptions options) : io_(io), options_(std::move(options)) {}
+HttpClient::HttpClient(asio::io_context& io, HttpOptions options) : io_(io), options_(std::move(options)) {
+  allow_many_connections();
+}
 HttpClient::~HttpClient() = default;
 
 Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpRequest& request,
