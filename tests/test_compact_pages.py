@@ -4,9 +4,15 @@ import random
 import struct
 
 import pytest
+from cluster import wait_until
 from service import insert, line, point
 
 BINARY = "application/vnd.varde.features"
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    return make_module_cluster(nodes=3, threads=1, shard_features=300)
 
 
 class Reader:
@@ -58,11 +64,15 @@ def spell(coded, entries):
 
 def key_of_first_vertex(geometry):
     """Of a point or a short line in degrees."""
-    scale, _, _, _, _, _ = geometry.take(6)
-    key = 0
+    scale, _, _, _, _ = geometry.take(5)
+    numbers, key = Reader(geometry.text()), 0
     for axis in range(2):
-        zigzag = geometry.varint()
-        step = 2**30 + int((zigzag >> 1 ^ -(zigzag & 1)) / 10**scale * 2**21 // 1)
+        if scale == 255:
+            [degrees] = struct.unpack("<d", numbers.take(8))
+        else:
+            zigzag = numbers.varint()
+            degrees = (zigzag >> 1 ^ -(zigzag & 1)) / 10**scale
+        step = 2**30 + int(degrees * 2**21 // 1)
         key |= sum((step >> bit & 1) << 2 * bit + axis for bit in range(31))
     return struct.pack("<Q", key)
 
@@ -128,6 +138,18 @@ def test_both_versions_hold_the_same_rows(live, ids):
         assert (old[0], new[0]) == (1, 2)
         assert new[1] == old[1] and len(old[1][0]) >= 20
         assert new[2] < old[2] * (0.5 if parameters == {"limit": 10_000} else 1)
+
+
+def test_large_rows_and_their_stubs_come_whole(live):
+    collection = live.collection()
+    fill(live, collection, named=False)
+    wait_until(lambda: len(live.get("/cluster")["shards"]) > 3)
+    for size, shape in ((40_000, [(5, 5), (6, 6)]), (90_000, [(-170, -80), (170, 80)])):
+        live.add(collection, *(line(*shape, text=f"{number:02}" * (size // 2)) for number in range(60)))
+        for parameters in ({"limit": 10_000}, {"limit": 7, "bbox": "0,0,30,30"}):
+            old = read_pages(live, collection, BINARY, **parameters)[1]
+            new = read_pages(live, collection, BINARY + ";version=2", **parameters)[1]
+            assert new == old and sum(len(row[4]) > size for page in old for row in page) == 60
 
 
 @pytest.mark.parametrize(

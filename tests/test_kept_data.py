@@ -14,6 +14,7 @@ import requests
 from cluster import free_ports, lone_node, varde, wait_until
 from service import Service, delete, insert, line, point, update
 from test_api_schema import assert_schema_is_true
+from test_compact_pages import BINARY, read_pages
 
 KEPT = Path(__file__).parent / "kept"
 
@@ -72,6 +73,8 @@ def test_a_kept_folder_opens(archive, tmp_path):
         wait_until(lambda: varde("status", "--url", url, check=False).returncode == 0)
         for path, answer in expected["answers"].items():
             assert features(url + path) == answer
+        old, new = (read_pages(Service(url), "roads", BINARY + kind, limit=70) for kind in ("", ";version=2"))
+        assert new[:2] == (2, old[1])
         for root in ("", expected["workspace"]):
             assert_schema_is_true(Service(url + root), "roads")
         request, result = expected["retry"]

@@ -95,9 +95,15 @@ Dictionary::Code Coder::code_of_key(BytesView key) {
 }
 
 void Coder::code_properties(BytesView properties) {
-  codes_.clear();
   literals_.clear();
-  for (json::Members members(properties); const std::optional<json::Member> member = members.next();) {
+  json::Members members(properties);
+  for (size_t count = 0;; ++count) {
+    // Neighbours are much alike, and a member that is as in the last feature needs neither parsing nor
+    // hashing.
+    const BytesView last = count < codes_.size() ? dictionaries_.back()[codes_[count]] : BytesView();
+    if (!last.empty() && last.back() != ':' && members.skip(last)) continue;
+    const std::optional<json::Member> member = members.next();
+    if (!member) return codes_.resize(count);
     BytesView literal(member->key.begin(), member->value.end());
     Dictionary::Code code = code_of_member(literal);
     if (code == Dictionary::kNoCode) {
@@ -108,7 +114,8 @@ void Coder::code_properties(BytesView properties) {
       put_varint(literals_, 2 * literal.size() + (quoted ? 1 : 0));
       literals_.append(literal);
     }
-    codes_.push_back(static_cast<char>(code));
+    if (count == codes_.size()) codes_.push_back(0);
+    codes_[count] = static_cast<char>(code);
   }
 }
 

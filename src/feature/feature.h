@@ -1,5 +1,5 @@
-// The one encoding of a feature: in logs, in R-tree leaves, between nodes and in binary replies.
-// It does not depend on what surrounds it, so it is copied and never re-encoded.
+// The encoding of a feature in logs, commits and version 1 of binary replies. It does not depend on what
+// surrounds it. Leaves hold it with coded properties: see dictionary.h.
 // Equal features have equal bytes. docs/encoding.md has the layout.
 #pragma once
 

@@ -1,7 +1,9 @@
 #include "feature/json.h"
 
 #include <algorithm>
+#include <bit>
 #include <charconv>
+#include <cstring>
 
 namespace varde::json {
 namespace {
@@ -9,9 +11,23 @@ namespace {
 constexpr std::string_view kEscaped = "\"\\\b\f\n\r\t";
 constexpr std::string_view kEscapes = "\"\\bfnrt";
 
+// Of the first quote or backslash from `at` on. There must be one.
+size_t find_quote_or_escape(BytesView text, size_t at) {
+  constexpr uint64_t kEachByte = 0x0101'0101'0101'0101;
+  for (uint64_t word = 0; at + sizeof word <= text.size(); at += sizeof word) {
+    std::memcpy(&word, &text[at], sizeof word);
+    // Only the lowest bit that this sets is sure to be at an equal byte.
+    const auto equal_to = [word](uint8_t byte) { return ((word ^ byte * kEachByte) - kEachByte) & ~word; };
+    if (const uint64_t found = (equal_to('"') | equal_to('\\')) & 0x80 * kEachByte)
+      return at + std::countr_zero(found) / 8;
+  }
+  while (text[at] != '"' && text[at] != '\\') ++at;
+  return at;
+}
+
 size_t end_of_string(BytesView text, size_t quote_at) {
-  size_t at = quote_at + 1;
-  while (text[at] != '"') at += text[at] == '\\' ? 2 : 1;
+  size_t at = find_quote_or_escape(text, quote_at + 1);
+  while (text[at] != '"') at = find_quote_or_escape(text, at + 2);
   return at + 1;
 }
 
@@ -87,6 +103,13 @@ std::optional<Member> Members::next() {
   const Member member{rest_.substr(0, colon), rest_.substr(colon + 1, end - colon - 1)};
   rest_.remove_prefix(end + 1);
   return member;
+}
+
+bool Members::skip(BytesView member) {
+  if (rest_.size() <= member.size() || !rest_.starts_with(member)) return false;
+  if (rest_[member.size()] != ',' && rest_[member.size()] != '}') return false;
+  rest_.remove_prefix(member.size() + 1);
+  return true;
 }
 
 BytesView find(BytesView object, BytesView key) {

@@ -32,6 +32,7 @@ class Members {
  public:
   explicit Members(BytesView value) : rest_(value.starts_with('{') ? value.substr(1) : "}") {}
   std::optional<Member> next();
+  bool skip(BytesView member);  // Passes the next one if this is its text.
 
  private:
   BytesView rest_;

@@ -49,6 +49,7 @@ class Search {
   const Lifetimes& lifetimes;  // May narrow during any visit.
   const KeyRange& keys;        // Its end may fall during any visit.
   const Form form;
+  mutable uint64_t visits = 0;  // Of nodes.
 
   // Has a version visited, but only after a few more, by when its bytes have come from memory. False if the
   // visitor has stopped the search.

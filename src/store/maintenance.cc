@@ -76,7 +76,8 @@ void Store::maintain(FunctionRef<Retention()> retention) {
     }
   }
   for (Tier* tier : store.tiers()) {
-    const std::vector<size_t> chosen = choose_merge(tier->parts, store.horizon);
+    std::vector<size_t> chosen = choose_merge(tier->parts, store.horizon);
+    if (chosen.empty() && !tier->history) chosen = choose_merge_for_searches(tier->parts);
     if (chosen.empty()) continue;
     store.queue_rewrite(*tier, chosen, std::make_shared<const Sieve>(retention()));
     return;
@@ -97,10 +98,14 @@ void Store::Impl::note_replaced(uint64_t bytes) {
 // Packed rows are quicker to search, and what a bulk load leaves in memory might stay there for days.
 void Store::Impl::watch_memtables(Instant now) {
   constexpr Duration kWatchEvery = 3s;
-  constexpr uint64_t kWorthPacking = 10'000;
-  uint64_t rows = 0;
-  for (const Part& part : live.parts) rows += part.run->on_disk() ? 0 : part.rows();
-  if (rows >= kWorthPacking && rows < watched_rows + rows / 32 && !checkpointing) wants_checkpoint = true;
+  uint64_t rows = 0, visits = 0;
+  for (const Part& part : live.parts) {
+    if (part.run->on_disk()) continue;
+    rows += part.rows();
+    visits += part.run->visits;
+  }
+  const bool steady = rows <= watched_rows + rows / 32;
+  if (steady && storage::is_worth_flushing(rows, visits) && !checkpointing) wants_checkpoint = true;
   watched_rows = rows;
   next_watch = now + kWatchEvery;
 }

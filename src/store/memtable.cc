@@ -161,6 +161,7 @@ bool Memtable::scan(const Layer& layer, Search& search, const Bitmap& dead) cons
     end = std::min(table->slots.size(), (group + 1) * kSlotsPerGroup);
     if (!wanted(table->groups[group])) continue;
     table->tested += end - next;
+    ++search.visits;
     for (const Slot& slot : std::span(table->slots).subspan(next, end - next)) {
       if (wanted(slot.box) && !offer(slot.row)) return false;
     }

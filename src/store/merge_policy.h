@@ -19,4 +19,9 @@ std::vector<size_t> choose_clean_up(const std::vector<Part>& parts, const FileUs
 // Whether the part could ever be worth a clean-up as it stands. Needs no retention, and reads nothing.
 bool may_need_clean_up(const Part& part, const FileUsage& usage);
 
+// Searches pay for each run that they must descend. These two say when they have paid as much as it takes to
+// be rid of some, so that the work is at worst doubled, and a store that nobody searches does none.
+std::vector<size_t> choose_merge_for_searches(const std::vector<Part>& parts);
+bool is_worth_flushing(uint64_t rows, uint64_t visits);
+
 }  // namespace varde::storage

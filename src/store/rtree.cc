@@ -104,6 +104,7 @@ bool RTree::scan(const Search& search, const Bounds& all, FunctionRef<bool(RowNu
 
 bool RTree::scan(const Node& node, const Search& search, const Bounds& all,
                  FunctionRef<bool(RowNumber)> visit) {
+  ++search.visits;
   const BoxColumns boxes(node.boxes.data(), node.count);
   const auto may_hold = [&, only = all.holds_only(search.lifetimes)](size_t index) {
     return only || node.entries[index].bounds.may_hold(search.lifetimes);

@@ -100,6 +100,9 @@ class Run {
   virtual void add_rows_of(const Layer& layer, Bitmap& rows) const = 0;
   virtual void find_residents(std::span<Side> sides, const Bitmap& dead) const = 0;
 
+  mutable uint64_t visits = 0;   // Of its nodes, by searches of the live map.
+  mutable uint64_t uncoded = 0;  // Rows of format 1 that a search has wanted coded, each as dear as a visit.
+
  protected:
   mutable RunSummary summary_;  // Searches add to a memtable's bytes.
 };

@@ -263,6 +263,7 @@ bool Segment::scan(const Layer& layer, Search& search, const Bitmap& dead) const
 bool Segment::scan(const Node& node, const Bounds& around, Search& search, const Bitmap& dead) const {
   if (dead.contains_all(node.rows)) return true;
   if (cache_->patient != nullptr && cache_->patient->has_enough()) return false;
+  ++search.visits;
   if (node.height == 0) return scan_leaf(node, search, dead);
   Block* loaded = load_branch(node);
   if (loaded == nullptr) return true;
@@ -297,8 +298,9 @@ bool Segment::scan_leaf(const Node& node, Search& search, const Bitmap& dead) co
   const std::optional<CachedLeaf> leaf = load_leaf(node, search.form);
   if (!leaf) return true;
   static_assert(kLeafRows <= 32);
-  for (uint32_t found = leaf->boxes().touching(search.area) & ~dead.from(node.rows.begin); found != 0;
-       found &= found - 1) {
+  const uint32_t touching = leaf->boxes().touching(search.area) & ~dead.from(node.rows.begin);
+  if (search.form == Form::coded && !node.coded) uncoded += std::popcount(touching);
+  for (uint32_t found = touching; found != 0; found &= found - 1) {
     const Version version = leaf->version(std::countr_zero(found));
     if (search.lifetimes.admits(version.begin, version.end) && !search.offer(version)) return false;
   }

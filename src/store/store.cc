@@ -44,8 +44,12 @@ std::optional<Tier::Found> Tier::place_of(const Layer& layer, const Version& ver
 }
 
 bool Tier::scan(const Layer& layer, Search& search) const {
+  const bool counted = layer.space == kLiveMap && layer.kind == Layer::Kind::features;
   return std::ranges::all_of(parts, [&](const Part& part) {
-    return !search.reaches(part.run->summary().bounds) || part.run->scan(layer, search, part.dead);
+    const bool going =
+        !search.reaches(part.run->summary().bounds) || part.run->scan(layer, search, part.dead);
+    if (const uint64_t visits = std::exchange(search.visits, 0); counted) part.run->visits += visits;
+    return going;
   });
 }
 

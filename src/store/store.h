@@ -156,8 +156,8 @@ class Store {
   // Starts a background merge or clean-up if one is worth its cost. Cheap otherwise: called every second
   // or so. `retention` is only called when needed. Damage found in the background throws from a later call.
   void maintain(FunctionRef<Retention()> retention);
-  // True if a new checkpoint would free enough replaced files, or pack a large memtable that has stopped
-  // growing.
+  // True if a new checkpoint would free enough replaced files, or pack a memtable that has stopped
+  // growing and is large or much searched.
   [[nodiscard]] bool wants_checkpoint() const;
   // The newest retention that has removed anything. Carried through checkpoints, splits and absorb.
   [[nodiscard]] Timestamp cleaned_horizon() const;

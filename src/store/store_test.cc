@@ -72,6 +72,31 @@ TEST_F(StoreTest, APatientReadSaysWhenItLeftRowsOut) {
   EXPECT_EQ(found, kRows);
 }
 
+TEST_F(StoreTest, SearchesAloneBringEditsIntoOneFile) {
+  write_and_flush(1);
+  const auto edit = [&](uint32_t first) {
+    for (uint32_t row = first; row < kRows; row += 20)
+      store.put(kRoads, Feature(row_at(row, 1)), Timestamp{2});
+  };
+  edit(0);
+  const size_t edited_files = checkpoint(store)->files.size();
+  edit(1);
+  settle(store);
+  EXPECT_FALSE(store.wants_checkpoint());
+  EXPECT_EQ(edited_files, 3);  // One is history.
+
+  const auto search_much = [&] {
+    for (uint32_t i = 0; i < 40'000; ++i) ASSERT_EQ(count(store, 2, 1, box_of(id_of(i % kRows).home)), 1);
+    settle(store, {.horizon = Timestamp{3}});
+  };
+  search_much();
+  ASSERT_TRUE(store.wants_checkpoint());
+  ASSERT_TRUE(checkpoint(store));
+  search_much();
+  EXPECT_EQ(checkpoint(store)->files.size(), 1);
+  EXPECT_EQ(count(store, 2, 1), kRows);
+}
+
 TEST_F(StoreTest, EndingAVersionTellsApartIdsWithOneHash) {
   const FeatureId one{1, 0}, twin{1, 0xf1de83e19937733d};
   ASSERT_EQ(storage::IdKey::of(one), storage::IdKey::of(twin));

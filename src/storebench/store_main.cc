@@ -129,6 +129,25 @@ class Benchmark {
     print("  blocks that it loads", loaded / kColdSearches / 1024, "KiB");
   }
 
+  // Scattered edits with checkpoints between them, and then searches until those have had their effect.
+  void edit(size_t edits) {
+    constexpr size_t kEditsPerCheckpoint = 7000;
+    reopen(kAmpleCache);
+    search("search before the edits", kLatest);
+    Random random(4);
+    for (size_t done = 1; done <= edits; ++done) {
+      store_->put(kLayer, Feature(features_[random.below(features_.size())]), now_ = now_ + 1ms);
+      if (done % kEditsPerCheckpoint != 0) continue;
+      checkpoint();
+      maintain();
+    }
+    for (size_t round = 0; round < 6; ++round) {
+      search(fmt::format("search after the edits and {} searches", round * 6 * areas_.size()), kLatest);
+      maintain();
+      if (store_->wants_checkpoint()) checkpoint();
+    }
+  }
+
   // Every version is pinned.
   void update(int rounds) {
     const Timestamp snapshot = now_;
@@ -274,11 +293,14 @@ int main(int argc, char** argv) {
       ->check(CLI::ExistingFile);
   app.add_flag("--heavy", spec.heavy, "Features of 6 KB");
   app.add_option("--updates", rounds, "How often to update every feature, with every version pinned");
+  size_t edits = 0;
+  app.add_option("--edits", edits, "How many single features to update");
   CLI11_PARSE(app, argc, argv);
   {
     varde::Benchmark benchmark(folder, file.empty() ? varde::Data::generate(spec) : varde::Data::read(file));
     benchmark.load();
     benchmark.read();
+    if (edits > 0) benchmark.edit(edits);
     if (rounds > 0) benchmark.update(rounds);
     benchmark.split();
   }
