@@ -12,7 +12,7 @@ namespace varde::api {
 namespace {
 
 constexpr uint32_t kDefaultLimit = 10;
-constexpr size_t kPresizedBytes = 192 << 10;
+constexpr size_t kPresizedBytes = 576 << 10;
 
 // Most pages are shown at once. A large one gives way to other requests as it goes.
 Task<Status> for_each_in(Env& env, const Page& page, FunctionRef<Status(Feature, Timestamp)> visit) {
@@ -79,6 +79,29 @@ HttpResponse in_crs(HttpResponse response, Crs crs) {
   return response;
 }
 
+class RowsAsGeoJson {
+ public:
+  RowsAsGeoJson(Bytes rows, bool compact) : rows_(std::move(rows)) {
+    if (compact) compact_.emplace(rows_);
+  }
+
+  [[nodiscard]] size_t likely_bytes() const {
+    return std::min(rows_.size() * (compact_ ? 5 : 3), kPresizedBytes);
+  }
+
+  void append_next(Bytes& text) {
+    if (!compact_) return append_geojson(text, take_row(plain_).first);
+    const Result<std::optional<CompactRow>> row = compact_->next();
+    VARDE_CHECK(row && *row);
+    append_geojson(text, **row);
+  }
+
+ private:
+  Bytes rows_;
+  BytesView plain_ = rows_;
+  std::optional<CompactReader> compact_;
+};
+
 HttpResponse feature_collection(const Call& call, Page page) {
   const std::string_view cursor = call.parameter("cursor").value_or("");
   const bool whole = cursor.empty() && page.next.empty();
@@ -90,17 +113,12 @@ HttpResponse feature_collection(const Call& call, Page page) {
                         {"numberReturned", page.count},
                         {"numberMatched", whole ? JsonText(page.count) : JsonText()},
                         {"links", JsonText::array({link("self", kGeoJson, call.page_url(cursor)), next})}});
-  const auto rows = std::make_shared<const Bytes>(std::move(page.rows));
-  std::vector<Feature> features;
-  features.reserve(page.count);
-  for_each_row(*rows, [&](Feature feature, Timestamp /*version*/) { features.push_back(feature); });
-  return respond_with_list(kGeoJson, std::move(rest), "features", page.count,
-                           [rows, features = std::move(features)](size_t index, Bytes& text) {
-                             index == 0
-                                 ? text.reserve(text.size() + 3 * std::min(rows->size(), kPresizedBytes))
-                                 : text.push_back(',');
-                             append_geojson(text, features[index]);
-                           });
+  const auto rows = std::make_shared<RowsAsGeoJson>(std::move(page.rows), page.compact);
+  return respond_with_list(
+      kGeoJson, std::move(rest), "features", page.count, [rows](size_t index, Bytes& text) {
+        index == 0 ? text.reserve(text.size() + rows->likely_bytes()) : text.push_back(',');
+        rows->append_next(text);
+      });
 }
 
 Bytes linked_feature(const Call& call, Feature feature) {
@@ -130,6 +148,7 @@ Reply search_items(Call& call) {
   search.from = CO_TRY(read_from(call));
   const Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   search.compact = call.wants_compact() && presentation.as_stored();
+  search.compact_from_afar = !call.wants_binary() && presentation.as_stored() && !is_sample_for_gdal(call);
   Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
   if (is_sample_for_gdal(call)) CO_TRY(co_await widen_sample_for_gdal(call, dataset.id, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));

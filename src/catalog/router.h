@@ -20,6 +20,9 @@ class Router {
 
   // The keys of the shard believed to own `key`. Always contains it.
   [[nodiscard]] KeyRange cell_of(Key key) const { return map_.at(key).keys; }
+  [[nodiscard]] bool is_led_on_this_node(Key key) const {
+    return node_of(map_.at(key).shard.leader) == node_of(rpc_.self());
+  }
   [[nodiscard]] const ShardMap& map() const { return map_; }
   // Whether the host has closed its connection or left a request unanswered, and not been heard since.
   [[nodiscard]] bool suspects(HostId host) const { return suspects_.contains(host); }

@@ -38,6 +38,8 @@ struct Search {
   bool ordered = false;  // By position also within a page, and not only from one page to the next.
   ReadFrom from = ReadFrom::leader;
   bool compact = false;  // The caller would rather have compact rows.
+  bool compact_from_afar =
+      false;  // Or only if they are to come from another node, since they take half the bytes.
 };
 
 struct Page {

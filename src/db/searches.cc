@@ -80,7 +80,8 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     }
     view.ordered = search.ordered;
     if (search.workspace == kLiveMap) view.from = search.from;
-    view.compact = search.compact && context.catalog.format() >= 2;
+    const bool afar = search.compact_from_afar && !context.router.is_led_on_this_node(first_key(read.area()));
+    view.compact = (search.compact || afar) && context.catalog.format() >= 2;
     PageRoom room(context, session, kCopiesOfAPage);
     Result<Answer> found = co_await room.fill(deadline, [&](size_t& bytes) -> Task<Result<Answer>> {
       Result<Answer> page = co_await reader.page(read, view, cursor.from, search.limit, room);

@@ -18,20 +18,6 @@ T read_fixed(Decoder& decoder) {
   return bytes.empty() ? T{} : load_fixed<T>(bytes.data());
 }
 
-// The dictionary as far as a page has told it.
-class Told {
- public:
-  BytesView operator[](Dictionary::Code code) const { return {texts_[code].data(), sizes_[code]}; }
-  void set(Dictionary::Code code, BytesView text) {
-    sizes_[code] = static_cast<uint8_t>(text.copy(texts_[code].data(), Dictionary::kLongestEntry));
-  }
-
- private:
-  static_assert((Dictionary::kLongestEntry + 1) % Dictionary::kPadding == 0);
-  std::array<uint8_t, Dictionary::kCodes> sizes_{};
-  std::array<std::array<char, Dictionary::kLongestEntry + 1>, Dictionary::kCodes> texts_;
-};
-
 Error malformed() { return {Errc::invalid, "the page's rows are malformed"}; }
 
 }  // namespace
@@ -99,31 +85,53 @@ Result<Bytes> CompactRow::feature() const {
   return with_id(Feature(made), id, Feature(made).client_id());
 }
 
-Status for_each_compact_row(BytesView rows, FunctionRef<Status(const CompactRow&)> visit) {
-  Told entries;
-  std::optional<Timestamp> version;
-  Bytes buffer;
-  for (Decoder decoder(rows); !decoder.rest().empty();) {
-    const uint64_t head = decoder.varint();
+// The dictionary as far as a page has told it.
+class CompactReader::Told {
+ public:
+  BytesView operator[](Dictionary::Code code) const { return {texts_[code].data(), sizes_[code]}; }
+  void set(Dictionary::Code code, BytesView text) {
+    sizes_[code] = static_cast<uint8_t>(text.copy(texts_[code].data(), Dictionary::kLongestEntry));
+  }
+
+ private:
+  static_assert((Dictionary::kLongestEntry + 1) % Dictionary::kPadding == 0);
+  std::array<uint8_t, Dictionary::kCodes> sizes_{};
+  std::array<std::array<char, Dictionary::kLongestEntry + 1>, Dictionary::kCodes> texts_;
+};
+
+CompactReader::CompactReader(BytesView rows)
+    : decoder_(rows), entries_(std::make_unique_for_overwrite<Told>()) {}
+
+CompactReader::~CompactReader() = default;
+
+Result<std::optional<CompactRow>> CompactReader::next() {
+  while (!decoder_.rest().empty()) {
+    const uint64_t head = decoder_.varint();
     if ((head & kIsEntry) != 0) {
-      const auto code = read_fixed<Dictionary::Code>(decoder);
-      const BytesView text = decoder.take(head >> kSizeShift);
-      if (!decoder.ok() || code == Dictionary::kNoCode || text.size() > Dictionary::kLongestEntry)
+      const auto code = read_fixed<Dictionary::Code>(decoder_);
+      const BytesView text = decoder_.take(head >> kSizeShift);
+      if (!decoder_.ok() || code == Dictionary::kNoCode || text.size() > Dictionary::kLongestEntry)
         return malformed();
-      entries.set(code, text);
+      entries_->set(code, text);
       continue;
     }
-    if ((head & kHasVersion) != 0) version = read_fixed<Timestamp>(decoder);
+    if ((head & kHasVersion) != 0) version_ = read_fixed<Timestamp>(decoder_);
     std::optional<Key> home;
-    if ((head & kHasHome) != 0) home = read_fixed<Key>(decoder);
-    const auto tag = read_fixed<uint64_t>(decoder);
-    Decoder fields(decoder.take(head >> kSizeShift));
+    if ((head & kHasHome) != 0) home = read_fixed<Key>(decoder_);
+    const auto tag = read_fixed<uint64_t>(decoder_);
+    Decoder fields(decoder_.take(head >> kSizeShift));
     const auto client_id = fields.read<BytesView>(), coded = fields.read<BytesView>();
     if (!home) home = packed::birthplace(fields.rest());
-    const std::optional<BytesView> properties = layout::spell_properties(coded, entries, buffer);
-    if (!decoder.ok() || !fields.ok() || !version || !home || !properties) return malformed();
-    TRY(visit({{*home, tag}, *version, client_id, *properties, fields.rest()}));
+    const std::optional<BytesView> properties = layout::spell_properties(coded, *entries_, buffer_);
+    if (!decoder_.ok() || !fields.ok() || !version_ || !home || !properties) return malformed();
+    return std::optional(CompactRow{{*home, tag}, *version_, client_id, *properties, fields.rest()});
   }
+  return std::optional<CompactRow>();
+}
+
+Status for_each_compact_row(BytesView rows, FunctionRef<Status(const CompactRow&)> visit) {
+  CompactReader reader(rows);
+  while (const std::optional<CompactRow> row = TRY(reader.next())) TRY(visit(*row));
   return Done{};
 }
 

@@ -47,6 +47,23 @@ struct CompactRow {
   [[nodiscard]] Result<Bytes> feature() const;
 };
 
+// Takes any bytes, which must outlive it.
+class CompactReader {
+ public:
+  explicit CompactReader(BytesView rows);
+  ~CompactReader();
+
+  Result<std::optional<CompactRow>> next();  // Its views are valid until the next call.
+
+ private:
+  class Told;
+
+  Decoder decoder_;
+  std::unique_ptr<Told> entries_;
+  std::optional<Timestamp> version_;
+  Bytes buffer_;
+};
+
 // Takes any bytes. A row's views are valid during its visit.
 Status for_each_compact_row(BytesView rows, FunctionRef<Status(const CompactRow&)> visit);
 // Likewise for valid rows as for_each_row() takes them.

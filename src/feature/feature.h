@@ -109,13 +109,17 @@ inline void append_row(Bytes& rows, Feature feature, Timestamp version) {
   write_row(&rows[start], feature, version);
 }
 
+// Removes the first of some valid rows.
+inline std::pair<Feature, Timestamp> take_row(BytesView& rows) {
+  const auto size = load_fixed<uint32_t>(rows.data());
+  const BytesView row = rows.substr(0, kRowHeaderBytes + size);
+  rows.remove_prefix(row.size());
+  return {Feature(row.substr(kRowHeaderBytes)), load_fixed<Timestamp>(row.data() + sizeof size)};
+}
+
 template <class Visit>
 void for_each_row(BytesView rows, Visit visit) {
-  while (!rows.empty()) {
-    const auto size = load_fixed<uint32_t>(rows.data());
-    visit(Feature(rows.substr(kRowHeaderBytes, size)), load_fixed<Timestamp>(rows.data() + sizeof size));
-    rows.remove_prefix(kRowHeaderBytes + size);
-  }
+  while (!rows.empty()) std::apply(visit, take_row(rows));
 }
 
 }  // namespace varde

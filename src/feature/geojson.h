@@ -8,6 +8,8 @@
 
 namespace varde {
 
+struct CompactRow;
+
 // Skips a byte-order mark. The element lives until the parser is used again.
 Result<simdjson::dom::element> parse_json(simdjson::dom::parser& parser, std::string_view text);
 
@@ -34,8 +36,10 @@ Result<Patch> parse_patch(simdjson::dom::element json, std::string_view name = {
 
 // `id` is the client id, or else format_id(). Coordinates parse back to the doubles that were stored.
 void append_geojson(Bytes& out, Feature feature);
+void append_geojson(Bytes& out, const CompactRow& row);  // Its geometry must be valid.
 Bytes to_geojson(Feature feature);
 
-inline Duration cost_to_write(Feature feature) { return 200ns + per_kilobyte(4us, feature.bytes().size()); }
+inline Duration cost_to_write(size_t bytes) { return 200ns + per_kilobyte(4us, bytes); }
+inline Duration cost_to_write(Feature feature) { return cost_to_write(feature.bytes().size()); }
 
 }  // namespace varde

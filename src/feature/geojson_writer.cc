@@ -1,6 +1,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "feature/compact_rows.h"
 #include "feature/geojson.h"
 #include "feature/json.h"
 #include "feature/layout.h"
@@ -232,6 +233,11 @@ class FeatureWriter {
 void append_geojson(Bytes& out, Feature feature) {
   charge(cost_to_write(feature));
   FeatureWriter(out, layout::split(feature)).write();
+}
+
+void append_geojson(Bytes& out, const CompactRow& row) {
+  charge(cost_to_write(row.properties.size() + row.geometry.size()));
+  FeatureWriter(out, {row.id, row.client_id, row.properties, {.geometry = row.geometry}}).write();
 }
 
 Bytes to_geojson(Feature feature) {

@@ -194,12 +194,15 @@ std::optional<Key> birthplace(BytesView bytes) {
   Node node = reader.node();
   while (reader.ok() && (has_parts(node.type) || node.children == 0)) node = reader.node();
   std::optional<Key> key;
-  reader.path([&](Run run) {
-    run.vertices = 1;
-    if (holds_its_numbers(run, reader.scales())) {
-      for_each_vertex(run, reader.scales(),
-                      [&](const Vertex& first) { key = key_of({to_grid(first.x), to_grid(first.y)}); });
-    }
+  reader.path([&, scale = reader.scales().xy](const Run& run) {
+    Decoder decoder(run.numbers);
+    const auto next = [&] {
+      const BytesView raw = scale == kRaw ? decoder.take(sizeof(double)) : BytesView();
+      const uint64_t number = raw.empty() ? from_zigzag(decoder.varint()) : load_fixed<uint64_t>(raw.data());
+      return to_grid(to_double(static_cast<int64_t>(number), scale));
+    };
+    const GridPoint first{next(), next()};
+    if (decoder.ok()) key = key_of(first);
     return true;
   });
   return key;

@@ -34,6 +34,11 @@ uint32_t gather_even_bits(uint64_t bits) {
 }  // namespace
 
 uint32_t to_grid(double coordinate) {
+  if (std::abs(coordinate) < kInnerReach) {  // As below, without calls to floor().
+    const double steps = coordinate * kInnerSteps;
+    const auto whole = static_cast<int64_t>(steps);
+    return static_cast<int64_t>(kCentre) + whole - (steps < static_cast<double>(whole) ? 1 : 0);
+  }
   const double inner = std::clamp(coordinate, -kInnerReach, kInnerReach);
   const double step =
       kCentre + std::floor(inner * kInnerSteps) + std::floor((coordinate - inner) * kOuterSteps);
