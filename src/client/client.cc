@@ -116,8 +116,6 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
   if (options_.session && !token.empty()) request.headers.emplace_back(kSessionHeader, token);
   if (!options_.route) options.near.reset();
   if (options.near) request.headers.emplace_back("varde-near", format_hex(*options.near));
-  if (options.near && options.answerer == Answerer::leader)
-    request.headers.emplace_back("varde-read", "leader");
 
   const Instant give_up = now() + options_.patience;
   bool maybe_done = false;
@@ -149,17 +147,22 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
 Allowance& Client::allowance_of(const Routes::Peer& peer, Path path, bool writes) {
   const size_t most = options_.most_under_way;
   return allowances_
-      .try_emplace({&peer, path, writes}, io_, options_.patience > 0s ? kLeastAllowance : most, most)
+      .try_emplace({&peer, path, writes}, io_,
+                   options_.patience > 0s && path != Path::spill ? kLeastAllowance : most, most)
       .first->second;
+}
+
+Allowance& Client::allowance_for(const Routes::Trip& trip, bool writes) {
+  const Routes::Peer *peer = trip.place.peer, *leader = routes_.leader_of(trip.near);
+  if (trip.to_follower) return allowance_of(*peer, Path::spill, writes);
+  return leader && leader != peer ? allowance_of(*leader, Path::round, writes)
+                                  : allowance_of(*peer, Path::straight, writes);
 }
 
 Async<Client::Turn> Client::await_turn(const CallOptions& options, bool writes) {
   for (Allowance* woken_by = nullptr;;) {
-    const Routes::Trip trip = routes_.plan(options.near, options.answerer == Answerer::quickest, now());
-    const Routes::Peer *peer = trip.place.peer, *leader = routes_.leader_of(options.near);
-    Allowance& allowance = leader && leader != peer && !trip.to_follower
-                               ? allowance_of(*leader, Path::round, writes)
-                               : allowance_of(*peer, Path::straight, writes);
+    const Routes::Trip trip = routes_.plan(options.near, options.answerer, now());
+    Allowance& allowance = allowance_for(trip, writes);
     const bool room = allowance.has_room();
     if (room) allowance.take();
     if (woken_by) woken_by->wake_if_room();
@@ -190,7 +193,7 @@ Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const C
       std::make_shared<Race>(Race{request, options, boost::asio::steady_timer(io_, plan->after)});
   race->timer.async_wait([this, race, trip = plan->trip](boost::system::error_code /*cancelled*/) {
     if (race->first_ended) return;
-    Allowance& allowance = allowance_of(*trip.place.peer, Path::straight, /*writes=*/false);
+    Allowance& allowance = allowance_for(trip, /*writes=*/false);
     if (!allowance.has_room()) return;
     allowance.take();
     race->hedging = true;

@@ -39,13 +39,6 @@ struct ClusterMap {
   [[nodiscard]] const Shard* shard_at(Key key) const;
 };
 
-// Who should answer a search of the live map that has a key.
-enum class Answerer : uint8_t {
-  unspecified,
-  leader,    // For a search that a commit will rest on: an older snapshot is more likely to be refused.
-  quickest,  // Any replica. It is hedged, so it should be cheap.
-};
-
 struct CallOptions {
   std::optional<Key> near;          // Send it to the leader of the shard that owns this key.
   bool repeatable = false;          // GETs, and requests with an Idempotency-Key, always are.
@@ -72,7 +65,8 @@ class Client {
 
  private:
   // Requests that go round a leader may all be passed on to it, so they share one allowance.
-  enum class Path : uint8_t { straight, round };
+  // Searches that spill to a follower may wait there for a dead leader, and must not hold up the node's own.
+  enum class Path : uint8_t { straight, round, spill };
   struct Turn {
     Routes::Trip trip;
     Allowance& allowance;  // Taken.
@@ -80,6 +74,7 @@ class Client {
   struct Race;
   class Wait;
 
+  Allowance& allowance_for(const Routes::Trip& trip, bool writes);
   Allowance& allowance_of(const Routes::Peer& peer, Path path, bool writes);
   Async<Turn> await_turn(const CallOptions& options, bool writes);
   // One try, which may be hedged.

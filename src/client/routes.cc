@@ -61,20 +61,22 @@ Routes::Peer* Routes::leader_of(std::optional<Key> key) const {
   return key ? range_of(*key).leader.peer : nullptr;
 }
 
-Routes::Trip Routes::plan(std::optional<Key> near, bool any_replica, Instant now) {
-  any_replica &= near.has_value();
-  if (const std::optional<Place> follower = any_replica ? choose_follower(*near, now) : std::nullopt)
-    return {near, *follower, any_replica, /*to_follower=*/true};
+Routes::Trip Routes::plan(std::optional<Key> near, Answerer answerer, Instant now) {
+  if (!near) answerer = Answerer::unspecified;
+  if (const std::optional<Place> follower =
+          answerer == Answerer::quickest ? choose_follower(*near, now) : std::nullopt)
+    return {near, *follower, answerer, /*to_follower=*/true};
   Peer& peer = choose(near, now);
-  return {near, leader_of(near) == &peer ? range_of(*near).leader : Place{&peer}, any_replica};
+  return {near, leader_of(near) == &peer ? range_of(*near).leader : Place{&peer}, answerer};
 }
 
 Headers Routes::begin(Trip& trip, Instant now) {
   trip.expected = leader_of(trip.near);
   trip.sent = now;
   if (trip.place.peer->unanswered++ == 0) trip.place.peer->owes_since = now;
-  if (!trip.any_replica) return {};
+  if (trip.answerer == Answerer::unspecified) return {};
   trip.place.promptness().ask(now);
+  if (trip.answerer == Answerer::leader) return {{"varde-read", "leader"}};
   if (trip.to_follower) return {{"varde-read", "here"}, {"varde-readers", "?"}};
   if (now > range_of(*trip.near).listed_at + kReadersLifetime) return {{"varde-readers", "?"}};
   return {};
@@ -84,8 +86,10 @@ Routes::Lesson Routes::end(const Trip& trip, const Result<HttpResponse>& reply, 
   Peer& peer = *trip.place.peer;
   const bool was_silent = peer.silent(now), served = reply && reply->status < 400;
   --peer.unanswered;
-  if (trip.any_replica) trip.place.promptness().end(trip.sent, now, served);
-  if (trip.any_replica && served) choice_.note_reply(now - trip.sent, now);
+  if (trip.answerer != Answerer::unspecified) {
+    trip.place.promptness().end(trip.sent, now, served);
+    if (served) choice_.note_reply(now - trip.sent, now);
+  }
   if (!reply) {
     if (!withdrawn)
       peer.avoid_until =
@@ -95,7 +99,7 @@ Routes::Lesson Routes::end(const Trip& trip, const Result<HttpResponse>& reply, 
   peer.owes_since = now;
   const auto header = [&](std::string_view name) { return find_header(reply->headers, name); };
   Peer* const leader = learn(header("varde-route"), header("varde-thread"), header("varde-readers"), now);
-  if (served && leader && !trip.any_replica) leader->avoid_until = {};
+  if (served && leader && trip.answerer != Answerer::quickest) leader->avoid_until = {};
   if (trip.expected == nullptr || trip.expected == leader) return {};
   const bool deposed = served && trip.expected->silent(now);
   if (deposed) trip.expected->avoid_until = now + kAvoidSilentNodeFor;
@@ -112,7 +116,7 @@ std::optional<Routes::Place> Routes::choose_follower(Key key, Instant now) {
 }
 
 std::optional<Routes::Hedge> Routes::hedge_for(const Trip& first, Instant now) const {
-  if (!first.any_replica) return std::nullopt;
+  if (first.answerer != Answerer::quickest) return std::nullopt;
   const Range& range = range_of(*first.near);
   std::optional<Place> best;
   Duration least = kUnsoundDelay;
@@ -123,7 +127,7 @@ std::optional<Routes::Hedge> Routes::hedge_for(const Trip& first, Instant now) c
   std::ranges::for_each(range.followers, consider);
   if (first.to_follower) consider(range.leader);
   if (!best) return std::nullopt;
-  return Hedge{{first.near, *best, /*any_replica=*/true, /*to_follower=*/*best != range.leader},
+  return Hedge{{first.near, *best, first.answerer, /*to_follower=*/*best != range.leader},
                choice_.hedge_after(least)};
 }
 

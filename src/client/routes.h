@@ -15,6 +15,14 @@
 
 namespace varde {
 
+// Who should answer a cheap search of the live map that has a key. How long these take is how nodes are
+// judged.
+enum class Answerer : uint8_t {
+  unspecified,
+  leader,    // For a search that a commit will rest on: an older snapshot is more likely to be refused.
+  quickest,  // Any replica. It may be sent twice.
+};
+
 class Routes {
  public:
   struct Peer {
@@ -42,8 +50,8 @@ class Routes {
   struct Trip {
     std::optional<Key> near;
     Place place;
-    bool any_replica = false;  // It is a search that a follower may answer,
-    bool to_follower = false;  // and one has been chosen.
+    Answerer answerer{};
+    bool to_follower = false;
     Peer* expected = nullptr;  // To lead, when it was sent.
     Instant sent;
   };
@@ -74,7 +82,7 @@ class Routes {
   Peer& choose(std::optional<Key> near, Instant now);
   [[nodiscard]] size_t peer_count() const { return peers_.size(); }
 
-  Trip plan(std::optional<Key> near, bool any_replica, Instant now);
+  Trip plan(std::optional<Key> near, Answerer answerer, Instant now);
   [[nodiscard]] std::optional<Hedge> hedge_for(const Trip& first, Instant now) const;
   // Returns the headers to add. Each begin() needs an end().
   [[nodiscard]] Headers begin(Trip& trip, Instant now);

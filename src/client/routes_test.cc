@@ -51,5 +51,18 @@ TEST(Routes, AFewRequestsGoRoundASilentLeaderUntilItAnswers) {
   EXPECT_EQ(routes.choose(5, kNow + 2s).url, "http://a");
 }
 
+TEST(Routes, SearchesAvoidALeaderThatOwesOnlyTheReadsOfFixes) {
+  Routes routes({"http://seed"}, 1);
+  routes.learn("0000000000000000 0000000000000080 http://a", "0", "http://b 2", kNow);
+  EXPECT_EQ(routes.plan(5, Answerer::quickest, kNow).place.peer->url, "http://a");
+  Routes::Trip stuck = routes.plan(5, Answerer::leader, kNow);
+  EXPECT_EQ(routes.begin(stuck, kNow), (Headers{{"varde-read", "leader"}}));
+
+  const Routes::Trip search = routes.plan(5, Answerer::quickest, kNow + 300ms);
+  EXPECT_EQ(search.place.peer->url, "http://b");
+  EXPECT_EQ(search.place.thread, 2);
+  EXPECT_EQ(routes.plan(5, Answerer::leader, kNow + 300ms).place.peer->url, "http://a");
+}
+
 }  // namespace
 }  // namespace varde

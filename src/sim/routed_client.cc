@@ -25,10 +25,9 @@ RoutedClient::RoutedClient(Cluster& cluster, const std::string& routes_json, uin
 Task<std::optional<HttpResponse>> RoutedClient::send(HttpRequest request, std::optional<Key> near,
                                                      Answerer answerer) {
   if (near) request.headers.emplace_back("varde-near", format_hex(*near));
-  if (near && answerer == Answerer::leader) request.headers.emplace_back("varde-read", "leader");
   const Instant give_up = now() + ClientOptions().patience;
   for (Duration backoff = 4ms; now() < give_up; backoff *= 2) {
-    Result<HttpResponse> reply = co_await try_once(request, near, answerer == Answerer::quickest);
+    Result<HttpResponse> reply = co_await try_once(request, near, answerer);
     if (reply && reply->status != 429 && reply->status != 503 && reply->status != 504)
       co_return *std::move(reply);
     if (crowd_ > 0) break;
@@ -39,11 +38,10 @@ Task<std::optional<HttpResponse>> RoutedClient::send(HttpRequest request, std::o
   co_return std::nullopt;
 }
 
-RoutedClient::Line& RoutedClient::line_to(const Routes::Peer& peer) {
-  if (const auto found = lines_.find(&peer); found != lines_.end()) return found->second;
-  return lines_
-      .emplace(&peer, Line{{never_run_, crowd_ > 0 ? crowd_ : 2,
-                            crowd_ > 0 ? crowd_ : ClientOptions().most_under_way}})
+RoutedClient::Line& RoutedClient::line_to(const Routes::Peer& peer, bool spill) {
+  if (const auto found = lines_.find({&peer, spill}); found != lines_.end()) return found->second;
+  const size_t most = crowd_ > 0 ? crowd_ : ClientOptions().most_under_way;
+  return lines_.emplace(std::pair(&peer, spill), Line{{never_run_, crowd_ > 0 || spill ? most : 2, most}})
       .first->second;
 }
 
@@ -54,12 +52,12 @@ void RoutedClient::wake_one(Line& line) {
 }
 
 Task<Result<HttpResponse>> RoutedClient::try_once(HttpRequest request, std::optional<Key> near,
-                                                  bool any_replica) {
+                                                  Answerer answerer) {
   Routes::Trip trip;
   Line* line = nullptr;
   for (Line* woken_by = nullptr;; woken_by = line) {
-    trip = routes_.plan(near, any_replica, now());
-    line = &line_to(*trip.place.peer);
+    trip = routes_.plan(near, answerer, now());
+    line = &line_to(*trip.place.peer, trip.to_follower);
     const bool room = line->allowance.has_room();
     if (room) line->allowance.take();
     if (woken_by != nullptr) wake_one(*woken_by);
@@ -78,7 +76,7 @@ Task<Result<HttpResponse>> RoutedClient::try_once(HttpRequest request, std::opti
 
 Task<> RoutedClient::hedge(HttpRequest request, Routes::Hedge plan, Future<Result<HttpResponse>> first) {
   co_await sleep(cluster_.clients(), plan.after);
-  Allowance& allowance = line_to(*plan.trip.place.peer).allowance;
+  Allowance& allowance = line_to(*plan.trip.place.peer, plan.trip.to_follower).allowance;
   if (!allowance.has_room()) co_return;
   allowance.take();
   Result<HttpResponse> reply = co_await exchange(std::move(request), plan.trip);
@@ -87,7 +85,7 @@ Task<> RoutedClient::hedge(HttpRequest request, Routes::Hedge plan, Future<Resul
 
 Task<Result<HttpResponse>> RoutedClient::exchange(HttpRequest request, Routes::Trip trip) {
   std::ranges::copy(routes_.begin(trip, now()), std::back_inserter(request.headers));
-  Line& line = line_to(*trip.place.peer);
+  Line& line = line_to(*trip.place.peer, trip.to_follower);
   Scope scope;
   const auto under_way = line.under_way.insert(
       line.under_way.end(),

@@ -24,12 +24,12 @@ class RoutedClient {
     std::list<Future<Result<HttpResponse>>> under_way;
   };
 
-  Task<Result<HttpResponse>> try_once(HttpRequest request, std::optional<Key> near, bool any_replica);
+  Task<Result<HttpResponse>> try_once(HttpRequest request, std::optional<Key> near, Answerer answerer);
   Task<> hedge(HttpRequest request, Routes::Hedge plan, Future<Result<HttpResponse>> first);
   // Its line has been taken.
   Task<Result<HttpResponse>> exchange(HttpRequest request, Routes::Trip trip);
   static void wake_one(Line& line);
-  Line& line_to(const Routes::Peer& peer);
+  Line& line_to(const Routes::Peer& peer, bool spill = false);
   [[nodiscard]] Instant now() const { return Instant(cluster_.now()); }
 
   Cluster& cluster_;
@@ -37,7 +37,7 @@ class RoutedClient {
   Random random_;
   Routes routes_;
   boost::asio::io_context never_run_;
-  std::map<const Routes::Peer*, Line> lines_;
+  std::map<std::pair<const Routes::Peer*, bool>, Line> lines_;
 };
 
 }  // namespace varde::sim
