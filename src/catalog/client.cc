@@ -35,6 +35,9 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
       editions_(rpc.self()),
       file_(env_, editions_.state()),
       link_(rpc, replicas, editions_.state(), config.seeds, [&server] { return server.leading(); }),
+      deputy_(rpc, link_, editions_,
+              {.accept = [this](const CatalogUpdate& update) { accept(update); },
+               .roused = [this] { rest_until_ = {}; }}),
       updated_(env_),
       catch_up_(rpc, {.cache = editions_,
                       .replica = [&server] { return server.applied(); },
@@ -118,8 +121,9 @@ void CatalogClient::report_soon() {
 
 Task<> CatalogClient::keep_beating() {
   for (;;) {
-    if (std::exchange(hurry_, false)) rest_until_ = {};
-    co_await beat();
+    const bool urgent = std::exchange(hurry_, false);
+    if (urgent) rest_until_ = {};
+    co_await beat(urgent);
     const Duration period = active_ ? std::max(period_ / 2, kShortestHeartbeatPeriod) : period_;
     // Hosts that started together drift apart.
     const Instant next = env_.now() + env_.random().between(period * 9 / 10, period);
@@ -179,7 +183,7 @@ Task<> CatalogClient::learn_elsewhere() {
   }
 }
 
-Task<> CatalogClient::beat() {
+Task<> CatalogClient::beat(bool urgent) {
   Heartbeat heartbeat{.cluster = cluster_digest(view()),
                       .edition = view().edition,
                       .relay_failed = std::exchange(relay_failed_, false),
@@ -196,7 +200,7 @@ Task<> CatalogClient::beat() {
   Scope meanwhile;
   meanwhile.spawn(learn_elsewhere());
   const Result<Heartbeat::Reply> reply =
-      co_await link_.call(std::move(heartbeat), env_.now() + kHeartbeatTime);
+      co_await deputy_.send(std::move(heartbeat), urgent, env_.now() + kHeartbeatTime);
   if (!reply) {
     rest_until_ = {};
     reported_.clear();  // Some of it may have arrived.

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "catalog/catch_up.h"
-#include "catalog/leader_link.h"
+#include "catalog/deputy.h"
 #include "catalog/machine.h"
 #include "catalog/router.h"
 #include "catalog/view_file.h"
@@ -66,7 +66,7 @@ class CatalogClient final : public Catalog {
   Task<bool> accept_in_full(const CatalogUpdate& update, Instant deadline);  // False at the deadline.
   Task<bool> await_edition(uint64_t edition, Instant deadline);
   Task<> keep_beating();
-  Task<> beat();
+  Task<> beat(bool urgent);
   Task<> learn_elsewhere();
   std::vector<GroupId> waiting();
   // Adds the reports that the leader lacks, and returns the digests of all.
@@ -84,6 +84,7 @@ class CatalogClient final : public Catalog {
   Editions editions_;
   ViewFile file_;
   LeaderLink link_;
+  Deputy deputy_;
   Signal updated_;
   CatchUp catch_up_;
 

@@ -121,6 +121,7 @@ class CatalogMachine final : public Machine {
 
 CatalogServer::CatalogServer(Rpc& rpc, FilePool& files) : rpc_(rpc), files_(files) {
   serve<Heartbeat>();
+  serve<Heartbeats>();
   serve<Refresh>();
   serve<Submit>();
   serve<GetStatus>();
@@ -151,6 +152,11 @@ const Editions* CatalogServer::applied() const {
 Task<Result<Heartbeat::Reply>> CatalogServer::answer(HostId from, Heartbeat heartbeat) {
   if (!leader_) co_return not_leading();
   co_return leader_->steward_->hear(from, std::move(heartbeat));
+}
+
+Task<Result<Heartbeats::Reply>> CatalogServer::answer(HostId from, Heartbeats request) {
+  if (!leader_) co_return not_leading();
+  co_return leader_->steward_->hear(from, std::move(request.batch));
 }
 
 Task<Result<CatalogUpdate>> CatalogServer::answer(HostId /*from*/, Refresh refresh) {

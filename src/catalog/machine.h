@@ -24,6 +24,7 @@ class CatalogServer {
   friend class CatalogMachine;
 
   Task<Result<Heartbeat::Reply>> answer(HostId from, Heartbeat heartbeat);
+  Task<Result<Heartbeats::Reply>> answer(HostId from, Heartbeats request);
   Task<Result<CatalogUpdate>> answer(HostId from, Refresh refresh);
   Task<Result<Submit::Reply>> answer(HostId from, Submit submit);
   Task<Result<ClusterStatus>> answer(HostId from, GetStatus get);

@@ -191,6 +191,64 @@ TEST_F(TestCluster, ALargeChangeLeavesTheLeaderOnlyAFewTimes) {
   world_.watch = nullptr;
 }
 
+class Deputies : public TestCluster {
+ protected:
+  static constexpr NodeId kNodes = 400;  // Two levels of them.
+
+  void SetUp() override {
+    found(kNodes);
+    ASSERT_TRUE(within(30s, spread_over(kNodes, 0, 0)));
+    world_.run_for(30s);
+  }
+  void TearDown() override { world_.watch = nullptr; }
+
+  void expect_news_to_spread(const std::string& name, Duration time) {
+    ASSERT_TRUE(run(1, catalog(1).create_collection({.name = name}, soon(1))));
+    world_.run_for(time);
+    for (const auto& [id, node] : nodes_) EXPECT_TRUE(catalog(id).view().collections.contains(name)) << id;
+  }
+  std::set<NodeId> down() {
+    std::set<NodeId> nodes;
+    for (const NodeStatus& node : status().nodes) {
+      if (!node.up) nodes.insert(node.info.id);
+    }
+    return nodes;
+  }
+};
+
+TEST_F(Deputies, NoNodeTalksToMoreThanAFewDozenOthers) {
+  std::map<HostId, std::set<HostId>> peers;
+  world_.watch = [&](HostId from, HostId to, BytesView /*message*/) { peers[from].insert(to); };
+  world_.run_for(30s);
+  expect_news_to_spread("roads", 5s);
+  EXPECT_EQ(peers.size(), kNodes);
+  for (const auto& [host, others] : peers) EXPECT_LE(others.size(), 40) << node_of(host);
+  EXPECT_EQ(down(), std::set<NodeId>());
+}
+
+TEST_F(Deputies, ADeadOneTakesNoOtherNodeWithIt) {
+  crash(8, sim::Crash::power);
+  crash(9);
+  crash(20, sim::Crash::power);
+  crash(390);
+  world_.run_for(1s);
+  EXPECT_EQ(down(), (std::set<NodeId>{9, 390}));
+  const std::set<NodeId> dead{8, 9, 20, 390};
+  for (int second = 0; second < 25; ++second) {
+    world_.run_for(1s);
+    EXPECT_TRUE(std::ranges::includes(dead, down()));
+  }
+  EXPECT_EQ(down(), dead);
+  expect_news_to_spread("roads", 5s);
+}
+
+TEST_F(Deputies, FindANewLeader) {
+  const NodeId leader = node_of(status().catalog_leader);
+  crash(leader, sim::Crash::power);
+  world_.run_for(15s);
+  EXPECT_EQ(down(), std::set{leader});
+}
+
 class LargeCatalog : public TestCluster {
  protected:
   static constexpr size_t kCollections = 96;

@@ -45,7 +45,42 @@ struct Heartbeat {
     bool calm_hosts = true;
     // A large update is fetched from another host, so that it spreads down a tree.
     std::variant<CatalogUpdate, HostAddress> update;
+    HostId deputy = kNoHost;  // Who is to carry its next heartbeats.
+    static constexpr std::tuple kAdded{Added{2, &Reply::deputy}};
   };
+};
+
+// The heartbeats of a branch of the tree. They and their replies are encoded, so that they can gain fields.
+struct Branch {
+  uint64_t edition = 0;  // The sender's.
+  bool urgent = false;
+  std::vector<std::pair<HostId, Bytes>> beats;
+  std::vector<HostId> lost;  // They have closed their connections to their deputies.
+
+  using Answer = std::optional<Bytes>;  // Without an update. Absent if the heartbeat was refused.
+  struct Reply {
+    std::vector<Answer> answers;
+    CatalogUpdate update;  // For the sender.
+  };
+};
+
+// From a deputy.
+struct Heartbeats {
+  static constexpr Verb kVerb = 56;
+  using Reply = Branch::Reply;
+  Branch batch;
+};
+
+// The same, to a deputy.
+struct PassHeartbeats {
+  static constexpr Verb kVerb = 57;
+  using Reply = Branch::Reply;
+  Branch batch;
+};
+
+// A Rouse for a deputy and all below it.
+struct RouseBranch {
+  static constexpr Verb kVerb = 58;
 };
 
 // From the catalogue's leader to a resting host, when there is news: its next heartbeat is not to be skipped.

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kWatchPeriod = 500ms;
 constexpr Duration kLongestTick = 10s;
 constexpr size_t kShardsPerCommand = 4096;
+constexpr size_t kMostDirectHosts = 128;  // So few cost the leader little, and deputies would only add delay.
 
 // Work that grows with the cluster is done less often in a large one, so that its share of the core is flat.
 Duration batching_time(const CatalogState& state) {
@@ -42,7 +43,7 @@ Steward::Steward(Rpc& rpc, Group& group, const Editions& editions, Propose propo
   scope_.spawn(place_replicas());
 }
 
-Result<Heartbeat::Reply> Steward::hear(HostId from, Heartbeat heartbeat) {
+Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
   if (heartbeat.cluster != 0 && heartbeat.cluster != cluster_digest(state_.view)) {
     return fail(Errc::forbidden, "node {} has the data of another cluster", node_of(from));
   }
@@ -65,6 +66,26 @@ Result<Heartbeat::Reply> Steward::hear(HostId from, Heartbeat heartbeat) {
                          .period = census_.heartbeat_period(),
                          .rest = census_.longest_rest(),
                          .calm_hosts = dispatcher_.has_calm_hosts()};
+  if (census_.hosts().size() > kMostDirectHosts && state_.view.format >= 2 && from != rpc_.self())
+    reply.deputy = census_.relay_for(from);
+  return reply;
+}
+
+Branch::Reply Steward::hear(HostId from, Branch batch) {
+  Branch::Reply reply{.update = editions_.since(batch.edition)};
+  for (const auto& [host, bytes] : batch.beats) {
+    Result<Heartbeat> heartbeat = decode<Heartbeat>(bytes);
+    const Result<Heartbeat::Reply> answer = heartbeat ? record(host, *heartbeat) : heartbeat.error();
+    if (answer) branches_[host] = from;
+    reply.answers.push_back(answer ? std::optional(encode(*answer)) : std::nullopt);
+  }
+  for (const HostId host : batch.lost) lost(host);
+  return reply;
+}
+
+Result<Heartbeat::Reply> Steward::hear(HostId from, Heartbeat heartbeat) {
+  Heartbeat::Reply reply = TRY(record(from, heartbeat));
+  branches_.erase(from);
   const HostId relay = from == rpc_.self() || heartbeat.relay_failed ? kNoHost : census_.relay_for(from);
   const auto relay_node = state_.nodes.find(node_of(relay));
   if (relay_node == state_.nodes.end() || editions_.is_small_since(heartbeat.edition)) {
@@ -77,9 +98,15 @@ Result<Heartbeat::Reply> Steward::hear(HostId from, Heartbeat heartbeat) {
 
 void Steward::applied(const Command& command) {
   if (!std::holds_alternative<command::Tick>(command)) {
+    std::set<HostId> deputies;
     for (const HostId host : census_.to_rouse()) {
-      if (host != rpc_.self()) rpc_.send(host, Rouse{});
+      if (const auto branch = branches_.find(host); branch != branches_.end()) {
+        deputies.insert(branch->second);
+      } else if (host != rpc_.self()) {
+        rpc_.send(host, Rouse{});
+      }
     }
+    for (const HostId deputy : deputies) rpc_.send(deputy, RouseBranch{});
   }
   if (std::holds_alternative<command::Observe>(command) ||
       std::holds_alternative<command::DrainNode>(command) ||

@@ -14,11 +14,13 @@ class Steward {
   Steward(Rpc& rpc, Group& group, const Editions& editions, Propose propose);
 
   Result<Heartbeat::Reply> hear(HostId from, Heartbeat heartbeat);
+  Branch::Reply hear(HostId from, Branch batch);
   void lost(HostId host) { census_.lose(host); }
   void applied(const Command& command);
   [[nodiscard]] ClusterStatus status() const;
 
  private:
+  Result<Heartbeat::Reply> record(HostId from, Heartbeat& heartbeat);
   Task<> log_observations();
   Task<> keep_time();
   Task<> place_replicas();
@@ -34,6 +36,7 @@ class Steward {
   Census census_;
   Dispatcher dispatcher_;
   SlowestClock slowest_clock_;
+  std::map<HostId, HostId> branches_;  // Who brought a host's last heartbeat, unless it came by itself.
   // Heard, and not yet in the log.
   std::map<NodeId, NodeInfo> new_nodes_;
   std::map<GroupId, ShardInfo> new_shards_;

@@ -128,6 +128,7 @@ class TestCluster : public testing::Test {
     Member::Config config{.node = {id, "url", fmt::format("peer{}", id), fmt::format("zone{}", id % 3)},
                           .founding = std::move(founding),
                           .replicas = {.log_bytes = 256 << 10, .reserve_bytes = 0}};
+    config.node.release.format = kFormat;
     for (const NodeId seed : founders_) config.seeds.push_back({seed, fmt::format("peer{}", seed)});
     nodes_[id] = std::make_unique<TestNode>(env, std::move(config), load_);
   }
