@@ -2,15 +2,19 @@
 """Kills or freezes a node again and again under the mix, and times a write to every shard just afterwards."""
 
 import argparse
+import json
 import math
 import os
 import random
+import selectors
 import signal
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
+from http.client import HTTPConnection
 from typing import Any
+from urllib.parse import urlsplit
 
 import requests
 from servers import HERE, Setup, Varde, varde
@@ -36,12 +40,38 @@ def point_in(shard: dict[str, Any]) -> list[float] | None:
     return None
 
 
-def seconds_to_write(url: str, point: list[float], since: float) -> float:
+def send_write(connection: HTTPConnection, point: list[float]) -> None:
     feature = {"type": "Feature", "geometry": {"type": "Point", "coordinates": point}, "properties": {}}
-    while requests.post(f"{url}/collections/probes/items", json=feature, timeout=15).status_code != 201:
-        if time.monotonic() - since > 60:
-            sys.exit(f"{point} cannot be written after a minute")
-    return time.monotonic() - since
+    connection.request(
+        "POST", "/collections/probes/items", json.dumps(feature), {"Content-Type": "application/json"}
+    )
+
+
+def seconds_to_write(url: str, points: list[list[float]], strike: Callable[[], None]) -> list[float]:
+    """Connects first and uses no threads, so that the script adds little time of its own."""
+    seconds = [0.0] * len(points)
+    with selectors.DefaultSelector() as waiting:
+        connections = [HTTPConnection(urlsplit(url).netloc, timeout=15) for _ in points]
+        for index, connection in enumerate(connections):
+            connection.connect()
+            waiting.register(connection.sock, selectors.EVENT_READ, index)
+        strike()
+        struck = time.monotonic()
+        for connection, point in zip(connections, points, strict=True):
+            send_write(connection, point)
+        while waiting.get_map():
+            if time.monotonic() - struck > 60:
+                sys.exit("a shard cannot be written after a minute")
+            for key, _ in waiting.select(1):
+                reply = connections[key.data].getresponse()
+                reply.read()
+                if reply.status != 201:
+                    send_write(connections[key.data], points[key.data])
+                    continue
+                seconds[key.data] = time.monotonic() - struck
+                waiting.unregister(key.fileobj)
+                connections[key.data].close()
+    return seconds
 
 
 def slowest_writes(cluster: Varde, victim: dict[str, Any], fault: signal.Signals) -> dict[bool, float]:
@@ -49,13 +79,10 @@ def slowest_writes(cluster: Varde, victim: dict[str, Any], fault: signal.Signals
     witness = next(node["url"] for node in cluster.listing() if node["id"] != victim["id"])
     shards = requests.get(f"{witness}/cluster/routes", timeout=15).json()["shards"]
     probes = [(s["leader"] == victim["id"], point) for s in shards if s["bbox"] and (point := point_in(s))]
+    waits = seconds_to_write(witness, [point for _, point in probes], lambda: os.kill(victim["pid"], fault))
     slowest: dict[bool, float] = {}
-    with ThreadPoolExecutor(len(probes)) as pool:
-        os.kill(victim["pid"], fault)
-        died = time.monotonic()
-        waits = [(led, pool.submit(seconds_to_write, witness, point, died)) for led, point in probes]
-        for led, wait in waits:
-            slowest[led] = max(slowest.get(led, 0), wait.result())
+    for (led, _), wait in zip(probes, waits, strict=True):
+        slowest[led] = max(slowest.get(led, 0), wait)
     return slowest
 
 

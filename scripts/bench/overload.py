@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import requests
-from servers import Report, Setup, Varde, varde
+from servers import Report, Setup, Varde, outside_gates, varde
 
 CROWD = ["--most-connections", 2000]
 CLIENTS: dict[str, list[object]] = {
@@ -48,6 +48,21 @@ def measure(cluster: Varde, given: argparse.Namespace, *options: object) -> Repo
     return report | {"counted": cluster.metrics() - before, "probes": [each.result() for each in probes]}
 
 
+def seconds_to_recover(cluster: Varde, given: argparse.Namespace, peak: float) -> int | None:
+    """Until a steady third of the peak is inside the gates again, after a crowd has doubled the peak."""
+    after = 15
+    with ThreadPoolExecutor() as pool:
+        span = ["--warm-up", 0, "--seconds", 3 + given.seconds + after, "--edits", 0]
+        steady = pool.submit(cluster.bench, "--rate", round(peak / 3), *span, "--samples", 0)
+        time.sleep(3)
+        surge = ["--warm-up", 0, "--seconds", given.seconds, "--edits", 0, "--samples", 0, "--fixes", 0]
+        [crowd] = cluster.bench("--rate", round(peak * 5 / 3), *surge, *CLIENTS["crowd"])
+        [report] = steady.result()
+    seconds = [second for second in report["timeline"] if second["time"] > crowd["timeline"][-1]["time"]]
+    outside = outside_gates(seconds)
+    return next((index for index in range(len(seconds)) if index not in outside), None)
+
+
 def row(name: str, peak: float, report: Report) -> str:
     counted = report["counted"]
     refused = counted['varde_http_replies_total{status="429"}']
@@ -79,11 +94,13 @@ def main() -> None:
             for times in (2, 2 / 3) if name == "pooled" else (2,):
                 report = measure(cluster, given, "--rate", round(times * peak), *CLIENTS[name])
                 rows.append(row(name, peak, report))
+        recovery = seconds_to_recover(cluster, given, peak)
         silences = cluster.metrics()["varde_peer_silences_total"]
 
     print("                     operations a second  search p99   probe's ms            turns    taken")
     print("clients          offered    done of peak       in ms   200   429     429s  >0.1 s for dead")
     print(*rows, sep="\n")
+    print("the gates were not met again" if recovery is None else f"inside the gates {recovery} s after a crowd")
     if silences:
         sys.exit(f"a live node was taken for dead {silences} times")
 
