@@ -1,81 +1,82 @@
-# Reads at leaders only, or at followers too
+# Reads at followers
 
 ## The problem
 
-Two replicas of three serve no reads. A search that reaches a follower's node is passed to the leader, and 30 KB come
-back. And a hot town has only its leaders' cores.
+A place was served by one core until it had been split and copied, which is work for the very machine that has no time. On 120 machines, search p99 was
+1,204 ms when the busy towns changed. Two replicas of three held the data and did nothing with it.
 
-## The two designs
+## The first verdict, and why it was wrong
 
-**Leaders only.** Clients that cache the shard map go straight there. A hot shard splits, and its parts spread.
+We had tried follower reads and rejected them (`23a9872`, with `VARDE_TRIAL=follower-reads`). They cost more CPU than forwarding in eight runs of nine, and the median search
+took 4.35 ms against 0.84. Three things were wrong with that trial.
 
-**Follower reads under a closed timestamp.** The leader closes a time: it raises its floor to it, waits for pending
-commits below it, and tells the follower how many commits it must have applied. The follower then answers any search at
-or below that time by itself.
+- All tablets of a generator's thread shared a session, so a token was nearly always newer than the last closed time. A real tablet's is about 600 ms old.
+- Followers served always. That pays for three caches and for closures on every shard, also where the leader has time.
+- The leader waited for every pending commit before it closed a time, and the follower then waited for the log's slow tick.
 
-The usual scheme closes time a few seconds late, through the log. That is useless here, since a session must see its own
-commits and never go backwards, so nearly every token is newer. We built the most favourable form that we could think
-of. A follower asks for a closure only when a search needs one; concurrent searches share the request; nothing is
-written; a closure serves for 100 ms any token that it covers; and a follower that is not caught up within 3 ms passes
-the search on. A search without a token needs a closure that has confirmed leadership.
+It also taught us something that still holds: its first version failed 21 seeds of 200, because stale reads leaked into code that never asked for them. So now only a
+client's search can reach a follower, and a refusal raises the session's token.
 
-Commit `23a9872` has both: set `VARDE_TRIAL=follower-reads`. It passed 200 fault seeds.
+## The design
 
-## On real processes
+A follower asks for a **grant** when a search needs one. The leader answers at once, with a list of its pending parts instead of a wait for them, and sends the log along
+without a sync. [The shard's README](../src/shard/README.md) has the argument. The leader keeps every search while it is prompt, and clients spill as it slows (`base/promptness.h`).
 
-Three nodes a design, so every node has every shard, which is the best case for followers. 1 million lean features, the
-mix at 4,000 a second for 8 s, three runs. The three clusters ran at the same time with the same seeds, on a 32-vCPU VM
-that was **shared, at load averages of 42 to 52**, so compare within a run. No answer was wrong. "Any node" is
-`--any-node`.
+Options that were not built:
 
-| Load | Design | Operations per CPU-second | Search p99, ms | Fix p99, ms | Refused |
-| --- | --- | --- | --- | --- | --- |
-| The mix | Leader, routed | 4,772 / 3,676 / 4,321 | 78 / 40 / 15 | 141 / 68 / 24 | 7 / 0 / 2 |
-|  | Leader, any node | 3,893 / 3,149 / 3,300 | 103 / 40 / 59 | 180 / 79 / 89 | 8 / 1 / 1 |
-|  | Follower, any node | 3,949 / 2,811 / 2,947 | 397 / 49 / 22 | 713 / 80 / 35 | 18 / 1 / 1 |
-| `--hot-city` | Leader, routed | 4,526 / 4,100 / 4,309 | 45 / 26 / 34 | 83 / 43 / 55 | 2 / 1 / 2 |
-|  | Leader, any node | 3,903 / 3,450 / 3,577 | 84 / 40 / 41 | 154 / 68 / 72 | 3 / 2 / 0 |
-|  | Follower, any node | 3,626 / 3,067 / 3,353 | 139 / 62 / 45 | 260 / 111 / 69 | 4 / 3 / 6 |
-| `--no-token` | Leader, routed | 2,791 / 3,167 / 3,584 | 4 / 12 / 130 | 8 / 50 / 240 | 0 / 0 / 2 |
-|  | Leader, any node | 2,355 / 2,691 / 3,144 | 4 / 15 / 65 | 9 / 48 / 114 | 0 / 0 / 1 |
-|  | Follower, any node | 2,129 / 2,470 / 2,949 | 10 / 70 / 207 | 15 / 116 / 352 | 1 / 0 / 3 |
+- **A lock some tens of milliseconds ahead.** Commits would have to go above it, and every host follows the timestamps that it hears of, so cluster time would run fast. It
+  gives no newer data either. A lock at the present covers all but the few tokens that are younger than it, and those cost one more request.
+- **Spreading every search over three replicas.** That is the first trial.
+- **A hot leader that passes searches on.** It would still carry each answer.
+- **Readers without Raft membership.** Three readers do not absorb a town that is three times too much for a core (the last rows below). But commits and the reads of
+  fixes stay with the leader whoever else reads, so finer shards are the better next step.
 
-In the quietest run the median search took 0.84 ms routed, 1.12 ms through any node, and 4.35 ms with follower reads.
+## Numbers
 
-## In the simulator
+"Leaders" is the same build with spilling, hedging and unasked grants switched off by a temporary edit. Shards have their default size. Pairs are two seeds or two runs.
 
-The town of [region-locks.md](region-locks.md), through random nodes, without tokens. Three seeds:
+`varde-scale day --nodes 12` at `f3d7f63`, for 10 or 12 s. A simulated core serves about 1,000 operations a second.
 
-| Fixes a second | Read to commit | Design | Refused of 5,000 | Search p99, ms | KB between nodes, per fix and its searches |
-| --- | --- | --- | --- | --- | --- |
-| 1,000 | 0 ms | Leader | 0, 0, 0 | 1.17, 1.17, 1.17 | 44.0, 42.2, 42.7 |
-| | | Follower | 7, 10, 13 | 6.37, 6.33, 6.29 | 18.9, 17.6, 18.4 |
-| 1,000 | 10 ms | Leader | 35, 37, 40 | 1.17, 1.17, 1.17 | 44.0, 42.1, 42.7 |
-| | | Follower | 49, 61, 61 | 6.10, 6.03, 5.97 | 13.2, 12.1, 12.4 |
-| 100 | 100 ms | Leader | 32, 36, 40 | 1.12, 1.12, 1.12 | 43.9, 42.2, 42.8 |
-| | | Follower | 42, 54, 57 | 4.99, 5.00, 5.00 | 32.9, 31.2, 31.9 |
+| Load | Design | Search p99, ms | Fix p99, ms | CPU an operation, microseconds |
+| --- | --- | --- | --- | --- |
+| The mix, 3,000 a second | Leaders | 3.7; 4.2 | 9.0; 10.4 | 1,018; 1,045 |
+| | Followers too | 3.7; 4.2 | 9.0; 10.5 | 1,029; 1,061 |
+| One hot town that jumps, 1,600 | Leaders | 32; 193 | 53; 274 | 1,083; 1,146 |
+| | Followers too | 15; 21 | 33; 46 | 1,086; 1,123 |
+| | The reads of fixes at followers too | 17; 22 | 33; 44 | 1,122; 1,140 |
+| The mix, 3,000, one node 60 ms away | Leaders | 61; 61 | 186; 186 | 1,034; 1,055 |
+| | Followers too | 61; 61 | 184; 186 | 1,100; 1,134 |
+| One hot town that jumps, 3,200 | Leaders | 2,130; 1,950 | 3,277; 2,753 | 1,264; 1,199 |
+| | Followers too | 508; 844 | 713; 1,393 | 1,160; 1,187 |
 
-## The choice: leaders only
+A distant leader is not cured. Our explanation is that a seldom read shard needs a new grant for nearly each search, and that comes over the same wire. Its leaders must move.
+The simulated fixes hardly ever conflict, so they cannot show what an older read costs, and the benchmark keeps them at the leader.
 
-- Follower reads cost more CPU than passing the search on in eight runs of nine. The benchmark's tablets share a
-  session, so a token is nearly always newer than the last closure, and the round trip stays. Only the 30 KB are saved,
-  which are cheap beside a packet's wake-ups.
-- The median search takes 3 ms longer, which is just the follower's patience: it is usually a commit behind, waits, and
-  asks the leader anyway.
-- Closing time removes all that [windows](timestamp-windows.md) gain.
-- Three caches then hold each hot leaf, instead of one.
-- They do cut traffic between nodes, by a quarter to two thirds. That would matter across regions, which Varde does not
-  aim at.
+Six one-thread processes, 2 million features, a hot town that jumps every 8 s, 14,000 a second, answers checked and none wrong. The machine's 32 cores were **shared, at load averages of 40 to 85**,
+so only the order means much. The first run compares `e32bca9` with its parent, and the others are at `f3d7f63`.
 
-Replication has since become thriftier: the third replica and the commit index lag by up to 250 ms. Follower reads would
-have to give that up.
+| Design | Search p99, ms | Fix p99, ms | Stalest answer, ms |
+| --- | --- | --- | --- |
+| Leaders | 365; 2,490; 1,098 | 397; 2,458; 1,163 | 0 |
+| Followers too | 85; 1,933; 332 | 88; 2,097; 385 | 176; 147; 125 |
 
-## What failed
+With the hottest leader frozen, at 1,500 a second from 880 tablets, 341 of the 460 searches that were traced in the 0.8 s until its successor came took under 100 ms. That is one run.
+The others wait, since a session that has seen something newer than the last grant cannot be answered, and nor can most searches that cross into the dead leader's shard. A shard that
+is searched less than about 32 times a second has no recent grant.
 
-The first version failed 21 of 200 seeds. To list a refusal's clashes, the coordinator reads "the present", and a
-follower gave it a present that was older than the receipt. Stale reads leak into code that never asked for them.
+## What went wrong
 
-## Not measured
+**Spilling from every stall.** The first rule averaged the last eight replies (`e32bca9`). On the crowded machine, the steady mix then took 4 to 32% more CPU, and 8% in the middle of fifteen pairs,
+for no better tail. A stall of a few milliseconds was over before anybody acted on it, and the searches went to cold caches. Now replies that come together count as one, a prompt one halves the
+estimate, and a silence counts from 10 ms. In three runs side by side, on three nodes:
 
-A single shard that is too small to split and saturates its leader, read by sessions with old tokens. Followers could
-serve up to three times as much there.
+| Rule | Operations per CPU-second | Followers' searches on two nodes |
+| --- | --- | --- |
+| Leaders | 7,354; 7,278; 6,853 | 0 |
+| The average | 6,834; 6,720; 6,490 | 2,971; 3,640; 2,917 |
+| Lasting slowness. Chosen | 7,261; 6,896; 6,404 | 649; 1,269; 1,729 |
+
+So it still cost 1, 5 and 7% there, with search p99s of 35 to 650 ms for every rule. It has not been measured on a quiet machine. The price was a simulated hot town's p99, which rose from 20 and 23 ms to 28 and 27.
+
+**A dead leader clogged the client.** Searches that waited at a follower used up that node's allowance, and the reads of fixes filled the dead leader's without counting as its silence. We found both by
+reading while we hunted for followers that seemed idle. They were not idle: the script summed the counters of the wrong ports.

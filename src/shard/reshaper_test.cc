@@ -30,7 +30,7 @@ TEST_F(Transcript, ASplitDrainsPreparedPartsAndHoldsBackNewOnes) {
 
 TEST_F(Transcript, ASplitGivesUpOnAPartThatStaysPrepared) {
   play(R"(
-1 vote a 1 wide
+1 vote a 7 wide
     log: Accept
 2 apply
     a: accepted from 1
@@ -46,9 +46,9 @@ TEST_F(Transcript, ASplitGivesUpOnAPartThatStaysPrepared) {
 
 TEST_F(Transcript, AHandoverEndsADrainAndSparesItsSuccessorALeap) {
   play(R"(
-1 search first 7 9
+1 search first 6 9
     log: RaiseCeiling
-2 vote a 1 wide
+2 vote a 3 wide
     log: Accept
 3 apply
     first: 0 found at 1
