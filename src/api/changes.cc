@@ -8,6 +8,7 @@ namespace varde::api {
 namespace {
 
 constexpr uint32_t kDefaultLimit = 1000;
+constexpr size_t kShortFilter = 100;
 
 struct Followed {
   std::string name;
@@ -29,13 +30,22 @@ Result<Request> parse_request(const Call& call) {
                    .net = TRY(call.flag("net", false)),
                    .limit = TRY(call.limit(kDefaultLimit)),
                    .cursor = std::string(call.parameter("cursor").value_or(""))}};
+  std::map<uint32_t, size_t> queries;  // By the collection's CRS, which is all that they depend on.
   while (!names.empty()) {
     const std::string_view name = take_until(names, ',');
     const Dataset dataset = TRY(find_dataset(call, name));
     const Crs crs = TRY(dataset.crs(call.parameter("crs"), false));
     const Followed followed{std::string(name), TRY(Conversion::between(dataset.storage.as_stored(), crs))};
-    if (request.collections.emplace(dataset.id, followed).second) {
-      request.feed.queries.push_back(TRY(parse_query(call, dataset)));
+    if (!request.collections.emplace(dataset.id, followed).second) continue;
+    Feed& feed = request.feed;
+    const auto [first, is_first] = queries.emplace(dataset.storage.epsg, feed.queries.size());
+    if (is_first) {
+      feed.queries.push_back(TRY(parse_query(call, dataset)));
+    } else if (const Query& query = feed.queries[first->second];
+               query.filter.size() > kShortFilter && call.catalog.format() >= 2) {
+      feed.alike[query.collection].push_back(dataset.id);
+    } else {
+      feed.queries.emplace_back(Query(query)).collection = dataset.id;
     }
   }
   return request;

@@ -33,7 +33,9 @@ struct Presentation {
 
   static Result<Presentation> of(const Call& call, const Dataset& dataset, const Query& query) {
     const Crs crs = TRY(dataset.crs(call.parameter("crs"), call.wants_binary()));
-    return Presentation{query.fields, crs, TRY(Conversion::between(dataset.storage.as_stored(), crs)),
+    std::optional<std::vector<std::string>> fields = query.fields;
+    if (fields) std::ranges::sort(*fields);
+    return Presentation{std::move(fields), crs, TRY(Conversion::between(dataset.storage.as_stored(), crs)),
                         dataset.client_ids && is_from_qgis(call)};
   }
 

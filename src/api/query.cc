@@ -36,7 +36,8 @@ std::string with_qgis_wildcards(std::string_view filter) {
 // Of a layer's filter `1 = 1 AND a`, QGIS sends the side that it can compile and forgets the other. When it
 // draws or selects, it sends such a side as a bare value, and tests the whole itself.
 Status check_whole_from_qgis(const Query& query) {
-  if (query.filter.find('(') == std::string::npos) return Done{};
+  constexpr size_t kLongestConstant = 4096;  // Anything longer is parsed only off the loop.
+  if (query.filter.size() > kLongestConstant || query.filter.find('(') == std::string::npos) return Done{};
   const Filter filter = TRY(Filter::parse(query.filter, query.filter_frame));
   const Bytes blank = TRY(make_feature({}, "null"));
   if (!filter.properties().empty() || !filter.covers().empty() || !filter.accepts(Feature(blank)))
@@ -48,8 +49,6 @@ Status check_whole_from_qgis(const Query& query) {
 Status set_filter(Query& query, std::string_view text, const Frame& frame, bool from_qgis) {
   query.filter = text;
   query.filter_frame = FilterFrame{.coordinates = frame, .from_qgis = from_qgis};
-  if (frame.epsg != frame.storage)
-    query.filter_frame->covers = TRY(Filter::parse(text, query.filter_frame)).covers();
   return from_qgis ? check_whole_from_qgis(query) : Done{};
 }
 

@@ -7,6 +7,7 @@
 #include "db/whole_features.h"
 #include "env/promises.h"
 #include "shard/changes.h"
+#include "shard/compiler.h"
 
 namespace varde {
 
@@ -18,6 +19,7 @@ struct Context {
   std::shared_ptr<ReplyMemory> reply_memory;
   mutable ReplicaReads replica_reads;
   size_t largest_commit = kLargestCommit;
+  mutable Compiler compiler{env};
   mutable WholeFeatures whole_features;
   mutable Recent<std::vector<Finding>> listings;  // Their clashes.
   mutable Recent<ChangeRun> feeds;

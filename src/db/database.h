@@ -8,6 +8,7 @@
 #include "env/reply_memory.h"
 #include "feature/predicate.h"
 #include "feature/traits.h"
+#include "shard/changes.h"
 
 namespace varde {
 
@@ -121,6 +122,7 @@ struct Feed {
   bool net = false;                // As one commit at `until`. Then `since` may be old, if it is pinned.
   uint32_t limit = 0;
   std::string cursor;
+  Alike alike;
 };
 
 struct FeedEntry {

@@ -26,19 +26,20 @@ Edit next_edit(const Lookup& was, const FieldSet& fields, const std::optional<By
 }
 
 // The same search, however far it is paged, has one note.
-RowKey note_row(WorkspaceId space, const Predicate& read) {
-  Query search = read.query();
+RowKey note_row(WorkspaceId space, Query search) {
   search.before.reset();
   return {dependency_layer(space, search),
-          search.id.value_or(FeatureId{first_key(read.area()), hash128(encode(search))[0]})};
+          search.id.value_or(FeatureId{first_key(Predicate::area_of(search)), hash128(encode(search))[0]})};
 }
 
 // Widens a dependency to cover another with the same note.
 void widen(Query& query, const Query& other) {
   query.before = query.before && other.before ? std::max(query.before, other.before) : std::nullopt;
   if (!query.fields || !other.fields) return query.fields.reset();
+  if (*query.fields == *other.fields) return;
+  std::set<std::string> known(query.fields->begin(), query.fields->end());
   for (const std::string& field : *other.fields) {
-    if (std::ranges::find(*query.fields, field) == query.fields->end()) query.fields->push_back(field);
+    if (known.insert(field).second) query.fields->push_back(field);
   }
 }
 
@@ -84,8 +85,11 @@ Task<Result<std::map<RowKey, Query>>> Draft::reads(const Context& context, Insta
   const auto replies =
       CO_TRY(co_await sweep(context, record.extent, DependenciesRequest{0, id(), at_}, deadline));
   std::map<RowKey, Query> reads;
+  Meter meter(context.env);
   for (const DependenciesRequest::Reply& reply : replies) {
     for (const auto& [layer, bytes] : reply.notes) {
+      co_await meter.pace();
+      charge(500ns + per_kilobyte(500ns, bytes.size()));
       reads[{layer, Feature(bytes).id()}] = decode_trusted<Query>(Feature(bytes).payload());
     }
   }
@@ -120,8 +124,11 @@ void Draft::revive(const FeatureKey& key) {
 
 Task<Status> Draft::depend_on(Reader& reader, std::vector<Query> queries) {
   std::map<RowKey, Query> notes;
+  Meter meter(reader.env());
   for (const Query& query : queries) {
-    widen(notes.try_emplace(note_row(id(), CO_TRY(Predicate::compile(query))), query).first->second, query);
+    co_await meter.pace();
+    charge(1us + per_kilobyte(2us, query.filter.size()));
+    widen(notes.try_emplace(note_row(id(), query), query).first->second, query);
   }
   std::vector<FetchRequest::Wanted> wanted;
   for (const auto& [row, query] : notes) {
@@ -133,7 +140,7 @@ Task<Status> Draft::depend_on(Reader& reader, std::vector<Query> queries) {
   auto found = reply.found.begin();
   for (auto& [row, query] : notes) {
     std::optional<Row> known = std::move(found++->row);
-    GridBox box = Predicate::compile(query)->area();
+    GridBox box = Predicate::area_of(query);
     if (query.id) keep_history_of(*query.id, found++->row);
     if (known) {
       const auto old = decode_trusted<Query>(known->feature().payload());

@@ -6,15 +6,16 @@
 #include "db/searches.h"
 #include "db/tokens.h"
 #include "shard/changes.h"
+#include "shard/judge.h"
 #include "shard/overlay.h"
 
 namespace varde {
 namespace {
 
-constexpr size_t kCopiesOfAPage = 2;
 constexpr size_t kBytesPerChange = 256;  // Its marks here and at the leaders, before any feature is read.
 constexpr size_t kMarksAhead = 64 << 10, kMarksAheadInAShard = 16 << 10;
 
+using Reads = std::map<CollectionId, std::shared_ptr<const Predicate>>;
 using Marks = std::span<const ChangeMarks::value_type>;
 
 struct FeedCursor {
@@ -27,7 +28,8 @@ struct FeedCursor {
 
 Task<Result<FeedCursor>> starting_point(const Context& context, Reader& reader, const Feed& feed,
                                         std::vector<GridBox> areas) {
-  const uint64_t feed_hash = hash64(encode(std::pair(feed.queries, feed.net)), raw(feed.since));
+  uint64_t feed_hash = hash64(encode(std::pair(feed.queries, feed.net)), raw(feed.since));
+  if (!feed.alike.empty()) feed_hash = hash64(encode(feed.alike), feed_hash);
   if (!feed.cursor.empty()) {
     const FeedCursor cursor = CO_TRY(verify<FeedCursor>(context, feed.cursor));
     if (cursor.feed_hash != feed_hash) co_return Error{Errc::invalid, "the cursor belongs to another feed"};
@@ -54,7 +56,8 @@ Task<Result<Recent<ChangeRun>::Kept>> find_marks(const Context& context, const F
       (known->ends || rest_of(*known, cursor.from).size() > feed.limit))
     co_return known;
 
-  ChangesRequest request{0, feed.queries, feed.since, cursor.until, feed.net, cursor.from, feed.limit + 1};
+  ChangesRequest request{0,        feed.queries, feed.since,     cursor.until,
+                         feed.net, cursor.from,  feed.limit + 1, feed.alike};
   if (!feed.cursor.empty()) {
     if (!feed.net) request.since = cursor.from.at - 1ns;
     std::set<Key> shards;
@@ -74,7 +77,10 @@ Task<Result<Recent<ChangeRun>::Kept>> find_marks(const Context& context, const F
   }
   const size_t most = feed.limit + 1 + kMarksAhead;
   FirstMarks first(most);
+  Meter meter(context.env);
   for (const ChangesRequest::Reply& reply : replies) {
+    co_await meter.pace();
+    charge(Duration(100ns) * reply.marks.size());
     for (const auto& [mark, client_id] : reply.marks) {
       if (!last || mark <= last) first.add(mark, client_id);
     }
@@ -88,10 +94,8 @@ Task<Result<Recent<ChangeRun>::Kept>> find_marks(const Context& context, const F
 }
 
 // Looks up what became of the marked features, from the front, until a page's bytes are used.
-Task<Result<std::vector<FeedEntry>>> fetch_changes(Reader& reader,
-                                                   const std::map<CollectionId, Predicate>& reads,
-                                                   Marks marks, Timestamp until, PageRoom& room,
-                                                   size_t& bytes) {
+Task<Result<std::vector<FeedEntry>>> fetch_changes(Reader& reader, const Reads& reads, Marks marks,
+                                                   Timestamp until, PageRoom& room, size_t& bytes) {
   std::vector<FeedEntry> changes;
   const auto fetch = [&](size_t first, size_t count) -> Task<Result<bool>> {
     std::vector<FetchRequest::Wanted> wanted;
@@ -99,12 +103,16 @@ Task<Result<std::vector<FeedEntry>>> fetch_changes(Reader& reader,
     for (const auto& [mark, client_id] : marks.subspan(first, count))
       wanted.push_back({{live_layer(mark.collection), mark.id}, mark.at});
     FetchRequest::Reply reply = CO_TRY(co_await reader.fetch(std::move(wanted), ReadTime::exactly(until)));
+    Judge judge(reader.env());
     for (FetchRequest::Found& found : reply.found) {
       const auto& [mark, client_id] = marks[changes.size()];
+      const Predicate& read = *reads.at(mark.collection);
+      bool matches = false;
+      co_await judge.settle([&] { matches = found.row && judge.matches(read, found.row->feature()); });
       FeedEntry change{mark.at, mark.collection, mark.id, client_id, FeedEntry::Kind::left};
       if (!found.row) {
         if (!found.unknown) change.kind = FeedEntry::Kind::deleted;
-      } else if (reads.at(mark.collection).matches(found.row->feature())) {
+      } else if (matches) {
         change.kind = FeedEntry::Kind::put;
         change.feature = std::move(found.row->bytes);
       }
@@ -123,16 +131,20 @@ Task<Result<std::vector<FeedEntry>>> fetch_changes(Reader& reader,
 Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed feed) {
   const Instant deadline = context.deadline();
   Reader reader(context, deadline, &session);
-  std::map<CollectionId, Predicate> reads;
+  Reads reads;
   std::vector<GridBox> areas;
-  areas.reserve(feed.queries.size());
-  for (const Query& query : feed.queries) {
-    areas.push_back(reads.emplace(query.collection, CO_TRY(Predicate::compile(query))).first->second.area());
+  Meter meter(context.env);
+  for (Query& query : feed.queries) {
+    co_await meter.pace();
+    const auto read = std::make_shared<const Predicate>(CO_TRY(co_await reader.compile(query)));
+    for (const CollectionId collection : collections_of(query, feed.alike)) reads[collection] = read;
+    if (std::ranges::count(areas, read->area()) == 0) areas.push_back(read->area());
+    query = read->query();
   }
   context.clock.observe(session.token.value_or(kNever));
   FeedCursor cursor = CO_TRY(co_await starting_point(context, reader, feed, areas));
 
-  PageRoom room(context, session, kCopiesOfAPage);
+  PageRoom room(context, session);
   if (room.is_full(feed.limit * kBytesPerChange))
     feed.limit = std::min<size_t>(feed.limit, room.left(0) / kBytesPerChange);
   const Recent<ChangeRun>::Kept run =

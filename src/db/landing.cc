@@ -11,7 +11,7 @@ namespace varde {
 namespace {
 
 constexpr uint32_t kConflictsInRefusal = 1000;
-constexpr size_t kCopiesOfAPage = 5;  // Of conflicts: the features, and their text with the merged ones.
+constexpr size_t kCopiesOfConflicts = 5;  // The features, and their text with the merged ones.
 
 constexpr Duration kLease = 5s, kShortestRenewal = 1s;
 
@@ -85,7 +85,7 @@ Task<Status> Lander::compare(const Draft& draft, Timestamp up_to, std::span<cons
 
 Task<Result<Conflicts>> Lander::describe(const Draft& draft, Timestamp up_to,
                                          std::span<const Finding> clashes, uint32_t limit) {
-  PageRoom room(context_, session_, kCopiesOfAPage);
+  PageRoom room(context_, session_, kCopiesOfConflicts);
   const auto fill = [&](size_t& bytes) -> Task<Result<Conflicts>> {
     Conflicts page{.up_to = sign(context_, Listing{id_, up_to})};
     const auto list = [&](const Finding& clash, const Lookup& mine, const Lookup& theirs) -> Result<bool> {

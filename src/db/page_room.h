@@ -10,8 +10,9 @@ class PageRoom {
  public:
   // For a page that is used up at once, and is no reply.
   PageRoom() = default;
-  // `copies` is how many times its rows' size the reply takes. The session keeps what is reserved.
-  PageRoom(const Context& context, Session& session, size_t copies);
+  // `copies` is how many times its rows' size the reply takes: usually two, while its buffer grows or its
+  // rows are converted. The session keeps what is reserved.
+  PageRoom(const Context& context, Session& session, size_t copies = 2);
 
   // Whether a page of this size must end.
   bool is_full(size_t bytes);

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "db/cells.h"
+#include "shard/judge.h"
 #include "shard/overlay.h"
 
 namespace varde {
@@ -10,8 +11,9 @@ namespace {
 
 constexpr size_t kSearchBytes = 1 << 20, kWaveBytes = 4 << 20;  // From one shard at a time, and from a wave.
 constexpr size_t kFirstWave = 3, kWidestWave = 64;              // Shards asked at once.
-constexpr uint32_t kSearchRows = 1024;  // From one shard at a time, so that a large page comes in slices.
-constexpr size_t kFetchRows = 768;      // In one request.
+constexpr Duration kWaveOfQueries = 100ms;  // By their cost to compile, since each shard is sent the text.
+constexpr uint32_t kSearchRows = 1024;      // From one shard at a time, so that a large page comes in slices.
+constexpr size_t kFetchRows = 768;          // In one request.
 
 constexpr size_t kBatch = 256;
 constexpr size_t kBatchBytes = 1 << 20;  // Of features that are fetched together, but need not be.
@@ -67,6 +69,7 @@ Task<Status> Reader::append_whole(const Predicate& read, View view, const Answer
   const Bytes ordered = read.in_order(part.rows);
   for_each_row(ordered, [&](Feature feature, Timestamp version) { rows.emplace_back(feature, version); });
   answer.next = part.next;
+  Judge judge(context_.env);
   for (std::span<const FoundRow> rest = rows; !rest.empty();) {
     if (answer.count == limit || room.is_full(answer.rows.size())) {
       answer.next = after_last(read, answer.rows);
@@ -78,9 +81,15 @@ Task<Status> Reader::append_whole(const Predicate& read, View view, const Answer
       CO_TRY(co_await fetch_whole(read.query().collection, view, rest));
       continue;
     }
-    rest = rest.subspan(1);
     if (whole != nullptr) feature = Feature(*whole);
-    if (whole != nullptr && !read.matches(feature)) continue;
+    const bool matches = whole == nullptr || judge.matches(read, feature);
+    if (judge.missed()) {
+      CO_TRY(co_await judge.wait());
+      CO_TRY(check_wanted());
+      continue;
+    }
+    rest = rest.subspan(1);
+    if (!matches) continue;
     append_row(answer.rows, feature, version);
     ++answer.count;
     answer.digest += read.fingerprint(feature);
@@ -141,6 +150,8 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
   Answer answer{.at = view.time.at, .compact = view.compact};
   Position last;
   size_t wave = kFirstWave;
+  const size_t widest =
+      std::clamp<size_t>(kWaveOfQueries / Predicate::cost_to_compile(read.query()), 1, kWidestWave);
   for (Key next = from.key; next < end;) {
     if (!one_shard && view.time.mode != ReadTime::Mode::exact) {
       context_.clock.observe(view.time.at);
@@ -158,10 +169,10 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
       calls.push_back(context_.replica_reads.search(
           SearchRequest{key, key == from.key ? from.id : FeatureId{}, asked.back().end, kind, read.query(),
                         view.time, view.overlay, std::min(limit - answer.count, kSearchRows), bytes,
-                        is_bulky(answer), view.ordered, row_bytes, /*witness=*/{}, /*replica=*/0,
-                        view.compact},
+                        is_bulky(answer) || (!read.is_plain() && calls.size() >= kFirstWave), view.ordered,
+                        row_bytes, /*witness=*/{}, /*replica=*/0, view.compact},
           view.from, read.is_plain() && !is_bulky(answer), deadline_));
-      return calls.size() < wave;
+      return calls.size() < std::min(wave, widest);
     });
     if (calls.empty()) break;
     std::vector<Result<SearchReply>> replies = co_await all(context_.env, std::move(calls));

@@ -59,6 +59,9 @@ class Reader {
   Reader(const Context& context, Instant deadline, const Session* session = nullptr)
       : context_(context), deadline_(deadline), session_(session) {}
 
+  [[nodiscard]] Env& env() const { return context_.env; }
+  Task<Result<Predicate>> compile(Query query) { return context_.compiler.compile(std::move(query)); }
+
   Task<Result<Answer>> page(const Predicate& read, View view, Position from, uint32_t limit, PageRoom& room,
                             Layer::Kind kind = Layer::Kind::features);
   // Every page. Returns the time of the read.
@@ -76,6 +79,7 @@ class Reader {
 
   // Leaders on this host answer without a wait, so a loop of reads must let other requests in, and keep time.
   Task<Status> pause();
+  [[nodiscard]] Status check_wanted(Duration grace = {}) const;
   // For a read that may keep leaders busy for long. Cancels it at the deadline, or when the client has gone.
   template <class T>
   Task<Result<T>> while_wanted(Task<Result<T>> read) {
@@ -96,7 +100,6 @@ class Reader {
  private:
   using FoundRow = std::pair<Feature, Timestamp>;
 
-  [[nodiscard]] Status check_wanted(Duration grace = {}) const;
   // The grace lets the router speak first, if the cause is a shard without a majority.
   template <class T>
   Task<Result<T>> until_unwanted() {

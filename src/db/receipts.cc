@@ -1,9 +1,12 @@
 #include "db/receipts.h"
 
+#include "shard/judge.h"
+
 namespace varde {
 namespace {
 
 constexpr size_t kRosterIdBytes = 2048;
+constexpr size_t kLeastCrowd = 16;  // Of receipts that are worth reading together.
 
 using Features = std::map<FeatureId, Seen>;
 
@@ -89,6 +92,77 @@ Task<Status> list_differences(Reader& reader, const Predicate& read, const Recei
   co_return co_await reader.in_batches(came_or_went.size(), classify);
 }
 
+// Receipts of searches in much the same area.
+struct Crowd {
+  CollectionId collection;
+  GridBox area;
+  double smallest;
+  std::vector<Receipt*> receipts;
+};
+
+std::vector<Crowd> crowds_in(std::span<Receipt> receipts) {
+  if (receipts.size() < kLeastCrowd) return {};
+  constexpr size_t kLookBack = 32;
+  std::vector<Crowd> crowds;
+  for (Receipt& receipt : receipts) {
+    if (receipt.query.id || receipt.query.before) continue;  // Their own reads are short.
+    const GridBox area = Predicate::area_of(receipt.query);
+    const auto last_few = std::span(crowds).last(std::min(crowds.size(), kLookBack));
+    const auto crowd = std::ranges::find_if(last_few, [&](const Crowd& other) {
+      return other.collection == receipt.query.collection &&
+             size_of(other.area.merged(area)) <= 4 * std::min(other.smallest, size_of(area));
+    });
+    Crowd& joined =
+        crowd != last_few.end() ? *crowd : crowds.emplace_back(receipt.query.collection, area, size_of(area));
+    joined.area = joined.area.merged(area);
+    joined.smallest = std::min(joined.smallest, size_of(area));
+    joined.receipts.push_back(&receipt);
+  }
+  std::erase_if(crowds, [](const Crowd& crowd) { return crowd.receipts.size() < kLeastCrowd; });
+  return crowds;
+}
+
+// Reads the area once, and adds each feature to the digests of the searches that find it.
+Task<Status> renew_together(Reader& reader, const Crowd& crowd, View now, std::set<const Receipt*>& renewed) {
+  Judge judge(reader.env());
+  std::vector<Query> queries;
+  for (const Receipt* receipt : crowd.receipts) {
+    co_await judge.meter().pace();
+    charge(200ns + per_kilobyte(500ns, queries.emplace_back(receipt->query).filter.size()));
+  }
+  const std::shared_ptr<const QuerySet> searches = co_await index_queries(reader.env(), std::move(queries));
+  Query everything{crowd.collection};
+  if (kWholeMap.contains(crowd.area)) everything.bbox = from_grid(crowd.area);
+  const Predicate read = CO_TRY(Predicate::compile(everything));
+
+  std::vector<uint64_t> digests(crowd.receipts.size());
+  for (std::optional<Position> from = Position(); from;) {
+    CO_TRY(co_await reader.pause());
+    PageRoom room;
+    const Answer page = CO_TRY(co_await reader.page(read, now, *from, 1000, room));
+    std::vector<Feature> rows;
+    for_each_row(page.rows, [&](Feature row, Timestamp /*version*/) { rows.push_back(row); });
+    for (const Feature row : rows) {
+      const QuerySet::Members candidates = searches->candidates(crowd.collection, std::nullopt, row);
+      QuerySet::Members finders;
+      co_await judge.settle(
+          [&] { finders = judge.affected(searches, candidates, std::nullopt, row, SIZE_MAX); });
+      for (const uint32_t finder : finders) digests[finder] += searches->fingerprint(finder, row);
+      CO_TRY(reader.check_wanted());
+    }
+    from = page.next;
+    now.time = ReadTime::exactly(page.at);
+  }
+  for (size_t i = 0; i < digests.size(); ++i) {
+    Receipt& receipt = *crowd.receipts[i];
+    if (digests[i] != receipt.digest) continue;
+    receipt.at = now.time.at;
+    receipt.overlay = now.overlay;
+    renewed.insert(&receipt);
+  }
+  co_return Done{};
+}
+
 }  // namespace
 
 std::optional<std::vector<Seen>> take_roster(const Predicate& read, Answer& answer) {
@@ -114,9 +188,12 @@ Conflict::Change change_between(const Lookup& before, const Lookup& after) {
 Task<Result<std::optional<Conflicts>>> renew(Reader& reader, std::span<Receipt> receipts, View now) {
   Differences differences;
   bool all_stand = true;
+  std::set<const Receipt*> renewed;
+  for (const Crowd& crowd : crowds_in(receipts)) CO_TRY(co_await renew_together(reader, crowd, now, renewed));
   for (Receipt& receipt : receipts) {
+    if (renewed.contains(&receipt)) continue;
     if (&receipt != receipts.data()) CO_TRY(co_await reader.pause());
-    const Predicate read = CO_TRY(Predicate::compile(receipt.query));
+    const Predicate read = CO_TRY(co_await reader.compile(receipt.query));
     const Reading reading = CO_TRY(co_await read_all(reader, read, now, receipt.at));
     if (reading.digest == receipt.digest) {
       receipt.at = reading.at;

@@ -4,10 +4,13 @@
 
 #include "base/rules.h"
 #include "db/cells.h"
+#include "shard/judge.h"
 #include "shard/overlay.h"
 
 namespace varde {
 namespace {
+
+constexpr Duration kFinding = 200ns;
 
 using Clashes = std::map<FeatureKey, bool>;
 
@@ -30,10 +33,14 @@ Task<Status> settle_doubts(Reader& reader, const std::vector<ReviewRequest::Repl
     const auto batch = std::span(keys).subspan(first, count);
     const Reader::Lookups before = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(since)}));
     const Reader::Lookups after = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(up_to)}));
+    Judge judge(reader.env());
     for (size_t i = 0; i < count; ++i) {
-      for (const Query& read : doubts.at(batch[i])) {
-        if (Predicate::compile(read)->affected_by(base_of(before.found[i]), base_of(after.found[i])))
-          clashes[batch[i]] = true;
+      for (const Query& query : doubts.at(batch[i])) {
+        const Predicate read = CO_TRY(co_await reader.compile(query));
+        bool affected = false;
+        co_await judge.settle(
+            [&] { affected = judge.affects(read, base_of(before.found[i]), base_of(after.found[i])); });
+        if (affected) clashes[batch[i]] = true;
       }
     }
     co_return true;
@@ -41,16 +48,10 @@ Task<Status> settle_doubts(Reader& reader, const std::vector<ReviewRequest::Repl
   co_return co_await reader.in_batches(keys.size(), settle);
 }
 
-Result<bool> alters_a_search(std::span<const Predicate> searches, CollectionId collection, const Lookup& mine,
-                             const Lookup& theirs) {
-  if (!mine.base || !mine.image || !mine.edit || !theirs.base)
-    return Error{Errc::history_gone, "that upTo is too old: list the conflicts again"};
+bool alters_a_search(Judge& judge, const std::shared_ptr<const QuerySet>& searches, CollectionId collection,
+                     const Lookup& mine, const Lookup& theirs) {
   const auto alters = [&](Feature seen, Feature merged) {
-    const GridBox near = seen.box().merged(merged.box());
-    return std::ranges::any_of(searches, [&](const Predicate& search) {
-      return search.query().collection == collection && search.area().touches(near) &&
-             search.affected_by(seen, merged);
-    });
+    return !judge.affected(searches, searches->candidates(collection, seen, merged), seen, merged).empty();
   };
   return any_merged_state(decode_trusted<Edit>(mine.edit->feature().payload()), mine.image->feature(),
                           mine.base->feature(), theirs.base->feature(), alters);
@@ -66,19 +67,25 @@ Task<Status> check_merges(const Context& context, Reader& reader, const Draft& d
   }
   if (merges.empty() || !enforced("merged-reads")) co_return Done{};
 
-  const std::map<RowKey, Query> reads = CO_TRY(co_await draft.reads(context, deadline));
-  std::vector<Predicate> searches;
-  for (const auto& [note, query] : reads) {
-    if (!query.id) searches.push_back(*Predicate::compile(query));
+  std::map<RowKey, Query> reads = CO_TRY(co_await draft.reads(context, deadline));
+  std::vector<Query> queries;
+  for (auto& [note, query] : reads) {
+    if (!query.id) queries.push_back(std::move(query));
   }
-  if (searches.empty()) co_return Done{};
+  if (queries.empty()) co_return Done{};
+  const std::shared_ptr<const QuerySet> searches = co_await index_queries(context.env, std::move(queries));
   const auto check = [&](size_t first, size_t count) -> Task<Result<bool>> {
     const auto batch = std::span(merges).subspan(first, count);
     const Reader::Lookups mine = CO_TRY(co_await reader.look_up(batch, draft.view()));
     const Reader::Lookups theirs = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(up_to)}));
-    for (size_t i = 0; i < count; ++i)
-      clashes[batch[i]] =
-          CO_TRY(alters_a_search(searches, batch[i].collection, mine.found[i], theirs.found[i]));
+    Judge judge(context.env);
+    for (size_t i = 0; i < count; ++i) {
+      const Lookup &own = mine.found[i], &live = theirs.found[i];
+      if (!own.base || !own.image || !own.edit || !live.base)
+        co_return Error{Errc::history_gone, "that upTo is too old: list the conflicts again"};
+      co_await judge.settle(
+          [&] { clashes[batch[i]] = alters_a_search(judge, searches, batch[i].collection, own, live); });
+    }
     co_return true;
   };
   co_return co_await reader.in_batches(merges.size(), check);
@@ -91,8 +98,13 @@ Task<Result<Findings>> review_changes(const Context& context, const Draft& draft
   const ReviewRequest request{0, draft.id(), draft.at(), since, up_to};
   const auto replies = CO_TRY(co_await sweep(context, draft.record.extent, request, deadline));
   Clashes clashes;
+  Meter meter(context.env);
   for (const ReviewRequest::Reply& reply : replies) {
-    for (const Finding& finding : reply.findings) clashes[key_of(finding)] |= finding.clash;
+    for (const Finding& finding : reply.findings) {
+      if (meter.spent()) co_await meter.refill();
+      charge(kFinding);
+      clashes[key_of(finding)] |= finding.clash;
+    }
   }
   Reader reader(context, deadline);
   CO_TRY(co_await settle_doubts(reader, replies, since, up_to, clashes));
@@ -100,7 +112,12 @@ Task<Result<Findings>> review_changes(const Context& context, const Draft& draft
 
   Findings findings;
   findings.reserve(clashes.size());
-  for (const auto& [key, clash] : clashes) findings.push_back({key.collection, key.id, clash});
+  for (; !clashes.empty(); clashes.erase(clashes.begin())) {
+    if (meter.spent()) co_await meter.refill();
+    charge(kFinding / 2);
+    const auto& [key, clash] = *clashes.begin();
+    findings.push_back({key.collection, key.id, clash});
+  }
   co_return findings;
 }
 

@@ -6,8 +6,6 @@
 namespace varde {
 namespace {
 
-constexpr size_t kCopiesOfAPage = 2;  // While its buffer grows, or its rows are converted.
-
 // Keeps the snapshot of a search that is paged for longer than recent versions are kept.
 Task<> renew_pin(const Context& context, const Predicate& read, Cursor& cursor) {
   const Duration window = context.catalog.view().settings.recent_window;
@@ -49,8 +47,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
                                Search search) {
   const Instant deadline = context.deadline();
   Reader reader(context, deadline, &session);
-  if (Predicate::cost_to_compile(search.query) > context.env.slice()) co_await give_way(context.env);
-  const Predicate read = CO_TRY(Predicate::compile(std::move(search.query)));
+  const Predicate read = CO_TRY(co_await context.compiler.compile(std::move(search.query)));
   const auto query_hash = [&] { return hash64(encode(read.query()), search.workspace); };
 
   Cursor cursor;
@@ -82,7 +79,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     if (search.workspace == kLiveMap) view.from = search.from;
     const bool afar = search.compact_from_afar && !context.router.is_led_on_this_node(first_key(read.area()));
     view.compact = (search.compact || afar) && context.catalog.format() >= 2;
-    PageRoom room(context, session, kCopiesOfAPage);
+    PageRoom room(context, session);
     Result<Answer> found = co_await room.fill(deadline, [&](size_t& bytes) -> Task<Result<Answer>> {
       Result<Answer> page = co_await reader.page(read, view, cursor.from, search.limit, room);
       if (page) bytes = page->rows.size();

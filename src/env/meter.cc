@@ -4,8 +4,7 @@ namespace varde {
 
 Task<> Meter::refill() {
   co_await give_way(env_);
-  left_ = env_.slice();
-  seen_ = effort.total;
+  restart();
 }
 
 Task<> Meter::pace() {

@@ -17,7 +17,11 @@ class Meter {
   [[nodiscard]] size_t affords(Duration each) { return std::max<int64_t>(left() / each, 1); }
   // Waits for the next slice.
   Task<> refill();
-  // Likewise, if this one is spent.
+  void restart() {  // For an owner that has let others go first in some other way.
+    left_ = env_.slice();
+    seen_ = effort.total;
+  }
+  // Waits for the next slice if this one is spent.
   Task<> pace();
   // Calls step(0) to step(count - 1) until one fails.
   Task<Status> repeat(size_t count, FunctionRef<Status(size_t)> step);

@@ -15,5 +15,6 @@ inline constexpr Duration kLongestHold = kRequestTime - 1s;
 inline constexpr Duration kStarvation = kLongestHold - 1s;
 // A leader answers any request in this time, other than a search or a feed with a costly filter.
 inline constexpr Duration kLongestAtALeader = kAnswerWithin / 2;
+inline constexpr Duration kVoteWait = 1s;  // The longest that a vote waits for anything in its way.
 
 }  // namespace varde

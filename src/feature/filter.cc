@@ -3,10 +3,17 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
+#include "base/effort.h"
 #include "feature/json.h"
 #include "geo/exact.h"
 
 namespace varde {
+namespace {
+
+constexpr Duration kStep = 25ns;
+
+}  // namespace
+
 namespace cql {
 namespace {
 
@@ -15,21 +22,6 @@ using Kind = Condition::Kind;
 // Ordered so that AND is the least of its terms and OR the greatest.
 enum class Truth : uint8_t { no, unknown, yes };
 Truth truth(bool holds) { return holds ? Truth::yes : Truth::no; }
-
-Value stored_value(BytesView stored) {
-  switch (stored.empty() ? 'n' : stored[0]) {
-    case 'n':
-      return Null{};
-    case 't':
-    case 'f':
-      return stored[0] == 't';
-    case '"':
-      return json::unquote(stored);
-    default:
-      if (const std::optional<Number> number = parse_number(stored)) return *number;
-      return Opaque{};
-  }
-}
 
 class Subject;
 Truth evaluate(const Condition& condition, Subject& subject);
@@ -167,6 +159,21 @@ std::optional<Box> required_box(const Condition& condition) {
 
 }  // namespace
 
+Value stored_value(BytesView stored) {
+  switch (stored.empty() ? 'n' : stored[0]) {
+    case 'n':
+      return Null{};
+    case 't':
+    case 'f':
+      return stored[0] == 't';
+    case '"':
+      return json::unquote(stored);
+    default:
+      if (const std::optional<Number> number = parse_number(stored)) return *number;
+      return Opaque{};
+  }
+}
+
 }  // namespace cql
 
 std::vector<Box> boxes_of(const Box& bbox) {
@@ -174,20 +181,46 @@ std::vector<Box> boxes_of(const Box& bbox) {
   return {{bbox.min_x, bbox.min_y, kFar, bbox.max_y}, {-kFar, bbox.min_y, bbox.max_x, bbox.max_y}};
 }
 
-Duration Filter::cost_of(const cql::Condition& condition) {
-  constexpr Duration kStep = 25ns, kPattern = 300ns, kPlace = 1us, kVertex = 30ns;
-  const auto of_operand = [&](const auto& self, const cql::Operand& operand) -> Duration {
-    Duration cost = kStep;
-    for (const cql::Operand& number : operand.numbers) cost += 2 * kStep + self(self, number);
-    for (const cql::Condition& inner : operand.condition) cost += cost_of(inner);
-    return cost;
-  };
-  Duration cost = kStep + (condition.pattern || condition.literals ? kPattern : 0ns) +
-                  (condition.geometry || condition.area ? kPlace : 0ns);
-  for (const cql::Condition& term : condition.terms) cost += cost_of(term);
-  for (const cql::Operand& operand : condition.operands) cost += of_operand(of_operand, operand);
-  if (condition.geometry) for_each_vertex(*condition.geometry, [&](const Vertex&) { cost += kVertex; });
-  return cost;
+void Filter::weigh(const cql::Operand& operand) {
+  cost_ += kStep + 2 * kStep * operand.numbers.size();
+  bytes_ += sizeof operand;
+  if (operand.kind == cql::Operand::Kind::property) per_property_kilobyte_ += operand.fold_case ? 5us : 200ns;
+  for (const cql::Operand& number : operand.numbers) weigh(number);
+  for (const cql::Condition& inner : operand.condition) weigh(inner);
+}
+
+void Filter::weigh(const cql::Condition& condition) {
+  constexpr Duration kSearch = 300ns, kPlace = 1us, kVertex = 30ns;
+  cost_ += kStep;
+  bytes_ += sizeof condition;
+  if (condition.pattern) {
+    cost_ += kSearch;
+    per_property_kilobyte_ += 5us;
+    bytes_ += sizeof(LikePattern);
+  }
+  if (condition.literals) {
+    cost_ += kSearch;
+    bytes_ += 2 * sizeof(cql::Value) * condition.literals->all().size();
+  }
+  if (condition.geometry || condition.area) {
+    cost_ += kPlace;
+    per_geometry_kilobyte_ += condition.area ? 100us : 5us;
+  }
+  if (condition.geometry) {
+    for_each_vertex(*condition.geometry, [&](const Vertex& /*vertex*/) {
+      cost_ += kVertex;
+      per_geometry_kilobyte_ += kVertex;
+      bytes_ += (condition.area ? 8 : 1) * sizeof(Vertex);
+    });
+  }
+  for (const cql::Condition& term : condition.terms) weigh(term);
+  for (const cql::Operand& operand : condition.operands) weigh(operand);
+}
+
+Duration Filter::cost_of_size(Feature feature) const {
+  const size_t properties = feature.properties().size();
+  return per_kilobyte(per_property_kilobyte_, properties) +
+         per_kilobyte(per_geometry_kilobyte_, feature.bytes().size() - properties);
 }
 
 bool Filter::accepts(Feature feature) const {

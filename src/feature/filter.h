@@ -48,6 +48,8 @@ struct Condition {
   std::shared_ptr<const Area> area;          // and this.
 };
 
+Value stored_value(BytesView stored);  // Of a property. Null if it is empty.
+
 // Turns long lists, and long series of `property = literal OR ...`, into sets.
 void index_lists(Condition& condition);
 
@@ -65,14 +67,21 @@ class Filter {
   // A box that every accepted feature's geometry intersects, if the filter implies one.
   [[nodiscard]] std::optional<Box> required_box() const;
   [[nodiscard]] Duration cost() const { return cost_; }  // Of accepts(), for a feature of ordinary size.
+  [[nodiscard]] Duration cost_of_size(Feature feature) const;  // What a larger one adds.
+  [[nodiscard]] size_t bytes() const { return bytes_; }        // Of memory, roughly.
+  [[nodiscard]] const cql::Condition& root() const { return root_; }
+  [[nodiscard]] cql::Dialect dialect() const { return dialect_; }
   [[nodiscard]] const std::set<std::string>& properties() const { return properties_; }
   [[nodiscard]] const std::vector<Box>& covers() const { return covers_; }
 
  private:
-  static Duration cost_of(const cql::Condition& condition);
+  void weigh(const cql::Condition& condition);
+  void weigh(const cql::Operand& operand);
 
   cql::Condition root_;
   Duration cost_{};
+  Duration per_property_kilobyte_{}, per_geometry_kilobyte_{};
+  size_t bytes_ = 0;
   cql::Dialect dialect_{};
   size_t slots_ = 0;
   std::vector<Box> covers_;

@@ -123,7 +123,11 @@ class Parser {
     } else if (accept_word("BETWEEN")) {
       // The second comparison finds the value in the slot that the first has filled.
       const Operand& tested = condition.operands[0];
-      Operand again{.kind = tested.kind, .literal = tested.literal, .slot = tested.slot};
+      Operand again{.kind = tested.kind,
+                    .literal = tested.literal,
+                    .key = tested.key,
+                    .fold_case = tested.fold_case,
+                    .slot = tested.slot};
       Condition both{Kind::all};
       both.terms.push_back(
           comparison(std::move(condition.operands[0]), kGreater | kEqual, TRY(operand(depth))));
@@ -465,7 +469,7 @@ Result<Filter> Filter::parse(std::string_view text, const std::optional<FilterFr
   cql::Parser parser(text, frame);
   filter.root_ = TRY(parser.whole());
   cql::index_lists(filter.root_);
-  filter.cost_ = cost_of(filter.root_);
+  filter.weigh(filter.root_);
   filter.dialect_ = parser.dialect;
   filter.slots_ = parser.slots;
   filter.properties_ = std::move(parser.properties);

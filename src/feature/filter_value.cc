@@ -41,14 +41,6 @@ std::string fold_letters(std::string_view text) {
 
 bool is_whole(Number number) { return std::abs(number) <= 0x1p64L && number == std::trunc(number); }
 
-std::optional<Number> number_of(const Value& value) {
-  if (const auto* number = std::get_if<Number>(&value)) return *number;
-  if (const auto* flag = std::get_if<bool>(&value)) return *flag ? 1 : 0;
-  const auto* text = std::get_if<std::string>(&value);
-  if (text == nullptr || text->size() > kMaxNumeralBytes) return std::nullopt;
-  return parse_number(boost::trim_copy(*text, std::locale::classic()));
-}
-
 // As numbers if both can be read so, and otherwise as text.
 std::partial_ordering order_across_types(const Value& left, const Value& right) {
   const std::optional<Number> a = number_of(left), b = number_of(right);
@@ -155,6 +147,14 @@ std::partial_ordering order_of(const Value& left, const Value& right, Dialect di
     return std::partial_ordering::unordered;
   };
   return std::visit(order, left, right);
+}
+
+std::optional<Number> number_of(const Value& value) {
+  if (const auto* number = std::get_if<Number>(&value)) return *number;
+  if (const auto* flag = std::get_if<bool>(&value)) return *flag ? 1 : 0;
+  const auto* text = std::get_if<std::string>(&value);
+  if (text == nullptr || text->size() > kMaxNumeralBytes) return std::nullopt;
+  return parse_number(boost::trim_copy(*text, std::locale::classic()));
 }
 
 std::optional<std::string> spelling_of(const Value& value) {

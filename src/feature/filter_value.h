@@ -29,6 +29,7 @@ std::optional<Number> parse_number(std::string_view text);
 std::optional<Moment> parse_moment(std::string_view text);  // An RFC 3339 date, or date and time.
 
 std::partial_ordering order_of(const Value& left, const Value& right, Dialect dialect);
+std::optional<Number> number_of(const Value& value);         // Also of a boolean, or a text that spells one.
 std::optional<std::string> spelling_of(const Value& value);  // Of a number or a boolean.
 std::optional<bool> truth_of(const Value& value);
 Value calculate(const Value& left, char operation, const Value& right);  // Null if there is no result.
@@ -42,6 +43,7 @@ class Literals {
 
   // A few of them. One equals `sought` if any does, and one cannot be compared with it if any cannot.
   [[nodiscard]] boost::container::small_vector<const Value*, 3> nearest(const Value& sought) const;
+  [[nodiscard]] const std::vector<Value>& all() const { return literals_; }
 
  private:
   std::vector<Value> literals_;

@@ -11,6 +11,7 @@ bool continues_character(size_t byte) { return (byte & 0xc0) == 0x80; }
 
 LikePattern::LikePattern(std::string_view pattern) {
   for (size_t at = 0; at < pattern.size(); ++at) {
+    if ((pattern[at] == '%' || pattern[at] == '_') && !runs_.back().empty()) runs_.emplace_back();
     if (pattern[at] == '%') {
       after_percent_.set(steps_);
     } else if (pattern[at] == '_') {
@@ -20,6 +21,7 @@ LikePattern::LikePattern(std::string_view pattern) {
     } else {
       if (pattern[at] == '\\' && at + 1 < pattern.size()) ++at;
       entered_by_[static_cast<uint8_t>(pattern[at])].set(++steps_);
+      runs_.back() += pattern[at];
     }
   }
   after_wildcard_ |= after_percent_;

@@ -2,7 +2,8 @@
 
 #include <array>
 #include <bitset>
-#include <string_view>
+#include <string>
+#include <vector>
 
 namespace varde {
 
@@ -14,6 +15,8 @@ class LikePattern {
 
   explicit LikePattern(std::string_view pattern);  // Of at most kMaxBytes.
   [[nodiscard]] bool matches(std::string_view text) const;
+  // What lies between its wildcards. A text that matches holds each.
+  [[nodiscard]] const std::vector<std::string>& runs() const { return runs_; }
 
  private:
   using States = std::bitset<kMaxBytes + 1>;  // Bit i: the first i steps have matched.
@@ -22,6 +25,7 @@ class LikePattern {
   States after_percent_;                // These stay on any byte,
   States after_wildcard_;               // and these on the later bytes of a character.
   size_t steps_ = 0;
+  std::vector<std::string> runs_{1};
 };
 
 }  // namespace varde

@@ -126,7 +126,7 @@ Bytes project(Feature feature, std::span<const std::string> properties) {
   charge(300ns + per_kilobyte(500ns, feature.bytes().size()));
   json::ObjectWriter out;
   for (json::Members walk(properties.empty() ? "" : feature.properties()); const auto member = walk.next();) {
-    if (std::ranges::find(properties, json::unquote(member->key)) != properties.end()) out.add(*member);
+    if (std::ranges::binary_search(properties, json::unquote(member->key))) out.add(*member);
   }
   return with_properties(feature, out.finish());
 }

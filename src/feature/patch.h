@@ -33,7 +33,7 @@ FieldSet changed_fields(Feature before, Feature after);
 // `theirs`, with the given fields taken from `mine`.
 Bytes lay_over(Feature theirs, Feature mine, const FieldSet& fields);
 Bytes with_properties(Feature feature, BytesView properties);  // They are stored JSON.
-// Only the named properties.
+// Only the named properties, whose names are sorted.
 Bytes project(Feature feature, std::span<const std::string> properties);
 
 }  // namespace varde

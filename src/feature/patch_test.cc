@@ -63,7 +63,7 @@ TEST(Patch, LaysMyChangesOverTheirs) {
 
 TEST(Patch, ProjectsTopLevelProperties) {
   const Bytes bytes = at(1, R"({"a":{"b":1},"c":2})");
-  EXPECT_EQ(project(Feature(bytes), std::vector<std::string>{"c", "b"}), at(1, R"({"c":2})"));
+  EXPECT_EQ(project(Feature(bytes), std::vector<std::string>{"b", "c"}), at(1, R"({"c":2})"));
   EXPECT_EQ(project(Feature(bytes), {}), at(1, "{}"));
 }
 

@@ -9,36 +9,80 @@
 #include "feature/patch.h"
 
 namespace varde {
+namespace {
+
+constexpr size_t kOrdinaryBytes = 1000;
+
+}  // namespace
 
 Result<Predicate> Predicate::compile(Query query) {
+  charge(cost_to_compile(query));
+  Predicate predicate;
+  if (!query.filter.empty())
+    predicate.filter_ = std::make_shared<const Filter>(TRY(Filter::parse(query.filter, query.filter_frame)));
+  if (query.fields) {
+    std::vector<std::string> names = *query.fields;
+    if (const Filter* filter = predicate.filter())
+      names.insert(names.end(), filter->properties().begin(), filter->properties().end());
+    std::ranges::sort(names);
+    predicate.fields_read_ = std::make_shared<const std::vector<std::string>>(std::move(names));
+  }
+  TRY(predicate.complete(std::move(query)));
+  return predicate;
+}
+
+Query Predicate::text_of(const Query& query) {
+  Query text{.filter = query.filter, .fields = query.fields, .filter_frame = query.filter_frame};
+  if (text.filter_frame) text.filter_frame->area.reset();
+  return text;
+}
+
+Result<Predicate> Predicate::with(Query query) const {
+  Predicate predicate;
+  predicate.filter_ = filter_;
+  predicate.fields_read_ = fields_read_;
+  TRY(predicate.complete(std::move(query)));
+  return predicate;
+}
+
+Status Predicate::complete(Query query) {
   if (query.id && (query.bbox || !query.filter.empty() || query.before)) {
     return fail(Errc::invalid, "a read by id takes no bbox, filter or cursor");
   }
-  charge(cost_to_compile(query));
-  Predicate predicate;
-  predicate.area_ = query.id ? box_of(query.id->home) : kEverywhere;
-  if (!query.filter.empty()) {
-    predicate.filter_ = std::make_shared<const Filter>(TRY(Filter::parse(query.filter, query.filter_frame)));
-    if (const std::optional<Box> box = predicate.filter_->required_box()) predicate.area_ = to_grid(*box);
+  area_ = query.id ? box_of(query.id->home) : kEverywhere;
+  if (filter_) {
+    if (const std::optional<Box> box = filter_->required_box()) area_ = to_grid(*box);
+    if (std::optional<FilterFrame>& frame = query.filter_frame) {
+      if (frame->coordinates.epsg != frame->coordinates.storage) frame->covers = filter_->covers();
+      if (!query.bbox) frame->area = area_;
+    }
   }
   if (const std::optional<Box>& box = query.bbox) {
     if (std::isnan(box->min_x) || std::isnan(box->max_x) || !(box->min_y <= box->max_y)) {
       return fail(Errc::invalid, "bbox must be numbers, with its south edge not above its north edge");
     }
-    predicate.area_ = area_of(query);
+    area_ = area_of(query);
   }
   if (const std::optional<FramedBox>& foreign = query.foreign_bbox)
-    predicate.foreign_bbox_ = std::make_shared<const Area>(TRY(Area::of(foreign->box, foreign->frame)));
-  predicate.query_ = std::move(query);
-  return predicate;
+    foreign_bbox_ = std::make_shared<const Area>(TRY(Area::of(foreign->box, foreign->frame)));
+  query_ = std::move(query);
+  return Done{};
 }
 
 Duration Predicate::cost_to_compile(const Query& query) {
-  return 200ns + Duration(40ns) * query.filter.size() + (query.foreign_bbox ? 100us : 0ns);
+  const bool projects =
+      query.filter_frame && query.filter_frame->coordinates.epsg != query.filter_frame->coordinates.storage;
+  return 200ns + (projects ? 3 : 1) * kCompilingAByte * query.filter.size() +
+         Duration(200ns) * (query.fields ? query.fields->size() : 0) + (query.foreign_bbox ? 100us : 0ns);
 }
 
 GridBox Predicate::area_of(const Query& query) {
-  if (!query.bbox) return compile(query)->area();
+  if (query.id) return box_of(query.id->home);
+  if (!query.bbox) {
+    if (query.filter.empty()) return kEverywhere;
+    return query.filter_frame && query.filter_frame->area ? *query.filter_frame->area
+                                                          : compile(query)->area();
+  }
   GridBox area = to_grid(*query.bbox);
   if (query.bbox->min_x > query.bbox->max_x) {
     area.min_x = 0;
@@ -52,8 +96,20 @@ Duration Predicate::cost() const {
          (foreign_bbox_ ? 2us : 0ns);
 }
 
+Duration Predicate::cost(Feature feature) const {
+  const size_t size = feature.bytes().size();
+  if (size < kOrdinaryBytes || feature.is_stub()) return cost();
+  return cost() + (filter_ ? filter_->cost_of_size(feature) : 0ns) +
+         per_kilobyte(foreign_bbox_ ? 100us : 0ns, size);
+}
+
+size_t Predicate::bytes() const {
+  return sizeof *this + query_.filter.size() + (filter_ ? sizeof(Filter) + filter_->bytes() : 0) +
+         (fields_read_ ? 2 * sizeof(std::string) * fields_read_->size() : 0);
+}
+
 bool Predicate::matches(Feature feature) const {
-  charge(cost());
+  charge(cost(feature));
   if (query_.id) return feature.id() == *query_.id;
   if (feature.is_stub()) {
     return feature.first_key_in(area_) && (!query_.before || position(feature) < *query_.before);
@@ -88,15 +144,8 @@ Bytes Predicate::in_order(BytesView rows) const {
   return ordered;
 }
 
-Bytes Predicate::fields_read(Feature feature) const {
-  if (!filter_) return project(feature, *query_.fields);
-  std::vector<std::string> names = *query_.fields;
-  names.insert(names.end(), filter_->properties().begin(), filter_->properties().end());
-  return project(feature, names);
-}
-
 uint64_t Predicate::fingerprint(Feature feature, uint64_t hash) const {
-  if (query_.fields) return hash64(fields_read(feature));
+  if (query_.fields) return hash64(project(feature, *fields_read_));
   return hash != 0 ? hash : hash64(feature.bytes());
 }
 
@@ -105,7 +154,8 @@ bool Predicate::affected_by(std::optional<Feature> before, std::optional<Feature
   const bool is_in = after && matches(*after);
   if (!was_in || !is_in) return was_in != is_in;
   const bool by_fields = query_.fields && !before->is_stub() && !after->is_stub();
-  return by_fields ? fields_read(*before) != fields_read(*after) : before->bytes() != after->bytes();
+  return by_fields ? project(*before, *fields_read_) != project(*after, *fields_read_)
+                   : before->bytes() != after->bytes();
 }
 
 }  // namespace varde

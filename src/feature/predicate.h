@@ -23,6 +23,8 @@ struct FilterFrame {
   std::vector<Box> covers;  // Of its places, in order, so that all nodes agree. Missing ones are computed.
   // As QGIS compiles an expression: a word is a keyword only in capitals, and CASEI goes letter by letter.
   bool from_qgis = false;
+  std::optional<GridBox>
+      area;  // Compiling sets it and the covers, so that nobody need parse the text for them.
   bool operator==(const FilterFrame&) const = default;
 };
 
@@ -59,11 +61,16 @@ inline constexpr size_t kRosterFeatures = 32;  // A receipt lists an answer of u
 
 class Filter;
 
-// Cheap to copy, and cheap to make when there is no filter.
+inline constexpr Duration kCompilingAByte = 100ns;
+
+// Cheap to copy, and cheap to make when there is no filter. Any thread may use it.
 class Predicate {
  public:
   static Result<Predicate> compile(Query query);
   static Duration cost_to_compile(const Query& query);
+  // The part of a query that is costly to compile, and a predicate of such a part completed with the rest.
+  static Query text_of(const Query& query);
+  [[nodiscard]] Result<Predicate> with(Query query) const;
   // area() of a query that compiles. It parses the filter only if nothing else gives the area.
   static GridBox area_of(const Query& query);
 
@@ -74,6 +81,9 @@ class Predicate {
   // Of a stub, this and affected_by() say whether it may be so.
   [[nodiscard]] bool matches(Feature feature) const;
   [[nodiscard]] Duration cost() const;  // Of finding a feature of ordinary size, and of matches().
+  [[nodiscard]] Duration cost(Feature feature) const;
+  [[nodiscard]] size_t bytes() const;  // Of memory, roughly.
+  [[nodiscard]] const Filter* filter() const { return filter_.get(); }
   // Every row that its area finds is cheap to test, and nearly all match, so a page's limit bounds its work.
   [[nodiscard]] bool is_plain() const { return !filter_ && !query_.fields && !foreign_bbox_; }
   // Of a match: first_key_in(area()) and its id.
@@ -90,13 +100,16 @@ class Predicate {
   [[nodiscard]] bool affected_by(std::optional<Feature> before, std::optional<Feature> after) const;
 
  private:
+  friend class QuerySet;
   Predicate() = default;
-  [[nodiscard]] Bytes fields_read(Feature feature) const;  // Requires query().fields.
+  void drop_filter() { filter_.reset(); }  // Of its tests, only fingerprint() still works.
+  Status complete(Query query);
 
   Query query_;
   GridBox area_;
   std::shared_ptr<const Filter> filter_;
   std::shared_ptr<const Area> foreign_bbox_;
+  std::shared_ptr<const std::vector<std::string>> fields_read_;  // The query's and the filter's, sorted.
 };
 
 }  // namespace varde

@@ -246,8 +246,11 @@ bool Area::may_touch(const GridBox& stored) const {
   constexpr size_t kFewFeatures = 64;
   const GridBox block{stored.min_x & ~kWithinBlock, stored.min_y & ~kWithinBlock, stored.min_x | kWithinBlock,
                       stored.min_y | kWithinBlock};
-  if (++asked_ <= kFewFeatures || !block.contains(stored) || !kWholeMap.contains(block)) return true;
-  const auto [known, is_new] = blocks_.try_emplace(first_key(block), true);
+  // Rather than wait for another thread, it does not know.
+  const std::unique_lock lock(memory_->mutex, std::try_to_lock);
+  if (!lock || ++memory_->asked <= kFewFeatures || !block.contains(stored) || !kWholeMap.contains(block))
+    return true;
+  const auto [known, is_new] = memory_->blocks.try_emplace(first_key(block), true);
   if (!is_new) return known->second;
   const Box box = from_grid(block);
   // With a margin for the jumps between datum shifts.

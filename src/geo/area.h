@@ -6,6 +6,8 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <mutex>
 
 #include "geo/chart.h"
 
@@ -41,7 +43,8 @@ class Area {
   };
 
  private:
-  Area(uint32_t epsg, uint32_t storage) : epsg_(epsg), storage_(storage) {}
+  Area(uint32_t epsg, uint32_t storage)
+      : epsg_(epsg), storage_(storage), memory_(epsg == storage ? nullptr : std::make_shared<Memory>()) {}
   void lay_out(const Geometry& shape);
 
   uint32_t epsg_, storage_;
@@ -52,9 +55,12 @@ class Area {
   Geometry turns_;  // The shape, and copies of it to the east and west.
   std::vector<Edge> boundary_;
   Path anchors_;  // A point of each part, in stored coordinates.
-  mutable size_t asked_ = 0;
-  mutable std::map<Key, bool>
-      blocks_;  // Which squares of the grid it may touch. So an Area is for one thread.
+  struct Memory {
+    std::mutex mutex;
+    size_t asked = 0;
+    std::map<Key, bool> blocks;  // Which squares of the grid it may touch.
+  };
+  std::shared_ptr<Memory> memory_;
 };
 
 }  // namespace varde

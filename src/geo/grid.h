@@ -45,6 +45,10 @@ struct BoxOf {
 using Box = BoxOf<double>;  // In a collection's own coordinates.
 using GridBox = BoxOf<uint32_t>;
 
+inline double size_of(const GridBox& box) {
+  return (box.max_x - box.min_x + 1.0) * (box.max_y - box.min_y + 1.0);
+}
+
 inline constexpr double kFar = std::numeric_limits<double>::max();
 inline constexpr Box kWholePlane{-kFar, -kFar, kFar, kFar};
 

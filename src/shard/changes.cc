@@ -4,6 +4,13 @@
 
 namespace varde {
 
+std::vector<CollectionId> collections_of(const Query& query, const Alike& alike) {
+  const auto others = alike.find(query.collection);
+  std::vector<CollectionId> all = others == alike.end() ? std::vector<CollectionId>() : others->second;
+  all.push_back(query.collection);
+  return all;
+}
+
 void FirstMarks::add(const ChangeMark& mark, BytesView client_id) {
   marks_.emplace_back(mark, client_id);
   if (marks_.size() >= 2 * limit_) trim();

@@ -45,6 +45,10 @@ struct ChangeRun {
   bool ends = true;  // The feed has no later one.
 };
 
+// Further collections that a query is for, by its own collection. So a long filter is sent once.
+using Alike = std::map<CollectionId, std::vector<CollectionId>>;
+std::vector<CollectionId> collections_of(const Query& query, const Alike& alike);
+
 // The first changes in (since, until] to features that matched one of the queries before or after.
 struct ChangesRequest {
   static constexpr Verb kVerb = 90;
@@ -59,6 +63,8 @@ struct ChangesRequest {
   bool net = false;  // Compares only the two ends, and dates every difference `until`.
   ChangeMark from;
   uint32_t limit = 0;
+  Alike alike;
+  static constexpr std::tuple kAdded{Added{2, &ChangesRequest::alike}};
 };
 
 // Notes that hold an author's name (see db/authors.h). They expire with the records of retry keys.

@@ -1,7 +1,6 @@
 #include "shard/concurrency.h"
 
 #include "base/rules.h"
-#include "shard/scans.h"
 
 namespace varde {
 namespace {
@@ -21,8 +20,7 @@ Concurrency::Concurrency(ShardState& state, ClusterClock& clock, WaitQueue& wait
   for (const auto& [txn, part] : ledger().prepared) {
     for (const RowWrite& write : part->writes) state.fold(write.row);
     std::vector<Region> reads;
-    for (const auto& [query, at] : part->premises)
-      reads.push_back({live_layer(query.collection), Predicate::area_of(query), query.id});
+    for (const Premise& premise : part->premises) reads.push_back(Region::of(premise.query));
     add({state.store(), txn, part, std::move(reads)}, ledger().votes.at({txn, part->keys.begin}).window, now);
   }
 }
@@ -36,16 +34,20 @@ void Concurrency::applied(const Command& command) {
     refusing_.erase(refuse->vote);
   } else if (std::holds_alternative<command::Absorb>(command)) {
     for (Validation* validation : validations_) validation->scan_again();
+    dependencies_.forget();
     lock_all(std::max(ledger().ceiling, ledger().newest));
   } else if (std::holds_alternative<command::SetHold>(command) ||
              std::holds_alternative<command::Split>(command)) {
     waiters_.wake(kRelease);
+  } else if (std::holds_alternative<command::Restore>(command)) {
+    dependencies_.forget();
   }
 }
 
 void Concurrency::expire(Instant now) {
   locks_.expire(clock_.now() - kLockLifetime);
   turns_.expire(now);
+  dependencies_.expire(now);
 }
 
 void Concurrency::lock(const Region& region, Timestamp at) {
@@ -71,7 +73,7 @@ bool Concurrency::is_voting(const VoteKey& key) const {
          });
 }
 
-Vote Concurrency::evaluate(const Pending& mine, Timestamp first_change) {
+Vote Concurrency::evaluate(const Pending& mine, const Validation& validation) {
   const Part& part = *mine.part;
   const Store& store = state_.store();
   Timestamp above = part.after;
@@ -96,6 +98,7 @@ Vote Concurrency::evaluate(const Pending& mine, Timestamp first_change) {
     if (premise.at < store.cleaned_horizon()) return {clashed};
     above = std::max(above, premise.at);
   }
+  const Timestamp first_change = validation.first_change();
   if (first_change != kForever && enforced("newer-versions")) latest = first_change - 1ns;
   for (const Pending& theirs : pending_) {
     if (enforced("prepared-writes") && theirs.writes_what_is_read_by(mine)) {
@@ -110,10 +113,7 @@ Vote Concurrency::evaluate(const Pending& mine, Timestamp first_change) {
     // Its rows are not among the touches, so no lock on them would keep it from going into the past.
     if (latest != kForever && enforced("land-in-the-present")) return {clashed};
     if (part.landing->reviewed < store.cleaned_horizon()) return {clashed};
-    Review rest(store, part.keys, {0, part.landing->space, kLatest, part.landing->reviewed, kLatest});
-    while (rest.step()) {
-    }
-    if (enforced("last-review") && !rest.clean()) return {clashed};
+    if (enforced("last-review") && !validation.reviewed()) return {clashed};
     above = std::max(above, part.landing->reviewed);
   }
 
@@ -163,6 +163,7 @@ void Concurrency::conclude(TxnId txn, std::optional<Timestamp> commit) {
     for (Validation* validation : validations_) {
       if (enforced("writes-during-validation")) validation->note(*pending, *commit);
     }
+    if (enforced("current-dependencies")) dependencies_.note(pending->touches);
     // What it read must now stay as it is up to its commit.
     if (enforced("extend-locks")) {
       for (const Region& read : pending->reads) locks_.record(read, *commit);

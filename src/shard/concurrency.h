@@ -10,6 +10,7 @@
 
 #include <list>
 
+#include "env/promises.h"
 #include "rpc/clock.h"
 #include "shard/pending.h"
 #include "shard/state.h"
@@ -18,11 +19,10 @@
 
 namespace varde {
 
-inline constexpr Duration kVoteWait = 1s;  // The longest that a vote waits for anything.
-
 class Concurrency {
  public:
   using Blocks = FunctionRef<bool(const Pending&)>;
+  using Impacts = std::map<WorkspaceId, Impact>;
   struct Obstacle {
     Duration patience;  // How long a vote may wait for it.
     std::string detail;
@@ -42,21 +42,25 @@ class Concurrency {
 
   // Parts (concurrency.cc).
   [[nodiscard]] bool is_voting(const VoteKey& key) const;
-  // For a part that nothing is in the way of. `first_change` is to its premises.
-  Vote evaluate(const Pending& mine, Timestamp first_change);
+  // For a part that nothing is in the way of, in the turn in which its validation ended.
+  Vote evaluate(const Pending& mine, const Validation& validation);
   void accept(Pending part, Window window, Instant now);
   void refuse(const VoteKey& key);
   [[nodiscard]] const std::list<Pending>& pending() const { return pending_; }
   Pending* find(TxnId txn);
   [[nodiscard]] uint64_t last_serial() const { return serial_; }
   [[nodiscard]] bool drained() const;  // No pending part waits for another shard.
-  // A validation that spans several slices must hear of the commits between them.
-  void watch(Validation& validation) { validations_.push_back(&validation); }
-  void unwatch(Validation& validation) { std::erase(validations_, &validation); }
+  Tools tools(Judge& judge) { return {state_.store(), dependencies_, judge}; }
+  Validation validate(std::shared_ptr<const Part> part, Judge& judge) {
+    return {tools(judge), std::move(part), validations_};
+  }
 
   // What delays a part (obstacles.cc).
-  std::optional<Obstacle> find_obstacle(const Pending& mine);
-  std::optional<Duration> time_held(const Pending& mine);
+  std::optional<Obstacle> find_obstacle(const Pending& mine, Judge& judge);  // Void if that missed something.
+  // How long holds stop it, which is zero if they do not. Nothing while that takes more steps, which go on
+  // from `impacts`.
+  std::optional<Duration> time_held(const Part& part, Impacts& impacts, Judge& judge);
+  static Obstacle hold_for(const Part& part, Duration time_held);
   [[nodiscard]] std::optional<RowKey> contended_row(const Part& part) const;
   Turns& turns() { return turns_; }
 
@@ -71,7 +75,8 @@ class Concurrency {
   RegionLocks locks_;
   std::list<Pending> pending_;  // By serial.
   std::set<VoteKey> refusing_;
-  std::vector<Validation*> validations_;
+  std::vector<Validation*> validations_;  // Those that take several steps.
+  Dependencies dependencies_;
   Turns turns_{waiters_};
   uint64_t serial_ = 0;
 };

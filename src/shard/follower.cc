@@ -25,12 +25,13 @@ Timestamp covered_by(const Grant& grant, const GridBox& area, Timestamp wanted) 
   return at;
 }
 
-Follower::Follower(Rpc& rpc, Router& router, const Catalog& catalog, Group& group, const ShardState& state,
-                   FollowerStats& stats)
+Follower::Follower(Rpc& rpc, Router& router, const Catalog& catalog, Compiler& compiler, Group& group,
+                   const ShardState& state, FollowerStats& stats)
     : env_(rpc.env()),
       clock_(rpc.clock()),
       router_(router),
       catalog_(catalog),
+      compiler_(compiler),
       group_(group),
       state_(state),
       self_(rpc.self()),
@@ -52,8 +53,8 @@ Status Follower::has(Key key) const {
 
 Task<Result<SearchReply>> Follower::serve(const SearchRequest& request) {
   if (request.overlay || request.kind != Layer::Kind::features) co_return ask_the_leader();
-  if (searcher_.starts_slowly(request)) co_await give_way(env_);
-  const Predicate read = CO_TRY(Predicate::compile(request.query));
+  const Predicate read = CO_TRY(co_await compiler_.compile(request.query));
+  if (request.bulky) co_await give_way(env_);
   SearchReply reply{.at = CO_TRY(co_await await_time(request, read.area()))};
   reply.end = std::min({state_.ledger().keys.end, held_->keys.end, request.end});
   const auto check = [&]() -> Status {

@@ -7,6 +7,7 @@
 #include "catalog/catalog.h"
 #include "catalog/router.h"
 #include "replica/group.h"
+#include "shard/compiler.h"
 #include "shard/searcher.h"
 
 namespace varde {
@@ -22,8 +23,8 @@ Timestamp covered_by(const Grant& grant, const GridBox& area, Timestamp wanted);
 // A search keeps it alive, but not the shard: after close() nothing else may be touched.
 class Follower {
  public:
-  Follower(Rpc& rpc, Router& router, const Catalog& catalog, Group& group, const ShardState& state,
-           FollowerStats& stats);
+  Follower(Rpc& rpc, Router& router, const Catalog& catalog, Compiler& compiler, Group& group,
+           const ShardState& state, FollowerStats& stats);
   void close();
 
   // Errc::moved if only the leader can answer.
@@ -51,6 +52,7 @@ class Follower {
   ClusterClock& clock_;
   Router& router_;
   const Catalog& catalog_;
+  Compiler& compiler_;
   Group& group_;
   const ShardState& state_;
   HostId self_;

@@ -9,6 +9,7 @@ Leader::Leader(ShardContext context, Group& group, ShardState& state)
       clock_(context.clock),
       catalog_(context.catalog),
       settler_(context.settler),
+      compiler_(context.compiler),
       group_(group),
       state_(state),
       tenure_(env_, clock_, catalog_, group, state),

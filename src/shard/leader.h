@@ -3,10 +3,10 @@
 
 #include "shard/archive.h"
 #include "shard/changes.h"
+#include "shard/compiler.h"
 #include "shard/reshaper.h"
 #include "shard/searcher.h"
 #include "shard/settler.h"
-#include "store/patient_read.h"
 #include "store/survey.h"
 
 namespace varde {
@@ -18,6 +18,7 @@ struct ShardContext {
   Router& router;
   Catalog& catalog;
   Settler& settler;
+  Compiler& compiler;
 };
 
 // Serves requests. The tenure has its phase, concurrency decides who goes ahead, and the reshaper changes its
@@ -73,7 +74,7 @@ class Leader {
   Task<Result<Timestamp>> choose_time(Key key, ReadTime time, Blocks blocks,
                                       std::optional<Witness> witness = {});
   Task<Status> admit(Key key, Timestamp at, Blocks blocks, FunctionRef<bool()> fold);
-  Task<Status> next_slice(Key key, PatientRead& patient);
+  Task<Status> next_slice(Key key, Judge& judge);
   Status check_history(Timestamp at, std::optional<GridBox> area);
   [[nodiscard]] Status check_open(WorkspaceId space) const;
 
@@ -96,6 +97,7 @@ class Leader {
   ClusterClock& clock_;
   Catalog& catalog_;
   Settler& settler_;
+  Compiler& compiler_;
   Group& group_;
   ShardState& state_;
 

@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kReadPatience = 1s;   // Then the router looks for another leader, or asks again.
 constexpr size_t kFetchBytes = 1 << 20;  // The row that passes this is a reply's last.
-constexpr size_t kFetchSlice = 256;      // Rows.
 constexpr size_t kFetchAhead = 32;
 
 Error history_gone() {
@@ -61,9 +60,8 @@ Task<Status> Leader::admit(Key key, Timestamp at, Blocks blocks, FunctionRef<boo
   }
 }
 
-// Waits for what the last slice missed on the disk, or else lets other requests go first.
-Task<Status> Leader::next_slice(Key key, PatientRead& patient) {
-  CO_TRY(co_await (patient.missed() ? patient.fetch() : tenure_.pause(key)));
+Task<Status> Leader::next_slice(Key key, Judge& judge) {
+  CO_TRY(co_await judge.wait());
   co_return tenure_.owns(key);
 }
 
@@ -88,8 +86,9 @@ Status Leader::check_open(WorkspaceId space) const {
 }
 
 Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
-  if (searcher_.starts_slowly(request)) CO_TRY(co_await tenure_.pause(request.key));
-  const Predicate read = CO_TRY(Predicate::compile(request.query));
+  const Predicate read = CO_TRY(co_await compiler_.compile(request.query));
+  if (request.bulky) co_await give_way(env_);
+  CO_TRY(tenure_.owns(request.key));
   const CollectionId collection = request.query.collection;
   const Region map = Region::of({kLiveMap, request.kind, collection}, read);
   const auto writes_map = [&](const Pending& pending) { return pending.writes_in(map); };
@@ -153,11 +152,11 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
   if (searcher_.turn_is_full()) CO_TRY(co_await tenure_.pause(request.key));
   size_t bytes = 0;
   reply.found.reserve(wanted.size());
-  PatientRead patient(env_, SIZE_MAX);
+  Judge judge(env_, SIZE_MAX);
   while (reply.found.size() < wanted.size()) {
     const auto rest = wanted.subspan(reply.found.size());
     const Wanted& one = rest.front();
-    if (reply.found.size() % kFetchSlice == kFetchSlice - 1) CO_TRY(co_await tenure_.pause(request.key));
+    if (judge.meter().spent()) CO_TRY(co_await next_slice(request.key, judge));
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     const Timestamp at = one.at.value_or(reply.at);
     CO_TRY(check_open(one.row.layer.space));
@@ -167,12 +166,11 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
     const auto find = [&] {
       version = state_.store().find(one.row.layer, one.row.id, at);
       // The next few are likely on the disk too, which can fetch them side by side.
-      for (const Wanted& next :
-           rest.subspan(1, patient.missed() ? std::min(kFetchAhead, rest.size() - 1) : 0))
+      for (const Wanted& next : rest.subspan(1, judge.missed() ? std::min(kFetchAhead, rest.size() - 1) : 0))
         std::ignore = state_.store().find(next.row.layer, next.row.id, next.at.value_or(reply.at));
     };
-    if (!patient.attempt(state_.store(), find)) {
-      CO_TRY(co_await next_slice(request.key, patient));
+    if (!judge.attempt(state_.store(), find)) {
+      CO_TRY(co_await next_slice(request.key, judge));
       continue;
     }
     FetchRequest::Found& found = reply.found.emplace_back();
@@ -208,16 +206,16 @@ Task<Result<ReviewRequest::Reply>> Leader::serve(const ReviewRequest& request) {
   const auto any = [](const Pending& /*pending*/) { return true; };
   CO_TRY(co_await admit(request.key, newest, any, [&] { return state_.fold_some(); }));
 
-  Review review(state_.store(), ledger().keys, request);
-  PatientRead patient(env_, SIZE_MAX);
+  Judge judge(env_, SIZE_MAX);
+  Review review(concurrency_.tools(judge), ledger().keys, request);
   while (true) {
-    CO_TRY(co_await next_slice(request.key, patient));
+    CO_TRY(co_await next_slice(request.key, judge));
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     CO_TRY(check_open(request.space));
     for (const Timestamp at : {request.since, request.up_to, request.overlay_at}) {
       CO_TRY(check_history(at, std::nullopt));
     }
-    if (!review.step(&patient)) co_return review.reply();
+    if (review.step()) co_return std::move(review).reply();
   }
 }
 
@@ -243,22 +241,25 @@ Task<Result<ChangesRequest::Reply>> Leader::serve(const ChangesRequest& request)
   const uint64_t epoch = ledger().epoch;
   const Key end = ledger().keys.end;
   FirstMarks marks(request.limit);
+  Judge judge(env_, SIZE_MAX);
   for (const Query& query : request.queries) {
-    const Predicate read = CO_TRY(Predicate::compile(query));
-    const Region map = Region::of(live_layer(query.collection), read);
-    const auto writes_map = [&](const Pending& pending) { return pending.writes_in(map); };
-    const auto fold = [&] { return state_.fold_some(query.collection, read.area()); };
-    concurrency_.lock(map, request.until);
-    CO_TRY(co_await admit(request.key, request.until, writes_map, fold));
-    PatientRead patient(env_, SIZE_MAX);
-    for (std::optional<Key> from = 0;;) {
-      if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
-      for (const Timestamp at : {request.since, request.until}) CO_TRY(check_history(at, read.area()));
-      // A pin keeps one moment, and not the commits after it.
-      if (!request.net && request.since < catalog_.view().horizon) co_return history_gone();
-      from = changes_slice(state_.store(), request, read, *from, Meter(env_), patient, marks);
-      if (!from) break;
-      CO_TRY(co_await next_slice(request.key, patient));
+    const Predicate read = CO_TRY(co_await compiler_.compile(query));
+    for (const CollectionId collection : collections_of(query, request.alike)) {
+      if (judge.meter().spent()) CO_TRY(co_await judge.wait());
+      CO_TRY(tenure_.owns(request.key));
+      const Region map = Region::of(live_layer(collection), read);
+      const auto writes_map = [&](const Pending& pending) { return pending.writes_in(map); };
+      const auto fold = [&] { return state_.fold_some(collection, read.area()); };
+      concurrency_.lock(map, request.until);
+      CO_TRY(co_await admit(request.key, request.until, writes_map, fold));
+      for (Walk walk(read.area());;) {
+        if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
+        for (const Timestamp at : {request.since, request.until}) CO_TRY(check_history(at, read.area()));
+        // A pin keeps one moment, and not the commits after it.
+        if (!request.net && request.since < catalog_.view().horizon) co_return history_gone();
+        if (changes_slice(state_.store(), request, collection, read, walk, judge, marks)) break;
+        CO_TRY(co_await next_slice(request.key, judge));
+      }
     }
   }
   co_return ChangesRequest::Reply{std::move(marks).sorted(), end};

@@ -8,15 +8,6 @@ namespace {
 
 using enum Vote::Kind;
 
-// The other parts are prepared meanwhile, and in people's way. So the coordinator is first told to read
-// again, which holds nobody up and leaves few changes to check.
-std::optional<Vote> refusal_after(Duration validating, const Part& part, Timestamp now) {
-  const Duration age(raw(now) - std::min(raw(now), raw(part.first_tried)));
-  if (!part.others.empty() && validating > std::max<Duration>(50ms, age / 2)) return Vote{clashed};
-  if (validating < kLongestAtALeader - 2 * kVoteWait) return std::nullopt;
-  return Vote{overloaded, {}, "its receipts take too long to check; search again, or send fewer"};
-}
-
 bool may_have_lost_rows(const Part& part, Timestamp horizon) {
   return part.staged && may_drop_staged(part.staged->since, horizon) && enforced("staged-rows-kept");
 }
@@ -26,18 +17,10 @@ bool may_have_lost_rows(const Part& part, Timestamp horizon) {
 Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
   const VoteKey key{request.txn, request.key};
   const Instant arrived = env_.now();
-  std::optional<Validation> validation;
-  bool lengthy = false;
-  const Finally unlist([&] {
-    if (lengthy) concurrency_.unwatch(*validation);
-  });
-  const auto validated = [&] {
-    Meter meter(env_);
-    if (!lengthy) validation.emplace(*request.part);
-    return validation->step(state_.store(), meter);
-  };
-  for (Duration validating{};;) {
-    const Instant round_began = env_.now();
+  Judge judge(env_);
+  Validation validation = concurrency_.validate(request.part, judge);
+  Concurrency::Impacts impacts;
+  while (true) {
     if (std::optional<Vote> vote = recorded_vote(key)) co_return *std::move(vote);
     const bool voting = concurrency_.is_voting(key);
     Instant until = arrived + kVoteWait;
@@ -59,25 +42,32 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
       co_return co_await cast(key, {clashed}, std::nullopt);
     } else if (!fold_for(*request.part)) {
       until = env_.now();
-    } else if (!validated()) {
-      if (!std::exchange(lengthy, true)) concurrency_.watch(*validation);
-      if (const std::optional<Vote> refusal = refusal_after(validating, *request.part, clock_.now()))
-        co_return co_await cast(key, *refusal, std::nullopt);
-      CO_TRY(co_await tenure_.pause(key.key));
-      validating += env_.now() - round_began;
-      continue;
     } else {
-      Pending mine(state_.store(), request.txn, request.part, validation->regions());
-      const std::optional<Concurrency::Obstacle> obstacle = concurrency_.find_obstacle(mine);
-      if (!obstacle) {
-        const Vote vote = concurrency_.evaluate(mine, validation->first_change());
-        co_return co_await cast(key, vote, std::move(mine));
+      const std::optional<Duration> held = concurrency_.time_held(*request.part, impacts, judge);
+      std::optional<Concurrency::Obstacle> obstacle;
+      if (held > 0ns) {
+        obstacle = Concurrency::hold_for(*request.part, *held);
+      } else if (held && validation.step()) {
+        Pending mine(state_.store(), request.txn, request.part, validation.regions());
+        obstacle = concurrency_.find_obstacle(mine, judge);
+        if (!obstacle) {
+          const Vote vote = concurrency_.evaluate(mine, validation);
+          co_return co_await cast(key, vote, std::move(mine));
+        }
       }
+      if (!obstacle || judge.missed()) {
+        if (const std::optional<Vote> refusal = validation.refusal(clock_.now()))
+          co_return co_await cast(key, *refusal, std::nullopt);
+        CO_TRY(co_await validation.wait());
+        CO_TRY(tenure_.owns(key.key));
+        continue;
+      }
+      impacts.clear();
       until = arrived + obstacle->patience;
       if (env_.now() >= until) {
         Vote refusal{.kind = busy, .detail = obstacle->detail, .stuck = obstacle->stuck};
         if (!obstacle->hold) refusal.contended = concurrency_.contended_row(*request.part);
-        if (obstacle->hold && !mine.alone()) refusal.held = request.part->keys.begin;
+        if (obstacle->hold && !request.part->others.empty()) refusal.held = request.part->keys.begin;
         co_return co_await cast(key, std::move(refusal), std::nullopt);
       }
       if (obstacle->hold) {
@@ -147,6 +137,11 @@ Task<Status> Leader::serve(const FinishRequest& request) {
 
 Task<Result<HoldRequest::Reply>> Leader::serve(const HoldRequest& request) {
   const uint64_t epoch = ledger().epoch;
+  // Or else the first writes to meet the hold would wait for this.
+  Judge judge(env_);
+  while (request.lease > 0ns &&
+         !concurrency_.tools(judge).dependencies.prepare(state_.store(), request.space, judge))
+    CO_TRY(co_await next_slice(request.key, judge));
   CO_TRY(co_await tenure_.replicate(command::SetHold{
       {request.key, request.space, request.taken, request.merges, request.lease}, clock_.now()}));
   if (ledger().epoch != epoch || ledger().frozen) co_return Error{Errc::moved, "it split or merged"};
@@ -172,11 +167,15 @@ Task<Result<bool>> Leader::serve(const TurnRequest& request) {
 
 Task<Result<bool>> Leader::serve(const ClearanceRequest& request) {
   const Instant until = env_.now() + kLongestWait;
+  Judge judge(env_);
+  Concurrency::Impacts impacts;
   while (request.part && request.part->keys == ledger().keys && fold_for(*request.part)) {
-    const std::optional<Duration> left = concurrency_.time_held({state_.store(), {}, request.part, {}});
-    if (!left) break;
-    if (env_.now() >= until) co_return false;
-    CO_TRY(co_await tenure_.wait(request.key, kRelease, std::min(until, env_.now() + *left)));
+    const std::optional<Duration> left = concurrency_.time_held(*request.part, impacts, judge);
+    if (left == 0ns) break;
+    if (env_.now() >= until) co_return left == std::nullopt;  // The vote has more time to find out.
+    if (left) impacts.clear();
+    CO_TRY(co_await (left ? tenure_.wait(request.key, kRelease, std::min(until, env_.now() + *left))
+                          : next_slice(request.key, judge)));
   }
   co_return true;
 }

@@ -1,6 +1,5 @@
 // What is in a part's way, and how long it waits for that.
 #include "base/rules.h"
-#include "env/promises.h"
 #include "shard/concurrency.h"
 
 namespace varde {
@@ -11,6 +10,7 @@ namespace {
 constexpr Duration kPatienceYounger = 3ms;
 
 constexpr Duration kClockSlack = 250ms;
+constexpr Duration kLongestLook = 1ms;
 
 Duration patience_of(const Pending& waiter, const Pending& blocker) {
   // At the same age the later attempt waits, since the blocker may be its own last one, about to be undone.
@@ -19,14 +19,24 @@ Duration patience_of(const Pending& waiter, const Pending& blocker) {
   return younger && !waiter.alone() && !blocker.alone() ? kPatienceYounger : kVoteWait;
 }
 
+// It says yes if finding out takes long, since a pending part is soon gone.
+bool may_affect(Tools tools, const Part& part, WorkspaceId space) {
+  const Duration enough = effort.total + kLongestLook;
+  Impact impact(tools, part, space);
+  do {
+    if (const std::optional<Effect> effect = impact.step()) return effect != Effect::none;
+  } while (!tools.judge.missed() && effort.total < enough);
+  return true;
+}
+
 // Whether `mine` cannot be placed until the outcome of `theirs` is known.
-bool must_follow(const Pending& mine, const Pending& theirs) {
+bool must_follow(Tools tools, const Pending& mine, const Pending& theirs) {
   if (mine.shares_a_row_with(theirs)) return true;
   const auto& landing = mine.part->landing;
-  if (landing && (theirs.writes_to(landing->space) || theirs.effect_on(landing->space) != Effect::none))
+  if (landing && (theirs.writes_to(landing->space) || may_affect(tools, *theirs.part, landing->space)))
     return true;
   if (!enforced("prepared-reads")) return false;
-  if (theirs.part->landing && mine.effect_on(theirs.part->landing->space) != Effect::none) return true;
+  if (theirs.part->landing && may_affect(tools, *mine.part, theirs.part->landing->space)) return true;
   return !theirs.alone() && theirs.window.latest == kForever && mine.writes_what_is_read_by(theirs);
 }
 
@@ -37,8 +47,8 @@ std::string describe(const Pending& obstacle) {
   return "a commit to the same area cannot be finished: " + obstacle.trouble;
 }
 
-std::optional<Duration> Concurrency::time_held(const Pending& mine) {
-  const WorkspaceId own = mine.part->landing ? mine.part->landing->space : kLiveMap;
+std::optional<Duration> Concurrency::time_held(const Part& part, Impacts& impacts, Judge& judge) {
+  const WorkspaceId own = part.landing ? part.landing->space : kLiveMap;
   const auto& holds = ledger().holds;
   const Timestamp now = holds.empty() ? kNever : clock_.now();
   const auto own_hold = holds.find({own, false});
@@ -46,30 +56,34 @@ std::optional<Duration> Concurrency::time_held(const Pending& mine) {
       own_hold != holds.end() && own_hold->second.until > now ? own_hold->second.taken : kForever;
   for (const auto& [key, hold] : holds) {
     const auto [space, merges] = key;
-    const Timestamp first_tried = mine.part->first_tried;
+    const Timestamp first_tried = part.first_tried;
     const Timestamp until =
         hold.taken > first_tried + kClockSlack ? std::min(hold.until, first_tried + kStarvation) : hold.until;
     // A workspace's hold is a promise, so it outranks that of a huge transaction whatever their ages.
     const bool passes = seniority != kForever &&
                         std::pair(is_staging(own), seniority) < std::pair(is_staging(space), hold.taken);
     if (!enforced("holds") || space == own || until <= now || passes) continue;
-    const Effect effect = mine.effect_on(space);
+    const std::optional<Effect> effect =
+        impacts.try_emplace(space, tools(judge), part, space).first->second.step();
+    if (!effect) return std::nullopt;
     if (effect == Effect::doubtful_merge || effect == (merges ? Effect::merge : Effect::clash))
       return Duration(raw(until) - raw(now));
   }
-  return std::nullopt;
+  return 0ns;
 }
 
-std::optional<Concurrency::Obstacle> Concurrency::find_obstacle(const Pending& mine) {
-  if (const std::optional<Duration> left = time_held(mine))
-    return Obstacle{mine.alone() ? std::min(*left, kVoteWait) : 0ns, "a workspace holds this area",
-                    /*hold=*/true};
+Concurrency::Obstacle Concurrency::hold_for(const Part& part, Duration time_held) {
+  return {part.others.empty() ? std::min(time_held, kVoteWait) : 0ns, "a workspace holds this area",
+          /*hold=*/true};
+}
+
+std::optional<Concurrency::Obstacle> Concurrency::find_obstacle(const Pending& mine, Judge& judge) {
   for (const RowWrite& write : mine.part->writes) {
     if (turns_.is_behind(write.row, mine.part->first_tried))
       return Obstacle{0ns, "older commits are waiting for the same feature"};
   }
   for (const Pending& theirs : pending_) {
-    if (must_follow(mine, theirs))
+    if (must_follow(tools(judge), mine, theirs))
       return Obstacle{patience_of(mine, theirs), describe(theirs), /*hold=*/false, !theirs.trouble.empty()};
   }
   return std::nullopt;

@@ -1,7 +1,5 @@
 #include "shard/overlay.h"
 
-#include "base/rules.h"
-
 namespace varde {
 
 bool any_merged_state(Edit edit, Feature image, Feature base, Feature theirs,
@@ -66,73 +64,6 @@ bool Overlay::writes(CollectionId collection, FeatureId id) const {
 
 bool Overlay::has_row_of(CollectionId collection, FeatureId id) const {
   return writes(collection, id) || store_.find(image_layer(space_, collection), id, at_);
-}
-
-bool Overlay::concerns(CollectionId collection, Feature image) {
-  return writes(collection, image.id()) ||
-         any_dependency(collection, image, [&](const Predicate& read) { return read.matches(image); });
-}
-
-std::vector<Query> Overlay::reads_of(CollectionId collection, Feature image) {
-  std::vector<Query> reads;
-  any_dependency(collection, image, [&](const Predicate& read) {
-    if (read.matches(image)) reads.push_back(read.query());
-    return false;
-  });
-  return reads;
-}
-
-Effect Overlay::effect_of(CollectionId collection, FeatureId id, std::optional<Feature> before,
-                          std::optional<Feature> after, bool at_home) {
-  // A staged write may rest on the version, and not only on what that holds.
-  if (before && after && before->bytes() == after->bytes() && !is_staging(space_)) return Effect::none;
-  const auto affected = [&](const Predicate& read) { return read.affected_by(before, after); };
-  if (enforced("workspace-reads") && ((before && any_dependency(collection, *before, affected)) ||
-                                      (after && any_dependency(collection, *after, affected)))) {
-    return Effect::clash;
-  }
-  if (!at_home || (!before && !after) || !enforced("workspace-writes")) return Effect::none;
-  const std::optional<Version> edit = store_.find(edit_layer(space_, collection), id, at_);
-  if (!edit) return Effect::none;
-  const auto written = decode_trusted<Edit>(edit->feature.payload());
-  const bool merges =
-      before && after && written.mergeable && !written.fields.overlaps(changed_fields(*before, *after));
-  return merges ? Effect::merge : Effect::clash;
-}
-
-bool Overlay::merge_is_doubtful(CollectionId collection, Feature before, Feature after, KeyRange keys) {
-  const std::optional<Version> edit = store_.find(edit_layer(space_, collection), before.id(), at_);
-  const std::optional<Version> image = store_.find(image_layer(space_, collection), before.id(), at_);
-  const auto may_alter_a_search = [&](Feature seen, Feature merged) {
-    const GridBox near = seen.box().merged(merged.box());
-    if (!keys.contains(first_key(near)) || !keys.contains(last_key(near))) return true;
-    const auto affected = [&](const Predicate& read) { return read.affected_by(seen, merged); };
-    return any_dependency(collection, seen, affected) || any_dependency(collection, merged, affected);
-  };
-  return any_merged_state(decode_trusted<Edit>(edit.value().feature.payload()), image.value().feature, before,
-                          after, may_alter_a_search);
-}
-
-bool Overlay::any_dependency(CollectionId collection, Feature image,
-                             FunctionRef<bool(const Predicate&)> test) {
-  const Layer lookups{space_, Layer::Kind::lookups, collection};
-  const std::optional<Version> lookup = store_.find(lookups, image.id(), at_);
-  if (lookup && test(compiled(lookups, lookup->feature))) return true;
-
-  const Layer searches{space_, Layer::Kind::dependencies, collection};
-  bool found = false;
-  store_.scan(searches, image.box(), Lifetimes::visible_at(at_), {},
-              [&](const Version& note) { return !(found = test(compiled(searches, note.feature))); });
-  return found;
-}
-
-const Predicate& Overlay::compiled(Layer layer, Feature note) {
-  const RowKey row{layer, note.id()};
-  auto found = compiled_.find(row);
-  if (found == compiled_.end()) {
-    found = compiled_.emplace(row, *Predicate::compile(decode_trusted<Query>(note.payload()))).first;
-  }
-  return found->second;
 }
 
 }  // namespace varde

@@ -41,15 +41,7 @@ inline std::optional<Feature> feature_of(const std::optional<Version>& version) 
 bool any_merged_state(Edit edit, Feature image, Feature base, Feature theirs,
                       FunctionRef<bool(Feature seen, Feature merged)> test);
 
-// What a change to the live map means for a workspace.
-enum class Effect : uint8_t {
-  none,
-  merge,
-  doubtful_merge,  // It may alter a search that saw the workspace's own version.
-  clash,
-};
-
-// A view, as of one time. It caches compiled dependencies, so keep it for a run of questions.
+// A view, as of one time.
 class Overlay {
  public:
   Overlay(const Store& store, WorkspaceId space, Timestamp at = kLatest)
@@ -68,23 +60,10 @@ class Overlay {
   // Also true where the feature only arrives, and so has an image but no edit.
   [[nodiscard]] bool has_row_of(CollectionId collection, FeatureId id) const;
 
-  // Cheap, and false for most changes that have no effect. `image` is the old one or the new one.
-  bool concerns(CollectionId collection, Feature image);
-  std::vector<Query> reads_of(CollectionId collection, Feature image);  // Those that it matches.
-  // Only a feature's home sees both images whole, so only there are they compared with an edit.
-  Effect effect_of(CollectionId collection, FeatureId id, std::optional<Feature> before,
-                   std::optional<Feature> after, bool at_home);
-  // At the home of a feature whose change merges. Doubtful too if other shards may have such a search.
-  bool merge_is_doubtful(CollectionId collection, Feature before, Feature after, KeyRange keys);
-
  private:
-  bool any_dependency(CollectionId collection, Feature image, FunctionRef<bool(const Predicate&)> test);
-  const Predicate& compiled(Layer layer, Feature note);
-
   const Store& store_;
   WorkspaceId space_;
   Timestamp at_;
-  std::map<RowKey, Predicate> compiled_;
 };
 
 }  // namespace varde

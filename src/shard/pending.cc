@@ -85,34 +85,4 @@ bool Pending::shares_a_row_with(const Pending& other) const {
   return shared;
 }
 
-Effect Pending::effect_on(WorkspaceId space) const {
-  Overlay theirs(store, space);
-  Effect worst = Effect::none;
-  const auto consider = [&](CollectionId collection, FeatureId id, std::optional<Feature> after) {
-    const auto before = feature_of(store.find(live_layer(collection), id));
-    Effect effect = theirs.effect_of(collection, id, before, after, part->keys.contains(id.home));
-    if (effect == Effect::merge && theirs.merge_is_doubtful(collection, *before, *after, part->keys))
-      effect = Effect::doubtful_merge;
-    worst = std::max(worst, effect);
-    return worst != Effect::clash;
-  };
-  for (const RowWrite& write : part->writes) {
-    if (write.row.layer != live_layer(write.row.layer.collection)) continue;
-    const auto after = write.image ? std::optional(Feature(*write.image)) : std::nullopt;
-    if (!consider(write.row.layer.collection, write.row.id, after)) return worst;
-  }
-  if (part->landing) {
-    const Overlay mine(store, part->landing->space);
-    for (const CollectionId collection : mine.collections()) {
-      const std::optional<GridBox> reach = theirs.reach(collection);
-      if (!reach) continue;
-      mine.for_each_write(collection, *reach, [&](Feature row) {
-        const auto after = store.find(image_layer(part->landing->space, collection), row.id());
-        return consider(collection, row.id(), feature_of(after));
-      });
-    }
-  }
-  return worst;
-}
-
 }  // namespace varde

@@ -25,8 +25,6 @@ struct Pending {
   [[nodiscard]] bool writes_what_is_read_by(const Pending& reader) const;
   // Outcomes may arrive in any order, so of two such parts only one may be pending, even at a mere copy.
   [[nodiscard]] bool shares_a_row_with(const Pending& other) const;
-  // The worst effect that its writes would have on a workspace.
-  [[nodiscard]] Effect effect_on(WorkspaceId space) const;
 
   const Store& store;
   TxnId txn;

@@ -13,6 +13,9 @@ struct Region {
   std::optional<FeatureId> id;
 
   static Region of(const RowKey& row) { return {row.layer, box_of(row.id.home), row.id}; }
+  static Region of(const Query& query) {
+    return {{kLiveMap, Layer::Kind::features, query.collection}, Predicate::area_of(query), query.id};
+  }
   static Region of(Layer layer, const Predicate& read) { return {layer, read.area(), read.query().id}; }
 };
 

@@ -9,8 +9,7 @@
 namespace varde {
 namespace {
 
-constexpr size_t kReviewSlice = 256;
-constexpr Duration kStackedRow = 200ns, kMarkedRow = 400ns;
+constexpr Duration kMarkedRow = 400ns;
 
 struct Hit {
   Version version;
@@ -46,11 +45,6 @@ class Lowest {
     }
     offered_bytes_ += kRowHeaderBytes + version.feature.bytes().size();
     if (hits_.size() >= 2 * keep_) trim();
-  }
-
-  Key trimmed_end() {
-    if (hits_.size() > keep_) trim();
-    return keys_.end;
   }
 
   [[nodiscard]] bool fits_in(size_t bytes) const { return hits_.size() < keep_ && offered_bytes_ < bytes; }
@@ -104,6 +98,7 @@ class Stack {
   }
 
   [[nodiscard]] bool flat() const { return overlays_.empty(); }
+  [[nodiscard]] Layer bottom() const { return bottom_; }
 
   // Calls visit(version, level), also for what is hidden.
   template <class Visit>
@@ -166,18 +161,6 @@ class Stack {
   boost::unordered_flat_map<FeatureId, size_t, FeatureIdHash> edited_at_;  // The highest level.
 };
 
-// Boxes alone tell how far a slice of so many rows may reach, before any row is paid for.
-template <class Scan>
-Key end_of_slice(const GridBox& area, KeyRange keys, size_t rows, Scan scan) {
-  const auto by_box = [&](Feature feature) { return Position{first_key(feature.box().clipped(area))}; };
-  Lowest lowest(area, {keys.begin}, keys.end, rows, by_box);
-  scan(lowest.keys(), [&](const Version& version, auto /*where*/) {
-    lowest.offer(version);
-    return true;
-  });
-  return lowest.trimmed_end();
-}
-
 // These two return how many of the hits they have added.
 size_t add_plain_rows(std::span<const Hit> hits, size_t bytes, SearchReply& reply) {
   const size_t earlier = reply.rows.size();
@@ -204,40 +187,11 @@ size_t add_compact_rows(std::span<const Hit> hits, size_t bytes, size_t full_at,
   return count;
 }
 
-}  // namespace
-
-std::optional<Key> search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read,
-                                Key from, Meter meter, PatientRead& patient, SearchReply& reply) {
-  const size_t limit = request.limit - reply.count;
-  Key reached = 0;
-  std::optional<Lowest> lowest;
-  Expander expander;
-  const auto place = [&](Feature feature) { return read.position(feature); };
-  const auto find_hits = [&] {
-    Stack stack(state, request, read.area(), reply.at);
-    const auto scan = [&](const KeyRange& keys, auto visit) { stack.scan(keys, visit); };
-    reached = read.is_plain() && stack.flat() ? reply.end
-                                              : end_of_slice(read.area(), {from, reply.end},
-                                                             meter.affords(read.cost() + kStackedRow), scan);
-    if (patient.missed()) return;
-    stack.find_hidden({from, reached});
-    lowest.emplace(read.area(), Position{from, from == request.key ? request.first_id : FeatureId{}}, reached,
-                   limit, place);
-    stack.scan(lowest->keys(), [&](const Version& version, size_t level) {
-      if (stack.hides(version.feature.id(), level)) return;
-      const bool expand = version.dictionary != nullptr && !read.query().filter.empty();
-      if (read.matches(expand ? expander.expand(version.feature, *version.dictionary) : version.feature))
-        lowest->offer(version);
-    });
-  };
-  if (!patient.attempt(state.store(), find_hits)) return from;
-
-  const bool sorted =
-      request.ordered ||
-      !lowest->fits_in(request.max_bytes - std::min<size_t>(request.max_bytes, reply.rows.size()));
-  const std::vector<Hit> hits = sorted ? std::move(*lowest).sorted() : std::move(*lowest).unsorted();
+// Adds as many of the hits as the request has room for. False if the reply must end there.
+bool add_rows(const SearchRequest& request, const Predicate& read, std::span<const Hit> hits, bool sorted,
+              SearchReply& reply) {
   size_t count = 0, bytes = reply.rows.size();
-  while (count < std::min(hits.size(), limit) && bytes < request.max_bytes) {
+  while (count < std::min<size_t>(hits.size(), request.limit - reply.count) && bytes < request.max_bytes) {
     const size_t size = hits[count].version.feature.bytes().size();
     if (request.max_row_bytes != 0 && size > request.max_row_bytes) {
       reply.withheld = size;
@@ -246,8 +200,8 @@ std::optional<Key> search_slice(const ShardState& state, const SearchRequest& re
     bytes += kRowHeaderBytes + size;
     reply.stubs |= hits[count++].version.feature.is_stub();
   }
-  if (request.compact && reply.stubs) return std::nullopt;
-  const std::span page = std::span(hits).first(count);
+  if (request.compact && reply.stubs) return false;
+  const std::span page = hits.first(count);
   count = request.compact ? add_compact_rows(page, bytes, sorted ? request.max_bytes : SIZE_MAX, read, reply)
                           : add_plain_rows(page, bytes, reply);
   if (count < page.size()) reply.withheld = 0;
@@ -255,145 +209,77 @@ std::optional<Key> search_slice(const ShardState& state, const SearchRequest& re
     reply.digest += read.fingerprint(hit.version.feature, hit.version.hash);
   reply.count += count;
   reply.more = count < hits.size();
-  return reply.more || reached == reply.end ? std::nullopt : std::optional(reached);
+  return !reply.more;
 }
 
-std::optional<Key> changes_slice(const Store& store, const ChangesRequest& request, const Predicate& read,
-                                 Key from, Meter meter, PatientRead& patient, FirstMarks& marks) {
-  const CollectionId collection = read.query().collection;
-  const auto by_box = [&](Feature feature) {
-    return Position{first_key(feature.box().clipped(read.area()))};
-  };
-  // It only bounds the slice. A row from beyond that is met again, to no effect.
-  Lowest lowest(read.area(), {from}, kEndKey, meter.affords(read.cost() + kMarkedRow), by_box);
-  const auto collect = [&](Lifetimes lifetimes, Timestamp Version::* when, Timestamp Lifetimes::* last) {
-    store.scan(live_layer(collection), read.area(), lifetimes, lowest.keys(), [&](const Version& version) {
-      lowest.offer(version);
-      const ChangeMark mark{request.net ? request.until : version.*when, collection, version.feature.id()};
-      if (request.from <= mark && mark < marks.bound() && read.matches(version.feature))
-        marks.add(mark, version.feature.client_id());
-      lifetimes.*last = std::min(lifetimes.*last, marks.bound().at);
-      return true;
+// Nearly every row that it meets is a match, so the page's limit bounds its work, and one pass will do.
+bool search_at_once(const Store& store, const Stack& stack, const SearchRequest& request,
+                    const Predicate& read, Judge& judge, SearchReply& reply) {
+  const auto place = [&](Feature feature) { return read.position(feature); };
+  Lowest lowest(read.area(), {request.key, request.first_id}, reply.end, request.limit, place);
+  const auto find_hits = [&] {
+    stack.scan(lowest.keys(), [&](const Version& version, size_t /*level*/) {
+      if (read.matches(version.feature)) lowest.offer(version);
     });
   };
-  const Timestamp since = request.since, until = request.until;
-  const auto collect_both = [&] {
-    collect({.begun_after = since, .begun_by = until, .ended_after = request.net ? until : kNever},
-            &Version::begin, &Lifetimes::begun_by);
-    collect({.begun_by = request.net ? since : kForever, .ended_after = since, .ended_by = until},
-            &Version::end, &Lifetimes::ended_by);
-  };
-  if (!patient.attempt(store, collect_both)) return from;
-  return lowest.keys().end == kEndKey ? std::nullopt : std::optional(lowest.keys().end);
+  if (!judge.attempt(store, find_hits)) return false;
+  const bool sorted = request.ordered || !lowest.fits_in(request.max_bytes);
+  add_rows(request, read, sorted ? std::move(lowest).sorted() : std::move(lowest).unsorted(), sorted, reply);
+  return true;
 }
 
-bool changed_at(const Store& store, const Predicate& read, FeatureId id, Timestamp at) {
-  const Layer layer = live_layer(read.query().collection);
-  return read.affected_by(feature_of(store.find(layer, id, at - 1ns)), feature_of(store.find(layer, id, at)));
+}  // namespace
+
+bool search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read, Walk& walk,
+                  Judge& judge, SearchReply& reply) {
+  const Store& store = state.store();
+  std::optional<Stack> stack;
+  if (!judge.attempt(store, [&] { stack.emplace(state, request, read.area(), reply.at); })) return false;
+  if (read.is_plain() && stack->flat() && !walk.begun())
+    return search_at_once(store, *stack, request, read, judge, reply);
+
+  std::vector<Hit> hits;
+  size_t bytes = reply.rows.size();
+  bool knows_hidden = false;
+  Expander expander;
+  const auto scan = [&](const KeyRange& keys, Walk::Offer offer) { stack->scan(keys, offer); };
+  const auto visit = [&](const Version& row, size_t level) {
+    if (!std::exchange(knows_hidden, true)) stack->find_hidden(walk.keys_at_hand());
+    if (stack->hides(row.feature.id(), level)) return true;
+    const bool expand = row.dictionary != nullptr && read.filter() != nullptr;
+    if (!judge.matches(read, expand ? expander.expand(row.feature, *row.dictionary) : row.feature) ||
+        judge.missed())
+      return true;
+    hits.push_back({row, read.position(row.feature)});
+    // It goes one hit beyond what fits, which shows that there is more.
+    return reply.count + hits.size() <= request.limit &&
+           std::exchange(bytes, bytes + kRowHeaderBytes + row.feature.bytes().size()) < request.max_bytes;
+  };
+  // Folding moves rows between the layers of a stack.
+  const std::optional<Layer> layer = stack->flat() ? std::optional(stack->bottom()) : std::nullopt;
+  const bool ended = walk.step(store, judge, {scan, layer, read.cost()}, visit);
+  return !add_rows(request, read, hits, /*sorted=*/true, reply) || ended;
 }
 
-std::optional<Key> first_change_slice(const Store& store, const Predicate& read, Timestamp since,
-                                      std::optional<Key> from, Meter& meter, Timestamp& first) {
-  const Layer layer = live_layer(read.query().collection);
-  const auto consider = [&](FeatureId id, Timestamp at) {
-    if (at < first && changed_at(store, read, id, at)) first = at;
-  };
-  if (const std::optional<FeatureId>& id = read.query().id) {
-    if (std::optional<Version> version = store.find(layer, *id, since)) {
-      for (; version && version->end < first; version = store.find(layer, *id, version->end))
-        consider(*id, version->end);
-      return std::nullopt;
+bool changes_slice(const Store& store, const ChangesRequest& request, CollectionId collection,
+                   const Predicate& read, Walk& walk, Judge& judge, FirstMarks& marks) {
+  const Timestamp since = request.since, until = request.until, last = std::min(until, marks.bound().at);
+  const auto visit = [&](const Version& version) {
+    const auto mark_at = [&](Timestamp at) -> std::optional<ChangeMark> {
+      const ChangeMark mark{request.net ? until : at, collection, version.feature.id()};
+      const bool wanted = since < at && at <= until && request.from <= mark && mark < marks.bound();
+      return wanted ? std::optional(mark) : std::nullopt;
+    };
+    const std::optional<ChangeMark> begun = mark_at(version.begin), ended = mark_at(version.end);
+    if ((!begun && !ended) || !judge.matches(read, version.feature)) return true;
+    for (const std::optional<ChangeMark>& mark : {begun, ended}) {
+      if (mark) marks.add(*mark, version.feature.client_id());
     }
-  }
-
-  const GridBox area = read.query().id ? kEverywhere : read.area();
-  const auto scan = [&](const KeyRange& keys, auto visit) {
-    bool going = true;
-    store.scan(layer, area, {.begun_after = since}, keys,
-               [&](const Version& version) { return going = visit(version, version.begin); });
-    if (!going) return false;
-    store.scan(layer, area, {.ended_after = since, .ended_by = kLatest}, keys,
-               [&](const Version& version) { return going = visit(version, version.end); });
-    return going;
-  };
-  // Nearly always the changes are few, and one walk sees them all.
-  const Duration each = read.cost();
-  const KeyRange keys{from.value_or(0),
-                      from ? end_of_slice(area, {*from}, meter.affords(each + kStackedRow), scan) : kEndKey};
-  const bool whole = scan(keys, [&](const Version& version, Timestamp at) {
-    if (at < first && read.matches(version.feature)) consider(version.feature.id(), at);
-    return from || !meter.spent();
-  });
-  if (!whole) return keys.begin;
-  return keys.end == kEndKey ? std::nullopt : std::optional(keys.end);
-}
-
-Review::Review(const Store& store, KeyRange keys, const ReviewRequest& request)
-    : store_(store),
-      keys_(keys),
-      since_(request.since),
-      up_to_(request.up_to),
-      overlay_(store, request.space, request.overlay_at) {
-  for (const CollectionId collection : overlay_.collections()) {
-    if (const std::optional<GridBox> area = overlay_.reach(collection)) {
-      walks_.push_back({collection, *area, true});
-      walks_.push_back({collection, *area, false});
-    }
-  }
-}
-
-Review::Slice Review::examine(const Walk& walk) {
-  const Layer layer = live_layer(walk.collection);
-  const Lifetimes lifetimes =
-      walk.begun ? Lifetimes{.begun_after = since_, .begun_by = up_to_, .ended_after = up_to_}
-                 : Lifetimes{.begun_by = since_, .ended_after = since_, .ended_by = up_to_};
-  const auto by_box = [&](Feature feature) {
-    return Position{first_key(feature.box().clipped(walk.area)), feature.id()};
-  };
-  Lowest lowest(walk.area, walk.from, kEndKey, kReviewSlice, by_box);
-  store_.scan(layer, walk.area, lifetimes, lowest.keys(), [&](const Version& version) {
-    lowest.offer(version);
     return true;
-  });
-  Slice slice;
-  for (const Hit& hit : std::move(lowest).sorted()) {
-    ++slice.rows;
-    slice.last = hit.position;
-    if (!overlay_.concerns(walk.collection, hit.version.feature)) continue;
-    const FeatureId id = hit.position.id;
-    std::optional<Feature> before = hit.version.feature;
-    std::optional<Feature> after = feature_of(store_.find(layer, id, walk.begun ? since_ : up_to_));
-    if (walk.begun) std::swap(before, after);
-    const Effect effect = overlay_.effect_of(walk.collection, id, before, after, keys_.contains(id.home));
-    if (effect == Effect::none) continue;
-    if ((before && before->is_stub()) || (after && after->is_stub())) {
-      slice.doubts.push_back({walk.collection, id, overlay_.reads_of(walk.collection, hit.version.feature)});
-    } else {
-      slice.findings.push_back({walk.collection, id, effect == Effect::clash});
-    }
-  }
-  return slice;
-}
-
-bool Review::step(PatientRead* patient) {
-  for (size_t work = 0; !walks_.empty() && work < kReviewSlice;) {
-    Slice slice;
-    const auto read = [&] { slice = examine(walks_.back()); };
-    if (patient == nullptr) {
-      read();
-    } else if (!patient->attempt(store_, read)) {
-      break;
-    }
-    findings_.insert(slice.findings.begin(), slice.findings.end());
-    std::ranges::move(slice.doubts, std::back_inserter(doubts_));
-    work += slice.rows;
-    if (slice.rows > kReviewSlice) {
-      walks_.back().from = slice.last;
-    } else {
-      walks_.pop_back();
-    }
-  }
-  return !walks_.empty();
+  };
+  const Lifetimes begun{.begun_after = since, .begun_by = last, .ended_after = request.net ? until : kNever};
+  const Lifetimes ended{.begun_by = since, .ended_after = since, .ended_by = last};
+  return walk.step(store, judge, live_layer(collection), {begun, ended}, read.cost() + kMarkedRow, visit);
 }
 
 }  // namespace varde

@@ -13,16 +13,11 @@ bool Searcher::turn_is_full() {
 Task<Status> Searcher::search(const SearchRequest& request, const Predicate& read, SearchReply& reply,
                               FunctionRef<Status()> check) {
   if (turn_is_full()) co_await give_way(env_);
-  PatientRead patient(env_, 2 * request.limit);
-  for (std::optional<Key> from = request.key;;) {
+  Judge judge(env_, 2 * request.limit);
+  for (Walk walk(read.area(), {request.key, request.first_id}, reply.end);;) {
     CO_TRY(check());
-    from = search_slice(state_, request, read, *from, Meter(env_), patient, reply);
-    if (!from) break;
-    if (patient.missed()) {
-      CO_TRY(co_await patient.fetch());
-    } else {
-      co_await give_way(env_);
-    }
+    if (search_slice(state_, request, read, walk, judge, reply)) break;
+    CO_TRY(co_await judge.wait());
   }
   count(reply.rows.size());
   co_return Done{};

@@ -10,10 +10,6 @@ class Searcher {
  public:
   Searcher(Env& env, const ShardState& state) : env_(env), state_(state) {}
 
-  // Whether it should let other requests go first, before it even compiles its query.
-  [[nodiscard]] bool starts_slowly(const SearchRequest& request) const {
-    return request.bulky || Predicate::cost_to_compile(request.query) > env_.slice();
-  }
   // Fills a reply that has its time and its end. `check` comes before each slice, and must fail if the
   // replica has gone, or no longer has those keys or that time.
   Task<Status> search(const SearchRequest& request, const Predicate& read, SearchReply& reply,

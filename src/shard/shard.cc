@@ -69,8 +69,8 @@ void Shard::follow() {
 
 const std::shared_ptr<Follower>& Shard::follower() {
   if (!follower_)
-    follower_ = std::make_shared<Follower>(context_.rpc, context_.router, context_.catalog, group_, state_,
-                                           shards_.follower_stats_);
+    follower_ = std::make_shared<Follower>(context_.rpc, context_.router, context_.catalog, context_.compiler,
+                                           group_, state_, shards_.follower_stats_);
   return follower_;
 }
 

@@ -13,7 +13,8 @@ constexpr size_t kTicksToOutliveRequests = 24;
 
 Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, StoreContext stores)
     : settler_(rpc.env(), router),
-      context_{rpc, rpc.env(), rpc.clock(), router, catalog, settler_},
+      compiler_(rpc.env()),
+      context_{rpc, rpc.env(), rpc.clock(), router, catalog, settler_, compiler_},
       stores_(std::move(stores)),
       timer_(rpc.env()) {
   [&]<class... Requests>(std::type_identity<std::variant<Requests...>>) {

@@ -45,6 +45,7 @@ class Shards {
   void measure_load();
 
   Settler settler_;
+  Compiler compiler_;
   ShardContext context_;
   StoreContext stores_;
   FollowerStats follower_stats_;

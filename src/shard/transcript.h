@@ -225,8 +225,8 @@ class Transcript : public testing::Test, protected TestHost {
   }
 
   std::shared_ptr<Leader> lead() {
-    return std::make_shared<Leader>(ShardContext{rpc_, env, rpc_.clock(), router_, catalog_, settler_}, log_,
-                                    state_);
+    return std::make_shared<Leader>(
+        ShardContext{rpc_, env, rpc_.clock(), router_, catalog_, settler_, compiler_}, log_, state_);
   }
   void note(const Command& command) {
     const std::string type =
@@ -237,6 +237,7 @@ class Transcript : public testing::Test, protected TestHost {
   Rpc rpc_{env, host_id(1, 0)};
   Router router_{rpc_};
   Settler settler_{env, router_};
+  Compiler compiler_{env};
   testing::NiceMock<QuietCatalog> catalog_;
   testing::NiceMock<HeldLog> log_{env, [this](const Command& command) { note(command); }};
   ShardState state_ = *ShardState::restore(context(), ShardState::first_checkpoint({0, kOffMap}));

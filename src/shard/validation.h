@@ -2,39 +2,76 @@
 
 #include <deque>
 
-#include "env/meter.h"
 #include "shard/pending.h"
+#include "shard/review.h"
 
 namespace varde {
 
-// Finds when the first of a part's premises stopped holding, a slice at a time.
-// Invariant: once step() returns true, first_change() covers every commit that the store has applied. The
-// caller owes it a note() of each commit that is applied between two steps.
+// Finds when the first of a part's premises stopped holding, and whether a landing's last review still
+// stands.
+//
+// Invariant: when step() returns true, the findings cover every commit that the store has applied. One that
+// takes several steps joins `listeners`, whose owner calls note() for each commit. Any other starts afresh,
+// so that thousands of votes can wait without each paying for every commit.
 class Validation {
  public:
-  explicit Validation(const Part& part) : premises_(part.premises) {}
+  Validation(Tools tools, std::shared_ptr<const Part> part, std::vector<Validation*>& listeners)
+      : tools_(tools), part_(std::move(part)), listeners_(listeners) {}
+  Validation(const Validation&) = delete;
+  ~Validation();
 
   // What the premises read must have been folded.
-  bool step(const Store& store, Meter& meter);
+  bool step();
   void note(const Pending& committed, Timestamp at);
   void scan_again();  // For changes that name no rows.
 
+  // Between two steps.
+  Task<Status> wait();
+  // The vote to give instead, if it has taken too long.
+  [[nodiscard]] std::optional<Vote> refusal(Timestamp now) const;
+
   [[nodiscard]] Timestamp first_change() const { return first_; }  // kForever if they all hold.
+  [[nodiscard]] bool reviewed() const { return !review_ || review_->clean(); }
   [[nodiscard]] const std::vector<Region>& regions() const { return regions_; }
 
  private:
-  bool scan(const Store& store, Meter& meter);
-  bool catch_up(const Store& store, Meter& meter);
+  struct Change {
+    Timestamp at;
+    CollectionId collection;
+    FeatureId id;
+    auto operator<=>(const Change&) const = default;
+  };
+  // Premises with so many changes in their regions that they share a walk.
+  struct Crowd {
+    CollectionId collection;
+    GridBox area;
+    Timestamp since;
+    std::optional<Walk> walk;
+  };
 
-  const std::vector<Premise>& premises_;
-  std::vector<Predicate> reads_;  // Of the first few premises, and then of all.
-  std::vector<Region> regions_;   // Likewise.
+  bool advance();
+  bool list_changes();
+  bool list_few_changes(const Premise& premise, const Region& region);
+  void add_crowd(Crowd crowd);
+  bool walk_crowds();
+  bool catch_up();
+  bool compare_changes();
+  void compare(const Change& change);
+  std::shared_ptr<const QuerySet> reads();
+
+  Tools tools_;
+  std::shared_ptr<const Part> part_;
+  std::vector<Validation*>& listeners_;
+  Duration waited_{};
+
+  std::vector<Region> regions_;  // Of the first few premises, and then of all.
+  size_t listed_ = 0;            // Premises.
+  std::set<Change> changes_;     // Yet to be compared.
+  std::vector<Crowd> crowds_;
+  std::optional<Deferred<QuerySet>> reads_;  // Made at the first change.
+  std::optional<Review> review_;
+  std::optional<std::deque<std::pair<Touch, Timestamp>>> noted_;  // Present while it listens.
   Timestamp first_ = kForever;
-
-  size_t scanned_ = 0;            // Premises.
-  std::optional<Key> scan_from_;  // Set if the next one has too many changes for one slice.
-  std::deque<std::pair<Touch, Timestamp>> noted_;
-  size_t compared_ = 0;  // Premises, with the first noted write.
 };
 
 }  // namespace varde

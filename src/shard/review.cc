@@ -1,0 +1,65 @@
+#include "shard/review.h"
+
+namespace varde {
+
+Review::Review(Tools tools, KeyRange keys, const ReviewRequest& request)
+    : tools_(tools),
+      keys_(keys),
+      since_(request.since),
+      up_to_(request.up_to),
+      effects_(tools, request.space, request.overlay_at),
+      reply_{.end = keys.end} {
+  const Overlay overlay(tools.store, request.space, request.overlay_at);
+  for (const CollectionId collection : overlay.collections()) {
+    if (const std::optional<GridBox> area = overlay.reach(collection)) walks_.emplace_back(collection, *area);
+  }
+}
+
+// The version is the feature's first or its last in the interval.
+void Review::examine(CollectionId collection, const Version& version) {
+  if (!effects_.concerns(collection, version.feature)) return;
+  const FeatureId id = version.feature.id();
+  const bool is_last = version.begin > since_;
+  std::optional<Feature> before = version.feature;
+  std::optional<Feature> after =
+      feature_of(tools_.store.find(live_layer(collection), id, is_last ? since_ : up_to_));
+  if (is_last) std::swap(before, after);
+  const Effect effect = effects_.of(collection, id, before, after, keys_.contains(id.home));
+  if (effect == Effect::none || tools_.judge.missed()) return;
+  if ((before && before->is_stub()) || (after && after->is_stub())) {
+    Doubt doubt{collection, id, effects_.reads_of(collection, version.feature)};
+    if (!tools_.judge.missed()) reply_.doubts.push_back(std::move(doubt));
+    return;
+  }
+  const Finding finding{collection, id, effect == Effect::clash};
+  if (reply_.findings.empty() || reply_.findings.back() != finding) reply_.findings.push_back(finding);
+}
+
+bool Review::step() {
+  const Lifetimes begun{.begun_after = since_, .begun_by = up_to_, .ended_after = up_to_};
+  const Lifetimes ended{.begun_by = since_, .ended_after = since_, .ended_by = up_to_};
+  while (!walks_.empty()) {
+    const CollectionId collection = walks_.back().first;
+    const auto visit = [&](const Version& version) {
+      examine(collection, version);
+      return true;
+    };
+    if (!walks_.back().second.step(tools_.store, tools_.judge, live_layer(collection), {begun, ended},
+                                   3 * kLookUp, visit))
+      return false;
+    walks_.pop_back();
+    if (tools_.judge.meter().spent()) break;
+  }
+  return walks_.empty();
+}
+
+bool Review::recheck(CollectionId collection, FeatureId id) {
+  return tools_.judge.attempt(tools_.store, [&] {
+    for (const Timestamp at : {since_, up_to_}) {
+      const std::optional<Version> version = tools_.store.find(live_layer(collection), id, at);
+      if (version && (version->begin > since_ || version->end <= up_to_)) examine(collection, *version);
+    }
+  });
+}
+
+}  // namespace varde

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "shard/effects.h"
+
+namespace varde {
+
+// Finds the net changes to the live map between two times that have an effect on a workspace. A feature that
+// changes between two steps, at or before `up_to`, needs a recheck().
+class Review {
+ public:
+  Review(Tools tools, KeyRange keys, const ReviewRequest& request);
+  bool step();                                          // True once it is complete.
+  bool recheck(CollectionId collection, FeatureId id);  // False if the judge has missed something.
+
+  [[nodiscard]] bool clean() const { return reply_.findings.empty() && reply_.doubts.empty(); }
+  ReviewRequest::Reply reply() && { return std::move(reply_); }  // It may name a feature twice.
+
+ private:
+  void examine(CollectionId collection, const Version& version);
+
+  Tools tools_;
+  KeyRange keys_;
+  Timestamp since_, up_to_;
+  Effects effects_;
+  std::vector<std::pair<CollectionId, Walk>> walks_;
+  ReviewRequest::Reply reply_;
+};
+
+}  // namespace varde
