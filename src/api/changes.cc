@@ -51,18 +51,19 @@ Result<Request> parse_request(const Call& call) {
   return request;
 }
 
-JsonText describe(const FeedEntry& change, const Followed& collection) {
+// Open-ended, for the feature to follow.
+Bytes describe(const FeedEntry& change, const Followed& collection) {
   constexpr std::array<std::string_view, 3> kKinds{"put", "deleted", "left"};
-  const bool put = change.kind == FeedEntry::Kind::put;
-  return JsonText::object(
-      {{"collection", collection.name},
-       {"id", id_json(change.id, change.client_id)},
-       {"change", kKinds.at(static_cast<size_t>(change.kind))},
-       {"feature", put ? JsonText::raw(to_geojson(Feature(change.feature))) : JsonText()}});
+  Bytes text = JsonText::object({{"collection", collection.name},
+                                 {"id", id_json(change.id, change.client_id)},
+                                 {"change", kKinds.at(static_cast<size_t>(change.kind))}})
+                   .text();
+  text.pop_back();
+  return change.kind == FeedEntry::Kind::put ? text + R"(,"feature":)" : text;
 }
 
-// One change of a page, with the beginning or the end of its commit if it is the first or the last.
-void append_change(FeedPage& page, const Request& request, size_t index, Bytes& text) {
+// One change of a page, with the beginning of its commit if it is the first.
+void begin_change(FeedPage& page, const Request& request, size_t index, Bytes& text) {
   const FeedEntry& change = page.changes[index];
   if (index > 0) text += ',';
   if (index == 0 || page.changes[index - 1].commit != change.commit) {
@@ -73,7 +74,13 @@ void append_change(FeedPage& page, const Request& request, size_t index, Bytes& 
     text.pop_back();
     text += R"(,"changes":[)";
   }
-  text += describe(change, request.collections.at(change.collection)).text();
+  text += describe(change, request.collections.at(change.collection));
+  if (!change.feature.empty()) append_geojson(text, Feature(change.feature));
+}
+
+void end_change(const FeedPage& page, size_t index, Bytes& text) {
+  const FeedEntry& change = page.changes[index];
+  text += '}';
   if (index + 1 == page.changes.size() || page.changes[index + 1].commit != change.commit) text += "]}";
 }
 
@@ -84,21 +91,27 @@ Reply list_changes(Call& call) {
   Request request = CO_TRY(co_await look_up(call, [&call] { return parse_request(call); }));
   FeedPage page = CO_TRY(co_await call.database.changes(call.session, request.feed));
   const size_t count = page.changes.size();
-  const auto convert = [&](size_t index) -> Status {
+  LongTexts long_texts;
+  Meter meter(call.env);
+  for (size_t index = 0; index < count; ++index) {
     FeedEntry& change = page.changes[index];
+    if (change.kind != FeedEntry::Kind::put) continue;
+    co_await meter.pace();
     const Conversion& conversion = request.collections.at(change.collection).conversion;
-    if (change.kind == FeedEntry::Kind::put && !conversion.changes_nothing())
-      change.feature = TRY(conversion.apply(Feature(change.feature)));
-    return Done{};
-  };
-  CO_TRY(co_await Meter(call.env).repeat(count, convert));
+    if (!conversion.changes_nothing())
+      change.feature = CO_TRY(co_await conversion.apply(call.env, Feature(change.feature)));
+    if (!has_long_geojson(call.env, Feature(change.feature))) continue;
+    long_texts[2 * index] = co_await geojson_of(call.env, Feature(change.feature));
+    Bytes().swap(change.feature);
+  }
   const JsonText next = page.next.empty() ? JsonText() : link("next", kJson, call.page_url(page.next));
   JsonText rest = JsonText::object({{"upTo", page.up_to}, {"links", JsonText::array({next})}});
   co_return respond_with_list(
-      kJson, std::move(rest), "commits", count,
-      [page = std::move(page), request = std::move(request)](size_t index, Bytes& text) mutable {
-        append_change(page, request, index, text);
-      });
+      kJson, std::move(rest), "commits", 2 * count,
+      [page = std::move(page), request = std::move(request)](size_t step, Bytes& text) mutable {
+        step % 2 == 0 ? begin_change(page, request, step / 2, text) : end_change(page, step / 2, text);
+      },
+      std::move(long_texts));
 }
 
 Reply get_commit(Call& call) {

@@ -40,11 +40,20 @@ Task<Result<std::vector<JsonText>>> describe(Call& call, std::span<const Conflic
   }
   const Crs crs = CO_TRY(crs_of_conflicts(call));
   std::vector<JsonText> list;
-  const auto add = [&](size_t i) -> Status {
-    list.push_back(TRY(describe(conflicts[i], collections.at(conflicts[i].collection), crs, with_features)));
-    return Done{};
-  };
-  CO_TRY(co_await Meter(call.env).repeat(conflicts.size(), add));
+  Meter meter(call.env);
+  for (const Conflict& conflict : conflicts) {
+    co_await meter.pace();
+    const Collection& collection = collections.at(conflict.collection);
+    size_t bytes = 0;
+    for (const auto* image : {&conflict.base, &conflict.mine, &conflict.theirs})
+      bytes += *image ? (*image)->size() : 0;
+    if (is_too_long(call.env, per_kilobyte(50us, bytes))) {  // To merge, convert and write them.
+      list.push_back(CO_TRY(co_await offload(
+          call.env, Work::costly, [=] { return describe(conflict, collection, crs, with_features); })));
+    } else {
+      list.push_back(CO_TRY(describe(conflict, collection, crs, with_features)));
+    }
+  }
   co_return list;
 }
 

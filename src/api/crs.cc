@@ -96,7 +96,16 @@ Result<Bytes> Conversion::apply(Feature feature) const {
     }
   });
   if (failure) return *failure;
-  return with_geometry(feature, geometry);
+  return shown_with_geometry(feature, geometry);
+}
+
+Task<Result<Bytes>> Conversion::apply(Env& env, Feature feature) const {
+  if (changes_nothing() || !is_too_long(env, cost(feature))) co_return apply(feature);
+  // A projection stays on the thread that made it.
+  co_return co_await offload(env, Work::costly,
+                             [from = from_, to = to_, bytes = Bytes(feature.bytes())]() -> Result<Bytes> {
+                               return TRY(between(from, to)).apply(Feature(bytes));
+                             });
 }
 
 }  // namespace varde::api

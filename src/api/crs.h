@@ -3,6 +3,7 @@
 // or the collection is stored in something else.
 #pragma once
 
+#include "env/meter.h"
 #include "feature/feature.h"
 #include "geo/chart.h"
 
@@ -31,7 +32,8 @@ class Conversion {
   [[nodiscard]] bool changes_nothing() const { return from_ == to_; }
   [[nodiscard]] Result<Vertex> apply(Vertex vertex) const;  // Keeps z.
   [[nodiscard]] Result<Bytes> apply(Feature feature) const;
-  [[nodiscard]] Duration cost(Feature feature) const;  // Of that.
+  [[nodiscard]] Task<Result<Bytes>> apply(Env& env, Feature feature) const;  // A large one on another thread.
+  [[nodiscard]] Duration cost(Feature feature) const;
 
  private:
   Conversion(Crs from, Crs to) : from_(from), to_(to) {}

@@ -6,6 +6,7 @@
 #include "api/qgis.h"
 #include "api/query.h"
 #include "api/routes.h"
+#include "env/sort.h"
 #include "feature/geojson.h"
 
 namespace varde::api {
@@ -14,14 +15,11 @@ namespace {
 constexpr uint32_t kDefaultLimit = 10;
 constexpr size_t kPresizedBytes = 576 << 10;
 
-// Most pages are shown at once. A large one gives way to other requests as it goes.
-Task<Status> for_each_in(Env& env, const Page& page, FunctionRef<Status(Feature, Timestamp)> visit) {
+std::vector<std::pair<Feature, Timestamp>> rows_of(const Page& page) {
   std::vector<std::pair<Feature, Timestamp>> rows;
   rows.reserve(page.count);
   for_each_row(page.rows, [&](Feature feature, Timestamp version) { rows.emplace_back(feature, version); });
-  Meter meter(env);
-  co_return co_await meter.repeat(rows.size(),
-                                  [&](size_t i) { return visit(rows[i].first, rows[i].second); });
+  return rows;
 }
 
 // How the rows of a page are to be shown.
@@ -33,24 +31,23 @@ struct Presentation {
 
   static Result<Presentation> of(const Call& call, const Dataset& dataset, const Query& query) {
     const Crs crs = TRY(dataset.crs(call.parameter("crs"), call.wants_binary()));
-    std::optional<std::vector<std::string>> fields = query.fields;
-    if (fields) std::ranges::sort(*fields);
-    return Presentation{std::move(fields), crs, TRY(Conversion::between(dataset.storage.as_stored(), crs)),
+    return Presentation{query.fields, crs, TRY(Conversion::between(dataset.storage.as_stored(), crs)),
                         dataset.client_ids && is_from_qgis(call)};
   }
 
   [[nodiscard]] bool as_stored() const { return !fields && !ids_for_qgis && conversion.changes_nothing(); }
 
-  Task<Status> apply(Env& env, Page& page) const {
+  Task<Status> apply(Env& env, Page& page) {
+    Meter meter(env);
+    if (fields) co_await sort_in_slices(meter, *fields);
     Bytes shown;
     shown.reserve(page.rows.size());
-    const auto show = [&](Feature feature, Timestamp version) -> Status {
+    for (const auto& [feature, version] : rows_of(page)) {
+      if (meter.spent()) co_await meter.refill();
       const std::optional<Bytes> renamed = ids_for_qgis ? with_id_for_qgis(feature) : std::nullopt;
-      const Bytes converted = TRY(conversion.apply(renamed ? Feature(*renamed) : feature));
+      const Bytes converted = CO_TRY(co_await conversion.apply(env, renamed ? Feature(*renamed) : feature));
       append_row(shown, Feature(fields ? project(Feature(converted), *fields) : converted), version);
-      return Done{};
-    };
-    CO_TRY(co_await for_each_in(env, page, show));
+    }
     page.rows = std::move(shown);
     co_return Done{};
   }
@@ -91,20 +88,54 @@ class RowsAsGeoJson {
     return std::min(rows_.size() * (compact_ ? 5 : 3), kPresizedBytes);
   }
 
-  void append_next(Bytes& text) {
-    if (!compact_) return append_geojson(text, take_row(plain_).first);
+  // Has another thread write the rows that are too long for a slice. append_next() leaves those out.
+  Task<LongTexts> write_long_rows(Env& env, size_t count) {
+    LongTexts texts;
+    if (!is_too_long(env, cost_to_write(rows_.size()))) co_return texts;
+    Meter meter(env);
+    BytesView plain = rows_;
+    CompactReader compact(rows_);
+    for (size_t index = 0; index < count; ++index) {
+      if (meter.spent()) co_await meter.refill();
+      if (!compact_) {
+        const Feature feature = take_row(plain).first;
+        if (has_long_geojson(env, feature)) texts[index] = co_await geojson_of(env, feature);
+        continue;
+      }
+      charge(100ns);
+      const CompactRow row = compact.next()->value();
+      if (!is_too_long(env, cost_to_write(row.properties.size() + row.geometry.size()))) continue;
+      texts[index] =
+          co_await offload(env, Work::costly,
+                           [id = row.id, client_id = Bytes(row.client_id), properties = Bytes(row.properties),
+                            geometry = Bytes(row.geometry)] {
+                             Bytes text;
+                             append_geojson(text, CompactRow{id, {}, client_id, properties, geometry});
+                             return text;
+                           });
+    }
+    for (const auto& [index, text] : texts) written_.insert(index);
+    co_return std::move(texts);
+  }
+
+  void append_next(size_t index, Bytes& text) {
+    const auto append = [&](const auto& row) {
+      if (!written_.contains(index)) append_geojson(text, row);
+    };
+    if (!compact_) return append(take_row(plain_).first);
     const Result<std::optional<CompactRow>> row = compact_->next();
     VARDE_CHECK(row && *row);
-    append_geojson(text, **row);
+    append(**row);
   }
 
  private:
   Bytes rows_;
   BytesView plain_ = rows_;
   std::optional<CompactReader> compact_;
+  std::set<size_t> written_;
 };
 
-HttpResponse feature_collection(const Call& call, Page page) {
+Task<HttpResponse> feature_collection(const Call& call, Page page) {
   const std::string_view cursor = call.parameter("cursor").value_or("");
   const bool whole = cursor.empty() && page.next.empty();
   const JsonText next = page.next.empty() ? JsonText() : link("next", kGeoJson, call.page_url(page.next));
@@ -116,22 +147,23 @@ HttpResponse feature_collection(const Call& call, Page page) {
                         {"numberMatched", whole ? JsonText(page.count) : JsonText()},
                         {"links", JsonText::array({link("self", kGeoJson, call.page_url(cursor)), next})}});
   const auto rows = std::make_shared<RowsAsGeoJson>(std::move(page.rows), page.compact);
-  return respond_with_list(
-      kGeoJson, std::move(rest), "features", page.count, [rows](size_t index, Bytes& text) {
-        index == 0 ? text.reserve(text.size() + rows->likely_bytes()) : text.push_back(',');
-        rows->append_next(text);
-      });
+  LongTexts long_texts = co_await rows->write_long_rows(call.env, page.count);
+  const auto step = [rows](size_t index, Bytes& text) {
+    index == 0 ? text.reserve(text.size() + rows->likely_bytes()) : text.push_back(',');
+    rows->append_next(index, text);
+  };
+  co_return respond_with_list(kGeoJson, std::move(rest), "features", page.count, step, std::move(long_texts));
 }
 
-Bytes linked_feature(const Call& call, Feature feature) {
+Task<HttpResponse> linked_feature(const Call& call, Feature feature) {
   const std::string collection = call.collection_url(call.collection);
-  Bytes body = to_geojson(feature);
-  body.pop_back();
-  body += R"(,"links":)";
-  body += JsonText::array({link("self", kGeoJson, collection + "/items/" + percent_encode(call.id)),
-                           link("collection", kJson, collection)})
-              .text();
-  return body + '}';
+  const JsonText links =
+      JsonText::array({link("self", kGeoJson, collection + "/items/" + percent_encode(call.id)),
+                       link("collection", kJson, collection)});
+  Bytes body = co_await geojson_of(call.env, feature);
+  body.back() = ',';
+  body += R"("links":)" + links.text() + '}';
+  co_return respond(200, kGeoJson, std::move(body));
 }
 
 Result<ReadFrom> read_from(const Call& call) {
@@ -148,21 +180,21 @@ Reply search_items(Call& call) {
   const Dataset dataset = CO_TRY(co_await dataset_of(call));
   Search search = CO_TRY(parse_search(call, dataset));
   search.from = CO_TRY(read_from(call));
-  const Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
+  Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   search.compact = call.wants_compact() && presentation.as_stored();
   search.compact_from_afar = !call.wants_binary() && presentation.as_stored() && !is_sample_for_gdal(call);
   Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
   if (is_sample_for_gdal(call)) CO_TRY(co_await widen_sample_for_gdal(call, dataset.id, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
   if (call.wants_binary()) co_return binary_page(call, std::move(page));
-  co_return in_crs(feature_collection(call, std::move(page)), presentation.crs);
+  co_return in_crs(co_await feature_collection(call, std::move(page)), presentation.crs);
 }
 
 Reply get_item(Call& call) {
   const Dataset dataset = CO_TRY(co_await dataset_of(call));
   Search search = CO_TRY(parse_search(call, dataset));
   search.query.id = dataset.feature_id(call.id);
-  const Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
+  Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
 
@@ -170,12 +202,14 @@ Reply get_item(Call& call) {
   if (page.count == 0) {
     response = problem(fail(Errc::not_found, "'{}' has no feature '{}'", call.collection, call.id));
   }
-  for_each_row(page.rows, [&](Feature feature, Timestamp version) {
-    response = call.wants_binary()
-                   ? binary_page(call, page)
-                   : in_crs(respond(200, kGeoJson, linked_feature(call, feature)), presentation.crs);
+  for (const auto& [feature, version] : rows_of(page)) {
+    if (call.wants_binary()) {
+      response = binary_page(call, page);
+    } else {
+      response = in_crs(co_await linked_feature(call, feature), presentation.crs);
+    }
     response.headers.emplace_back("ETag", format_etag(version));
-  });
+  }
   response.headers.emplace_back("Varde-Receipt", page.receipt);
   response.headers.emplace_back("Varde-Snapshot", format_timestamp(page.snapshot));
   co_return std::move(response);

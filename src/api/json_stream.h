@@ -2,16 +2,26 @@
 #pragma once
 
 #include "api/call.h"
+#include "feature/geojson.h"
 
 namespace varde::api {
 
 // Appends the next step of a list's text. It runs after the Call has ended, so it owns what it reads.
 using ListStep = std::function<void(size_t index, Bytes& text)>;
 
+// Texts that took too long to make in a step. Each follows the step with its index, and is sent in pieces.
+using LongTexts = std::map<size_t, Bytes>;
+
+// A feature's GeoJSON. If it is long, another thread makes it.
+Task<Bytes> geojson_of(Env& env, Feature feature);
+inline bool has_long_geojson(const Env& env, Feature feature) {
+  return is_too_long(env, cost_to_write(feature));
+}
+
 // The object `rest` with one more member: an array whose inside `steps` calls write, commas included.
 // A short one is made at once.
 HttpResponse respond_with_list(std::string_view type, JsonText rest, std::string_view name, size_t steps,
-                               ListStep step);
+                               ListStep step, LongTexts long_texts = {});
 
 // Likewise, with one element for each item. `describe` may take the item's contents.
 template <class Item, class Describe>

@@ -16,6 +16,9 @@ class SharedBytes {
 
   [[nodiscard]] BytesView view() const { return held_ ? BytesView(*held_) : BytesView(); }
   [[nodiscard]] size_t size() const { return view().size(); }
+  // Tells equal bytes from others, without keeping them in memory.
+  using Identity = std::weak_ptr<const Bytes>;
+  [[nodiscard]] Identity identity() const { return held_; }
   bool operator==(const SharedBytes& other) const { return held_ == other.held_; }
 
  private:

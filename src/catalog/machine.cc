@@ -17,6 +17,8 @@ struct LogEntry {
 using Verdicts = std::map<Ticket, Verdict>;
 
 Error not_leading() { return {Errc::moved, "this node does not lead the catalogue"}; }
+constexpr size_t kMostBytesToReplay = 32 << 20;
+
 Error lost_lead() { return {Errc::outcome_unknown, "the catalogue lost its leader"}; }
 
 bool describes(const Command& command) {
@@ -52,6 +54,9 @@ class CatalogMachine final : public Machine {
   void apply(BytesView bytes) override {
     const auto [ticket, command] = decode_trusted<LogEntry>(bytes);
     const Timestamp& horizon = editions_.state().view.horizon;
+    // A restart holds these entries in memory, beside the descriptions that they replace.
+    if (bytes_since_checkpoint_ += bytes.size(); bytes_since_checkpoint_ > kMostBytesToReplay)
+      group_.request_checkpoint();
     if (ticket && (ticket->issued <= horizon || verdicts_.contains(*ticket))) return;
     const Result<uint64_t> made = editions_.execute(command);
     if (made && describes(command)) described_in_ = editions_.edition();
@@ -73,6 +78,7 @@ class CatalogMachine final : public Machine {
   }
 
   Future<Result<Checkpoint>> checkpoint() override {
+    bytes_since_checkpoint_ = 0;
     if (is_large(editions_.state())) return start(server_.rpc_.env(), scope_, checkpoint_in_files());
     descriptions_.reset();
     Future<Result<Checkpoint>> done(server_.rpc_.env());
@@ -116,6 +122,7 @@ class CatalogMachine final : public Machine {
   std::optional<Steward> steward_;
   FileHandle descriptions_;  // Serves every checkpoint until one of them changes.
   uint64_t descriptions_edition_ = 0, described_in_ = 0;
+  size_t bytes_since_checkpoint_ = 0;
   Scope scope_;
 };
 

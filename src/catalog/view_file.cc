@@ -15,6 +15,18 @@ constexpr Duration kLeastRest = 500ms;
 // Descriptions cost the disk alone, and the rest the loop too.
 constexpr Duration kRestPerByte = 20us, kRestPerDescriptionByte = 200ns;
 
+constexpr size_t kLeastLag = 16 << 20;
+
+std::vector<SharedBytes::Identity> identities_of(std::span<const SharedBytes> pieces) {
+  std::vector<SharedBytes::Identity> identities;
+  for (const SharedBytes& piece : pieces) identities.push_back(piece.identity());
+  return identities;
+}
+
+bool is_same(const SharedBytes::Identity& a, const SharedBytes::Identity& b) {
+  return !a.owner_before(b) && !b.owner_before(a);
+}
+
 Status write_descriptions(Disk& disk, const std::string& name, const Pieces& descriptions) {
   TRY(write_pieces(*TRY(disk.create(name)), descriptions));
   return disk.sync();
@@ -51,7 +63,7 @@ Result<CatalogState> ViewFile::load() {
   const std::string name(pieces.back().view());
   pieces.pop_back();
   TRY(read_pieces(*TRY(env_.disk().open(name)), pieces));
-  saved_ = {name, Pieces(pieces.begin() + 1, pieces.end())};
+  saved_ = {name, identities_of(std::span(pieces).subspan(1))};
   return state_of(pieces);
 }
 
@@ -62,13 +74,28 @@ void ViewFile::save_within(Duration delay) {
   wanted_.notify();
 }
 
+// A restart holds the saved descriptions beside their successors.
+bool ViewFile::lags_far() const {
+  const std::set<SharedBytes::Identity, std::owner_less<>> saved(saved_.descriptions.begin(),
+                                                                 saved_.descriptions.end());
+  size_t all = 0, changed = 0;
+  for (const auto& [name, collection] : state_.view.collections) {
+    all += collection.description.size();
+    if (!saved.contains(collection.description.identity())) changed += collection.description.size();
+  }
+  return changed > std::max(kLeastLag, all / 8);
+}
+
 Task<> ViewFile::keep() {
   for (;;) {
     while (!due_ || env_.now() < *due_) co_await wanted_.wait_until(due_.value_or(env_.now() + 1h));
     due_.reset();
     Duration rest = kLeastRest;
     if (!co_await save(rest)) save_within(10s);
-    co_await sleep(env_, rest);
+    for (const Instant rested = env_.now() + rest; env_.now() < rested;) {
+      co_await sleep(env_, std::min(kLeastRest, rested - env_.now()));
+      if (due_ && lags_far()) break;
+    }
   }
 }
 
@@ -78,13 +105,13 @@ Task<Status> ViewFile::save(Duration& rest) {
   const SharedBytes outline = descriptions.front();
   descriptions.erase(descriptions.begin());
   rest += std::ssize(outline.view()) * kRestPerByte;
-  if (saved_.name.empty() || descriptions != saved_.descriptions) {
+  Saved next{fmt::format("catalog.{}{}", state_.view.edition, kDescriptionsSuffix),
+             identities_of(descriptions)};
+  if (saved_.name.empty() || !std::ranges::equal(next.descriptions, saved_.descriptions, is_same)) {
     for (const SharedBytes& each : descriptions) rest += std::ssize(each.view()) * kRestPerDescriptionByte;
     // The view on the disk names an earlier edition's, which stays until that view has been replaced.
-    Saved next{fmt::format("catalog.{}{}", state_.view.edition, kDescriptionsSuffix),
-               std::move(descriptions)};
-    CO_TRY(co_await offload(env_, Work::background, [&disk, next] {
-      return write_descriptions(disk, next.name, next.descriptions);
+    CO_TRY(co_await offload(env_, Work::background, [&disk, name = next.name, all = std::move(descriptions)] {
+      return write_descriptions(disk, name, all);
     }));
     saved_ = std::move(next);
   }

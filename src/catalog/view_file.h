@@ -19,9 +19,10 @@ class ViewFile {
   // The descriptions have a file of their own, which is written only when they change.
   struct Saved {
     std::string name;
-    Pieces descriptions;
+    std::vector<SharedBytes::Identity> descriptions;
   };
 
+  [[nodiscard]] bool lags_far() const;
   Task<> keep();
   Task<Status> save(Duration& rest);  // Adds the rest that its work has earned.
 

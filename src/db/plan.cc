@@ -17,8 +17,6 @@ constexpr size_t kExtentBoxes = 16;
 constexpr size_t kMostCopiedBytes = 8 << 20;
 constexpr Duration kCell = 300ns;
 
-double area_of(const GridBox& box) { return (box.max_x - box.min_x + 1.0) * (box.max_y - box.min_y + 1.0); }
-
 RowWrite::Expect expectation_of(const Change& change) {
   using enum RowWrite::Expect;
   return change.new_id ? new_id : change.before ? version : absent;
@@ -153,7 +151,7 @@ void extend(std::vector<GridBox>& extent, const GridBox& box) {
   std::tuple<double, size_t, size_t> cheapest{INFINITY, 0, 0};
   for (size_t j = 1; j < extent.size(); ++j) {
     for (size_t i = 0; i < j; ++i) {
-      const double added = area_of(extent[i].merged(extent[j])) - area_of(extent[i]) - area_of(extent[j]);
+      const double added = size_of(extent[i].merged(extent[j])) - size_of(extent[i]) - size_of(extent[j]);
       cheapest = std::min(cheapest, {added, i, j});
     }
   }

@@ -71,6 +71,8 @@ Result<Bytes> make_feature(const Geometry& geometry, std::string_view properties
 
 // The same feature in another shape.
 Result<Bytes> with_geometry(Feature feature, const Geometry& geometry);
+// Likewise for a reply, where coordinates with more digits may take it past the limit on size.
+Result<Bytes> shown_with_geometry(Feature feature, const Geometry& geometry);
 
 // A row of Varde's own bookkeeping, stored and sharded like a feature that fills `box`.
 Bytes make_note(FeatureId id, const GridBox& box, BytesView payload);

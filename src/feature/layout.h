@@ -50,6 +50,6 @@ inline Sections split(Feature feature) {
 Bytes join(const Sections& sections);
 Result<Bytes> join_within_limit(const Sections& sections);
 // Ignores `sections.shape`.
-Result<Bytes> join_with_geometry(Sections sections, const Geometry& geometry);
+Result<Bytes> join_with_geometry(Sections sections, const Geometry& geometry, bool within_limit = true);
 
 }  // namespace varde::layout

@@ -33,7 +33,7 @@ bool Feature::intersects(const Box& exact, const GridBox& grid) const {
   return packed::intersects(geometry, exact);
 }
 
-Result<Bytes> layout::join_with_geometry(Sections sections, const Geometry& geometry) {
+Result<Bytes> layout::join_with_geometry(Sections sections, const Geometry& geometry, bool within_limit) {
   TRY(check_shape(geometry));
   const Bytes bytes = packed::pack(geometry);
   Bytes cover;
@@ -43,11 +43,15 @@ Result<Bytes> layout::join_with_geometry(Sections sections, const Geometry& geom
     if (Cover::pays_off(grid)) put_fixed(cover, Cover::of(geometry, grid).rows());
     sections.shape = {grid, cover, bytes};
   }
-  return join_within_limit(sections);
+  return within_limit ? join_within_limit(sections) : join(sections);
 }
 
 Result<Bytes> with_geometry(Feature feature, const Geometry& geometry) {
   return layout::join_with_geometry(layout::split(feature), geometry);
+}
+
+Result<Bytes> shown_with_geometry(Feature feature, const Geometry& geometry) {
+  return layout::join_with_geometry(layout::split(feature), geometry, /*within_limit=*/false);
 }
 
 }  // namespace varde

@@ -9,9 +9,13 @@ void append_all(raft::Log& log, const std::vector<raft::EntryView>& entries) {
 
 }  // namespace
 
-raft::Log Recovery::Stored::log() const {
+raft::Log Recovery::Stored::take_log() {
   raft::Log log(base->at, base->members);
-  if (run.holds(base->at)) append_all(log, run.read(base->at.index + 1));
+  if (!run.holds(base->at)) return log;
+  for (raft::Index next = base->at.index + 1; next <= run.last().index; next = next + 1) {
+    append_all(log, {run.at(next)});
+    run.drop_through(next);
+  }
   return log;
 }
 

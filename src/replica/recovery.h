@@ -12,8 +12,8 @@ struct Recovery {
     std::optional<BaseRecord> base;  // Without one the replica is lost.
     raft::Log run;                   // The newest unbroken run of entries.
 
-    // The entries that continue from the base.
-    [[nodiscard]] raft::Log log() const;
+    // The entries that continue from the base. They leave the run one by one, so that none is held twice.
+    raft::Log take_log();
   };
 
   void add(Record record);

@@ -32,10 +32,10 @@ Replica::Replica(Hub& hub, GroupId id, const raft::Ballot& ballot)
       heard_at_(hub.env.now()),
       is_new_here_(hub.tombstone(id) == nullptr) {}
 
-Replica::Replica(Hub& hub, const Recovery::Stored& stored, BatchNumber oldest)
+Replica::Replica(Hub& hub, Recovery::Stored& stored, BatchNumber oldest)
     : hub_(hub),
       id_(stored.base->group),
-      core_(make_core(hub, stored.ballot.ballot, stored.log())),
+      core_(make_core(hub, stored.ballot.ballot, stored.take_log())),
       applied_(stored.base->at.index),
       members_(stored.base->members),
       base_{stored.base->at, members_},

@@ -26,7 +26,7 @@ class Replica final : public Group {
   };
 
   Replica(Hub& hub, GroupId id, const raft::Ballot& ballot = {});  // Blank.
-  Replica(Hub& hub, const Recovery::Stored& stored, BatchNumber oldest);
+  Replica(Hub& hub, Recovery::Stored& stored, BatchNumber oldest);
   ~Replica() override;
 
   [[nodiscard]] GroupId id() const override { return id_; }
