@@ -157,12 +157,11 @@ Task<HttpResponse> feature_collection(const Call& call, Page page) {
 
 Task<HttpResponse> linked_feature(const Call& call, Feature feature) {
   const std::string collection = call.collection_url(call.collection);
-  const JsonText links =
-      JsonText::array({link("self", kGeoJson, collection + "/items/" + percent_encode(call.id)),
-                       link("collection", kJson, collection)});
+  JsonText links = JsonText::array({link("self", kGeoJson, collection + "/items/" + percent_encode(call.id)),
+                                    link("collection", kJson, collection)});
   Bytes body = co_await geojson_of(call.env, feature);
   body.back() = ',';
-  body += R"("links":)" + links.text() + '}';
+  body += R"("links":)" + std::move(links).text() + '}';
   co_return respond(200, kGeoJson, std::move(body));
 }
 

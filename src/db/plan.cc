@@ -38,6 +38,7 @@ class Divider {
     }
     for (const Premise& premise : plan.premises) {
       if (meter_.spent()) co_await meter_.refill();
+      charge(200ns + per_kilobyte(1us, premise.query.filter.size()));
       const Key end = premise.query.before ? premise.query.before->key + 1 : kEndKey;
       cells_of(Predicate::area_of(premise.query), {0, end},
                [&](KeyRange cell) { part_of(cell).premises.push_back(premise); });

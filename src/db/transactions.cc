@@ -6,10 +6,13 @@
 #include "db/staged_writes.h"
 #include "db/writes.h"
 #include "env/meter.h"
+#include "shard/outline.h"
 #include "shard/overlay.h"
 
 namespace varde {
 namespace {
+
+constexpr size_t kMostPremiseText = 8 << 20;
 
 bool invites_a_retry(const Error& error) {
   return error.code == Errc::unavailable || error.code == Errc::overloaded || error.code == Errc::disk_full;
@@ -181,7 +184,15 @@ class ShortTransaction {
       CO_TRY(co_await renew_receipts(present));
     CO_TRY(added);
     plan.after = std::max(plan.after, session_.token.value_or(kNever));
-    for (const Receipt& receipt : receipts_) plan.premises.push_back({receipt.query, receipt.at});
+    Meter meter(context_.env);
+    for (const Receipt& receipt : receipts_) {
+      if (meter.spent()) co_await meter.refill();
+      charge(200ns + per_kilobyte(500ns, receipt.query.filter.size()));
+      plan.premises.push_back({receipt.query, receipt.at});
+      plan.after = std::max(plan.after, receipt.at);
+    }
+    // No shard could compile so much in time. Any change there then has this node compare the answers.
+    if (text_in(plan.premises) > kMostPremiseText) plan.premises = outlines_of(plan.premises);
     if (retry_record_) plan.changes.push_back(*retry_record_);
     if (plan.changes.empty() && plan.premises.empty() && !plan.staged) plan.after = context_.clock.now();
     co_return plan;

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <map>
 
+#include "base/effort.h"
 #include "feature/filter.h"
 #include "feature/json.h"
 
@@ -418,6 +419,8 @@ class Parser {
   }
 
   bool accept_word(std::string_view keyword) {
+    // Most tries end at the first letter.
+    if (rest_.empty() || (rest_[0] | 0x20) != (keyword[0] | 0x20)) return false;
     const bool exactly = dialect == Dialect::qgis && name_for_qgis(keyword) != keyword;
     if (exactly ? word() != keyword : !boost::iequals(word(), keyword, std::locale::classic())) return false;
     advance(keyword.size());
@@ -470,6 +473,9 @@ Result<Filter> Filter::parse(std::string_view text, const std::optional<FilterFr
   filter.root_ = TRY(parser.whole());
   cql::index_lists(filter.root_);
   filter.weigh(filter.root_);
+  // A place in another CRS is traced edge by edge.
+  if (frame && frame->coordinates.epsg != frame->coordinates.storage && !parser.covers.empty())
+    filter.cost_ += per_kilobyte(1us, text.size());
   filter.dialect_ = parser.dialect;
   filter.slots_ = parser.slots;
   filter.properties_ = std::move(parser.properties);

@@ -2,11 +2,21 @@
 #include "base/rules.h"
 #include "shard/history.h"
 #include "shard/leader.h"
+#include "shard/outline.h"
 
 namespace varde {
 namespace {
 
 using enum Vote::Kind;
+
+// Of a logged part's premises, a later leader needs only the regions.
+std::shared_ptr<const Part> for_the_log(std::shared_ptr<const Part> part) {
+  constexpr size_t kFewPremises = 64, kLittleText = 4 << 10;
+  if (part->premises.size() <= kFewPremises && text_in(part->premises) <= kLittleText) return part;
+  auto lighter = std::make_shared<Part>(*part);
+  lighter->premises = outlines_of(part->premises);
+  return lighter;
+}
 
 bool may_have_lost_rows(const Part& part, Timestamp horizon) {
   return part.staged && may_drop_staged(part.staged->since, horizon) && enforced("staged-rows-kept");
@@ -106,9 +116,9 @@ Task<Result<Vote>> Leader::cast(VoteKey key, Vote vote, std::optional<Pending> p
   if (vote.kind == accepted) {
     const Part& part = *pending->part;
     demand_.note_commit(pending->bounds ? first_key(*pending->bounds) : key.key, part.writes.size());
-    const Future<Status> done = group_.propose(tenure_.entry_for(
-        command::Accept{key.txn, vote.window, pending->part, std::exchange(pending->replaced, {}),
-                        retries_horizon_of(catalog_.view(), catalog_.format(), state_.store())}));
+    const Future<Status> done = group_.propose(tenure_.entry_for(command::Accept{
+        key.txn, vote.window, for_the_log(pending->part), std::exchange(pending->replaced, {}),
+        retries_horizon_of(catalog_.view(), catalog_.format(), state_.store())}));
     if (!done.ready()) {
       if (pending->alone()) vote.kind = committed;
       if (part.landing) group_.hurry();  // It is in many people's way, in all of its shards.

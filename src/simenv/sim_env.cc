@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/effort.h"
 #include "simenv/world.h"
 
 namespace varde::sim {
@@ -102,7 +103,9 @@ void SimEnv::finish_job(Work kind) {
   Job job = std::move(jobs.front());
   jobs.pop_front();
   const uint64_t moved_before = disk_.bytes_moved();
+  const Effort of_the_loop = effort;
   job.run();
+  effort = of_the_loop;
   if (world_.costs && (kind == Work::background || kind == Work::spare)) {
     const uint64_t bytes = (disk_.bytes_moved() - moved_before) * world_.thinning;
     worker(kind).busy = true;
@@ -185,9 +188,11 @@ void SimEnv::run_turn() {
   world_.running_ = id_;
   turn_wanted_ = false;
   charge(&CpuCosts::turn);
+  const Duration effort_before = effort.total;
   for (const Agenda::EventId event : inbox_) {
     if (const Callback callback = world_.agenda_.take(event)) callback();
   }
+  const auto events = std::max<int64_t>(std::ssize(inbox_), 1);  // Several, if it was paused or busy.
   inbox_.clear();
   while (!posted_.empty() || !turn_end_.empty()) {
     std::deque<Callback>& queue = posted_.empty() ? turn_end_ : posted_;
@@ -195,6 +200,7 @@ void SimEnv::run_turn() {
     queue.pop_front();
     callback();
   }
+  VARDE_CHECK(effort.total - effort_before <= events * world_.most_effort);
   for (auto& [to, packet] : outbox_) {
     const bool remote = node_of(to) != node_of(id_);
     if (remote) charge(&CpuCosts::packet);

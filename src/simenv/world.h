@@ -54,6 +54,9 @@ class World {
 
   NetworkFaults network;
   std::optional<Duration> slice;  // Instead of the real one, so that small requests take several too.
+  // A host whose turn takes more effort than this (base/effort.h) stops the world: some path lacks a Meter.
+  static constexpr Duration kMostEffort = 25ms;
+  Duration most_effort = kMostEffort;
   std::optional<CpuCosts> costs;  // Without them, work takes no time.
   uint64_t thinning = 1;          // As in Env. Work on files costs as if they were whole.
   bool addresses_needed = false;  // Drop what is sent to a node whose address the sender has not learned.
