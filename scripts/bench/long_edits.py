@@ -37,6 +37,7 @@ class Case:
 
 
 CASES = (
+    Case("a pinned snapshot alone", 0, 0),
     Case("one city-wide workspace", 1, 0, ("--hot-city", "--city-wide", "--contested", 1)),
     Case("3,000 workspaces", 3000, 10),
 )
@@ -53,6 +54,20 @@ def load_meanwhile(cluster: Varde, *options: object) -> AbstractContextManager[N
 
 def await_workspaces(cluster: Varde, count: int) -> None:
     seconds_until(lambda: len(cluster.call("GET", "/workspaces")["workspaces"]) == count, limit=120)
+
+
+@contextmanager
+def kept_open(cluster: Varde, case: Case) -> Iterator[None]:
+    if case.workspaces == 0:
+        pin = cluster.call("POST", "/snapshots", {})
+        yield
+        cluster.call("DELETE", f"/snapshots/{pin['id']}")
+        return
+    edits = ("--edits", case.workspaces, "--edit-seconds", 1e7, "--warm-up", case.opening_seconds)
+    with load_meanwhile(cluster, "--rate", 1, "--fixes", 0, "--threads", 2, *edits, *case.options):
+        time.sleep(case.opening_seconds)
+        await_workspaces(cluster, case.workspaces)
+        yield
 
 
 def measure(cluster: Varde, settling_seconds: int) -> tuple[range, float]:
@@ -98,19 +113,7 @@ class Runs:
             with load_meanwhile(cluster, *load, "--threads", self.given.threads, "--json", path):
                 spans = [measure(cluster, WARM_UP + 2)]
                 for case in CASES:
-                    edits = (
-                        "--edits",
-                        case.workspaces,
-                        "--edit-seconds",
-                        1e7,
-                        "--warm-up",
-                        case.opening_seconds,
-                    )
-                    with load_meanwhile(
-                        cluster, "--rate", 1, "--fixes", 0, "--threads", 2, *edits, *case.options
-                    ):
-                        time.sleep(case.opening_seconds)
-                        await_workspaces(cluster, case.workspaces)
+                    with kept_open(cluster, case):
                         spans.append(measure(cluster, SETTLING_SECONDS))
                     await_workspaces(cluster, 0)
                     spans.append(measure(cluster, 2))
