@@ -6,7 +6,6 @@
 #include "db/searches.h"
 #include "db/tokens.h"
 #include "shard/changes.h"
-#include "shard/judge.h"
 #include "shard/overlay.h"
 
 namespace varde {
@@ -108,7 +107,8 @@ Task<Result<std::vector<FeedEntry>>> fetch_changes(Reader& reader, const Reads& 
       const auto& [mark, client_id] = marks[changes.size()];
       const Predicate& read = *reads.at(mark.collection);
       bool matches = false;
-      co_await judge.settle([&] { matches = found.row && judge.matches(read, found.row->feature()); });
+      CO_TRY(co_await reader.settle(
+          judge, [&] { matches = found.row && judge.matches(read, found.row->feature()); }));
       FeedEntry change{mark.at, mark.collection, mark.id, client_id, FeedEntry::Kind::left};
       if (!found.row) {
         if (!found.unknown) change.kind = FeedEntry::Kind::deleted;

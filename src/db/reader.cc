@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "db/cells.h"
-#include "shard/judge.h"
 #include "shard/overlay.h"
 
 namespace varde {
@@ -325,6 +324,37 @@ Status Reader::check_wanted(Duration grace) const {
     return Error{Errc::unavailable, "the client has closed its connection"};
   if (context_.env.now() < deadline_ + grace) return Done{};
   return Error{Errc::unavailable, "the request has more to read than it has time for"};
+}
+
+Task<Result<Predicate>> Reader::compile(Query query) {
+  const bool aside = is_too_long(env(), Predicate::cost_to_compile(query));
+  Task<Result<Predicate>> compiled = context_.compiler.compile(std::move(query));
+  return aside ? while_wanted(std::move(compiled)) : std::move(compiled);
+}
+
+Task<Result<std::shared_ptr<const QuerySet>>> Reader::index(std::vector<Query> queries) {
+  Duration cost{};
+  for (const Query& query : queries) cost += Predicate::cost_to_compile(query);
+  const Deferred<QuerySet> set(env(), cost,
+                               [all = std::move(queries)]() mutable { return QuerySet(std::move(all)); });
+  while (!set.get()) {
+    CO_TRY(check_wanted());
+    co_await set.wait();
+  }
+  co_return set.get();
+}
+
+Task<Status> Reader::settle(Judge& judge, FunctionRef<void()> step) {
+  if (!judge.meter().spent()) {
+    step();
+    if (!judge.missed()) co_return Done{};
+  }
+  do {
+    CO_TRY(check_wanted());
+    CO_TRY(co_await judge.wait());
+    step();
+  } while (judge.missed());
+  co_return Done{};
 }
 
 Task<Status> Reader::pause() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "db/page_room.h"
+#include "shard/judge.h"
 #include "shard/messages.h"
 
 namespace varde {
@@ -60,7 +61,10 @@ class Reader {
       : context_(context), deadline_(deadline), session_(session) {}
 
   [[nodiscard]] Env& env() const { return context_.env; }
-  Task<Result<Predicate>> compile(Query query) { return context_.compiler.compile(std::move(query)); }
+  // These may wait for another thread, but no longer than the request has.
+  Task<Result<Predicate>> compile(Query query);
+  Task<Result<std::shared_ptr<const QuerySet>>> index(std::vector<Query> queries);
+  Task<Status> settle(Judge& judge, FunctionRef<void()> step);  // Repeats it until it misses nothing.
 
   Task<Result<Answer>> page(const Predicate& read, View view, Position from, uint32_t limit, PageRoom& room,
                             Layer::Kind kind = Layer::Kind::features);
@@ -79,7 +83,6 @@ class Reader {
 
   // Leaders on this host answer without a wait, so a loop of reads must let other requests in, and keep time.
   Task<Status> pause();
-  [[nodiscard]] Status check_wanted(Duration grace = {}) const;
   // For a read that may keep leaders busy for long. Cancels it at the deadline, or when the client has gone.
   template <class T>
   Task<Result<T>> while_wanted(Task<Result<T>> read) {
@@ -100,6 +103,7 @@ class Reader {
  private:
   using FoundRow = std::pair<Feature, Timestamp>;
 
+  [[nodiscard]] Status check_wanted(Duration grace = {}) const;
   // The grace lets the router speak first, if the cause is a shard without a majority.
   template <class T>
   Task<Result<T>> until_unwanted() {

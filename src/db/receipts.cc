@@ -1,7 +1,5 @@
 #include "db/receipts.h"
 
-#include "shard/judge.h"
-
 namespace varde {
 namespace {
 
@@ -130,7 +128,7 @@ Task<Status> renew_together(Reader& reader, const Crowd& crowd, View now, std::s
     co_await judge.meter().pace();
     charge(200ns + per_kilobyte(500ns, queries.emplace_back(receipt->query).filter.size()));
   }
-  const std::shared_ptr<const QuerySet> searches = co_await index_queries(reader.env(), std::move(queries));
+  const std::shared_ptr<const QuerySet> searches = CO_TRY(co_await reader.index(std::move(queries)));
   Query everything{crowd.collection};
   if (kWholeMap.contains(crowd.area)) everything.bbox = from_grid(crowd.area);
   const Predicate read = CO_TRY(Predicate::compile(everything));
@@ -145,10 +143,9 @@ Task<Status> renew_together(Reader& reader, const Crowd& crowd, View now, std::s
     for (const Feature row : rows) {
       const QuerySet::Members candidates = searches->candidates(crowd.collection, std::nullopt, row);
       QuerySet::Members finders;
-      co_await judge.settle(
-          [&] { finders = judge.affected(searches, candidates, std::nullopt, row, SIZE_MAX); });
+      CO_TRY(co_await reader.settle(
+          judge, [&] { finders = judge.affected(searches, candidates, std::nullopt, row, SIZE_MAX); }));
       for (const uint32_t finder : finders) digests[finder] += searches->fingerprint(finder, row);
-      CO_TRY(reader.check_wanted());
     }
     from = page.next;
     now.time = ReadTime::exactly(page.at);

@@ -4,7 +4,6 @@
 
 #include "base/rules.h"
 #include "db/cells.h"
-#include "shard/judge.h"
 #include "shard/overlay.h"
 
 namespace varde {
@@ -38,8 +37,9 @@ Task<Status> settle_doubts(Reader& reader, const std::vector<ReviewRequest::Repl
       for (const Query& query : doubts.at(batch[i])) {
         const Predicate read = CO_TRY(co_await reader.compile(query));
         bool affected = false;
-        co_await judge.settle(
-            [&] { affected = judge.affects(read, base_of(before.found[i]), base_of(after.found[i])); });
+        CO_TRY(co_await reader.settle(judge, [&] {
+          affected = judge.affects(read, base_of(before.found[i]), base_of(after.found[i]));
+        }));
         if (affected) clashes[batch[i]] = true;
       }
     }
@@ -73,7 +73,7 @@ Task<Status> check_merges(const Context& context, Reader& reader, const Draft& d
     if (!query.id) queries.push_back(std::move(query));
   }
   if (queries.empty()) co_return Done{};
-  const std::shared_ptr<const QuerySet> searches = co_await index_queries(context.env, std::move(queries));
+  const std::shared_ptr<const QuerySet> searches = CO_TRY(co_await reader.index(std::move(queries)));
   const auto check = [&](size_t first, size_t count) -> Task<Result<bool>> {
     const auto batch = std::span(merges).subspan(first, count);
     const Reader::Lookups mine = CO_TRY(co_await reader.look_up(batch, draft.view()));
@@ -83,8 +83,9 @@ Task<Status> check_merges(const Context& context, Reader& reader, const Draft& d
       const Lookup &own = mine.found[i], &live = theirs.found[i];
       if (!own.base || !own.image || !own.edit || !live.base)
         co_return Error{Errc::history_gone, "that upTo is too old: list the conflicts again"};
-      co_await judge.settle(
-          [&] { clashes[batch[i]] = alters_a_search(judge, searches, batch[i].collection, own, live); });
+      CO_TRY(co_await reader.settle(judge, [&] {
+        clashes[batch[i]] = alters_a_search(judge, searches, batch[i].collection, own, live);
+      }));
     }
     co_return true;
   };

@@ -47,7 +47,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
                                Search search) {
   const Instant deadline = context.deadline();
   Reader reader(context, deadline, &session);
-  const Predicate read = CO_TRY(co_await context.compiler.compile(std::move(search.query)));
+  const Predicate read = CO_TRY(co_await reader.compile(std::move(search.query)));
   const auto query_hash = [&] { return hash64(encode(read.query()), search.workspace); };
 
   Cursor cursor;

@@ -71,11 +71,6 @@ Task<Status> Judge::wait() {
   co_return Done{};
 }
 
-Task<> Judge::settle(FunctionRef<void()> step) {
-  co_await meter_.pace();
-  for (step(); missed(); step()) std::ignore = co_await wait();
-}
-
 bool Judge::affects(const Predicate& read, std::optional<Feature> before, std::optional<Feature> after) {
   if (!is_too_long(env_, cost_of_both(before, after, [&](Feature image) { return read.cost(image); })))
     return read.affected_by(before, after);
@@ -127,14 +122,6 @@ QuerySet::Members Judge::ask_aside(Asked asked, std::optional<Feature> before, s
   }
   const auto members = need(answer->second);
   return members ? *members : QuerySet::Members();
-}
-
-Task<std::shared_ptr<const QuerySet>> index_queries(Env& env, std::vector<Query> queries) {
-  Duration cost{};
-  for (const Query& query : queries) cost += Predicate::cost_to_compile(query);
-  return run_whole(env, cost, [queries = std::move(queries)]() mutable {
-    return std::make_shared<const QuerySet>(std::move(queries));
-  });
 }
 
 }  // namespace varde

@@ -25,8 +25,6 @@ class Judge {
   [[nodiscard]] bool missed() const { return awaited_ || (patient_ && patient_->missed()); }
   // For what was missed, or else for the next slice.
   Task<Status> wait();
-  // For a step that needs no store: attempts it until it misses nothing.
-  Task<> settle(FunctionRef<void()> step);
 
   // The answers of these are void if missed() afterwards. An absent image is a missing feature.
   bool matches(const Predicate& read, Feature feature) {
@@ -57,7 +55,5 @@ class Judge {
   std::function<Task<>()> awaited_;
   std::map<Asked, Deferred<QuerySet::Members>> answers_;
 };
-
-Task<std::shared_ptr<const QuerySet>> index_queries(Env& env, std::vector<Query> queries);
 
 }  // namespace varde

@@ -149,7 +149,8 @@ Task<Result<HoldRequest::Reply>> Leader::serve(const HoldRequest& request) {
   const uint64_t epoch = ledger().epoch;
   // Or else the first writes to meet the hold would wait for this.
   Judge judge(env_);
-  while (request.lease > 0ns &&
+  const Instant until = env_.now() + kVoteWait;
+  while (request.lease > 0ns && env_.now() < until &&
          !concurrency_.tools(judge).dependencies.prepare(state_.store(), request.space, judge))
     CO_TRY(co_await next_slice(request.key, judge));
   CO_TRY(co_await tenure_.replicate(command::SetHold{
