@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kLargestCommitBytes = 4 << 20;
 constexpr size_t kBatchesPerCommit = 8;  // So a batch takes a shard under a millisecond.
-constexpr size_t kBatchesUnderWay = 8;
 
 }  // namespace
 
@@ -63,9 +62,11 @@ void Staging::put(Layer layer, FeatureId id, std::optional<Bytes> row) {
 }
 
 Task<Status> Staging::send() {
-  batch_bytes_ = 0;
   if (batch_.empty()) co_return Done{};
-  CO_TRY(co_await await_all_but(kBatchesUnderWay - 1));
+  // As much as one commit may hold is under way at a time.
+  const size_t weight = std::clamp<size_t>(
+      std::exchange(batch_bytes_, 0) * kBatchesPerCommit / kLargestCommitBytes, 1, kBatchesPerCommit);
+  CO_TRY(co_await await_all_but(kBatchesPerCommit / weight - 1));
   Plan plan{.after = newest_, .changes = std::exchange(batch_, {})};
   if (revising_) {
     std::vector<FetchRequest::Wanted> wanted;

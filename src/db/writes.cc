@@ -8,7 +8,8 @@
 namespace varde {
 namespace {
 
-constexpr size_t kFeaturesPerLookUp = 2048;
+// Nothing tells a feature's size beforehand, so each look-up goes by the one before.
+constexpr size_t kFirstLookUp = 64, kLargestLookUp = 2048, kBytesPerLookUp = 2 << 20;
 constexpr size_t kRewritesAtOnce = 256, kBytesAtOnce = 256 << 10;
 
 std::optional<Key> home_of(const Write& write) {
@@ -76,6 +77,12 @@ Status apply(const Write& write, size_t index, const ShownVertices* shown, Rewri
     state.image = with_id(Feature(write.feature), state.key.id, client_id);
   }
   return Done{};
+}
+
+size_t bytes_of(std::span<const Lookup> found) {
+  size_t bytes = 0;
+  for (const Lookup& lookup : found) bytes += lookup.visible() ? lookup.visible()->bytes.size() : 0;
+  return bytes;
 }
 
 Result<Rewrite> before_any_write(const FeatureKey& key, Lookup was) {
@@ -169,26 +176,28 @@ Task<Status> Rewriter::run_again(View view, std::span<const FeatureKey> features
 
 Task<Status> Rewriter::run(View view, Steps steps, Take take) {
   read_at_ = kNever;
-  const bool looks_twice = !shown_.empty() && steps.size() > kFeaturesPerLookUp;
+  failure_.reset();
+  batch_size_ = kFirstLookUp;
+  const bool looks_twice = !shown_.empty() && steps.size() > batch_size_;
   for (Steps rest = steps; looks_twice && !rest.empty();) {
     const Steps batch = next_batch(rest);
-    co_await note_vertices(batch, CO_TRY(co_await look_up(view, batch)));
+    const std::vector<Lookup> found = CO_TRY(co_await look_up(view, batch));
+    co_await note_vertices(batch, found);
     CO_TRY(co_await pace());
   }
   for (size_t bytes = 0; !steps.empty();) {
     const Steps batch = next_batch(steps);
     std::vector<Lookup> found = CO_TRY(co_await look_up(view, batch));
-    for (const Lookup& lookup : found) bytes += lookup.visible() ? lookup.visible()->bytes.size() : 0;
-    if (bytes > kMostFetchedBytes) co_return names_too_much();
+    if ((bytes += bytes_of(found)) > kMostFetchedBytes) co_return names_too_much();
     if (!shown_.empty() && !looks_twice) co_await note_vertices(batch, found);
     CO_TRY(co_await rewrite(batch, std::move(found), take));
   }
-  co_return Done{};
+  co_return failure_ ? Status(failure_->second) : Done{};
 }
 
 // All the writes to a feature are in one batch.
-Rewriter::Steps Rewriter::next_batch(Steps& steps) {
-  const FeatureKey last = steps[std::min(kFeaturesPerLookUp, steps.size()) - 1].key;
+Rewriter::Steps Rewriter::next_batch(Steps& steps) const {
+  const FeatureKey last = steps[std::min(batch_size_, steps.size()) - 1].key;
   const Steps batch(steps.begin(), std::ranges::upper_bound(steps, last, {}, &Step::key));
   steps = steps.subspan(batch.size());
   return batch;
@@ -204,9 +213,12 @@ std::vector<FeatureKey> Rewriter::named_in(Steps batch) {
 
 Task<Result<std::vector<Lookup>>> Rewriter::look_up(View view, Steps batch) {
   const std::vector<FeatureKey> named = named_in(batch);
+  batch_size_ = kLargestLookUp;
   if (named.empty()) co_return std::vector<Lookup>();
   Reader::Lookups lookups = CO_TRY(co_await Reader(context_, deadline_).look_up(named, view));
   read_at_ = std::max(read_at_, lookups.at);
+  const size_t fitting = kBytesPerLookUp * named.size() / (bytes_of(lookups.found) + 1);
+  batch_size_ = std::clamp<size_t>(fitting, 1, kLargestLookUp);
   co_return std::move(lookups.found);
 }
 
@@ -229,9 +241,7 @@ Task<> Rewriter::note_vertices(Steps batch, std::span<const Lookup> found) {
   co_await run_whole(context_.env, cost, std::move(add));
 }
 
-// Of the batch's writes that fail, the first in the request gives the error.
 Task<Status> Rewriter::rewrite(Steps batch, std::vector<Lookup> found, Take take) {
-  std::optional<std::pair<uint32_t, Error>> failure;
   std::vector<Rewrite> done;
   size_t bytes = 0;
   Write scratch;
@@ -241,7 +251,7 @@ Task<Status> Rewriter::rewrite(Steps batch, std::vector<Lookup> found, Take take
                                          : CO_TRY(before_any_write(key, std::move(*lookup++)));
     for (; !batch.empty() && batch.front().key == key; batch = batch.subspan(1)) {
       const uint32_t index = batch.front().write;
-      if (failure && failure->first < index) continue;
+      if (failure_ && failure_->first < index) continue;
       if (meter_.spent()) CO_TRY(co_await pace());
       const Write& write = transaction_.at(index, scratch);
       const Duration cost = cost_to_apply(write, state);
@@ -252,9 +262,9 @@ Task<Status> Rewriter::rewrite(Steps batch, std::vector<Lookup> found, Take take
         charge(cost);
         applied = apply(write, index, shown_in(key.collection).get(), state);
       }
-      if (!applied) failure = {index, applied.error()};
+      if (!applied) failure_ = {index, applied.error()};
     }
-    if (failure) continue;
+    if (failure_) continue;
     bytes += state.image ? state.image->size() : 0;
     if (done.empty()) done.reserve(std::min(batch.size() + 1, kRewritesAtOnce));
     done.push_back(std::move(state));
@@ -263,7 +273,7 @@ Task<Status> Rewriter::rewrite(Steps batch, std::vector<Lookup> found, Take take
       bytes = 0;
     }
   }
-  co_return failure ? Status(failure->second) : Done{};
+  co_return Done{};
 }
 
 Task<Status> Rewriter::apply_elsewhere(Write write, size_t index, Rewrite& state) {

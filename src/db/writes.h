@@ -54,7 +54,7 @@ class Rewriter {
   using Shown = std::map<CollectionId, std::shared_ptr<ShownVertices>>;
 
   Task<Status> run(View view, Steps steps, Take take);
-  static Steps next_batch(Steps& steps);
+  Steps next_batch(Steps& steps) const;
   static std::vector<FeatureKey> named_in(Steps batch);
   Task<Result<std::vector<Lookup>>> look_up(View view, Steps batch);
   Task<> note_vertices(Steps batch, std::span<const Lookup> found);
@@ -72,6 +72,8 @@ class Rewriter {
   std::map<CollectionId, Frame> frames_;  // Of the collections whose geometries came in another CRS.
   Shown shown_;
   Timestamp read_at_{};
+  size_t batch_size_ = 0;
+  std::optional<std::pair<uint32_t, Error>> failure_;  // Of the first write in the request that has failed.
 };
 
 }  // namespace varde

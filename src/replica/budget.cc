@@ -57,11 +57,16 @@ std::optional<Error> Budget::disk_trouble() const {
   return std::nullopt;
 }
 
-Status Budget::admit() const {
+// Bulky writes stop first, or they would leave none for fixes.
+bool Budget::has_room(bool bulky) const {
+  const uint64_t memory = hub_.options.memory_bytes, allowed = bulky ? memory : memory + memory / 4;
+  return unflushed_bytes_ + log_bytes_ <= allowed && hub_.wal.backlog_bytes() <= allowed / 4;
+}
+
+Status Budget::admit(bool bulky) const {
   // A disk that is merely slow holds nothing up while the followers' disks make a majority.
   if (hub_.wal.failure() || free_bytes_ < hub_.options.reserve_bytes) return *disk_trouble();
-  const uint64_t memory = hub_.options.memory_bytes;
-  if (unflushed_bytes_ + log_bytes_ <= memory && hub_.wal.backlog_bytes() <= memory / 4) return Done{};
+  if (has_room(bulky)) return Done{};
   return fail(Errc::overloaded, "node {} is writing as fast as its disk allows", node_of(hub_.self));
 }
 

@@ -20,9 +20,10 @@ class Budget {
   void review_soon();
   void tick();
 
-  [[nodiscard]] Status admit() const;    // A proposal that is not urgent.
-  [[nodiscard]] bool pressed() const;    // Checkpoints have fallen behind.
-  [[nodiscard]] bool congested() const;  // Followers take no entries.
+  [[nodiscard]] bool has_room(bool bulky) const;
+  [[nodiscard]] Status admit(bool bulky) const;  // A proposal that is not urgent.
+  [[nodiscard]] bool pressed() const;            // Checkpoints have fallen behind.
+  [[nodiscard]] bool congested() const;          // Followers take no entries.
   [[nodiscard]] std::optional<Error> disk_trouble() const;
   [[nodiscard]] bool disk_unfit() const;
   [[nodiscard]] uint64_t log_memory_bytes() const { return log_bytes_; }

@@ -100,6 +100,8 @@ class Group {
   // The machine met Damaged outside a call from replication.
   virtual void report_damage(const std::string& what) = 0;
   virtual void request_checkpoint() = 0;
+  // Whether the host has memory for changes that the machine makes at its own pace, outside apply().
+  virtual bool has_room() { return true; }
 };
 
 }  // namespace varde

@@ -94,7 +94,7 @@ Status Replica::admit(size_t bytes, bool urgent) const {
     return fail(Errc::overloaded, "shard {} has too many writes waiting", id_);
   }
   if (urgent) return Done{};
-  TRY(hub_.budget.admit());
+  TRY(hub_.budget.admit(bytes >= kBulkCommandBytes));
   if (bytes < kBulkCommandBytes) return Done{};
   // A bulk load waits for its slowest follower, which would otherwise need snapshot after snapshot.
   for (const HostId voter : members_.voters) {
@@ -268,11 +268,19 @@ bool Replica::advance(uint64_t& budget) {
     if (leading->handover) steer_handover(*leading);
   }
   core_.set_applied(applied_);
-  if (machine_) {
-    const uint64_t unflushed = machine_->unflushed_bytes();
-    hub_.budget.count(unflushed - std::exchange(unflushed_bytes_, unflushed), 0);
-  }
+  count_unflushed();
   return !behind();
+}
+
+void Replica::count_unflushed() {
+  if (!machine_) return;
+  const uint64_t unflushed = machine_->unflushed_bytes();
+  hub_.budget.count(unflushed - std::exchange(unflushed_bytes_, unflushed), 0);
+}
+
+bool Replica::has_room() {
+  count_unflushed();
+  return hub_.budget.has_room(/*bulky=*/true);
 }
 
 Task<> Replica::await_disk(Task<Status> wait) {

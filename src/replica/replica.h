@@ -52,6 +52,7 @@ class Replica final : public Group {
   void dissolve() override;
   void report_damage(const std::string& what) override;
   void request_checkpoint() override;
+  bool has_room() override;
 
   [[nodiscard]] const raft::Core& core() const { return core_; }
   [[nodiscard]] Machine* machine() const { return machine_.get(); }
@@ -143,6 +144,7 @@ class Replica final : public Group {
   void start_leading();
   void stop_leading();
   void drop_machine();
+  void count_unflushed();
   void account();
   void send(HostId to, uint64_t members_version, raft::Message message);
 

@@ -89,7 +89,7 @@ void Shard::tick(Timestamp long_ago) {
 }
 
 bool Shard::fold_some() {
-  if (!state_.folding() || damaged_) return false;
+  if (!folding() || !group_.has_room()) return false;
   try {
     state_.fold_some();
   } catch (const Damaged& damage) {

@@ -32,7 +32,8 @@ class Shard : public Machine {
   }
 
   void tick(Timestamp long_ago);
-  bool fold_some();  // False if there was nothing to fold.
+  [[nodiscard]] bool folding() const { return state_.folding() && !damaged_; }
+  bool fold_some();  // False if there was nothing to fold, or no memory for that.
   [[nodiscard]] const Ledger& ledger() const { return state_.ledger(); }
   [[nodiscard]] ShardInfo info() const { return describe_shard(group_, ledger()); }
   [[nodiscard]] const std::shared_ptr<Leader>& leader() const { return leader_; }

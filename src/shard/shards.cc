@@ -5,7 +5,7 @@
 namespace varde {
 namespace {
 
-constexpr Duration kTick = 500ms;
+constexpr Duration kTick = 500ms, kWaitForRoom = 20ms;
 constexpr double kRestlessShare = 0.9;  // Of one tick.
 constexpr size_t kTicksToOutliveRequests = 24;
 
@@ -87,10 +87,10 @@ void Shards::fold_soon() {
 }
 
 Task<> Shards::fold() {
-  for (bool more = true; more;) {
-    co_await give_way(context_.env);
+  for (bool folded = true; folded || std::ranges::any_of(replicas_, &Shard::folding);) {
+    co_await (folded ? give_way(context_.env) : sleep(context_.env, kWaitForRoom));
     const Duration before = context_.env.busy_time();
-    more = std::ranges::any_of(replicas_, &Shard::fold_some);
+    folded = std::ranges::any_of(replicas_, &Shard::fold_some);
     // Folding fills spare time, and is no reason to take the host's shards for hot.
     busy_time_ += context_.env.busy_time() - before;
   }

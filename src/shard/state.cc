@@ -7,7 +7,9 @@
 namespace varde {
 namespace {
 
-constexpr size_t kFoldSlice = 100, kFoldsListedAtOnce = 4000;
+constexpr Duration kFoldSlice = 400us;
+constexpr size_t kNearbyFoldsAtOnce = 100, kFoldsListedAtOnce = 4000;
+constexpr size_t kBytesListedAtOnce = 1 << 20;
 
 Checkpoint join(Bytes ledger, Checkpoint rows) {
   rows.state = std::move(ledger) + rows.state;
@@ -63,6 +65,7 @@ std::optional<Bytes> take(Store& store, Layer layer, FeatureId id, Timestamp at,
   if (!version) return std::nullopt;
   VARDE_CHECK(version->begin < at);
   Bytes bytes(version->feature.bytes());
+  charge(per_kilobyte(1us, bytes.size()));  // This and the row that it replaces may both have to be unpacked.
   store.erase(layer, id, ended.value_or(version->begin));
   return bytes;
 }
@@ -356,15 +359,24 @@ void ShardState::deliver(const RowKey& row) {
 }
 
 bool ShardState::fold_some(CollectionId collection, const GridBox& area) {
-  std::vector<FeatureId> ids;
+  std::vector<RowKey> rows;
+  size_t bytes = 0;
+  const auto has_room = [&] { return rows.size() < kNearbyFoldsAtOnce && bytes < kBytesListedAtOnce; };
   for (const auto& [at, space] : folding_) {
     Overlay(*store_, space).for_each_write(collection, area, [&](Feature row) {
-      ids.push_back(row.id());
-      return ids.size() < kFoldSlice;
+      rows.push_back({live_layer(collection), row.id()});
+      bytes += row.bytes().size();
+      return has_room();
     });
   }
-  for (const FeatureId& id : ids) fold({live_layer(collection), id});
-  return ids.size() < kFoldSlice;
+  const bool listed_all = has_room();
+  fold_slice(rows);
+  return listed_all && rows.empty();
+}
+
+void ShardState::fold_slice(std::vector<RowKey>& rows) {
+  for (const Duration end = effort.total + kFoldSlice; !rows.empty() && effort.total < end; rows.pop_back())
+    fold(rows.back());
 }
 
 // Deliveries come first, since their workspace may land.
@@ -376,9 +388,11 @@ void ShardState::list_rows_to_fold() {
     std::ranges::copy(Overlay(*store_, removals_of(next.space)).layers(), std::back_inserter(layers));
   for (const auto& [layer, info] : layers) {
     if (layer.kind != Layer::Kind::features && layer.kind != Layer::Kind::edits) continue;
+    size_t bytes = 0;
     store_->scan(layer, kEverywhere, Lifetimes::visible_at(kLatest), {}, [&](const Version& row) {
+      bytes += row.feature.bytes().size();
       to_fold_.push_back({image_layer(next.into, layer.collection), row.feature.id()});
-      return to_fold_.size() < kFoldsListedAtOnce;
+      return to_fold_.size() < kFoldsListedAtOnce && bytes < kBytesListedAtOnce;
     });
     if (!to_fold_.empty()) return;
   }
@@ -412,10 +426,7 @@ bool ShardState::fold_some_for(const Command& command) {
 bool ShardState::fold_some() {
   if (!folding()) return true;
   if (to_fold_.empty()) list_rows_to_fold();
-  for (size_t left = kFoldSlice; left > 0 && !to_fold_.empty(); --left) {
-    fold(to_fold_.back());
-    to_fold_.pop_back();
-  }
+  fold_slice(to_fold_);
   return !folding();
 }
 

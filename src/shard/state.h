@@ -56,6 +56,7 @@ class ShardState {
   void fold_landed(const RowKey& row);
   void deliver(const RowKey& row);
   void list_rows_to_fold();
+  void fold_slice(std::vector<RowKey>& rows);  // From the back.
 
   Ledger ledger_;
   std::unique_ptr<Store> store_;
