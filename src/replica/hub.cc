@@ -257,7 +257,8 @@ void Hub::schedule_flush() {
 }
 
 void Hub::prefer(HostId follower) {
-  for (const auto& [id, replica] : replicas_) replica->prefer(follower);
+  std::erase(preferred_, follower);
+  preferred_.push_back(follower);
 }
 
 void Hub::advance() {
@@ -311,6 +312,10 @@ void Hub::flush_replicas() {
     replica->to_flush = false;
     replica->flush();
     schedule(*replica);
+  }
+  // In a wide commit, every group has the same news.
+  for (const HostId follower : std::exchange(preferred_, {})) {
+    for (const auto& [id, replica] : replicas_) replica->prefer(follower);
   }
 }
 

@@ -101,6 +101,7 @@ class Hub {
 
   std::deque<GroupId> to_advance_;
   std::vector<GroupId> backlog_, to_flush_, ticking_, deferring_;
+  std::vector<HostId> preferred_;  // Followers that all groups are to ask first, the best last.
   std::deque<Hedge> hedges_;
   std::vector<GroupId> unsettled_;                     // Without a leader or a state, as of the last survey.
   std::map<HostId, std::vector<GroupId>> in_digests_;  // Those that this host or that peer leads, likewise.
