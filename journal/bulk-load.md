@@ -51,3 +51,6 @@ the profile suggests about 9 CPU-seconds, which is what the target needs. Three 
   to become durable, beside the log.
 
 The last is the design to try if the load's time comes to matter more than that.
+
+A later profile of 3 million features, before leaves were coded, gave flushing 27%, applying 11%, the log's thread 10% and the network 9%. From that we estimate that shipping files
+would save a third of the CPU, where the target needs nearly half. It is still not built.

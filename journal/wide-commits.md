@@ -48,6 +48,10 @@ The limit on bytes was a second form of the same fault: whole copies of a 60 KB 
 
 On one node with 3,301 shards, deleting a polygon that covers them all took 0.02 s. That is one run.
 
+Three nodes showed more that was quadratic. Each group whose hedge won told every group of its host, which was most of the long turns, and each slow call looked through
+every replica of its host, which was a tenth of the CPU. That look is now through a flat array. With only the first mended, a patch on 2,855 shards took 0.4 to 2.2 s at a load average of 70, and bystanders waited up to 2.8 s. Much of the rest is
+what a host spends on each replica that it wakes.
+
 ## Many wide commits at once
 
 On 13 saturated machines with no fault at work, the servers logged 22 answers of 503 or 504 in 20 s. The history checker had just written a feature over its whole map, and two

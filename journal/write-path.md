@@ -84,3 +84,20 @@ All changes together, those to searches included, without the tuned build:
 
 That is 18%. The tuned build gave 5,147 to 5,831 beside PostGIS's 1,337 to 1,565, in three alternating runs: 3.3 to 4.4 times.
 A third of what is left is the kernel, and the largest piece of that, 13%, is sending two replies and waking the client.
+
+## Each stage against the floor
+
+Shares of one profile of fixes alone, on 2 million features and a machine at a load average of 55. The floor of 43 µs is a quarter of a fix, and covers only the first and the third row.
+
+| Stage | Share |
+| --- | --: |
+| The kernel's part of two requests | 13% |
+| Applying on three replicas: finding rows 5, adding them 4, decoding 2 | 13% |
+| The log's thread 11, and consensus with its packets 10 | 21% |
+| The search, with its reads of leaves | 11% |
+| The leader's fetch and vote | 7% |
+| HTTP, parsing, planning, receipts and the coroutines between them, none above 2% | The other third |
+
+A replica looked for a retry record in every file before it inserted one, in case it still had one that the leader had expired. The entry now carries the leader's horizon,
+so a replica looks only in files that are older. That look-up fell from 2.1% of the profile to 0.5%, and what is left belongs to commits across shards. Two pairs of runs side by side gave
+3,841 and 4,062 fixes per CPU-second against 4,047 and 4,039, so the gain is below the noise. The runs lasted 13 s, with few such files. Nothing here comes near to halving a fix.

@@ -28,13 +28,7 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, StoreContext stores)
   rpc.on<Granted>([this](HostId /*from*/, Granted granted) {
     if (Shard* shard = replica_of(granted.grant.group)) shard->follower()->receive(std::move(granted.grant));
   });
-  router.set_local_knowledge([this](Key key) {
-    std::vector<ShardInfo> known;
-    for (const Shard* shard : replicas_) {
-      if (shard->ledger().keys.contains(key)) known.push_back(shard->info());
-    }
-    return known;
-  });
+  router.set_local_knowledge([this](Key key) { return known_of(key); });
   timer_.start(context_.env.random().between(0ns, kTick), [this] { tick(); });
 }
 
@@ -50,11 +44,13 @@ std::vector<ShardReport> Shards::reports() const {
 }
 
 void Shards::add(Shard& shard) {
+  extents_.clear();
   replicas_.push_back(&shard);
   by_group_.emplace(shard.id(), &shard);
 }
 
 void Shards::remove(Shard& shard) {
+  extents_.clear();
   std::erase(replicas_, &shard);
   const auto [first, last] = by_group_.equal_range(shard.id());
   by_group_.erase(std::find_if(first, last, [&](const auto& each) { return each.second == &shard; }));
@@ -65,7 +61,19 @@ Shard* Shards::replica_of(GroupId group) const {
   return found == by_group_.end() ? nullptr : found->second;
 }
 
+std::vector<ShardInfo> Shards::known_of(Key key) {
+  if (extents_.empty()) {
+    for (const Shard* shard : replicas_) extents_.push_back(shard->ledger().keys);
+  }
+  std::vector<ShardInfo> known;
+  for (size_t index = 0; index < extents_.size(); ++index) {
+    if (extents_[index].contains(key)) known.push_back(replicas_[index]->info());
+  }
+  return known;
+}
+
 void Shards::changed(Shard& shard) {
+  extents_.clear();
   spdlog::debug("shard {}: keys {:x} to {:x}, epoch {}{}", shard.info().id, shard.ledger().keys.begin,
                 shard.ledger().keys.end, shard.ledger().epoch, shard.ledger().frozen ? ", frozen" : "");
   context_.router.learn(shard.info());

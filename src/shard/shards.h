@@ -31,6 +31,7 @@ class Shards {
   void add(Shard& shard);
   void remove(Shard& shard);
   [[nodiscard]] Shard* replica_of(GroupId group) const;
+  std::vector<ShardInfo> known_of(Key key);
   void changed(Shard& shard);
   void stop_serving(Shard& shard);
   void fold_soon();
@@ -50,6 +51,8 @@ class Shards {
   StoreContext stores_;
   FollowerStats follower_stats_;
   std::vector<Shard*> replicas_;
+  // Theirs, or empty if one has changed. Each slow call of a wide commit looks through them all.
+  std::vector<KeyRange> extents_;
   std::multimap<GroupId, Shard*> by_group_;  // A group has two for a moment when its state is replaced.
   std::map<Key, Shard*> serving_;            // By first key.
   std::deque<Timestamp> ticks_;              // Cluster time at the recent ticks.

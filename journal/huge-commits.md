@@ -1,0 +1,58 @@
+# Huge commits
+
+## The problem
+
+One legal transaction of 450,000 points was parsed, planned, voted on, logged and applied in single turns. A small search beside it waited 1.05 s, live nodes were
+twice taken for dead, and the coordinator reached 630 MB.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not, or why |
+| --- | --- |
+| Slice each stage of one huge entry | A log is applied in order, so every fix in that shard would wait for the whole entry |
+| Cut a shard's part into many, in one round of votes | Every entry is small. But searches of the area wait for the whole commit, no shard can split meanwhile, and each checkpoint holds all the rows |
+| Store the rows first, and then land them | Chosen. A workspace's commit already appears at once and is folded in spare time, so a shard needed no new command |
+
+The price is that each row is written twice. A transaction inside a workspace is staged too, and then delivered into the workspace's layers. Only its own editor waits for that.
+
+No vote can check 450,000 versions, so they are read at one time and reviewed from then on. Starting again after each clash would never end beside steady fixes.
+So only the changed features are written again, and after two such rounds a hold stops their other writers.
+
+The body is cut between its writes, which needs only strings and brackets to be followed. One write that is too long for a slice is parsed on another thread.
+
+## What went wrong
+
+- A prepared landing did not keep writers from its premises, because no landing had had any. Nine of the first 300 seeds failed. A fifth of the seeds now stage commits of two or three writes.
+- The staged rows filled the memory for writes, the last commit was refused for that, and the client began again for ever. It now waits.
+- A transaction's hold could outrank a workspace's by age, which broke the promise of the latter.
+- Folding went by rows, and took no notice of memory. With features of 60 KB its turns took 166 ms, and fixes were refused. It now goes by effort and waits for room, and
+  small writes are admitted for a quarter longer than bulky ones. We changed those together, with the size of look-ups.
+
+## Figures
+
+Three one-thread nodes, beside a small search and a small insert every 10 ms in another collection. Single runs on a shared machine at load averages of 13 to 30.
+
+| Request | Its time | A bystander's longest wait | Before |
+| --- | --- | --- | --- |
+| 450,000 inserts | 2.1 s | 39 ms | 1.9 s; 1,063 ms |
+| As many updates; deletes | 3.4 s; 2.9 s | 51 ms; 22 ms | Not run |
+| The inserts in a workspace, twice | 3.4 s; 3.9 s | 130 ms; 51 ms | Not run |
+| The inserts in another CRS | 3.9 s | 16 ms | Not run |
+| A polygon of 2 million vertices: insert, patch, replace, delete | 0.9 s at most | 87 ms | Not run |
+
+The peak for the first three together was 339 MB. Beside the mix at 3,000 operations a second, with `--memory 512MB` and load averages of 45 to 70:
+
+| Case of `scripts/bench/neighbours.py` | Longest turn | Longest wait | Peak |
+| --- | --- | --- | --- |
+| Most points | 12 ms | 145 ms | 303 MB |
+| Most updates, twice | 49; 12 ms | 463; 55 ms | 289 MB |
+| Most bytes, before the last change above; after | 166; 10 ms | 2,490; 75 ms | 816; 525 MB |
+| Most vertices | 18 ms | 83 ms | 714 MB |
+| Most JSON, twice, before that change | 49; 39 ms | 463; 248 ms | 645 MB |
+
+## What remains
+
+A single feature is one entry. Each copy of it, into a message, the log or a memtable, takes a turn of up to 20 ms, and is not reserved. A commit just under the threshold
+is voted on and applied in turns of some milliseconds.
