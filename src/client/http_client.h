@@ -25,7 +25,7 @@ struct HttpOptions {
   std::string ca_file = environment_variable("VARDE_CA");
   // How many connections to an origin to open, and use in turn, before any is reused.
   size_t min_connections = 0;
-  // Ask for compressed JSON. It takes a quarter of the bytes and about half as much CPU again, so it is for
+  // Ask for compressed JSON. It takes a quarter of the bytes and a quarter more CPU, so it is for
   // slow or costly networks (journal/plain-clients.md).
   bool gzip = false;
 };

@@ -1,0 +1,104 @@
+# Plain clients, threads and TLS
+
+A plain client asks any node for GeoJSON, without a token. It cost 209 µs an operation against 86 for a routed one, and on 120
+machines completed 39,700 operations a second of 68,000. The target was about 130 µs, and **it was not met**.
+
+All figures are µs of server CPU an operation, on three nodes with a million lean features. Rivals ran at the same time for 5 to 8 s, on a
+32-vCPU VM at load averages of 25 to 95, which also makes every figure high. Equal builds mostly agreed within 2%, and once differed by 14%.
+
+## Where the time goes
+
+At 4,000 a second, the median of three runs, before GeoJSON was made from compact rows:
+
+| Routed, binary | With GeoJSON | And no token | And any node |
+| --: | --: | --: | --: |
+| 241 | 290 | 330 | 358 |
+
+No function had a tenth of the profile. So each change below is a few percent on loopback, and most were chosen for what they take off the network.
+All together, with the other work of that day, a plain operation in a closed loop went from 276, 301, 266 and 281 to 286, 271, 247 and 264.
+
+## Threads: move the connection
+
+A routed request landed on any thread of the leader's node. A port for each thread had measured 13 to 15% less, but users would have to
+open those ports. Instead a request names its thread, and the server hands over the socket, the TLS state and the parsed request. It costs one wake-up, and
+only when the thread changes. The C++ client keeps connections by thread, and 278 moves served 117,000 requests. The Python client lets one connection
+move, since a handshake costs far more.
+
+| At 10,000 a second | Four threads, before | Four threads | One thread |
+| --- | --- | --- | --- |
+| | 302, 318, 309 | 232, 244, 229 | 188, 166, 165 |
+
+Ports could save nothing more, so they were not built again. We put the rest of the gap down to twelve loops and twelve logs batching less than three at the same rate.
+A plain client names no thread, and still pays the hop.
+
+## The freshness check: a witness
+
+A read without a token needs a majority to confirm its leader. A lease would trust a clock. But a follower that forwards the read can send its term along,
+which is all that it would have answered ([the argument](../src/shard/README.md#freshness)). That removes two messages of six.
+
+| | Before | After |
+| --- | --- | --- |
+| 5,000 a second | 280, 308, 254 | 277, 274, 251 |
+| 96 clients | 323, 290 | 296, 259 |
+
+It helps only where the asked thread holds a replica: two reads in three on three one-thread nodes, and hardly any on 120. Sending each read by way of a follower
+would save one message of six there, and make reads wait for a slow follower. It was not built.
+
+Letting the asked node's own follower answer (`Varde-Read: here` for everyone) gave 398, 299, 253, 254 and 276 against 337, 318, 273, 254 and 294. That is too little for a
+grant, which locks the whole shard, at every read.
+
+## Bytes between nodes
+
+GeoJSON is made from compact rows when they come from another node. Those take under half the bytes of plain ones. Using them for every GeoJSON search cost 2 to 4% more
+on loopback, because each id must be worked out from the first vertex. With a cheaper way to do that, and plain rows from the node's own shards, the cost is lost in the noise:
+357, 264, 286, 271, 247 and 264 against 291, 270, 260, 285, 254 and 281, of which the first run was on a cold cluster.
+
+## Batching: a gap between turns lost
+
+A turn already sends one write to each peer. To make turns carry more, `25d685c` lets them begin at most every 200 or 500 µs (`VARDE_NAP`).
+
+| | No gap | 200 µs | 500 µs |
+| --- | --- | --- | --- |
+| Routed, 9,000 a second | 135, 145, 138 | 135, 147, 136 | 171, 146, 129 |
+| Plain, 5,000 a second | 308, 318, 315 | 311, 315, 314 | 304, 299, 312 |
+| 12 clients, operations a second | 6,962 | 7,076 | 5,932 |
+
+The machine was so busy that waiting for a processor batched the work anyway, so a calm one may say otherwise. On 120 nodes a link carries about five searches a second,
+and no tolerable gap would join two of them.
+
+## Compression
+
+One page of 48 KB of generated GeoJSON, the best of seven rounds:
+
+| | libdeflate 1 | ISA-L 0 | **ISA-L 1** | zstd -3 | zstd 1 |
+| --- | --: | --: | --: | --: | --: |
+| µs | 169 | 78 | **83** | 76 | 115 |
+| KB | 10.7 | 14.4 | **10.8** | 15.3 | 10.1 |
+
+Every client knows gzip, and ISA-L was already linked for checksums. Each slice is compressed by itself, so a slow reader holds no compressor. In the mix, `varde bench --gzip` took
+a plain operation from 397, 406 and 414 to 605 (a cold cluster), 496 and 517, and the mean reply of any kind to 11 KB. We always do as the client asks: the server cannot see the slow link behind a proxy.
+
+## Writing GeoJSON
+
+Old and new ran by turns in one process, on the generated map and three real ones. Keeping all that precedes the decimals as one piece of text, from feature to feature, and reading steps without
+a branch took 17 to 23% off. In a server, over a third of the writer's samples then lay at the two loads from its 40 KB table of digits. Vector arithmetic is 2 to 10 points slower
+while that table is cached, and 0 to 16 faster when it is not. In a server it had 9 and 15% fewer samples, which is no more than other functions moved.
+
+## TLS
+
+Of a node's CPU under TLS, AES-GCM was 6.5%, the rest of OpenSSL 7%, and copying 2%. Accounts were 0.3%. Sizing the output once saves a copy, and compact pages halve the bytes and fit one record.
+At 3,000 a second TLS then added 11, 11, 6 and 24%, and the build from before it 47, 2, 11 and 9%: the machine was too noisy to tell them apart.
+The kernel's TLS would save the copies, but this kernel has none. Sealing records ourselves might save half of the 7%, and is not worth owning.
+
+## Python
+
+The client parsed GeoJSON, and Shapely built each shape from that. A first reader of compact pages walked each geometry in Python, and was at 0.55 to 0.91 times the speed of GeoPandas on PostGIS.
+Now a geometry stays packed until it is asked for, and NumPy turns a whole answer into WKB. The client's CPU in ms, before and after, with Shapely 2.2:
+
+| Features | Search | And a GeoDataFrame | And every `.geometry` instead |
+| --: | --- | --- | --- |
+| 10 | 0.8, 0.4 | 5.7, 3.1 | 0.9, 1.6 |
+| 100 | 2.6, 1.3 | 9.8, 5.1 | 4.2, 6.6 |
+| 10,000 | 224, 112 | 537, 163 | 347, 503 |
+
+The last column is the price: Python reads varints more slowly than C reads JSON. Frames are now [level with PostGIS](../docs/performance.md#from-python). To pass it, the server would have to send Arrow.
