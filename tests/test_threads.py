@@ -8,7 +8,7 @@ import ssl
 from urllib.parse import urlsplit
 
 import pytest
-from cluster import wait_until
+from cluster import varde, wait_until
 
 THREADS = 3
 KEY = f"{1 << 40:016x}"
@@ -78,3 +78,15 @@ def test_pipelined_requests_move_with_their_connection(make_cluster):
         connection.sendall("".join(requests).encode())
         replies = connection.makefile().read()
     assert re.findall(r"/nowhere(\d+)", replies) == [str(n) for n in range(50)]
+
+
+def test_the_command_keeps_its_connections_on_their_threads(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1, threads=THREADS, shard_features=2000)
+    varde("generate", "--url", cluster.url, "--features", "20k")
+    before = Caller(cluster, False).moves()
+    load = ("--clients", 6, "--seconds", 2, "--edits", 0, "--warm-up", 0)
+    varde(
+        "bench", "--url", cluster.url, *load, "--records", tmp_path / "records", "--json", tmp_path / "report"
+    )
+    operations = json.loads((tmp_path / "report").read_text())["rate"] * 2
+    assert 0 < Caller(cluster, False).moves() - before < operations / 4

@@ -75,6 +75,7 @@ class NarrowOfFive : public Narrow {
   NarrowOfFive() : Narrow({.nodes = 5, .settings = {.replicas = 5}}) {}
 };
 
+// Only the majority is told that its connections have closed, so it commits before the old leader resigns.
 TEST_F(NarrowOfFive, AFreshReadThroughAFollowerThatIsCutOffWithItsLeader) {
   const ShardState shard = stage_.shard_of(0);
   const NodeId follower = follower_of(shard);
@@ -85,10 +86,13 @@ TEST_F(NarrowOfFive, AFreshReadThroughAFollowerThatIsCutOffWithItsLeader) {
     if (node == shard.leader || node == follower) continue;
     outside = node;
     for (const NodeId inside : {shard.leader, follower}) {
-      world.cut(inside, node);
       world.cut(node, inside);
+      world.close_connection(host_id(inside, 0), host_id(node, 0));
+      world.after(world.network.latency + world.network.jitter + 1us,
+                  [&world, inside, node] { world.cut(inside, node); });
     }
   }
+  world.run_for(10ms);
   ASSERT_EQ(commit(outside, {house_in(town(0))}), 200);
   EXPECT_FALSE(try_search(follower, town(0)));
 }
