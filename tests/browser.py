@@ -147,7 +147,10 @@ class Relay(BaseHTTPRequestHandler):
         if how == "refuse":
             return self.send_error(503)
         url = self.server.node + self.path
-        reply = requests.request(self.command, url, data=body, headers=dict(self.headers), timeout=60)
+        reply = requests.request(
+            self.command, url, data=body, headers=dict(self.headers), timeout=60, stream=True
+        )
+        content = reply.raw.read()  # Still compressed, as its headers say.
         if how == "garble":
             self.send_error(502)
         elif how is None:
@@ -156,7 +159,7 @@ class Relay(BaseHTTPRequestHandler):
                 self.send_header(name, value)
             with suppress(ConnectionError):  # The page drops requests that it no longer needs.
                 self.end_headers()
-                self.wfile.write(reply.content)
+                self.wfile.write(content)
         return None
 
     do_GET = do_POST = do_PATCH = do_DELETE = relay
