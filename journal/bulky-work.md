@@ -67,5 +67,21 @@ the background beforehand would remove it, at the price of a second command in t
   3 GB stalls syncs on a disk mounted with `discard`. Deleting 2 GB at once beside a loop of syncs stalled none for over 13 ms, and
   pacing did no better, so removals are not paced. The next run had 4.9 ms.
 - We had believed that open workspaces cost nothing. On a quiet machine one city-wide workspace costs 5% of the CPU and 2 ms of p99.
-  No vote looks at it, so we suspect its pin: with the benchmark's window of 10 s, clean-up must rewrite history files that it would
-  otherwise delete unread. That is untested. A pinned snapshot alone, in the same phases, would tell.
+  We suspected its pin, since clean-up must then rewrite history files that it would otherwise delete unread. The next section does not bear that out.
+
+## What open workspaces cost
+
+Three nodes took 5,000 commits a second, in alternating phases of 8 s. The machine was too busy for p99, so we counted each thread's CPU time.
+
+| Open | The loops' CPU ms: before, with, after | Again |
+| --- | --- | --- |
+| A pinned snapshot alone | 6,891; 6,605; 7,097 | 8,451; 8,071; 7,845 |
+| One city-wide workspace | 7,097; 7,011; 7,377 | 7,845; 8,632; 8,868 |
+| 3,000 workspaces | 7,377; 8,515; 8,451 | 8,868; 9,442; 8,452 |
+
+Neither a pin nor one workspace stands out, on the loops or in the background threads. So the earlier 2 ms for one workspace remain unexplained. The 3,000 cost
+8 and 9%. A profile puts about half of that in passes over all of a store's layers, each in one turn: `recount()` after a merge or a clean-up, and
+the search for closed workspaces. The benchmark's window of 10 s runs that search 30 times as often as the default does. Neither has been changed.
+
+Around a commit of a million features we sampled only turns longer than 6 ms. Of about 210 samples, 195 were in applying log entries, and 97 of those in
+rehearsing one, which reads what a split or a commit will need. One was in a review. A fix waited 401 ms in that run, at a load average of about 60.

@@ -14,7 +14,7 @@ All figures are single runs of three one-thread nodes on a machine at a load ave
 | One receipt with a list of 2,000, 200,000 changes | Nodes silent | 200 in 1.07 s | 14 ms |
 | 10,000 filtered receipts of one wide box, 20,000 changes | Nodes silent for 17 to 24 s | 429 in 3.06 s | 17 ms |
 
-The changes were not measured one by one. The first row is the sets' work, and the last is the slices'.
+Those changes were not measured one by one. The first row is the sets' work, and the last is the slices'. [The second round](#the-second-round) has each change's own gain.
 
 ## A meter
 
@@ -24,7 +24,9 @@ The changes were not measured one by one. The first row is the sets' work, and t
 | Read the clock | Exact, but a seed would no longer replay, and in simulation work takes no time, so nothing would ever be sliced |
 | Add up estimates | Chosen. A quarter of the seeds run with slices of 2 microseconds, so that ordinary commits take several |
 
-It is still something that a path has to call.
+At first each path had to add its own estimates, and there were three ways to slice. Now scans, look-ups, filters and conversions add to one tally for the
+thread, and the simulator stops a host whose turn passes 25 ms of it. I considered having `Store::scan` demand a meter. A caller could still ignore that
+meter, and conversions and filters would not be covered. The check only bites where a test has enough data, so `sim/neighbours_test.cc` runs at 3 ms.
 
 ## Validation that yields
 
@@ -43,9 +45,41 @@ My first idea was to let a leader answer after some slices with the keys that it
 coordinator discards the later replies of a wave when an earlier one is short, so a filter over many shards would have run on one at a time. A caller
 that stops waiting now sends a cancellation instead.
 
+## The second round
+
+`scripts/bench/neighbours.py` runs one case for each limit. These are single runs of three one-thread nodes with `--memory 512MB`, beside 2,000 operations a second
+of the mix, at load averages of 25 to 75. That is well below half the peak, and the machine alone gave a search p99 of 4 to 45 ms, so the longest
+turn in CPU time is the figure to read. Each case depends mainly on the change in its row. "Before" is `2f63f61`.
+
+| Change | Case | Longest turn, ms | A bystander's longest wait, ms | The request itself |
+| --- | --- | --- | --- | --- |
+| Compile aside, once a host | `filter-of-alternatives` | 61 to 3 | 154 to 33 | 0.48 to 0.20 s |
+| | `filter-on-many-shards` | 127 to 4 | 3,670 to 48 | 15.6 to 0.37 s |
+| Place a row before testing it | `filter-of-sums` | 1,045 to 4 | 34,079 to 223 | Failed; now 15 s, at the second try |
+| Test a huge feature aside | `filter-on-a-long-text` | 4,970 to 48 | 6,554 to 96 | 5.9 to 3.3 s |
+| Convert and write aside | `pages-in-another-crs` | 1,366 to 15 | 1,229 to 50 | 1.8 to 1.7 s |
+| | `read-most-vertices` | 1,063 to 39 | 1,114 to 56 | 413; now 3.9 s |
+| | `read-long-texts` | 69 to 50 | 111 to 174 | 3.6 to 5.0 s |
+| Walk a pile by position | `pile-on-one-point` | 49 to 26 and 35 | 82 to 50 and 150 | 0.37 to 2.3 s |
+| Index receipts | `receipts-of-values` | 98 to 27 | 182 to 162 | Failed; now 0.69 s |
+| | `receipts-of-ranges`, `receipts-of-patterns` | 112 to 46; 126 to 24 | 195 to 176; 287 to 295 | Failed; now 0.83 and 0.96 s |
+| Log only their regions | `receipts-of-values` | 27 to 21 | 162 to 76 | 0.69 to 0.35 s |
+| Renew receipts in one read | `receipts-that-clash` | 95 to 23 | 203 to 114 | Failed; now 409 in 0.86 s |
+| Send outlines of 43 MB of filters | `receipts-of-longest-filters` | 1,988 to 3 | 32,244 to 61 | Failed; now 6.2 s, and 420 MB for 3,600 |
+| Index a workspace's reads | `review-of-many-reads` | 600 to 15 | 72,352 to 48 | Failed; now 0.31 s |
+| Test a review's filter aside | `review-of-a-costly-read` | 1,653 to 6 | 6,881 to 21 | 5.6 to 3.9 s |
+| Keep that index for votes | `hold-of-costly-reads` | 4,194 to 5 | 68,157 to 22 | Failed; now lands |
+| Send a feed's filter once | `feed-of-most-collections` | Nodes silent; now 6 | Now 49 | Failed; now 0.14 s |
+
+We had believed that a costly filter was already sliced. But a slice tested every row of the leaves that it touched, and only then looked at its position.
+
+The index files a filter under one thing that it requires. Of several, it takes the one that the fewest filters have so far, so `kind = 'road' AND v = 7`
+goes under `v`. It holds only hashes and ranges, since a compiled filter can be a hundred times its text. With the index alone, 43 MB of filters still failed, at 1,517 MB:
+every shard had to compile them within its 3 s.
+
 ## Still unbounded
 
-- Parsing the longest filter takes some tens of milliseconds, and a search does it on the coordinator twice and once at each shard. That is the 95 ms.
-- Receipts that share a box are still compared with each change one by one. An index on their filters would let the third row commit.
-- The estimate is for a feature of ordinary size, and a slice cannot end between features at one grid point.
-- Reviews and holds evaluate a workspace's filters by rows, as before.
+- A walk passes over a whole pile for each 8,192 rows that it takes from it. Only a cursor in the store's own order would avoid that.
+- Filters that the index cannot file are compared with each change, on another thread, until the commit gets 429.
+- A workspace's reads are copied in one turn before they are indexed, and a vote's 10,000 premises are decoded in one.
+- A costly request that is repeated back to back still takes the mix's p99 past its gates in most cases.

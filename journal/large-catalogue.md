@@ -38,5 +38,11 @@ listed 49,000 pins twice, 201 ms.
 
 ## What is left
 
-A restart of every node just after those replacements peaked at 969 MB. We did not profile it. Recovery reads the log into memory, and the
-cache's descriptions may differ from the checkpoint's. A replica that is opened from a snapshot reads its files on the loop.
+A restart of every node just after those replacements peaked at 969 MB, and at 1,067 MB in `scripts/bench/neighbours.py`. Recovery held the log twice, and the
+cache, the checkpoint and the log could each have other descriptions. Recovery now moves the log, the catalogue checkpoints after 32 MiB of entries, and the cache
+is saved once an eighth of it has changed. Two runs then peaked at 736 and 830 MB, which still misses 1.25 times the budget. We have not profiled the rest.
+
+Replacing every description peaked at 701 MB. Keeping only the identity of saved descriptions gave 685. Letting go of each once it is written, and
+giving freed memory back after two seconds instead of ten, together gave 566.
+
+A replica that is opened from a snapshot reads its files on the loop.

@@ -466,7 +466,8 @@ def backup(client: Neighbour) -> Job:
 
 @case
 def drain(client: Neighbour) -> Job:
-    target = f"/cluster/nodes/{client.get('/cluster/nodes')['nodes'][-1]['id']}/drain"
+    client.cluster.cluster("up", "--nodes", client.cluster.nodes + 1)
+    target = f"/cluster/nodes/{client.get('/cluster/nodes')['nodes'][1]['id']}/drain"
 
     def job() -> None:
         client.send("PUT", target)

@@ -106,12 +106,12 @@ class CatalogMachine final : public Machine {
   Task<Result<FileHandle>> write_file(Pieces pieces) {
     Env& env = server_.rpc_.env();
     const FileHandle handle = CO_TRY(server_.files_.create());
-    CO_TRY(
-        co_await offload(env, Work::background,
-                         [&disk = env.disk(), file = handle->file, pieces = std::move(pieces)]() -> Status {
-                           TRY(write_pieces(*file, pieces));
-                           return disk.sync();
-                         }));
+    CO_TRY(co_await offload(
+        env, Work::background,
+        [&disk = env.disk(), file = handle->file, pieces = std::move(pieces)]() mutable -> Status {
+          TRY(write_pieces(*file, std::move(pieces)));
+          return disk.sync();
+        }));
     co_return handle;
   }
 

@@ -38,7 +38,7 @@ Status for_each_piece(const File& file, FunctionRef<void(BytesView)> visit) {
 
 }  // namespace
 
-Status write_pieces(File& file, std::span<const SharedBytes> pieces) {
+Status write_pieces(File& file, Pieces pieces) {
   Bytes gathered(kMagic);
   put_fixed(gathered, static_cast<uint32_t>(pieces.size()));
   uint64_t offset = 0;
@@ -47,10 +47,10 @@ Status write_pieces(File& file, std::span<const SharedBytes> pieces) {
     gathered.clear();
     return file.sync();
   };
-  for (const SharedBytes& piece : pieces) {
+  for (SharedBytes& piece : pieces) {
     if (gathered.size() >= kWriteBytes) TRY(flush());
     put_fixed(gathered, PieceHead{static_cast<uint32_t>(piece.size()), crc32c(piece.view())});
-    gathered += piece.view();
+    gathered += std::exchange(piece, {}).view();
   }
   return flush();
 }

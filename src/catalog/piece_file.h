@@ -6,8 +6,9 @@
 
 namespace varde::catalog {
 
-Status write_pieces(File& file, std::span<const SharedBytes> pieces);  // And syncs it.
-bool holds_pieces(const File& file);                                   // Going by its first bytes.
+// And syncs it. It lets go of each piece once that is written, since it may have been replaced meanwhile.
+Status write_pieces(File& file, Pieces pieces);
+bool holds_pieces(const File& file);  // Going by its first bytes.
 // Errc::io if the file is damaged.
 Status read_pieces(const File& file, Pieces& onto);
 Status verify_pieces(const File& file);

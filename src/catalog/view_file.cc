@@ -27,8 +27,8 @@ bool is_same(const SharedBytes::Identity& a, const SharedBytes::Identity& b) {
   return !a.owner_before(b) && !b.owner_before(a);
 }
 
-Status write_descriptions(Disk& disk, const std::string& name, const Pieces& descriptions) {
-  TRY(write_pieces(*TRY(disk.create(name)), descriptions));
+Status write_descriptions(Disk& disk, const std::string& name, Pieces descriptions) {
+  TRY(write_pieces(*TRY(disk.create(name)), std::move(descriptions)));
   return disk.sync();
 }
 
@@ -110,9 +110,10 @@ Task<Status> ViewFile::save(Duration& rest) {
   if (saved_.name.empty() || !std::ranges::equal(next.descriptions, saved_.descriptions, is_same)) {
     for (const SharedBytes& each : descriptions) rest += std::ssize(each.view()) * kRestPerDescriptionByte;
     // The view on the disk names an earlier edition's, which stays until that view has been replaced.
-    CO_TRY(co_await offload(env_, Work::background, [&disk, name = next.name, all = std::move(descriptions)] {
-      return write_descriptions(disk, name, all);
-    }));
+    CO_TRY(co_await offload(env_, Work::background,
+                            [&disk, name = next.name, all = std::move(descriptions)]() mutable {
+                              return write_descriptions(disk, name, std::move(all));
+                            }));
     saved_ = std::move(next);
   }
   co_return co_await offload(env_, Work::background, [&disk, outline, name = saved_.name] {

@@ -6,6 +6,8 @@ extern "C" {
 const char* malloc_conf =
     // Giving memory back to the system can take 20 ms, which no event loop may spend.
     "background_thread:true,max_background_threads:1,"
+    // What is freed counts against --memory until then. The default is ten seconds.
+    "dirty_decay_ms:2000,"
     // A buffer above 8 MB would be given back at once, and its successor would fault in every page.
     "oversize_threshold:0,"
     // Requests begin and end in bursts, which overflow the default caches of free blocks.
