@@ -40,9 +40,10 @@ listed 49,000 pins twice, 201 ms.
 
 A restart of every node just after those replacements peaked at 969 MB, and at 1,067 MB in `scripts/bench/neighbours.py`. Recovery held the log twice, and the
 cache, the checkpoint and the log could each have other descriptions. Recovery now moves the log, the catalogue checkpoints after 32 MiB of entries, and the cache
-is saved once an eighth of it has changed. Two runs then peaked at 736 and 830 MB, which still misses 1.25 times the budget. We have not profiled the rest.
+is saved once an eighth of it has changed. Two runs still peaked at 736 and 830 MB, because the client outran the checkpoints. Now a description waits while
+64 MiB of entries are unsaved, and the peak is 567 MB.
 
 Replacing every description peaked at 701 MB. Keeping only the identity of saved descriptions gave 685. Letting go of each once it is written, and
-giving freed memory back after two seconds instead of ten, together gave 566.
+giving freed memory back after two seconds instead of ten, together gave 566. That wait gave 470, and made the job take 36 s instead of 16.
 
 A replica that is opened from a snapshot reads its files on the loop.

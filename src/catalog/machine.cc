@@ -55,8 +55,8 @@ class CatalogMachine final : public Machine {
     const auto [ticket, command] = decode_trusted<LogEntry>(bytes);
     const Timestamp& horizon = editions_.state().view.horizon;
     // A restart holds these entries in memory, beside the descriptions that they replace.
-    if (bytes_since_checkpoint_ += bytes.size(); bytes_since_checkpoint_ > kMostBytesToReplay)
-      group_.request_checkpoint();
+    applied_bytes_ += bytes.size();
+    if (applied_bytes_ - bytes_at_checkpoint_ > kMostBytesToReplay) group_.request_checkpoint();
     if (ticket && (ticket->issued <= horizon || verdicts_.contains(*ticket))) return;
     const Result<uint64_t> made = editions_.execute(command);
     if (made && describes(command)) described_in_ = editions_.edition();
@@ -78,9 +78,10 @@ class CatalogMachine final : public Machine {
   }
 
   Future<Result<Checkpoint>> checkpoint() override {
-    bytes_since_checkpoint_ = 0;
+    bytes_at_checkpoint_ = applied_bytes_;
     if (is_large(editions_.state())) return start(server_.rpc_.env(), scope_, checkpoint_in_files());
     descriptions_.reset();
+    saved_bytes_ = applied_bytes_;
     Future<Result<Checkpoint>> done(server_.rpc_.env());
     done.set(checkpoint_of(editions_.state(), verdicts_));
     return done;
@@ -92,7 +93,7 @@ class CatalogMachine final : public Machine {
   Task<Result<Checkpoint>> checkpoint_in_files() {
     Checkpoint checkpoint{.state = encode(std::pair(Bytes(), verdicts_))};
     Pieces pieces = pieces_of(editions_.state());
-    const uint64_t edition = editions_.edition();
+    const uint64_t edition = editions_.edition(), bytes = applied_bytes_;
     checkpoint.files.push_back(CO_TRY(co_await write_file({pieces.front()})));
     pieces.erase(pieces.begin());
     if (!descriptions_ || descriptions_edition_ < described_in_) {
@@ -100,6 +101,7 @@ class CatalogMachine final : public Machine {
       descriptions_edition_ = edition;
     }
     checkpoint.files.push_back(descriptions_);
+    saved_bytes_ = bytes;
     co_return checkpoint;
   }
 
@@ -122,7 +124,8 @@ class CatalogMachine final : public Machine {
   std::optional<Steward> steward_;
   FileHandle descriptions_;  // Serves every checkpoint until one of them changes.
   uint64_t descriptions_edition_ = 0, described_in_ = 0;
-  size_t bytes_since_checkpoint_ = 0;
+  // Of entries: all, those before the last checkpoint began, and those before the last that is written.
+  uint64_t applied_bytes_ = 0, bytes_at_checkpoint_ = 0, saved_bytes_ = 0;
   Scope scope_;
 };
 
@@ -174,6 +177,13 @@ Task<Result<CatalogUpdate>> CatalogServer::answer(HostId /*from*/, Refresh refre
 }
 
 Task<Result<Submit::Reply>> CatalogServer::answer(HostId /*from*/, Submit submit) {
+  // Descriptions change no faster than checkpoints can follow.
+  const auto far_ahead = [&] {
+    return leader_ && leader_->applied_bytes_ - leader_->saved_bytes_ > 2 * kMostBytesToReplay;
+  };
+  for (const Instant until = rpc_.env().now() + 500ms;
+       describes(submit.command) && far_ahead() && rpc_.env().now() < until;)
+    co_await sleep(rpc_.env(), 20ms);
   if (!leader_) co_return not_leading();
   if (!leader_->verdicts_.contains(submit.ticket)) {
     // Growing the cluster and releasing pins are how a full disk is cured.
