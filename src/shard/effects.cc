@@ -24,7 +24,7 @@ std::optional<Deferred<QuerySet>> Dependencies::of(const Store& store, Layer lay
     return true;
   });
   if (judge.missed()) return std::nullopt;
-  const Deferred<QuerySet> searches(judge.env(), cost, [notes] {
+  Deferred<QuerySet> searches(judge.env(), cost, [notes] {
     std::vector<Query> queries;
     queries.reserve(notes->size());
     for (Bytes& note : *notes) queries.push_back(decode_trusted<Query>(std::exchange(note, {})));
