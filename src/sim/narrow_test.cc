@@ -2,6 +2,7 @@
 #include "sim/narrow.h"
 
 #include "replica/protocol.h"
+#include "shard/messages.h"
 
 namespace varde::sim {
 namespace {
@@ -119,6 +120,35 @@ TEST_F(Narrow, AChangeToAFeatureThatAWorkspaceMovedAndThenRead) {
                             {move, check::Edit::Search{look}},
                             last,
                             landing.document.commit});
+}
+
+// The client hears of the commit, and no shard on another node does.
+TEST_F(Narrow, TheCoordinatorOfAWideCommitDiesAsItAnswers) {
+  std::vector<Key> cuts;
+  std::vector<check::Write> houses;
+  for (int32_t x = 0; x < 16 * kTowns; x += 4) {
+    cuts.push_back(key_at({x, 0}));
+    houses.push_back(house_in({x, 0, x + 3, 3}));
+  }
+  ASSERT_LT(stage_.ask(1, split_request(cuts)).status, 300);
+  World& world = stage_.world;
+  world.run_for(10s);
+  // Which part first tires of waiting depends on the moment.
+  for (NodeId coordinator = 1; coordinator <= 6; ++coordinator) {
+    search(coordinator, kValley);
+    world.watch = [&](HostId /*from*/, HostId /*to*/, BytesView message) {
+      if (Decoder(message).read<Verb>() == FinishRequest::kVerb)
+        world.after(0ns, [&] { world.isolate(coordinator); });
+    };
+    ASSERT_EQ(commit(coordinator, houses), 200);
+    world.watch = nullptr;
+    stage_.cluster.node(coordinator).crash(Crash::process);
+    world.run_for(5s);
+    EXPECT_EQ(search(coordinator % 6 + 1, kValley).read.answer.size(), coordinator * houses.size());
+    world.heal();
+    stage_.cluster.node(coordinator).start();
+    world.run_for(10s + 83ms);
+  }
 }
 
 class NarrowAndUnreplicated : public Narrow {
