@@ -54,6 +54,8 @@ codec (14 to 29 µs, all noise). "Miss" is a search with an empty block cache an
 
 From the disk itself every layout took 1.6 to 5 ms, and the noise hid any order among them.
 
+Features have since moved to [coded leaves](coded-leaves.md), and LZ4 remains for Varde's own records.
+
 **Chosen: LZ4 at 4 KB.** It costs about 12 µs on a miss and lets the page cache hold 1.8 times as much, and a miss of
 the page cache costs fifty times more than that. I expected little from it, because coordinates are already packed. The
 gain is in what neighbours repeat, such as property names, and the high bytes of ids, boxes and timestamps. Generated

@@ -48,7 +48,8 @@ bool Tier::scan(const Layer& layer, Search& search) const {
   return std::ranges::all_of(parts, [&](const Part& part) {
     const bool going =
         !search.reaches(part.run->summary().bounds) || part.run->scan(layer, search, part.dead);
-    if (const uint64_t visits = std::exchange(search.visits, 0); counted) part.run->visits += visits;
+    if (const uint64_t visits = std::exchange(search.visits, 0); counted && visits > 0)
+      part.run->visits += visits;
     return going;
   });
 }
@@ -75,6 +76,7 @@ void Store::Impl::add(const Layer& layer, const Version& version) {
   (version.end == kForever ? live : history).add(layer, version);
   count_in(layers, {layer, storage::Bounds::of(version), 1});
   if (version.end == kForever && is_drafted(layer)) ++drafted;
+  if (version.end != kForever) last_end = std::max(last_end, version.end);
 }
 
 void Store::Impl::remove(const Layer& layer, const Tier::Found& found) {
@@ -104,7 +106,10 @@ void Store::Impl::recount() {
 void Store::Impl::set_layers(std::map<Layer, LayerInfo> all) {
   layers = std::move(all);
   drafted = 0;
-  for (const auto& [layer, info] : layers) drafted += is_drafted(layer) ? info.rows : 0;
+  for (const auto& [layer, info] : layers) {
+    drafted += is_drafted(layer) ? info.rows : 0;
+    last_end = std::max(last_end, info.newest);
+  }
 }
 
 Store::Store(StoreContext context) : impl_(std::make_shared<Impl>(std::move(context))) {}
@@ -153,7 +158,8 @@ void Store::scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, c
                  FunctionRef<bool(const Version&)> visit, Form form) const {
   charge(kLookUp);
   storage::Search search(area, lifetimes, keys, form, visit);
-  if (impl_->live.scan(layer, search) && impl_->history.scan(layer, search)) search.finish();
+  if (!impl_->live.scan(layer, search)) return;
+  if (lifetimes.ended_after >= impl_->last_end || impl_->history.scan(layer, search)) search.finish();
 }
 
 const std::map<Layer, Store::LayerInfo>& Store::layers() const { return impl_->layers; }

@@ -66,6 +66,8 @@ struct Store::Impl : std::enable_shared_from_this<Impl> {
   storage::Tier live{false}, history{true};
   std::map<Layer, LayerInfo> layers;
   uint64_t drafted = 0;  // Kept apart, since open workspaces may have thousands of layers.
+  Timestamp last_end =
+      kNever;  // No version has ended after this, so a later search looks at no run of history.
   storage::Cleaned cleaned;
   storage::FileUsage::Claims claims;
 
