@@ -1,6 +1,5 @@
 #include "shard/validation.h"
 
-#include "base/rules.h"
 #include "env/promises.h"
 
 namespace varde {
@@ -183,8 +182,7 @@ void Validation::scan_again() {
 }
 
 void Validation::note(const Pending& committed, Timestamp at) {
-  const bool amends = part_->landing && committed.writes_to(part_->landing->space);
-  if (committed.part->landing || (amends && enforced("amends-during-review"))) scan_again();
+  if (committed.part->landing) scan_again();
   for (const Touch& touch : committed.touches) {
     if (touch.row.layer == live_layer(touch.row.layer.collection)) noted_->emplace_back(touch, at);
   }
