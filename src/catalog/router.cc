@@ -84,7 +84,14 @@ void Router::locate(Key key, Duration gap) {
 Task<> Router::watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<void()> abandon) {
   Duration patience = kFirstResend;
   Instant resend_at = env_.now() + patience;
-  for (co_await sleep(env_, kWatchPeriod);; co_await changed_.wait_until(env_.now() + kWatchPeriod)) {
+  // A first try is nearly always answered in time. A later one may have gone to a leader that is being
+  // replaced.
+  if (errand.tries == 0) {
+    co_await sleep(env_, kWatchPeriod);
+  } else {
+    co_await changed_.wait_until(env_.now() + kWatchPeriod);
+  }
+  for (;; co_await changed_.wait_until(env_.now() + kWatchPeriod)) {
     locate_here(errand.key);
     if (map_.at(errand.key).shard.leader != errand.asked) break;
     locate(errand.key, kWatchPeriod / 2);
@@ -95,7 +102,7 @@ Task<> Router::watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<voi
     resend_at = env_.now() + patience;
   }
   // A live host that has handed over answers by itself, and its answer removes the doubt.
-  co_await sleep(env_, kLongestPause);
+  if (!errand.in_doubt) co_await sleep(env_, kLongestPause);
   suspects_.insert(errand.asked);
   abandon();
 }
