@@ -72,3 +72,19 @@ had spread, and the catalogue's leader 2.6%. So the aim of 1% holds for the typi
 
 Every host holds the whole map, twice. Planning visits every shard and runs on the leader's event loop. Well beyond
 25,000 shards, hosts should cache only what they use, and planning should move to another thread.
+
+## Heartbeats up the tree
+
+With [processors simulated](cpu-model.md), the leader of 1,000 nodes had 999 peers, took 475 heartbeats a second, and was 30% busy in every other second, when it had roused them all.
+Slower heartbeats would not remove the links, and gossip would make a second way to learn the map. The tree of relays was there already, so heartbeats now climb it, gathered for
+100 ms at each level, and the changes come down with the replies.
+
+| 1,000 nodes under 12,000 operations a second | Before | After |
+| --- | --: | --: |
+| The leader's peers for heartbeats | 999 | 16 |
+| Its requests a second | 475 | 62 |
+| The most peers of any node, for any kind of message | 999 | 57 |
+| KB of heartbeats a second at the leader | 142 | 141 |
+
+The bytes still grow with the cluster, since the leader plans from every shard's figures. Every node also calls the leader once when it starts, and after the leader or its own deputy fails.
+When a zone of 100 nodes in 300 was lost, the status showed every shard led again after 4.0 s instead of 2.8, since reports first tried dead deputies.

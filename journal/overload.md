@@ -44,3 +44,43 @@ runs, two thirds of its rate took 2.5 cores against its 2.8.
 
 We never reproduced the lost leaders on three nodes, before or after these changes. `varde_peer_silences_total` now counts
 them, and the benchmark fails on one. A process that its machine does not run for a second still looks dead, as it should.
+
+## A crowd on a slow network
+
+On rented machines, twice the peak from thousands of connections completed only 33 to 58% of it. The [simulated day](cpu-model.md) shows the same
+(`--nodes 3 --features 4000000 --rate 2170 --trouble surge --crowd N`). There a request's two packets cost half as much as a whole search, and a refusal after
+2 s frees its connection for another. So the only way to spend less on the excess is to hold it longer.
+
+| Share of the peak, and seconds until p99 is back, with connections to each node | 400 | 2,000 | 8,100 | 18,000 |
+| --- | --- | --- | --- | --- |
+| Refuse after 2 s | 88%, 1 | 69%, 12 | 47%, 14 | 48%, over 15 |
+| Refuse after 8 s, and start nothing after 2 | 88%, 1 | 86%, 4 | 74%, 10 | 67%, over 15 |
+| That, with no early refusal while over 512 wait | 88%, 1 | 87%, 4 | 75%, 12 | 68%, over 15 |
+| **8 s, and the backlog gets one request a turn** | 89%, 1 | 87%, 2 | 70%, 7 | 64%, 12 |
+
+One seed each. "Back" is a search p99 of 25 ms and a fix p99 of 60, since these machines are at the edge of the gates at the steady load.
+The third row gained too little for its constant, and was never committed. We took the last for its recovery: before, the backlog of writes had half of every turn.
+
+80% cannot be had against unlimited connections at these prices. Receiving the excess takes 18% of the core, and answering it, however late, as much again.
+The model leaves out the packets that open a connection. It has not been run on rented machines.
+
+## Saturated nodes that stay behind
+
+After a rolling restart of saturated machines, `varde bench` once had a search p99 of 8 s and a median of 10 ms for a minute, while other clients were served.
+That run cannot be repeated, but two things give that picture.
+
+- **One node is over its capacity.** The simulator shows it with no restart at all: at 10,000 a second on 12 nodes, p99 was 12 s and the median 2 ms. The queue is in the generator, so
+  other clients do not see it. Restarting all 12 at 8,500 a second gave 0.6 s at most in the seconds that we sampled.
+- **Held commits filled the client's allowance.** That run had clients killed during their holds. Each slow reply narrowed the allowance to two, and two held fixes then
+  stopped every request to their node. Writes now have their own allowance, and give up their place after 200 ms.
+
+Only the second is fixed here. With searches at followers, 12 nodes begun cold at 9,000 a second stayed behind for a minute, and a rolling restart meanwhile made it worse.
+One seed blamed hedged searches: p99 was 12 s with them and 0.54 s without. Three seeds on a later build did not, so a limit on hedges was dropped.
+
+| Search p99 of 25 s, in seconds | Seed 1 | Seed 2 | Seed 3 |
+| --- | --: | --: | --: |
+| Hedges as they are | 14.9 | 1.3 | 22.0 |
+| One prompt hedge for each hundred replies | 16.1 | 1.2 | 21.2 |
+| None | 12.1 | 1.0 | 21.2 |
+
+The command is `varde-scale day --nodes 12 --features 4000000 --shard-features 50000 --rate 9000 --seconds 25 --shift-seconds 999`.

@@ -100,7 +100,7 @@ def main() -> None:
     print("                     operations a second  search p99   probe's ms            turns    taken")
     print("clients          offered    done of peak       in ms   200   429     429s  >0.1 s for dead")
     print(*rows, sep="\n")
-    print("the gates were not met again" if recovery is None else f"inside the gates {recovery} s after a crowd")
+    print(f"after a crowd, inside the gates again: {'never' if recovery is None else f'in {recovery} s'}")
     if silences:
         sys.exit(f"a live node was taken for dead {silences} times")
 
