@@ -25,6 +25,7 @@ The body is cut between its writes, which needs only strings and brackets to be 
 ## What went wrong
 
 - A prepared landing did not keep writers from its premises, because no landing had had any. Nine of the first 300 seeds failed. A fifth of the seeds now stage commits of two or three writes.
+- A delivery did not wait for a staged row whose outcome had yet to reach the shard, and one replica lost that row. About 9,000 seeds had passed before one showed it.
 - The staged rows filled the memory for writes, the last commit was refused for that, and the client began again for ever. It now waits.
 - A transaction's hold could outrank a workspace's by age, which broke the promise of the latter.
 - Folding went by rows, and took no notice of memory. With features of 60 KB its turns took 166 ms, and fixes were refused. It now goes by effort and waits for room, and

@@ -81,6 +81,7 @@ Task<Result<std::vector<FeatureKey>>> StagedWrites::review(const Plan& plan) {
   for (const ReviewRequest::Reply& reply :
        CO_TRY(co_await sweep(context_, plan.extent, request, deadline_))) {
     for (const Finding& finding : reply.findings) changed.push_back(key_of(finding));
+    for (const Doubt& doubt : reply.doubts) changed.push_back({doubt.collection, doubt.id});
   }
   Meter meter(context_.env);
   co_await sort_in_slices(meter, changed);

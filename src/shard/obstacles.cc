@@ -32,6 +32,10 @@ bool may_affect(Tools tools, const Part& part, WorkspaceId space) {
 // Whether `mine` cannot be placed until the outcome of `theirs` is known.
 bool must_follow(Tools tools, const Pending& mine, const Pending& theirs) {
   if (mine.shares_a_row_with(theirs)) return true;
+  // Its coordinator knows that the staged rows have committed, but this shard may not yet.
+  if (const auto& staged = mine.part->staged;
+      staged && (theirs.writes_to(staged->space) || theirs.writes_to(removals_of(staged->space))))
+    return true;
   const auto& landing = mine.part->landing;
   if (landing && (theirs.writes_to(landing->space) || may_affect(tools, *theirs.part, landing->space)))
     return true;
