@@ -92,7 +92,7 @@ BaseRecord base(uint64_t term, uint64_t index) { return {1, {Term{term}, Index{i
 raft::EntryId last_entry(const std::vector<Record>& records) {
   Recovery recovery;
   for (const Record& record : records) recovery.add(record);
-  return recovery.groups.at(1).log().last();
+  return recovery.groups.at(1).take_log().last();
 }
 
 TEST(Recovery, LaterEntriesReplaceEarlierOnes) {
