@@ -23,7 +23,10 @@ Change change_of(Rewrite feature) {
 }
 
 Task<Status> StagedWrites::add_to(Plan& plan) {
-  if (!staging_ || staging_->lapsed()) {
+  // A wait for a hold can outlast a short recent window, and with it the history that a review needs.
+  const bool lapsing =
+      reads_ && read_at_ + context_.catalog.view().settings.recent_window / 2 < context_.clock.now();
+  if (!staging_ || staging_->lapsed() || lapsing) {
     CO_TRY(co_await stage_all());
   } else {
     ++setbacks_;
@@ -50,6 +53,7 @@ Task<Status> StagedWrites::add_to(Plan& plan) {
 
 Task<Status> StagedWrites::stage_all() {
   staging_.emplace(context_, committer_, kLiveMap, deadline_);
+  held_since_.reset();
   std::vector<GridBox> homes = co_await rewriter_.homes();
   reads_ = !homes.empty();
   // An error that a write meets at this time is final.
