@@ -174,12 +174,14 @@ Task<> CatalogClient::learn_elsewhere() {
   const auto take = [this](const CatalogUpdate& update) {
     if (!update.empty()) accept(update);
   };
-  for (;;) {
+  const auto ask = [&](HostId host) -> Task<> {
+    if (const auto cached = co_await rpc_.call(host, Relay{view().edition}, kRelayTime)) take(*cached);
+  };
+  Scope asking;  // In turn and side by side, so that dead nodes cannot keep it from the one that knows.
+  for (uint64_t turn = env_.random().below(UINT16_MAX);; ++turn) {
     co_await sleep(env_, kOverdueTime);
     if (const Editions* replica = server_.applied()) take(replica->since(view().edition));
-    if (has_answered() || !enforced("outdated-candidate")) continue;
-    if (const auto cached = co_await rpc_.call(link_.any_node(), Relay{view().edition}, kRelayTime))
-      take(*cached);
+    if (!has_answered() && enforced("outdated-candidate")) asking.spawn(ask(link_.node_at(turn)));
   }
 }
 

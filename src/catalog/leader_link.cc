@@ -63,16 +63,15 @@ HostId LeaderLink::next_candidate() {
   const std::vector<HostId>& replicas = state_.catalog_replicas;
   const size_t step = turn_++ % (replicas.size() + 2);
   if (step == 0) return rpc_.self();
-  return step <= replicas.size() ? replicas[step - 1] : any_node();
+  return step <= replicas.size() ? replicas[step - 1] : node_at(rpc_.env().random().next());
 }
 
-HostId LeaderLink::any_node() {
-  Random& random = rpc_.env().random();
-  const auto any_of = [&](const auto& nodes) {
-    return host_id(std::next(nodes.begin(), static_cast<ptrdiff_t>(random.below(nodes.size())))->first, 0);
+HostId LeaderLink::node_at(uint64_t turn) const {
+  const auto one_of = [&](const auto& nodes) {
+    return host_id(std::next(nodes.begin(), static_cast<ptrdiff_t>(turn / 2 % nodes.size()))->first, 0);
   };
-  if (!seeds_.empty() && (state_.nodes.empty() || random.chance(0.5))) return any_of(seeds_);
-  return state_.nodes.empty() ? rpc_.self() : any_of(state_.nodes);
+  if (!seeds_.empty() && (state_.nodes.empty() || turn % 2 == 0)) return one_of(seeds_);
+  return state_.nodes.empty() ? rpc_.self() : one_of(state_.nodes);
 }
 
 Task<> LeaderLink::search() {

@@ -33,7 +33,8 @@ class LeaderLink {
 
   void hear_from_leader(HostId leader);
   void learn_address(const HostAddress& address);
-  HostId any_node();  // The first host of a seed or of a listed node, at random.
+  // The first host of a seed or of a listed node. Successive turns name them all.
+  [[nodiscard]] HostId node_at(uint64_t turn) const;
   [[nodiscard]] std::string why_unreachable() const;
 
  private:
