@@ -100,8 +100,10 @@ std::optional<Timestamp> Follower::time_for(const SearchRequest& request, const 
   const Timestamp at = covered_by(*held_, area, exact ? request.time.at : held_->until);
   if (at < floor || (at < request.time.at && (exact || enforced("grant-covers-session"))))
     return std::nullopt;
-  if (!exact && at + (leader_is_silent() ? kStalestWithoutLeader : kStalest) < clock_.now())
-    return std::nullopt;
+  // The answer's cursor and receipt must still have most of the recent window before them.
+  const Duration stalest = std::min(leader_is_silent() ? kStalestWithoutLeader : kStalest,
+                                    catalog_.view().settings.recent_window / 6);
+  if (!exact && at + stalest < clock_.now()) return std::nullopt;
   return at;
 }
 

@@ -150,6 +150,23 @@ TEST_F(Followers, AreAskedForInOneOfThreeWords) {
   EXPECT_EQ(search(follower_, token_, "nearest").status, 400);
 }
 
+class FollowersOfAShortWindow : public Followers {
+ protected:
+  FollowersOfAShortWindow() : Followers({.nodes = 5, .settings = {.recent_window = 2s}}) {}
+};
+
+TEST_F(FollowersOfAShortWindow, GiveNoSnapshotThatIsHalfExpired) {
+  search(follower_, token_, "here");
+  stage_.world.cut(shard_.leader, follower_);
+  build_as_another();
+  stage_.world.run_for(50ms);
+  std::string same_age = token_;
+  EXPECT_EQ(search(follower_, same_age, "here").houses, 0);
+  stage_.world.run_for(700ms);
+  stage_.world.after(100ms, [&] { stage_.world.heal(); });
+  EXPECT_EQ(search(follower_, token_, "here").houses, 1);
+}
+
 class FollowersBeforeAnUpgrade : public Followers {
  protected:
   FollowersBeforeAnUpgrade() : Followers({.nodes = 5, .release = kOldRelease}) {}
