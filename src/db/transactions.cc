@@ -44,12 +44,11 @@ class ShortTransaction {
       if (!done_before_) co_return (looked ? verified : looked).error();
       co_return conclude();
     }
-    const Result<Timestamp> at =
-        transaction_.workspace == kLiveMap
-            ? co_await committer_.commit([this](auto refusal) { return plan(refusal); }, deadline_)
-            : co_await workspaces.amend(
-                  session_, transaction_.workspace, deadline_, [this](Draft& draft) { return edit(draft); },
-                  retry_record_);
+    const Result<Timestamp> at = transaction_.workspace == kLiveMap
+                                     ? co_await commit_to_the_map()
+                                     : co_await workspaces.amend(
+                                           session_, transaction_.workspace, deadline_,
+                                           [this](Draft& draft) { return edit(draft); }, retry_record_);
     if (at) {
       outcome_.at = *at;
     } else if (!done_before_) {
@@ -63,6 +62,15 @@ class ShortTransaction {
   }
 
  private:
+  // Any wait can outlast a short recent window, and with it the history that staged writes rest on.
+  Task<Result<Timestamp>> commit_to_the_map() {
+    for (;; staged_.reset()) {
+      Result<Timestamp> at =
+          co_await committer_.commit([this](auto refusal) { return plan(refusal); }, deadline_);
+      if (!at.is(Errc::history_gone) || !staged_ || context_.env.now() >= deadline_) co_return at;
+    }
+  }
+
   Result<Outcome> conclude() {
     if (error_ && !outcome_.refused) return *error_;
     if (!outcome_.refused) advance(session_, outcome_.at);
