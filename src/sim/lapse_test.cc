@@ -45,6 +45,25 @@ TEST(StalledOpening, NeverLeavesAWorkspaceWithoutItsBase) {
   EXPECT_THAT(outcomes, testing::ElementsAre(0, 1));
 }
 
+TEST(StagedCommit, OutlivesTheHistoryThatItWasPlannedOn) {
+  for (Duration delay = 0ms; delay < 10ms; delay += 200us) {
+    SCOPED_TRACE(fmt::format("the node stalls {} microseconds after the request", delay / 1us));
+    Stage stage({.nodes = 4, .settings = {.recent_window = 1s}, .largest_commit = 1});
+    const check::Write house = house_in(town(0));
+    const check::Ref ref{house.ref.layer, stage.commit(1, {house}).document.ids.at(0)};
+    const check::Write update{check::Write::Op::update, ref, {.fields = {2}}, 1};
+    Scope scope;
+    const HttpRequest request = post("/transactions", check::transaction_body({}, {update, house}));
+    const auto done = start(stage.cluster.clients(), scope, stage.cluster.send(3, request, 11s));
+    stage.world.run_for(delay);
+    stage.cluster.node(4).pause(true);
+    stage.world.run_for(3s);
+    stage.cluster.node(4).pause(false);
+    ASSERT_EQ((*stage.world.run(done))->status, 200);
+    EXPECT_EQ(stage.search(1, town(0)).document.features.size(), 2);
+  }
+}
+
 // The first town's shard has a majority without the catalogue's.
 class SlowClock : public testing::Test {
  protected:
