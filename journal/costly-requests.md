@@ -83,5 +83,6 @@ every shard had to compile them within its 3 s.
 - Filters that the index cannot file are compared with each change, on another thread, until the commit gets 429.
 - A workspace's reads are copied in one turn before they are indexed, and a vote's 10,000 premises are decoded in one.
 - A costly request that is repeated back to back still takes the mix's p99 past its gates in most cases.
-- In one run each, `commit-of-most-bytes` made a fix wait 3.6 s and took 669 MB, and `write-on-most-shards` made one wait 2 s. A schema of 49,000 names takes a turn of 67 ms.
-- With 59,000 pins one turn takes 110 ms: every shard that considers a clean-up copies and sorts all pins, in the same tick.
+- In one run each, `commit-of-most-bytes` made a fix wait 130 ms (3.6 s before commits were staged), and `write-on-most-shards` 1.2 s (2 s). The machine's load was near 50. A schema of 49,000 names takes a turn of 67 ms.
+- With 59,000 pins one turn took 110 ms: every shard that considers a clean-up copies and sorts all pins, and all did so in one tick. Metering the tick
+  left a turn of 78 ms, in one run, so that was not the only cause.

@@ -1,5 +1,6 @@
 #include "shard/history.h"
 
+#include "base/effort.h"
 #include "base/rules.h"
 
 namespace varde {
@@ -27,6 +28,7 @@ Retention retention_for(const CatalogView& view, const ShardState& state) {
                                                        });
   Retention retention{view.edition, view.horizon, view.retries_horizon};
   if (!enforced("pins")) return retention;
+  charge(50ns * view.pins.size());
   for (const auto& [at, pin] : view.pins) {
     const bool everywhere = !pin.area || !all_degrees;
     retention.pins.push_back({at, everywhere ? kEverywhere : *pin.area});

@@ -16,7 +16,8 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, StoreContext stores)
       compiler_(rpc.env()),
       context_{rpc, rpc.env(), rpc.clock(), router, catalog, settler_, compiler_},
       stores_(std::move(stores)),
-      timer_(rpc.env()) {
+      timer_(rpc.env()),
+      rest_of_round_(rpc.env()) {
   [&]<class... Requests>(std::type_identity<std::variant<Requests...>>) {
     (router.serve<Requests>([this](const Requests& request) { return dispatch(request); }), ...);
   }(std::type_identity<
@@ -136,7 +137,17 @@ void Shards::tick() {
     ticks_.pop_front();
   }
   measure_load();
-  for (Shard* shard : replicas_) shard->tick(long_ago);
+  tick_shards(long_ago);
+}
+
+// A round that the next tick overtakes goes on where it was, so that no shard is left out.
+void Shards::tick_shards(Timestamp long_ago) {
+  for (Meter meter(context_.env); next_to_tick_ < replicas_.size();) {
+    if (meter.spent()) return rest_of_round_.start(1ms, [this, long_ago] { tick_shards(long_ago); });
+    replicas_[next_to_tick_++]->tick(long_ago);
+  }
+  next_to_tick_ = 0;
+  rest_of_round_.cancel();
 }
 
 // Counts say how the work divides among shards, and the loop says how much there is: that depends on the

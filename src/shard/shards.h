@@ -22,6 +22,7 @@ class Shards {
   }
   void stop() {
     timer_.cancel();
+    rest_of_round_.cancel();
     folder_.reset();
     settler_.stop();
   }
@@ -43,6 +44,7 @@ class Shards {
   template <class Role, class Request>
   static Task<Result<typename Request::Reply>> serve(std::shared_ptr<Role> role, const Request& request);
   void tick();
+  void tick_shards(Timestamp long_ago);
   void measure_load();
 
   Settler settler_;
@@ -59,7 +61,8 @@ class Shards {
   Duration busy_time_{};
   double busy_share_ = 0;
   LoadScale scale_;
-  Timer timer_;
+  Timer timer_, rest_of_round_;
+  size_t next_to_tick_ = 0;
   std::optional<Scope> folder_{std::in_place};
 };
 
