@@ -102,8 +102,11 @@ Task<Result<HttpResponse>> Cluster::send(size_t node, HttpRequest request, Durat
   co_return response;
 }
 
-Result<HttpResponse> Cluster::call(NodeId node, HttpRequest request) {
-  return *run(send(node - 1, std::move(request), 15s));
+Result<HttpResponse> Cluster::call(NodeId node, HttpRequest request, const Meanwhile& meanwhile) {
+  Scope scope;
+  const auto reply = start(clients_, scope, send(node - 1, std::move(request), 15s));
+  if (meanwhile) meanwhile();
+  return *world_.run(reply);
 }
 
 void Cluster::introduce(NodeId id) { node(id).brief({first_nodes(nodes())}); }

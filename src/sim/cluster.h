@@ -36,6 +36,9 @@ struct Survey {
   uint64_t waiting = 0, moves = 0;
 };
 
+// Runs once a request is on its way, and may itself run the world.
+using Meanwhile = std::function<void()>;
+
 Key key_at(std::pair<int32_t, int32_t> lattice_point);
 HttpRequest split_request(const std::vector<Key>& keys);
 
@@ -62,7 +65,7 @@ class Cluster final : public check::Gateway {
   std::optional<T> run(Task<T> task, Duration limit = 10min) {
     return world_.run(clients_, std::move(task), limit);
   }
-  Result<HttpResponse> call(NodeId node, HttpRequest request);
+  Result<HttpResponse> call(NodeId node, HttpRequest request, const Meanwhile& meanwhile = {});
   std::vector<ShardState> shards(NodeId asking);
 
  private:

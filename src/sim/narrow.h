@@ -44,8 +44,8 @@ class Narrow : public testing::Test {
     return evidence.value_or(check::Evidence{});
   }
 
-  int commit(NodeId node, std::vector<check::Write> writes,
-             const std::vector<check::Evidence>& grounds = {}) {
+  int commit(NodeId node, std::vector<check::Write> writes, const std::vector<check::Evidence>& grounds = {},
+             const Meanwhile& meanwhile = {}) {
     check::Transaction transaction{.call = {.sent = stage_.world.now()},
                                    .outcome = check::Transaction::Outcome::committed};
     std::vector<std::string> receipts;
@@ -53,7 +53,7 @@ class Narrow : public testing::Test {
       transaction.reads.push_back(evidence.read);
       receipts.push_back(evidence.receipt);
     }
-    const Answered reply = stage_.commit(node, writes, receipts);
+    const Answered reply = stage_.commit(node, writes, receipts, meanwhile);
     if (reply.status != 200) return reply.status;
     for (size_t index = 0; index < writes.size(); ++index)
       writes[index].ref.id = reply.document.ids.at(index);

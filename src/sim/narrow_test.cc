@@ -3,6 +3,7 @@
 
 #include "replica/protocol.h"
 #include "shard/messages.h"
+#include "sim/backup.h"
 
 namespace varde::sim {
 namespace {
@@ -122,6 +123,18 @@ TEST_F(Narrow, AChangeToAFeatureThatAWorkspaceMovedAndThenRead) {
                             landing.document.commit});
 }
 
+// The try that the client gave up on arrives last, when the cause of the refusal has been undone.
+TEST_F(Narrow, ATryArrivesAfterItsRetryWasRefused) {
+  HttpRequest request = check::post(
+      "/transactions", check::transaction_body({search(1, town(0)).receipt}, {house_in(town(1))}));
+  request.headers.emplace_back("idempotency-key", "only");
+  ASSERT_EQ(commit(1, {house_in(town(0))}), 200);
+  ASSERT_EQ(stage_.ask(1, request).status, 409);
+  ASSERT_EQ(commit(1, {{check::Write::Op::erase, history_.transactions[0].writes[0].ref}}), 200);
+  EXPECT_EQ(stage_.ask(2, request).status, 409);
+  search(2, kValley);
+}
+
 // The client hears of the commit, and no shard on another node does.
 TEST_F(Narrow, TheCoordinatorOfAWideCommitDiesAsItAnswers) {
   std::vector<Key> cuts;
@@ -149,6 +162,138 @@ TEST_F(Narrow, TheCoordinatorOfAWideCommitDiesAsItAnswers) {
     stage_.cluster.node(coordinator).start();
     world.run_for(10s + 83ms);
   }
+}
+
+// The eastern part stays prepared for longer than the west would otherwise remember the outcome.
+TEST_F(Narrow, AShardHearsOfAnOutcomeAMinuteLate) {
+  const std::vector<ShardState> shards = stage_.cluster.shards(1);
+  const ShardState& west = shards[0];
+  const auto outside = [&](NodeId node) { return std::ranges::count(west.replicas, node) == 0; };
+  int32_t east = 1;
+  while (east < kTowns &&
+         !(outside(shards[east].leader) && std::ranges::count_if(shards[east].replicas, outside) >= 2))
+    ++east;
+  ASSERT_LT(east, kTowns) << "the placement has no two shards with separate majorities";
+  search(west.leader, kValley);
+
+  World& world = stage_.world;
+  const auto deafen = [&] {
+    world.run_for(kClientLatency + world.network.latency + world.network.jitter + 1us);
+    for (const NodeId from : west.replicas) {
+      for (const NodeId to : shards[east].replicas) {
+        if (outside(to)) world.cut(from, to);
+      }
+    }
+  };
+  ASSERT_EQ(commit(west.leader, {house_in(town(0)), house_in(town(east))}, {}, deafen), 200);
+  world.run_for(1min);
+  world.heal();
+  world.run_for(10s);
+  EXPECT_EQ(search(1, kValley).read.answer.size(), 2);
+}
+
+class NarrowAndStaged : public Narrow {
+ protected:
+  static constexpr Duration kWindow = 4s;
+  NarrowAndStaged() : Narrow({.nodes = 6, .settings = {.recent_window = kWindow}, .largest_commit = 1}) {}
+
+  // The last such node, since the first leads the catalogue.
+  static NodeId stranger_to(const ShardState& shard) {
+    NodeId node = 6;
+    while (std::ranges::count(shard.replicas, node) > 0) --node;
+    return node;
+  }
+};
+
+// The clocks leap, so the horizon passes the rows well before the commit's deadline. Replies are lost twice,
+// each time for less than the recent window, which a single request could not outlast.
+TEST_F(NarrowAndStaged, RowsAreDroppedBeforeTheirCommit) {
+  World& world = stage_.world;
+  for (Duration outage = kWindow / 4; outage < kWindow; outage += kWindow / 8) {
+    const ShardState shard = stage_.shard_of(0);
+    const NodeId coordinator = stranger_to(shard);
+    search(coordinator, town(0));
+    const auto lose_replies_to = [&](Verb verb) {
+      bool sent = false;
+      world.watch = [&](HostId /*from*/, HostId /*to*/, BytesView message) {
+        sent |= Decoder(message).read<Verb>() == verb;
+      };
+      EXPECT_TRUE(world.run_until([&] { return sent; }));
+      world.watch = nullptr;
+      world.cut(shard.leader, coordinator);
+      world.run_for(10ms);
+      stage_.for_each_env([](SimEnv& env) { env.wall_clock_error += 1h; });
+      world.run_for(outage);
+      world.heal();
+    };
+    const int status = commit(coordinator, {house_in(town(0)), house_in(town(0))}, {}, [&] {
+      lose_replies_to(VoteRequest::kVerb);
+      lose_replies_to(ReviewRequest::kVerb);
+    });
+    EXPECT_TRUE(status == 200 || status == 429 || status == 503) << status;
+    EXPECT_EQ(search(coordinator, town(0)).read.answer.size(), 2 * history_.transactions.size());
+  }
+  EXPECT_FALSE(history_.transactions.empty());
+}
+
+// The small commit comes between the other's review and its vote, so that there is room just before it.
+TEST_F(NarrowAndStaged, WriteSkewWithASmallCommit) {
+  constexpr check::Area kSuburb{8, 0, 12, 6};
+  World& world = stage_.world;
+  const ShardState shard = stage_.shard_of(0);
+  const NodeId coordinator = stranger_to(shard);
+  const check::Evidence suburb = search(coordinator, kSuburb);
+  bool reviewed = false, voting = false;
+  world.watch = [&](HostId /*from*/, HostId /*to*/, BytesView message) {
+    const Verb verb = Decoder(message).read<Verb>();
+    reviewed |= verb == ReviewRequest::kVerb;
+    voting |= reviewed && verb == VoteRequest::kVerb;
+  };
+  stage_.cluster.node(coordinator).for_each_env([](SimEnv& env) { env.send_delay = 20ms; });
+  const auto overtake = [&] {
+    ASSERT_TRUE(world.run_until([&] { return voting; }));
+    EXPECT_EQ(commit(shard.leader, {house_in(kSuburb)}, {search(shard.leader, town(0))}), 200);
+  };
+  EXPECT_EQ(commit(coordinator, {house_in(town(0)), house_in(town(0))}, {suburb}, overtake), 409);
+  world.watch = nullptr;
+}
+
+class NarrowAndForgetful : public Narrow {
+ protected:
+  static constexpr Duration kWindow = 2s;
+  NarrowAndForgetful() : Narrow({.settings = {.recent_window = kWindow}}) {}
+};
+
+TEST_F(NarrowAndForgetful, AWorkspaceIsDiscardedDuringABackup) {
+  for (const char* layer : {"buildings", "parcels"})
+    stage_.ask(1,
+               check::post("/collections", fmt::format(R"({{"id":"{}"}})", check::collection_name(layer))));
+  const std::string name = fmt::format(R"({{"name":"{}"}})", check::kWorkspaceName);
+  const check::Document opened = stage_.ask(1, check::post("/workspaces", name)).document;
+  const std::string root = "/workspaces/" + opened.id;
+  check::Edit& edit = history_.edits.emplace_back(opened.id, opened.base.value());
+  for (int32_t index = 0; index < kTowns; ++index) {
+    check::Write house = house_in(town(index));
+    const Answered built =
+        stage_.ask(1, check::post(root + "/transactions", check::transaction_body({}, {house})));
+    house.ref.id = built.document.ids.at(0);
+    edit.steps.emplace_back(house);
+    edit.written_at.push_back(built.document.commit.value());
+  }
+
+  Cluster& cluster = stage_.cluster;
+  Scope scope;
+  const auto taking = start(cluster.clients(), scope, take_backup(cluster));
+  stage_.world.run_for(10ms);
+  ASSERT_EQ(stage_.ask(1, {"DELETE", root}).status, 204);
+  for (const bool shunned : {true, false}) {
+    for (NodeId node = 1; node <= cluster.nodes(); ++node) cluster.node(node).shunned = shunned;
+    stage_.world.run_for(5 * kWindow);
+  }
+  const Result<Backup> backup = stage_.world.run(taking).value();
+  ASSERT_TRUE(backup);
+  restore_and_inspect(*backup, 1, {}, history_);
+  EXPECT_EQ(history_.restores.at(0).workspaces.size(), 1);
 }
 
 class NarrowAndUnreplicated : public Narrow {

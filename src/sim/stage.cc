@@ -23,8 +23,8 @@ Stage::Stage(ClusterOptions options, uint64_t seed) : world(seed), cluster(world
   world.run_for(10s);
 }
 
-Answered Stage::ask(NodeId node, HttpRequest request) {
-  const Result<HttpResponse> response = cluster.call(node, std::move(request));
+Answered Stage::ask(NodeId node, HttpRequest request, const Meanwhile& meanwhile) {
+  const Result<HttpResponse> response = cluster.call(node, std::move(request), meanwhile);
   if (!response) return {};
   return {response->status, *check::parse_document(response->body), response->body};
 }
@@ -34,8 +34,8 @@ Answered Stage::search(NodeId node, const check::Area& area, const std::string& 
 }
 
 Answered Stage::commit(NodeId node, const std::vector<check::Write>& writes,
-                       const std::vector<std::string>& receipts) {
-  return ask(node, check::post("/transactions", check::transaction_body(receipts, writes)));
+                       const std::vector<std::string>& receipts, const Meanwhile& meanwhile) {
+  return ask(node, check::post("/transactions", check::transaction_body(receipts, writes)), meanwhile);
 }
 
 std::string Stage::open_workspace() {

@@ -25,10 +25,10 @@ class Stage {
   // Returns when the roads collection exists and the towns' shards have spread.
   explicit Stage(ClusterOptions options = {}, uint64_t seed = 1);
 
-  Answered ask(NodeId node, HttpRequest request);
+  Answered ask(NodeId node, HttpRequest request, const Meanwhile& meanwhile = {});
   Answered search(NodeId node, const check::Area& area, const std::string& more_query = {});
   Answered commit(NodeId node, const std::vector<check::Write>& writes,
-                  const std::vector<std::string>& receipts = {});
+                  const std::vector<std::string>& receipts = {}, const Meanwhile& meanwhile = {});
   std::string open_workspace();  // Returns its path.
   // How long it takes until a search of the area, and an insert that rests on it, succeed. A minute at most.
   Duration time_until_writable(NodeId node, const check::Area& area);
