@@ -51,6 +51,8 @@ class Catalog {
   // Errc::stale if its description has changed since `was`.
   virtual Task<Status> describe_collection(const Collection& was, SharedBytes description,
                                            Instant deadline) = 0;
+  // Also raises the revision of view().definitions. Errc::stale unless it is as `was`. Use ../db/fence.h.
+  virtual Task<Status> redefine_collection(Collection was, Collection wanted, Instant deadline) = 0;
   // Errc::history_gone unless it is above the horizon or a pin at the same time contains its area. Adding
   // one again renews it. A review pin replaces its owner's older review pins, and a user's snapshot keeps the
   // first pin that it was given.

@@ -285,6 +285,10 @@ Task<Status> CatalogClient::describe_collection(const Collection& was, SharedByt
   return change(command::DescribeCollection{was.id, std::move(description), was.description}, deadline);
 }
 
+Task<Status> CatalogClient::redefine_collection(Collection was, Collection wanted, Instant deadline) {
+  return change(command::RedefineCollection{std::move(was), std::move(wanted)}, deadline);
+}
+
 Task<Status> CatalogClient::add_pin(Pin pin, Instant deadline) {
   return change(command::AddPin{pin, /*only_first=*/pin.kind == Pin::Kind::snapshot}, deadline);
 }

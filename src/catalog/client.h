@@ -49,6 +49,7 @@ class CatalogClient final : public Catalog {
   void report_soon() override;
   Task<Result<Collection>> create_collection(Collection collection, Instant deadline) override;
   Task<Status> describe_collection(const Collection& was, SharedBytes description, Instant deadline) override;
+  Task<Status> redefine_collection(Collection was, Collection wanted, Instant deadline) override;
   Task<Status> add_pin(Pin pin, Instant deadline) override;
   Task<Status> release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Instant deadline) override;
   Task<Status> add_pins(std::vector<Pin> pins, Instant deadline) override;

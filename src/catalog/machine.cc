@@ -24,6 +24,7 @@ Error lost_lead() { return {Errc::outcome_unknown, "the catalogue lost its leade
 bool describes(const Command& command) {
   return std::holds_alternative<command::CreateCollection>(command) ||
          std::holds_alternative<command::DescribeCollection>(command) ||
+         std::holds_alternative<command::RedefineCollection>(command) ||
          std::holds_alternative<command::FinishRestore>(command);
 }
 

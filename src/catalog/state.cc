@@ -40,6 +40,16 @@ Made run(CatalogState& state, const DescribeCollection& describe) {
   return fail(Errc::not_found, "there is no collection number {}", describe.id);
 }
 
+Made run(CatalogState& state, const RedefineCollection& redefine) {
+  TRY(check_description(redefine.wanted.description));
+  const auto found = state.view.collections.find(redefine.was.name);
+  if (found == state.view.collections.end() || found->second != redefine.was) return Error{Errc::stale};
+  found->second = redefine.wanted;
+  Definitions& definitions = state.view.definitions;
+  definitions.revised[redefine.was.id] = ++definitions.revision;
+  return 0;
+}
+
 bool same_pin(const Pin& a, const Pin& b) {
   return a.kind == b.kind && a.owner == b.owner && a.at == b.at && a.area == b.area;
 }

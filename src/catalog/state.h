@@ -80,13 +80,16 @@ struct FinishRestore {
   std::vector<Collection> collections;
   std::map<std::string, Account> accounts;
 };
+struct RedefineCollection {
+  Collection was, wanted;  // With the same id and name.
+};
 }  // namespace command
 
-using Command =
-    std::variant<command::CreateCollection, command::DescribeCollection, command::AddPin,
-                 command::ReleasePins, command::ChangeSettings, command::AdmitNode, command::DrainNode,
-                 command::RemoveNode, command::Observe, command::Tick, command::SetAccount, command::AddPins,
-                 command::RenewPins, command::BeginRestore, command::FinishRestore>;
+using Command = std::variant<command::CreateCollection, command::DescribeCollection, command::AddPin,
+                             command::ReleasePins, command::ChangeSettings, command::AdmitNode,
+                             command::DrainNode, command::RemoveNode, command::Observe, command::Tick,
+                             command::SetAccount, command::AddPins, command::RenewPins, command::BeginRestore,
+                             command::FinishRestore, command::RedefineCollection>;
 
 // Names one submission, however often it is sent.
 struct Ticket {

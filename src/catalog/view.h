@@ -7,6 +7,7 @@
 
 #include "base/shared_bytes.h"
 #include "base/types.h"
+#include "catalog/definitions.h"
 #include "env/env.h"
 #include "geo/grid.h"
 
@@ -18,6 +19,7 @@ struct Collection {
   bool client_ids = false;
   SharedBytes description;  // Owned by api/: title, storage CRS, schema.
   uint64_t request = 0;     // A digest of the request that made it, if that had a retry key.
+  bool operator==(const Collection&) const = default;
 };
 
 struct Pin {
@@ -95,6 +97,7 @@ struct CatalogView {
   bool forming = false;  // It was founded for several nodes, and some group is still on one.
   // The newest that every node has had. It never falls. What came with a later one must not be used yet.
   Format format = kFirstFormat;
+  Definitions definitions;
   static constexpr std::tuple kAdded{Added{2, &CatalogView::forming}};
 
   [[nodiscard]] bool restoring() const { return restore && !restore->finished; }

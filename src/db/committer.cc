@@ -59,6 +59,7 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
   for (Duration backoff = 250us;; backoff = std::min(2 * backoff, kLongestBackoff)) {
     // Other commits have used up most of its time, so if the rest runs out, that is no sign of a fault.
     const bool hurried = standing.crowded && env.now() + kRequestTime / 2 > deadline;
+    const uint64_t revision = context_.catalog.view().definitions.revision;
     Result<Plan> planned = co_await planner(refusal);
     if (hurried && env.now() >= deadline &&
         (planned.is(Errc::unavailable) || planned.is(Errc::outcome_unknown)))
@@ -66,7 +67,7 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
     Plan plan = CO_TRY(std::move(planned));
     const Timestamp after = plan.after;
     const bool insists = plan.insists;
-    const Parts parts = CO_TRY(co_await divide(context_, std::move(plan), standing.first_tried));
+    const Parts parts = CO_TRY(co_await divide(context_, std::move(plan), standing.first_tried, revision));
     if (parts.empty()) co_return after;
     // A landing has so many shards that one of them may well be changing its leader.
     if (hurried && env.now() + (parts.front()->landing ? 2 * kTimeToSettle : 0s) >= last_try())
@@ -90,6 +91,8 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
       co_await sleep(env, relief);
     }
     if (refusal == disk_full) co_return Error{Errc::disk_full, outcome->detail};
+    if (refusal == outdated && context_.catalog.view().definitions.revision == revision)
+      CO_TRY(harmless(co_await context_.catalog.refresh(deadline)));
 
     standing.crowded = refusal == aborted ? hurried : !outcome->stuck;
     if (!outcome && !hurried) excuse = outcome.error();

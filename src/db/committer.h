@@ -9,7 +9,8 @@ class Committer {
  public:
   explicit Committer(const Context& context) : context_(context) {}
 
-  // Makes the plan for one attempt, given why the last one was refused.
+  // Makes the plan for one attempt, given why the last one was refused. Whatever it checks against a
+  // collection's definition, it checks in each attempt, by the catalogue as it is then.
   using Planner = std::function<Task<Result<Plan>>(std::optional<Vote::Kind> refusal)>;
 
   // Plans and tries until a plan commits or the planner fails. An empty plan is not sent, and its time is

@@ -5,6 +5,7 @@
 #include "db/backups.h"
 #include "db/cells.h"
 #include "db/feed.h"
+#include "db/fence.h"
 #include "db/landing.h"
 #include "db/retries.h"
 #include "db/searches.h"
@@ -38,6 +39,12 @@ Database::Database(Rpc& rpc, Router& router, Catalog& catalog, size_t reply_byte
 Database::~Database() = default;
 
 Backups& Database::backups() { return parts_->backups; }
+
+Task<Status> Database::redefine(Collection was, Collection wanted, Instant deadline) {
+  return redefine_collection(parts_->context, std::move(was), std::move(wanted), deadline);
+}
+
+Task<Status> Database::fence(Instant deadline) { return fence_shards(parts_->context, deadline); }
 
 Task<Result<CollectionSummary>> Database::summarise(CollectionId collection) {
   const Context& context = parts_->context;

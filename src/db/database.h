@@ -170,6 +170,10 @@ class Database {
   Database(Rpc& rpc, Router& router, Catalog& catalog, size_t reply_bytes, size_t largest_commit);
   ~Database();
 
+  // As in fence.h. A request that finds its change made already must still fence, since it may be a repeat.
+  Task<Status> redefine(Collection was, Collection wanted, Instant deadline);
+  Task<Status> fence(Instant deadline);
+
   Task<Result<CollectionSummary>> summarise(CollectionId collection);
   // Of every feature, after every acknowledged write. It adds no dependency to a workspace.
   Task<Result<Traits>> survey(Session& session, WorkspaceId workspace, CollectionId collection);

@@ -24,11 +24,13 @@ RowWrite::Expect expectation_of(const Change& change) {
 
 class Divider {
  public:
-  Divider(const Context& context, const Plan& plan, Timestamp first_tried)
+  Divider(const Context& context, const Plan& plan, Timestamp first_tried, uint64_t revision)
       : context_(context),
-        blank_{
-            .after = plan.after, .first_tried = first_tried, .landing = plan.landing, .staged = plan.staged} {
-  }
+        blank_{.after = plan.after,
+               .first_tried = first_tried,
+               .landing = plan.landing,
+               .staged = plan.staged,
+               .revision = revision} {}
 
   Task<Result<Parts>> run(Plan plan) {
     const AuthorNote author(plan);
@@ -161,8 +163,8 @@ void extend(std::vector<GridBox>& extent, const GridBox& box) {
   extent.erase(extent.begin() + static_cast<ptrdiff_t>(dropped));
 }
 
-Task<Result<Parts>> divide(const Context& context, Plan plan, Timestamp first_tried) {
-  Divider divider(context, plan, first_tried);
+Task<Result<Parts>> divide(const Context& context, Plan plan, Timestamp first_tried, uint64_t revision) {
+  Divider divider(context, plan, first_tried, revision);
   co_return co_await divider.run(std::move(plan));
 }
 

@@ -41,6 +41,6 @@ void extend(std::vector<GridBox>& extent, const GridBox& box);
 using Parts = std::vector<std::shared_ptr<const Part>>;  // In the order of their keys.
 
 // By this host's map of shards. If that was out of date, a vote says so.
-Task<Result<Parts>> divide(const Context& context, Plan plan, Timestamp first_tried);
+Task<Result<Parts>> divide(const Context& context, Plan plan, Timestamp first_tried, uint64_t revision);
 
 }  // namespace varde

@@ -67,6 +67,7 @@ struct Part {
   // In a wide commit only the first part, its anchor, names all the others. The rest name just the anchor.
   bool anchored = false;
   std::optional<Staged> staged;
+  uint64_t revision = 0;  // Of the definitions under which it was planned.
   static constexpr std::tuple kAdded{Added{2, &Part::anchored}};
 
   [[nodiscard]] bool delivers() const { return staged && staged->into != kLiveMap; }
@@ -88,6 +89,7 @@ enum class VoteKind : uint8_t {
   busy,        // Another commit or a hold is in the way.
   overloaded,
   disk_full,
+  outdated,  // A collection has been redefined or deleted since the part was planned.
 };
 
 // Reads a workspace: its overlay at the request's time, over the live map at `base`.

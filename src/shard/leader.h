@@ -50,6 +50,8 @@ class Leader {
   Task<Result<HoldRequest::Reply>> serve(const HoldRequest& request);
   Task<Result<bool>> serve(const TurnRequest& request);
   Task<Result<bool>> serve(const ClearanceRequest& request);
+  // leader_fence.cc
+  Task<Result<FenceRequest::Reply>> serve(const FenceRequest& request);
   // leader_upkeep.cc
   Task<Result<Timestamp>> serve(const OldestPreparedRequest& request);
 
@@ -86,6 +88,10 @@ class Leader {
   [[nodiscard]] std::optional<Vote> recorded_vote(const VoteKey& key);
   bool fold_for(const Part& part);
   Task<Result<Vote>> cast(VoteKey key, Vote vote, std::optional<Pending> pending);
+
+  // leader_fence.cc
+  void keep_fence_current();
+  [[nodiscard]] bool is_outdated(const Part& part) const;
 
   // leader_upkeep.cc
   Task<> recover(TxnId txn);

@@ -31,6 +31,7 @@ void Leader::tick(Timestamp long_ago) {
   if (!forgetting_ && !votes.empty() && votes.begin()->first.txn.started + kForgetBatch < long_ago) {
     tenure_.spawn(forget_votes(long_ago));
   }
+  keep_fence_current();
   drop_closed_workspaces();
   reshaper_.consider();
 }

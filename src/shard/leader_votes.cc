@@ -47,6 +47,8 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
     } else if (request.part->keys != ledger().keys) {
       co_return co_await cast(key, {.kind = mismatched, .shard = describe_shard(group_, ledger())},
                               std::nullopt);
+    } else if (is_outdated(*request.part)) {
+      co_return co_await cast(key, {outdated, {}, "a collection has just been redefined"}, std::nullopt);
     } else if (may_have_lost_rows(*request.part,
                                   std::max(catalog_.view().horizon, ledger().dropped_horizon))) {
       co_return co_await cast(key, {clashed}, std::nullopt);

@@ -5,6 +5,7 @@
 #include <boost/container/flat_map.hpp>
 #include <set>
 
+#include "catalog/definitions.h"
 #include "shard/kept.h"
 
 namespace varde {
@@ -59,6 +60,7 @@ struct Ledger {
 
   // Commits to workspaces whose staged rows this replica has yet to move there, in commit order.
   std::vector<std::pair<Timestamp, Staged>> deliveries;
+  Definitions fence;
   static constexpr std::tuple kAdded{Added{2, &Ledger::deliveries}};
 };
 
@@ -149,13 +151,16 @@ struct Restore {
   uint64_t edition = 0;
   uint64_t copy_bytes = 0;
 };
+struct Fence {
+  Definitions definitions;
+};
 
 }  // namespace command
 
-using Command =
-    std::variant<command::Accept, command::Refuse, command::Finish, command::Forget, command::RaiseCeiling,
-                 command::LowerCeiling, command::DropWorkspaces, command::Split, command::Freeze,
-                 command::Absorb, command::SetHold, command::Restore, command::Decline, command::Thaw>;
+using Command = std::variant<command::Accept, command::Refuse, command::Finish, command::Forget,
+                             command::RaiseCeiling, command::LowerCeiling, command::DropWorkspaces,
+                             command::Split, command::Freeze, command::Absorb, command::SetHold,
+                             command::Restore, command::Decline, command::Thaw, command::Fence>;
 
 // An entry starts with the cluster's format as its leader knew it. Replicas learn of a new format at
 // different times, so only this number may decide by which format's rules a command is applied.

@@ -247,6 +247,16 @@ struct HoldRequest {
   Duration lease{};
 };
 
+// Answered once the shard refuses parts that were planned under older definitions, and has none pending.
+struct FenceRequest {
+  static constexpr Verb kVerb = 100;
+  struct Reply {
+    Key end = 0;
+  };
+  Key key = 0;
+  Definitions definitions;
+};
+
 struct SummaryRequest {
   static constexpr Verb kVerb = 73;
   struct Reply {

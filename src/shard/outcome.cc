@@ -8,6 +8,7 @@ namespace {
 // Of several refusals, the coordinator acts on the one that tells it most.
 int weight_of(const Vote& refusal) {
   if (refusal.kind == Vote::Kind::aborted) return 0;
+  if (refusal.kind == Vote::Kind::outdated) return 5;
   return refusal.kind == Vote::Kind::clashed ? 4 : refusal.held ? 3 : refusal.contended ? 2 : 1;
 }
 

@@ -287,6 +287,7 @@ void ShardState::apply(const command::Absorb& absorb) {
   ledger_.restored_edition = std::max(ledger_.restored_edition, other.restored_edition);
   ledger_.absorbed.merge(other.absorbed);
   ledger_.declined_epoch = other.declined_epoch;
+  apply(command::Fence{std::move(other.fence)});
   audit_handover(ledger_);
 }
 
@@ -295,6 +296,11 @@ void ShardState::apply(const command::Restore& restore) {
   ledger_.newest = std::max(ledger_.newest, restore.at);
   ledger_.restored_edition = std::max(ledger_.restored_edition, restore.edition);
   restore_page(*store_, ledger_.keys, restore.versions, restore.copy_bytes);
+}
+
+void ShardState::apply(const command::Fence& fence) {
+  if (!ledger_.frozen && ledger_.fence.revision < fence.definitions.revision)
+    ledger_.fence = fence.definitions;
 }
 
 ShardState ShardState::split(const command::Split& split) {

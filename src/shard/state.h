@@ -35,6 +35,7 @@ class ShardState {
   void apply(const command::Thaw& thaw);
   void apply(const command::Absorb& absorb);
   void apply(const command::Restore& restore);
+  void apply(const command::Fence& fence);
   ShardState split(const command::Split& split);  // Returns the upper part.
 
   [[nodiscard]] bool has_landed(WorkspaceId space) const;

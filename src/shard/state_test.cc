@@ -57,6 +57,21 @@ TEST_F(CommittedVotes, StillNameThemAfterAMergeAndASplit) {
   expect_whole(lower, kVotes);
 }
 
+using Fences = CommittedVotes;
+
+TEST_F(Fences, SurviveMergesAndSplitsFromEitherSide) {
+  const Definitions newer{2, {{1, 2}}};
+  for (const bool from_below : {true, false}) {
+    ShardState lower = shard_with_votes({0, kMiddle});
+    ShardState upper = shard_with_votes({kMiddle, kElsewhere});
+    (from_below ? lower : upper).apply(command::Fence{newer});
+    (from_below ? upper : lower).apply(command::Fence{{1, {{1, 1}}}});
+    merge(lower, upper);
+    EXPECT_EQ(lower.split({kMiddle}).ledger().fence, newer);
+    EXPECT_EQ(lower.ledger().fence, newer);
+  }
+}
+
 TEST_F(CommittedVotes, StillNameThemAfterAMergeWithAShardThatHasNone) {
   ShardState lower = shard_with_votes({0, kMiddle});
   ShardState upper = *ShardState::restore(context(), ShardState::first_checkpoint({kMiddle, kElsewhere}));

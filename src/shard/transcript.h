@@ -2,10 +2,10 @@
 // number is a step at that millisecond, and the lines after it are all that happens until the next. House N
 // stands at longitude N.
 //
-//   search NAME FROM TO                       vote NAME HOUSE [wide] [read FROM TO AT]
+//   search NAME FROM TO                       vote NAME HOUSE [wide] [read FROM TO AT] [revision N]
 //   grant NAME                                commit NAME | abort NAME
 //   queue NAME HOUSE | leave NAME HOUSE       split HOUSE | hand-over | fail-over
-//   apply | wait
+//   apply | wait                              fence REVISION houses|roads
 #pragma once
 
 #include <boost/core/demangle.hpp>
@@ -29,6 +29,7 @@ class QuietCatalog : public Catalog {
   MOCK_METHOD(void, report_soon, (), (override));
   MOCK_METHOD(Task<Result<Collection>>, create_collection, (Collection, Instant), (override));
   MOCK_METHOD(Task<Status>, describe_collection, (const Collection&, SharedBytes, Instant), (override));
+  MOCK_METHOD(Task<Status>, redefine_collection, (Collection, Collection, Instant), (override));
   MOCK_METHOD(Task<Status>, add_pin, (Pin, Instant), (override));
   MOCK_METHOD(Task<Status>, release_pins, (Pin::Kind, uint64_t, Timestamp, Instant), (override));
   MOCK_METHOD(Task<Status>, add_pins, (std::vector<Pin>, Instant), (override));
@@ -149,6 +150,7 @@ class Transcript : public testing::Test, protected TestHost {
     return text;
   }
   static std::string describe(bool first) { return first ? "has its turn" : "still waits"; }
+  static std::string describe(FenceRequest::Reply /*reply*/) { return "stands"; }
   static std::string describe(Done /*done*/) { return "done"; }
 
   template <class Request>
@@ -169,6 +171,7 @@ class Transcript : public testing::Test, protected TestHost {
     part.writes.push_back({row, RowWrite::Expect::new_id, {}, make_note(row.id, box_of(row.id.home), {})});
     for (std::string word; words >> word;) {
       if (word == "wide") part.others = {kOffMap};
+      if (word == "revision") part.revision = next<uint64_t>(words);
       if (word == "read") part.premises.push_back({street(words), start_ + next<int64_t>(words) * 1ms});
     }
     tasks_.spawn(ask(name, VoteRequest{0, {age_of(name)}, std::make_shared<const Part>(std::move(part))}));
@@ -198,6 +201,11 @@ class Transcript : public testing::Test, protected TestHost {
     if (verb == "apply") return apply();
     if (verb == "hand-over") return tasks_.spawn(hand_over());
     if (verb == "split") return tasks_.spawn(ask(verb, SplitRequest{key_at(next<int>(words))}));
+    if (verb == "fence") {
+      const auto revision = next<uint64_t>(words);
+      const CollectionId changed = next<std::string>(words) == "houses" ? kHouses : kHouses + 1;
+      return tasks_.spawn(ask(verb, FenceRequest{0, {revision, {{changed, revision}}}}));
+    }
     if (verb == "fail-over") {
       leader_->resign();
       for (const auto& [entry, done] : std::exchange(log_.entries, {}))

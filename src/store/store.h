@@ -31,6 +31,9 @@ struct Layer {
   Kind kind = Kind::features;
   CollectionId collection = 0;
   auto operator<=>(const Layer&) const = default;
+
+  // The others use `collection` to tell their own kinds apart.
+  [[nodiscard]] bool is_of_a_collection() const { return kind != Kind::workspaces && kind != Kind::retries; }
 };
 
 struct Version {

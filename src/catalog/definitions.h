@@ -1,0 +1,31 @@
+// Which collections have been redefined or deleted, and when. The catalogue keeps this, and each shard has a
+// copy as its fence: see ../shard/README.md.
+#pragma once
+
+#include <map>
+
+#include "base/format.h"
+#include "base/types.h"
+
+namespace varde {
+
+inline constexpr Format kFenceFormat = 2;
+
+struct Definitions {
+  uint64_t revision = 0;                         // Rises with each such change.
+  std::map<CollectionId, uint64_t> revised;      // The last revision that changed a collection, if any has.
+  std::map<CollectionId, CollectionId> deleted;  // Runs of ids, first to last. No id is ever used again.
+  bool operator==(const Definitions&) const = default;
+
+  [[nodiscard]] bool is_deleted(CollectionId collection) const {
+    const auto next = deleted.upper_bound(collection);
+    return next != deleted.begin() && collection <= std::prev(next)->second;
+  }
+
+  [[nodiscard]] bool changed_since(CollectionId collection, uint64_t known) const {
+    const auto found = revised.find(collection);
+    return found == revised.end() ? is_deleted(collection) : found->second > known;
+  }
+};
+
+}  // namespace varde

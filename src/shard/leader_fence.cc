@@ -1,0 +1,39 @@
+// The fence against writes that were planned under an older definition of a collection. See README.md.
+#include "shard/leader.h"
+
+namespace varde {
+
+Task<Result<FenceRequest::Reply>> Leader::serve(const FenceRequest& request) {
+  while (ledger().fence.revision < request.definitions.revision) {
+    CO_TRY(co_await tenure_.replicate(command::Fence{request.definitions}));
+    CO_TRY(tenure_.owns(request.key));
+  }
+  const auto older = [&](const Pending& pending) {
+    return pending.part->revision < request.definitions.revision;
+  };
+  CO_TRY(co_await admit(request.key, kForever, older, [] { return true; }));
+  co_return FenceRequest::Reply{ledger().keys.end};
+}
+
+// For the case that whoever changed the catalogue died before telling the shards.
+void Leader::keep_fence_current() {
+  const Definitions& known = catalog_.view().definitions;
+  if (ledger().fence.revision < known.revision && tenure_.serving())
+    group_.propose(tenure_.entry_for(command::Fence{known}), /*urgent=*/true);
+}
+
+bool Leader::is_outdated(const Part& part) const {
+  const Definitions& fence = ledger().fence;
+  if (part.revision >= fence.revision) return false;
+  if (part.landing || part.staged) return true;
+  const auto changed = [&](CollectionId collection) {
+    return fence.changed_since(collection, part.revision);
+  };
+  return std::ranges::any_of(part.premises,
+                             [&](const Premise& read) { return changed(read.query.collection); }) ||
+         std::ranges::any_of(part.writes, [&](const RowWrite& write) {
+           return write.row.layer.is_of_a_collection() && changed(write.row.layer.collection);
+         });
+}
+
+}  // namespace varde
