@@ -51,6 +51,10 @@ Result<Request> parse_request(const Call& call) {
   return request;
 }
 
+JsonText approvers_in(const People& people) {
+  return people.approvers.empty() ? JsonText() : JsonText::array_of(people.approvers, std::identity());
+}
+
 // Open-ended, for the feature to follow.
 Bytes describe(const FeedEntry& change, const Followed& collection) {
   constexpr std::array<std::string_view, 3> kKinds{"put", "deleted", "left"};
@@ -67,9 +71,11 @@ void begin_change(FeedPage& page, const Request& request, size_t index, Bytes& t
   const FeedEntry& change = page.changes[index];
   if (index > 0) text += ',';
   if (index == 0 || page.changes[index - 1].commit != change.commit) {
+    const People& people = page.authors[change.commit];
     text += JsonText::object({{"commit", change.commit},
                               {"complete", change.commit <= page.up_to},
-                              {"authors", JsonText::array_of(page.authors[change.commit], std::identity())}})
+                              {"authors", JsonText::array_of(people.authors, std::identity())},
+                              {"approvers", approvers_in(people)}})
                 .text();
     text.pop_back();
     text += R"(,"changes":[)";
@@ -117,10 +123,12 @@ Reply list_changes(Call& call) {
 Reply get_commit(Call& call) {
   const std::optional<Timestamp> commit = parse_timestamp(call.id);
   if (!commit) co_return fail(Errc::invalid, "'{}' is not a commit's timestamp", call.id);
-  const std::set<std::string> authors = CO_TRY(co_await call.database.authors_of(*commit));
-  if (authors.empty()) co_return Error{Errc::not_found, "no author is on record for a commit at that time"};
+  const People people = CO_TRY(co_await call.database.authors_of(*commit));
+  if (people.authors.empty())
+    co_return Error{Errc::not_found, "no author is on record for a commit at that time"};
   co_return respond(200, JsonText::object({{"commit", *commit},
-                                           {"authors", JsonText::array_of(authors, std::identity())}}));
+                                           {"authors", JsonText::array_of(people.authors, std::identity())},
+                                           {"approvers", approvers_in(people)}}));
 }
 
 }  // namespace varde::api

@@ -5,9 +5,15 @@
 #include "shard/overlay.h"
 
 namespace varde {
+namespace {
 
-AuthorNote::AuthorNote(const Plan& plan) : author_(plan.author) {
-  if (author_.empty()) return;
+constexpr char kBeforeApprover = '\n';  // No account's name has one.
+
+}  // namespace
+
+AuthorNote::AuthorNote(const Plan& plan) : names_(plan.author) {
+  if (names_.empty()) return;
+  if (!plan.approver.empty()) names_ += kBeforeApprover + plan.approver;
   const auto include = [this](const GridBox& box) { box_ = box_.value_or(box).merged(box); };
   for (const GridBox& area : plan.extent) include(area);
   for (const Change& change : plan.changes) {
@@ -22,7 +28,7 @@ void AuthorNote::add_to(Part& part, Random& random) const {
   const RowKey row{kAuthorsLayer, {*next_key_in(*box_, part.keys.begin), random.next()}};
   part.writes.insert(
       std::ranges::lower_bound(part.writes, row, {}, &RowWrite::row),
-      {.row = row, .expect = RowWrite::Expect::new_id, .image = make_note(row.id, *box_, author_)});
+      {.row = row, .expect = RowWrite::Expect::new_id, .image = make_note(row.id, *box_, names_)});
 }
 
 Task<Result<Authors>> find_authors(const Context& context, std::vector<GridBox> areas,
@@ -32,7 +38,11 @@ Task<Result<Authors>> find_authors(const Context& context, std::vector<GridBox> 
   const AuthorsRequest request{0, areas, std::move(commits)};
   for (const AuthorsRequest::Reply& reply :
        CO_TRY(co_await sweep(context, std::move(areas), request, deadline))) {
-    for (const auto& [commit, author] : reply.authors) authors[commit].insert(author);
+    for (const auto& [commit, names] : reply.authors) {
+      const size_t end = names.find(kBeforeApprover);
+      authors[commit].authors.insert(names.substr(0, end));
+      if (end != std::string::npos) authors[commit].approvers.insert(names.substr(end + 1));
+    }
   }
   co_return authors;
 }

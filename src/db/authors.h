@@ -1,5 +1,5 @@
-// Who made a commit. Each shard that it wrote to keeps a note whose box surrounds all that it changed, so
-// the note follows those features through splits, and adds no shard to the commit.
+// Who made a commit, and who approved it. Each shard that it wrote to keeps a note whose box surrounds all
+// that it changed, so the note follows those features through splits, and adds no shard to the commit.
 #pragma once
 
 #include "db/plan.h"
@@ -13,7 +13,7 @@ class AuthorNote {
   void add_to(Part& part, Random& random) const;
 
  private:
-  std::string author_;
+  std::string names_;
   std::optional<GridBox> box_;
 };
 

@@ -138,7 +138,7 @@ Task<Result<FeedPage>> Database::changes(Session& session, Feed feed) {
   return read_feed(parts_->context, session, std::move(feed));
 }
 
-Task<Result<std::set<std::string>>> Database::authors_of(Timestamp commit) {
+Task<Result<People>> Database::authors_of(Timestamp commit) {
   const Context& context = parts_->context;
   const Instant deadline = context.deadline();
   CO_TRY(co_await await_snapshot(context, commit));

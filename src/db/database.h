@@ -136,7 +136,10 @@ struct FeedEntry {
 };
 
 // Two commits may share a timestamp. Without accounts, a commit has no author.
-using Authors = std::map<Timestamp, std::set<std::string>>;
+struct People {
+  std::set<std::string> authors, approvers;
+};
+using Authors = std::map<Timestamp, People>;
 
 struct FeedPage {
   std::vector<FeedEntry> changes;  // In order of commit.
@@ -192,7 +195,7 @@ class Database {
   Task<Result<Outcome>> commit(Session& session, Transaction transaction, Instant deadline);
   Task<Result<FeedPage>> changes(Session& session, Feed feed);
   // Remembered as long as retry keys are. It asks every shard.
-  Task<Result<std::set<std::string>>> authors_of(Timestamp commit);
+  Task<Result<People>> authors_of(Timestamp commit);
 
   // Here and in open_workspace, `retry_key` is empty or stands for the whole request.
   Task<Result<Snapshot>> pin_snapshot(Session& session, PinScope scope, Duration lifetime,

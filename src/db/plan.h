@@ -26,6 +26,7 @@ struct Plan {
   std::vector<GridBox> extent;  // Of the rows that land or are staged.
   std::string author;           // Empty if there is none to record.
   bool insists = false;         // It waits out an overload, since much work would be lost with it.
+  std::string approver;         // Empty if there is none. It needs an author, and format 2.
 };
 
 inline constexpr size_t kMostWrittenBytes = 256 << 20;
