@@ -26,11 +26,13 @@ ARGUMENTS = {
     "import": "--collection roads roads.geojson",
     "probe": "search",
     "restore": "backup",
+    "workspace changes": WORKSPACE,
     "workspace commit": WORKSPACE,
     "workspace conflicts": WORKSPACE,
     "workspace discard": WORKSPACE,
     "workspace open": "edit",
     "workspace rebase": f"{WORKSPACE} --up-to 1",
+    "workspace share": f"{WORKSPACE} ola",
 }
 IGNORE_THE_VARIABLE = {"generate", "check"}
 

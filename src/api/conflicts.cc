@@ -8,30 +8,33 @@
 namespace varde::api {
 namespace {
 
-Result<JsonText> describe(const Conflict& conflict, const Collection& collection, Crs crs,
-                          bool with_features) {
+enum class Features : uint8_t { none, base_and_mine, all };
+
+Result<JsonText> describe(const Conflict& conflict, const Collection& collection, Crs crs, Features shown) {
   constexpr std::array<std::string_view, 3> kChanges{"inserted", "updated", "deleted"};
   charge(1us);
   std::vector<JsonText::Member> members{{"collection", collection.name},
                                         {"id", id_json(conflict.id, conflict.client_id)},
                                         {"change", kChanges.at(static_cast<size_t>(conflict.change))}};
-  if (with_features) {
-    const Conversion conversion = TRY(Conversion::between(Dataset::of(collection).storage.as_stored(), crs));
-    const Merged merged = merge_changes(conflict.base, conflict.mine, conflict.theirs);
+  if (shown == Features::none) return JsonText::object(members);
+  std::vector<std::pair<std::string_view, const std::optional<Bytes>*>> features{{"base", &conflict.base},
+                                                                                 {"mine", &conflict.mine}};
+  Merged merged;
+  if (shown == Features::all) {
+    merged = merge_changes(conflict.base, conflict.mine, conflict.theirs);
     members.emplace_back("contested", merged.contested);
-    for (const auto& [name, feature] : {std::pair{"base", &conflict.base},
-                                        {"mine", &conflict.mine},
-                                        {"theirs", &conflict.theirs},
-                                        {"merged", &merged.feature}}) {
-      Bytes text = *feature ? to_geojson(Feature(TRY(conversion.apply(Feature(**feature))))) : "null";
-      members.emplace_back(name, JsonText::raw(std::move(text)));
-    }
+    features.insert(features.end(), {{"theirs", &conflict.theirs}, {"merged", &merged.feature}});
+  }
+  const Conversion conversion = TRY(Conversion::between(Dataset::of(collection).storage.as_stored(), crs));
+  for (const auto& [name, feature] : features) {
+    Bytes text = *feature ? to_geojson(Feature(TRY(conversion.apply(Feature(**feature))))) : "null";
+    members.emplace_back(name, JsonText::raw(std::move(text)));
   }
   return JsonText::object(members);
 }
 
 Task<Result<std::vector<JsonText>>> describe(Call& call, std::span<const Conflict> conflicts,
-                                             bool with_features) {
+                                             Features shown) {
   std::map<CollectionId, Collection> collections;
   for (const Conflict& conflict : conflicts) {
     if (collections.contains(conflict.collection)) continue;
@@ -48,10 +51,10 @@ Task<Result<std::vector<JsonText>>> describe(Call& call, std::span<const Conflic
     for (const auto* image : {&conflict.base, &conflict.mine, &conflict.theirs})
       bytes += *image ? (*image)->size() : 0;
     if (is_too_long(call.env, per_kilobyte(50us, bytes))) {  // To merge, convert and write them.
-      list.push_back(CO_TRY(co_await offload(
-          call.env, Work::costly, [=] { return describe(conflict, collection, crs, with_features); })));
+      list.push_back(CO_TRY(co_await offload(call.env, Work::costly,
+                                             [=] { return describe(conflict, collection, crs, shown); })));
     } else {
-      list.push_back(CO_TRY(describe(conflict, collection, crs, with_features)));
+      list.push_back(CO_TRY(describe(conflict, collection, crs, shown)));
     }
   }
   co_return list;
@@ -77,7 +80,15 @@ Result<Crs> crs_of_conflicts(const Call& call) {
 
 Reply respond_with_conflicts(Call& call, const Conflicts& conflicts) {
   co_return respond_with_each(JsonText::object(surroundings(call, conflicts)), "conflicts",
-                              CO_TRY(co_await describe(call, conflicts.list, true)),
+                              CO_TRY(co_await describe(call, conflicts.list, Features::all)),
+                              [](JsonText text) { return text; });
+}
+
+Reply respond_with_changes(Call& call, const OwnChanges& changes) {
+  std::vector<JsonText> links;
+  if (!changes.next.empty()) links.push_back(link("next", kJson, call.page_url(changes.next)));
+  co_return respond_with_each(JsonText::object({{"links", links}}), "changes",
+                              CO_TRY(co_await describe(call, changes.list, Features::base_and_mine)),
                               [](JsonText text) { return text; });
 }
 
@@ -85,7 +96,8 @@ Reply refuse(Call& call, const Conflicts& conflicts, std::string detail) {
   const size_t count = conflicts.list.size();
   std::vector<JsonText::Member> members = surroundings(call, conflicts);
   members.emplace_back("conflicts",
-                       CO_TRY(co_await describe(call, conflicts.list, !conflicts.up_to.empty())));
+                       CO_TRY(co_await describe(call, conflicts.list,
+                                                conflicts.up_to.empty() ? Features::none : Features::all)));
   if (detail.empty()) {
     detail = fmt::format("nothing was written: {}{} feature{} that it depends on changed meanwhile",
                          conflicts.next.empty() ? "" : "more than ", count, count == 1 ? "" : "s");
@@ -95,7 +107,7 @@ Reply refuse(Call& call, const Conflicts& conflicts, std::string detail) {
         "nothing was written: a search has another answer now, and its receipt is too old to tell which "
         "features differ. Repeat the search, and compare";
     members.emplace_back("incomplete", true);
-    members.emplace_back("suspects", CO_TRY(co_await describe(call, conflicts.suspects, false)));
+    members.emplace_back("suspects", CO_TRY(co_await describe(call, conflicts.suspects, Features::none)));
   }
   co_return problem(409, "conflict", detail, std::move(members));
 }

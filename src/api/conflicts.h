@@ -1,4 +1,4 @@
-// Clashes as JSON.
+// Clashes, and a workspace's own changes, as JSON.
 #pragma once
 
 #include "api/call.h"
@@ -10,6 +10,7 @@ namespace varde::api {
 Result<Crs> crs_of_conflicts(const Call& call);
 
 Reply respond_with_conflicts(Call& call, const Conflicts& conflicts);
+Reply respond_with_changes(Call& call, const OwnChanges& changes);
 
 // The 409 that lists them. Without a `detail`, it says that they changed meanwhile.
 Reply refuse(Call& call, const Conflicts& conflicts, std::string detail = {});

@@ -2,12 +2,13 @@
 #include "api/conflicts.h"
 #include "api/dataset.h"
 #include "api/json_object.h"
+#include "api/names.h"
 #include "api/routes.h"
 
 namespace varde::api {
 namespace {
 
-constexpr size_t kMaxNameBytes = 256;
+constexpr size_t kMaxNameBytes = 256, kMostReviewers = 100;
 constexpr uint32_t kDefaultConflictLimit = 1000;
 
 Result<Tracking> parse_tracking(const Call& call, JsonElement element) {
@@ -29,9 +30,21 @@ Result<Tracking> parse_tracking(const Call& call, JsonElement element) {
   return tracking;
 }
 
+Result<std::set<std::string>> parse_reviewers(const Call& call, const std::vector<std::string>& names) {
+  if (names.size() > kMostReviewers)
+    return fail(Errc::invalid, R"(a workspace has {} reviewers at most; "*" stands for every account)",
+                kMostReviewers);
+  for (const std::string& name : names) {
+    if (name != kEveryAccount && name != kRootAccount && !call.catalog.view().accounts.contains(name))
+      return fail(Errc::not_found, "there is no account '{}'", name);
+  }
+  return std::set(names.begin(), names.end());
+}
+
 Result<Workspace> parse_workspace(const Call& call) {
   JsonParser parser;
-  const JsonObject body = TRY(JsonObject::parse(parser, call.request.body, {"name", "bbox", "track"}));
+  const JsonObject body =
+      TRY(JsonObject::parse(parser, call.request.body, {"name", "bbox", "track", "reviewers"}));
   Workspace workspace{.name = std::string(TRY(body.require<std::string_view>("name"))),
                       .bbox = TRY(in_degrees(call, TRY(body.find<Box>("bbox")), "bbox"))};
   if (workspace.name.empty() || workspace.name.size() > kMaxNameBytes) {
@@ -39,6 +52,8 @@ Result<Workspace> parse_workspace(const Call& call) {
   }
   if (const auto track = TRY(body.find<JsonElement>("track")))
     workspace.tracking = TRY(parse_tracking(call, *track));
+  if (const auto names = TRY(body.find<std::vector<std::string>>("reviewers")))
+    workspace.reviewers = TRY(parse_reviewers(call, *names));
   return workspace;
 }
 
@@ -61,6 +76,7 @@ Result<JsonText> describe(const Call& call, const Workspace& workspace, const Js
                            {"commit", workspace.commit},
                            {"bbox", workspace.bbox},
                            {"track", track},
+                           {"reviewers", JsonText::array_of(workspace.reviewers, std::identity())},
                            {"links", links}});
 }
 
@@ -95,6 +111,11 @@ Task<Result<std::vector<JsonText>>> describe_all(Call& call, const std::vector<T
     for (const T& item : items) described.push_back(TRY(describe(call, item, more...)));
     return described;
   });
+}
+
+Reply respond_with(Call& call, Workspace workspace) {
+  co_return respond(
+      200, CO_TRY(co_await look_up(call, [&] { return describe(call, workspace, service_links(call)); })));
 }
 
 Error no_such_dependency(const Call& call) {
@@ -146,9 +167,17 @@ Reply open_workspace(Call& call) {
 }
 
 Reply get_workspace(Call& call) {
-  const Workspace workspace = CO_TRY(co_await call.database.workspace(call.session, call.workspace));
-  co_return respond(
-      200, CO_TRY(co_await look_up(call, [&] { return describe(call, workspace, service_links(call)); })));
+  co_return co_await respond_with(call,
+                                  CO_TRY(co_await call.database.workspace(call.session, call.workspace)));
+}
+
+Reply share_workspace(Call& call) {
+  JsonParser parser;
+  const JsonObject body = CO_TRY(JsonObject::parse(parser, call.request.body, {"reviewers"}));
+  const auto names = CO_TRY(body.require<std::vector<std::string>>("reviewers"));
+  auto reviewers = CO_TRY(co_await look_up(call, [&] { return parse_reviewers(call, names); }));
+  co_return co_await respond_with(
+      call, CO_TRY(co_await call.database.share(call.session, call.workspace, std::move(reviewers))));
 }
 
 Reply discard_workspace(Call& call) {
@@ -175,6 +204,15 @@ Reply drop_dependencies(Call& call) {
   if (!only && !call.id.empty()) co_return no_such_dependency(call);
   CO_TRY(co_await call.database.drop_dependencies(call.session, call.workspace, only));
   co_return no_content();
+}
+
+Reply list_own_changes(Call& call) {
+  CO_TRY(crs_of_conflicts(call));
+  const uint32_t limit = CO_TRY(call.limit(kDefaultConflictLimit));
+  const std::string cursor(call.parameter("cursor").value_or(""));
+  const OwnChanges changes =
+      CO_TRY(co_await call.database.own_changes(call.session, call.workspace, limit, cursor));
+  co_return co_await respond_with_changes(call, changes);
 }
 
 Reply list_conflicts(Call& call) {

@@ -13,9 +13,10 @@ constexpr int kMaxRebases = 10;
 struct Options {
   Remote remote;
   std::string id, name, up_to, keep;
-  std::vector<double> bbox;
+  std::vector<double> bbox, track_area;
+  std::vector<std::string> reviewers, track_collections, track_fields;
   std::vector<std::string> merge, mine, theirs;  // COLLECTION/ID
-  bool json = false;
+  bool json = false, track_no_fields = false;
 
   [[nodiscard]] Result<Json> call(std::string method, std::string_view step, Bytes body = {}) const {
     return remote.call(std::move(method), fmt::format("/workspaces/{}{}", id, step), std::move(body));
@@ -26,17 +27,25 @@ std::string_view text(simdjson::simdjson_result<simdjson::dom::element> value) {
   return value.get_string().value();
 }
 
-// Returns the moment that the listing goes up to.
-Result<std::string> for_each_clash(const Options& options, FunctionRef<void(simdjson::dom::element)> visit) {
+using Visit = FunctionRef<void(simdjson::dom::element)>;
+
+// Of "conflicts" or "changes". Returns the last page.
+Result<Json> for_each_listed(const Options& options, std::string_view listing, Visit visit) {
   for (std::string query;;) {
-    const Json page = TRY(options.call("GET", "/conflicts" + query));
-    for (const simdjson::dom::element clash : page["conflicts"]) visit(clash);
+    Json page = TRY(options.call("GET", fmt::format("/{}{}", listing, query)));
+    for (const simdjson::dom::element one : page[listing]) visit(one);
     query.clear();
     for (const simdjson::dom::element link : page["links"]) {
       if (text(link["rel"]) == "next") query = text(link["href"]).substr(text(link["href"]).find('?'));
     }
-    if (query.empty()) return std::string(text(page["upTo"]));
+    if (query.empty()) return page;
   }
+}
+
+// Returns the moment that the listing goes up to.
+Result<std::string> for_each_clash(const Options& options, Visit visit) {
+  const Json page = TRY(for_each_listed(options, "conflicts", visit));
+  return std::string(text(page["upTo"]));
 }
 
 std::vector<std::string_view> contested(simdjson::dom::element clash) {
@@ -46,9 +55,37 @@ std::vector<std::string_view> contested(simdjson::dom::element clash) {
   return places;
 }
 
-std::string describe(simdjson::dom::element clash) {
-  return fmt::format("{}/{} was {}", text(clash["collection"]),
-                     name_of_client_id(simdjson::minify(clash["id"])), text(clash["change"]));
+// An id with control characters stays quoted, so that it cannot forge or hide a line.
+std::string describe(simdjson::dom::element change) {
+  const std::string id = simdjson::minify(change["id"]), name = name_of_client_id(id);
+  const bool plain = std::ranges::none_of(name, [](unsigned char letter) { return letter < ' '; });
+  return fmt::format("{}/{} was {}", text(change["collection"]), plain ? name : id, text(change["change"]));
+}
+
+// What an update has changed, or else the feature's properties.
+std::string details(simdjson::dom::element change) {
+  const simdjson::dom::element base = change["base"], mine = change["mine"];
+  if (base.is_null() || mine.is_null()) return simdjson::minify((base.is_null() ? mine : base)["properties"]);
+  std::map<std::string_view, std::array<std::optional<std::string>, 2>> values;
+  for (const size_t side : {0, 1}) {
+    const simdjson::dom::element properties = (side == 0 ? base : mine)["properties"];
+    if (properties.is_null()) continue;
+    for (const auto [key, value] : simdjson::dom::object(properties))
+      values[key][side] = simdjson::minify(value);
+  }
+  std::vector<std::string> parts;
+  if (simdjson::minify(base["geometry"]) != simdjson::minify(mine["geometry"]))
+    parts.emplace_back("geometry");
+  for (const auto& [key, sides] : values) {
+    const std::string was = sides[0].value_or("null"), now = sides[1].value_or("null");
+    if (was != now) parts.push_back(fmt::format("{} {} -> {}", json::quote(key), was, now));
+  }
+  return parts.empty() ? "only in how it is written" : fmt::to_string(fmt::join(parts, ", "));
+}
+
+std::string quote_all(std::vector<std::string> names) {
+  for (std::string& name : names) name = json::quote(name);
+  return fmt::format("[{}]", fmt::join(names, ","));
 }
 
 void explain_contest(simdjson::dom::element clash) {
@@ -76,10 +113,20 @@ Result<Json> send_rebase(const Options& options, std::string_view up_to) {
 }
 
 Status open(const Options& options) {
-  const std::string bbox =
-      options.bbox.empty() ? "" : fmt::format(R"(,"bbox":[{}])", fmt::join(options.bbox, ","));
-  const Json opened = TRY(options.remote.call(
-      "POST", "/workspaces", fmt::format(R"({{"name":{}{}}})", json::quote(options.name), bbox)));
+  const auto box = [](const std::vector<double>& edges) {
+    return fmt::format("[{}]", fmt::join(edges, ","));
+  };
+  json::ObjectWriter track, body;
+  if (!options.track_collections.empty())
+    track.add({R"("collections")", quote_all(options.track_collections)});
+  if (!options.track_fields.empty() || options.track_no_fields)
+    track.add({R"("fields")", quote_all(options.track_fields)});
+  if (!options.track_area.empty()) track.add({R"("area")", box(options.track_area)});
+  body.add({R"("name")", json::quote(options.name)});
+  body.add({R"("track")", track.finish()});
+  if (!options.bbox.empty()) body.add({R"("bbox")", box(options.bbox)});
+  if (!options.reviewers.empty()) body.add({R"("reviewers")", quote_all(options.reviewers)});
+  const Json opened = TRY(options.remote.call("POST", "/workspaces", body.finish()));
   fmt::print("{}\n", text(opened["id"]));
   fmt::print(stderr, "Edit it at {0}/workspaces/{1} or {0}/map#workspace={1}\n", options.remote.url,
              text(opened["id"]));
@@ -89,8 +136,25 @@ Status open(const Options& options) {
 Status list(const Options& options) {
   const Json all = TRY(options.remote.call("GET", "/workspaces"));
   for (const simdjson::dom::element one : all["workspaces"]) {
-    fmt::print("{}  {}\n", text(one["id"]), json::quote(text(one["name"])));
+    const std::string_view owner = text_or_empty(one["owner"]);
+    fmt::print("{}  {}{}{}\n", text(one["id"]), json::quote(text(one["name"])), owner.empty() ? "" : "  ",
+               owner);
   }
+  return Done{};
+}
+
+Status share(const Options& options) {
+  TRY(options.call("PATCH", "", fmt::format(R"({{"reviewers":{}}})", quote_all(options.reviewers))));
+  return Done{};
+}
+
+Status changes(const Options& options) {
+  size_t count = 0;
+  TRY(for_each_listed(options, "changes", [&](simdjson::dom::element change) {
+    fmt::print("{}\n", options.json ? simdjson::minify(change) : describe(change) + ": " + details(change));
+    ++count;
+  }));
+  fmt::print(stderr, "Changes: {}.\n", count);
   return Done{};
 }
 
@@ -181,7 +245,30 @@ void add_workspace_command(CLI::App& app) {
   command->add_option("--bbox", options->bbox, "West,south,east,north: keep history only there")
       ->delimiter(',')
       ->expected(4);
+  const auto add_names = [&](const char* name, std::vector<std::string>& names, const char* help) {
+    return command->add_option(name, names, help)
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->type_name("NAME,...");
+  };
+  add_names("--track-collections", options->track_collections, "Depend only on reads of these");
+  CLI::Option* fields =
+      add_names("--track-fields", options->track_fields, "Depend only on geometry and these");
+  command->add_flag("--track-no-fields", options->track_no_fields, "Depend only on geometry")
+      ->excludes(fields);
+  command
+      ->add_option("--track-area", options->track_area, "West,south,east,north: depend only on reads there")
+      ->delimiter(',')
+      ->expected(4);
+  add_names("--reviewers", options->reviewers, "The accounts that may look; '*' for all");
   group.add("list", "List the open workspaces", list);
+  command = add_step("share", "Choose who may look", share);
+  CLI::Option_group* whom = command->add_option_group("Who");
+  whom->add_option("ACCOUNT", options->reviewers, "All that may; '*' for every account");
+  whom->add_flag("--nobody")->description("Stop sharing");
+  whom->require_option(1);
+  add_step("changes", "List how it differs from its base", changes)
+      ->add_flag("--json", options->json, "One a line, with base and mine");
   add_step("conflicts", "List the clashes with the live map", conflicts)
       ->add_flag("--json", options->json, "One a line, with base, mine, theirs and merged");
   command = add_step("rebase", "Answer listed clashes, and print the new base", rebase);

@@ -7,6 +7,7 @@
 #include "db/feed.h"
 #include "db/fence.h"
 #include "db/landing.h"
+#include "db/own_changes.h"
 #include "db/retries.h"
 #include "db/searches.h"
 #include "db/transactions.h"
@@ -201,6 +202,15 @@ Task<Result<std::vector<Dependency>>> Database::dependencies(Session& session, W
 
 Task<Status> Database::drop_dependencies(Session& session, WorkspaceId id, std::optional<FeatureId> only) {
   return parts_->workspaces.drop_dependencies(session, id, only);
+}
+
+Task<Result<OwnChanges>> Database::own_changes(Session& session, WorkspaceId id, uint32_t limit,
+                                               std::string cursor) {
+  return list_own_changes(parts_->context, session, id, limit, std::move(cursor));
+}
+
+Task<Result<Workspace>> Database::share(Session& session, WorkspaceId id, std::set<std::string> reviewers) {
+  return parts_->workspaces.share(session, id, std::move(reviewers));
 }
 
 Task<Result<Conflicts>> Database::conflicts(Session& session, WorkspaceId id, uint32_t limit,

@@ -69,6 +69,12 @@ struct Conflicts {
   std::vector<Conflict> suspects;
 };
 
+// A workspace's features that differ from its base, in the order of the map. None has `theirs`.
+struct OwnChanges {
+  std::vector<Conflict> list;
+  std::string next;
+};
+
 // Of a commit or a rebase. If `refused` is set, nothing was written.
 struct Outcome {
   Timestamp at{};              // The commit's timestamp, or the new base.
@@ -84,6 +90,8 @@ struct Tracking {
   std::map<CollectionId, Box> areas;  // The same in the coordinates of each collection that then existed.
 };
 
+inline constexpr const char* kEveryAccount = "*";
+
 struct Workspace {
   WorkspaceId id = 0;
   std::string name, owner;
@@ -91,6 +99,8 @@ struct Workspace {
   Tracking tracking;
   Timestamp base{};
   std::optional<Timestamp> commit;  // Once it has landed.
+  std::set<std::string> reviewers;  // The accounts that may look, or kEveryAccount.
+  static constexpr std::tuple kAdded{Added{2, &Workspace::reviewers}};
 };
 
 struct Dependency {
@@ -202,7 +212,7 @@ class Database {
                                       std::string retry_key);
   Task<Status> release_snapshot(uint64_t id);
 
-  // Takes name, bbox and tracking from `workspace`.
+  // Takes name, bbox, tracking and reviewers from `workspace`.
   Task<Result<Workspace>> open_workspace(Session& session, Workspace workspace, PinScope scope,
                                          std::string retry_key);
   Task<Result<Workspace>> workspace(Session& session, WorkspaceId id);
@@ -210,6 +220,9 @@ class Database {
   Task<Status> discard(Session& session, WorkspaceId id);
   Task<Result<std::vector<Dependency>>> dependencies(Session& session, WorkspaceId id);
   Task<Status> drop_dependencies(Session& session, WorkspaceId id, std::optional<FeatureId> only);
+  // Every page of a listing shows the same state of the workspace. One may end early, and even be empty.
+  Task<Result<OwnChanges>> own_changes(Session& session, WorkspaceId id, uint32_t limit, std::string cursor);
+  Task<Result<Workspace>> share(Session& session, WorkspaceId id, std::set<std::string> reviewers);
   Task<Result<Conflicts>> conflicts(Session& session, WorkspaceId id, uint32_t limit, std::string cursor);
   Task<Result<Outcome>> rebase(Session& session, WorkspaceId id, Rebase rebase);
   Task<Result<Duration>> hold(Session& session, WorkspaceId id);

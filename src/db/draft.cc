@@ -57,6 +57,23 @@ Pin base_pin(const WorkspaceRecord& record) {
   return {Pin::Kind::workspace, record.about.id, record.about.base, record.pinned};
 }
 
+Task<Status> require_review_format(const Context& context) {
+  if (context.catalog.format() < 2) std::ignore = co_await context.catalog.refresh(context.env.now() + 1s);
+  if (context.catalog.format() >= 2) co_return Done{};
+  co_return Error{Errc::unavailable,
+                  "review needs format 2, for which every node must be upgraded; see `varde status`"};
+}
+
+bool is_reviewer(const Workspace& workspace, const Session& session) {
+  return !session.user.empty() && session.user != workspace.owner &&
+         (workspace.reviewers.contains(session.user) || workspace.reviewers.contains(kEveryAccount));
+}
+
+Status check_in_charge(const Workspace& workspace, const Session& session) {
+  if (session.admin || session.user == workspace.owner) return Done{};
+  return fail(Errc::forbidden, "the workspace belongs to {}", workspace.owner);
+}
+
 Task<Result<Draft>> Draft::read(Reader reader, const Session& session, WorkspaceId id, ReadTime time) {
   std::vector<FetchRequest::Wanted> wanted{{record_row(id)}, {committed_row(id)}};
   FetchRequest::Reply reply = CO_TRY(co_await reader.fetch(std::move(wanted), time));
@@ -69,9 +86,7 @@ Task<Result<Draft>> Draft::read(Reader reader, const Session& session, Workspace
   draft.home_ = std::move(open ? *open : *committed);
   draft.record = decode_trusted<WorkspaceRecord>(draft.home_.feature().payload());
   if (!open) draft.record.about.commit = draft.revision();
-  if (!session.admin && session.user != draft.record.about.owner) {
-    co_return fail(Errc::forbidden, "the workspace belongs to {}", draft.record.about.owner);
-  }
+  if (!is_reviewer(draft.record.about, session)) CO_TRY(check_in_charge(draft.record.about, session));
   co_return draft;
 }
 

@@ -18,7 +18,20 @@ struct WorkspaceRecord {
   uint64_t edition = 0;           // Rises when what it shows changes, but not when it only records a read.
   uint64_t rows = 0;              // Ever written.
   Timestamp hold_taken{}, hold_until{};
+  uint64_t idle_editions = 0;  // Those of rebases that left its changes as they were.
+  static constexpr std::tuple kAdded{Added{2, &WorkspaceRecord::idle_editions}};
+
+  // While this stays the same, so does the listing of its changes.
+  [[nodiscard]] uint64_t content() const { return edition - idle_editions; }
 };
+
+// Fails until the cluster has the format that review needs.
+Task<Status> require_review_format(const Context& context);
+
+// Whether the owner has let this account look. Without accounts, everyone is the owner.
+bool is_reviewer(const Workspace& workspace, const Session& session);
+// The owner may, and an admin.
+Status check_in_charge(const Workspace& workspace, const Session& session);
 
 RowKey record_row(WorkspaceId id);
 // What remains of a committed workspace, for as long as retry keys are remembered.
@@ -28,7 +41,7 @@ Pin base_pin(const WorkspaceRecord& record);
 
 class Draft {
  public:
-  // Fails for a workspace that is not the session's. It may be a committed one.
+  // Fails for a workspace that the session may not look at. It may be a committed one.
   static Task<Result<Draft>> read(Reader reader, const Session& session, WorkspaceId id, ReadTime time);
   // Likewise, but fails for a committed one.
   static Task<Result<Draft>> read_open(Reader reader, const Session& session, WorkspaceId id, ReadTime time);

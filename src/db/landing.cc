@@ -115,7 +115,9 @@ Task<Result<Conflicts>> Lander::conflicts(uint32_t limit, std::string cursor) {
     listing = CO_TRY(verify<Listing>(context_, cursor));
     if (listing.workspace != id_) co_return Error{Errc::invalid, "the cursor belongs to another workspace"};
   }
-  co_return co_await list(listing, limit, /*pin=*/cursor.empty());
+  // A reviewer's listing must not take the pin of the owner's.
+  co_return co_await list(listing, limit,
+                          /*pin=*/cursor.empty() && !is_reviewer(draft.record.about, session_));
 }
 
 // A listing is a pure function of the map and the workspace as they both were at its `up_to`.
@@ -146,13 +148,18 @@ Task<Status> Lander::pin_review(Draft draft, Timestamp up_to, const Findings& fi
 
 Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& findings,
                                const std::set<FeatureKey>& given_up) {
+  const uint64_t content = draft.record.content();
+  bool idle = context_.catalog.format() >= 2;
   const auto carry = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
     TRY(carry_over(draft, key_of(finding), mine, theirs, given_up.contains(key_of(finding))));
+    // A write that changed nothing becomes their version, and so stays unlisted.
+    idle &= !mine.edit || bytes_of(mine.base) == bytes_of(mine.image);
     return true;
   };
   CO_TRY(co_await compare(draft, up_to, findings, carry));
   draft.record.about.base = up_to;
   ++draft.record.edition;
+  if (idle) draft.record.idle_editions = draft.record.edition - content;
   co_return Done{};
 }
 
@@ -364,9 +371,10 @@ Task<Result<Plan>> Lander::plan_landing() {
 
 Task<Result<Outcome>> Lander::land(std::string retry_key) {
   retry_key_ = std::move(retry_key);
-  deadline_ +=
-      kTimePerRow *
-      CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_))).record.rows;
+  const WorkspaceRecord record =
+      CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_))).record;
+  CO_TRY(check_in_charge(record.about, session_));
+  deadline_ += kTimePerRow * record.rows;
   const Committer::Planner planner = [this](auto /*refusal*/) { return plan_landing(); };
   const auto commit = [&]() -> Task<Result<Timestamp>> {
     Result<Timestamp> at = co_await committer_.commit(planner, deadline_, /*crowded=*/merges_ > 0);

@@ -93,7 +93,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     if (std::exchange(unsure_of_time, false)) again = co_await was_behind(context, answer, deadline);
     if (again) continue;
     covered.before = answer.next;
-    if (!draft || !search.track) break;
+    if (!draft || !search.track || is_reviewer(draft->record.about, session)) break;
 
     const std::optional<Query> dependency =
         tracked_part(draft->record.about.tracking, covered, answer, context.catalog.format());

@@ -208,6 +208,9 @@ class ShortTransaction {
 
   // A workspace's changes are serial, so what holds in the draft's view holds at its commit.
   Task<Status> edit(Draft& draft) {
+    // Even an admin, since what they have read was not recorded.
+    if (is_reviewer(draft.record.about, session_))
+      co_return Error{Errc::forbidden, "a reviewer of a workspace may look, but not write"};
     if (std::exchange(drafted_, true)) CO_TRY(co_await find_earlier_try(deadline_));
     if (std::ranges::any_of(receipts_, [&](const Receipt& receipt) {
           return receipt.overlay->edition != draft.record.edition;

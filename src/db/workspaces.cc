@@ -36,6 +36,7 @@ Workspaces::Workspaces(const Context& context, Committer& committer)
 Task<Result<Workspace>> Workspaces::open(Session& session, Workspace workspace, PinScope scope,
                                          std::string retry_key) {
   const Instant deadline = context_.deadline();
+  if (!workspace.reviewers.empty()) CO_TRY(co_await require_review_format(context_));
   workspace.id = context_.env.random().next() | 1;
   workspace.owner = session.user;
   const Result<Workspace> opened = co_await create(session, workspace, scope, retry_key, deadline);
@@ -95,7 +96,7 @@ Task<Result<std::vector<Workspace>>> Workspaces::list(Session& session) {
   std::vector<Workspace> open;
   const auto collect = [&](Feature note, Timestamp /*version*/) {
     Workspace about = decode_trusted<WorkspaceRecord>(note.payload()).about;
-    if (session.admin || about.owner == session.user) open.push_back(std::move(about));
+    if (is_reviewer(about, session) || check_in_charge(about, session)) open.push_back(std::move(about));
   };
   const Predicate everything = *Predicate::compile({});
   Reader reader(context_, context_.deadline());
@@ -104,11 +105,24 @@ Task<Result<std::vector<Workspace>>> Workspaces::list(Session& session) {
   co_return open;
 }
 
+Task<Result<Workspace>> Workspaces::share(Session& session, WorkspaceId id, std::set<std::string> reviewers) {
+  CO_TRY(co_await require_review_format(context_));
+  Workspace shared;
+  const auto edit = [&](Draft& draft) -> Task<Status> {
+    draft.record.about.reviewers = reviewers;
+    shared = draft.record.about;
+    co_return Done{};
+  };
+  CO_TRY(co_await amend(session, id, context_.deadline(), edit));
+  co_return shared;
+}
+
 Task<Status> Workspaces::discard(Session& session, WorkspaceId id) {
   const Instant deadline = context_.deadline();
   WorkspaceRecord record;
   const auto plan = [&](auto /*refusal*/) -> Task<Result<Plan>> {
     Draft draft = CO_TRY(co_await Draft::read_open({context_, deadline}, session, id, present_for(session)));
+    CO_TRY(check_in_charge(draft.record.about, session));
     record = draft.record;
     co_return std::move(draft).close();
   };
@@ -183,6 +197,7 @@ Task<Result<Timestamp>> Workspaces::amend(Session& session, WorkspaceId id, Inst
   Timestamp staged_on{};
   const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
     Draft draft = CO_TRY(co_await Draft::read_open({context_, deadline}, session, id, present_for(session)));
+    CO_TRY(check_in_charge(draft.record.about, session));
     advance(session, draft.at());
     const Timestamp revision = draft.revision();
     if (staged && staged_on == revision && refusal != Vote::Kind::clashed) co_return *staged;

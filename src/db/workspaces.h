@@ -14,12 +14,13 @@ class Workspaces {
   Task<Result<Workspace>> open(Session& session, Workspace workspace, PinScope scope, std::string retry_key);
   Task<Result<Workspace>> describe(Session& session, WorkspaceId id);
   Task<Result<std::vector<Workspace>>> list(Session& session);
+  Task<Result<Workspace>> share(Session& session, WorkspaceId id, std::set<std::string> reviewers);
   Task<Status> discard(Session& session, WorkspaceId id);
   Task<Result<std::vector<Dependency>>> dependencies(Session& session, WorkspaceId id);
   Task<Status> drop_dependencies(Session& session, WorkspaceId id, std::optional<FeatureId> only);
 
   // Commits what `edit` does to a draft, and starts again from a new draft if another change came first.
-  // `also` joins the commit.
+  // `also` joins the commit. Only for those in charge of the workspace.
   using Edit = std::function<Task<Status>(Draft&)>;
   Task<Result<Timestamp>> amend(Session& session, WorkspaceId id, Instant deadline, Edit edit,
                                 std::optional<Change> also = {});

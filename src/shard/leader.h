@@ -4,6 +4,7 @@
 #include "shard/archive.h"
 #include "shard/changes.h"
 #include "shard/compiler.h"
+#include "shard/edits.h"
 #include "shard/reshaper.h"
 #include "shard/searcher.h"
 #include "shard/settler.h"
@@ -35,6 +36,7 @@ class Leader {
   Task<Result<StampRequest::Reply>> serve(const StampRequest& request);
   Task<Result<ReviewRequest::Reply>> serve(const ReviewRequest& request);
   Task<Result<DependenciesRequest::Reply>> serve(const DependenciesRequest& request);
+  Task<Result<EditsRequest::Reply>> serve(const EditsRequest& request);
   Task<Result<SummaryRequest::Reply>> serve(const SummaryRequest& request);
   Task<Result<SurveyRequest::Reply>> serve(const SurveyRequest& request);
   Task<Result<ChangesRequest::Reply>> serve(const ChangesRequest& request);

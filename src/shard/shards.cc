@@ -24,7 +24,7 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, StoreContext stores)
       std::variant<GrantRequest, FetchRequest, StampRequest, VoteRequest, TurnRequest, ClearanceRequest,
                    FinishRequest, OldestPreparedRequest, ReviewRequest, DependenciesRequest, HoldRequest,
                    FenceRequest, SummaryRequest, SurveyRequest, ChangesRequest, AuthorsRequest,
-                   ArchiveRequest, RestoreRequest, SplitRequest, MergeOffer, AbsorbRequest>>{});
+                   ArchiveRequest, RestoreRequest, SplitRequest, MergeOffer, AbsorbRequest, EditsRequest>>{});
   router.serve<SearchRequest>([this](const SearchRequest& request) { return search(request); });
   rpc.on<Granted>([this](HostId /*from*/, Granted granted) {
     if (Shard* shard = replica_of(granted.grant.group)) shard->follower()->receive(std::move(granted.grant));

@@ -4,7 +4,7 @@ from .client import Client
 from .errors import Conflict, HistoryGone, NotFound, OutcomeUnknown, Unavailable, VardeError
 from .map import Map, Transaction
 from .values import BBox, Change, Changes, Clash, Commit, Feature, FeatureId, Features, Keep, Review
-from .workspace import Workspace
+from .workspace import Difference, Workspace
 
 __all__ = [
     "BBox",
@@ -14,6 +14,7 @@ __all__ = [
     "Client",
     "Commit",
     "Conflict",
+    "Difference",
     "Feature",
     "FeatureId",
     "Features",

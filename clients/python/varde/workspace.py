@@ -3,15 +3,34 @@
 import uuid
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass
+from typing import Literal, TypeVar
 
 from .errors import Conflict, NotFound, OutcomeUnknown, Unavailable, VardeError
 from .map import Map
 from .transport import Transport, next_cursor
-from .values import Clash, Json, Keep, Review
+from .values import Clash, Feature, FeatureId, Json, Keep, Review
 
 Resolver = Keep | Callable[[Clash], Keep]
+_Item = TypeVar("_Item")
 
 _COMMIT_PATIENCE_SECONDS = 600.0  # A large commit outlasts one request; repeating it waits for the same one.
+
+
+@dataclass(frozen=True)
+class Difference:
+    """A feature that a workspace has changed."""
+
+    collection: str
+    id: FeatureId
+    change: Literal["inserted", "updated", "deleted"]
+    base: Feature | None
+    mine: Feature | None
+
+    @staticmethod
+    def parse(json: Json) -> "Difference":
+        base, mine = (Feature.parse(json[name]) if json[name] else None for name in ("base", "mine"))
+        return Difference(json["collection"], json["id"], json["change"], base, mine)
 
 
 class Workspace(Map):
@@ -20,6 +39,7 @@ class Workspace(Map):
     def __init__(self, transport: Transport, description: Json, crs: str | None) -> None:
         self.id: str = description["id"]
         self.name: str = description["name"]
+        self.owner: str | None = description.get("owner")
         super().__init__(transport, f"/workspaces/{self.id}", crs)
 
     @property
@@ -27,15 +47,18 @@ class Workspace(Map):
         """A service address for QGIS or GDAL."""
         return self._transport.routes.choose(None) + self._root
 
+    def share(self, *reviewers: str) -> None:
+        """Lets just these accounts look, or with "*" every account. Their reads add no dependencies."""
+        self._transport.send("PATCH", self._root, {"reviewers": list(reviewers)}).checked()
+
+    def changes(self) -> list[Difference]:
+        """How it differs from its base."""
+        changes, _ = self._listing("changes", Difference.parse)
+        return changes
+
     def conflicts(self) -> Review:
-        clashes: list[Clash] = []
-        cursor = None
-        while True:
-            query = {"cursor": cursor, "crs": self._wire_crs}
-            page = self._transport.send("GET", f"{self._root}/conflicts", query=query).checked()
-            clashes += map(Clash.parse, page["conflicts"])
-            if (cursor := next_cursor(page)) is None:
-                return Review(page["upTo"], clashes)
+        clashes, last_page = self._listing("conflicts", Clash.parse)
+        return Review(last_page["upTo"], clashes)
 
     def rebase(self, review: Review, resolve: Resolver) -> str:
         """Answers the review's clashes, and returns the new base. Later clashes stay pending.
@@ -106,3 +129,13 @@ class Workspace(Map):
     def discard(self) -> None:
         with suppress(NotFound):
             self._transport.send("DELETE", self._root).checked()
+
+    def _listing(self, name: str, parse: Callable[[Json], _Item]) -> tuple[list[_Item], Json]:
+        items: list[_Item] = []
+        cursor = None
+        while True:
+            query = {"cursor": cursor, "crs": self._wire_crs}
+            page = self._transport.send("GET", f"{self._root}/{name}", query=query).checked()
+            items += map(parse, page[name])
+            if (cursor := next_cursor(page)) is None:
+                return items, page

@@ -1,0 +1,170 @@
+#include "db/own_changes.h"
+
+#include "db/receipts.h"
+#include "shard/edits.h"
+
+namespace varde {
+namespace {
+
+constexpr size_t kCopies = 4;  // The features, and their text.
+constexpr size_t kFirstWave = 2, kWidestWave = 64, kMarksPerWave = 32'768;
+// Writes that changed nothing are passed over. So many of them end a page, so that it comes in time.
+constexpr size_t kMostUnchanged = 20'000, kMostUnchangedBytes = 64 << 20;
+constexpr uint32_t kMarksAfterUnchanged = 2048;
+
+struct ChangesCursor {
+  static constexpr char kTag = 'o';
+  static constexpr std::string_view kName = "cursor";
+  WorkspaceId workspace = 0;
+  uint64_t content = 0;    // See WorkspaceRecord::content().
+  Timestamp at{}, base{};  // A state of the workspace that had that content.
+  EditMark from;
+};
+
+std::optional<Key> next_key_in(std::span<const GridBox> extent, Key from) {
+  std::optional<Key> next;
+  for (const GridBox& box : extent) {
+    if (const std::optional<Key> key = next_key_in(box, from)) next = std::min(next.value_or(*key), *key);
+  }
+  return next;
+}
+
+Error outdated() {
+  return {Errc::history_gone, "the workspace has changed since this listing began: list its changes again"};
+}
+
+// One page.
+class Lister {
+ public:
+  Lister(const Context& context, Session& session)
+      : context_(context),
+        session_(session),
+        deadline_(context.deadline()),
+        reader_(context, deadline_, &session) {}
+
+  Task<Result<OwnChanges>> list(WorkspaceId id, uint32_t limit, std::optional<ChangesCursor> earlier) {
+    const Draft draft = CO_TRY(co_await Draft::read_open(reader_, session_, id, present_for(session_)));
+    advance(session_, draft.at());
+    extent_ = draft.record.extent;
+    const ChangesCursor now{id, draft.record.content(), draft.at(), draft.record.about.base};
+    cursor_ = earlier && earlier->content != now.content ? *earlier : now;
+    if (cursor_.base != now.base) co_return outdated();
+
+    PageRoom room(context_, session_, kCopies);
+    co_return co_await room.fill(deadline_, [&](size_t& bytes) {
+      cursor_.from = earlier ? earlier->from : EditMark{};
+      return fill(limit, room, bytes);
+    });
+  }
+
+ private:
+  Task<Result<OwnChanges>> fill(uint32_t limit, PageRoom& room, size_t& bytes) {
+    OwnChanges page;
+    size_t unchanged = 0, unchanged_bytes = 0;
+    const auto add = [&](const FeatureKey& key, Lookup lookup) {
+      if (!lookup.base && !lookup.image) return;
+      if (lookup.base && lookup.image && lookup.base->bytes == lookup.image->bytes) {
+        ++unchanged;
+        unchanged_bytes += lookup.base->bytes.size();
+        return;
+      }
+      using enum Conflict::Change;
+      Conflict& change = page.list.emplace_back(key.collection, key.id);
+      change.change = !lookup.base ? inserted : lookup.image ? updated : deleted;
+      change.client_id = (lookup.base ? lookup.base : lookup.image)->feature().client_id();
+      if (lookup.base) change.base = std::move(lookup.base->bytes);
+      if (lookup.image) change.mine = std::move(lookup.image->bytes);
+      bytes += (change.base ? change.base->size() : 0) + (change.mine ? change.mine->size() : 0);
+    };
+
+    const View view{ReadTime::exactly(cursor_.at), OverlayView{cursor_.workspace, cursor_.base}};
+    for (uint32_t wanted = limit;; wanted = std::max(limit, kMarksAfterUnchanged)) {
+      // One more than is looked up, to tell where the rest begins.
+      const std::vector<EditMark> marks = CO_TRY(co_await find_marks(wanted + 1));
+      size_t seen = 0;
+      bool full = false;
+      const auto take = [&](size_t first, size_t count) -> Task<Result<bool>> {
+        std::vector<FeatureKey> keys;
+        for (const EditMark& mark : std::span(marks).subspan(first, count))
+          keys.push_back({mark.collection, mark.position.id});
+        Reader::Lookups lookups = CO_TRY(co_await reader_.look_up(keys, view));
+        for (size_t i = 0; i < count && !full; ++i, ++seen) {
+          if (!lookups.found[i].edit) co_return outdated();
+          add(keys[i], std::move(lookups.found[i]));
+          full = page.list.size() == limit || room.is_full(bytes) || unchanged >= kMostUnchanged ||
+                 unchanged_bytes >= kMostUnchangedBytes;
+        }
+        co_return !full;
+      };
+      CO_TRY(co_await reader_.in_batches(std::min<size_t>(marks.size(), wanted), take));
+      if (seen == marks.size()) co_return page;
+      cursor_.from = marks[seen];
+      if (full) break;
+    }
+    page.next = sign(context_, cursor_);
+    co_return page;
+  }
+
+  // The first from the cursor on. It asks the shards in order, and more at once while they have few.
+  Task<Result<std::vector<EditMark>>> find_marks(uint32_t count) {
+    std::vector<EditMark> marks;
+    std::optional<Key> next = next_key_in(extent_, cursor_.from.position.key);
+    for (size_t wave = kFirstWave; next; wave = std::min(2 * wave, kWidestWave)) {
+      const auto limit =
+          static_cast<uint32_t>(std::min(count - marks.size(), std::max<size_t>(kMarksPerWave / wave, 2)));
+      std::vector<Key> ends;
+      std::vector<Task<Result<EditsRequest::Reply>>> calls;
+      for (std::optional<Key> key = next; key && calls.size() < wave; key = after(ends.back())) {
+        ends.push_back(context_.router.cell_of(*key).end);
+        const EditMark from = marks.empty() ? cursor_.from : following(marks.back());
+        calls.push_back(
+            context_.router.call(EditsRequest{*key, cursor_.workspace, cursor_.at, from, limit}, deadline_));
+      }
+      auto replies = co_await all(context_.env, std::move(calls));
+      for (size_t i = 0; i < replies.size(); ++i) {
+        const EditsRequest::Reply reply = CO_TRY(harmless(std::move(replies[i])));
+        marks.insert(marks.end(), reply.marks.begin(), reply.marks.end());
+        if (marks.size() >= count) {
+          marks.resize(count);
+          co_return marks;
+        }
+        const bool has_more = reply.marks.size() == limit;
+        next = has_more ? marks.back().position.key : after(reply.end);
+        if (has_more) wave = 1;
+        if (has_more || reply.end != ends[i]) break;
+      }
+      CO_TRY(co_await reader_.pause());
+    }
+    co_return marks;
+  }
+
+  static EditMark following(EditMark mark) { return {mark.position, mark.collection + 1}; }
+  [[nodiscard]] std::optional<Key> after(Key end) const {
+    return end == kEndKey ? std::nullopt : next_key_in(extent_, end);
+  }
+
+  const Context& context_;
+  Session& session_;
+  Instant deadline_;
+  Reader reader_;
+  std::vector<GridBox> extent_;
+  ChangesCursor cursor_;
+};
+
+}  // namespace
+
+Task<Result<OwnChanges>> list_own_changes(const Context& context, Session& session, WorkspaceId id,
+                                          uint32_t limit, std::string cursor) {
+  CO_TRY(co_await require_review_format(context));
+  std::optional<ChangesCursor> earlier;
+  if (!cursor.empty()) earlier = CO_TRY(verify<ChangesCursor>(context, cursor));
+  if (earlier && earlier->workspace != id)
+    co_return Error{Errc::invalid, "the cursor belongs to another workspace"};
+  Result<OwnChanges> page = co_await Lister(context, session).list(id, limit, earlier);
+  // The workspace may just have left its base, or this host's clock was behind.
+  if (page.is(Errc::history_gone)) page = co_await Lister(context, session).list(id, limit, earlier);
+  if (!page.is(Errc::history_gone)) co_return page;
+  co_return earlier ? outdated() : Error{Errc::unavailable, "the listing took too long"};
+}
+
+}  // namespace varde
