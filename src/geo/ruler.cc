@@ -1,0 +1,436 @@
+#include "geo/ruler.h"
+
+#include <geodesic.h>
+
+#include <boost/container/small_vector.hpp>
+#include <cmath>
+#include <numbers>
+
+#include "base/effort.h"
+#include "geo/area.h"
+#include "geo/exact.h"
+
+namespace varde {
+namespace {
+
+constexpr double kRadius = 6'378'137, kFlattening = 1 / 298.257223563;
+constexpr double kEccentricity2 = kFlattening * (2 - kFlattening);
+constexpr double kLeastRadius = kRadius * (1 - kEccentricity2);  // Of curvature, anywhere.
+constexpr double kLongestDegree = 111'700;
+constexpr double kRadians = std::numbers::pi / 180;
+
+// A point of the azimuthal equidistant map around the origin, so its length is its distance.
+struct Offset {
+  double east = 0, north = 0;
+
+  Offset operator+(const Offset& other) const { return {east + other.east, north + other.north}; }
+  Offset operator-(const Offset& other) const { return {east - other.east, north - other.north}; }
+  Offset operator*(double factor) const { return {east * factor, north * factor}; }
+  [[nodiscard]] double dot(const Offset& other) const { return east * other.east + north * other.north; }
+  [[nodiscard]] double length() const { return std::sqrt(dot(*this)); }
+};
+
+// How far along a straight segment the origin is nearest, from 0 to 1.
+double foot_of(const Offset& from, const Offset& along) {
+  const double ahead = -from.dot(along), length2 = along.dot(along);
+  return ahead <= 0 ? 0 : ahead >= length2 ? 1 : ahead / length2;
+}
+
+double distance_to_segment(const Offset& from, const Offset& to) {
+  return (from + (to - from) * foot_of(from, to - from)).length();
+}
+
+std::pair<double, double> sin_and_cos(double angle) {
+  constexpr double kSmall = 0.03;  // The series are then exact to the last bit.
+  if (std::abs(angle) > kSmall) return {std::sin(angle), std::cos(angle)};
+  const double square = angle * angle;
+  return {angle * (1 + square * (-1 / 6.0 + square * (1 / 120.0 - square * (1 / 5040.0)))),
+          1 + square * (-0.5 + square * (1 / 24.0 + square * (-1 / 720.0 + square * (1 / 40320.0))))};
+}
+
+// Of Gauge::rough(). It grows with the fourth power, and is 10 micrometres at 40 km.
+double error_of_rough(double metres) { return 1e-6 + 4e-24 * (metres * metres) * (metres * metres); }
+constexpr double kRoughIsExact = 40'000;
+
+const geod_geodesic& ellipsoid() {
+  static const geod_geodesic wgs84 = [] {
+    geod_geodesic made;
+    geod_init(&made, kRadius, kFlattening);
+    return made;
+  }();
+  return wgs84;
+}
+
+template <class Visit>
+void for_each_edge(const Geometry& geometry, const Visit& visit) {
+  for_each_primitive(geometry, [&](const Geometry& primitive) {
+    for (const Path& path : primitive.paths) {
+      if (path.size() == 1) visit(path[0], path[0]);
+      for (size_t i = 1; i < path.size(); ++i) visit(path[i - 1], path[i]);
+    }
+  });
+}
+
+}  // namespace
+
+// A ruler at work on one thread.
+class Ruler::Gauge {
+ public:
+  struct Edge {
+    const Vertex *from, *to;
+    double at_least;
+  };
+  using Edges = boost::container::small_vector<Edge, 16>;
+
+  explicit Gauge(const Ruler& ruler) : ruler_(ruler) {
+    if (ruler.storage_ == kWgs84) return;
+    if (Result<Projection> showing = Projection::between(ruler.storage_, kWgs84)) showing_ = *showing;
+  }
+
+  [[nodiscard]] std::optional<Vertex> show(const Vertex& stored) const {
+    std::optional<Vertex> shown = ruler_.storage_ == kWgs84 ? stored
+                                  : showing_                ? showing_->apply(stored)
+                                                            : std::nullopt;
+    if (shown) shown->y = std::clamp(shown->y, -90.0, 90.0);
+    return shown;
+  }
+
+  // Along the circle that touches the ellipsoid at the origin and passes through the point.
+  [[nodiscard]] Offset rough(const Vertex& degrees) const {
+    const auto [sin_east, cos_east] = sin_and_cos((degrees.x - ruler_.degrees_.x) * kRadians);
+    const auto [sin_north, cos_north] = sin_and_cos((degrees.y - ruler_.degrees_.y) * kRadians);
+    const double sin0 = ruler_.sin_, cos0 = ruler_.cos_;
+    const double sin = sin0 * cos_north + cos0 * sin_north, cos = cos0 * cos_north - sin0 * sin_north;
+    const double normal = kRadius / std::sqrt(1 - kEccentricity2 * sin * sin);
+    const double outwards = normal * cos * cos_east - ruler_.normal_ * cos0;
+    const double polewards = (1 - kEccentricity2) * (normal * sin - ruler_.normal_ * sin0);
+    const Offset level{normal * cos * sin_east, cos0 * polewards - sin0 * outwards};
+    const double down = -(cos0 * outwards + sin0 * polewards), level2 = level.dot(level);
+    if (down * down <= 1e-4 * level2) {  // The series of the formula below.
+      const double tan2 = level2 > 0 ? down * down / level2 : 0;
+      return level * (1 + tan2 * (2 / 3.0 - tan2 * (2 / 15.0)));
+    }
+    if (level2 < 1e-6) return std::abs(down) < 1 ? level : Offset{0, kHalfRoundTheEarth};
+    const double across = std::sqrt(level2);
+    return level * ((level2 + down * down) * std::atan2(down, across) / (down * across));
+  }
+
+  [[nodiscard]] Offset exact(const Vertex& degrees) const {
+    if (const Offset near = rough(degrees); near.dot(near) < kRoughIsExact * kRoughIsExact) return near;
+    double metres = 0, azimuth = 0;
+    geod_inverse(&ellipsoid(), ruler_.degrees_.y, ruler_.degrees_.x, degrees.y, degrees.x, &metres, &azimuth,
+                 nullptr);
+    return {metres * std::sin(azimuth * kRadians), metres * std::cos(azimuth * kRadians)};
+  }
+
+  // These two list the edges that may hold the nearest point, and return a distance that it is within. The
+  // first gives up if that is beyond the plane's range.
+  std::optional<double> sift_on_plane(const Geometry& stored, Edges& edges) const {
+    const Plane& plane = ruler_.plane_;
+    if (plane.range == 0) return std::nullopt;
+    const auto flat = [&](const Vertex& vertex) {
+      return Offset{(vertex.x - ruler_.origin_->x) * plane.x_scale,
+                    (vertex.y - ruler_.origin_->y) * plane.y_scale};
+    };
+    double within = plane.at_least(plane.range);
+    bool bounded = false;
+    for_each_edge(stored, [&](const Vertex& from, const Vertex& to) {
+      const double metres = distance_to_segment(flat(from), flat(to)), at_least = plane.at_least(metres);
+      if (at_least >= within) return;
+      edges.push_back({&from, &to, at_least});
+      const double at_most = metres + plane.slack(metres);
+      bounded |= at_most < within;
+      within = std::min(within, at_most);
+    });
+    return bounded ? std::optional(within) : std::nullopt;
+  }
+
+  double sift_roughly(const Geometry& stored, Edges& edges) const {
+    double within = INFINITY;
+    std::pair<const Vertex*, Point> last{};
+    for_each_edge(stored, [&](const Vertex& from, const Vertex& to) {
+      const Point start = last.first == &from ? last.second : point_at(from, false);
+      last = {&to, &to == &from ? start : point_at(to, false)};
+      const Piece piece = piece_between(start, last.second, false);
+      const double at_least = piece.at_least - error_of_rough(piece.at_least);
+      within = std::min(within, piece.at_most + error_of_rough(piece.at_most));
+      if (at_least <= within) edges.push_back({&from, &to, at_least});
+    });
+    return within;
+  }
+
+  // Halves the pieces that may hold the nearest point, nearest first, until each is a parabola on the map.
+  [[nodiscard]] double measure(const Edges& edges, double within) const {
+    constexpr size_t kLeastHalvings = 2000, kHalvingsForAnEdge = 8;
+    double nearest = kHalfRoundTheEarth;
+    std::vector<Piece> curved;
+    const auto add = [&](const Point& from, const Point& to) {
+      const Piece piece = piece_between(from, to, true);
+      nearest = std::min(nearest, piece.at_most);
+      if (piece.at_least >= nearest) return;
+      if (piece.is_parabola) {
+        nearest = std::min(nearest, distance_to_parabola(piece));
+      } else {
+        curved.push_back(piece);
+        std::ranges::push_heap(curved, std::greater(), &Piece::at_least);
+      }
+    };
+    size_t halvings = kLeastHalvings;
+    for (const Edge& edge : edges) {
+      if (edge.at_least > std::min(within, nearest)) continue;
+      halvings += kHalvingsForAnEdge;
+      const Point from = point_at(*edge.from, true);
+      add(from, edge.to == edge.from ? from : point_at(*edge.to, true));
+    }
+    // Only an edge that circles the origin uses them up, and any point of that will do.
+    for (; halvings > 0 && !curved.empty() && curved.front().at_least < nearest; --halvings) {
+      std::ranges::pop_heap(curved, std::greater(), &Piece::at_least);
+      const Piece piece = curved.back();
+      curved.pop_back();
+      charge(2us);
+      add(piece.from, piece.middle);
+      add(piece.middle, piece.to);
+    }
+    return nearest;
+  }
+
+ private:
+  struct Point {
+    Vertex stored;
+    std::optional<Offset> offset;  // Absent if it is shown nowhere.
+    double longitude = 0;
+  };
+  struct Piece {
+    Point from, middle, to;
+    double at_least = 0, at_most = kHalfRoundTheEarth;
+    bool is_parabola = false;
+  };
+
+  [[nodiscard]] Point point_at(const Vertex& stored, bool exactly) const {
+    const std::optional<Vertex> shown = show(stored);
+    if (!shown) return {stored};
+    return {stored, exactly ? exact(*shown) : rough(*shown), shown->x};
+  }
+
+  [[nodiscard]] Piece piece_between(const Point& from, const Point& to, bool exactly) const {
+    constexpr double kLongestSimple = 2'000'000, kNearTheAntipode = 18'000'000;
+    const bool single = from.stored.x == to.stored.x && from.stored.y == to.stored.y;
+    Piece piece{from, single ? from : point_at(midpoint(from.stored, to.stored), exactly), to};
+    int shown = 0;
+    for (const Point* point : {&piece.from, &piece.middle, &piece.to}) {
+      if (!point->offset) continue;
+      ++shown;
+      piece.at_most = std::min(piece.at_most, point->offset->length());
+    }
+    if (shown == 0 || single) piece.at_least = piece.at_most;
+    if (shown < 3 || single) return piece;
+
+    const Offset &a = *from.offset, &b = *to.offset;
+    const double bulge = (*piece.middle.offset - (a + b) * 0.5).length();
+    const double length = (b - a).length() + 4 * bulge;
+    // A piece that is shaped like an S, as across the equator, has its middle on the chord.
+    const double twist = length * length * length / (kRadius * kRadius);
+    const double turns =
+        std::abs(from.longitude - piece.middle.longitude) + std::abs(piece.middle.longitude - to.longitude);
+    const double at_least = distance_to_segment(a, b) - 2 * bulge - twist;
+    // The map tears at the antipode, and three points do not show a loop round a pole.
+    const bool simple = length < kLongestSimple && (turns < 90 || bulge <= length / 100);
+    if (simple) piece.at_least = std::max(at_least, 0.0);
+    if (piece.at_most > kNearTheAntipode && turns < 90)
+      piece.at_least = std::max(piece.at_least, piece.at_most - ground_length(piece));
+    const double tolerance = 1e-6 + 1e-9 * piece.at_most;
+    piece.is_parabola =
+        length <= tolerance || (simple && bulge * bulge <= tolerance * length && twist <= 50 * tolerance);
+    return piece;
+  }
+
+  // Generously, of a piece that does not go round a pole.
+  [[nodiscard]] double ground_length(const Piece& piece) const {
+    const Vertex from = *show(piece.from.stored), middle = *show(piece.middle.stored),
+                 to = *show(piece.to.stored);
+    return 2 * kLongestDegree * (ground_distance(from, middle) + ground_distance(middle, to));
+  }
+
+  static double distance_to_parabola(const Piece& piece) {
+    const Offset &a = *piece.from.offset, chord = *piece.to.offset - a;
+    const Offset bulge = (*piece.middle.offset - a - chord * 0.5) * 4;
+    const auto at = [&](double t) { return a + (chord + bulge * (1 - t)) * t; };
+    double t = foot_of(a, chord);
+    for (int i = 0; i < 3; ++i) {  // Newton's method.
+      const Offset tangent = chord + bulge * (1 - 2 * t);
+      const double curvature = tangent.dot(tangent) - 2 * at(t).dot(bulge);
+      if (curvature <= 0) break;
+      const double last = std::exchange(t, std::clamp(t - at(t).dot(tangent) / curvature, 0.0, 1.0));
+      if (std::abs(t - last) < 1e-5) break;
+    }
+    return at(t).length();
+  }
+
+  const Ruler& ruler_;
+  std::optional<Projection> showing_;
+};
+
+Ruler::Ruler(const Vertex& degrees, uint32_t storage)
+    : degrees_(degrees),
+      storage_(storage),
+      sin_(std::sin(degrees.y * kRadians)),
+      cos_(std::cos(degrees.y * kRadians)),
+      normal_(kRadius / std::sqrt(1 - kEccentricity2 * sin_ * sin_)) {
+  if (storage == kWgs84) {
+    origin_ = degrees;
+    plane_ = plane_of_degrees();
+    return;
+  }
+  charge(20us);
+  if (const Result<Chart> chart = Chart::of(storage)) origin_ = chart->place(degrees);
+  for (const double radius : {100'000, 3'000}) {
+    if (origin_ && plane_.range == 0) plane_ = sampled_plane(radius);
+  }
+}
+
+// A degree of longitude shrinks with the distance from the axis, by at most a metre for each metre.
+Ruler::Plane Ruler::plane_of_degrees() const {
+  constexpr double kWidest = 300'000;
+  const double from_axis = normal_ * cos_, x_scale = from_axis * kRadians;
+  const double along_meridian = normal_ * (1 - kEccentricity2) / (1 - kEccentricity2 * sin_ * sin_);
+  const double range = std::min({kWidest, from_axis / 10, (180 - std::abs(degrees_.x)) * x_scale});
+  if (range < 1) return {};
+  return {x_scale, along_meridian * kRadians, range, 1e-5, 0, 0.5 / from_axis};
+}
+
+// Takes the scales from two short steps, and the error from a ring. There is none where the projection tears
+// or ends within the ring, or is too far from square.
+Ruler::Plane Ruler::sampled_plane(double radius) const {
+  constexpr int kSamples = 8;
+  const Chart chart = *Chart::of(storage_);
+  const System system = *System::of(storage_);
+  const Gauge gauge(*this);
+  const auto offset_of = [&](const Vertex& stored) -> std::optional<Offset> {
+    const std::optional<Vertex> shown = gauge.show(stored);
+    return shown ? std::optional(gauge.rough(*shown)) : std::nullopt;
+  };
+  const Vertex& origin = *origin_;
+  const double step = system.geographic ? 0.001 : 100;
+  const auto centre = offset_of(origin), east = offset_of({origin.x + step, origin.y}),
+             north = offset_of({origin.x, origin.y + step});
+  if (!centre || !east || !north) return {};
+  Plane plane{(*east - *centre).length() / step, (*north - *centre).length() / step, 0.75 * radius,
+              1e-3 + centre->length() + largest_jump(storage_) * kLongestDegree};
+  if (plane.x_scale == 0 || plane.y_scale == 0) return {};
+  for (int i = 0; i < kSamples; ++i) {
+    const double angle = 2 * std::numbers::pi * i / kSamples;
+    const Vertex sample{origin.x + radius * std::cos(angle) / plane.x_scale,
+                        origin.y + radius * std::sin(angle) / plane.y_scale};
+    if (system.geographic &&
+        (std::abs(sample.x) > system.half_turn || std::abs(sample.y) > system.half_turn / 2))
+      return {};
+    const std::optional<Offset> offset = offset_of(sample);
+    if (!offset || !chart.holds(sample)) return {};
+    plane.linear = std::max(plane.linear, 1e-4 + 3 * std::abs(offset->length() / radius - 1));
+  }
+  return plane.linear < 0.25 ? plane : Plane{};
+}
+
+double Ruler::to(const Geometry& stored, double enough) const {
+  if (origin_ && in_polygon(stored, *origin_)) return 0;
+  const Gauge gauge(*this);
+  Gauge::Edges edges;
+  std::optional<double> within = gauge.sift_on_plane(stored, edges);
+  if (!within) {
+    edges.clear();
+    within = gauge.sift_roughly(stored, edges);
+  }
+  const auto is_far = [&](const Gauge::Edge& edge) { return edge.at_least > enough; };
+  return std::ranges::all_of(edges, is_far) ? kHalfRoundTheEarth : gauge.measure(edges, *within);
+}
+
+Duration Ruler::cost(const GridBox& stored, size_t bytes) const {
+  const bool projected = storage_ != kWgs84;
+  if (plane_.range > 0 && flat_to_farthest(from_grid(stored)) < plane_.range / 2)
+    return (projected ? 2us : 200ns) + per_kilobyte(4us, bytes);
+  return (projected ? 8us : 4us) + per_kilobyte(projected ? 300us : 50us, bytes);
+}
+
+double Ruler::flat_to_nearest(const Box& stored) const {
+  const Vertex& origin = *origin_;
+  return Offset{std::max({stored.min_x - origin.x, origin.x - stored.max_x, 0.0}) * plane_.x_scale,
+                std::max({stored.min_y - origin.y, origin.y - stored.max_y, 0.0}) * plane_.y_scale}
+      .length();
+}
+
+double Ruler::flat_to_farthest(const Box& stored) const {
+  const Vertex& origin = *origin_;
+  return Offset{std::max(origin.x - stored.min_x, stored.max_x - origin.x) * plane_.x_scale,
+                std::max(origin.y - stored.min_y, stored.max_y - origin.y) * plane_.y_scale}
+      .length();
+}
+
+// The distance to the box's centre, less and plus its radius on the ground.
+std::pair<double, double> Ruler::span_of(const Box& stored) const {
+  constexpr std::pair kUnknown{0.0, kHalfRoundTheEarth};
+  const Gauge gauge(*this);
+  Box box = stored;
+  double radius = 0;
+  if (storage_ == kWgs84) {
+    charge(80ns);
+    if (!box.touches(kWorld.grown(1))) return {kHalfRoundTheEarth, kHalfRoundTheEarth};
+    box = box.clipped(kWorld.grown(1));
+    const double widest =
+        std::cos(std::min(std::abs(std::clamp(0.0, box.min_y, box.max_y)), 90.0) * kRadians);
+    radius = Offset{(box.max_x - box.min_x) * widest, box.max_y - box.min_y}.length() * kLongestDegree / 2;
+  }
+  const std::optional<Vertex> centre = gauge.show(midpoint({box.min_x, box.min_y}, {box.max_x, box.max_y}));
+  if (!centre) return kUnknown;
+  if (storage_ != kWgs84) {
+    charge(3us);
+    // No projection bends so much within a small box that its corners are far from being the farthest points.
+    const double side = std::max(box.max_x - box.min_x, box.max_y - box.min_y);
+    if (side > (System::of(storage_)->geographic ? 10 : 1'000'000)) return kUnknown;
+    const Ruler from_centre(*centre, kWgs84);
+    const Gauge around(from_centre);
+    for (const Vertex& corner : {Vertex{box.min_x, box.min_y}, Vertex{box.max_x, box.min_y},
+                                 Vertex{box.max_x, box.max_y}, Vertex{box.min_x, box.max_y}}) {
+      const std::optional<Vertex> shown = gauge.show(corner);
+      if (!shown) return kUnknown;
+      radius = std::max(radius, 1.25 * around.rough(*shown).length());
+    }
+    radius += largest_jump(storage_) * kLongestDegree;
+  }
+  const double metres = gauge.rough(*centre).length();
+  radius += error_of_rough(metres) + 1e-3;
+  return {std::max(metres - radius, 0.0), std::min(metres + radius, kHalfRoundTheEarth)};
+}
+
+double Ruler::at_least(const GridBox& stored, double enough) const {
+  const Box box = from_grid(stored);
+  if (plane_.range == 0) return span_of(box).first;
+  const double flat = flat_to_nearest(box), metres = plane_.at_least(flat);
+  return flat < plane_.range || metres > enough ? metres : std::max(metres, span_of(box).first);
+}
+
+double Ruler::at_most(const GridBox& stored) const {
+  const Box box = from_grid(stored);
+  const double flat = plane_.range > 0 ? flat_to_farthest(box) : INFINITY;
+  return flat < plane_.range ? flat + plane_.slack(flat) : span_of(box).second;
+}
+
+Box Ruler::cover(double metres) const {
+  if (const double flat = metres + 2 * plane_.slack(metres) + 1e-3;
+      flat < plane_.range && plane_.at_least(flat) > metres) {
+    const double across = flat / plane_.x_scale, up = flat / plane_.y_scale;
+    return {origin_->x - across, origin_->y - up, origin_->x + across, origin_->y + up};
+  }
+  // Nothing is nearer on the ellipsoid than on a sphere of its least radius.
+  const double angle = (metres + 1e-3) / kLeastRadius, up = angle / kRadians;
+  Box degrees{-181, std::max(degrees_.y - up, -91.0), 181, std::min(degrees_.y + up, 91.0)};
+  if (std::abs(degrees_.y) + up < 89.999) {
+    const double across = std::asin(std::sin(angle) / cos_) / kRadians;
+    degrees.min_x = degrees_.x - across;
+    degrees.max_x = degrees_.x + across;
+  }
+  if (storage_ != kWgs84) charge(100us);
+  const Result<Area> area = Area::of(degrees, {.storage = storage_});
+  return area ? area->cover() : kWholePlane;
+}
+
+}  // namespace varde
