@@ -1,10 +1,9 @@
 #include "shard/scans.h"
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 
-#include "base/rules.h"
 #include "feature/compact_rows.h"
+#include "shard/stack.h"
 
 namespace varde {
 namespace {
@@ -78,87 +77,6 @@ class Lowest {
   bool placed_;
   size_t offered_bytes_ = 0;
   std::vector<Hit> hits_;
-};
-
-// What a search sees: the live layer, under the workspaces that have landed but are not yet folded, under
-// its own workspace. Each hides what it has edited in those below.
-class Stack {
- public:
-  Stack(const ShardState& state, const SearchRequest& request, const GridBox& area, Timestamp at)
-      : store_(state.store()),
-        area_(area),
-        form_(request.compact && !request.query.fields ? Form::coded : Form::plain),
-        bottom_{kLiveMap, request.kind, request.query.collection},
-        bottom_at_(request.overlay ? request.overlay->base : at) {
-    if (request.kind != Layer::Kind::features) return;
-    for (const auto& [landed, space] : state.unfolded()) {
-      if (landed <= bottom_at_ && enforced("read-through")) push({space, kLatest, landed});
-    }
-    if (request.overlay) push({request.overlay->space, at});
-  }
-
-  [[nodiscard]] bool flat() const { return overlays_.empty(); }
-  [[nodiscard]] Layer bottom() const { return bottom_; }
-
-  // Calls visit(version, level), also for what is hidden.
-  template <class Visit>
-  void scan(const KeyRange& keys, Visit visit) const {
-    for (size_t level = overlays_.size(); level > 0; --level) {
-      const Level& overlay = overlays_[level - 1];
-      store_.scan(
-          image_layer(overlay.space, bottom_.collection), area_, Lifetimes::visible_at(overlay.at), keys,
-          [&](Version image) {
-            image.begin = overlay.landed.value_or(image.begin);
-            visit(image, level);
-            return true;
-          },
-          form_);
-    }
-    store_.scan(
-        bottom_, area_, Lifetimes::visible_at(bottom_at_), keys,
-        [&](const Version& version) {
-          visit(version, 0);
-          return true;
-        },
-        form_);
-  }
-
-  // An edit's note has the box of what it hides, so one walk finds all that matter within these keys.
-  void find_hidden(const KeyRange& keys) {
-    for (size_t level = 1; level <= overlays_.size(); ++level) {
-      const Level& overlay = overlays_[level - 1];
-      store_.scan(edit_layer(overlay.space, bottom_.collection), area_, Lifetimes::visible_at(overlay.at),
-                  keys, [&](const Version& note) {
-                    edited_at_[note.feature.id()] = level;
-                    return true;
-                  });
-    }
-  }
-
-  [[nodiscard]] bool hides(FeatureId id, size_t level) const {
-    if (edited_at_.empty()) return false;
-    const auto found = edited_at_.find(id);
-    return found != edited_at_.end() && found->second > level;
-  }
-
- private:
-  struct Level {
-    WorkspaceId space;
-    Timestamp at;
-    std::optional<Timestamp> landed;
-  };
-
-  void push(Level level) {
-    if (Overlay(store_, level.space, level.at).writes(bottom_.collection, area_)) overlays_.push_back(level);
-  }
-
-  const Store& store_;
-  GridBox area_;
-  Form form_;
-  Layer bottom_;
-  Timestamp bottom_at_;
-  std::vector<Level> overlays_;
-  boost::unordered_flat_map<FeatureId, size_t, FeatureIdHash> edited_at_;  // The highest level.
 };
 
 // These two return how many of the hits they have added.

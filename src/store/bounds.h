@@ -49,6 +49,7 @@ class Search {
   const Lifetimes& lifetimes;  // May narrow during any visit.
   const KeyRange& keys;        // Its end may fall during any visit.
   const Form form;
+  const Ranking* ranking = nullptr;
   mutable uint64_t visits = 0;  // Of nodes.
 
   // Has a version visited, but only after a few more, by when its bytes have come from memory. False if the
@@ -73,6 +74,10 @@ class Search {
 
   // The first key of the part of `box` in the area, unless that part is wholly outside the keys.
   [[nodiscard]] std::optional<Key> first_key_of(const GridBox& box) const {
+    if (ranking != nullptr) [[unlikely]] {
+      const Key rank = (*ranking)(box);
+      return rank < keys.end ? std::optional(rank) : std::nullopt;
+    }
     const GridBox part = box.clipped(area);
     const Key first = first_key(part);
     if (first >= keys.end || (first < keys.begin && last_key(part) < keys.begin)) return std::nullopt;

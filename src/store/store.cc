@@ -155,9 +155,10 @@ std::optional<Version> Store::find(Layer layer, FeatureId id, Timestamp at) cons
 }
 
 void Store::scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
-                 FunctionRef<bool(const Version&)> visit, Form form) const {
+                 FunctionRef<bool(const Version&)> visit, Form form, const Ranking* ranking) const {
   charge(kLookUp);
   storage::Search search(area, lifetimes, keys, form, visit);
+  search.ranking = ranking;
   if (!impl_->live.scan(layer, search)) return;
   if (lifetimes.ended_after >= impl_->last_end || impl_->history.scan(layer, search)) search.finish();
 }

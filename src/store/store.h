@@ -48,6 +48,10 @@ struct Version {
 // Whether a scan's visitor can take coded features, which is how they are stored.
 enum class Form : uint8_t { plain, coded };
 
+// Takes the curve's place in a scan. It gives each box of the trees a key, and the scan enters the lowest
+// first and leaves out those at or above keys.end.
+using Ranking = FunctionRef<Key(const GridBox&)>;
+
 // A version on its way from one store to another.
 struct LayerVersion {
   Layer layer;
@@ -128,7 +132,8 @@ class Store {
   // may lower keys.end as it goes, and the walk favours low keys so that this prunes well. It may narrow
   // `lifetimes` too. Either takes effect a few visits later. `visit` may read this store but not change it.
   void scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
-            FunctionRef<bool(const Version&)> visit, Form form = Form::plain) const;
+            FunctionRef<bool(const Version&)> visit, Form form = Form::plain,
+            const Ranking* ranking = nullptr) const;
 
   struct LayerInfo {
     uint64_t rows = 0;   // Live, copies included.
