@@ -31,6 +31,22 @@ The body is cut between its writes, which needs only strings and brackets to be 
 - Folding went by rows, and took no notice of memory. With features of 60 KB its turns took 166 ms, and fixes were refused. It now goes by effort and waits for room, and
   small writes are admitted for a quarter longer than bulky ones. We changed those together, with the size of look-ups.
 
+## Can an acknowledged commit lack rows?
+
+A draft of the script for `staged-rows-kept` seemed to lose acknowledged rows with the rule in force. That draft was not kept, so what it did is unknown, and we could
+not make it happen again. The argument is this:
+
+- Every row is newer than the staging's `since`. A shard drops a space only when its newest row is ten seconds below the horizon, and logs that horizon. So from then on
+  `since` is that far below it too, and the shard refuses the last commit. Both halves of a split inherit the horizon, and a merge takes the larger.
+- Between proposing a drop and applying it, the leader's own catalogue has that horizon. Its successor applies the drop before it votes.
+- The coordinator chooses the voters by the boxes of all that it has staged, not by who has rows. A shard that has dropped them all still votes.
+- From its vote until the outcome a leader drops nothing of that space, and from then on every replica folds before it drops. Backups fold first, and hold no staged row.
+
+`src/sim/staging_test.cc` tries it. It holds up inserts, moves and deletions on up to five shards, for the map and for a workspace, at up to three steps, for up to 12 s each. Meanwhile clocks
+leap, leaders die, and shards split and merge. All of 30,000 runs kept every row. With the rule off, 9 of 200 lost some. No run in 3,000 needed the logged horizon, as a new leader's catalogue was never that far behind.
+
+A script can look as if it had lost rows: a search that is not answered counts as an empty one. Ours met that once in 10,000 runs, because messages that it had delayed still held up later ones.
+
 ## Figures
 
 Three one-thread nodes, beside a small search and a small insert every 10 ms in another collection. Single runs on a shared machine at load averages of 13 to 30.

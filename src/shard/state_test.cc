@@ -79,6 +79,20 @@ TEST_F(CommittedVotes, StillNameThemAfterAMergeWithAShardThatHasNone) {
   expect_whole(lower, kVotes);
 }
 
+using DroppedRows = CommittedVotes;
+
+// A leader whose catalogue is behind has only this to tell it that a staged commit may have lost rows.
+TEST_F(DroppedRows, AreRememberedByEveryHeirOfTheKeys) {
+  constexpr Timestamp kHorizon{77};
+  for (const bool in_lower : {false, true}) {
+    ShardState lower = shard_with_votes({0, kMiddle}), upper = shard_with_votes({kMiddle, kElsewhere});
+    (in_lower ? lower : upper).apply(command::DropWorkspaces{{4}, 1, kHorizon});
+    merge(lower, upper);
+    EXPECT_EQ(lower.split({kMiddle}).ledger().dropped_horizon, kHorizon);
+    EXPECT_EQ(lower.ledger().dropped_horizon, kHorizon);
+  }
+}
+
 class RetryRecords : public testing::Test, protected TestHost {};
 
 // The leader has dropped the key's first record, and this replica has not got round to that.

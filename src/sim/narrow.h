@@ -12,7 +12,7 @@ namespace varde::sim {
 
 class Narrow : public testing::Test {
  protected:
-  explicit Narrow(ClusterOptions options = {.nodes = 6}) : stage_(options) {}
+  explicit Narrow(ClusterOptions options = {.nodes = 6}, uint64_t seed = 1) : stage_(options, seed) {}
 
   void SetUp() override {
 #ifdef VARDE_BREAKABLE
