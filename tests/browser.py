@@ -17,10 +17,22 @@ from cluster import wait_until
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.support.expected_conditions import alert_is_present
+from service import Json
+from service import Service as Map
 
 VIEW = "9.51,47.13,9.53,47.15"
+HERE, THERE, YONDER = (9.515, 47.135), (9.525, 47.145), (9.525, 47.135)
+MARKUP = "<img src=x onerror=alert(1)>"
 
 Position = tuple[float, float]
+
+
+def id_of(workspace: Map) -> str:
+    return workspace.url.rsplit("/", 1)[1]
+
+
+def properties_in(place: Map, collection: str = "paths") -> list[Json]:
+    return [one["properties"] for one in place.features(collection, track="false")]
 
 
 class Page:
@@ -61,9 +73,46 @@ class Page:
             "return dispatchEvent(new Event('beforeunload', {cancelable: true}))"
         )
 
+    def view(self) -> list[float]:
+        """As the address keeps it."""
+        (edges,) = wait_until(lambda: re.findall("bbox=([^&]*)", self.browser.current_url))
+        return [float(edge) for edge in edges.split(",")]
+
+    def shows(self, longitude: float, latitude: float) -> bool:
+        west, south, east, north = self.view()
+        return west < longitude < east and south < latitude < north
+
+    def width(self) -> float:
+        west, _, east, _ = self.view()
+        return east - west
+
+    def texts(self, selector: str) -> list[str]:
+        script = "return [...document.querySelectorAll(arguments[0])].map((one) => one.textContent)"
+        return self.browser.execute_script(script, selector)
+
+    def look_for(self, text: str) -> list[str]:
+        self.find("#place").clear()
+        self.find("#place").send_keys(text + "\n")
+        wait_until(lambda: self.texts("#places > *") not in ([], ["Searching…"]))
+        return self.texts("#places span:not(.swatch)")
+
+    def become_a_phone(self) -> None:
+        screen = {"width": 390, "height": 800, "deviceScaleFactor": 2, "mobile": True}
+        self.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+        self.browser.execute_cdp_cmd(
+            "Emulation.setTouchEmulationEnabled", {"enabled": True, "maxTouchPoints": 2}
+        )
+
+    def touch(self, *steps: list[Position]) -> None:
+        """Puts fingers down at the first step's pixels, moves them through the rest, and lifts them."""
+        kinds = ["touchStart", *["touchMove"] * (len(steps) - 1), "touchEnd"]
+        for kind, fingers in zip(kinds, [*steps, list[Position]()], strict=True):
+            points = [{"id": i, "x": x, "y": y} for i, (x, y) in enumerate(fingers)]
+            self.browser.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": kind, "touchPoints": points})
+
     def point_at(self, longitude: float, latitude: float) -> Any:
-        """Moves the mouse there, going by the view that the address keeps."""
-        west, south, east, north = map(float, self.browser.current_url.split("=")[1].split("&")[0].split(","))
+        """Moves the mouse there."""
+        west, south, east, north = self.view()
         low, here, high = (math.asinh(math.tan(math.radians(y))) for y in (south, latitude, north))
         canvas = self.find("#map")
         right = ((longitude - west) / (east - west) - 0.5) * canvas.size["width"]
@@ -101,7 +150,7 @@ class Page:
 
 @contextmanager
 def chromium(folder: Path) -> Iterator[Page]:
-    """Fails on a script error or a blocked outside request."""
+    """Fails on a script error, a blocked outside request, or a user's text that became markup."""
     options = webdriver.ChromeOptions()
     for flag in ("headless", "no-sandbox", "disable-dev-shm-usage", "window-size=1280,900"):
         options.add_argument(f"--{flag}")
@@ -110,6 +159,7 @@ def chromium(folder: Path) -> Iterator[Page]:
     with webdriver.Chrome(service=Service(str(shutil.which("chromedriver"))), options=options) as browser:
         page = Page(browser)
         yield page
+        assert browser.find_elements("css selector", "img") == []  # As in MARKUP.
         browser.save_screenshot(str(folder / "end.png"))
         expected = (
             r"127\.0\.0\.1.* Failed to load resource" if page.expects_failed_requests else "status of 409"

@@ -60,3 +60,23 @@ def live(cluster: Cluster) -> Service:
 def roads(live: Service) -> str:
     """A new, empty collection."""
     return str(live.collection())
+
+
+@pytest.fixture
+def own_map(make_cluster: Callable[..., Cluster]) -> Service:
+    """A node with only the collections "paths" and "roads", since the map page shows them all."""
+    service = Service(make_cluster(nodes=1).url)
+    for name in ("paths", "roads"):
+        service.collection(id=name)
+    return service
+
+
+@pytest.fixture
+def page(tmp_path: Path) -> Iterator[object]:
+    """Headless Chromium. It leaves a screenshot in the test's temporary folder."""
+    if not shutil.which("chromedriver"):
+        pytest.skip("needs chromium-driver")
+    from browser import chromium
+
+    with chromium(tmp_path) as opened:
+        yield opened

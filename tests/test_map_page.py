@@ -1,7 +1,6 @@
 """The map page in headless Chromium. Screenshots are left in each test's temporary folder."""
 
 import json
-import shutil
 
 import pytest
 import requests
@@ -9,27 +8,12 @@ from cluster import free_ports, lone_node, varde, wait_until
 from service import Service, delete, line, point, update
 
 pytest.importorskip("selenium.webdriver")
-pytestmark = pytest.mark.skipif(not shutil.which("chromedriver"), reason="needs chromium-driver")
-
-from browser import VIEW, Fault, chromium, faulty_proxy  # noqa: E402
-
-MARKUP = "<img src=x onerror=alert(1)>"
-HERE, THERE, YONDER = (9.515, 47.135), (9.525, 47.145), (9.525, 47.135)
+from browser import HERE, MARKUP, THERE, VIEW, YONDER, Fault, faulty_proxy, id_of, properties_in  # noqa: E402
 
 
 @pytest.fixture
-def page(tmp_path):
-    with chromium(tmp_path) as opened:
-        yield opened
-
-
-@pytest.fixture
-def live(make_cluster):
-    """A map of its own, since the page shows every collection."""
-    service = Service(make_cluster(nodes=1).url)
-    for name in ("paths", "roads"):
-        service.collection(id=name)
-    return service
+def live(own_map):
+    return own_map
 
 
 @pytest.fixture
@@ -37,14 +21,6 @@ def proxy(live, page):
     page.expects_failed_requests = True
     with faulty_proxy(live.url) as running:
         yield running
-
-
-def id_of(workspace):
-    return workspace.url.rsplit("/", 1)[1]
-
-
-def properties_in(service, collection="paths"):
-    return [one["properties"] for one in service.features(collection, track="false")]
 
 
 def test_drawing_reshaping_and_resolving_a_clash(cluster, page, tmp_path):

@@ -14,7 +14,7 @@ export const same = (a, b) => JSON.stringify(a) === JSON.stringify(b);
 
 export const idText = (id) => id.rawJSON ?? String(id);
 
-// An error has a `status` only if Varde itself answered. A proxy's says nothing of what Varde did.
+// An error has a `status` and a `problem` only if Varde itself answered. A proxy's says nothing of what Varde did.
 export async function request(
   method,
   path,
@@ -35,7 +35,8 @@ export async function request(
     signal?.throwIfAborted();
   }
   if (json && response.ok) return { json, etag: response.headers.get("ETag") };
-  if (json?.code && json.detail) throw Object.assign(new Error(json.detail), { status: response.status });
+  if (json?.code && json.detail)
+    throw Object.assign(new Error(json.detail), { status: response.status, problem: json });
   throw new Error(`The node did not answer${response?.ok === false ? ` (HTTP ${response.status})` : ""}.`);
 }
 
@@ -55,5 +56,10 @@ export async function* pages(path) {
 
 // `root` is "" for the live map, or a workspace's path.
 export const itemsPath = (root, collection) => `${root}/collections/${encodeURIComponent(collection)}/items`;
+
+export const itemPath = (root, collection, id) =>
+  `${itemsPath(root, collection)}/${encodeURIComponent(idText(id))}`;
+
+export const hasMore = (page) => page.links.some((link) => link.rel === "next");
 
 export const newRetryKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");

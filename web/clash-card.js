@@ -76,8 +76,12 @@ export class ClashCard {
     );
     this.element = element(
       "div",
-      { className: "clash" },
-      element("button", { onclick: onLocate }, `${clash.collection} ${idText(clash.id)} was ${clash.change}`),
+      { className: "card clash" },
+      element(
+        "button",
+        { className: "link", onclick: onLocate },
+        `${clash.collection} ${idText(clash.id)} was ${clash.change}`,
+      ),
       element("table", {}, element("tr", {}, element("th", {}), ...heads), ...rows),
       element("p", {}, advice(clash)),
       this.#chooser,

@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { byId, element, swatch } from "./dom.js";
-import { colourOf, paintShard } from "./shards.js";
+import { colourOf, shapesOf } from "./shards.js";
 
 const POLL_MILLISECONDS = 3000;
 const PATIENCE_MILLISECONDS = 8000;
@@ -33,16 +33,17 @@ function describe({ id, up, trouble, waiting }, { shards, catalogue }) {
 
 export function showCluster(map) {
   let shards = [];
-  map.painters.push(() => {
-    if (byId("shards").checked) shards.forEach((shard, index) => paintShard(map, shard, index));
-  });
-  byId("shards").onchange = () => map.repaint();
+  const overlay = map.overlay();
+  const paint = () =>
+    overlay(byId("shards").checked ? shards.flatMap((shard, index) => shapesOf(map, shard, index)) : []);
+  byId("shards").onchange = paint;
+  map.settlers.push(paint);
 
   const show = (problems, nodes) => {
     byId("health").replaceChildren(...problems.map((text) => element("div", {}, text)));
     byId("nodes").replaceChildren(...nodes);
     byId("shard-count").textContent = `Show shards (${shards.length})`;
-    if (byId("shards").checked) map.repaint();
+    paint();
   };
   const poll = async () => {
     try {

@@ -14,6 +14,15 @@ export function swatch(colour) {
   return made;
 }
 
+export const counted = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+
+// Shows a panel, and scrolls to it if it was hidden.
+export function reveal(id, isShown = true) {
+  const wasHidden = byId(id).hidden;
+  byId(id).hidden = !isShown;
+  if (isShown && wasHidden) byId(id).scrollIntoView({ block: "nearest" });
+}
+
 export function say(text, isError = false) {
   Object.assign(byId("message"), { textContent: text, className: isError ? "error" : "" });
 }

@@ -3,8 +3,8 @@
 // Only what changed is sent, and only if nobody else has changed the feature since it was read. A write whose
 // outcome is unknown is repeated as it was before any other is sent, so a feature is never stored twice.
 
-import { idText, isPassing, itemsPath, newRetryKey, parseJson, request, same } from "./api.js";
-import { positions } from "./geometry.js";
+import { isPassing, itemPath, itemsPath, newRetryKey, parseJson, request, same } from "./api.js";
+import { positions, reshaped } from "./geometry.js";
 
 const LEAST_VERTICES = { Point: 1, LineString: 2, Polygon: 3 };
 
@@ -24,8 +24,6 @@ function sketch(type, vertices) {
   return { type, coordinates: type === "Polygon" ? [[...vertices, [...vertices[0]]]] : vertices };
 }
 
-const itemPath = (root, collection, id) => `${itemsPath(root, collection)}/${encodeURIComponent(idText(id))}`;
-
 export class Draft {
   geometry = null;
   // The properties, as typed.
@@ -33,7 +31,8 @@ export class Draft {
 
   #root;
   #type;
-  #vertices = [];
+  // The shapes before each step, for undoing it.
+  #earlier = [];
   // What the server has, as {id, etag, geometry, properties}.
   #stored = null;
   // The write that may or may not have been applied.
@@ -83,18 +82,23 @@ export class Draft {
     }
   }
 
-  addVertex(position) {
-    this.#vertices.push(position);
-    this.geometry = sketch(this.#type, this.#vertices);
+  get canUndo() {
+    return this.#earlier.length > 0;
   }
 
-  // Returns a function that moves the first vertex that `isWanted`, if there is one. Vertices at one place
-  // move together, which keeps rings closed. Heights stay.
-  grab(isWanted) {
-    const all = positions(this.geometry);
-    const hit = all.find(isWanted);
-    const together = hit && all.filter(([x, y]) => x === hit[0] && y === hit[1]);
-    return hit && ((to) => together.forEach((position) => position.splice(0, 2, ...to)));
+  // A double click adds one vertex.
+  addVertex(position) {
+    const vertices = this.#vertices;
+    if (!same(position, vertices.at(-1))) this.#step(sketch(this.#type, [...vertices, position]));
+  }
+
+  // `dragged` is the geometry with one vertex moved, added or removed.
+  reshape(dragged) {
+    this.#step(reshaped(this.geometry, dragged));
+  }
+
+  undo() {
+    if (this.canUndo) this.geometry = this.#earlier.pop();
   }
 
   async save() {
@@ -115,6 +119,16 @@ export class Draft {
   async delete() {
     if (this.#unsettled) await this.#settle();
     if (this.#stored) await this.#send("DELETE");
+  }
+
+  #step(geometry) {
+    this.#earlier.push(this.geometry);
+    this.geometry = geometry;
+  }
+
+  // Those of a sketch.
+  get #vertices() {
+    return positions(this.geometry).slice(0, this.#type === "Polygon" ? -1 : undefined);
   }
 
   #content() {

@@ -1,39 +1,40 @@
 // The open draft, on the map and in its panel.
 
 import { idText } from "./api.js";
-import { byId, onClick, reporting, say } from "./dom.js";
+import { byId, onClick, reporting, reveal, say } from "./dom.js";
 import { Draft } from "./draft.js";
-import { positions } from "./geometry.js";
-
-const STYLE = { colour: "#1d5fd1", width: 2.5 };
+import { rounded } from "./geometry.js";
+import { Handles } from "./handles.js";
 
 export class Editor {
   // Called when a feature has been written.
   onWrite = () => {};
 
   #draft = null;
+  #handles;
   // Counts what has made a selection that is still loading out of date.
   #turn = 0;
 
   constructor(map, layers) {
-    this.map = map;
     this.layers = layers;
-    map.painters.push(() => {
-      map.paint(this.#draft?.geometry, STYLE);
-      map.paint(
-        { type: "MultiPoint", coordinates: positions(this.#draft?.geometry) },
-        { ...STYLE, width: 1.5, fill: "white" },
-      );
+    this.#handles = new Handles(map, (dragged) => {
+      if (dragged) this.#draft?.reshape(dragged);
+      this.#show();
     });
-    map.onClick = reporting((pixel) =>
-      this.#draft?.isSketch ? this.#addVertex(pixel) : this.#select(pixel),
+    const click = reporting(({ coordinate, pixel }) =>
+      this.#draft?.isSketch ? this.#addVertex(coordinate) : this.#select(pixel),
     );
-    map.onGrab = (pixel) => this.#grab(pixel);
+    // A click with Alt removes a vertex.
+    map.onClick((event) => void (event.originalEvent.altKey || click(event)));
     for (const button of document.querySelectorAll("[data-draw]"))
       button.onclick = () => this.#draw(button.dataset.draw);
     byId("target").onchange = () => this.#retarget();
     onClick("save", () => this.#write((draft) => draft.save(), "Saved."));
     onClick("delete", () => this.#write((draft) => draft.delete(), "Deleted."));
+    byId("undo").onclick = () => {
+      this.#draft.undo();
+      this.#show();
+    };
     onClick("close", () => this.askToClose());
   }
 
@@ -72,12 +73,13 @@ export class Editor {
   #show() {
     const draft = this.#draft;
     const isNew = draft?.id === undefined;
-    byId("feature").hidden = !draft;
+    reveal("feature", Boolean(draft));
+    byId("undo").disabled = !draft?.canUndo;
     byId("feature-title").textContent =
       draft && `${draft.collection}: ${isNew ? "new feature" : idText(draft.id)}`;
     byId("delete").hidden = isNew;
     byId("target").disabled = Boolean(draft?.isSketch && draft.isPlaced);
-    this.map.repaint();
+    this.#handles.show(draft?.geometry);
   }
 
   #draw(type) {
@@ -92,9 +94,9 @@ export class Editor {
     this.#show();
   }
 
-  #addVertex(pixel) {
-    this.#draft.addVertex(this.map.toPosition(pixel));
-    this.map.repaint();
+  #addVertex(position) {
+    this.#draft.addVertex(rounded(position));
+    this.#show();
   }
 
   async #select(pixel) {
@@ -103,16 +105,8 @@ export class Editor {
     const [found, turn] = [this.layers.pick(pixel), this.#turn];
     if (!found) return;
     const draft = await Draft.read(this.layers.root, found.collection, found.id);
-    if (turn === this.#turn) this.#open(draft, "Drag a vertex or change the properties, then save.");
-  }
-
-  #grab(pixel) {
-    const move = this.#draft?.grab((position) => this.map.isAt(position, pixel));
-    if (!move) return null;
-    return (to) => {
-      move(to);
-      this.map.repaint();
-    };
+    if (turn === this.#turn)
+      this.#open(draft, "Drag a vertex or an edge, or change the properties, then save.");
   }
 
   async #write(action, done) {

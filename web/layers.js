@@ -1,24 +1,34 @@
 // The collections, and their features in the view. Looking is never recorded as a dependency.
 
-import { get, itemsPath, pages } from "./api.js";
-import { byId, element, swatch } from "./dom.js";
-import { bboxOf } from "./geometry.js";
+import { get, hasMore, itemsPath, pages } from "./api.js";
+import { byId, counted } from "./dom.js";
+import { Layer } from "./layer.js";
 import { persistent } from "./persistent.js";
 
-const LIMIT = 10000;
-const COLOURS = ["#9c6b4e", "#3d8fb0", "#4a4f57", "#5b8c4a", "#8a63a8", "#b0892b"];
+export const LIMIT = 10000;
+const PICK_PIXELS = 9;
+const COLOURS = ["#8a63a8", "#4f8040", "#a57d1e", "#b0506a", "#2f8377", "#6670b8"];
+const USUAL_COLOURS = [
+  [/water|river|lake|stream/i, "#3485a8"],
+  [/road|street|highway/i, "#4a4f57"],
+  [/building/i, "#9c6b4e"],
+];
+
+function colourFor(id, layers) {
+  const usual = USUAL_COLOURS.filter(([pattern]) => pattern.test(id)).map(([, colour]) => colour);
+  const isFree = (colour) => layers.every((layer) => layer.colour !== colour);
+  return [...usual, ...COLOURS].find(isFree) ?? COLOURS[layers.length % COLOURS.length];
+}
 
 export class Layers {
+  // As the server last described them.
+  collections = [];
+
   #root = "";
   #layers = [];
 
   constructor(map) {
     this.map = map;
-    map.painters.push(() => {
-      for (const { features, colour } of this.#shown) {
-        for (const feature of features) map.paint(feature.geometry, { colour });
-      }
-    });
   }
 
   // "" for the live map, or a workspace's path.
@@ -26,67 +36,76 @@ export class Layers {
     return this.#root;
   }
 
+  get shown() {
+    return this.#layers.filter((layer) => layer.isShown);
+  }
+
   // What was shown of another map goes at once, whether or not this one loads.
   enter(root) {
     this.#root = root;
-    for (const layer of this.#layers) layer.features = [];
+    for (const layer of this.#layers) layer.show([]);
     byId("shown").textContent = "";
-    this.map.repaint();
     return this.load();
   }
 
-  // Adds the collections that are new. Returns the box around them all, if they have one.
+  // Adds the collections that are new, and drops those that are gone.
   async list(signal) {
     const { collections } = await get("/collections", { signal });
+    this.collections = collections;
+    const isKept = (layer) => collections.some(({ id }) => id === layer.id);
+    for (const gone of this.#layers.filter((layer) => !isKept(layer))) {
+      this.map.removeLayers(gone.drawings);
+      gone.label.remove();
+      gone.option.remove();
+    }
+    this.#layers = this.#layers.filter(isKept);
     for (const { id } of collections) {
       if (this.#layers.some((layer) => layer.id === id)) continue;
-      const colour = COLOURS[this.#layers.length % COLOURS.length];
-      const box = element("input", { type: "checkbox", checked: true, onchange: () => this.load() });
-      this.#layers.push({ id, colour, features: [], box });
-      byId("layers").append(element("label", {}, box, swatch(colour), id));
-      byId("target").append(new Option(id, id));
+      const layer = new Layer(id, colourFor(id, this.#layers), () => this.load());
+      this.#layers.push(layer);
+      this.map.addLayers(layer.drawings);
+      byId("layers").append(layer.label);
+      byId("target").append(layer.option);
     }
-    const boxes = collections.flatMap((collection) => collection.extent?.spatial.bbox ?? []);
-    return boxes.length ? bboxOf(boxes.flatMap((box) => [box.slice(0, 2), box.slice(2)])) : null;
+    byId("no-layers").hidden = collections.length > 0;
   }
 
   load = persistent("The map is not up to date", async (signal) => {
-    const shown = this.#shown;
     if (this.#layers.length === 0) return;
-    const answers = await Promise.all(
-      shown.map(({ id }) => get(`${this.#search(id)}&properties=&track=false`, { signal })),
-    );
+    const read = async (layer) => ({
+      layer,
+      page: await get(`${this.#search(layer.id)}&properties=name&track=false`, { signal }),
+    });
+    const answers = await Promise.all(this.shown.map(read)).catch(async (error) => {
+      if (error.status !== 404) throw error;
+      await this.list(signal); // A collection may have been deleted.
+      return Promise.all(this.shown.map(read));
+    });
     signal.throwIfAborted();
-    shown.forEach((layer, i) => (layer.features = answers[i].features));
-    const count = shown.reduce((sum, layer) => sum + layer.features.length, 0);
-    const partial = answers.some((page) => page.links.some((link) => link.rel === "next"));
+    for (const { layer, page } of answers) layer.show(page.features);
+    const count = answers.reduce((sum, { page }) => sum + page.features.length, 0);
+    const partial = answers.some(({ page }) => hasMore(page));
     byId("shown").textContent =
-      `${count} feature${count === 1 ? "" : "s"}${partial ? " of more: zoom in to see them all" : ""}`;
-    this.map.repaint();
+      counted(count, "feature") + (partial ? " of more: zoom in to see them all" : "");
+    byId("shown").className = partial ? "partial" : "";
   });
 
   // Reads the view in a way that a workspace records.
   async watch() {
     let count = 0;
-    for (const search of this.#shown.map(({ id }) => this.#search(id))) {
+    for (const search of this.shown.map(({ id }) => this.#search(id))) {
       for await (const page of pages(search)) count += page.features.length;
     }
     return count;
   }
 
+  // The nearest outline, or else the smallest area under the pixel, as {collection, id}.
   pick(pixel) {
-    let best = { nearness: 0.5 };
-    for (const layer of this.#shown) {
-      for (const { id, geometry } of layer.features) {
-        const nearness = this.map.nearness(geometry, pixel);
-        if (nearness >= best.nearness) best = { nearness, found: { collection: layer.id, id } };
-      }
-    }
-    return best.found;
-  }
-
-  get #shown() {
-    return this.#layers.filter((layer) => layer.box.checked);
+    return this.shown
+      .flatMap((layer) =>
+        layer.near(this.map, pixel, PICK_PIXELS).map((one) => ({ ...one, collection: layer.id })),
+      )
+      .sort((a, b) => a.distance - b.distance || a.area - b.area)[0];
   }
 
   #search(collection) {

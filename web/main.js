@@ -1,22 +1,25 @@
 // Wiring. The address keeps the view and the workspace.
 
-import { MapCanvas } from "./canvas.js";
+import { Clashes } from "./clashes.js";
 import { showCluster } from "./cluster.js";
-import { byId } from "./dom.js";
+import { byId, onClick } from "./dom.js";
 import { Editor } from "./editor.js";
+import { Finder } from "./finder.js";
+import { firstView } from "./first-view.js";
 import { Layers } from "./layers.js";
+import { MapView } from "./map.js";
 import { persistent } from "./persistent.js";
-import { Review } from "./review.js";
 import { Workspaces } from "./workspaces.js";
 
-const map = new MapCanvas(byId("map"));
+const map = new MapView(byId("map"), byId("zoom"));
 const layers = new Layers(map);
 showCluster(map);
-const review = new Review(map, layers);
+new Finder(map, layers);
+const clashes = new Clashes(map, layers);
 const editor = new Editor(map, layers);
-const workspaces = new Workspaces(layers, editor, review);
+const workspaces = new Workspaces(layers, editor, clashes);
 
-// Until the address or the collections have given one.
+// Until the address, the data or the user has given one.
 let hasView = false;
 
 function remember() {
@@ -24,9 +27,15 @@ function remember() {
   history.replaceState(null, "", `#${view}workspace=${workspaces.id}`);
 }
 
+async function showData(signal) {
+  const before = String(map.bbox);
+  const bbox = await firstView(layers.root, layers.collections, signal);
+  if (bbox && before === String(map.bbox)) map.fit(bbox, 0.06);
+}
+
 const listLayers = persistent("The layers are not listed", async (signal) => {
-  const extent = await layers.list(signal);
-  if (!hasView && extent) map.fit(extent, 1.1);
+  await layers.list(signal);
+  if (!hasView) await showData(signal);
   hasView = true;
   remember();
   layers.load();
@@ -37,7 +46,12 @@ function followAddress() {
   const wanted = address.get("bbox")?.split(",").map(Number);
   // The id becomes part of paths, where ".." would lead to the live map.
   if (!workspaces.enter((address.get("workspace") ?? "").replace(/\W/g, "_"))) return;
-  if (wanted?.length === 4 && wanted.every(Number.isFinite)) {
+  if (
+    wanted?.length === 4 &&
+    wanted.every(Number.isFinite) &&
+    wanted[0] <= wanted[2] &&
+    wanted[1] <= wanted[3]
+  ) {
     map.fit(wanted);
     hasView = true;
     remember();
@@ -46,12 +60,16 @@ function followAddress() {
   listLayers();
 }
 
+onClick("home", async () => {
+  await layers.list();
+  await showData();
+});
 workspaces.onEnter = remember;
-editor.onWrite = () => Promise.all([layers.load(), review.refresh()]);
-map.onSettle = () => {
+editor.onWrite = () => Promise.all([layers.load(), clashes.refresh()]);
+map.settlers.push(() => {
   remember();
   layers.load();
-};
+});
 window.onhashchange = followAddress;
 window.onbeforeunload = (event) => {
   if (workspaces.hasUnsavedWork) event.preventDefault();

@@ -1,5 +1,9 @@
 // Painting shards, in the colour of their leader.
 
+import { counted } from "./dom.js";
+import { labelOf } from "./map.js";
+import * as ol from "./ol.js";
+
 const COLOURS = ["#0f9d76", "#a23bc4", "#c79100", "#0b84c6", "#d1467f", "#6b7a1f"];
 const SHADES = ["14", "2c", "44"];
 const END_OF_MAP = 1n << 62n;
@@ -18,7 +22,7 @@ function rectanglesOf({ keys }) {
   const rectangles = [];
   const end = BigInt(`0x${keys[1]}`);
   for (let key = BigInt(`0x${keys[0]}`), size; key < end && key < END_OF_MAP; key += size) {
-    for (size = END_OF_MAP; key % size > 0n || key + size > end; ) size /= 2n;
+    for (size = END_OF_MAP; key % size > 0n || key + size > end;) size /= 2n;
     const last = key + size - 1n;
     rectangles.push(
       [gridStep(key, 0), gridStep(key, 1), gridStep(last, 0) + 1, gridStep(last, 1) + 1].map(degrees),
@@ -27,29 +31,30 @@ function rectanglesOf({ keys }) {
   return rectangles;
 }
 
-// Neighbours along the curve differ in shade, in case they have one leader.
-export function paintShard(map, shard, index) {
+// What to show of a shard in the view, as [geometry, style]. Neighbours along the curve differ in shade,
+// in case they have one leader.
+export function shapesOf(map, shard, index) {
   const view = map.bbox;
-  const visible = ([west, south, east, north]) =>
-    west < view[2] && east > view[0] && south < view[3] && north > view[1];
-  if (!shard.bbox || !visible(shard.bbox)) return;
+  if (!shard.bbox || !ol.intersects(shard.bbox, view)) return [];
   const colour = colourOf(shard.leader);
-  let largest = { room: 0 };
-  for (const box of (shard.rectangles ??= rectanglesOf(shard)).filter(visible)) {
-    const [left, bottom, right, top] = box.map((edge, i) => (i < 2 ? Math.max : Math.min)(edge, view[i]));
-    const ring = [
-      [left, top],
-      [right, top],
-      [right, bottom],
-      [left, bottom],
-    ];
-    map.paint(
-      { type: "Polygon", coordinates: [ring] },
-      { colour: "transparent", fill: colour + SHADES[index % SHADES.length] },
-    );
-    const [from, to] = [map.toPixel(ring[0]), map.toPixel(ring[2])];
-    const room = Math.min((to[0] - from[0]) / 100, (to[1] - from[1]) / 20);
-    if (room > largest.room) largest = { room, corner: ring[0] };
+  const style = new ol.Style({ fill: new ol.Fill({ color: colour + SHADES[index % SHADES.length] }) });
+  const boxes = (shard.rectangles ??= rectanglesOf(shard))
+    .filter((box) => ol.intersects(box, view))
+    .map((box) => ol.getIntersection(box, view));
+  const rings = boxes.map(([west, south, east, north]) => [
+    [
+      [west, south],
+      [east, south],
+      [east, north],
+      [west, north],
+      [west, south],
+    ],
+  ]);
+  const shapes = [[{ type: "MultiPolygon", coordinates: rings }, style]];
+  const largest = boxes.toSorted((a, b) => ol.getArea(b) - ol.getArea(a))[0];
+  if (largest && ol.getArea(largest) > ol.getArea(view) / 50) {
+    const label = labelOf(counted(shard.features, "feature"), colour);
+    shapes.push([{ type: "Point", coordinates: ol.getCenter(largest) }, label]);
   }
-  if (largest.room > 1) map.label(`${shard.features} features`, largest.corner, colour);
+  return shapes;
 }

@@ -14,8 +14,8 @@ export class Workspaces {
   #names = new Map();
   #openingKey = newRetryKey();
 
-  constructor(layers, editor, review) {
-    Object.assign(this, { layers, editor, review });
+  constructor(layers, editor, clashes) {
+    Object.assign(this, { layers, editor, clashes });
     byId("workspace").onchange = (event) => this.enter(event.target.value);
     byId("open").onsubmit = reporting((event) => {
       event.preventDefault();
@@ -34,7 +34,7 @@ export class Workspaces {
   }
 
   get hasUnsavedWork() {
-    return this.editor.isUnsaved || this.review.hasAnswers;
+    return this.editor.isUnsaved || this.clashes.hasAnswers;
   }
 
   // False if the user would rather stay with their unsaved work.
@@ -59,16 +59,16 @@ export class Workspaces {
   });
 
   #askToLeave() {
-    if (this.review.hasAnswers && !confirm("Drop your answers to the clashes?")) return false;
+    if (this.clashes.hasAnswers && !confirm("Drop your answers to the clashes?")) return false;
     if (!this.editor.askToClose()) return false;
-    this.review.clear();
+    this.clashes.clear();
     return true;
   }
 
   // Unsaved work stays on show where it was made. It never moves to the live map.
   #ended(id, news) {
     if (id !== this.#id) return say(news);
-    this.review.clear();
+    this.clashes.clear();
     if (this.editor.isUnsaved) return say(`${news} The open feature can no longer be saved in it.`, true);
     this.enter("");
     say(`${news} This is the live map.`);
@@ -103,7 +103,7 @@ export class Workspaces {
     try {
       await request("POST", `${this.layers.root}/commit`);
     } catch (error) {
-      if (error.status === 409 && id === this.#id) return this.review.load();
+      if (error.status === 409 && id === this.#id) return this.clashes.load();
       throw error;
     }
     this.#ended(id, "Committed.");

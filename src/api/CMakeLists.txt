@@ -7,12 +7,13 @@ file(CONFIGURE OUTPUT generated/api/components.inc CONTENT "R\"json(@components@
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS components.json)
 target_include_directories(varde_api PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)
 
-# So does each file of the map page.
-file(GLOB web_paths CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*)
-foreach(path ${web_paths})
-  cmake_path(GET path FILENAME name)
-  file(READ ${path} text)
-  string(APPEND web_files "{\"${name}\", R\"web(${text})web\"},\n")
-endforeach()
-file(CONFIGURE OUTPUT generated/api/web_files.inc CONTENT "@web_files@" @ONLY)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${web_paths})
+# So does each file of the map page, and the map library that it uses.
+set(build_web ${PROJECT_SOURCE_DIR}/scripts/build-web)
+file(GLOB page_files CONFIGURE_DEPENDS LIST_DIRECTORIES false ${PROJECT_SOURCE_DIR}/web/*)
+file(GLOB library_sources ${PROJECT_SOURCE_DIR}/web/library/*.js*)
+set(library_files web/ol.js web/ol.css web/licences.txt)
+add_custom_command(OUTPUT ${library_files} COMMAND ${build_web} library web DEPENDS ${build_web} ${library_sources})
+add_custom_command(OUTPUT generated/api/web_files.inc
+  COMMAND ${build_web} embed generated/api/web_files.inc ${page_files} ${library_files}
+  DEPENDS ${page_files} ${library_files})
+target_sources(varde_api PRIVATE generated/api/web_files.inc)

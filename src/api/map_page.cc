@@ -1,8 +1,10 @@
-// The map page: the files of web/, built into the program.
+// The map page: the files of web/ and the map library, built into the program.
 #include "api/routes.h"
 
 namespace varde::api {
 namespace {
+
+using std::string_view_literals::operator""sv;
 
 struct WebFile {
   std::string_view name, text;
@@ -13,6 +15,7 @@ constexpr WebFile kFiles[] = {
 
 std::string_view media_type(std::string_view name) {
   if (name.ends_with(".js")) return "text/javascript; charset=utf-8";
+  if (name.ends_with(".txt")) return "text/plain; charset=utf-8";
   return name.ends_with(".css") ? "text/css; charset=utf-8" : "text/html; charset=utf-8";
 }
 

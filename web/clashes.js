@@ -2,13 +2,16 @@
 
 import { isPassing, pages, request } from "./api.js";
 import { ClashCard, VERSIONS } from "./clash-card.js";
-import { byId, onClick, say } from "./dom.js";
-import { bboxOf, positions } from "./geometry.js";
+import { byId, onClick, reveal, say } from "./dom.js";
+import { styleOf } from "./map.js";
 import { persistent } from "./persistent.js";
 
-export class Review {
+const STYLES = Object.entries(VERSIONS).map(([name, look], zIndex) => [name, styleOf({ ...look, zIndex })]);
+
+export class Clashes {
   #upTo;
   #cards = [];
+  #paint;
   // From a write until the next listing, a card may show a result that its answer no longer gives.
   #outdated = false;
   // Counts what has made a listing that is still loading out of date.
@@ -17,11 +20,7 @@ export class Review {
   constructor(map, layers) {
     this.map = map;
     this.layers = layers;
-    map.painters.push(() => {
-      for (const [name, style] of Object.entries(VERSIONS)) {
-        for (const { clash } of this.#cards) map.paint(clash[name]?.geometry, style);
-      }
-    });
+    this.#paint = map.overlay();
     onClick("check", () => this.load());
     onClick("rebase", () => this.#rebase());
     for (const answer of ["mine", "theirs"]) {
@@ -66,18 +65,17 @@ export class Review {
     const answers = new Map(this.#cards.map((card) => [JSON.stringify(card.clash), card.answer]));
     this.#cards = clashes.map((clash) => new ClashCard(clash, () => this.#locate(clash)));
     this.#outdated = false;
-    byId("review").hidden = clashes.length === 0;
     byId("clashes").replaceChildren();
     for (const card of this.#cards) {
       card.choose(answers.get(JSON.stringify(card.clash)) ?? "");
       byId("clashes").append(card.element);
     }
-    this.map.repaint();
+    reveal("clash-panel", clashes.length > 0);
+    this.#paint(clashes.flatMap((clash) => STYLES.map(([name, style]) => [clash[name]?.geometry, style])));
   }
 
   #locate(clash) {
-    const points = Object.keys(VERSIONS).flatMap((name) => positions(clash[name]?.geometry));
-    if (points.length) this.map.fit(bboxOf(points), 3);
+    this.map.show(...Object.keys(VERSIONS).map((name) => clash[name]?.geometry));
   }
 
   async #rebase() {

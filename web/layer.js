@@ -1,0 +1,78 @@
+// One collection on the map and in the list of layers.
+
+import { element, swatch } from "./dom.js";
+import { labelOf, readGeometry, styleOf } from "./map.js";
+import * as ol from "./ol.js";
+
+const NEAR = 4; // Metres a pixel, at the equator. From here in, names are shown.
+
+const partsOf = (geometry) => geometry.getGeometriesArrayRecursive?.() ?? [geometry];
+const isArea = (geometry) => geometry.getType().endsWith("Polygon");
+
+function nameOf(feature, colour) {
+  const [type, name] = [feature.getGeometry().getType(), feature.get("name")];
+  if (typeof name !== "string") return undefined;
+  const placing = type.endsWith("LineString")
+    ? { placement: "line" }
+    : { offsetY: type.endsWith("Point") ? -12 : 0 };
+  return labelOf(name.slice(0, 60), colour, placing);
+}
+
+export class Layer {
+  #source = new ol.VectorSource({ wrapX: false });
+  #box;
+
+  constructor(id, colour, onToggle) {
+    Object.assign(this, { id, colour });
+    const [source, far, near] = [this.#source, styleOf({ colour }), styleOf({ colour, width: 1.5 })];
+    this.drawings = [
+      new ol.VectorImageLayer({ source, style: (_, resolution) => (resolution > NEAR ? far : near) }),
+      new ol.VectorLayer({
+        source,
+        style: (one) => nameOf(one, colour),
+        maxResolution: NEAR,
+        declutter: true,
+      }),
+    ];
+    this.#box = element("input", { type: "checkbox", checked: true });
+    this.#box.onchange = () => {
+      for (const drawing of this.drawings) drawing.setVisible(this.isShown);
+      onToggle();
+    };
+    this.label = element("label", {}, this.#box, swatch(colour), id);
+    this.option = new Option(id, id);
+  }
+
+  get isShown() {
+    return this.#box.checked;
+  }
+
+  show(features) {
+    this.#source.clear(true);
+    this.#source.addFeatures(
+      features.map(
+        ({ id, geometry, properties }) =>
+          new ol.Feature({ id, name: properties?.name, geometry: readGeometry(geometry) }),
+      ),
+    );
+  }
+
+  // The features within `reach` pixels of a click, as {id, distance, area}. The inside of an area is at `reach`.
+  near(map, pixel, reach) {
+    const position = map.toPosition(pixel);
+    const corners = [-reach, reach].map((step) => map.toPosition(pixel.map((value) => value + step)));
+    const distanceTo = (part) => {
+      const [x, y] = map.toPixel(part.getClosestPoint(position));
+      const distance = Math.hypot(x - pixel[0], y - pixel[1]);
+      return isArea(part) && part.intersectsCoordinate(position) ? Math.min(distance, reach) : distance;
+    };
+    return this.#source
+      .getFeaturesInExtent(ol.boundingExtent(corners))
+      .map((feature) => ({
+        id: feature.get("id"),
+        distance: Math.min(...partsOf(feature.getGeometry()).map(distanceTo)),
+        area: ol.getArea(feature.getGeometry().getExtent()),
+      }))
+      .filter(({ distance }) => distance <= reach);
+  }
+}

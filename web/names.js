@@ -1,0 +1,57 @@
+// Finding features by what they are called. Nothing here is recorded as a dependency.
+
+import { get, hasMore, itemsPath } from "./api.js";
+
+const NAME_LIKE = /name|navn|namn|nimi|naam|^nom|title|label/i;
+const MOST_FIELDS = 24; // A filter may hold 64 properties and patterns in all.
+const MOST_MATCHES = 20;
+
+const quoted = (text, mark) => mark + text.replaceAll(mark, mark + mark) + mark;
+const literal = (text) => quoted(text.replaceAll("\\", "\\\\"), "'");
+const pattern = (text) => quoted(`%${text.replace(/[\\%_]/g, "\\$&")}%`, "'");
+const fold = (text) => text.toUpperCase().toLowerCase();
+
+async function textFields(root, collection, signal) {
+  const { properties } = await get(`${root}/collections/${encodeURIComponent(collection)}/queryables`, {
+    signal,
+  });
+  const isText = ([, { type, format }]) => type === "string" && !format;
+  return Object.entries(properties)
+    .filter(isText)
+    .map(([name]) => name)
+    .sort((a, b) => a.length - b.length);
+}
+
+// Returns {matches, isPartial}, where a match is {collection, id, geometry, name, isExact}. Fields that look
+// like names are searched first, and other text only if they hold nothing.
+export async function findByName(root, collections, text, signal) {
+  const fieldsOf = await Promise.all(collections.map((id) => textFields(root, id, signal)));
+  const search = async (collection, fields, condition) => {
+    const filter = fields.map((field) => `CASEI(${quoted(field, '"')}) ${condition}`).join(" OR ");
+    const query = `limit=${MOST_MATCHES}&track=false&filter=${encodeURIComponent(filter)}`;
+    const page = await get(`${itemsPath(root, collection)}?${query}`, { signal });
+    const matches = page.features.map(({ id, geometry, properties }) => {
+      const values = fields.map((field) => String(properties[field] ?? ""));
+      const exact = values.find((value) => fold(value) === fold(text));
+      const name = exact ?? values.find((value) => fold(value).includes(fold(text))) ?? text;
+      return { collection, id, geometry, name, isExact: exact !== undefined };
+    });
+    return { matches, isPartial: hasMore(page) };
+  };
+  // Many longer names must not crowd out the one that was typed.
+  const searchBoth = async (collection, fields) => {
+    if (fields.length === 0) return { matches: [] };
+    const similar = await search(collection, fields, `LIKE CASEI(${pattern(text)})`);
+    if (!similar.isPartial) return similar;
+    const { matches } = await search(collection, fields, `= CASEI(${literal(text)})`);
+    return { matches: [...matches, ...similar.matches.filter(({ isExact }) => !isExact)], isPartial: true };
+  };
+  for (const nameLike of [true, false]) {
+    const chosen = (fields) =>
+      fields.filter((name) => NAME_LIKE.test(name) === nameLike).slice(0, MOST_FIELDS);
+    const answers = await Promise.all(collections.map((id, i) => searchBoth(id, chosen(fieldsOf[i]))));
+    const matches = answers.flatMap((answer) => answer.matches);
+    if (matches.length) return { matches, isPartial: answers.some((answer) => answer.isPartial) };
+  }
+  return { matches: [] };
+}
