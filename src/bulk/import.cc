@@ -13,7 +13,9 @@
 
 #include "bulk/converter.h"
 #include "bulk/loader.h"
+#include "bulk/own_workspace.h"
 #include "bulk/prepare.h"
+#include "bulk/procession.h"
 #include "bulk/progress.h"
 #include "bulk/record_reader.h"
 #include "bulk/stream.h"
@@ -92,6 +94,7 @@ Result<std::string> crs_named_at_end(std::FILE* file, const std::string& path) {
 std::string spelled(const std::string& crs) { return crs.empty() ? "longitude and latitude" : crs; }
 
 struct Reading : ImportOptions {
+  OwnWorkspace* own = nullptr;  // If it is atomic.
   bool converted = false;
 };
 
@@ -166,15 +169,23 @@ class Import {
       crs_at_end_ = TRY(crs_named_at_end(file_, options_.path));
     TRY(prepare_cluster());
     const bool may_be_large = file_bytes_ == 0 && first_chunk_->text.size() >= kChunkBytes;
-    if (may_be_large || file_bytes_ > 16 * kChunkBytes) progress_.note(how_to_resume());
-    print_when_interrupted(how_to_resume());
+    if (options_.own == nullptr && (may_be_large || file_bytes_ > 16 * kChunkBytes))
+      progress_.note(how_to_resume());
+    print_when_interrupted(
+        options_.own == nullptr
+            ? how_to_resume()
+            : "nothing was put on the map; to free the space, run: varde workspace discard " + workspace_);
     Status loaded = run_in_threads(options_.threads, [this](unsigned) {
       Status status = load_chunks();
-      if (!status) stopped_ = true;
+      if (!status) {
+        stopped_ = true;
+        procession_.call_off();
+      }
       return status;
     });
     progress_.finish();
     if (!loaded) {
+      if (options_.own != nullptr) return loaded;
       if (loaded.is(Errc::outcome_unknown))
         progress_.note("the last requests got no answer, so more may be stored");
       if (resumable_) progress_.note(how_to_resume());
@@ -206,6 +217,11 @@ class Import {
     const FirstLook look(*first_chunk_, options_);
     if (!look.has_ids && !look.without_id.empty())
       return unknown_id_property(look.without_id, options_.id_property);
+    if (options_.upsert && !look.has_ids && !first_chunk_->records.empty())
+      return Error{Errc::invalid,
+                   "--upsert matches features by id, and the first ones have none; see --id-property"};
+    if (!workspace_.empty())
+      TRY(block_on(io, client.fetch(json_request("GET", "/workspaces/" + workspace_))));
     TRY(check_given_crs());
     const CollectionShape wanted{options_.collection,
                                  options_.ids == Ids::as_in_file ? look.has_ids : options_.ids == Ids::client,
@@ -221,7 +237,7 @@ class Import {
                   spelled(collection_.crs), spelled(wanted.crs),
                   declared_crs().empty() ? "if it is not, say so with --crs" : kConvertAdvice);
     }
-    if (wanted.client_ids && !collection_.client_ids) {
+    if (wanted.client_ids && !collection_.client_ids && !options_.upsert) {
       return fail(Errc::unprocessable,
                   "the collection makes its own ids; pass --ids server to drop the file's");
     }
@@ -229,6 +245,9 @@ class Import {
     const Status spread =
         block_on(io, spread_shards(client, {sample_keys(file_), features, file_bytes_ / 2}, true));
     if (!spread) progress_.note("shards will split as the data arrives: " + spread.error().detail);
+    if (options_.own == nullptr) return Done{};
+    TRY(options_.own->open("import into " + options_.collection));
+    workspace_ = options_.own->id();
     return Done{};
   }
 
@@ -246,13 +265,19 @@ class Import {
   Status load_chunks() {
     double share_read = 0;
     Loader loader(options_.cluster, options_.collection, std::bind_front(&Import::refuse, this),
-                  [&](uint64_t count) { progress_.add(count, share_read); });
+                  [&](uint64_t count) { progress_.add(count, share_read); }, {workspace_, options_.upsert});
     while (!stopped_) {
       const NumberedChunk taken = TRY(take_chunk());
       if (taken.chunk.records.empty()) break;
       const std::string name = fmt::format("import-{:x}-{}", start_.name, taken.index);
       share_read = taken.share_read;
-      TRY(loader.store(name, TRY(parse(taken.chunk))));
+      // A workspace takes one change at a time. Of two upserts of a feature, the later must win.
+      const auto await_turn = [&](Key first, Key last) {
+        if (workspace_.empty() && !options_.upsert) return true;
+        return procession_.advance(taken.index, first, workspace_.empty() ? last : kEndKey);
+      };
+      if (!TRY(loader.store_in_turn(name, TRY(parse(taken.chunk)), await_turn))) break;
+      procession_.leave(taken.index);
       const std::scoped_lock lock(mutex_);
       unfinished_.erase(taken.index);
     }
@@ -278,6 +303,7 @@ class Import {
       const uint64_t index = chunks_read_++;
       if (index < start_.first_chunk) continue;
       unfinished_.insert(index);
+      procession_.join(index);
       const double share = file_bytes_ > 0 ? static_cast<double>(reader_.bytes_read()) / file_bytes_ : 0;
       return NumberedChunk{index, *std::move(chunk), share};
     }
@@ -312,6 +338,11 @@ class Import {
     if (collection_.client_ids == !feature.client_id().empty()) return bytes;
     if (collection_.client_ids)
       return fail(Errc::unprocessable, "it has no id, which this collection requires");
+    if (options_.upsert) {
+      if (const auto id = parse_id(name_of_client_id(feature.client_id()))) return with_id(feature, *id, {});
+      return fail(Errc::unprocessable, "the collection makes its own ids, and {} is not one of them",
+                  feature.client_id());
+    }
     if (options_.ids == Ids::server) return with_id(feature, {}, {});
     return fail(Errc::unprocessable,
                 "it has an id, which this collection would drop; --ids server allows that");
@@ -336,6 +367,8 @@ class Import {
   std::FILE* file_;
   uint64_t file_bytes_;
   CollectionShape collection_;
+  std::string workspace_ = options_.workspace;
+  Procession procession_;
   Progress progress_{"imported"};
   std::atomic<uint64_t> refused_ = 0;
   std::atomic<bool> stopped_ = false;
@@ -350,19 +383,20 @@ class Import {
   std::set<uint64_t> unfinished_;
 };
 
-}  // namespace
-
-Status import_features(const ImportOptions& options) {
+Status read_and_store(Reading options) {
   const ResumePoint start = TRY(parse_resume_point(options.resume));
   if (options.ids == ImportOptions::Ids::server && !options.id_property.empty())
     return fail(Errc::invalid, "--ids server would drop the values of --id-property; pass only one of them");
+  if (options.ids == ImportOptions::Ids::server && options.upsert)
+    return fail(Errc::invalid,
+                "--ids server would drop the ids that --upsert goes by; pass only one of them");
   const Stream file = TRY(open_stream(options.path, "r"));
   std::error_code ignored;
   if (options.path.ends_with("json") && !options.path.ends_with(".ndjson") &&
       std::filesystem::file_size(options.path, ignored) == 0)
     return fail(Errc::invalid, "{} is empty, and so is no GeoJSON document", options.path);
   if (!Converter::is_needed_for(options.path) && !std::filesystem::is_directory(options.path, ignored))
-    return Import({options}, file.get(), start).run();
+    return Import(options, file.get(), start).run();
 
   Bytes head(2, '\0');
   if (pread(fileno(file.get()), head.data(), head.size(), 0) > 0) TRY(check_first_bytes(head));
@@ -372,10 +406,27 @@ Status import_features(const ImportOptions& options) {
                             crs.empty() && !options.crs.empty() ? "EPSG:4326" : crs, options.id_property}));
   // An empty input would be valid, and create the collection.
   if (std::ungetc(std::getc(converter.output()), converter.output()) == EOF) return converter.finish();
-  Status imported = Import({options, true}, converter.output(), start).run();
+  options.converted = true;
+  Status imported = Import(options, converter.output(), start).run();
   // If the converter failed, the import saw only that its input ended early.
   if (std::feof(converter.output()) != 0) TRY(converter.finish());
   return imported;
+}
+
+}  // namespace
+
+Status import_features(const ImportOptions& options) {
+  if (!options.atomic) return read_and_store({options});
+  OwnWorkspace own(options.cluster);
+  Status stored = read_and_store({options, &own});
+  if (!stored) {
+    own.discard();
+    return stored;
+  }
+  if (own.id().empty()) return stored;
+  print_when_interrupted("the import may have landed; to be sure that it has, run: varde workspace commit " +
+                         own.id());
+  return own.commit();
 }
 
 }  // namespace varde

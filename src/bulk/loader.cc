@@ -11,15 +11,18 @@ namespace {
 constexpr size_t kBatchBytes = 2 << 20;
 constexpr size_t kBatchFeatures = 8192;
 
-Key key_of_record(const LoadRecord& record) {
+Key key_of_record(const LoadRecord& record, const LoadMode& mode) {
   const Feature feature(record.feature);
+  if (mode.upsert && !feature.client_id().empty())
+    return id_for_name(name_of_client_id(feature.client_id())).home;
+  if (mode.upsert && feature.id() != FeatureId{}) return feature.id().home;
   return feature.has_geometry() ? feature.birthplace() : kOffMap;
 }
 
-void sort_by_key(std::vector<LoadRecord>& records) {
+void sort_by_key(std::vector<LoadRecord>& records, const LoadMode& mode) {
   std::vector<std::pair<Key, size_t>> order;
   order.reserve(records.size());
-  for (const LoadRecord& record : records) order.emplace_back(key_of_record(record), order.size());
+  for (const LoadRecord& record : records) order.emplace_back(key_of_record(record, mode), order.size());
   std::ranges::sort(order);
   std::vector<LoadRecord> sorted;
   sorted.reserve(records.size());
@@ -35,7 +38,17 @@ size_t batch_length(std::span<const LoadRecord> records) {
   return count;
 }
 
+binary::Write write_of(const LoadRecord& record, std::string_view collection, const LoadMode& mode) {
+  using enum binary::Write::Op;
+  const Feature feature(record.feature);
+  if (mode.upsert && feature.id() != FeatureId{}) return {replace, collection, feature.id(), record.feature};
+  return {.op = mode.upsert && !feature.client_id().empty() ? upsert : insert,
+          .collection = collection,
+          .feature = record.feature};
+}
+
 bool blames_the_records(const Error& error) {
+  if (error.code == Errc::not_found) return error.detail.starts_with("write ");
   return error.code == Errc::invalid || error.code == Errc::unprocessable || error.code == Errc::conflict ||
          error.code == Errc::too_large;
 }
@@ -53,39 +66,45 @@ ClientOptions for_bulk_work(ClientOptions options) {
   return telling_of_waits(std::move(options));
 }
 
-Loader::Loader(ClientOptions cluster, std::string collection, OnRefusal on_refusal, OnStored on_stored)
+Loader::Loader(ClientOptions cluster, std::string collection, OnRefusal on_refusal, OnStored on_stored,
+               LoadMode mode)
     : client_(io_, for_bulk_work(std::move(cluster))),
       collection_(std::move(collection)),
       on_refusal_(std::move(on_refusal)),
-      on_stored_(std::move(on_stored)) {}
+      on_stored_(std::move(on_stored)),
+      mode_(std::move(mode)) {}
 
 Status Loader::store(std::string_view chunk_name, std::vector<LoadRecord> records) {
+  TRY(store_in_turn(chunk_name, std::move(records), [](Key /*first*/, Key /*last*/) { return true; }));
+  return Done{};
+}
+
+Result<bool> Loader::store_in_turn(std::string_view chunk_name, std::vector<LoadRecord> records,
+                                   AwaitTurn await_turn) {
   if (client_.map().nodes.empty()) TRY(block_on(io_, client_.refresh()));
-  sort_by_key(records);
+  sort_by_key(records, mode_);
   // Batches ignore the shard map, so that a repeated chunk makes the same requests.
   for (std::span<const LoadRecord> rest = records; !rest.empty();) {
     const size_t length = batch_length(rest);
+    if (!await_turn(key_of_record(rest.front(), mode_), key_of_record(rest[length - 1], mode_))) return false;
     TRY(block_on(io_, send(fmt::format("{}-{}", chunk_name, rest.size()), rest.first(length))));
     rest = rest.subspan(length);
   }
-  return Done{};
+  return true;
 }
 
 // A refused batch is halved until the records at fault stand alone.
 Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> batch) {
   binary::Transaction transaction;
-  for (const LoadRecord& record : batch) {
-    transaction.writes.push_back(
-        {.op = binary::Write::Op::insert, .collection = collection_, .feature = record.feature});
-  }
+  for (const LoadRecord& record : batch) transaction.writes.push_back(write_of(record, collection_, mode_));
   const std::string media_type(binary::kMediaType);
   HttpRequest request{"POST",
-                      "/transactions",
+                      (mode_.workspace.empty() ? "" : "/workspaces/" + mode_.workspace) + "/transactions",
                       {{"content-type", media_type}, {"accept", media_type}, {"idempotency-key", retry_key}},
                       binary::write(transaction)};
   const size_t half = batch.size() / 2;
   const Result<Bytes> reply =
-      co_await client_.fetch(std::move(request), {.near = key_of_record(batch[half])});
+      co_await client_.fetch(std::move(request), {.near = key_of_record(batch[half], mode_)});
   if (reply) {
     on_stored_(batch.size());
     co_return Done{};

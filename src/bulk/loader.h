@@ -4,6 +4,7 @@
 #include <functional>
 #include <span>
 
+#include "base/function_ref.h"
 #include "client/client.h"
 
 namespace varde {
@@ -11,6 +12,12 @@ namespace varde {
 struct LoadRecord {
   uint64_t number = 0;  // Names it if it is refused.
   Bytes feature;
+};
+
+struct LoadMode {
+  std::string workspace;  // Empty for the live map.
+  // A feature replaces the one that has its client id, if any. One with a FeatureId replaces that.
+  bool upsert = false;
 };
 
 // One per thread. Its calls block.
@@ -22,11 +29,17 @@ class Loader {
   // Told of each batch as it is stored, so also of those before a failure.
   using OnStored = std::function<void(uint64_t count)>;
 
-  Loader(ClientOptions cluster, std::string collection, OnRefusal on_refusal, OnStored on_stored);
+  Loader(ClientOptions cluster, std::string collection, OnRefusal on_refusal, OnStored on_stored,
+         LoadMode mode = {});
 
   // Sending the same records under the same name again, while the cluster
   // remembers retry keys, stores nothing twice.
   Status store(std::string_view chunk_name, std::vector<LoadRecord> records);
+  // Likewise, but first asks `await_turn` about each batch's keys, and returns false if that does. The keys
+  // rise, and upserts of one feature have the same.
+  using AwaitTurn = FunctionRef<bool(Key first, Key last)>;
+  Result<bool> store_in_turn(std::string_view chunk_name, std::vector<LoadRecord> records,
+                             AwaitTurn await_turn);
 
  private:
   Async<Status> send(std::string retry_key, std::span<const LoadRecord> batch);
@@ -36,6 +49,7 @@ class Loader {
   std::string collection_;
   OnRefusal on_refusal_;
   OnStored on_stored_;
+  LoadMode mode_;
 };
 
 ClientOptions telling_of_waits(ClientOptions options);  // On standard error.

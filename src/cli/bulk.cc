@@ -1,4 +1,5 @@
 // varde import and varde export.
+#include "base/numbers.h"
 #include "bulk/export.h"
 #include "bulk/import.h"
 #include "cli/remote.h"
@@ -31,7 +32,16 @@ void add_import_command(CLI::App& app) {
   command
       .add_option("--max-refused", options->max_refused, "Stop once more records than this cannot be stored")
       ->capture_default_str();
-  command.add_option("--resume", options->resume, "Finish an import of the same file that stopped");
+  CLI::Option* resume =
+      command.add_option("--resume", options->resume, "Finish an import of the same file that stopped");
+  command.add_flag("--upsert", options->upsert, "Replace the features whose ids exist, and add the rest");
+  CLI::Option* workspace =
+      command.add_option("--workspace", options->workspace, "Load into this workspace, and leave it open")
+          ->check([](const std::string& id) {
+            return parse_hex(id) ? "" : "expected a workspace's id; see: varde workspace list";
+          });
+  command.add_flag("--atomic", options->atomic, "All at once or nothing, through a workspace of its own")
+      ->excludes(workspace, resume);
   command.callback([options, remote] {
     options->cluster = {.urls = {remote->url}, .http = remote->http};
     exit_on_error(import_features(*options));

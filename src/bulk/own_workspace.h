@@ -1,0 +1,26 @@
+// The workspace that an atomic import opens for itself.
+#pragma once
+
+#include "client/client.h"
+
+namespace varde {
+
+class OwnWorkspace {
+ public:
+  explicit OwnWorkspace(const ClientOptions& cluster);
+
+  Status open(std::string_view name);
+  [[nodiscard]] const std::string& id() const { return id_; }  // Empty until it is open.
+  // If it cannot land, it stays, and the error says how to go on.
+  Status commit();
+  void discard();  // Says so if it cannot.
+
+ private:
+  Result<std::string> post(std::string target, Bytes body, std::string_view member);
+
+  boost::asio::io_context io_{1};
+  Client client_;
+  std::string id_;
+};
+
+}  // namespace varde
