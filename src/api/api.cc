@@ -102,6 +102,31 @@ const char* why_closed(const CatalogView& view) {
   return nullptr;
 }
 
+// Whether a refusal may be owed to a cached collection that has since been deleted, and perhaps made anew.
+bool may_be_outdated(const Call& call, const Route& route, const Result<HttpResponse>& response) {
+  if (response.is(Errc::deleted)) return true;
+  const bool of_features =
+      route.handler == commit_transaction || route.path.find("/items") != std::string::npos;
+  return of_features && (response.is(Errc::invalid) || response.is(Errc::unprocessable)) &&
+         call.catalog.format() >= kFenceFormat;
+}
+
+// Runs the route again if the catalogue turns out to have changed.
+Reply reconsider(Call& call, const Route& route, Error refusal, uint64_t revision, Instant began) {
+  const Status refreshed = co_await call.catalog.refresh(call.env.now() + kRefreshPatience);
+  const bool changed = call.catalog.view().definitions.revision != revision;
+  if (changed && call.env.now() < began + kRefreshPatience) {
+    revision = call.catalog.view().definitions.revision;
+    Result<HttpResponse> response = co_await route.handler(call);
+    if (!may_be_outdated(call, route, response)) co_return std::move(response);
+    co_return co_await reconsider(call, route, response.error(), revision, began);
+  }
+  // Any other refusal may have been recorded under a retry key, and so stands.
+  if (refusal.code == Errc::deleted && (changed || !refreshed))
+    co_return Error{Errc::unavailable, "a collection has just been deleted"};
+  co_return refusal;
+}
+
 Reply dispatch(Call& call) {
   if (!is_text(call.request)) co_return Error{Errc::invalid, "the URL or a header is not UTF-8"};
   if (const auto token = call.header("varde-session"); token && !token->empty()) {
@@ -129,7 +154,11 @@ Reply dispatch(Call& call) {
     // Not a write, which may be the repeat of a commit that the backup has.
     if (!call.session.token && method == "GET" && concerns_the_map(call, route))
       CO_TRY(call.database.check_not_lost(call.header("varde-session").value_or("")));
+    const uint64_t revision = call.catalog.view().definitions.revision;
+    const Instant began = call.env.now();
     Result<HttpResponse> response = co_await route.handler(call);
+    if (!response && may_be_outdated(call, route, response))
+      response = co_await reconsider(call, route, response.error(), revision, began);
     // A read has no outcome to be unsure of.
     if (method == "GET" && (response.is(Errc::outcome_unknown) || response.is(Errc::io))) {
       co_return Error{Errc::unavailable, response.error().detail};

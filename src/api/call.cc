@@ -29,6 +29,8 @@ Kind kind_of(Errc code) {
       return {409, "exists"};
     case Errc::history_gone:
       return {410, "history-gone"};
+    case Errc::deleted:
+      return {410, "collection-deleted"};
     case Errc::stale:
       return {412, "stale"};
     case Errc::too_large:

@@ -137,7 +137,14 @@ Reply create_collection(Call& call) {
   Collection wanted = CO_TRY(parse_collection(call.request.body));
   if (const std::string key = CO_TRY(call.retry_key_with_body()); !key.empty())
     wanted.request = hash128(key + call.session.user)[0];
-  const Result<Collection> made = co_await call.catalog.create_collection(wanted, call.deadline());
+  const Instant deadline = call.deadline();
+  Result<Collection> made = co_await call.catalog.create_collection(wanted, deadline);
+  while (made.is(Errc::stale)) {
+    if (!co_await call.database.fence(deadline) || call.env.now() >= deadline)
+      co_return Error{Errc::unavailable,
+                      "the deletion of the last collection of that name has yet to reach every shard"};
+    made = co_await call.catalog.create_collection(wanted, deadline);
+  }
   if (!made) {
     const Result<Collection> earlier = find_collection(call, wanted.name);
     if (wanted.request == 0 || !earlier || earlier->request != wanted.request) co_return made.error();

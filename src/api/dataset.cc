@@ -86,7 +86,7 @@ Result<std::optional<Box>> in_degrees(const Call& call, const std::optional<Box>
 }
 
 Dataset Dataset::of(const Collection& collection) {
-  return {collection.id, collection.client_ids, Description::of(collection).storage};
+  return {collection.id, collection.client_ids, Description::of(collection).storage, collection.succession};
 }
 
 FeatureId Dataset::feature_id(std::string_view name) const {
@@ -116,9 +116,8 @@ Result<Box> Dataset::cover(const Box& degrees) const {
 }
 
 Result<Collection> find_collection(const Call& call, CollectionId id) {
-  for (const auto& [name, collection] : call.catalog.view().collections) {
-    if (collection.id == id) return collection;
-  }
+  if (const Collection* collection = call.catalog.view().collection_with(id)) return *collection;
+  if (call.catalog.view().definitions.is_deleted(id)) return collection_deleted();
   return fail(Errc::not_found, "there is no collection number {}", id);
 }
 
@@ -127,11 +126,31 @@ Result<Collection> find_collection(const Call& call, std::string_view name) {
 }
 
 Result<Dataset> find_dataset(const Call& call, std::string_view name) {
-  return Dataset::of(*TRY(cached(call, name)));
+  const Collection& collection = *TRY(cached(call, name));
+  for (const std::string_view parameter : {"snapshot", "since"}) {
+    if (!collection.succession) break;
+    if (parse_timestamp(call.parameter(parameter).value_or("")).value_or(kForever) <
+        collection.succession->since)
+      return fail(Errc::deleted, "'{}' has been deleted and made anew since that time: search again", name);
+  }
+  return Dataset::of(collection);
+}
+
+Task<Status> check_workspace_knows(Call& call, Succession succession) {
+  if (CO_TRY(co_await call.database.workspace(call.session, call.workspace)).base >= succession.since)
+    co_return Done{};
+  co_return Error{
+      Errc::deleted,
+      "the collection has been deleted and made anew since the workspace's base: rebase to use the new one"};
 }
 
 Task<Result<Dataset>> dataset_of(Call& call) {
-  return look_up(call, [&call] { return find_dataset(call, call.collection); });
+  const auto find = [&call] { return find_dataset(call, call.collection); };
+  Result<Dataset> dataset = find();
+  if (!dataset) dataset = co_await look_up(call, find);
+  if (dataset && dataset->succession && call.workspace != kLiveMap)
+    CO_TRY(co_await check_workspace_knows(call, *dataset->succession));
+  co_return dataset;
 }
 
 }  // namespace varde::api

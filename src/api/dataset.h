@@ -39,6 +39,7 @@ struct Dataset {
   CollectionId id = 0;
   bool client_ids = false;
   Crs storage;
+  std::optional<Succession> succession;
 
   static Dataset of(const Collection& collection);
 
@@ -55,7 +56,11 @@ struct Dataset {
 // These read the cached catalogue: see look_up().
 Result<Collection> find_collection(const Call& call, CollectionId id);
 Result<Collection> find_collection(const Call& call, std::string_view name);
+// Errc::deleted if the request names a time at which the name was another collection's.
 Result<Dataset> find_dataset(const Call& call, std::string_view name);
+
+// Errc::deleted if the request's workspace is older than the collection, and so may mean its predecessor.
+Task<Status> check_workspace_knows(Call& call, Succession succession);
 
 // The one that the path names.
 Task<Result<Dataset>> dataset_of(Call& call);

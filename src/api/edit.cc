@@ -106,6 +106,11 @@ Task<Status> Edit::add(Stated& stated) {
   if (!last_target_ || last_target_->first != stated.collection) {
     const Dataset dataset =
         CO_TRY(co_await look_up(call, [&] { return find_dataset(call, stated.collection); }));
+    if (const auto& succession = dataset.succession;
+        succession && transaction.successors.lineages.emplace(dataset.id, succession->lineage).second) {
+      transaction.successors.since = std::max(transaction.successors.since, succession->since);
+      if (call.workspace != kLiveMap) CO_TRY(co_await check_workspace_knows(call, *succession));
+    }
     last_target_ = {stated.collection,
                     {dataset, dataset.crs(call.header("content-crs"), call.sent_binary())}};
   }

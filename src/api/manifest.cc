@@ -26,6 +26,21 @@ bool is_described(const Collection& collection) {
          (properties.empty() || simdjson::minify(*schema) == properties);
 }
 
+bool are_sound(const Definitions& definitions, const std::set<CollectionId>& live) {
+  CollectionId previous = 0;
+  for (const auto& [first, last] : definitions.deleted) {
+    if (first <= std::exchange(previous, last) || last < first || last > kLastCollection) return false;
+  }
+  return definitions.revision < UINT64_MAX / 2 && (definitions.revision > 0 || definitions.deleted.empty()) &&
+         std::ranges::none_of(
+             live, [&](CollectionId id) { return definitions.is_deleted(id); }) &&
+         std::ranges::all_of(
+             definitions.revised,
+             [&](const auto& revised) {
+               return live.contains(revised.first) && revised.second <= definitions.revision;
+             });
+}
+
 }  // namespace
 
 Status check_manifest(const Manifest& manifest) {
@@ -37,10 +52,12 @@ Status check_manifest(const Manifest& manifest) {
     if (!simdjson::validate_utf8(collection.name) || !check_collection_name(collection.name) ||
         collection.id == 0 || collection.id > kLastCollection || !ids.insert(collection.id).second ||
         !names.insert(collection.name).second || ids.size() > catalog::kMaxCollections ||
-        !is_described(collection)) {
+        !is_described(collection) || collection.succession.value_or(Succession{}).since > manifest.at) {
       return fail(Errc::invalid, "collection number {} of the backup is malformed", collection.id);
     }
   }
+  if (!are_sound(manifest.definitions, ids))
+    return Error{Errc::invalid, "the backup's list of changed and deleted collections is malformed"};
   for (const auto& [name, account] : manifest.accounts) {
     if (!check_account_name(name) || account.role > Account::Role::admin)
       return Error{Errc::invalid, "an account of the backup is malformed"};

@@ -45,6 +45,7 @@ JsonText operation(const Route& route, std::string_view path) {
   if (route.method == "POST" && (route.path == "/collections" || route.path == "/workspaces" ||
                                  route.path == "/snapshots" || route.path == "/commit"))
     names.emplace_back("Idempotency-Key");
+  if (route.handler == delete_collection) names.emplace_back("Idempotency-Key");
   const JsonText success = JsonText::object({{"description", "Done"}, {"content", content(route.reply)}});
   return JsonText::object({
       {"summary", route.summary},

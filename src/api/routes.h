@@ -46,6 +46,9 @@ Task<Status> check_width_for_qgis(Call& call);
 Reply get_schema(Call& call);
 Reply get_queryables(Call& call);
 
+// deletion.cc
+Reply delete_collection(Call& call);
+
 // items.cc
 Reply search_items(Call& call);
 Reply get_item(Call& call);

@@ -62,8 +62,10 @@ Result<JsonText> describe(const Call& call, const Workspace& workspace, const Js
   std::optional<std::vector<std::string>> collections;
   if (tracking.collections) {
     collections.emplace();
-    for (const CollectionId id : *tracking.collections)
-      collections->push_back(TRY(find_collection(call, id)).name);
+    for (const CollectionId id : *tracking.collections) {
+      if (!call.catalog.view().definitions.is_deleted(id))
+        collections->push_back(TRY(find_collection(call, id)).name);
+    }
   }
   const JsonText track =
       JsonText::object({{"collections", collections}, {"fields", tracking.fields}, {"area", tracking.area}});

@@ -30,6 +30,7 @@ enum class Errc : uint8_t {
   io,               //
   unauthenticated,  //
   forbidden,        //
+  deleted,          // It rests on a collection that has been deleted. This try wrote nothing.
 };
 
 struct Error {

@@ -47,12 +47,17 @@ class Catalog {
   virtual void report_soon() = 0;
 
   // On success of any of these, view() shows the change.
+  // Errc::stale while the deletion of its predecessor awaits the fence.
   virtual Task<Result<Collection>> create_collection(Collection collection, Instant deadline) = 0;
   // Errc::stale if its description has changed since `was`.
   virtual Task<Status> describe_collection(const Collection& was, SharedBytes description,
                                            Instant deadline) = 0;
   // Also raises the revision of view().definitions. Errc::stale unless it is as `was`. Use ../db/fence.h.
   virtual Task<Status> redefine_collection(Collection was, Collection wanted, Instant deadline) = 0;
+  // Errc::stale if it is gone already. The shards must then be fenced.
+  virtual Task<Status> delete_collection(CollectionId id, uint64_t request, Instant deadline) = 0;
+  // Every shard had that revision's fence by `at`.
+  virtual Task<Status> confirm_fence(uint64_t revision, Timestamp at, Instant deadline) = 0;
   // Errc::history_gone unless it is above the horizon or a pin at the same time contains its area. Adding
   // one again renews it. A review pin replaces its owner's older review pins, and a user's snapshot keeps the
   // first pin that it was given.
@@ -69,7 +74,8 @@ class Catalog {
                                      Instant deadline) = 0;
   // An account whose name is taken is left out.
   virtual Task<Status> finish_restore(uint64_t backup, std::vector<Collection> collections,
-                                      std::map<std::string, Account> accounts, Instant deadline) = 0;
+                                      std::map<std::string, Account> accounts, Definitions definitions,
+                                      Instant deadline) = 0;
 };
 
 }  // namespace varde

@@ -289,6 +289,14 @@ Task<Status> CatalogClient::redefine_collection(Collection was, Collection wante
   return change(command::RedefineCollection{std::move(was), std::move(wanted)}, deadline);
 }
 
+Task<Status> CatalogClient::delete_collection(CollectionId id, uint64_t request, Instant deadline) {
+  return change(command::DeleteCollection{id, request}, deadline);
+}
+
+Task<Status> CatalogClient::confirm_fence(uint64_t revision, Timestamp at, Instant deadline) {
+  return change(command::ConfirmFence{revision, at}, deadline);
+}
+
 Task<Status> CatalogClient::add_pin(Pin pin, Instant deadline) {
   return change(command::AddPin{pin, /*only_first=*/pin.kind == Pin::Kind::snapshot}, deadline);
 }
@@ -307,8 +315,11 @@ Task<Status> CatalogClient::begin_restore(uint64_t backup, Timestamp at, Timesta
 }
 
 Task<Status> CatalogClient::finish_restore(uint64_t backup, std::vector<Collection> collections,
-                                           std::map<std::string, Account> accounts, Instant deadline) {
-  return change(command::FinishRestore{backup, std::move(collections), std::move(accounts)}, deadline);
+                                           std::map<std::string, Account> accounts, Definitions definitions,
+                                           Instant deadline) {
+  return change(
+      command::FinishRestore{backup, std::move(collections), std::move(accounts), std::move(definitions)},
+      deadline);
 }
 
 Task<Status> CatalogClient::release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Instant deadline) {

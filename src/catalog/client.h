@@ -50,6 +50,8 @@ class CatalogClient final : public Catalog {
   Task<Result<Collection>> create_collection(Collection collection, Instant deadline) override;
   Task<Status> describe_collection(const Collection& was, SharedBytes description, Instant deadline) override;
   Task<Status> redefine_collection(Collection was, Collection wanted, Instant deadline) override;
+  Task<Status> delete_collection(CollectionId id, uint64_t request, Instant deadline) override;
+  Task<Status> confirm_fence(uint64_t revision, Timestamp at, Instant deadline) override;
   Task<Status> add_pin(Pin pin, Instant deadline) override;
   Task<Status> release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Instant deadline) override;
   Task<Status> add_pins(std::vector<Pin> pins, Instant deadline) override;
@@ -57,7 +59,8 @@ class CatalogClient final : public Catalog {
   Task<Status> begin_restore(uint64_t backup, Timestamp at, Timestamp resumed, std::vector<Pin> pins,
                              Instant deadline) override;
   Task<Status> finish_restore(uint64_t backup, std::vector<Collection> collections,
-                              std::map<std::string, Account> accounts, Instant deadline) override;
+                              std::map<std::string, Account> accounts, Definitions definitions,
+                              Instant deadline) override;
 
  private:
   using Digests = std::map<GroupId, uint64_t>;

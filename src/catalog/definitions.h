@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/format.h"
+#include "base/result.h"
 #include "base/types.h"
 
 namespace varde {
@@ -27,5 +28,9 @@ struct Definitions {
     return found == revised.end() ? is_deleted(collection) : found->second > known;
   }
 };
+
+inline Error collection_deleted() {
+  return {Errc::deleted, "it rests on a collection that has been deleted"};
+}
 
 }  // namespace varde

@@ -2,53 +2,14 @@
 
 #include <algorithm>
 
+#include "catalog/collections.h"
+
 namespace varde::catalog {
 namespace {
 
 using namespace command;
 using Made = Result<uint64_t>;
 using LeaseIterator = decltype(CatalogState::leases)::iterator;
-
-Status check_description(const SharedBytes& description) {
-  if (description.size() <= kMaxDescriptionBytes) return Done{};
-  return fail(Errc::too_large, "a collection's description may have {} bytes at most", kMaxDescriptionBytes);
-}
-
-Made run(CatalogState& state, const CreateCollection& create) {
-  auto& collections = state.view.collections;
-  if (state.view.restoring()) return Error{Errc::unavailable, "a backup is being restored"};
-  TRY(check_description(create.collection.description));
-  if (collections.contains(create.collection.name)) {
-    return fail(Errc::exists, "collection '{}' exists already", create.collection.name);
-  }
-  if (collections.size() >= kMaxCollections) {
-    return fail(Errc::too_large, "a cluster may have {} collections at most", kMaxCollections);
-  }
-  Collection& made = collections[create.collection.name] = create.collection;
-  made.id = ++state.last_collection;
-  return made.id;
-}
-
-Made run(CatalogState& state, const DescribeCollection& describe) {
-  TRY(check_description(describe.description));
-  for (auto& [name, collection] : state.view.collections) {
-    if (collection.id != describe.id) continue;
-    if (collection.description != describe.replaces) return Error{Errc::stale};
-    collection.description = describe.description;
-    return 0;
-  }
-  return fail(Errc::not_found, "there is no collection number {}", describe.id);
-}
-
-Made run(CatalogState& state, const RedefineCollection& redefine) {
-  TRY(check_description(redefine.wanted.description));
-  const auto found = state.view.collections.find(redefine.was.name);
-  if (found == state.view.collections.end() || found->second != redefine.was) return Error{Errc::stale};
-  found->second = redefine.wanted;
-  Definitions& definitions = state.view.definitions;
-  definitions.revised[redefine.was.id] = ++definitions.revision;
-  return 0;
-}
 
 bool same_pin(const Pin& a, const Pin& b) {
   return a.kind == b.kind && a.owner == b.owner && a.at == b.at && a.area == b.area;
@@ -123,7 +84,7 @@ Made run(CatalogState& state, const RenewPins& renew) {
 Made run(CatalogState& state, const BeginRestore& begin) {
   CatalogView& view = state.view;
   if (view.restoring() && view.restore->backup == begin.backup) return 0;
-  if (view.restore || !view.collections.empty()) {
+  if (view.restore || state.last_collection != 0) {
     return Error{Errc::exists,
                  "a restore needs a new cluster, and this one has data or part of another backup"};
   }
@@ -144,6 +105,9 @@ Made run(CatalogState& state, const FinishRestore& finish) {
     state.last_collection = std::max(state.last_collection, collection.id);
   }
   view.accounts.insert(finish.accounts.begin(), finish.accounts.end());
+  view.definitions = finish.definitions;
+  for (const auto& [first, last] : finish.definitions.deleted)
+    state.last_collection = std::max(state.last_collection, last);
   return 0;
 }
 

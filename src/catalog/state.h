@@ -79,17 +79,28 @@ struct FinishRestore {
   uint64_t backup = 0;
   std::vector<Collection> collections;
   std::map<std::string, Account> accounts;
+  Definitions definitions;
+  static constexpr std::tuple kAdded{Added{2, &FinishRestore::definitions}};
 };
 struct RedefineCollection {
   Collection was, wanted;  // With the same id and name.
 };
+struct DeleteCollection {
+  CollectionId id = 0;
+  uint64_t request = 0;
+};
+struct ConfirmFence {
+  uint64_t revision = 0;
+  Timestamp at{};
+};
 }  // namespace command
 
-using Command = std::variant<command::CreateCollection, command::DescribeCollection, command::AddPin,
-                             command::ReleasePins, command::ChangeSettings, command::AdmitNode,
-                             command::DrainNode, command::RemoveNode, command::Observe, command::Tick,
-                             command::SetAccount, command::AddPins, command::RenewPins, command::BeginRestore,
-                             command::FinishRestore, command::RedefineCollection>;
+using Command =
+    std::variant<command::CreateCollection, command::DescribeCollection, command::AddPin,
+                 command::ReleasePins, command::ChangeSettings, command::AdmitNode, command::DrainNode,
+                 command::RemoveNode, command::Observe, command::Tick, command::SetAccount, command::AddPins,
+                 command::RenewPins, command::BeginRestore, command::FinishRestore,
+                 command::RedefineCollection, command::DeleteCollection, command::ConfirmFence>;
 
 // Names one submission, however often it is sent.
 struct Ticket {

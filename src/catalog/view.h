@@ -1,6 +1,7 @@
 // What every host knows of the catalogue. It may be out of date, but is always one whole edition.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <vector>
@@ -8,10 +9,18 @@
 #include "base/shared_bytes.h"
 #include "base/types.h"
 #include "catalog/definitions.h"
+#include "catalog/rules.h"
 #include "env/env.h"
 #include "geo/grid.h"
 
 namespace varde {
+
+// Of a collection that has the name of a deleted one.
+struct Succession {
+  CollectionId lineage = 0;  // The first with that name.
+  Timestamp since{};         // Above every read and commit of its predecessors.
+  bool operator==(const Succession&) const = default;
+};
 
 struct Collection {
   CollectionId id = 0;
@@ -19,7 +28,27 @@ struct Collection {
   bool client_ids = false;
   SharedBytes description;  // Owned by api/: title, storage CRS, schema.
   uint64_t request = 0;     // A digest of the request that made it, if that had a retry key.
+  std::optional<Succession> succession;
+  std::optional<Rules> rules;  // Every feature obeys them.
+  std::optional<Proposal> proposal;
+  static constexpr std::tuple kAdded{Added{2, &Collection::succession}};
   bool operator==(const Collection&) const = default;
+
+  [[nodiscard]] std::vector<const Rules*> binding_rules() const {
+    std::vector<const Rules*> binding;
+    if (rules) binding.push_back(&*rules);
+    if (proposal && proposal->pending()) binding.push_back(&proposal->rules);
+    return binding;
+  }
+};
+
+// What is remembered of a deleted collection.
+struct Tombstone {
+  std::string name;
+  CollectionId lineage = 0;
+  uint64_t request = 0;  // A digest of the retry key that deleted it, if there was one.
+  uint64_t revision = 0;
+  Timestamp fenced{};  // When every shard knew. Until then the name cannot be used again.
 };
 
 struct Pin {
@@ -98,9 +127,18 @@ struct CatalogView {
   // The newest that every node has had. It never falls. What came with a later one must not be used yet.
   Format format = kFirstFormat;
   Definitions definitions;
+  std::vector<Tombstone> tombstones;  // The last few thousand, oldest first.
   static constexpr std::tuple kAdded{Added{2, &CatalogView::forming}};
 
   [[nodiscard]] bool restoring() const { return restore && !restore->finished; }
+  [[nodiscard]] const Collection* collection_with(CollectionId id) const {
+    const auto found = std::ranges::find(collections, id, [](const auto& named) { return named.second.id; });
+    return found == collections.end() ? nullptr : &found->second;
+  }
+  [[nodiscard]] const Tombstone* last_tombstone(std::string_view name) const {
+    const auto found = std::ranges::find(tombstones.rbegin(), tombstones.rend(), name, &Tombstone::name);
+    return found == tombstones.rend() ? nullptr : &*found;
+  }
 };
 
 }  // namespace varde

@@ -13,6 +13,7 @@ void add_account_command(CLI::App& app);
 void add_admin_command(CLI::App& app);
 void add_certs_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
+void add_collection_command(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_status_command(CLI::App& app);

@@ -24,6 +24,7 @@ int main(int argc, char** argv) try {
   varde::add_init_command(app);
   varde::add_node_command(app);
   varde::add_status_command(app);
+  varde::add_collection_command(app);
   varde::add_workspace_command(app);
   varde::add_import_command(app);
   varde::add_export_command(app);

@@ -8,7 +8,7 @@ namespace varde {
 
 // For all keys.
 inline ArchiveRequest first_request(const Manifest& manifest) {
-  ArchiveRequest request{.edition = manifest.edition, .at = manifest.at};
+  ArchiveRequest request{.edition = manifest.edition, .at = manifest.at, .definitions = manifest.definitions};
   for (const Pin& pin : manifest.pins) {
     if (pin.kind == Pin::Kind::workspace) request.workspaces.push_back(pin.owner);
   }

@@ -52,14 +52,16 @@ Task<Result<Manifest>> Backups::begin() {
     Result<Manifest> manifest = harmless(co_await try_to_pin(id, deadline));
     if (!manifest.is(Errc::history_gone)) co_return std::move(manifest);
     if (context_.env.now() + 1s > deadline)
-      co_return Error{Errc::unavailable, "the pins in use keep changing"};
+      co_return Error{Errc::unavailable, "the pins in use or the collections keep changing"};
   }
 }
 
-// Errc::history_gone if an old pin was released between the reading and the pinning.
+// Errc::history_gone if an old pin was released between the reading and the pinning, or a collection was
+// redefined: its features at that time need not obey its new rules.
 Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline) {
   Reader reader(context_, deadline);
   Catalog& catalog = context_.catalog;
+  const uint64_t revision = catalog.view().definitions.revision;
   Manifest manifest{.id = id, .at = CO_TRY(co_await reader.settled_time())};
   const auto add_base = [&](Feature note, Timestamp /*version*/) {
     manifest.pins.push_back(base_pin(decode_trusted<WorkspaceRecord>(note.payload())));
@@ -77,6 +79,8 @@ Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline) {
   CO_TRY(co_await catalog.add_pins(std::move(own), deadline));
 
   const CatalogView& view = catalog.view();
+  if (view.definitions.revision != revision) co_return Error{Errc::history_gone};
+  manifest.definitions = view.definitions;
   manifest.edition = view.edition;
   manifest.format = view.format;
   manifest.lead = context_.lead_at(manifest.at);
@@ -103,7 +107,9 @@ Task<Status> Backups::begin_restore(Manifest manifest) {
                     "the backup's time is more than a year ahead of this cluster's clock"};
   }
   // First, because the horizon moves up to that time, and the catalogue ignores requests from below it.
-  if (context_.catalog.view().collections.empty()) context_.clock.observe(manifest.at);
+  if (const CatalogView& view = context_.catalog.view();
+      view.collections.empty() && view.definitions.deleted.empty())
+    context_.clock.observe(manifest.at);
   const Timestamp resumed = context_.clock.now() + context_.env.random().between(kShortestLeap, kLongestLeap);
   co_return co_await context_.catalog.begin_restore(manifest.id, manifest.at, resumed,
                                                     std::move(manifest.pins), context_.deadline());
@@ -148,7 +154,8 @@ Task<Status> Backups::finish_restore(Manifest manifest) {
   }
   CO_TRY(co_await Reader(context_, deadline).settled_time());
   co_return co_await context_.catalog.finish_restore(manifest.id, std::move(manifest.collections),
-                                                     std::move(manifest.accounts), deadline);
+                                                     std::move(manifest.accounts),
+                                                     std::move(manifest.definitions), deadline);
 }
 
 }  // namespace varde

@@ -47,6 +47,10 @@ Task<Status> Database::redefine(Collection was, Collection wanted, Instant deadl
 
 Task<Status> Database::fence(Instant deadline) { return fence_shards(parts_->context, deadline); }
 
+Task<Status> Database::check_can_fence(Instant deadline) {
+  return varde::check_can_fence(parts_->context, deadline);
+}
+
 Task<Result<CollectionSummary>> Database::summarise(CollectionId collection) {
   const Context& context = parts_->context;
   auto& [expiry, cached] = parts_->summaries[collection];

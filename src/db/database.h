@@ -186,6 +186,7 @@ class Database {
   // As in fence.h. A request that finds its change made already must still fence, since it may be a repeat.
   Task<Status> redefine(Collection was, Collection wanted, Instant deadline);
   Task<Status> fence(Instant deadline);
+  Task<Status> check_can_fence(Instant deadline);
 
   Task<Result<CollectionSummary>> summarise(CollectionId collection);
   // Of every feature, after every acknowledged write. It adds no dependency to a workspace.

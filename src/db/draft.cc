@@ -105,6 +105,7 @@ Task<Result<std::map<RowKey, Query>>> Draft::reads(const Context& context, Insta
     for (const auto& [layer, bytes] : reply.notes) {
       co_await meter.pace();
       charge(500ns + per_kilobyte(500ns, bytes.size()));
+      if (context.catalog.view().definitions.is_deleted(layer.collection)) continue;
       reads[{layer, Feature(bytes).id()}] = decode_trusted<Query>(Feature(bytes).payload());
     }
   }

@@ -9,6 +9,9 @@ namespace varde {
 // none of the collections that changed. Errc::outcome_unknown if some shard has yet to hear.
 Task<Status> fence_shards(const Context& context, Instant deadline);
 
+// Errc::unavailable until the cluster has the format for it.
+Task<Status> check_can_fence(const Context& context, Instant deadline);
+
 // Replaces `was` in the catalogue, and fences the shards. Errc::stale if it is no longer as `was`.
 Task<Status> redefine_collection(const Context& context, Collection was, Collection wanted, Instant deadline);
 

@@ -22,6 +22,15 @@ RowWrite::Expect expectation_of(const Change& change) {
   return change.new_id ? new_id : change.before ? version : absent;
 }
 
+bool rests_on_deleted(const Plan& plan, const Definitions& definitions) {
+  const auto reads = [&](const Premise& premise) { return definitions.is_deleted(premise.query.collection); };
+  const auto writes = [&](const Change& change) {
+    return change.row.layer.is_of_a_collection() && definitions.is_deleted(change.row.layer.collection);
+  };
+  return !definitions.deleted.empty() &&
+         (std::ranges::any_of(plan.premises, reads) || std::ranges::any_of(plan.changes, writes));
+}
+
 class Divider {
  public:
   Divider(const Context& context, const Plan& plan, Timestamp first_tried, uint64_t revision)
@@ -164,6 +173,7 @@ void extend(std::vector<GridBox>& extent, const GridBox& box) {
 }
 
 Task<Result<Parts>> divide(const Context& context, Plan plan, Timestamp first_tried, uint64_t revision) {
+  if (rests_on_deleted(plan, context.catalog.view().definitions)) co_return collection_deleted();
   Divider divider(context, plan, first_tried, revision);
   co_return co_await divider.run(std::move(plan));
 }

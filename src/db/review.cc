@@ -18,11 +18,13 @@ std::optional<Feature> base_of(const Lookup& lookup) {
 }
 
 // A change that a shard saw only as a stub is judged on the whole feature.
-Task<Status> settle_doubts(Reader& reader, const std::vector<ReviewRequest::Reply>& replies, Timestamp since,
-                           Timestamp up_to, Clashes& clashes) {
+Task<Status> settle_doubts(Reader& reader, const Definitions& definitions,
+                           const std::vector<ReviewRequest::Reply>& replies, Timestamp since, Timestamp up_to,
+                           Clashes& clashes) {
   std::map<FeatureKey, std::vector<Query>> doubts;
   for (const ReviewRequest::Reply& reply : replies) {
     for (const Doubt& doubt : reply.doubts) {
+      if (definitions.is_deleted(doubt.collection)) continue;
       std::ranges::copy(doubt.reads, std::back_inserter(doubts[{doubt.collection, doubt.id}]));
     }
   }
@@ -104,11 +106,12 @@ Task<Result<Findings>> review_changes(const Context& context, const Draft& draft
     for (const Finding& finding : reply.findings) {
       if (meter.spent()) co_await meter.refill();
       charge(kFinding);
-      clashes[key_of(finding)] |= finding.clash;
+      if (!context.catalog.view().definitions.is_deleted(finding.collection))
+        clashes[key_of(finding)] |= finding.clash;
     }
   }
   Reader reader(context, deadline);
-  CO_TRY(co_await settle_doubts(reader, replies, since, up_to, clashes));
+  CO_TRY(co_await settle_doubts(reader, context.catalog.view().definitions, replies, since, up_to, clashes));
   CO_TRY(co_await check_merges(context, reader, draft, up_to, deadline, clashes));
 
   Findings findings;

@@ -1,6 +1,8 @@
 // What a client asks to have written.
 #pragma once
 
+#include <map>
+
 #include "feature/converted.h"
 #include "feature/patch.h"
 
@@ -54,6 +56,12 @@ struct Transaction {
   std::vector<Write> writes;
   std::string retry_key;
   PackedWrites more;
+  // Of the collections written that have a deleted one's name. A retry is recognised by their lineages.
+  struct Successors {
+    static constexpr bool kLeftOutOfEncoding = true;
+    std::map<CollectionId, CollectionId> lineages;
+    Timestamp since{};  // The latest of theirs.
+  } successors;
 
   void add(Write&& write);
   [[nodiscard]] size_t size() const { return writes.size() + more.size(); }

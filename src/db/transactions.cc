@@ -15,7 +15,8 @@ namespace {
 constexpr size_t kMostPremiseText = 8 << 20;
 
 bool invites_a_retry(const Error& error) {
-  return error.code == Errc::unavailable || error.code == Errc::overloaded || error.code == Errc::disk_full;
+  return error.code == Errc::unavailable || error.code == Errc::overloaded || error.code == Errc::disk_full ||
+         error.code == Errc::deleted;
 }
 
 // One request.
@@ -102,7 +103,11 @@ class ShortTransaction {
         CO_TRY(co_await find_retry_record(context_, retry_record_->row, deadline));
     if (!record) co_return Done{};
     const BytesView result = record->feature().payload();
-    if (Result<Refusal> refusal = decode<Refusal>(result)) {
+    if (record->version <= transaction_.successors.since) {
+      error_ =
+          Error{Errc::deleted, "this Idempotency-Key was used for a deleted collection of the same name"};
+      outcome_.refused.reset();
+    } else if (Result<Refusal> refusal = decode<Refusal>(result)) {
       error_ = std::move(refusal->error);
       outcome_.refused = std::move(refusal->conflicts);
       advance(session_, record->version);
@@ -126,7 +131,7 @@ class ShortTransaction {
           make_note(row.id, box_of(row.id.home), encode(Refusal{0, *error_, outcome_.refused}));
       const auto refuse = [&](std::optional<Vote::Kind> refusal) -> Task<Result<Plan>> {
         if (refusal == Vote::Kind::mismatched) CO_TRY(co_await find_earlier_try(deadline));
-        co_return Plan{.changes = {{row, std::nullopt, note}}};
+        co_return Plan{.after = transaction_.successors.since, .changes = {{row, std::nullopt, note}}};
       };
       const Result<Timestamp> recorded = co_await committer_.commit(refuse, deadline);
       if (recorded || done_before_) co_return Done{};
@@ -191,7 +196,7 @@ class ShortTransaction {
     if (!done_before_ && (added.is(Errc::not_found) || added.is(Errc::exists)))
       CO_TRY(co_await renew_receipts(present));
     CO_TRY(added);
-    plan.after = std::max(plan.after, session_.token.value_or(kNever));
+    plan.after = std::max({plan.after, session_.token.value_or(kNever), transaction_.successors.since});
     Meter meter(context_.env);
     for (const Receipt& receipt : receipts_) {
       if (meter.spent()) co_await meter.refill();

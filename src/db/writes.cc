@@ -118,12 +118,23 @@ Task<std::array<uint64_t, 2>> fingerprint(Env& env, const Transaction& transacti
     if (text.size() > kPiece) co_await absorb(std::exchange(text, {}));
   }
   encode_to(text, transaction.size());
-  for (const Write& write : transaction.writes) {
-    encode_to(text, write);
+  const auto& lineages = transaction.successors.lineages;
+  const size_t encoded_here = lineages.empty() ? transaction.writes.size() : transaction.size();
+  Write scratch;
+  for (size_t index = 0; index < encoded_here; ++index) {
+    const Write* write = &transaction.at(index, scratch);
+    if (const auto lineage = lineages.find(write->collection); lineage != lineages.end()) {
+      if (write != &scratch) scratch = *write;
+      scratch.collection = lineage->second;
+      write = &scratch;
+    }
+    encode_to(text, *write);
     if (text.size() > kPiece) co_await absorb(std::exchange(text, {}));
   }
   hasher.add(text);
-  for (const Bytes& chunk : transaction.more.chunks()) co_await absorb(chunk);
+  if (lineages.empty()) {
+    for (const Bytes& chunk : transaction.more.chunks()) co_await absorb(chunk);
+  }
   hasher.add(encode(transaction.retry_key));
   hasher.add(user);
   co_return hasher.finish();

@@ -49,6 +49,7 @@ ArchiveRequest::Reply archive_page(const Store& store, KeyRange keys, const Arch
   for (auto entry = layers.lower_bound(request.from.layer); entry != layers.end() && !page.full(); ++entry) {
     const Layer layer = entry->first;
     if (layer.space != kLiveMap && !std::ranges::binary_search(request.workspaces, layer.space)) continue;
+    if (layer.is_of_a_collection() && request.definitions.is_deleted(layer.collection)) continue;
     const Timestamp oldest = layer == live_layer(layer.collection) ? pinned.front() : request.at;
     KeyRange wanted{layer == request.from.layer ? request.from.position.key : 0};
     store.scan(layer, kEverywhere, {.begun_by = request.at, .ended_after = oldest}, wanted,

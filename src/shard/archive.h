@@ -2,6 +2,7 @@
 // reside.
 #pragma once
 
+#include "catalog/definitions.h"
 #include "feature/predicate.h"
 #include "rpc/rpc.h"
 #include "store/store.h"
@@ -31,6 +32,8 @@ struct ArchiveRequest {
   uint64_t edition = 0;  // which the catalogue has had since this edition.
   Timestamp at{};
   std::vector<WorkspaceId> workspaces;  // Those open at `at`, sorted.
+  Definitions definitions;              // What had been deleted by then is left out.
+  static constexpr std::tuple kAdded{Added{2, &ArchiveRequest::definitions}};
 };
 
 // `pinned` has the times of the backup's pins, sorted.

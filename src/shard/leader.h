@@ -93,6 +93,7 @@ class Leader {
 
   // leader_fence.cc
   void keep_fence_current();
+  void drop_deleted_collections();
   [[nodiscard]] bool is_outdated(const Part& part) const;
 
   // leader_upkeep.cc
@@ -116,6 +117,8 @@ class Leader {
 
   bool forgetting_ = false;
   Instant next_drop_;
+  uint64_t dropped_revision_ = 0;
+  Instant next_look_for_deleted_;
   uint32_t searches_since_grant_ = 0;
   Instant next_unasked_grant_;
   Searcher searcher_{env_, state_};

@@ -22,6 +22,24 @@ void Leader::keep_fence_current() {
     group_.propose(tenure_.entry_for(command::Fence{known}), /*urgent=*/true);
 }
 
+// It looks again now and then, since a merge or a landing can bring more.
+void Leader::drop_deleted_collections() {
+  constexpr Duration kPeriod = 5s;
+  const Definitions& fence = ledger().fence;
+  const CatalogView& view = catalog_.view();
+  const auto older = [&](const Pending& pending) { return pending.part->revision < fence.revision; };
+  if (fence.deleted.empty() || (dropped_revision_ == fence.revision && env_.now() < next_look_for_deleted_) ||
+      view.definitions.revision < fence.revision || !tenure_.serving() ||
+      std::ranges::any_of(concurrency_.pending(), older))
+    return;
+  dropped_revision_ = fence.revision;
+  next_look_for_deleted_ = env_.now() + kPeriod;
+  // A backup that lists the collection had its pins before the deletion, so this view has them.
+  const auto is_of_backup = [](const auto& pin) { return pin.second.kind == Pin::Kind::backup; };
+  if (state_.deleted_layers().empty() || std::ranges::any_of(view.pins, is_of_backup)) return;
+  group_.propose(tenure_.entry_for(command::DropCollections{fence.revision}), /*urgent=*/true);
+}
+
 bool Leader::is_outdated(const Part& part) const {
   const Definitions& fence = ledger().fence;
   if (part.revision >= fence.revision) return false;

@@ -32,6 +32,7 @@ void Leader::tick(Timestamp long_ago) {
     tenure_.spawn(forget_votes(long_ago));
   }
   keep_fence_current();
+  drop_deleted_collections();
   drop_closed_workspaces();
   reshaper_.consider();
 }

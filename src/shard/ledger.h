@@ -154,13 +154,18 @@ struct Restore {
 struct Fence {
   Definitions definitions;
 };
+// Removes every row of the collections that the fence says are deleted.
+struct DropCollections {
+  uint64_t revision = 0;  // Nothing happens if the fence has moved on.
+};
 
 }  // namespace command
 
-using Command = std::variant<command::Accept, command::Refuse, command::Finish, command::Forget,
-                             command::RaiseCeiling, command::LowerCeiling, command::DropWorkspaces,
-                             command::Split, command::Freeze, command::Absorb, command::SetHold,
-                             command::Restore, command::Decline, command::Thaw, command::Fence>;
+using Command =
+    std::variant<command::Accept, command::Refuse, command::Finish, command::Forget, command::RaiseCeiling,
+                 command::LowerCeiling, command::DropWorkspaces, command::Split, command::Freeze,
+                 command::Absorb, command::SetHold, command::Restore, command::Decline, command::Thaw,
+                 command::Fence, command::DropCollections>;
 
 // An entry starts with the cluster's format as its leader knew it. Replicas learn of a new format at
 // different times, so only this number may decide by which format's rules a command is applied.

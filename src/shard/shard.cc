@@ -8,6 +8,7 @@ namespace varde {
 Shard::Shard(Shards& shards, Group& group, ShardState state)
     : shards_(shards), context_(shards.context_), group_(group), state_(std::move(state)) {
   shards_.add(*this);
+  shards_.note_fence(ledger().fence);
   if (state_.folding()) shards_.fold_soon();
 }
 
@@ -51,6 +52,7 @@ void Shard::apply(const Command& command) {
         }
       },
       command);
+  shards_.note_fence(ledger().fence);
   if (leader_) leader_->applied(command);
   if (shape != std::pair(ledger().epoch, ledger().frozen)) shards_.changed(*this);
   if (state_.folding()) shards_.fold_soon();

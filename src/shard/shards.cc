@@ -9,6 +9,29 @@ constexpr Duration kTick = 500ms, kWaitForRoom = 20ms;
 constexpr double kRestlessShare = 0.9;  // Of one tick.
 constexpr size_t kTicksToOutliveRequests = 24;
 
+template <class Request>
+bool reads_deleted(const Request& request, const Definitions& fence) {
+  if constexpr (requires { request.query.collection; }) {
+    return fence.is_deleted(request.query.collection);
+  } else if constexpr (requires { fence.is_deleted(request.collection); }) {
+    return fence.is_deleted(request.collection);
+  }
+  return false;
+}
+
+bool reads_deleted(const FetchRequest& request, const Definitions& fence) {
+  return std::ranges::any_of(request.wanted, [&](const FetchRequest::Wanted& one) {
+    return one.row.layer.is_of_a_collection() && fence.is_deleted(one.row.layer.collection);
+  });
+}
+
+bool reads_deleted(const ChangesRequest& request, const Definitions& fence) {
+  return std::ranges::any_of(request.queries, [&](const Query& query) {
+    return std::ranges::any_of(collections_of(query, request.alike),
+                               [&](CollectionId collection) { return fence.is_deleted(collection); });
+  });
+}
+
 }  // namespace
 
 Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, StoreContext stores)
@@ -85,6 +108,10 @@ void Shards::changed(Shard& shard) {
   context_.catalog.report_soon();
 }
 
+void Shards::note_fence(const Definitions& fence) {
+  if (fence_.revision < fence.revision) fence_ = fence;
+}
+
 void Shards::stop_serving(Shard& shard) {
   const auto found = serving_.find(shard.ledger().keys.begin);
   if (found != serving_.end() && found->second == &shard) serving_.erase(found);
@@ -121,7 +148,10 @@ template <class Role, class Request>
 Task<Result<typename Request::Reply>> Shards::serve(std::shared_ptr<Role> role, const Request& request) {
   if (!role) co_return Error{Errc::moved};
   try {
-    co_return co_await role->serve(request);
+    Result<typename Request::Reply> reply = co_await role->serve(request);
+    // Afterwards, since the rows may have gone between two slices.
+    if (!fence_.deleted.empty() && reads_deleted(request, fence_)) co_return collection_deleted();
+    co_return std::move(reply);
   } catch (const Damaged& damage) {
     role->report_damage(damage);
     co_return Error{Errc::moved, "a replica found a damaged file"};

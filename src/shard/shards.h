@@ -36,13 +36,14 @@ class Shards {
   void changed(Shard& shard);
   void stop_serving(Shard& shard);
   void fold_soon();
+  void note_fence(const Definitions& fence);
   Task<> fold();
 
   template <class Request>
   Task<Result<typename Request::Reply>> dispatch(const Request& request);
   Task<Result<SearchReply>> search(const SearchRequest& request);
   template <class Role, class Request>
-  static Task<Result<typename Request::Reply>> serve(std::shared_ptr<Role> role, const Request& request);
+  Task<Result<typename Request::Reply>> serve(std::shared_ptr<Role> role, const Request& request);
   void tick();
   void tick_shards(Timestamp long_ago);
   void measure_load();
@@ -52,6 +53,7 @@ class Shards {
   ShardContext context_;
   StoreContext stores_;
   FollowerStats follower_stats_;
+  Definitions fence_;  // The newest that any replica here has had.
   std::vector<Shard*> replicas_;
   // Theirs, or empty if one has changed. Each slow call of a wide commit looks through them all.
   std::vector<KeyRange> extents_;

@@ -303,6 +303,20 @@ void ShardState::apply(const command::Fence& fence) {
     ledger_.fence = fence.definitions;
 }
 
+// What has landed needs no folding first, since its rows go from either place.
+void ShardState::apply(const command::DropCollections& drop) {
+  if (drop.revision != ledger_.fence.revision) return;
+  for (const Layer layer : deleted_layers()) store_->forget(layer);
+}
+
+std::vector<Layer> ShardState::deleted_layers() const {
+  std::vector<Layer> deleted;
+  for (const auto& [layer, info] : store_->layers()) {
+    if (layer.is_of_a_collection() && ledger_.fence.is_deleted(layer.collection)) deleted.push_back(layer);
+  }
+  return deleted;
+}
+
 ShardState ShardState::split(const command::Split& split) {
   const Key at = split.at;
   VARDE_CHECK(ledger_.prepared.empty() && !ledger_.frozen && ledger_.keys.begin < at &&

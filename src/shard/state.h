@@ -36,8 +36,10 @@ class ShardState {
   void apply(const command::Absorb& absorb);
   void apply(const command::Restore& restore);
   void apply(const command::Fence& fence);
+  void apply(const command::DropCollections& drop);
   ShardState split(const command::Split& split);  // Returns the upper part.
 
+  [[nodiscard]] std::vector<Layer> deleted_layers() const;
   [[nodiscard]] bool has_landed(WorkspaceId space) const;
   [[nodiscard]] bool folding() const { return !folding_.empty() || !ledger_.deliveries.empty(); }
   // In the order of their landing.

@@ -137,13 +137,17 @@ void Store::rehearse_end(Layer layer, const Version& live) const {
 void Store::insert(Layer layer, Feature feature, Timestamp at) { impl_->add(layer, {feature, at, kForever}); }
 
 void Store::forget(WorkspaceId space) {
-  auto& layers = impl_->layers;
-  for (auto info = layers.lower_bound({.space = space}); info != layers.end() && info->first.space == space;
-       info = layers.erase(info)) {
-    if (is_drafted(info->first)) impl_->drafted -= info->second.rows;
-    for (Tier* tier : impl_->tiers()) {
-      for (auto& [run, dead] : tier->parts) run->add_rows_of(info->first, dead);
-    }
+  const auto& layers = impl_->layers;
+  for (auto info = layers.lower_bound({.space = space}); info != layers.end() && info->first.space == space;)
+    forget(info++->first);
+}
+
+void Store::forget(Layer layer) {
+  const auto info = impl_->layers.extract(layer);
+  if (!info) return;
+  if (is_drafted(layer)) impl_->drafted -= info.mapped().rows;
+  for (Tier* tier : impl_->tiers()) {
+    for (auto& [run, dead] : tier->parts) run->add_rows_of(layer, dead);
   }
 }
 

@@ -125,6 +125,7 @@ class Store {
   void insert(Layer layer, Feature feature, Timestamp at);
   // Removes every layer of a workspace, and leaves no history.
   void forget(WorkspaceId space);
+  void forget(Layer layer);
 
   [[nodiscard]] std::optional<Version> find(Layer layer, FeatureId id, Timestamp at = kLatest) const;
   // Visits, in no set order, the selected versions whose box touches `area`, until `visit` returns false.

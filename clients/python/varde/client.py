@@ -9,6 +9,7 @@ from contextlib import contextmanager, suppress
 from typing import Any, Literal
 from urllib.parse import quote
 
+from .definitions import Definitions
 from .errors import NotFound
 from .map import Map
 from .transport import Transport, next_cursor
@@ -21,7 +22,7 @@ def _edges(bbox: BBox | None) -> list[float] | None:
     return None if bbox is None else [float(edge) for edge in bbox]
 
 
-class Client(Map):
+class Client(Definitions, Map):
     """Give it the addresses of one or more nodes; it learns the rest. Threads may share it.
 
     crs: of the coordinates that go in and come out, such as "EPSG:25833". By default longitude, latitude.

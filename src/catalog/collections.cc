@@ -1,0 +1,106 @@
+#include "catalog/collections.h"
+
+#include <algorithm>
+
+namespace varde::catalog {
+namespace {
+
+Status check_description(const SharedBytes& description) {
+  if (description.size() <= kMaxDescriptionBytes) return Done{};
+  return fail(Errc::too_large, "a collection's description may have {} bytes at most", kMaxDescriptionBytes);
+}
+
+// A rule binds the writers of the lines as much as those of the polygons.
+Status revise(Definitions& definitions, const Collection& collection) {
+  std::set<CollectionId> bound{collection.id};
+  for (const Rules* rules : collection.binding_rules())
+    bound.insert(rules->not_crossed_by.begin(), rules->not_crossed_by.end());
+  if (std::ranges::any_of(bound, [&](CollectionId id) { return definitions.is_deleted(id); }))
+    return Error{Errc::not_found, "a collection that its rules name has been deleted"};
+  ++definitions.revision;
+  for (const CollectionId id : bound) definitions.revised[id] = definitions.revision;
+  return Done{};
+}
+
+void add_to_runs(std::map<CollectionId, CollectionId>& runs, CollectionId id) {
+  const auto following = runs.extract(id + 1);
+  const CollectionId last = following ? following.mapped() : id;
+  const auto next = runs.upper_bound(id);
+  const bool continues = next != runs.begin() && std::prev(next)->second + 1 == id;
+  runs[continues ? std::prev(next)->first : id] = last;
+}
+
+}  // namespace
+
+Result<uint64_t> run(CatalogState& state, const command::CreateCollection& create) {
+  CatalogView& view = state.view;
+  Collection made = create.collection;
+  if (view.restoring()) return Error{Errc::unavailable, "a backup is being restored"};
+  TRY(check_description(made.description));
+  if (view.collections.contains(made.name))
+    return fail(Errc::exists, "collection '{}' exists already", made.name);
+  if (view.collections.size() >= kMaxCollections)
+    return fail(Errc::too_large, "a cluster may have {} collections at most", kMaxCollections);
+  made.id = state.last_collection + 1;
+  if (const Tombstone* predecessor = view.last_tombstone(made.name)) {
+    if (predecessor->fenced == kNever) return Error{Errc::stale};
+    made.succession = {predecessor->lineage, predecessor->fenced};
+  }
+  if (made.succession || !made.binding_rules().empty()) TRY(revise(view.definitions, made));
+  view.collections[made.name] = made;
+  return state.last_collection = made.id;
+}
+
+Result<uint64_t> run(CatalogState& state, const command::DescribeCollection& describe) {
+  TRY(check_description(describe.description));
+  for (auto& [name, collection] : state.view.collections) {
+    if (collection.id != describe.id) continue;
+    if (collection.description != describe.replaces) return Error{Errc::stale};
+    collection.description = describe.description;
+    return 0;
+  }
+  return fail(Errc::not_found, "there is no collection number {}", describe.id);
+}
+
+Result<uint64_t> run(CatalogState& state, const command::RedefineCollection& redefine) {
+  TRY(check_description(redefine.wanted.description));
+  const auto found = state.view.collections.find(redefine.was.name);
+  if (found == state.view.collections.end() || found->second != redefine.was) return Error{Errc::stale};
+  TRY(revise(state.view.definitions, redefine.wanted));
+  found->second = redefine.wanted;
+  return 0;
+}
+
+Result<uint64_t> run(CatalogState& state, const command::DeleteCollection& remove) {
+  CatalogView& view = state.view;
+  const Collection* found = view.collection_with(remove.id);
+  if (found == nullptr) return Error{Errc::stale};
+  for (const auto& [name, other] : view.collections) {
+    const auto names_it = [&](const Rules* rules) { return rules->not_crossed_by.contains(remove.id); };
+    if (std::ranges::any_of(other.binding_rules(), names_it)) {
+      return fail(Errc::unprocessable, "'{}' has the rule notCrossedBy '{}': remove that first", name,
+                  found->name);
+    }
+  }
+  if (view.tombstones.size() >= kMaxCollections) {
+    if (view.tombstones.front().fenced == kNever)
+      return Error{Errc::unavailable, "too many earlier deletions have yet to reach every shard"};
+    view.tombstones.erase(view.tombstones.begin());
+  }
+  const std::string name = found->name;
+  view.tombstones.push_back({name, found->succession ? found->succession->lineage : remove.id, remove.request,
+                             ++view.definitions.revision});
+  view.definitions.revised.erase(remove.id);
+  add_to_runs(view.definitions.deleted, remove.id);
+  view.collections.erase(name);
+  return 0;
+}
+
+Result<uint64_t> run(CatalogState& state, const command::ConfirmFence& confirm) {
+  for (Tombstone& tombstone : state.view.tombstones) {
+    if (tombstone.fenced == kNever && tombstone.revision <= confirm.revision) tombstone.fenced = confirm.at;
+  }
+  return 0;
+}
+
+}  // namespace varde::catalog

@@ -1,0 +1,14 @@
+// The catalogue's commands on collections. state.cc runs them.
+#pragma once
+
+#include "catalog/state.h"
+
+namespace varde::catalog {
+
+Result<uint64_t> run(CatalogState& state, const command::CreateCollection& create);
+Result<uint64_t> run(CatalogState& state, const command::DescribeCollection& describe);
+Result<uint64_t> run(CatalogState& state, const command::RedefineCollection& redefine);
+Result<uint64_t> run(CatalogState& state, const command::DeleteCollection& remove);
+Result<uint64_t> run(CatalogState& state, const command::ConfirmFence& confirm);
+
+}  // namespace varde::catalog
