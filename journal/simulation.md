@@ -203,7 +203,7 @@ The new rules failed these seeds in turn. Each is now a script, most of them in 
 | Nor did it count a blank replica that had been dropped because nobody called it | The same, in 1 of 8,500 |
 | **A second cluster.** A node that had never heard of the growth answered the founder's roll call, which cut its listening short | 1 of 18,000 long-lived seeds |
 
-The last is only narrowed: if such a node is all that the founder reaches, it looks like the founder's first newcomer. Seeds now let every node hear of the growth before that image returns.
+The last is only narrowed: if such a node is all that the founder reaches, it looks like the founder's first newcomer. Seeds therefore keep such nodes away, but only from a founder that has no names to ask and has not yet met its peers.
 
 So is the third. If those three nodes reach nobody who knows better before they vote, they cannot tell their state from one replaced disk and two reboots.
 Two disks of that former membership are then bad at once, so the ledger counts an image against the groups of its own time.

@@ -30,6 +30,7 @@ Survey parse_survey(const std::string& body) {
     if (bool(node["up"])) survey.up.insert(id);
     if (bool(node["draining"]) && uint64_t(node["replicas"]) == 0 && !survey.catalogue.contains(id))
       survey.drained.insert(id);
+    survey.staying += bool(node["draining"]) ? 0 : 1;
     survey.waiting += uint64_t(node["waiting"]);
   }
   for (const simdjson::dom::element shard : cluster["shards"].get_array()) {

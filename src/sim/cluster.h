@@ -34,6 +34,7 @@ struct Survey {
   std::set<NodeId> catalogue, up;
   std::set<NodeId> drained;  // Draining, and rid of every replica.
   uint64_t waiting = 0, moves = 0;
+  size_t staying = 0;  // Nodes that are not draining.
 };
 
 // Runs once a request is on its way, and may itself run the world.

@@ -53,7 +53,9 @@ Task<> DiskLedger::look_from(NodeId node) {
   const std::optional<Survey> survey = co_await cluster_.survey(node, kLookPeriod / 2);
   const bool in_touch = survey && survey->from_the_catalogue;
   if (in_touch) {
-    size_t fewest = survey->catalogue.size();
+    if (survey->catalogue.size() >= 3) informed_.insert(node);
+    // A group that moves has more voters for a while than it will keep.
+    size_t fewest = std::min(survey->catalogue.size(), survey->staying);
     for (const ShardState& shard : survey->shards) {
       fewest = std::min(fewest, std::set(shard.replicas.begin(), shard.replicas.end()).size());
     }

@@ -24,6 +24,7 @@ class DiskLedger {
   // The same for the groups as that node's disk has them, which may be an earlier state.
   [[nodiscard]] uint32_t tolerance_on(NodeId node) const;
   [[nodiscard]] bool hides_damage(NodeId node) const;
+  [[nodiscard]] bool all_know_of_the_growth() const { return informed_.size() == cluster_.nodes(); }
   // Records the loss, unless it would be one too many.
   [[nodiscard]] bool admit(NodeId node, Loss loss);
 
@@ -39,7 +40,8 @@ class DiskLedger {
   Cluster& cluster_;
   uint32_t most_tolerance_, tolerance_ = 0;
   std::map<NodeId, Entry> bad_;
-  std::set<NodeId> drained_;  // They hold nothing, and never will again.
+  std::set<NodeId> drained_;   // They hold nothing, and never will again.
+  std::set<NodeId> informed_;  // They have seen the catalogue on three nodes or more.
   Scope watching_;
 };
 

@@ -45,9 +45,7 @@ void Nemesis::rage(const FaultPlan& plan, Duration duration) {
   const auto& [faults, mean_gap, longest] = plan;
   const Duration end = end_ = world_.now() + duration;
   plan_ = plan;
-  // A group that moves has more voters for a while than it will keep.
-  const bool keeps_five = cluster_.options().settings.replicas == 5 && !plan.has(Fault::replicas) &&
-                          !plan.has(Fault::drain) && !plan.has(Fault::turnover);
+  const bool keeps_five = cluster_.options().settings.replicas == 5 && !plan.has(Fault::replicas);
   if (plan.loses_data()) ledger_.emplace(cluster_, keeps_five ? 2 : 1);
   Duration next_strike = world_.now() + random_.between(0ns, mean_gap);
   if (plan.has(Fault::old_disk)) keep_images();
@@ -252,7 +250,7 @@ void Nemesis::reshape(Fault fault, SimNode& node) {
 
 size_t Nemesis::add_nodes(size_t wanted) {
   // A founder that is back in its days alone cannot tell them from its own first newcomers.
-  if (ledger_ && ledger_->tolerance() > 0 && ledger_->tolerance_on(1) == 0) return 0;
+  if (founder_trusts_strangers_ && ledger_ && ledger_->tolerance_on(1) == 0) return 0;
   const size_t count = std::min(wanted, cluster_.options().nodes + kMostNewNodes - cluster_.nodes());
   for (size_t added = 0; added < count; ++added) cluster_.add_node();
   return count;

@@ -116,6 +116,7 @@ class Nemesis {
   std::multimap<Duration, Undo> undos_;
   std::map<char, std::pair<NodeId, NodeId>> last_of_kind_;  // Sender and receiver, by a message's first byte.
   NodeId absent_ = 0;
+  bool founder_trusts_strangers_ = false;  // With the last image that it got from its days alone.
   std::optional<Duration> healed_at_;
   std::set<NodeId> drained_;
   Scope requests_;

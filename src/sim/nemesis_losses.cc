@@ -115,7 +115,8 @@ void Nemesis::return_alone(SimNode& node, const Image& image) {
   spdlog::info("node {} was alone then, and has clue {}", node.id(), fmt::underlying(clue));
   const bool needs_calm = clue == Clue::note || clue == Clue::calls;
   // A node that has never heard of the growth would be a false witness, and the founder's first follower.
-  if (clue != Clue::names) {
+  founder_trusts_strangers_ = clue == Clue::expectation || clue == Clue::none;
+  if (needs_calm || (founder_trusts_strangers_ && !ledger_->all_know_of_the_growth())) {
     heal();
     world_.run_for(kMeetingTime);
     // The ledger has meanwhile found the disk sound, as it still is.
