@@ -1,9 +1,8 @@
 // Decides where replicas and leaders go. It does no I/O and keeps nothing between calls.
 //
 // Repairs come first: the right number of replicas, on different nodes, in different zones where there are
-// enough, and none on a host that is leaving. Then busy leaders are spread, then bytes, then idle leaders.
-// A move that is not a repair must narrow the gap between two hosts by more than a margin, so a steady
-// cluster comes to rest. Only so much may be under way to or from each host.
+// enough, and none on a host that is leaving. Then each shard, the busiest first, takes the move that lowers
+// the cost (cost.h) by most. Only so much may be under way to or from each host.
 #pragma once
 
 #include "catalog/protocol.h"
@@ -16,6 +15,7 @@ struct Host {
   bool up = true;
   bool fit = true;       // False if it should keep what it has but get no more.
   bool leaving = false;  // Dead or draining.
+  bool slow = false;     // Whatever it leads waits far longer than elsewhere.
 };
 
 struct Group {
@@ -32,7 +32,7 @@ struct Group {
 
 struct Cluster {
   std::vector<Host> hosts;  // Sorted by id.
-  std::vector<Group> groups;
+  std::vector<Group> groups;  // In order of their keys.
   uint32_t replicas = 3;
 };
 

@@ -130,6 +130,47 @@ TEST_F(PlacementTest, AnImportSpreadsOverAThousandNodesThatKeepFewPeersAndSurviv
   EXPECT_LE(replicas().second, 130);
 }
 
+TEST_F(PlacementTest, NeighboursOnTheMapAreLedAndHeldByDifferentHosts) {
+  constexpr size_t kShards = 20'000, kTown = 16;
+  add_nodes(120);
+  add_shards(kShards);
+  EXPECT_LT(settle(500), kShards * 3 * 5 / 4);
+  expect_apart(3);
+  size_t all_leaders = 0, all_holders = 0;
+  for (size_t first = 0; first < kShards; first += kTown) {
+    std::set<HostId> leaders, holders;
+    for (const Group& group : std::span(cluster_.groups).subspan(first, kTown)) {
+      leaders.insert(group.leader);
+      holders.insert(group.replicas.begin(), group.replicas.end());
+    }
+    ASSERT_GE(leaders.size(), kTown - 1);
+    all_leaders += leaders.size();
+    all_holders += holders.size();
+  }
+  // At random, these would be 94% and 83%.
+  EXPECT_GT(all_leaders, kShards * 995 / 1000);
+  EXPECT_GT(all_holders, 3 * kShards * 9 / 10);
+}
+
+TEST_F(PlacementTest, ASlowHostHandsOverEverythingAndCopiesNothing) {
+  add_nodes(30);
+  add_shards(900);
+  settle();
+  for (Group& group : cluster_.groups) group.load = group.id % 3 == 0 ? 0.03 : 0;
+  settle();
+  const HostId slow = host_id(7, 0);
+  host(slow).slow = true;
+  copies_ = 0;
+  round();
+  EXPECT_EQ(std::ranges::count(cluster_.groups, slow, &Group::leader), 0);
+  EXPECT_LE(copies_, 3);
+  settle();
+  EXPECT_EQ(std::ranges::count(cluster_.groups, slow, &Group::leader), 0);
+  host(slow).slow = false;
+  settle();
+  EXPECT_GE(std::ranges::count(cluster_.groups, slow, &Group::leader), 20);
+}
+
 TEST_F(PlacementTest, NewNodesTakeTheirShareAndGiveItBack) {
   add_nodes(6, 1);
   add_shards(120);

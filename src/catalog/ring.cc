@@ -35,6 +35,7 @@ Ring::Ring(const Cluster& cluster) : reach_(3 + cluster.replicas) {
     Seat& added = seat(host.id);
     added.up = host.up;
     added.leaving = host.leaving;
+    added.slow = host.slow;
     added.open = host.up && host.fit && !host.leaving;
     if (host.leaving) continue;
     Node& node = zones[host.zone][scatter(node_of(host.id))];
@@ -72,6 +73,12 @@ double Ring::mean(Measure measure) const {
   return total / static_cast<double>(std::max<size_t>(ring_.size(), 1));
 }
 
+double Ring::least(Measure measure) const {
+  double least = mean(measure);
+  for (const Seat* placed : ring_) least = placed->open ? std::min(least, placed->*measure) : least;
+  return least;
+}
+
 int Ring::zone_pairs(const Team& team) {
   int pairs = 0;
   for (size_t i = 0; i < team.size(); ++i) {
@@ -91,39 +98,37 @@ Ring::Misfit Ring::misfit(const Seat& seat, const Team& team) const {
   return misfit;
 }
 
-Seat* Ring::best_within(uint32_t reach, const Team& team, Measure measure) const {
+Seat* Ring::best_among(size_t first, size_t count, size_t step, const Team& team, Price price) const {
   Seat* best = nullptr;
-  std::tuple<Misfit, bool, double> best_rank;
-  const size_t count = std::min<size_t>(2 * reach + 1, ring_.size());
-  const size_t first = team.front()->place + ring_.size() - count / 2;
-  for (size_t i = first; i < first + count; ++i) {
-    Seat* candidate = ring_[i % ring_.size()];
+  std::pair<Misfit, bool> best_fit;
+  double best_price = 0;
+  for (size_t i = 0; i < count; ++i) {
+    Seat* candidate = ring_[(first + i * step) % ring_.size()];
     if (!candidate->open) continue;
-    const std::tuple rank(misfit(*candidate, team), !candidate->can_receive(), candidate->*measure);
-    if (std::get<Misfit>(rank).same_node > 0 || (best && best_rank <= rank)) continue;
+    const std::pair fit(misfit(*candidate, team), !candidate->can_receive());
+    if (fit.first.same_node > 0 || (best && best_fit < fit)) continue;
+    const double asked = price(*candidate);
+    if (best && best_fit == fit && best_price <= asked) continue;
     best = candidate;
-    best_rank = rank;
+    best_fit = fit;
+    best_price = asked;
   }
   return best;
 }
 
-Seat* Ring::recruit(const Team& team, Measure measure) const {
-  if (team.empty()) return least(measure);
-  for (uint32_t reach = reach_;; reach *= 4) {
-    Seat* best = best_within(reach, team, measure);
+Seat* Ring::recruit(const Team& team, Price price, uint64_t salt) const {
+  if (team.empty()) {
+    constexpr size_t kSample = 40;
+    constexpr size_t kStep = 1'000'003;  // A prime, so that a small ring is visited whole.
+    Seat* best = best_among(salt >> 32, std::min(kSample, ring_.size()), kStep, team, price);
+    return best ? best : best_among(0, ring_.size(), 1, team, price);
+  }
+  for (size_t reach = reach_;; reach *= 4) {
+    const size_t count = std::min(2 * reach + 1, ring_.size());
+    Seat* best = best_among(team.front()->place + ring_.size() - count / 2, count, 1, team, price);
     const int unavoidable = least_zone_pairs_[team.size() + 1] - least_zone_pairs_[team.size()];
-    if ((best && misfit(*best, team).same_zone <= unavoidable) || 2 * reach + 1 >= ring_.size()) return best;
+    if ((best && misfit(*best, team).same_zone <= unavoidable) || count == ring_.size()) return best;
   }
-}
-
-Seat* Ring::least(Measure measure) const {
-  std::optional<Seat*>& cached = measure == &Seat::size ? least_size_ : least_load_;
-  if (cached) return *cached;
-  Seat* least = nullptr;
-  for (Seat* candidate : ring_) {
-    if (candidate->can_receive() && (!least || candidate->*measure < least->*measure)) least = candidate;
-  }
-  return *(cached = least);
 }
 
 }  // namespace varde::catalog::placement

@@ -6,6 +6,7 @@
 #include <boost/container/small_vector.hpp>
 #include <unordered_map>
 
+#include "base/function_ref.h"
 #include "catalog/placement.h"
 
 namespace varde::catalog::placement {
@@ -17,9 +18,10 @@ struct Seat {
   bool up = false, leaving = true;
   bool open = false;   // It may be given more.
   uint32_t place = 0;  // On the ring, unless it is leaving.
-  double size = 0, load = 0;
+  bool slow = false;
+  double size = 0, load = 0, leaders = 0;
+  double crowding = 0;  // By the neighbours of the shard that is being weighed.
   double measured = 0;  // How busy it said that it is, before any move.
-  int leaders = 0;
   // Shares of its budgets. The move that exhausts a budget is allowed, however large it is.
   double sending = 0, receiving = 0, handing_over = 0, disturbed = 0;
 
@@ -30,6 +32,7 @@ struct Seat {
 };
 using Team = boost::container::small_vector<Seat*, 6>;
 using Measure = double Seat::*;
+using Price = FunctionRef<double(const Seat&)>;
 
 class Ring {
  public:
@@ -38,6 +41,7 @@ class Ring {
   Seat& seat(HostId id) { return seats_.try_emplace(id, Seat{id}).first->second; }
 
   [[nodiscard]] double mean(Measure measure) const;
+  [[nodiscard]] double least(Measure measure) const;  // Among the open hosts.
 
   // How badly a host suits a team that it is not in; lower is better.
   struct Misfit {
@@ -50,22 +54,18 @@ class Ring {
     return zone_pairs(team) > least_zone_pairs_[team.size()];
   }
 
-  // The open host on another node that suits the team best, and of those the one with least by `measure`.
-  // Null if there is none.
-  [[nodiscard]] Seat* recruit(const Team& team, Measure measure) const;
-  // The host with least by `measure` that can receive, or null. Call touched() when any seat has changed.
-  [[nodiscard]] Seat* least(Measure measure) const;
-  void touched() { least_size_ = least_load_ = std::nullopt; }
+  // The open host on another node that suits the team best, and of those the cheapest. Null if there is none.
+  // A first member comes from a sample of the whole ring, which `salt` chooses.
+  [[nodiscard]] Seat* recruit(const Team& team, Price price, uint64_t salt) const;
 
  private:
   static int zone_pairs(const Team& team);
-  [[nodiscard]] Seat* best_within(uint32_t reach, const Team& team, Measure measure) const;
+  [[nodiscard]] Seat* best_among(size_t first, size_t count, size_t step, const Team& team, Price price) const;
 
   std::unordered_map<HostId, Seat> seats_;  // Never iterated.
   std::vector<Seat*> ring_;
   uint32_t reach_;
   std::vector<int> least_zone_pairs_;  // By the size of the team.
-  mutable std::optional<Seat*> least_size_, least_load_;
 };
 
 }  // namespace varde::catalog::placement

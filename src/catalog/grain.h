@@ -1,0 +1,53 @@
+// How finely the map is cut before any traffic asks for it. Whatever makes a place busy, such as a storm or a
+// survey, may bring as much traffic to a village as to a city, and there is no time to spread it afterwards.
+// So a shard holds only a small share of any place: of any cluster of features with emptier land around it.
+// That has no unit of distance, and cuts a city into large shards and a village into small ones.
+// journal/scatter.md has the figures.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "geo/grid.h"
+
+namespace varde::grain {
+
+// Features. Below this, most searches would cross shards.
+inline constexpr uint64_t kFinest = 2000;
+
+// Over how many shards, on different hosts, each place is spread. One, where every node has nearly all of
+// the map anyway.
+constexpr size_t breadth(size_t nodes) { return std::clamp<size_t>(nodes, 4, 35) - 3; }
+
+// Where a shard's features lie.
+struct Patch {
+  struct Spot {
+    Key key = 0;
+    float share = 0;  // Of the features. They are within half a side of it.
+  };
+  uint32_t side = 0;  // Of the square that they would fill at their usual density.
+  std::vector<Spot> spots;
+
+  // From the keys of an even sample of them, in order.
+  static Patch of(std::span<const Key> sample);
+};
+
+// How many features lie where.
+class Density {
+ public:
+  explicit Density(size_t nodes) : nodes_(nodes) {}
+  void add(Key at, double features);  // In order of key.
+
+  // How many features a shard should hold, which now has so many.
+  [[nodiscard]] double fair_share(const Patch& patch, double features) const;
+
+ private:
+  [[nodiscard]] double around(Key spot, double reach) const;
+  [[nodiscard]] double within(const GridBox& window, std::span<const Key> keys, Key first, int bits) const;
+
+  size_t nodes_;
+  std::vector<Key> keys_;
+  std::vector<double> before_{0};
+};
+
+}  // namespace varde::grain
