@@ -16,11 +16,13 @@ namespace {
 Key key_of_block(const Block& block) { return first_key(to_grid(block.box())); }
 
 LoadEstimate estimate_of(const Map& map) {
-  const uint64_t samples = std::min<uint64_t>(map.blocks(), 1'000'000);
+  const uint64_t samples = std::min<uint64_t>(map.blocks(), 4'000'000);
   LoadEstimate estimate{.features = map.spec().features,
                         .bytes = map.spec().features * (map.spec().heavy ? 3500 : 250)};
   for (uint64_t sample = 0; sample < samples; ++sample) {
-    estimate.sample.push_back(key_of_block(map.block(sample * map.blocks() / samples)));
+    const Box box = map.block(sample * map.blocks() / samples).box();
+    estimate.sample.push_back(
+        key_of({to_grid((box.min_x + box.max_x) / 2), to_grid((box.min_y + box.max_y) / 2)}));
   }
   return estimate;
 }

@@ -8,6 +8,7 @@
 #include "api/crs.h"
 #include "api/url.h"
 #include "base/numbers.h"
+#include "catalog/grain.h"
 #include "feature/json.h"
 
 namespace varde {
@@ -16,7 +17,7 @@ namespace {
 // Half of the sizes at which shards split by default.
 constexpr uint64_t kFeaturesPerShard = 125'000, kBytesPerShard = 128 << 20;
 constexpr uint64_t kFewestFeaturesPerShard = 20'000, kShardsPerNode = 4;
-constexpr size_t kCutsPerRequest = 32;
+constexpr size_t kCutsPerRequest = 512;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -35,10 +36,35 @@ size_t misplaced_shards(const ClusterMap& map) {
     return 0;
   std::map<NodeId, size_t> led;
   for (const ClusterMap::Shard& shard : map.shards) ++led[shard.leader];
-  const size_t share = map.shards.size() * 9 / (8 * map.nodes.size()) + 1;
+  const size_t share = map.shards.size() * 5 / (4 * map.nodes.size()) + 1;
   size_t misplaced = 0;
   for (const auto& [node, count] : led) misplaced += node == 0 ? count : count - std::min(count, share);
   return misplaced;
+}
+
+Async<Status> ask_for_cuts(Client& client, std::vector<Key> cuts) {
+  for (const std::vector<Key>& some : in_requests(cuts)) {
+    const Bytes body = fmt::format(R"({{"keys":["{:016x}"]}})", fmt::join(some, R"(",")"));
+    const Result<Bytes> split =
+        co_await client.fetch(json_request("POST", "/cluster/splits", body), {.repeatable = true});
+    if (!split) co_return split.error();
+  }
+  co_return Done{};
+}
+
+// Balance only makes the load faster, so the wait ends when it stops improving.
+Async<Status> await_spread(Client& client, std::vector<Key> cuts) {
+  constexpr Duration kPatience = 6s, kPatienceForCuts = 60s;
+  std::pair fewest(SIZE_MAX, SIZE_MAX);
+  for (Instant improved = now(); fewest != std::pair<size_t, size_t>() &&
+                                 now() - improved < (fewest.first > 0 ? kPatienceForCuts : kPatience);) {
+    co_await sleep_for(100ms + 100us * std::ssize(client.map().shards));
+    if (Status known = co_await client.refresh(); !known) co_return known;
+    const std::pair left(missing_cuts(client.map(), cuts).size(), misplaced_shards(client.map()));
+    if (left < fewest) improved = now();
+    fewest = std::min(fewest, left);
+  }
+  co_return Done{};
 }
 
 }  // namespace
@@ -85,41 +111,27 @@ std::vector<Key> plan_cuts(LoadEstimate estimate, size_t nodes) {
   const uint64_t for_nodes = std::min(nodes * kShardsPerNode, estimate.features / kFewestFeaturesPerShard);
   const uint64_t wanted =
       std::max({estimate.features / kFeaturesPerShard, estimate.bytes / kBytesPerShard, for_nodes});
-  std::vector<Key>& sample = estimate.sample;
-  std::ranges::sort(sample);
-  const size_t shards = std::min(wanted, sample.size() / 2);
-  // A cut may stray this many samples to land on a rounder key, which leaves squarer cells.
-  const size_t slack = std::max<size_t>(1, sample.size() / (8 * shards + 1));
-  std::vector<Key> cuts;
-  for (size_t shard = 1; shard < shards; ++shard) {
-    const size_t middle = sample.size() * shard / shards;
-    const Key low = sample[middle - slack], high = sample[middle + slack - 1];
-    if (low < high) cuts.push_back(roundest_key(low, high));
-  }
-  return cuts;
+  const auto features = static_cast<double>(estimate.features);
+  std::ranges::sort(estimate.sample);
+  return grain::cuts_for(estimate.sample, features,
+                         features / static_cast<double>(std::max<uint64_t>(wanted, 1)), nodes);
+}
+
+std::vector<std::vector<Key>> in_requests(std::span<const Key> cuts) {
+  std::vector<std::vector<Key>> requests((cuts.size() + kCutsPerRequest - 1) / kCutsPerRequest);
+  for (size_t i = 0; i < cuts.size(); ++i) requests[i % requests.size()].push_back(cuts[i]);
+  return requests;
 }
 
 Async<Status> spread_shards(Client& client, LoadEstimate estimate, bool ask) {
   if (Status known = co_await client.refresh(); !known) co_return known;
-  const std::vector<Key> cuts =
+  std::vector<Key> cuts =
       missing_cuts(client.map(), plan_cuts(std::move(estimate), client.map().nodes.size()));
   if (cuts.empty()) co_return Done{};
-  for (size_t first = 0; ask && first < cuts.size(); first += kCutsPerRequest) {
-    const std::span some = std::span(cuts).subspan(first, std::min(kCutsPerRequest, cuts.size() - first));
-    const Bytes body = fmt::format(R"({{"keys":["{:016x}"]}})", fmt::join(some, R"(",")"));
-    const Result<Bytes> split =
-        co_await client.fetch(json_request("POST", "/cluster/splits", body), {.repeatable = true});
-    if (!split) co_return split.error();
-  }
-  // Balance only makes the load faster, so the wait ends when it stops improving.
-  constexpr Duration kPatience = 6s;
-  size_t fewest = SIZE_MAX;
-  for (Instant improved = now(); fewest > 0 && now() - improved < kPatience;) {
-    co_await sleep_for(100ms);
-    if (Status known = co_await client.refresh(); !known) co_return known;
-    const size_t left = 2 * missing_cuts(client.map(), cuts).size() + misplaced_shards(client.map());
-    if (left < fewest) improved = now();
-    fewest = std::min(fewest, left);
+  if (!ask) co_return co_await await_spread(client, std::move(cuts));
+  for (const std::vector<Key>& round : grain::in_rounds(cuts)) {
+    if (Status made = co_await ask_for_cuts(client, round); !made) co_return made;
+    if (Status spread = co_await await_spread(client, round); !spread) co_return spread;
   }
   co_return Done{};
 }

@@ -1,6 +1,8 @@
 // Readies a cluster for a load: the collection, and shards to receive it.
 #pragma once
 
+#include <span>
+
 #include "client/client.h"
 
 namespace varde {
@@ -24,9 +26,12 @@ struct LoadEstimate {
   uint64_t features = 0, bytes = 0;
 };
 
-// Where to cut so that no shard has to split during the load and every node gets several, in key order.
-// A small load gets no cuts.
+// Where to cut so that no shard has to split during the load every node gets several and every place is
+// spread (catalog/grain.h), in key order. A small load gets no cuts.
 std::vector<Key> plan_cuts(LoadEstimate estimate, size_t nodes);
+
+// Each request takes cuts from all over the map, so that many hosts split side by side.
+std::vector<std::vector<Key>> in_requests(std::span<const Key> cuts);
 
 // Waits until shards are cut as planned and have spread over the nodes, which is cheap while they are
 // empty. Of several loaders with the same estimate, only one need `ask` for the cuts.

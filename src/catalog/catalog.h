@@ -43,6 +43,7 @@ class Catalog {
   // Whether the hosts are calm on the whole, so that cutting up a hot shard can bring more of them to bear.
   [[nodiscard]] virtual bool has_calm_hosts() const { return true; }
   [[nodiscard]] virtual bool has_other_hosts() const = 0;
+  [[nodiscard]] virtual size_t breadth() const = 0;  // As in grain.h.
   // A shard led here has split, merged or changed leader: report soon rather than at the next heartbeat.
   virtual void report_soon() = 0;
 

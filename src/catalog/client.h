@@ -4,6 +4,7 @@
 
 #include "catalog/catch_up.h"
 #include "catalog/deputy.h"
+#include "catalog/grain.h"
 #include "catalog/machine.h"
 #include "catalog/router.h"
 #include "catalog/view_file.h"
@@ -46,6 +47,7 @@ class CatalogClient final : public Catalog {
   [[nodiscard]] bool leading() const override { return server_.leading(); }
   [[nodiscard]] bool has_calm_hosts() const override { return calm_hosts_; }
   [[nodiscard]] bool has_other_hosts() const override { return state().nodes.size() > 1 || node_.lanes > 1; }
+  [[nodiscard]] size_t breadth() const override { return grain::breadth(state().nodes.size()); }
   void report_soon() override;
   Task<Result<Collection>> create_collection(Collection collection, Instant deadline) override;
   Task<Status> describe_collection(const Collection& was, SharedBytes description, Instant deadline) override;

@@ -6,14 +6,14 @@ namespace varde::catalog::placement {
 namespace {
 
 // The unit is the price of handing over an idle shard.
-constexpr double kCopy = 8;          // Of an empty shard.
-constexpr double kStrain = 4000;     // Of a core's worth of load, on a host that is fully used.
+constexpr double kCopy = 8;         // Of an empty shard.
+constexpr double kStrain = 4000;    // Of a core's worth of load, on a host that is fully used.
 constexpr double kLoadNoise = 0.1;  // Of that, so much must be gained.
-constexpr double kCrowding = 24;     // Of leading two shards that adjoin.
+constexpr double kCrowding = 24;    // Of leading two shards that adjoin.
 constexpr double kSlowLeader = 200;
 
 constexpr double kFollowerShare = 0.15;  // Of a shard's load.
-constexpr double kReaderShare = 0.3;    // Of what a place may suddenly ask.
+constexpr double kReaderShare = 0.3;     // Of what a place may suddenly ask.
 constexpr double kBytesPerSize = 64 << 20;
 constexpr double kTolerance = 0.05;  // Of a host's share of replicas or leaders.
 
@@ -48,14 +48,17 @@ Cost::Cost(const Ring& ring)
     : mean_load_(ring.mean(&Seat::load)),
       mean_size_(ring.mean(&Seat::size)),
       mean_leaders_(ring.mean(&Seat::leaders)),
-      ideal_{.size = ring.least(&Seat::size), .load = ring.least(&Seat::load), .leaders = ring.least(&Seat::leaders)} {}
+      ideal_{.size = ring.least(&Seat::size),
+             .load = ring.least(&Seat::load),
+             .leaders = ring.least(&Seat::leaders)} {}
 
 double Cost::of_replica(const Weight& shard, const Seat& seat, bool leads) const {
   const double any = kCopy * unevenness(seat.size, shard.size, mean_size_) +
                      strain(seat.load, shard.load * (leads ? 1 : kFollowerShare)) +
                      seat.crowding * (leads ? 1 : kReaderShare);
   if (!leads) return any;
-  return any + unevenness(seat.leaders, 1, mean_leaders_) + (seat.slow ? kSlowLeader + kStrain * shard.load : 0);
+  return any + unevenness(seat.leaders, 1, mean_leaders_) +
+         (seat.slow ? kSlowLeader + kStrain * shard.load : 0);
 }
 
 // A commit waits for a majority, so slow followers matter only when they are many.
@@ -67,7 +70,8 @@ double Cost::of_team(const Weight& shard, const Team& team, const Seat* leader) 
 }
 
 double Cost::of_ideal_team(const Weight& shard, size_t members) const {
-  return of_replica(shard, ideal_, true) + static_cast<double>(members - 1) * of_replica(shard, ideal_, false);
+  return of_replica(shard, ideal_, true) +
+         static_cast<double>(members - 1) * of_replica(shard, ideal_, false);
 }
 
 // A copy is itself load, so it is dearer in a busy cluster, and a handover is preferred there.
@@ -78,6 +82,8 @@ double Cost::of_move(const Weight& shard, int copies) const {
          kStrain * shard.load * (kLoadNoise + (copies > 0 ? pressure : 0));
 }
 
-double Cost::crowding(double nearness, bool leads) { return kCrowding * nearness * (leads ? 1 : kReaderShare); }
+double Cost::crowding(double nearness, bool leads) {
+  return kCrowding * nearness * (leads ? 1 : kReaderShare);
+}
 
 }  // namespace varde::catalog::placement

@@ -10,6 +10,8 @@ constexpr size_t kMostShardsPerNode = 800, kMostShards = 100'000;
 // Twice as far out, a place has less than this many times the features. Even land would have four times.
 constexpr double kGrowthAtEdge = 1.4;
 constexpr int kMapBits = 62;
+constexpr double kOverShare = 1.5;  // Halving a shard of this many shares leaves it about right.
+constexpr size_t kFewestSamples = 5;
 
 // A stretch of the curve is as long as its area is large, and a short one leaves out the empty land.
 uint32_t side_of(std::span<const Key> sample) {
@@ -18,7 +20,8 @@ uint32_t side_of(std::span<const Key> sample) {
   for (size_t i = 0; i < stretches.size(); ++i)
     stretches[i] = sample[last * (i + 1) / stretches.size()] - sample[last * i / stretches.size()];
   std::ranges::sort(stretches);
-  const double area = static_cast<double>(stretches[stretches.size() / 3]) * static_cast<double>(stretches.size());
+  const double area =
+      static_cast<double>(stretches[stretches.size() / 3]) * static_cast<double>(stretches.size());
   return static_cast<uint32_t>(std::clamp<double>(std::sqrt(area), 1, kGridMax));
 }
 
@@ -51,10 +54,13 @@ void Density::add(Key at, double features) {
 
 // Looks out from each spot until the features thin out, or there is room for more shards than are wanted.
 double Density::fair_share(const Patch& patch, double features) const {
+  constexpr double kUnlimited = std::numeric_limits<double>::infinity();
+  if (breadth(nodes_) == 1) return kUnlimited;
   const auto wanted = static_cast<double>(breadth(nodes_));
   const double finest = std::max<double>(
       kFinest, before_.back() / static_cast<double>(std::min(nodes_ * kMostShardsPerNode, kMostShards)));
-  double smallest_place = std::numeric_limits<double>::infinity();
+  if (features <= finest) return finest;
+  double smallest_place = kUnlimited;
   for (const Patch::Spot& spot : patch.spots) {
     if (features * spot.share < finest / 4) continue;
     const auto around = [&](double sides) {
@@ -83,6 +89,43 @@ double Density::within(const GridBox& window, std::span<const Key> keys, Key fir
   const auto below = static_cast<size_t>(std::ranges::lower_bound(keys, half) - keys.begin());
   return within(window, keys.first(below), first, bits - 1) +
          within(window, keys.subspan(below), half, bits - 1);
+}
+
+std::vector<Key> cuts_for(std::span<const Key> sample, double features, double largest, size_t nodes) {
+  const double each = features / static_cast<double>(std::max<size_t>(sample.size(), 1));
+  Density density(nodes);
+  for (const Key key : sample) density.add(key, each);
+  std::vector<Key> cuts;
+  for (std::vector pieces{sample}; !pieces.empty();) {
+    const std::span<const Key> piece = pieces.back();
+    pieces.pop_back();
+    if (piece.size() < kFewestSamples) continue;
+    const double held = each * static_cast<double>(piece.size());
+    // A cut may stray from the middle to land on a rounder key, which leaves squarer cells.
+    const Key low = piece[piece.size() * 2 / 5], high = piece[piece.size() * 3 / 5];
+    if (low == high ||
+        (held <= kOverShare * largest && held <= kOverShare * density.fair_share(Patch::of(piece), held)))
+      continue;
+    const Key cut = cuts.emplace_back(roundest_key(low, high));
+    const auto below = static_cast<size_t>(std::ranges::lower_bound(piece, cut) - piece.begin());
+    pieces.push_back(piece.first(below));
+    pieces.push_back(piece.subspan(below));
+  }
+  std::ranges::sort(cuts);
+  return cuts;
+}
+
+std::vector<std::vector<Key>> in_rounds(std::span<const Key> cuts) {
+  constexpr size_t kGrowth = 24;
+  std::vector<std::vector<Key>> rounds;
+  for (std::vector<Key> left(cuts.begin(), cuts.end()); !left.empty();) {
+    std::vector<Key> earlier;
+    std::vector<Key>& round = *rounds.emplace(rounds.begin());
+    for (size_t i = 0; i < left.size(); ++i)
+      (left.size() > 4 * kGrowth && i % kGrowth == kGrowth - 1 ? earlier : round).push_back(left[i]);
+    left = std::move(earlier);
+  }
+  return rounds;
 }
 
 }  // namespace varde::grain

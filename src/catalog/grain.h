@@ -50,4 +50,12 @@ class Density {
   std::vector<double> before_{0};
 };
 
+// Where to cut for a load, in order, given an even sample of its keys, in order. No shard gets much more than
+// `largest` features.
+std::vector<Key> cuts_for(std::span<const Key> sample, double features, double largest, size_t nodes);
+
+// The cuts in rounds, each of which multiplies the shards. If these spread after each round, no host has to
+// make, and send away, more than a few.
+std::vector<std::vector<Key>> in_rounds(std::span<const Key> cuts);
+
 }  // namespace varde::grain

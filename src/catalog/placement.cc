@@ -104,7 +104,8 @@ class Planner {
   }
 
   static int copies_for(const Shard& shard, const Team& team) {
-    return static_cast<int>(std::ranges::count_if(team, [&](const Seat* seat) { return !has(shard.team, seat); }));
+    return static_cast<int>(
+        std::ranges::count_if(team, [&](const Seat* seat) { return !has(shard.team, seat); }));
   }
 
   void reassign(Shard& shard, Team team, Seat* leader) {
@@ -125,8 +126,9 @@ class Planner {
 
   static bool within_budgets(const Shard& shard, const Team& team) {
     if (copies_for(shard, team) == 0) return shard.leader->can_hand_over();
-    return shard.leader->can_send() &&
-           std::ranges::all_of(team, [&](const Seat* seat) { return has(shard.team, seat) || seat->can_receive(); });
+    return shard.leader->can_send() && std::ranges::all_of(team, [&](const Seat* seat) {
+             return has(shard.team, seat) || seat->can_receive();
+           });
   }
 
   // While `choose` runs, the seats' totals leave the shard out, and their crowding is as it would find it.
@@ -135,7 +137,8 @@ class Planner {
     const std::span near(&shards_[first], std::min(shard.index + breadth_, shards_.size()) - first);
     for (const Shard& other : near) {
       if (&other == &shard || other.group.id == kCatalogGroup) continue;
-      const double nearness = 1 - static_cast<double>(std::abs(&other - &shard)) / static_cast<double>(breadth_);
+      const double nearness =
+          1 - static_cast<double>(std::abs(&other - &shard)) / static_cast<double>(breadth_);
       for (Seat* seat : other.team) seat->crowding += Cost::crowding(nearness, seat == other.leader);
     }
     account(shard, -1);
@@ -152,7 +155,8 @@ class Planner {
     reassign(shard, std::move(chosen.team), chosen.leader);
   }
 
-  // Keeps in `best` the cheapest way to give the shard to `team`, if that is cheaper and the budgets allow it.
+  // Keeps in `best` the cheapest way to give the shard to `team`, if that is cheaper and the budgets allow
+  // it.
   void consider(const Shard& shard, const Team& team, Option& best) const {
     if (!within_budgets(shard, team)) return;
     const int copies = copies_for(shard, team);
@@ -160,8 +164,7 @@ class Planner {
     const bool stays = shard.group.id == kCatalogGroup && has(team, shard.leader);
     for (Seat* leader : team) {
       if (leader != shard.leader && (stays || !(any_open ? leader->open : leader->up))) continue;
-      const double cost =
-          cost_->of_team(shard.weight, team, leader) + cost_->of_move(shard.weight, copies);
+      const double cost = cost_->of_team(shard.weight, team, leader) + cost_->of_move(shard.weight, copies);
       if (cost < best.cost) best = {team, leader, cost};
     }
   }
@@ -226,7 +229,8 @@ class Planner {
       if (team.size() % 2 == 0) team = shard.team;
     }
     Option best;
-    if (shard.group.has_learners || !std::ranges::is_permutation(team, shard.team)) consider(shard, team, best);
+    if (shard.group.has_learners || !std::ranges::is_permutation(team, shard.team))
+      consider(shard, team, best);
     return best;
   }
 
@@ -243,11 +247,12 @@ class Planner {
 
   static bool is_in_distress(const Seat& leader) { return leader.measured > kSaturatedHost || leader.slow; }
 
-  // The catalogue moves only for repair. So does a shard with a member in trouble, unless its leader cannot wait
-  // out a silent one's grace period.
+  // The catalogue moves only for repair. So does a shard with a member in trouble, unless its leader cannot
+  // wait out a silent one's grace period.
   [[nodiscard]] bool may_improve(const Shard& shard) const {
     if (!is_free(shard) || shard.group.id == kCatalogGroup || shard.team.size() != replicas_) return false;
-    const auto troubled = std::ranges::count_if(shard.team, [](const Seat* seat) { return !seat->up || seat->leaving; });
+    const auto troubled =
+        std::ranges::count_if(shard.team, [](const Seat* seat) { return !seat->up || seat->leaving; });
     if (shard.group.settling && shard.weight.load > 0 && !shard.leader->slow) return false;
     return is_in_distress(*shard.leader) ? troubled <= 1 : troubled == 0 && shard.leader->can_be_disturbed();
   }

@@ -31,7 +31,7 @@ struct Group {
 };
 
 struct Cluster {
-  std::vector<Host> hosts;  // Sorted by id.
+  std::vector<Host> hosts;    // Sorted by id.
   std::vector<Group> groups;  // In order of their keys.
   uint32_t replicas = 3;
 };

@@ -60,7 +60,8 @@ class Ring {
 
  private:
   static int zone_pairs(const Team& team);
-  [[nodiscard]] Seat* best_among(size_t first, size_t count, size_t step, const Team& team, Price price) const;
+  [[nodiscard]] Seat* best_among(size_t first, size_t count, size_t step, const Team& team,
+                                 Price price) const;
 
   std::unordered_map<HostId, Seat> seats_;  // Never iterated.
   std::vector<Seat*> ring_;

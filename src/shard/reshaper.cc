@@ -1,5 +1,7 @@
 #include "shard/reshaper.h"
 
+#include "catalog/grain.h"
+
 namespace varde {
 namespace {
 
@@ -16,6 +18,17 @@ uint64_t largest_merge(const Demand& demand) {
   return demand.host_load() < kQuietHost ? 8 << 20 : 256 << 10;
 }
 
+// In features. Where places are cut in advance, a merge must not make a shard that would be cut again.
+uint64_t largest_merged(const Env& env, const Catalog& catalog) {
+  const uint64_t half = catalog.view().settings.shard_features / 2;
+  return catalog.breadth() > 1 ? std::min(half, grain::kFinest / env.thinning()) : half;
+}
+
+// A large cluster may be cut long before its load arrives.
+Duration merge_delay(const Catalog& catalog) {
+  return catalog.view().settings.recent_window / 5 * static_cast<int64_t>(1 + catalog.breadth() / 4);
+}
+
 // A workspace's features count before they land, so that its shards split while that is cheap.
 uint64_t features_in(const StoreStats& stats) { return stats.features + stats.drafted; }
 
@@ -30,7 +43,7 @@ Reshaper::Reshaper(Context context)
       tenure_(context.tenure),
       concurrency_(context.concurrency),
       demand_(context.demand),
-      merge_backoff_(catalog_.view().settings.recent_window / 5),
+      merge_backoff_(merge_delay(catalog_)),
       next_merge_(env_.now() + merge_backoff_) {
   if (ledger().frozen) tenure_.spawn(hand_to_neighbour());
 }
@@ -47,7 +60,7 @@ void Reshaper::consider() {
   const uint64_t rows = stats.rows * env_.thinning();
   const bool large = features > settings.shard_features || stats.live_bytes > settings.shard_bytes;
   const bool hot = demand_.pieces(rows) > 1 && rows > kSmallestHotShard;
-  const bool small = features <= settings.shard_features / 8 &&
+  const bool small = features <= largest_merged(env_, catalog_) / 4 &&
                      stats.live_bytes + stats.history_bytes <= largest_merge(demand_) / env_.thinning() &&
                      demand_.load() < kColdLoad;
   const Key begin = ledger().keys.begin;
@@ -65,7 +78,7 @@ void Reshaper::consider() {
       next_split_ = env_.now() + 3s;
     }
   } else if (!small) {
-    merge_backoff_ = settings.recent_window / 5;
+    merge_backoff_ = merge_delay(catalog_);
     next_merge_ = env_.now() + merge_backoff_;
   } else if (env_.now() >= next_merge_ && begin != 0 && begin != kOffMap) {
     merge_backoff_ = std::min<Duration>(2 * merge_backoff_, 1h);
@@ -152,7 +165,7 @@ Task<Result<bool>> Reshaper::serve(const MergeOffer& offer) {
   const StoreStats stats = state_.store().stats();
   co_return concurrency_.pending().empty() && demand_.load() < kHotLoad / 4 &&
       offer.bytes <= largest_merge(demand_) &&
-      features_in(stats) + offer.features <= settings.shard_features / 2 &&
+      features_in(stats) + offer.features <= largest_merged(env_, catalog_) &&
       stats.live_bytes + offer.bytes <= settings.shard_bytes / 2;
 }
 

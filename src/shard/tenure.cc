@@ -6,8 +6,14 @@ namespace varde {
 namespace {
 
 constexpr Duration kReplicationPatience = 2s;
+
 // How far ahead of its reads a leader keeps the ceiling. Cluster time leaps by up to this at a failover.
-constexpr Duration kCeilingLead = 2s;
+// Where places are cut finely, most shards are read only now and then, and each such read would wait for the
+// log.
+Duration ceiling_lead(const Catalog& catalog) {
+  const Duration longest = std::max<Duration>(2s, catalog.view().settings.recent_window / 10);
+  return std::min<Duration>(2s * static_cast<int64_t>(catalog.breadth()), longest);
+}
 
 bool may_follow(Phase now, Phase next) {
   using enum Phase;
@@ -103,8 +109,9 @@ bool Tenure::under_ceiling(Timestamp at) {
   if (!enforced("ceiling")) return true;
   if (lowering_ceiling()) return false;
   const Timestamp ceiling = state_.ledger().ceiling;
-  if (serving() && at + kCeilingLead / 2 > std::max(ceiling, ceiling_asked_)) {
-    const Timestamp wanted = clock_.now() + kCeilingLead;
+  const Duration lead = ceiling_lead(catalog_);
+  if (serving() && at + lead / 2 > std::max(ceiling, ceiling_asked_)) {
+    const Timestamp wanted = clock_.now() + lead;
     if (!group_.propose_lazily(entry_for(command::RaiseCeiling{wanted})).ready()) ceiling_asked_ = wanted;
   }
   return at <= ceiling;

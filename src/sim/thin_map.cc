@@ -3,12 +3,13 @@
 #include "api/binary.h"
 #include "bench/registry.h"
 #include "bulk/prepare.h"
+#include "catalog/grain.h"
 #include "check/user.h"
 
 namespace varde::sim {
 namespace {
 
-constexpr size_t kKeysPerRequest = 256, kFeaturesPerRequest = 1000;
+constexpr size_t kFeaturesPerRequest = 1000;
 
 Status expect(const Result<HttpResponse>& reply) {
   if (!reply) return reply.error();
@@ -66,13 +67,10 @@ Status ThinMap::load(Cluster& cluster, uint64_t shard_features) const {
   TRY(await_rest(cluster));
   TRY(expect(
       cluster.call(1, check::post("/collections", fmt::format(R"({{"id":"{}"}})", bench::kCollection)))));
-  const size_t requests = (cuts.size() + kKeysPerRequest - 1) / kKeysPerRequest;
-  for (size_t request = 0; request < requests; ++request) {
-    std::vector<Key> keys;
-    for (size_t index = request; index < cuts.size(); index += requests) keys.push_back(cuts[index]);
-    TRY(expect(cluster.call(1, split_request(keys))));
+  for (const std::vector<Key>& round : grain::in_rounds(cuts)) {
+    for (const std::vector<Key>& keys : in_requests(round)) TRY(expect(cluster.call(1, split_request(keys))));
+    TRY(await_rest(cluster));
   }
-  TRY(await_rest(cluster));
 
   for (size_t first = 0; first < features.size(); first += kFeaturesPerRequest) {
     binary::Transaction transaction;
