@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMostShardsPerNode = 800, kMostShards = 100'000;
 // Twice as far out, a place has less than this many times the features. Even land would have four times.
 constexpr double kGrowthAtEdge = 1.4;
+constexpr size_t kBroadest = 16;
 constexpr int kMapBits = 62;
 constexpr double kOverShare = 1.5;  // Halving a shard of this many shares leaves it about right.
 constexpr size_t kFewestSamples = 5;
@@ -32,6 +33,8 @@ GridBox square_around(Key key, double reach) {
 }
 
 }  // namespace
+
+size_t breadth(size_t nodes) { return std::clamp<size_t>(nodes, 4, 3 + kBroadest) - 3; }
 
 Patch Patch::of(std::span<const Key> sample) {
   if (sample.size() < 2) return {};

@@ -17,7 +17,7 @@ inline constexpr uint64_t kFinest = 2000;
 
 // Over how many shards, on different hosts, each place is spread. One, where every node has nearly all of
 // the map anyway.
-constexpr size_t breadth(size_t nodes) { return std::clamp<size_t>(nodes, 4, 35) - 3; }
+size_t breadth(size_t nodes);
 
 // Where a shard's features lie.
 struct Patch {
