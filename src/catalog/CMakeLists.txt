@@ -1,2 +1,2 @@
-varde_library(catalog varde_replica)
+varde_library(catalog varde_replica varde_geo)
 target_link_libraries(catalog_test varde_simenv)

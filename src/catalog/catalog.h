@@ -23,6 +23,22 @@ struct ShardReport {
   uint64_t dead_bytes = 0;  // As in StoreStats. A copy of the shard would carry them.
 };
 
+// What a host tells the catalogue of itself. Loads are shares of one core.
+struct HostReport {
+  double busy = 0;
+  double counted = 0;  // What its leaders' requests would take on a fast machine.
+  double other = 0;    // The part of `busy` that is not in its shards' loads.
+  Duration lag{};      // As in Vitals.
+  bool operator==(const HostReport&) const = default;
+};
+
+// How the hosts fare on the whole.
+struct ClusterLoad {
+  double mean = 0;
+  double usual_scale = 20;  // How much longer than counted their requests take.
+  bool operator==(const ClusterLoad&) const = default;
+};
+
 class Catalog {
  public:
   virtual ~Catalog() = default;
@@ -40,12 +56,12 @@ class Catalog {
   [[nodiscard]] virtual const Release& release() const = 0;  // This node's.
   // Whether this host leads the catalogue, and so runs the cluster's chores.
   [[nodiscard]] virtual bool leading() const = 0;
-  // Whether the hosts are calm on the whole, so that cutting up a hot shard can bring more of them to bear.
-  [[nodiscard]] virtual bool has_calm_hosts() const { return true; }
+  [[nodiscard]] virtual ClusterLoad cluster_load() const = 0;
   [[nodiscard]] virtual bool has_other_hosts() const = 0;
   [[nodiscard]] virtual size_t breadth() const = 0;  // As in grain.h.
   // A shard led here has split, merged or changed leader: report soon rather than at the next heartbeat.
   virtual void report_soon() = 0;
+  virtual void report(const HostReport& host) = 0;
 
   // On success of any of these, view() shows the change.
   // Errc::stale while the deletion of its predecessor awaits the fence.

@@ -8,8 +8,44 @@ namespace {
 constexpr Duration kSettlingTime = 2s;
 constexpr size_t kRelayFanOut = 16;
 constexpr int kMissedHeartbeats = 2;
+constexpr Duration kFirstProbation = 10s, kLongestProbation = 5min;
+constexpr double kLargestScale = 40;  // More than that is other work, such as a bulk load.
 
 }  // namespace
+
+void Census::Probation::extend(Instant now) {
+  if (now >= ends)
+    length = now < ends + kLongestProbation ? std::clamp(2 * length, kFirstProbation, kLongestProbation)
+                                            : kFirstProbation;
+  ends = now + length;
+}
+
+bool Census::lags(const HostReport& host) const {
+  return host.lag > std::max(kNoticeableLag, 4 * usual_lag_);
+}
+
+bool Census::in_distress(HostId host) const {
+  const HostReport& report = hosts_.at(host).report;
+  return report.busy > kSaturatedHost || lags(report);
+}
+
+// The scale is fitted by least squares, so that hosts with few requests have little say.
+void Census::sum_up() {
+  std::vector<Duration> lags;
+  double busy = 0, products = 0, squares = 0;
+  for (const auto& [host, record] : hosts_) {
+    if (!record.up) continue;
+    lags.push_back(record.report.lag);
+    busy += record.report.busy;
+    products += record.report.busy * record.report.counted;
+    squares += record.report.counted * record.report.counted;
+  }
+  if (lags.empty()) return;
+  std::ranges::sort(lags);
+  usual_lag_ = lags[lags.size() / 2];
+  load_.mean = busy / static_cast<double>(lags.size());
+  if (squares > 0) load_.usual_scale = std::clamp(products / squares, 1.0, kLargestScale);
+}
 
 bool Census::hear(HostId host, const Heartbeat& heartbeat, Instant now) {
   HostRecord& record = hosts_[host];
@@ -18,7 +54,10 @@ bool Census::hear(HostId host, const Heartbeat& heartbeat, Instant now) {
             .trouble = heartbeat.trouble,
             .resting = heartbeat.shards.empty(),
             .free_bytes = heartbeat.free_bytes,
-            .blank = heartbeat.edition == 0};
+            .blank = heartbeat.edition == 0,
+            .report = heartbeat.host,
+            .probation = record.probation};
+  if (lags(record.report)) record.probation.extend(now);
   // Not a learner, whose promotion may be known here before its next heartbeat.
   std::ranges::copy_if(heartbeat.waiting, std::back_inserter(record.waiting), [&](GroupId id) {
     const ShardRecord* known = shard(id);
@@ -38,7 +77,7 @@ bool Census::hear(HostId host, const Heartbeat& heartbeat, Instant now) {
     }
     shard.last = led;
   }
-  return changed || !heartbeat.shards.empty();
+  return changed || !heartbeat.shards.empty() || in_distress(host);
 }
 
 bool Census::pass_time(const CatalogState& state, Duration elapsed, HostId leader) {
@@ -59,6 +98,7 @@ bool Census::pass_time(const CatalogState& state, Duration elapsed, HostId leade
     changed |= was_up != record.up || (before < grace && record.silence >= grace);
     if (record.up && lane_of(host) == 0 && host != leader) relays_.push_back(host);
   }
+  sum_up();
   return changed;
 }
 

@@ -10,6 +10,12 @@ namespace varde::catalog {
 
 class Census {
  public:
+  // A slow host may look well once it has no work, so each relapse keeps it from leading for longer.
+  struct Probation {
+    Instant ends;
+    Duration length{};
+    void extend(Instant now);
+  };
   struct HostRecord {
     bool up = false;
     std::string trouble;
@@ -20,6 +26,8 @@ class Census {
     uint64_t free_bytes = 0;
     std::vector<GroupId> waiting;  // Sorted.
     bool blank = false;            // It had no catalogue, so it could not tell what it lacks.
+    HostReport report;
+    Probation probation;
   };
   struct ShardRecord {
     LedShard last;
@@ -49,10 +57,17 @@ class Census {
   [[nodiscard]] Duration heartbeat_period() const;
   [[nodiscard]] Duration longest_rest() const;
   [[nodiscard]] bool all_up() const;
+  [[nodiscard]] const ClusterLoad& load() const { return load_; }
+  [[nodiscard]] bool in_distress(HostId host) const;  // It is saturated, or far slower than most.
   // Whom `host` should fetch large updates from; kNoHost for the leader.
   [[nodiscard]] HostId relay_for(HostId host) const;
 
  private:
+  void sum_up();
+  [[nodiscard]] bool lags(const HostReport& host) const;
+
+  ClusterLoad load_;
+  Duration usual_lag_ = 1h;  // Nobody lags until that is known.
   std::map<HostId, HostRecord> hosts_;
   std::vector<HostId> relays_;  // The other first lanes that are up, sorted: a tree, laid out as a heap.
   std::unordered_map<GroupId, ShardRecord> shards_;  // Its order decides nothing.

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kHeartbeatTime = 10s, kRelayTime = 2s, kOverdueTime = 500ms;
 constexpr Duration kSavingDelay = 1min;
+constexpr double kRestingLoad = 0.1;
 constexpr size_t kMaxRefreshWaiters = 100'000;
 
 Error still_behind() { return {Errc::outcome_unknown, "this node is still catching up with the catalogue"}; }
@@ -119,6 +120,11 @@ void CatalogClient::report_soon() {
   hurried_.notify();
 }
 
+void CatalogClient::report(const HostReport& host) {
+  const HostReport last = std::exchange(host_, host);
+  if (host.busy > kSaturatedHost || host.lag > std::max(kNoticeableLag, 2 * last.lag)) report_soon();
+}
+
 Task<> CatalogClient::keep_beating() {
   for (;;) {
     const bool urgent = std::exchange(hurry_, false);
@@ -193,10 +199,12 @@ Task<> CatalogClient::beat(bool urgent) {
                       .trouble = retiring_ ? "it is stopping" : replicas_.trouble(),
                       .free_bytes = env_.disk().free_bytes(),
                       .waiting = waiting(),
-                      .clock = rpc_.clock().now()};
+                      .clock = rpc_.clock().now(),
+                      .host = host_};
   Digests digests = add_reports(heartbeat);
   active_ = !heartbeat.shards.empty();
-  const bool quiet = !active_ && heartbeat.trouble.empty() && heartbeat.waiting.empty();
+  const bool quiet = !active_ && heartbeat.trouble.empty() && heartbeat.waiting.empty() &&
+                     host_.busy < kRestingLoad && host_.lag < kNoticeableLag;
   if (quiet && env_.now() + period_ < rest_until_) co_return;
   rest_until_ = quiet ? env_.now() + rest_ : Instant{};
   Scope meanwhile;
@@ -213,7 +221,7 @@ Task<> CatalogClient::beat(bool urgent) {
   trouble_.clear();
   period_ = reply->period;
   rest_ = reply->rest;
-  calm_hosts_ = reply->calm_hosts;
+  cluster_load_ = reply->load;
   reported_ = std::move(digests);
   if (std::exchange(leader_term_, reply->term) != reply->term) {
     reported_.clear();

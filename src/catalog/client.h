@@ -45,10 +45,11 @@ class CatalogClient final : public Catalog {
   [[nodiscard]] bool has_answered() const override { return leader_term_ != 0; }
   [[nodiscard]] const Release& release() const override { return node_.release; }
   [[nodiscard]] bool leading() const override { return server_.leading(); }
-  [[nodiscard]] bool has_calm_hosts() const override { return calm_hosts_; }
+  [[nodiscard]] ClusterLoad cluster_load() const override { return cluster_load_; }
   [[nodiscard]] bool has_other_hosts() const override { return state().nodes.size() > 1 || node_.lanes > 1; }
   [[nodiscard]] size_t breadth() const override { return grain::breadth(state().nodes.size()); }
   void report_soon() override;
+  void report(const HostReport& host) override;
   Task<Result<Collection>> create_collection(Collection collection, Instant deadline) override;
   Task<Status> describe_collection(const Collection& was, SharedBytes description, Instant deadline) override;
   Task<Status> redefine_collection(Collection was, Collection wanted, Instant deadline) override;
@@ -100,7 +101,8 @@ class CatalogClient final : public Catalog {
   Duration period_ = kShortestHeartbeatPeriod, rest_{};
   Instant rest_until_;   // Until then, a heartbeat that would say nothing is not sent.
   bool active_ = false;  // The last heartbeat had reports.
-  bool calm_hosts_ = true;
+  HostReport host_;
+  ClusterLoad cluster_load_;
   bool hurry_ = false, retiring_ = false, relay_failed_ = false;
   bool lacks_replicas_ = true;  // The disk may be old or empty, and lack replicas that the map lists here.
   std::string trouble_;         // The last one logged.

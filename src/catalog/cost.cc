@@ -79,7 +79,7 @@ double Cost::of_move(const Weight& shard, int copies) const {
   const double pressure = square(mean_load_);
   const double megabytes = shard.bytes / (1 << 20);
   return 1 + copies * kCopy * (shard.size + pressure * megabytes) +
-         kStrain * shard.load * (kLoadNoise + (copies > 0 ? pressure : 0));
+         kStrain * shard.load * (kLoadNoise + pressure * (copies > 0 ? 1 : kLoadNoise));
 }
 
 double Cost::crowding(double nearness, bool leads) {

@@ -8,35 +8,44 @@ namespace {
 constexpr Duration kIdlePlanningPeriod = 5s, kLongestPlanningPeriod = 1min;
 constexpr Duration kResendPeriod = 1s;
 constexpr Duration kHandoverTime = 5s, kLeastCopyTime = 30s;
+constexpr size_t kMostGroupsInATurn = 300;
 constexpr uint64_t kSlowestCopyBytesPerSecond = 1 << 20;
 
 }  // namespace
 
-void Dispatcher::run(bool changed) {
+Task<> Dispatcher::run(bool changed) {
   const Instant now = rpc_.env().now();
   if (changed || !under_way_.empty()) changed_at_ = now;
   // A plan that found nothing to do will do so again, once the last changes have settled.
   const Duration idle_period =
       std::clamp(4 * (planned_at_ - changed_at_), kIdlePlanningPeriod, kLongestPlanningPeriod);
-  if (!changed && now - planned_at_ < (under_way_.empty() ? idle_period : kResendPeriod)) return;
+  if (!changed && now - planned_at_ < (under_way_.empty() ? idle_period : kResendPeriod)) co_return;
   // A new leader waits for a round of heartbeats, or it would load the first hosts that it hears.
   const Duration round = census_.longest_rest() + census_.heartbeat_period();
-  if (now - started_at_ < (census_.all_up() ? 2 * kShortestHeartbeatPeriod : round)) return;
+  if (now - started_at_ < (census_.all_up() ? 2 * kShortestHeartbeatPeriod : round)) co_return;
   planned_at_ = now;
 
-  placement::Cluster cluster{survey_hosts(), survey_groups(), replica_count(state_)};
-  calm_hosts_ = placement::has_calm_hosts(cluster);
+  const auto cluster = std::make_shared<placement::Cluster>(
+      placement::Cluster{survey_hosts(), survey_groups(), replica_count(state_)});
   std::map<GroupId, UnderWay> going_on;
-  for (placement::Group& group : cluster.groups) {
+  for (placement::Group& group : cluster->groups) {
     auto entry = under_way_.extract(group.id);
     if (!entry || is_over(entry.mapped(), group)) continue;
     send(entry.mapped(), group.leader);
-    group.moving = &going_on.insert(std::move(entry)).position->second.move;
+    group.moving = going_on.insert(std::move(entry)).position->second.move;
   }
   under_way_ = std::move(going_on);
 
-  for (auto& [index, move] : placement::plan(cluster)) {
-    const placement::Group& group = cluster.groups[index];
+  // Weighing a shard takes a microsecond or two, which for many is too long for the loop.
+  const auto plan = [cluster] { return placement::plan(*cluster); };
+  std::vector<std::pair<size_t, Move>> moves;
+  if (cluster->groups.size() <= kMostGroupsInATurn) {
+    moves = plan();
+  } else {
+    moves = co_await offload(rpc_.env(), Work::costly, plan);
+  }
+  for (auto& [index, move] : moves) {
+    const placement::Group& group = cluster->groups[index];
     const Duration time =
         move.replicas == group.replicas
             ? kHandoverTime
@@ -55,7 +64,9 @@ std::vector<placement::Host> Dispatcher::survey_hosts() const {
                      .zone = node->second.zone,
                      .up = record.up,
                      .fit = record.trouble.empty(),
-                     .leaving = dead || node->second.state == NodeInfo::State::draining});
+                     .leaving = dead || node->second.state == NodeInfo::State::draining,
+                     .slow = rpc_.env().now() < record.probation.ends});
+    if (record.report.busy > 0) hosts.back().other_load = record.report.other;
   }
   return hosts;
 }

@@ -14,10 +14,8 @@ class Dispatcher {
       : rpc_(rpc), catalog_(catalog), state_(state), census_(census), started_at_(rpc.env().now()) {}
 
   // Follows up the moves under way, and starts new ones. Cheap if nothing has `changed`.
-  void run(bool changed);
+  Task<> run(bool changed);
   [[nodiscard]] uint32_t moves() const { return static_cast<uint32_t>(under_way_.size()); }
-
-  [[nodiscard]] bool has_calm_hosts() const { return calm_hosts_; }
 
  private:
   struct UnderWay {
@@ -38,7 +36,6 @@ class Dispatcher {
   const CatalogState& state_;
   const Census& census_;
   Instant started_at_, planned_at_, changed_at_;
-  bool calm_hosts_ = true;
   std::map<GroupId, UnderWay> under_way_;
 };
 

@@ -9,7 +9,6 @@
 namespace varde::catalog::placement {
 namespace {
 
-constexpr double kBusyHost = 0.4;
 constexpr double kMostHiddenDemand = 5;
 
 // What one host may have under way. A move stalls its shard for a few log rounds, so moving little of a
@@ -44,10 +43,14 @@ class Planner {
       shard.leader->measured += group.load;
       account(shard, +1);
     }
+    for (const Host& host : cluster.hosts) {
+      Seat& seat = ring_.seat(host.id);
+      if (host.other_load) seat.load = seat.measured = std::max(0.0, seat.measured + *host.other_load);
+    }
     cost_.emplace(ring_);
     allow_for_hidden_demand();
     for (Shard& shard : shards_) {
-      if (const Move* move = shard.group.moving)
+      if (const std::optional<Move>& move = shard.group.moving)
         reassign(shard, team_of(move->replicas), &ring_.seat(move->leader));
     }
   }
@@ -287,14 +290,6 @@ class Planner {
 };
 
 }  // namespace
-
-bool has_calm_hosts(const Cluster& cluster) {
-  double load = 0;
-  for (const Group& group : cluster.groups) load += group.load;
-  const auto working =
-      std::ranges::count_if(cluster.hosts, [](const Host& host) { return host.up && !host.leaving; });
-  return working > 1 && load < kBusyHost * static_cast<double>(working);
-}
 
 std::vector<std::pair<size_t, Move>> plan(const Cluster& cluster) { return Planner(cluster).plan(); }
 

@@ -11,11 +11,12 @@ namespace varde::catalog::placement {
 
 struct Host {
   HostId id = kNoHost;
-  std::string_view zone;
+  std::string zone;
   bool up = true;
-  bool fit = true;       // False if it should keep what it has but get no more.
-  bool leaving = false;  // Dead or draining.
-  bool slow = false;     // Whatever it leads waits far longer than elsewhere.
+  bool fit = true;                   // False if it should keep what it has but get no more.
+  bool leaving = false;              // Dead or draining.
+  bool slow = false;                 // Whatever it leads waits far longer than elsewhere.
+  std::optional<double> other_load;  // Beyond that of the shards that it leads, if it has been measured.
 };
 
 struct Group {
@@ -27,7 +28,7 @@ struct Group {
   double load = 0;          // At the leader, in cores.
   bool settling = false;    // Its leader is too new for the load to be trusted.
   uint64_t dead_bytes = 0;  // What a copy would carry besides.
-  const Move* moving = nullptr;
+  std::optional<Move> moving;
 };
 
 struct Cluster {
@@ -35,8 +36,6 @@ struct Cluster {
   std::vector<Group> groups;  // In order of their keys.
   uint32_t replicas = 3;
 };
-
-bool has_calm_hosts(const Cluster& cluster);
 
 // The moves to start now, each with the index of its group.
 std::vector<std::pair<size_t, Move>> plan(const Cluster& cluster);

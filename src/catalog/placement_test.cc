@@ -8,7 +8,7 @@
 namespace varde::catalog::placement {
 namespace {
 
-constexpr std::array<std::string_view, 3> kZones{"north", "south", "west"};
+constexpr std::array kZones{"north", "south", "west"};
 
 // A cluster in which every move is done by the next round.
 class PlacementTest : public testing::Test {
@@ -311,7 +311,7 @@ TEST_F(PlacementTest, LargeShardsAreCopiedFewAtATimeAndNeverToAFullDisk) {
   ASSERT_EQ(moves.size(), 2);
   for (const auto& [index, move] : moves) {
     EXPECT_EQ(move.replicas, (std::vector{host_id(1, 0), host_id(2, 0), host_id(5, 0)}));
-    cluster_.groups[index].moving = &move;
+    cluster_.groups[index].moving = move;
   }
   EXPECT_TRUE(plan(cluster_).empty());
 }

@@ -24,6 +24,7 @@ struct LedShard {
 };
 
 inline constexpr Duration kShortestHeartbeatPeriod = 500ms;
+inline constexpr Duration kNoticeableLag = 15ms;
 
 struct Heartbeat {
   static constexpr Verb kVerb = 35;
@@ -36,16 +37,18 @@ struct Heartbeat {
   std::vector<LedShard> shards;  // Those that changed since this leader last heard of them.
   std::vector<GroupId> waiting;  // As in Replicas, and those that an empty disk still lacks.
   Timestamp clock{};
+  HostReport host;
   static constexpr std::tuple kAdded{Added{2, &Heartbeat::clock}};
 
   struct Reply {
     uint64_t term = 0;
     Duration period{};
     Duration rest{};  // After a heartbeat without shards, how long it may stay silent if nothing happens.
-    bool calm_hosts = true;
+    bool calm_hosts = true;  // Format 1 read this.
     // A large update is fetched from another host, so that it spreads down a tree.
     std::variant<CatalogUpdate, HostAddress> update;
     HostId deputy = kNoHost;  // Who is to carry its next heartbeats.
+    ClusterLoad load;
     static constexpr std::tuple kAdded{Added{2, &Reply::deputy}};
   };
 };

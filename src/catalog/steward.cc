@@ -36,7 +36,8 @@ Steward::Steward(Rpc& rpc, Group& group, const Editions& editions, Propose propo
       dispatcher_(rpc, group, state_, census_),
       slowest_clock_(state_, env_.now()),
       observed_(env_),
-      disturbed_(env_) {
+      disturbed_(env_),
+      alarmed_(env_) {
   rpc_.clock().observe(state_.recent.newest());  // This host's cached catalogue may be older.
   scope_.spawn(log_observations());
   scope_.spawn(keep_time());
@@ -51,6 +52,10 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
     return Error{Errc::forbidden, needs_newer("the cluster", state_.view.format, known)};
   slowest_clock_.hear(from, heartbeat.clock, env_.now());
   if (census_.hear(from, heartbeat, env_.now())) look_again();
+  if (census_.in_distress(from)) {
+    distress_ = true;
+    alarmed_.notify();
+  }
   const auto known = state_.nodes.find(node_of(from));
   if ((known == state_.nodes.end() || !describes(known->second, heartbeat.node)) &&
       !state_.view.barred.covers(node_of(from), heartbeat.node.certificate)) {
@@ -65,7 +70,7 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
   Heartbeat::Reply reply{.term = group_.term(),
                          .period = census_.heartbeat_period(),
                          .rest = census_.longest_rest(),
-                         .calm_hosts = dispatcher_.has_calm_hosts()};
+                         .load = census_.load()};
   if (census_.hosts().size() > kMostDirectHosts && state_.view.format >= 2 && from != rpc_.self())
     reply.deputy = census_.relay_for(from);
   return reply;
@@ -172,7 +177,10 @@ void Steward::call_founder() {
 
 Task<> Steward::place_replicas() {
   for (Instant watched_at = env_.now();;) {
-    co_await sleep(env_, batching_time(state_) * (dispatcher_.moves() > 0 ? 1 : 3));
+    const Instant due = env_.now() + batching_time(state_) * (dispatcher_.moves() > 0 ? 1 : 3);
+    co_await sleep(env_, batching_time(state_) / 2);
+    if (!distress_) co_await alarmed_.wait_until(due);
+    distress_ = false;
     if (!replan_) co_await disturbed_.wait_until(watched_at + kWatchPeriod);
     const Duration elapsed = env_.now() - watched_at;
     if (elapsed >= kWatchPeriod) {
@@ -181,7 +189,7 @@ Task<> Steward::place_replicas() {
       census_.prune(state_.shards);
       call_founder();
     }
-    dispatcher_.run(std::exchange(replan_, false));
+    co_await dispatcher_.run(std::exchange(replan_, false));
   }
 }
 

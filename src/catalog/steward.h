@@ -40,8 +40,8 @@ class Steward {
   // Heard, and not yet in the log.
   std::map<NodeId, NodeInfo> new_nodes_;
   std::map<GroupId, ShardInfo> new_shards_;
-  bool replan_ = true;
-  Signal observed_, disturbed_;
+  bool replan_ = true, distress_ = false;
+  Signal observed_, disturbed_, alarmed_;
   Scope scope_;
 };
 

@@ -36,7 +36,7 @@ struct Host::Parts {
         rpc(env, config.id, config.release.format),
         files(env),
         member(rpc, files, member_config(config)),
-        shards(rpc, member.router(), member.catalog(),
+        shards(rpc, member.router(), member.catalog(), member.replicas().vitals(),
                {env, files, make_block_cache(env, cache_bytes(config))}) {}
 
   // Whatever may be waiting inside a machine goes before the machines, and they go before their shards.

@@ -37,7 +37,7 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
                    reconsider_doubts();
                  },
              .recorded = [this](HostId peer) { peers.ping(peer); }}),
-      peers(rpc, lives,
+      peers(rpc, lives, vitals,
             {.changed =
                  [this](HostId peer) {
                    for (const auto& [id, replica] : replicas_) replica->peer_changed(peer);
@@ -138,6 +138,7 @@ void Hub::update_fitness() {
 }
 
 void Hub::log_written() {
+  if (const auto took = wal.last_small_write()) vitals.note_log_write(*took);
   budget.log_written();
   update_fitness();
   peers.set_durable(wal.durable());
@@ -374,8 +375,8 @@ void Hub::tick_groups() {
 void Hub::tick() {
   timer_.start(Peers::kTick, [this] { tick(); });
   if (std::exchange(survey_due_, false)) survey();
+  vitals.tick();
   budget.tick();
-  pacer.tick();
   update_fitness();
   peers.tick();
   solitude.tick();

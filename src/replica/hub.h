@@ -58,6 +58,7 @@ class Hub {
   const ReplicaOptions options;
   const Replicas::Factory factory;
   ReplicaStats stats;
+  Vitals vitals{env};
   Wal wal;
   Lives lives;
   Peers peers;

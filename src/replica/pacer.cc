@@ -12,8 +12,7 @@ constexpr double kCalm = 0.3, kBusy = 0.8;
 
 }  // namespace
 
-Pacer::Pacer(Hub& hub)
-    : hub_(hub), ticked_at_(hub.env.now()), busy_time_(hub.env.busy_time()), timer_(hub.env) {}
+Pacer::Pacer(Hub& hub) : hub_(hub), timer_(hub.env) {}
 
 void Pacer::add(GroupId group) {
   waiting_.push_back(group);
@@ -23,10 +22,12 @@ void Pacer::add(GroupId group) {
 void Pacer::release_if_due(bool syncing) {
   if (waiting_.empty()) return;
   const Instant now = hub_.env.now();
-  const Instant due = released_at_ + (syncing ? gap_ / 2 : gap_);
+  const auto gap = std::chrono::duration_cast<Duration>(
+      kLongestGap * std::clamp((hub_.vitals.busy() - kCalm) / (kBusy - kCalm), 0.0, 1.0));
+  const Instant due = released_at_ + (syncing ? gap / 2 : gap);
   if (now < due && waiting_.size() < kFullRound) {
     if (std::exchange(timer_set_, true)) return;
-    return timer_.start(released_at_ + gap_ - now, [this] {
+    return timer_.start(released_at_ + gap - now, [this] {
       timer_set_ = false;
       hub_.schedule_flush();
     });
@@ -38,16 +39,6 @@ void Pacer::release_if_due(bool syncing) {
     if (Replica* replica = hub_.find(group)) replica->hurry();
   }
   waiting_.clear();
-}
-
-void Pacer::tick() {
-  const Instant now = hub_.env.now();
-  const Duration passed = now - std::exchange(ticked_at_, now);
-  const Duration busy = hub_.env.busy_time() - busy_time_;
-  busy_time_ += busy;
-  const double share = busy * 1.0 / std::max<Duration>(passed, 1ms);
-  gap_ = std::chrono::duration_cast<Duration>(kLongestGap *
-                                              std::clamp((share - kCalm) / (kBusy - kCalm), 0.0, 1.0));
 }
 
 }  // namespace varde::replica

@@ -17,14 +17,11 @@ class Pacer {
   void add(GroupId group);  // It has a new proposal, and is hurried when the round leaves.
   // At the end of a turn. A round leaves early if the log is about to be synced anyway.
   void release_if_due(bool syncing);
-  void tick();
 
  private:
   Hub& hub_;
   std::vector<GroupId> waiting_;  // One for each proposal.
-  Duration gap_{};
-  Instant released_at_, ticked_at_;
-  Duration busy_time_;
+  Instant released_at_;
   Timer timer_;
   bool timer_set_ = false;
 };

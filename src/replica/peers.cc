@@ -19,8 +19,8 @@ void Peers::Peer::hear(Instant now) {
   silent = false;
 }
 
-Peers::Peers(Rpc& rpc, Lives& lives, Listener listener)
-    : rpc_(rpc), env_(rpc.env()), lives_(lives), listener_(std::move(listener)) {
+Peers::Peers(Rpc& rpc, Lives& lives, Vitals& vitals, Listener listener)
+    : rpc_(rpc), env_(rpc.env()), lives_(lives), vitals_(vitals), listener_(std::move(listener)) {
   rpc.on<Ping>([this](HostId from, const Ping& ping) { receive(from, ping); });
   rpc.on_closed([this](HostId host) { closed(host); });
 }
@@ -138,6 +138,9 @@ void Peers::receive(HostId from, const Ping& ping) {
   // First, since nothing may count the peer as having spoken before what it says has been weighed.
   lives_.hear(from, ping);
   peer.ping = ping;
+  peer.pinged_at = env_.now();
+  if (ping.echo && has_spoken(from))
+    vitals_.note_round_trip(from, env_.now().time_since_epoch() - *ping.echo);
   peer.closed = false;
   peer.hear(env_.now());
   if (!same_life || !was_audible) send_ping(from, peer);
@@ -162,7 +165,9 @@ void Peers::send_ping(HostId to, const Peer& peer) {
                      .your_nonce = peer.ping ? peer.ping->self.life.nonce : 0,
                      .your_run = lives_.run_of(to),
                      .your_last_life = peer.last_life,
-                     .brisk = peer.brisk});
+                     .brisk = peer.brisk,
+                     .echo = peer.ping ? std::optional(peer.ping->sent_at + (env_.now() - peer.pinged_at))
+                                       : std::nullopt});
 }
 
 void Peers::ping(HostId peer) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replica/lives.h"
+#include "replica/vitals.h"
 
 namespace varde::replica {
 
@@ -19,7 +20,7 @@ class Peers {
     std::function<void(HostId)> disagrees;  // About which groups it leads for us.
   };
 
-  Peers(Rpc& rpc, Lives& lives, Listener listener);
+  Peers(Rpc& rpc, Lives& lives, Vitals& vitals, Listener listener);
 
   void watch(const std::map<HostId, Shared>& peers);  // Replaces the earlier set.
   void tick();
@@ -44,7 +45,7 @@ class Peers {
     uint32_t silent_ticks = 0, disagreeing_ticks = 0;
     bool closed = false, silent = false, alive = true;
     bool brisk = false;  // This host pings it twice in this tick.
-    Instant heard_at;
+    Instant heard_at, pinged_at;
     std::optional<Ping> ping;  // The latest.
     std::optional<LifeSeen> last_life;
 
@@ -63,6 +64,7 @@ class Peers {
   Rpc& rpc_;
   Env& env_;
   Lives& lives_;
+  Vitals& vitals_;
   Listener listener_;
   std::map<HostId, Peer> peers_;
   bool overruled_ = false;

@@ -38,6 +38,8 @@ struct Ping {
   Run your_run;  // The newest that the sender has on its disk.
   std::optional<LifeSeen> your_last_life;
   bool brisk = false;  // The next ping follows within half a tick.
+  // The `sent_at` of the receiver's last ping, plus the time since that arrived.
+  std::optional<Duration> echo;
   static constexpr std::tuple kAdded{Added{2, &Ping::brisk}};
 };
 

@@ -52,6 +52,8 @@ std::vector<GroupId> Replicas::waiting() const {
   return groups;
 }
 
+Vitals& Replicas::vitals() { return hub_->vitals; }
+
 ReplicaStats Replicas::stats() const {
   ReplicaStats stats = hub_->stats;
   stats.replicas = hub_->replicas().size();

@@ -4,6 +4,7 @@
 
 #include "base/function_ref.h"
 #include "replica/group.h"
+#include "replica/vitals.h"
 #include "rpc/rpc.h"
 
 namespace varde {
@@ -76,6 +77,7 @@ class Replicas {
   // The groups, in order, whose replicas here are blank or in doubt, or whose vote is still another disk's.
   [[nodiscard]] std::vector<GroupId> waiting() const;
   [[nodiscard]] ReplicaStats stats() const;
+  Vitals& vitals();
 
   // For a planned stop: hands over every leadership, and takes no new one that another host could take.
   // Returns within a few seconds.

@@ -31,8 +31,6 @@ Snapshots::Snapshots(Hub& hub) : hub_(hub), checkpointed_(hub.env) {
 }
 
 void Snapshots::tick() {
-  const Duration busy_time = hub_.env.busy_time();
-  busy_share_ += ((busy_time - std::exchange(busy_time_, busy_time)) * 1.0 / Peers::kTick - busy_share_) / 2;
   std::erase_if(outgoing_, [&](const auto& each) { return hub_.env.now() > each.second.expires_at; });
   if (std::erase_if(incoming_, [&](const auto& each) {
         const Replica* replica = hub_.find(each.first);
@@ -99,7 +97,7 @@ uint64_t Snapshots::bytes_per_second(GroupId group) const {
   const bool whole = replica != nullptr && replica->core().leading() &&
                      replica->members().voters.size() > 1 &&
                      std::ranges::all_of(replica->members().voters, keeps_up);
-  const bool gentle = whole && busy_share_ > kIdleHost && busy_share_ < kNearlySaturatedHost;
+  const bool gentle = whole && hub_.vitals.busy() > kIdleHost && hub_.vitals.busy() < kNearlySaturatedHost;
   return hub_.options.snapshot_bytes_per_second / (gentle ? kGentleSlowdown : 1);
 }
 

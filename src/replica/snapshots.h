@@ -49,8 +49,6 @@ class Snapshots {
   Hub& hub_;
   std::map<uint64_t, Outgoing> outgoing_;
   Instant next_read_;
-  Duration busy_time_{};
-  double busy_share_ = 0;  // Of the loop's time, lately.
   Signal checkpointed_;
 
   std::deque<GroupId> queue_;

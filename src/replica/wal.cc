@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint64_t kZeroBytes = 256 << 10;
 constexpr uint64_t kLargeBatchBytes = 256 << 10;
+constexpr size_t kSmallBatchBytes = 256 << 10;
 constexpr Duration kRetryDelay = 200ms;
 constexpr int kReadAttempts = 3;
 
@@ -95,6 +96,8 @@ void Wal::submit() {
 }
 
 void Wal::write() {
+  write_began_ = env_.now();
+  last_small_write_.reset();
   if (!tail_) {
     const SegmentName name{segments_.empty() ? 1 : segments_.back().name.number + 1, env_.random().next()};
     segments_.push_back({name, writing_->number});
@@ -140,6 +143,7 @@ void Wal::finish() {
   ++syncs_;
   const std::shared_ptr<Pending> batch = std::exchange(writing_, nullptr);
   VARDE_CHECK(batch->number == durable_ + 1);
+  if (batch->framed.size() < kSmallBatchBytes) last_small_write_ = env_.now() - write_began_;
   durable_ = segments_.back().last = batch->number;
   on_durable_();
   segments_.back().bytes += batch->framed.size();

@@ -44,6 +44,8 @@ class Wal {
   [[nodiscard]] uint64_t backlog_bytes() const;
   [[nodiscard]] uint64_t disk_bytes() const { return disk_bytes_; }
   [[nodiscard]] uint64_t syncs() const { return syncs_; }
+  // How long the last batch took, unless it failed or was so large that its size would explain that.
+  [[nodiscard]] std::optional<Duration> last_small_write() const { return last_small_write_; }
   // The batch from which on the log takes about `bytes` at most.
   [[nodiscard]] BatchNumber start_of_newest(uint64_t bytes) const;
 
@@ -86,6 +88,8 @@ class Wal {
   bool sealed_ = true, forced_ = false, hurried_ = false;
   std::optional<Error> failure_;
   uint64_t disk_bytes_ = 0, syncs_ = 0;
+  Instant write_began_;
+  std::optional<Duration> last_small_write_;
   Timer retry_;
 };
 

@@ -55,14 +55,18 @@ double steadied(double average, double sample, Duration elapsed, Duration age) {
   return average + (sample - average) * (elapsed * 1.0 / std::max(elapsed + std::min(age, memory), kGlimpse));
 }
 
-double LoadScale::follow(double busy_share, double estimate, Duration elapsed) {
-  constexpr Duration kLongestBurst = 3s;
-  const double measured = std::clamp(busy_share / estimate, 1.0, kLargest);
-  strain_ = std::clamp<Duration>(strain_ + (busy_share > kSaturatedHost ? elapsed : -2 * elapsed), 0s,
-                                 2 * kLongestBurst);
-  const Duration memory = measured <= usual_ ? 4s : strain_ > kLongestBurst ? 1s : 30s;
-  usual_ += (measured - usual_) * (elapsed * 1.0 / (elapsed + memory));
-  return std::min(measured, usual_);
+HostLoad LoadShares::follow(double busy, double counted, double estimate, Duration elapsed,
+                            ClusterLoad cluster) {
+  constexpr double kMostBlame = 1.5;
+  const bool saturated = busy > kSaturatedHost;
+  busy_ = saturated ? busy : steadied(std::min(busy_, kSaturatedHost), busy, elapsed);
+  estimate_ = estimate;
+  HostLoad host{.estimate = estimate};
+  if (estimate > 0)
+    host.scale = std::clamp(busy_ / estimate, 1.0, kMostBlame * std::max(1.0, cluster.usual_scale));
+  other_ += (busy - counted * host.scale - other_) * (elapsed * 1.0 / (elapsed + kShortMemory));
+  host.swamped = saturated && estimate * host.scale > kSaturatedHost && cluster.mean < kSaturatedHost * 3 / 4;
+  return host;
 }
 
 void Demand::note(Key key, Duration work) {
@@ -74,13 +78,13 @@ void Demand::note(Key key, Duration work) {
   }
 }
 
-void Demand::tick(Instant now) {
+Duration Demand::tick(Instant now) {
   const Duration elapsed = now - counted_from_;
-  if (elapsed <= 0ns) return;
+  if (elapsed <= 0ns) return {};
   load_ = steadied(load_, work_ * 1.0 / elapsed, elapsed, age_);
-  work_ = {};
   age_ += elapsed;
   counted_from_ = now;
+  return std::exchange(work_, {});
 }
 
 // Behind a saturated host there may be many cores' worth of demand, and halving would take long to find out.

@@ -1,6 +1,7 @@
 // How much a shard is used and where, and from that and its rows, where to cut it.
 #pragma once
 
+#include "catalog/catalog.h"
 #include "store/store.h"
 
 namespace varde {
@@ -11,24 +12,24 @@ inline constexpr double kHotLoad = 0.25;  // Of one core. Smaller units let the 
 struct HostLoad {
   double estimate = 0;   // The sum over the shards that it leads.
   double scale = 1;      // How much dearer than estimated their work really was.
-  bool swamped = false;  // It never rested, so there is more demand than was counted, and others have room.
+  bool swamped = false;  // It hardly rested, so there is more demand than was counted, and others have room.
   bool alone = false;    // There is no other host, so cutting a shard brings no more cores to bear.
 };
 
 // A moving average of loads that follows a leap at once and noise only slowly, since placement acts on it.
 double steadied(double average, double sample, Duration elapsed, Duration age = Duration::max());
 
-// How much dearer than estimated a host's work is. A rise is believed only slowly, unless the host stays
-// saturated: it is more likely a copy under way, and blaming the shards for that would set off further
-// copies.
-class LoadScale {
+// Shares out a host's busy time. Counts say how the work divides among shards, and the loop says how much
+// there is. But shards are not blamed for much more than their requests take elsewhere: the rest is a copy
+// under way or a slow processor, and would not move with them.
+class LoadShares {
  public:
-  double follow(double busy_share, double estimate, Duration elapsed);
+  // `counted` is the leaders' work in the time that has elapsed, and `estimate` the sum of their averages.
+  HostLoad follow(double busy, double counted, double estimate, Duration elapsed, ClusterLoad cluster);
+  [[nodiscard]] HostReport report(Duration lag) const { return {busy_, estimate_, other_, lag}; }
 
  private:
-  static constexpr double kLargest = 20;  // A quiet shard is not to blame for the host's other work either.
-  double usual_ = kLargest;
-  Duration strain_{};
+  double busy_ = 0, estimate_ = 0, other_ = 0;
 };
 
 class Demand {
@@ -41,7 +42,7 @@ class Demand {
     note(key, 80us + Duration(5us) * std::min<size_t>(writes, 100));
   }
 
-  void tick(Instant now);
+  Duration tick(Instant now);  // Returns the work since the last one.
   void calibrate(const HostLoad& host) { host_ = host; }
   void divide(size_t pieces) {
     load_ /= static_cast<double>(pieces);

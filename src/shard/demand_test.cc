@@ -64,12 +64,17 @@ TEST(Demand, FollowsALeapButNotNoise) {
   EXPECT_GT(steadied(0.1, 0.55, 500ms), 0.35);
 }
 
-TEST(Demand, ShardsAreNotBlamedForABurstOfOtherWorkButAreForAHostThatStaysSlow) {
-  LoadScale scale;
-  for (int tick = 0; tick < 60; ++tick) EXPECT_DOUBLE_EQ(scale.follow(0.4, 0.1, 500ms), 4);
-  for (int tick = 0; tick < 6; ++tick) EXPECT_LT(scale.follow(1, 0.1, 500ms), 4.6);
-  for (int tick = 0; tick < 5; ++tick) scale.follow(1, 0.1, 500ms);
-  EXPECT_GT(scale.follow(1, 0.1, 500ms), 9);
+TEST(Demand, ShardsAreNotBlamedForOtherWorkButTheHostReportsIt) {
+  LoadShares shares;
+  const auto scale_after = [&](int ticks, double busy) {
+    HostLoad host;
+    while (ticks-- > 0) host = shares.follow(busy, 0.1, 0.1, 500ms, {.usual_scale = 3});
+    return host.scale;
+  };
+  EXPECT_NEAR(scale_after(120, 0.4), 4, 0.01);
+  EXPECT_NEAR(shares.report({}).other, 0, 0.01);
+  for (int tick = 0; tick < 6; ++tick) EXPECT_LT(scale_after(1, 1), 4.6);
+  EXPECT_GT(0.1 * scale_after(1, 1) + shares.report({}).other, 0.9);
 }
 
 TEST(Demand, AShardThatSwampsItsHostIsCutManyWaysUnlessItIsNew) {

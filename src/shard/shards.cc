@@ -6,7 +6,6 @@ namespace varde {
 namespace {
 
 constexpr Duration kTick = 500ms, kWaitForRoom = 20ms;
-constexpr double kRestlessShare = 0.9;  // Of one tick.
 constexpr size_t kTicksToOutliveRequests = 24;
 
 template <class Request>
@@ -34,11 +33,12 @@ bool reads_deleted(const ChangesRequest& request, const Definitions& fence) {
 
 }  // namespace
 
-Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, StoreContext stores)
+Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, StoreContext stores)
     : settler_(rpc.env(), router),
       compiler_(rpc.env()),
       context_{rpc, rpc.env(), rpc.clock(), router, catalog, settler_, compiler_},
       stores_(std::move(stores)),
+      vitals_(vitals),
       timer_(rpc.env()),
       rest_of_round_(rpc.env()) {
   [&]<class... Requests>(std::type_identity<std::variant<Requests...>>) {
@@ -128,7 +128,7 @@ Task<> Shards::fold() {
     const Duration before = context_.env.busy_time();
     folded = std::ranges::any_of(replicas_, &Shard::fold_some);
     // Folding fills spare time, and is no reason to take the host's shards for hot.
-    busy_time_ += context_.env.busy_time() - before;
+    vitals_.discount(context_.env.busy_time() - before);
   }
 }
 
@@ -180,23 +180,18 @@ void Shards::tick_shards(Timestamp long_ago) {
   rest_of_round_.cancel();
 }
 
-// Counts say how the work divides among shards, and the loop says how much there is: that depends on the
-// machine, the encoding and TLS.
 void Shards::measure_load() {
-  const Duration busy_time = context_.env.busy_time();
-  const double share = std::min(1.0, (busy_time - std::exchange(busy_time_, busy_time)) * 1.0 / kTick);
-  const bool restless = share > kRestlessShare;
-  HostLoad host{.alone = !context_.catalog.has_other_hosts()};
-  busy_share_ = restless ? share : steadied(busy_share_, share, kTick);
+  Duration work{};
+  double estimate = 0;
   for (const auto& [key, shard] : serving_) {
     Demand& demand = shard->leader()->demand();
-    demand.tick(context_.env.now());
-    host.estimate += demand.estimate();
+    work += demand.tick(context_.env.now());
+    estimate += demand.estimate();
   }
-  if (host.estimate > 0) host.scale = scale_.follow(busy_share_, host.estimate, kTick);
-  const bool by_clients = restless && host.estimate * host.scale > kSaturatedHost;
-  host.swamped = by_clients && context_.catalog.has_calm_hosts();
-  if (by_clients) context_.catalog.report_soon();
+  HostLoad host =
+      shares_.follow(vitals_.busy(), work * 1.0 / kTick, estimate, kTick, context_.catalog.cluster_load());
+  host.alone = !context_.catalog.has_other_hosts();
+  context_.catalog.report(shares_.report(vitals_.lag()));
   for (const auto& [key, shard] : serving_) shard->leader()->demand().calibrate(host);
 }
 

@@ -3,13 +3,14 @@
 
 #include <deque>
 
+#include "replica/vitals.h"
 #include "shard/shard.h"
 
 namespace varde {
 
 class Shards {
  public:
-  Shards(Rpc& rpc, Router& router, Catalog& catalog, StoreContext stores);
+  Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, StoreContext stores);
 
   // Destroy the machines before this object.
   Result<std::unique_ptr<Machine>> open(Group& group, const Checkpoint& checkpoint);
@@ -60,9 +61,8 @@ class Shards {
   std::multimap<GroupId, Shard*> by_group_;  // A group has two for a moment when its state is replaced.
   std::map<Key, Shard*> serving_;            // By first key.
   std::deque<Timestamp> ticks_;              // Cluster time at the recent ticks.
-  Duration busy_time_{};
-  double busy_share_ = 0;
-  LoadScale scale_;
+  Vitals& vitals_;
+  LoadShares shares_;
   Timer timer_, rest_of_round_;
   size_t next_to_tick_ = 0;
   std::optional<Scope> folder_{std::in_place};

@@ -78,8 +78,11 @@ Status ThinMap::load(Cluster& cluster, uint64_t shard_features) const {
       transaction.writes.push_back(
           {binary::Write::Op::insert, bench::kCollection, {}, features[index].second});
     const auto node = static_cast<NodeId>(1 + first / kFeaturesPerRequest % cluster.nodes());
-    TRY(expect(
-        cluster.call(node, binary_transaction(binary::write(transaction), fmt::format("map-{}", first)))));
+    const HttpRequest request = binary_transaction(binary::write(transaction), fmt::format("map-{}", first));
+    Status stored = expect(cluster.call(node, request));
+    for (; stored.is(Errc::overloaded); stored = expect(cluster.call(node, request)))
+      cluster.world().run_for(100ms);
+    TRY(stored);
   }
   return await_rest(cluster);
 }
