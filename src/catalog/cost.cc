@@ -15,7 +15,7 @@ constexpr double kSlowLeader = 200;
 constexpr double kFollowerShare = 0.15;  // Of a shard's load.
 constexpr double kReaderShare = 0.3;     // Of what a place may suddenly ask.
 constexpr double kBytesPerSize = 64 << 20;
-constexpr double kTolerance = 0.05;  // Of a host's share of replicas or leaders.
+constexpr double kTolerance = 0.06;  // Of a host's share of replicas or leaders.
 
 double square(double value) { return value * value; }
 
@@ -79,7 +79,7 @@ double Cost::of_move(const Weight& shard, int copies) const {
   const double pressure = square(mean_load_);
   const double megabytes = shard.bytes / (1 << 20);
   return 1 + copies * kCopy * (shard.size + pressure * megabytes) +
-         kStrain * shard.load * (kLoadNoise + pressure * (copies > 0 ? 1 : kLoadNoise));
+         kStrain * shard.load * (kLoadNoise + (copies > 0 ? pressure : 0));
 }
 
 double Cost::crowding(double nearness, bool leads) {
