@@ -12,10 +12,12 @@ constexpr double kLoadNoise = 0.1;  // Of that, so much must be gained.
 constexpr double kCrowding = 24;    // Of leading two shards that adjoin.
 constexpr double kSlowLeader = 200;
 
+// The load of those requests, over the next seconds. A larger cluster has more clients.
+constexpr double kDetoursPerHost = 0.0005, kMostDetours = 0.03;
 constexpr double kFollowerShare = 0.15;  // Of a shard's load.
 constexpr double kReaderShare = 0.3;     // Of what a place may suddenly ask.
 constexpr double kBytesPerSize = 64 << 20;
-constexpr double kTolerance = 0.06;  // Of a host's share of replicas or leaders.
+constexpr double kTolerance = 0.055;  // Of a host's share of replicas or leaders.
 
 double square(double value) { return value * value; }
 
@@ -48,6 +50,7 @@ Cost::Cost(const Ring& ring)
     : mean_load_(ring.mean(&Seat::load)),
       mean_size_(ring.mean(&Seat::size)),
       mean_leaders_(ring.mean(&Seat::leaders)),
+      detours_(std::min(kMostDetours, kDetoursPerHost * static_cast<double>(ring.size()))),
       ideal_{.size = ring.least(&Seat::size),
              .load = ring.least(&Seat::load),
              .leaders = ring.least(&Seat::leaders)} {}
@@ -74,12 +77,14 @@ double Cost::of_ideal_team(const Weight& shard, size_t members) const {
          static_cast<double>(members - 1) * of_replica(shard, ideal_, false);
 }
 
-// A copy is itself load, so it is dearer in a busy cluster, and a handover is preferred there.
-double Cost::of_move(const Weight& shard, int copies) const {
+// A copy is itself load, so it is dearer in a busy cluster, and a handover is preferred there. But even that
+// brings no relief until clients have learned of it, each by a request that the old leader must pass on.
+double Cost::of_move(const Weight& shard, const Seat& from, int copies) const {
   const double pressure = square(mean_load_);
   const double megabytes = shard.bytes / (1 << 20);
   return 1 + copies * kCopy * (shard.size + pressure * megabytes) +
-         kStrain * shard.load * (kLoadNoise + (copies > 0 ? pressure : 0));
+         kStrain * shard.load * (kLoadNoise + (copies > 0 ? pressure : 0)) +
+         kStrain * square(from.load) * std::min(shard.load, detours_);
 }
 
 double Cost::crowding(double nearness, bool leads) {

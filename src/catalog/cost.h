@@ -29,14 +29,14 @@ class Cost {
   [[nodiscard]] double of_team(const Weight& shard, const Team& team, const Seat* leader) const;
   // About the least that any team of so many could cost.
   [[nodiscard]] double of_ideal_team(const Weight& shard, size_t members) const;
-  [[nodiscard]] double of_move(const Weight& shard, int copies) const;
+  [[nodiscard]] double of_move(const Weight& shard, const Seat& from, int copies) const;
 
   // What a replica adds to Seat::crowding, for a shard that is `nearness` from it: one for the next, and
   // nothing for one beyond the breadth of a place.
   static double crowding(double nearness, bool leads);
 
  private:
-  double mean_load_, mean_size_, mean_leaders_;
+  double mean_load_, mean_size_, mean_leaders_, detours_;
   Seat ideal_;
 };
 

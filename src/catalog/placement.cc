@@ -167,7 +167,8 @@ class Planner {
     const bool stays = shard.group.id == kCatalogGroup && has(team, shard.leader);
     for (Seat* leader : team) {
       if (leader != shard.leader && (stays || !(any_open ? leader->open : leader->up))) continue;
-      const double cost = cost_->of_team(shard.weight, team, leader) + cost_->of_move(shard.weight, copies);
+      const double cost =
+          cost_->of_team(shard.weight, team, leader) + cost_->of_move(shard.weight, *shard.leader, copies);
       if (cost < best.cost) best = {team, leader, cost};
     }
   }
@@ -266,7 +267,8 @@ class Planner {
     consider(shard, shard.team, best);
     const double ideal = cost_->of_ideal_team(shard.weight, replicas_);
     const auto may_pay = [&](int copies) {
-      return shard.leader->can_send() && ideal + cost_->of_move(shard.weight, copies) < best.cost;
+      return shard.leader->can_send() &&
+             ideal + cost_->of_move(shard.weight, *shard.leader, copies) < best.cost;
     };
     const bool all_up = std::ranges::all_of(shard.team, &Seat::up);
     for (Seat* out : shard.team) {

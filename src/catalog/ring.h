@@ -40,6 +40,7 @@ class Ring {
 
   Seat& seat(HostId id) { return seats_.try_emplace(id, Seat{id}).first->second; }
 
+  [[nodiscard]] size_t size() const { return ring_.size(); }
   [[nodiscard]] double mean(Measure measure) const;
   [[nodiscard]] double least(Measure measure) const;  // Among the open hosts.
 
