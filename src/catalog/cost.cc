@@ -7,17 +7,17 @@ namespace {
 
 // The unit is the price of handing over an idle shard.
 constexpr double kCopy = 8;         // Of an empty shard.
-constexpr double kStrain = 4000;    // Of a core's worth of load, on a host that is fully used.
+constexpr double kStrain = 8000;    // Of a core's worth of load, on a host that is fully used.
 constexpr double kLoadNoise = 0.1;  // Of that, so much must be gained.
 constexpr double kCrowding = 24;    // Of leading two shards that adjoin.
 constexpr double kSlowLeader = 200;
 
 // The load of those requests, over the next seconds. A larger cluster has more clients.
 constexpr double kDetoursPerHost = 0.0005, kMostDetours = 0.03;
-constexpr double kFollowerShare = 0.15;  // Of a shard's load.
+constexpr double kFollowerShare = 0.1;  // Of a shard's load.
 constexpr double kReaderShare = 0.3;     // Of what a place may suddenly ask.
 constexpr double kBytesPerSize = 64 << 20;
-constexpr double kTolerance = 0.055;  // Of a host's share of replicas or leaders.
+constexpr double kTolerance = 0.06;  // Of a host's share of replicas or leaders.
 
 double square(double value) { return value * value; }
 
