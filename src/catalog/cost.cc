@@ -15,7 +15,7 @@ constexpr double kSlowLeader = 200;
 // The load of those requests, over the next seconds. A larger cluster has more clients.
 constexpr double kDetoursPerHost = 0.0005, kMostDetours = 0.03;
 constexpr double kFollowerShare = 0.1;  // Of a shard's load.
-constexpr double kReaderShare = 0.3;     // Of what a place may suddenly ask.
+constexpr double kReaderShare = 0.3;    // Of what a place may suddenly ask.
 constexpr double kBytesPerSize = 64 << 20;
 constexpr double kTolerance = 0.06;  // Of a host's share of replicas or leaders.
 
@@ -80,7 +80,7 @@ double Cost::of_ideal_team(const Weight& shard, size_t members) const {
 // A copy is itself load, so it is dearer in a busy cluster, and a handover is preferred there. But even that
 // brings no relief until clients have learned of it, each by a request that the old leader must pass on.
 double Cost::of_move(const Weight& shard, const Seat& from, int copies) const {
-  const double pressure = square(mean_load_);
+  const double pressure = square(mean_load_) * mean_load_;
   const double megabytes = shard.bytes / (1 << 20);
   return 1 + copies * kCopy * (shard.size + pressure * megabytes) +
          kStrain * shard.load * (kLoadNoise + (copies > 0 ? pressure : 0)) +

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kMostShardsPerNode = 800, kMostShards = 100'000;
 // Twice as far out, a place has less than this many times the features. Even land would have four times.
 constexpr double kGrowthAtEdge = 1.4;
-constexpr size_t kBroadest = 16;
+constexpr size_t kBroadest = 32;
 constexpr int kMapBits = 62;
 constexpr double kOverShare = 1.5;  // Halving a shard of this many shares leaves it about right.
 constexpr size_t kFewestSamples = 5;

@@ -152,7 +152,7 @@ TEST_F(PlacementTest, NeighboursOnTheMapAreLedAndHeldByDifferentHosts) {
   EXPECT_GT(all_holders, 3 * kShards * 9 / 10);
 }
 
-TEST_F(PlacementTest, ASlowHostHandsOverEverythingAndCopiesNothing) {
+TEST_F(PlacementTest, ASlowHostHandsOverEverythingAtOnceAndMostlyWithoutCopying) {
   add_nodes(30);
   add_shards(900);
   settle();
@@ -163,7 +163,7 @@ TEST_F(PlacementTest, ASlowHostHandsOverEverythingAndCopiesNothing) {
   copies_ = 0;
   round();
   EXPECT_EQ(std::ranges::count(cluster_.groups, slow, &Group::leader), 0);
-  EXPECT_LE(copies_, 3);
+  EXPECT_LE(copies_, 10);  // It led 30, and holds 90.
   settle();
   EXPECT_EQ(std::ranges::count(cluster_.groups, slow, &Group::leader), 0);
   host(slow).slow = false;

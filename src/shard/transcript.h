@@ -21,12 +21,15 @@ class QuietCatalog : public Catalog {
  public:
   [[nodiscard]] const CatalogView& view() const override { return view_; }
   [[nodiscard]] const Release& release() const override { return release_; }
+  [[nodiscard]] ClusterLoad cluster_load() const override { return {}; }
+  [[nodiscard]] size_t breadth() const override { return 1; }
   MOCK_METHOD(std::optional<Pin>, pin_of, (Pin::Kind, uint64_t), (const, override));
   MOCK_METHOD(Task<Status>, refresh, (Instant), (override));
   MOCK_METHOD(bool, has_answered, (), (const, override));
   MOCK_METHOD(bool, leading, (), (const, override));
   MOCK_METHOD(bool, has_other_hosts, (), (const, override));
   MOCK_METHOD(void, report_soon, (), (override));
+  MOCK_METHOD(void, report, (const HostReport&), (override));
   MOCK_METHOD(Task<Result<Collection>>, create_collection, (Collection, Instant), (override));
   MOCK_METHOD(Task<Status>, describe_collection, (const Collection&, SharedBytes, Instant), (override));
   MOCK_METHOD(Task<Status>, redefine_collection, (Collection, Collection, Instant), (override));

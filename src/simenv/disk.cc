@@ -24,12 +24,15 @@ class SimDisk::Inode final : public File {
  public:
   Inode(SimDisk& disk, const Contents& contents) : disk_(disk), cached_(contents), durable_(contents) {}
 
+  bool holds_features = true;
+
+  void count(uint64_t bytes) const { (holds_features ? disk_.moved_.features : disk_.moved_.other) += bytes; }
   [[nodiscard]] uint64_t size() const override { return cached_.size; }
   [[nodiscard]] const Contents& contents() const { return cached_; }
 
   Status read(uint64_t offset, char* into, size_t size) const override {
     if (offset > cached_.size || size > cached_.size - offset) return Error{Errc::io, "read past the end"};
-    disk_.bytes_moved_ += size;
+    count(size);
     for (size_t done = 0, part = 0; done < size; done += part) {
       const size_t within = (offset + done) % kPageSize;
       part = std::min(size - done, kPageSize - within);
@@ -55,7 +58,7 @@ class SimDisk::Inode final : public File {
       part = std::min(bytes.size() - done, kPageSize - within);
       std::memcpy(cached_.writable((offset + done) / kPageSize).data() + within, bytes.data() + done, part);
     }
-    disk_.bytes_moved_ += bytes.size();
+    count(bytes.size());
     mark_dirty(offset, offset + bytes.size());
     if (!fits) return Error{Errc::disk_full, "no space left on the disk"};
     return Done{};
@@ -151,6 +154,7 @@ Status SimDisk::change_folder(FolderChange change) {
 Result<std::shared_ptr<File>> SimDisk::create(const std::string& name) {
   if (cached_.contains(name)) {
     TRY(cached_[name]->truncate(0));
+    cached_[name]->holds_features = !name.starts_with("catalog.");
   } else {
     TRY(change_folder({.link = name, .inode = std::make_shared<Inode>(*this, Contents{})}));
   }

@@ -42,7 +42,10 @@ class SimDisk final : public Disk {
 
   DiskFaults faults;
   [[nodiscard]] uint64_t used_bytes() const;
-  [[nodiscard]] uint64_t bytes_moved() const { return bytes_moved_; }  // Read or written, ever.
+  // Read or written, ever. Those of features count `thinning` times.
+  [[nodiscard]] uint64_t bytes_moved(uint64_t thinning) const {
+    return moved_.features * thinning + moved_.other;
+  }
   // Each unsynced page is kept, lost or torn, and each unsynced change of the folder is kept or lost.
   void lose_power();
   // Only so many more changes take effect, as when the process dies in the middle of its work.
@@ -70,7 +73,9 @@ class SimDisk final : public Disk {
   Folder cached_, durable_;
   std::vector<FolderChange> unsynced_;
   std::optional<uint64_t> changes_left_;
-  uint64_t bytes_moved_ = 0;
+  struct {
+    uint64_t features = 0, other = 0;
+  } moved_;
 };
 
 }  // namespace varde::sim

@@ -102,12 +102,12 @@ void SimEnv::finish_job(Work kind) {
   if (kind != Work::log) std::swap(jobs.front(), jobs[timing_.below(std::min<size_t>(jobs.size(), 2))]);
   Job job = std::move(jobs.front());
   jobs.pop_front();
-  const uint64_t moved_before = disk_.bytes_moved();
   const Effort of_the_loop = effort;
+  const uint64_t moved_before = disk_.bytes_moved(world_.thinning);
   job.run();
   effort = of_the_loop;
   if (world_.costs && (kind == Work::background || kind == Work::spare)) {
-    const uint64_t bytes = (disk_.bytes_moved() - moved_before) * world_.thinning;
+    const uint64_t bytes = disk_.bytes_moved(world_.thinning) - moved_before;
     worker(kind).busy = true;
     worker(kind).unpaid = std::move(job.done);
     return work_off(kind, world_.costs->file_byte * bytes);
