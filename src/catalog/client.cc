@@ -12,7 +12,6 @@ namespace {
 
 constexpr Duration kHeartbeatTime = 10s, kRelayTime = 2s, kOverdueTime = 500ms;
 constexpr Duration kSavingDelay = 1min;
-constexpr double kRestingLoad = 0.1;
 constexpr size_t kMaxRefreshWaiters = 100'000;
 
 Error still_behind() { return {Errc::outcome_unknown, "this node is still catching up with the catalogue"}; }
@@ -204,7 +203,7 @@ Task<> CatalogClient::beat(bool urgent) {
   Digests digests = add_reports(heartbeat);
   active_ = !heartbeat.shards.empty();
   const bool quiet = !active_ && heartbeat.trouble.empty() && heartbeat.waiting.empty() &&
-                     host_.busy < kRestingLoad && host_.lag < kNoticeableLag;
+                     host_.busy < kIdleHost && host_.lag < kNoticeableLag;
   if (quiet && env_.now() + period_ < rest_until_) co_return;
   rest_until_ = quiet ? env_.now() + rest_ : Instant{};
   Scope meanwhile;

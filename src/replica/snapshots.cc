@@ -16,8 +16,8 @@ constexpr Duration kPoll = 20ms;
 constexpr Duration kTimeToAskForEntries = 200ms;
 constexpr Duration kLease = 10s;
 constexpr int kChunkAttempts = 3;
-// Between these shares of a core, a host has clients whose latency is worth guarding.
-constexpr double kIdleHost = 0.1, kNearlySaturatedHost = kSaturatedHost - 0.05;
+// Between idle and this share of a core, a host has clients whose latency is worth guarding.
+constexpr double kNearlySaturatedHost = kSaturatedHost - 0.05;
 constexpr uint64_t kGentleSlowdown = 5;
 
 Error not_now(GroupId group) { return fail(Errc::unavailable, "no snapshot of shard {} is ready", group); }

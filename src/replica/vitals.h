@@ -9,6 +9,8 @@
 
 namespace varde {
 
+inline constexpr double kIdleHost = 0.1;  // A loop that is less busy has hardly any clients.
+
 class Vitals {
  public:
   explicit Vitals(Env& env) : env_(env), ticked_at_(env.now()), busy_time_(env.busy_time()) {}

@@ -167,6 +167,10 @@ void Shards::tick() {
     ticks_.pop_front();
   }
   measure_load();
+  // Raising them all shares a few packets and syncs, where each shard's first reader would wait for its own.
+  if (context_.catalog.breadth() > 1 && vitals_.busy() > kIdleHost) {
+    for (const auto& [key, shard] : serving_) shard->leader()->keep_ceiling_ahead();
+  }
   tick_shards(long_ago);
 }
 
