@@ -12,8 +12,6 @@ constexpr double kLoadNoise = 0.1;  // Of that, so much must be gained.
 constexpr double kCrowding = 24;    // Of leading two shards that adjoin.
 constexpr double kSlowLeader = 200;
 
-// The load of those requests, over the next seconds. A larger cluster has more clients.
-constexpr double kDetoursPerHost = 0.0005, kMostDetours = 0.03;
 constexpr double kFollowerShare = 0.1;  // Of a shard's load.
 constexpr double kReaderShare = 0.3;    // Of what a place may suddenly ask.
 constexpr double kBytesPerSize = 64 << 20;
@@ -33,6 +31,14 @@ double unevenness(double count, double more, double mean) {
   return (at(count + more) - at(count)) / std::max(1.0, band);
 }
 
+// The load of the requests that a move sends astray. A larger cluster has more clients, and a fuller one
+// takes longer to work them off. So moves cease as it fills, where they would otherwise feed on each other.
+double detours(size_t hosts, double mean_load) {
+  constexpr double kPerHost = 0.0005;
+  const double fullness = std::clamp(mean_load, 0.5, 0.95);
+  return kPerHost * static_cast<double>(std::clamp<size_t>(hosts, 3, 64) - 3) * fullness / (1 - fullness);
+}
+
 }  // namespace
 
 Weight::Weight(const Group& group)
@@ -50,7 +56,7 @@ Cost::Cost(const Ring& ring)
     : mean_load_(ring.mean(&Seat::load)),
       mean_size_(ring.mean(&Seat::size)),
       mean_leaders_(ring.mean(&Seat::leaders)),
-      detours_(std::min(kMostDetours, kDetoursPerHost * static_cast<double>(ring.size()))),
+      detours_(detours(ring.size(), mean_load_)),
       ideal_{.size = ring.least(&Seat::size),
              .load = ring.least(&Seat::load),
              .leaders = ring.least(&Seat::leaders)} {}

@@ -59,7 +59,10 @@ void Reshaper::consider() {
   const uint64_t features = features_in(stats);
   const uint64_t rows = stats.rows * env_.thinning();
   const bool large = features > settings.shard_features || stats.live_bytes > settings.shard_bytes;
-  const bool hot = demand_.pieces(rows) > 1 && rows > kSmallestHotShard;
+  // Pieces make work of their own. So where places are spread already, a shard must be more than a host's
+  // share.
+  const bool stands_out = catalog_.breadth() == 1 || demand_.load() > catalog_.cluster_load().mean;
+  const bool hot = stands_out && demand_.pieces(rows) > 1 && rows > kSmallestHotShard;
   const bool small = features <= largest_merged(env_, catalog_) / 4 &&
                      stats.live_bytes + stats.history_bytes <= largest_merge(demand_) / env_.thinning() &&
                      demand_.load() < kColdLoad;
