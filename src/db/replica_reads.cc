@@ -60,10 +60,13 @@ Task<Result<SearchReply>> ReplicaReads::race(SearchRequest request, ReadFrom fro
   Race race{std::move(request), quick, deadline, shard.id, shard.leader, Future<Result<SearchReply>>(env_)};
   Scope tries;
   tries.spawn(try_at(hosts[first], race));
-  Timer hedge(env_);
+  Timer hedge(env_), last_resort(env_);
   if (!race.first.ready() && hosts[first] != self_ && (quick || first > 0)) {
     const Duration patience = choice_.hedge_after(std::min(delays[first], delays[second]));
     hedge.start(quick ? patience : kCostlyHedge, [&] { tries.spawn(try_at(hosts[second], race)); });
+    // Another follower may have found out already that the leader is dead.
+    if (const size_t third = first == 1 ? 2 : 1; quick && first > 0 && third < hosts.size())
+      last_resort.start(2 * patience, [&, third] { tries.spawn(try_at(hosts[third], race)); });
   }
   co_return co_await race.first;
 }
