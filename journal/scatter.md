@@ -58,7 +58,7 @@ as the cluster fills, and a shard is cut for load only if it takes more than the
 ## One cost, one meter
 
 The planner had four passes and 21 constants, and a rule for each way in which one pass undid another. Now every move must lower one sum (`catalog/cost.cc`), so none can be undone while loads stand still.
-Weighing shards in order of key filled an empty host with neighbours, which then had to move again: 384 copies where 180 were needed, and 231 in a shuffled order.
+Weighing shards in order of key filled an empty host with neighbours, which then had to move again: 384 copies where 180 were needed, and 231 in a shuffled order with somewhat less weight on followers.
 
 The pacer, the snapshots and the shards each measured the loop. They now share `replica/vitals.cc`. Shards used to be blamed for all their host's time, with memories of 1, 4 and 30 s to keep copies from
 causing copies. They are now blamed for at most one and a half times what their requests take on other hosts, and the rest stays with the host.
