@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/knob.h"
+
 namespace varde::catalog {
 namespace {
 
@@ -21,7 +23,7 @@ void Census::Probation::extend(Instant now) {
 }
 
 bool Census::lags(const HostReport& host) const {
-  return host.lag > std::max(kNoticeableLag, 4 * usual_lag_);
+  return knob("slow", 0) > 0 && host.lag > std::max<Duration>(static_cast<int64_t>(knob("slow", 0)) * 1ms, 4 * usual_lag_);
 }
 
 bool Census::in_distress(HostId host) const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/knob.h"
+
 namespace varde::catalog {
 namespace {
 
@@ -23,10 +25,14 @@ Task<> Dispatcher::run(bool changed) {
   // A new leader waits for a round of heartbeats, or it would load the first hosts that it hears.
   const Duration round = census_.longest_rest() + census_.heartbeat_period();
   if (now - started_at_ < (census_.all_up() ? 2 * kShortestHeartbeatPeriod : round)) co_return;
-  planned_at_ = now;
+  const double passed = (now - std::exchange(planned_at_, now)) * 1.0 / 1s;
+  const auto refill = [&](double& left, double rate) { left = std::min(left + rate * passed, 2 * rate); };
+  refill(allowance_.handovers, knob("handovers", 20));
+  refill(allowance_.copies, knob("copies", 6));
+  refill(allowance_.bytes, knob("megabytes", 30) * 1e6);
 
   const auto cluster = std::make_shared<placement::Cluster>(
-      placement::Cluster{survey_hosts(), survey_groups(), replica_count(state_)});
+      placement::Cluster{survey_hosts(), survey_groups(), replica_count(state_), allowance_});
   std::map<GroupId, UnderWay> going_on;
   for (placement::Group& group : cluster->groups) {
     auto entry = under_way_.extract(group.id);
@@ -46,6 +52,13 @@ Task<> Dispatcher::run(bool changed) {
   }
   for (auto& [index, move] : moves) {
     const placement::Group& group = cluster->groups[index];
+    if (group.bytes > 0) {
+      const auto copies = static_cast<double>(std::ranges::count_if(
+          move.replicas, [&](HostId host) { return !std::ranges::binary_search(group.replicas, host); }));
+      allowance_.handovers = std::max(0.0, allowance_.handovers - (copies == 0 ? 1 : 0));
+      allowance_.copies = std::max(-2.0, allowance_.copies - copies);
+      allowance_.bytes = std::max(-1e8, allowance_.bytes - copies * static_cast<double>(group.bytes));
+    }
     const Duration time =
         move.replicas == group.replicas
             ? kHandoverTime

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/knob.h"
+
 namespace varde::grain {
 namespace {
 
@@ -34,7 +36,7 @@ GridBox square_around(Key key, double reach) {
 
 }  // namespace
 
-size_t breadth(size_t nodes) { return std::clamp<size_t>(nodes, 4, 3 + kBroadest) - 3; }
+size_t breadth(size_t nodes) { return std::clamp<size_t>(nodes, 4, 3 + static_cast<size_t>(knob("broadest", kBroadest))) - 3; }
 
 Patch Patch::of(std::span<const Key> sample) {
   if (sample.size() < 2) return {};

@@ -6,6 +6,8 @@
 #include "catalog/cost.h"
 #include "catalog/grain.h"
 
+#include "base/knob.h"
+
 namespace varde::catalog::placement {
 namespace {
 
@@ -30,7 +32,7 @@ Team with(Team team, Seat* seat) {
 
 class Planner {
  public:
-  explicit Planner(const Cluster& cluster) : replicas_(cluster.replicas), ring_(cluster) {
+  explicit Planner(const Cluster& cluster) : replicas_(cluster.replicas), allowance_(cluster.allowance), ring_(cluster) {
     std::set<NodeId> nodes;
     for (const Host& host : cluster.hosts) {
       if (!host.leaving) nodes.insert(node_of(host.id));
@@ -48,6 +50,8 @@ class Planner {
       if (host.other_load) seat.load = seat.measured = std::max(0.0, seat.measured + *host.other_load);
     }
     cost_.emplace(ring_);
+    if (const double mean = ring_.mean(&Seat::load); mean > knob("serving", 0.2))
+      relieve_above_ = std::min(mean + knob("margin", 0.15), kSaturatedHost);
     allow_for_hidden_demand();
     for (Shard& shard : shards_) {
       if (const std::optional<Move>& move = shard.group.moving)
@@ -62,6 +66,7 @@ class Planner {
           may_need_repair(shard))
         weigh(shard, &Planner::repair);
     }
+    improving_ = true;
     for (Shard* shard : busiest_first()) {
       if (may_improve(*shard)) weigh(*shard, &Planner::improve);
     }
@@ -127,7 +132,14 @@ class Planner {
     account(shard, +1);
   }
 
-  static bool within_budgets(const Shard& shard, const Team& team) {
+  [[nodiscard]] bool is_charged(const Shard& shard) const { return improving_ && shard.group.bytes > 0; }
+
+  [[nodiscard]] bool may_copy(const Shard& shard) const {
+    return !is_charged(shard) || (allowance_.copies >= 1 && allowance_.bytes > 0);
+  }
+
+  [[nodiscard]] bool within_budgets(const Shard& shard, const Team& team) const {
+    if (copies_for(shard, team) > 0 ? !may_copy(shard) : is_charged(shard) && allowance_.handovers < 1) return false;
     if (copies_for(shard, team) == 0) return shard.leader->can_hand_over();
     return shard.leader->can_send() && std::ranges::all_of(team, [&](const Seat* seat) {
              return has(shard.team, seat) || seat->can_receive();
@@ -154,6 +166,12 @@ class Planner {
     Move move{.group = shard.group.id, .leader = chosen.leader->id};
     for (const Seat* seat : chosen.team) move.replicas.push_back(seat->id);
     std::ranges::sort(move.replicas);
+    if (is_charged(shard)) {
+      const int copies = copies_for(shard, chosen.team);
+      allowance_.handovers -= copies == 0 ? 1 : 0;
+      allowance_.copies -= copies;
+      allowance_.bytes -= copies * shard.weight.bytes;
+    }
     moves_.emplace_back(shard.index, std::move(move));
     reassign(shard, std::move(chosen.team), chosen.leader);
   }
@@ -255,6 +273,13 @@ class Planner {
   // wait out a silent one's grace period.
   [[nodiscard]] bool may_improve(const Shard& shard) const {
     if (!is_free(shard) || shard.group.id == kCatalogGroup || shard.team.size() != replicas_) return false;
+    if (is_charged(shard)) {
+      if (allowance_.handovers < 1 && !may_copy(shard)) return false;
+      // Under traffic, a move must bring relief. Tidying waits.
+      if (relieve_above_ > 0 && !shard.leader->slow &&
+          (shard.leader->measured < relieve_above_ || shard.weight.load < knob("least", 0.02)))
+        return false;
+    }
     const auto troubled =
         std::ranges::count_if(shard.team, [](const Seat* seat) { return !seat->up || seat->leaving; });
     if (shard.group.settling && shard.weight.load > 0 && !shard.leader->slow) return false;
@@ -267,7 +292,7 @@ class Planner {
     consider(shard, shard.team, best);
     const double ideal = cost_->of_ideal_team(shard.weight, replicas_);
     const auto may_pay = [&](int copies) {
-      return shard.leader->can_send() &&
+      return may_copy(shard) && shard.leader->can_send() &&
              ideal + cost_->of_move(shard.weight, *shard.leader, copies) < best.cost;
     };
     const bool all_up = std::ranges::all_of(shard.team, &Seat::up);
@@ -284,6 +309,9 @@ class Planner {
   }
 
   uint32_t replicas_;
+  Allowance allowance_;
+  bool improving_ = false;
+  double relieve_above_ = 0;
   size_t breadth_ = 1;
   Ring ring_;
   std::optional<Cost> cost_;

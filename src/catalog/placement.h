@@ -31,10 +31,16 @@ struct Group {
   std::optional<Move> moving;
 };
 
+// What the whole cluster may still spend on moves that are not repairs. Empty shards move for nothing.
+struct Allowance {
+  double handovers = 1e9, copies = 1e9, bytes = 1e18;
+};
+
 struct Cluster {
   std::vector<Host> hosts;    // Sorted by id.
   std::vector<Group> groups;  // In order of their keys.
   uint32_t replicas = 3;
+  Allowance allowance;
 };
 
 // The moves to start now, each with the index of its group.
