@@ -25,4 +25,9 @@ inline double knob(std::string_view name, double otherwise) {
   return found == values.end() ? otherwise : found->second;
 }
 
+inline std::chrono::nanoseconds knob_ms(std::string_view name, std::chrono::nanoseconds otherwise) {
+  const double given = knob(name, -1);
+  return given < 0 ? otherwise : std::chrono::nanoseconds(static_cast<int64_t>(given * 1e6));
+}
+
 }  // namespace varde

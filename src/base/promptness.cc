@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/knob.h"
+
 namespace varde {
 namespace {
 
@@ -44,7 +46,7 @@ void ReaderChoice::note_reply(Duration took, Instant now) {
   noted_at_ = now;
 }
 
-Duration ReaderChoice::prompt() const { return 2 * quickest_ + kHarmlessQueue; }
+Duration ReaderChoice::prompt() const { return 2 * quickest_ + knob_ms("harmless", kHarmlessQueue); }
 
 // A share goes by the inverse square of the delay. A follower's fades in as the leader falls behind it, so
 // that many callers who decide at once do not all leap.
@@ -64,7 +66,7 @@ size_t ReaderChoice::choose(std::span<const Duration> delays, Random& random) co
 }
 
 Duration ReaderChoice::hedge_after(Duration delay) const {
-  return kLeastHedge + 4 * std::max(delay, quickest_);
+  return knob_ms("hedge", kLeastHedge) + 4 * std::max(delay, quickest_);
 }
 
 }  // namespace varde

@@ -4,6 +4,8 @@
 
 #include "base/numbers.h"
 
+#include "base/knob.h"
+
 namespace varde {
 namespace {
 
@@ -78,7 +80,7 @@ Headers Routes::begin(Trip& trip, Instant now) {
   trip.place.promptness().ask(now);
   if (trip.answerer == Answerer::leader) return {{"varde-read", "leader"}};
   if (trip.to_follower) return {{"varde-read", "here"}, {"varde-readers", "?"}};
-  if (now > range_of(*trip.near).listed_at + kReadersLifetime) return {{"varde-readers", "?"}};
+  if (now > range_of(*trip.near).listed_at + knob_ms("readers", kReadersLifetime)) return {{"varde-readers", "?"}};
   return {};
 }
 

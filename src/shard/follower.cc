@@ -3,6 +3,8 @@
 #include "base/rules.h"
 #include "shard/history.h"
 
+#include "base/knob.h"
+
 namespace varde {
 namespace {
 
@@ -79,7 +81,7 @@ Task<Result<Timestamp>> Follower::await_time(const SearchRequest& request, const
     const bool answered = asked_.serial >= own_ask;
     const Timestamp floor = !fresh ? kNever : answered ? asked_.until : kForever;
     if (const std::optional<Timestamp> at = time_for(request, area, floor)) {
-      if (held_->until + kRenewAfter < clock_.now()) ask_unless_asking();
+      if (held_->until + knob_ms("renew", kRenewAfter) < clock_.now()) ask_unless_asking();
       ++stats_.searches;
       co_return *at;
     }
