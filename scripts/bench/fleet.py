@@ -151,7 +151,7 @@ class Generator:
         given = self.given
         lanes = len(given.generators) * given.threads
         connections = -(-TABLETS * given.rate // (NATIONAL_RATE * lanes * len(given.servers)))
-        day = ["--rate", rate, "--connections", connections, *KINDS[kind]]
+        day = ["--rate", rate, "--connections", connections, *KINDS[kind], *given.bench_options.split()]
         if kind == "floor":
             floors = ",".join(f"http://{name}:{FLOOR_PORT}" for name in given.servers)
             day += ["--floor", floors, "--reply-bytes", given.reply_bytes]
@@ -273,6 +273,7 @@ def main() -> None:
     parser.add_argument("--warm-up", type=int, default=20, help="seconds before each step [%(default)s]")
     parser.add_argument("--threads", type=int, default=os.cpu_count(), help="of a generator [%(default)s]")
     parser.add_argument("--node-options", default="", help="more options of varde node")
+    parser.add_argument("--bench-options", default="", help="more options of varde bench, for the day")
     parser.add_argument("--bind", default="0.0.0.0", help="the address to listen on [%(default)s]")
     given = parser.parse_args()
     if given.name not in given.servers + given.generators:

@@ -19,8 +19,21 @@ METRICS = {
     "writes": "varde_http_write_seconds_count",
     "sent": "varde_peer_sent_bytes_total",
     "silences": "varde_peer_silences_total",
+    "loop": "varde_loop_turn_seconds_sum",
+    "elections": "varde_elections_total",
+    "copies": "varde_snapshots_sent_total",
+    "followed": "varde_follower_searches_total",
+    "missed": "varde_follower_misses_total",
+    "grants": "varde_grants_asked_total",
+    "proposals": "varde_proposals_total",
 }
 SATURATED = 0.95
+
+
+def packets() -> int:
+    """TCP segments, both ways."""
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line)
+    return sum(int(values[names.index(name)]) for name in ("InSegs", "OutSegs"))
 
 
 def take_samples(url: str) -> Iterator[Sample]:
@@ -29,6 +42,7 @@ def take_samples(url: str) -> Iterator[Sample]:
         time.sleep(1 - time.time() % 1)
         ticks = [int(field) for field in Path("/proc/stat").read_text().split(maxsplit=9)[1:9]]
         sample = {"time": time.time(), "ticks": sum(ticks), "idle": ticks[3] + ticks[4], "stolen": ticks[7]}
+        sample["packets"] = packets()
         lines = (fetch(f"{url}/metrics", timeout=0.8) or b"").decode().splitlines()
         values = dict(line.rsplit(" ", 1) for line in lines if line[0] != "#")
         yield sample | {name: float(values[metric]) for name, metric in METRICS.items() if metric in values}
@@ -69,16 +83,20 @@ def summary(servers: dict[str, list[Sample]], seconds: float, operations: float)
         "Varde's CPU, % of a core": lambda samples: 100 * growth(samples, "cpu") / seconds,
         "requests a second": lambda samples: (growth(samples, "reads") + growth(samples, "writes")) / seconds,
         "KB a second to peers": lambda samples: growth(samples, "sent") / seconds / 1000,
+        "packets a second": lambda samples: growth(samples, "packets") / seconds,
+        "searches a second as follower": lambda samples: growth(samples, "followed") / seconds,
+        "elections": lambda samples: growth(samples, "elections"),
+        "shards copied": lambda samples: growth(samples, "copies"),
         "most links": lambda samples: most(samples, "links"),
         "most requests in progress": lambda samples: most(samples, "requests"),
         "peers taken for dead": lambda samples: growth(samples, "silences"),
         "most memory, MB": lambda samples: most(samples, "memory") / 1e6,
     }
-    yield f"{f'of {len(servers)} servers':<28}{'least':>9}{'median':>9}{'most':>9}"
+    yield f"{f'of {len(servers)} servers':<30}{'least':>9}{'median':>9}{'most':>9}"
     for title, figure in columns.items():
         values = {name: figure(samples) for name, samples in servers.items()}
         least, middle, top = min(values.values()), statistics.median(values.values()), max(values.values())
-        yield f"{title:<28}{least:9.0f}{middle:9.0f}{top:9.0f}  {max(values, key=values.__getitem__)}"
+        yield f"{title:<30}{least:9.0f}{middle:9.0f}{top:9.0f}  {max(values, key=values.__getitem__)}"
     cpu = sum(growth(samples, "cpu") for samples in servers.values())
     if operations > 0:
         yield f"Varde used {1e6 * cpu / max(operations, 1):.0f} microseconds of CPU an operation"
