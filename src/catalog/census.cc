@@ -11,6 +11,7 @@ constexpr Duration kSettlingTime = 2s;
 constexpr size_t kRelayFanOut = 16;
 constexpr int kMissedHeartbeats = 2;
 constexpr Duration kFirstProbation = 10s, kLongestProbation = 5min;
+constexpr int kHostsToASlowOne = 30;
 constexpr double kLargestScale = 40;  // More than that is other work, such as a bulk load.
 
 }  // namespace
@@ -23,7 +24,13 @@ void Census::Probation::extend(Instant now) {
 }
 
 bool Census::lags(const HostReport& host) const {
-  return knob("slow", 0) > 0 && host.lag > std::max<Duration>(static_cast<int64_t>(knob("slow", 0)) * 1ms, 4 * usual_lag_);
+  return host.lag > std::max(knob_ms("slow", kNoticeableLag), 4 * usual_lag_);
+}
+
+// If many seem slow, the cluster is short of capacity, and doing without them would make that worse.
+bool Census::has_room_on_probation(Instant now) const {
+  const auto on = std::ranges::count_if(hosts_, [&](const auto& each) { return now < each.second.probation.ends; });
+  return on <= std::ssize(hosts_) / kHostsToASlowOne + 1;
 }
 
 bool Census::in_distress(HostId host) const {
@@ -59,7 +66,8 @@ bool Census::hear(HostId host, const Heartbeat& heartbeat, Instant now) {
             .blank = heartbeat.edition == 0,
             .report = heartbeat.host,
             .probation = record.probation};
-  if (lags(record.report)) record.probation.extend(now);
+  if (lags(record.report) && (now < record.probation.ends || has_room_on_probation(now)))
+    record.probation.extend(now);
   // Not a learner, whose promotion may be known here before its next heartbeat.
   std::ranges::copy_if(heartbeat.waiting, std::back_inserter(record.waiting), [&](GroupId id) {
     const ShardRecord* known = shard(id);

@@ -64,6 +64,7 @@ class Census {
 
  private:
   void sum_up();
+  [[nodiscard]] bool has_room_on_probation(Instant now) const;
   [[nodiscard]] bool lags(const HostReport& host) const;
 
   ClusterLoad load_;

@@ -16,9 +16,12 @@ constexpr size_t kMaxRefreshWaiters = 100'000;
 
 Error still_behind() { return {Errc::outcome_unknown, "this node is still catching up with the catalogue"}; }
 
-// Equal for reports that differ too little to be worth sending.
-uint64_t digest_of(LedShard led) {
-  led.report.load = std::round(std::sqrt(led.report.load) * 50);
+// Figures that change with every fix are sent for only so many shards in a round of all nodes' heartbeats.
+constexpr size_t kFiguresPerRound = 2000, kFewestFigures = 4;
+
+// Equal for reports whose loads differ by less than about a step, which is smaller for smaller loads.
+uint64_t digest_of(LedShard led, double steps) {
+  led.report.load = std::floor(std::sqrt(led.report.load) * steps);
   return hash64(encode(led));
 }
 
@@ -140,15 +143,26 @@ Task<> CatalogClient::keep_beating() {
 
 CatalogClient::Digests CatalogClient::add_reports(Heartbeat& heartbeat) {
   Digests digests;
-  for (ShardReport& report : reports_()) {
+  std::vector<ShardReport> reports = reports_();
+  size_t room = std::max(kFewestFigures, kFiguresPerRound / std::max<size_t>(state().nodes.size(), 1));
+  if (reports.size() > room)
+    std::ranges::rotate(reports, reports.begin() + static_cast<ptrdiff_t>(env_.random().below(reports.size())));
+  for (ShardReport& report : reports) {
     const GroupId id = report.info.id;
     const Group* group = replicas_.find(id);
     if (!group) continue;
     report.info.replicas = group->members().voters;
     LedShard led{std::move(report), !group->members().learners.empty()};
-    const uint64_t digest = digests[id] = digest_of(led);
-    const auto sent = reported_.find(id);
-    if (sent != reported_.end() && sent->second == digest) continue;
+    Digest& digest = digests[id] = {
+        .urgent = digest_of({{.info = led.report.info, .load = led.report.load}, led.has_learners}, 25),
+        .whole = digest_of(led, 100)};
+    if (const auto sent = reported_.find(id); sent != reported_.end() && sent->second.urgent == digest.urgent) {
+      if (room == 0 || sent->second.whole == digest.whole) {
+        digest = sent->second;
+        continue;
+      }
+      --room;
+    }
     router_.learn(led.report.info);
     heartbeat.shards.push_back(std::move(led));
   }

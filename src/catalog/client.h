@@ -66,7 +66,10 @@ class CatalogClient final : public Catalog {
                               Instant deadline) override;
 
  private:
-  using Digests = std::map<GroupId, uint64_t>;
+  struct Digest {
+    uint64_t urgent = 0, whole = 0;
+  };
+  using Digests = std::map<GroupId, Digest>;
 
   void accept(const CatalogUpdate& update);
   void act_on(const Editions::News& news);

@@ -38,7 +38,8 @@ std::vector<NodeInfo> ClusterAdmin::known_nodes() const {
 std::optional<Lead> ClusterAdmin::route_of(Key key, bool even_here) const {
   const ShardMap::Cell& cell = router_.map().at(key);
   const ShardInfo& shard = cell.shard;
-  if (shard.leader == rpc_.self() && (!even_here || shard.replicas.size() == 1)) return std::nullopt;
+  const bool shared = shard.replicas.size() > 1 && router_.popularity().has(shard.id, rpc_.env().now());
+  if (shard.leader == rpc_.self() && !(even_here && shared)) return std::nullopt;
   const auto place_of = [&](HostId host) -> std::optional<Lead::Place> {
     const auto node = catalog_.state().nodes.find(node_of(host));
     if (node == catalog_.state().nodes.end() || node->second.url.empty()) return std::nullopt;
@@ -48,7 +49,7 @@ std::optional<Lead> ClusterAdmin::route_of(Key key, bool even_here) const {
   if (!leader) return std::nullopt;
   Lead lead{cell.keys, *leader};
   for (const HostId host : shard.replicas) {
-    if (const auto place = host != shard.leader ? place_of(host) : std::nullopt)
+    if (const auto place = shared && host != shard.leader ? place_of(host) : std::nullopt)
       lead.followers.push_back(*place);
   }
   return lead;

@@ -52,6 +52,7 @@ class Planner {
     cost_.emplace(ring_);
     if (const double mean = ring_.mean(&Seat::load); mean > knob("serving", 0.2))
       relieve_above_ = std::min(mean + knob("margin", 0.15), kSaturatedHost);
+    lopsided_ = ring_.least(&Seat::size) < ring_.mean(&Seat::size) / 2;
     allow_for_hidden_demand();
     for (Shard& shard : shards_) {
       if (const std::optional<Move>& move = shard.group.moving)
@@ -132,7 +133,7 @@ class Planner {
     account(shard, +1);
   }
 
-  [[nodiscard]] bool is_charged(const Shard& shard) const { return improving_ && shard.group.bytes > 0; }
+  [[nodiscard]] bool is_charged(const Shard& shard) const { return improving_ && shard.group.bytes > 0 && !shard.leader->slow && !lopsided_; }
 
   [[nodiscard]] bool may_copy(const Shard& shard) const {
     return !is_charged(shard) || (allowance_.copies >= 1 && allowance_.bytes > 0);
@@ -259,7 +260,9 @@ class Planner {
   std::vector<Shard*> busiest_first() {
     std::vector<Shard*> order;
     order.reserve(shards_.size());
-    for (Shard& shard : shards_) order.push_back(&shard);
+    for (Shard& shard : shards_) {
+      if (may_improve(shard)) order.push_back(&shard);
+    }
     // Not in order of key, or an empty host would be filled with shards that adjoin.
     std::ranges::sort(order, std::greater(), [](const Shard* shard) {
       return std::pair(shard->weight.load, Random(shard->group.id).next());
@@ -310,7 +313,7 @@ class Planner {
 
   uint32_t replicas_;
   Allowance allowance_;
-  bool improving_ = false;
+  bool improving_ = false, lopsided_ = false;
   double relieve_above_ = 0;
   size_t breadth_ = 1;
   Ring ring_;

@@ -6,6 +6,7 @@
 
 #include "base/finally.h"
 #include "base/function_ref.h"
+#include "catalog/popularity.h"
 #include "catalog/shard_map.h"
 #include "env/admission.h"
 #include "env/promises.h"
@@ -24,6 +25,8 @@ class Router {
     return node_of(map_.at(key).shard.leader) == node_of(rpc_.self());
   }
   [[nodiscard]] const ShardMap& map() const { return map_; }
+  Popularity& popularity() { return popularity_; }
+  [[nodiscard]] const Popularity& popularity() const { return popularity_; }
   // Whether the host has closed its connection or left a request unanswered, and not been heard since.
   [[nodiscard]] bool suspects(HostId host) const { return suspects_.contains(host); }
   // The more nodes may ask one host who leads, the less often each of them does.
@@ -198,6 +201,7 @@ class Router {
   Rpc& rpc_;
   Env& env_;
   ShardMap map_;
+  Popularity popularity_;
   std::function<std::vector<ShardInfo>(Key)> knowledge_;
   std::function<std::string(GroupId)> trouble_;
   std::function<std::optional<Witness>(GroupId)> witness_;

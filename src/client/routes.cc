@@ -10,8 +10,8 @@ namespace varde {
 namespace {
 
 constexpr Duration kAvoidFailedNodeFor = 1s, kAvoidSilentNodeFor = 30s;
-// Followers move without a correction from the leader.
-constexpr Duration kReadersLifetime = 2s;
+// Followers move, and cease to be needed, without a correction from the leader.
+constexpr Duration kAskForReadersAfter = 1s, kReadersLifetime = 3s;
 constexpr Duration kUnsoundDelay = 1s;
 
 std::string_view take_word(std::string_view& text) {
@@ -55,6 +55,7 @@ Routes::Peer* Routes::learn(std::string_view correction, std::string_view thread
     if (const auto lane = parse_number<uint8_t>(take_word(readers)))
       range.followers.push_back({&peer_at(url), lane});
   }
+  if (range.followers.empty()) range.listed_at = {};
   learn({*begin, *end}, std::move(range));
   return &leader;
 }
@@ -80,7 +81,7 @@ Headers Routes::begin(Trip& trip, Instant now) {
   trip.place.promptness().ask(now);
   if (trip.answerer == Answerer::leader) return {{"varde-read", "leader"}};
   if (trip.to_follower) return {{"varde-read", "here"}, {"varde-readers", "?"}};
-  if (now > range_of(*trip.near).listed_at + knob_ms("readers", kReadersLifetime)) return {{"varde-readers", "?"}};
+  if (now > range_of(*trip.near).listed_at + kAskForReadersAfter) return {{"varde-readers", "?"}};
   return {};
 }
 
@@ -110,7 +111,7 @@ Routes::Lesson Routes::end(const Trip& trip, const Result<HttpResponse>& reply, 
 
 std::optional<Routes::Place> Routes::choose_follower(Key key, Instant now) {
   const Range& range = range_of(key);
-  if (range.followers.empty() || choice_.is_prompt(delay_of(range.leader, now))) return std::nullopt;
+  if (range.followers.empty() || now > range.listed_at + kReadersLifetime || choice_.is_prompt(delay_of(range.leader, now))) return std::nullopt;
   std::vector<Duration> delays{delay_of(range.leader, now)};
   for (const Place& follower : range.followers) delays.push_back(delay_of(follower, now));
   const size_t chosen = choice_.choose(delays, random_);
@@ -120,6 +121,7 @@ std::optional<Routes::Place> Routes::choose_follower(Key key, Instant now) {
 std::optional<Routes::Hedge> Routes::hedge_for(const Trip& first, Instant now) const {
   if (first.answerer != Answerer::quickest) return std::nullopt;
   const Range& range = range_of(*first.near);
+  if (now > range.listed_at + kReadersLifetime) return std::nullopt;
   std::optional<Place> best;
   Duration least = kUnsoundDelay;
   const auto consider = [&](const Place& place) {

@@ -33,7 +33,7 @@ Duration ReplicaReads::delay_of(HostId host) {
 bool ReplicaReads::may_spill(Key key, ReadFrom from) {
   const ShardInfo& shard = router_.map().at(key).shard;
   return has_choice(shard, from) &&
-         (!choice_.is_prompt(delay_of(shard.leader)) ||
+         ((router_.popularity().has(shard.id, env_.now()) && !choice_.is_prompt(delay_of(shard.leader))) ||
           (from == ReadFrom::here && std::ranges::count(shard.replicas, self_) > 0));
 }
 
@@ -53,7 +53,8 @@ Task<Result<SearchReply>> ReplicaReads::race(SearchRequest request, ReadFrom fro
   for (const HostId host : hosts) delays.push_back(delay_of(host));
   const auto own = static_cast<size_t>(std::ranges::find(hosts, self_) - hosts.begin());
   const bool here = from == ReadFrom::here && own < hosts.size();
-  const size_t first = here ? own : choice_.choose({delays.data(), delays.size()}, env_.random());
+  const bool popular = router_.popularity().has(shard.id, env_.now());
+  const size_t first = here ? own : popular ? choice_.choose({delays.data(), delays.size()}, env_.random()) : 0;
   // A slow follower is usually waiting for its leader, which has then no time for a hedge either.
   const size_t second = first > 0 ? 0 : std::min_element(delays.begin() + 1, delays.end()) - delays.begin();
 
@@ -61,14 +62,16 @@ Task<Result<SearchReply>> ReplicaReads::race(SearchRequest request, ReadFrom fro
   Scope tries;
   tries.spawn(try_at(hosts[first], race));
   Timer hedge(env_), last_resort(env_);
-  if (!race.first.ready() && hosts[first] != self_ && (quick || first > 0)) {
+  if (!race.first.ready() && hosts[first] != self_ && ((quick && popular) || first > 0)) {
     const Duration patience = choice_.hedge_after(std::min(delays[first], delays[second]));
     hedge.start(quick ? patience : kCostlyHedge, [&] { tries.spawn(try_at(hosts[second], race)); });
     // Another follower may have found out already that the leader is dead.
     if (const size_t third = first == 1 ? 2 : 1; quick && first > 0 && third < hosts.size())
       last_resort.start(2 * patience, [&, third] { tries.spawn(try_at(hosts[third], race)); });
   }
-  co_return co_await race.first;
+  Result<SearchReply> reply = co_await race.first;
+  if (reply && reply->popular) router_.popularity().note(race.group, env_.now());
+  co_return std::move(reply);
 }
 
 // Only the leader's refusal is final.

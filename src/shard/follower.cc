@@ -68,6 +68,7 @@ Task<Result<SearchReply>> Follower::serve(const SearchRequest& request) {
     return Done{};
   };
   CO_TRY(co_await searcher_.search(request, read, reply, check));
+  reply.popular = router_.popularity().count(group_.id(), tally_, /*follows=*/true, env_.now());
   co_return reply;
 }
 

@@ -63,6 +63,7 @@ class Follower {
   std::optional<Grant> coming_;  // It has not.
   uint64_t asks_ = 0;            // That have begun. One at a time.
   Asked asked_;
+  Popularity::Tally tally_;
   std::optional<Instant> unanswered_since_;
   Signal changed_{env_};
   std::optional<Scope> scope_{std::in_place};  // Empty once closed.

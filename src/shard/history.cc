@@ -17,7 +17,15 @@ bool pin_covers(const std::optional<GridBox>& pinned, const GridBox& area) {
   return !pinned || !area.touches(degrees()) || pinned->contains(area.clipped(degrees()));
 }
 
-Retention retention_for(const CatalogView& view, const ShardState& state) {
+const std::vector<Retention::Pin>& PinList::of(const CatalogView& view) {
+  if (std::exchange(edition_, view.edition) == view.edition) return pins_;
+  charge(50ns * view.pins.size());
+  pins_.clear();
+  for (const auto& [at, pin] : view.pins) pins_.push_back({at, pin.area.value_or(kEverywhere)});
+  return pins_;
+}
+
+Retention retention_for(const CatalogView& view, PinList& pins, const ShardState& state) {
   if (view.edition < state.ledger().restored_edition) return {};
   const KeyRange keys = state.ledger().keys;
   const bool all_degrees = keys.begin < kOffMap && std::ranges::all_of(
@@ -28,10 +36,9 @@ Retention retention_for(const CatalogView& view, const ShardState& state) {
                                                        });
   Retention retention{view.edition, view.horizon, view.retries_horizon};
   if (!enforced("pins")) return retention;
-  charge(50ns * view.pins.size());
-  for (const auto& [at, pin] : view.pins) {
-    const bool everywhere = !pin.area || !all_degrees;
-    retention.pins.push_back({at, everywhere ? kEverywhere : *pin.area});
+  retention.pins = pins.of(view);
+  if (!all_degrees) {
+    for (Retention::Pin& pin : retention.pins) pin.area = kEverywhere;
   }
   return retention;
 }

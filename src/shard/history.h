@@ -11,7 +11,17 @@ namespace varde {
 // elsewhere on the grid, nor of homes off the map, so every pin keeps all of those.
 bool pin_covers(const std::optional<GridBox>& pinned, const GridBox& area);
 
-Retention retention_for(const CatalogView& view, const ShardState& state);
+// A view's pins as a store wants them. A host's hundreds of shards all ask, and there may be thousands.
+class PinList {
+ public:
+  const std::vector<Retention::Pin>& of(const CatalogView& view);
+
+ private:
+  std::optional<uint64_t> edition_;
+  std::vector<Retention::Pin> pins_;
+};
+
+Retention retention_for(const CatalogView& view, PinList& pins, const ShardState& state);
 
 enum class Kept : uint8_t {
   nothing,

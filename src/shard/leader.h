@@ -120,6 +120,8 @@ class Leader {
   Instant next_drop_;
   uint64_t dropped_revision_ = 0;
   Instant next_look_for_deleted_;
+  Popularity& popularity_;
+  Popularity::Tally tally_;
   uint32_t searches_since_grant_ = 0;
   Instant next_unasked_grant_;
   Searcher searcher_{env_, state_};

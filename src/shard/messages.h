@@ -36,6 +36,7 @@ struct SearchReply {
   // For compact rows, which do not tell these:
   Position last;             // The highest, unless the reply is the whole answer.
   std::vector<Seen> roster;  // Complete if there are no more than kRosterFeatures.
+  bool popular = false;      // The shard is searched so often that its followers should help.
   static constexpr std::tuple kAdded{Added{2, &SearchReply::withheld}};
 };
 

@@ -1,5 +1,7 @@
 #include "shard/reshaper.h"
 
+#include <bit>
+
 #include "catalog/grain.h"
 
 #include "base/knob.h"
@@ -29,6 +31,11 @@ uint64_t largest_merged(const Env& env, const Catalog& catalog) {
 // A large cluster may be cut long before its load arrives.
 Duration merge_delay(const Catalog& catalog) {
   return catalog.view().settings.recent_window / 5 * static_cast<int64_t>(1 + catalog.breadth() / 4);
+}
+
+// Workspaces and chosen ids lie evenly off the map, so a large cluster keeps that cut into equal pieces.
+Key off_map_stride(const Catalog& catalog) {
+  return kOffMap / std::bit_floor(catalog.breadth() < 8 ? 1 : catalog.breadth() / 2);
 }
 
 // A workspace's features count before they land, so that its shards split while that is cheap.
@@ -70,7 +77,12 @@ void Reshaper::consider() {
                      demand_.load() < kColdLoad;
   const Key begin = ledger().keys.begin;
 
-  if ((large || hot) && env_.now() >= next_split_) {
+  const Key stride = off_map_stride(catalog_), width = ledger().keys.end - begin;
+
+  if (begin >= kOffMap && width > stride && env_.now() >= next_split_) {
+    next_split_ = env_.now() + 1s;
+    tenure_.spawn(split({roundest_key(begin + 1, ledger().keys.end - 1)}, /*hot=*/false));
+  } else if ((large || hot) && env_.now() >= next_split_) {
     std::vector<Key> cuts;
     if (hot)
       cuts = choose_cuts(state_.store(), ledger().keys, demand_.recent_keys(), demand_.pieces(rows),
@@ -85,7 +97,7 @@ void Reshaper::consider() {
   } else if (!small) {
     merge_backoff_ = merge_delay(catalog_);
     next_merge_ = env_.now() + merge_backoff_;
-  } else if (env_.now() >= next_merge_ && begin != 0 && begin != kOffMap) {
+  } else if (env_.now() >= next_merge_ && begin != 0 && (begin < kOffMap || begin % stride != 0)) {
     merge_backoff_ = std::min<Duration>(2 * merge_backoff_, 1h);
     next_merge_ = env_.now() + env_.random().between(merge_backoff_ / 2, merge_backoff_);
     tenure_.spawn(offer_merge());

@@ -82,7 +82,7 @@ Task<> Shard::prepare_handover() {
 
 void Shard::tick(Timestamp long_ago) {
   try {
-    state_.store().maintain([&] { return retention_for(context_.catalog.view(), state_); });
+    state_.store().maintain([&] { return retention_for(context_.catalog.view(), shards_.pins_, state_); });
     if (state_.store().wants_checkpoint()) group_.request_checkpoint();
     if (leader_) leader_->tick(long_ago);
   } catch (const Damaged& damage) {

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "replica/vitals.h"
+#include "shard/history.h"
 #include "shard/shard.h"
 
 namespace varde {
@@ -61,6 +62,7 @@ class Shards {
   std::multimap<GroupId, Shard*> by_group_;  // A group has two for a moment when its state is replaced.
   std::map<Key, Shard*> serving_;            // By first key.
   std::deque<Timestamp> ticks_;              // Cluster time at the recent ticks.
+  PinList pins_;
   Vitals& vitals_;
   LoadShares shares_;
   Timer timer_, rest_of_round_;

@@ -3,7 +3,8 @@
 namespace varde::storage {
 
 Sieve::Sieve(Retention retention) : retention_(std::move(retention)) {
-  std::ranges::sort(retention_.pins, {}, &Retention::Pin::at);
+  if (!std::ranges::is_sorted(retention_.pins, {}, &Retention::Pin::at))
+    std::ranges::sort(retention_.pins, {}, &Retention::Pin::at);
 }
 
 Sieve::Pins Sieve::pins_within(Timestamp begin, Timestamp end) const {
