@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
-
 namespace varde {
 namespace {
 
@@ -11,8 +9,8 @@ constexpr Duration kHalfForgotten = 500ms;
 // A busy machine stalls for a few milliseconds now and then. That is over before anybody can act on it, and
 // followers have cold caches, so only slowness that lasts may count (journal/follower-reads.md).
 constexpr Duration kHiccup = 10ms, kLasting = 40ms;
-constexpr Duration kHarmlessQueue = 2ms;
-constexpr Duration kLeastHedge = 25ms;
+constexpr Duration kHarmlessDelay = 2ms;
+constexpr Duration kLeastHedge = 50ms;
 constexpr double kClearlySlower = 1.5;
 
 }  // namespace
@@ -46,7 +44,7 @@ void ReaderChoice::note_reply(Duration took, Instant now) {
   noted_at_ = now;
 }
 
-Duration ReaderChoice::prompt() const { return 2 * quickest_ + knob_ms("harmless", kHarmlessQueue); }
+Duration ReaderChoice::prompt() const { return std::max(2 * quickest_, kHarmlessDelay); }
 
 // A share goes by the inverse square of the delay. A follower's fades in as the leader falls behind it, so
 // that many callers who decide at once do not all leap.
@@ -66,7 +64,7 @@ size_t ReaderChoice::choose(std::span<const Duration> delays, Random& random) co
 }
 
 Duration ReaderChoice::hedge_after(Duration delay) const {
-  return knob_ms("hedge", kLeastHedge) + 4 * std::max(delay, quickest_);
+  return kLeastHedge + 4 * std::max(delay, quickest_);
 }
 
 }  // namespace varde

@@ -4,8 +4,6 @@
 #include <numbers>
 #include <random>
 
-#include "base/knob.h"
-
 namespace varde::bench {
 namespace {
 
@@ -57,7 +55,7 @@ void Traffic::set_time(Duration since_start) {
   const auto period =
       static_cast<uint64_t>(std::chrono::duration<double>(since_start).count() / options_.shift_seconds);
   if (std::exchange(period_, period) == period) return;
-  Random random(Random(knob("ranking", 0) > 0 ? static_cast<uint64_t>(knob("ranking", 0)) : seed_).next() + period);
+  Random random(Random(seed_).next() + period);
   std::multimap<double, const Town*> ranking;
   for (const Town& town : map_.towns()) {
     ranking.emplace(options_.hot_city ? 0 : exponential(random) / static_cast<double>(town.blocks), &town);

@@ -64,7 +64,7 @@ std::optional<Key> first_key_in_text(std::string_view text) {
 
 // Glances at evenly spaced places in the file. A wrong guess costs only speed.
 std::vector<Key> sample_keys(std::FILE* file) {
-  const uint64_t size = size_of(file), glances = std::min<uint64_t>(size >> 16, 100'000);
+  const uint64_t size = size_of(file), glances = std::min<uint64_t>(size >> 16, 400'000);
   std::vector<Key> sample;
   std::array<char, 16 << 10> window{};
   for (uint64_t glance = 0; glance < glances; ++glance) {

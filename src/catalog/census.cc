@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
-
 namespace varde::catalog {
 namespace {
 
@@ -24,12 +22,13 @@ void Census::Probation::extend(Instant now) {
 }
 
 bool Census::lags(const HostReport& host) const {
-  return host.lag > std::max(knob_ms("slow", kNoticeableLag), 4 * usual_lag_);
+  return host.lag > std::max(kNoticeableLag, 4 * usual_lag_);
 }
 
 // If many seem slow, the cluster is short of capacity, and doing without them would make that worse.
 bool Census::has_room_on_probation(Instant now) const {
-  const auto on = std::ranges::count_if(hosts_, [&](const auto& each) { return now < each.second.probation.ends; });
+  const auto on =
+      std::ranges::count_if(hosts_, [&](const auto& each) { return now < each.second.probation.ends; });
   return on <= std::ssize(hosts_) / kHostsToASlowOne + 1;
 }
 

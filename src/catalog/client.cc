@@ -146,7 +146,8 @@ CatalogClient::Digests CatalogClient::add_reports(Heartbeat& heartbeat) {
   std::vector<ShardReport> reports = reports_();
   size_t room = std::max(kFewestFigures, kFiguresPerRound / std::max<size_t>(state().nodes.size(), 1));
   if (reports.size() > room)
-    std::ranges::rotate(reports, reports.begin() + static_cast<ptrdiff_t>(env_.random().below(reports.size())));
+    std::ranges::rotate(reports,
+                        reports.begin() + static_cast<ptrdiff_t>(env_.random().below(reports.size())));
   for (ShardReport& report : reports) {
     const GroupId id = report.info.id;
     const Group* group = replicas_.find(id);
@@ -156,7 +157,8 @@ CatalogClient::Digests CatalogClient::add_reports(Heartbeat& heartbeat) {
     Digest& digest = digests[id] = {
         .urgent = digest_of({{.info = led.report.info, .load = led.report.load}, led.has_learners}, 25),
         .whole = digest_of(led, 100)};
-    if (const auto sent = reported_.find(id); sent != reported_.end() && sent->second.urgent == digest.urgent) {
+    if (const auto sent = reported_.find(id);
+        sent != reported_.end() && sent->second.urgent == digest.urgent) {
       if (room == 0 || sent->second.whole == digest.whole) {
         digest = sent->second;
         continue;

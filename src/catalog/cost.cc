@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
-
 namespace varde::catalog::placement {
 namespace {
 
@@ -38,7 +36,7 @@ double unevenness(double count, double more, double mean) {
 double detours(size_t hosts, double mean_load) {
   constexpr double kPerHost = 0.0005;
   const double fullness = std::clamp(mean_load, 0.5, 0.95);
-  return knob("detours", 1) * kPerHost * static_cast<double>(std::clamp<size_t>(hosts, 3, 64) - 3) * fullness / (1 - fullness);
+  return kPerHost * static_cast<double>(std::clamp<size_t>(hosts, 3, 64) - 3) * fullness / (1 - fullness);
 }
 
 }  // namespace

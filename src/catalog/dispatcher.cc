@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
-
 namespace varde::catalog {
 namespace {
 
@@ -25,11 +23,7 @@ Task<> Dispatcher::run(bool changed) {
   // A new leader waits for a round of heartbeats, or it would load the first hosts that it hears.
   const Duration round = census_.longest_rest() + census_.heartbeat_period();
   if (now - started_at_ < (census_.all_up() ? 2 * kShortestHeartbeatPeriod : round)) co_return;
-  const double passed = (now - std::exchange(planned_at_, now)) * 1.0 / 1s;
-  const auto refill = [&](double& left, double rate) { left = std::min(left + rate * passed, 2 * rate); };
-  refill(allowance_.handovers, knob("handovers", 20));
-  refill(allowance_.copies, knob("copies", 6));
-  refill(allowance_.bytes, knob("megabytes", 30) * 1e6);
+  allowance_.refill(now - std::exchange(planned_at_, now), census_.hosts().size());
 
   const auto cluster = std::make_shared<placement::Cluster>(
       placement::Cluster{survey_hosts(), survey_groups(), replica_count(state_), allowance_});
@@ -44,21 +38,15 @@ Task<> Dispatcher::run(bool changed) {
 
   // Weighing a shard takes a microsecond or two, which for many is too long for the loop.
   const auto plan = [cluster] { return placement::plan(*cluster); };
-  std::vector<std::pair<size_t, Move>> moves;
+  placement::Plan planned;
   if (cluster->groups.size() <= kMostGroupsInATurn) {
-    moves = plan();
+    planned = plan();
   } else {
-    moves = co_await offload(rpc_.env(), Work::costly, plan);
+    planned = co_await offload(rpc_.env(), Work::costly, plan);
   }
-  for (auto& [index, move] : moves) {
+  allowance_ = planned.left;
+  for (auto& [index, move] : planned.moves) {
     const placement::Group& group = cluster->groups[index];
-    if (group.bytes > 0) {
-      const auto copies = static_cast<double>(std::ranges::count_if(
-          move.replicas, [&](HostId host) { return !std::ranges::binary_search(group.replicas, host); }));
-      allowance_.handovers = std::max(0.0, allowance_.handovers - (copies == 0 ? 1 : 0));
-      allowance_.copies = std::max(-2.0, allowance_.copies - copies);
-      allowance_.bytes = std::max(-1e8, allowance_.bytes - copies * static_cast<double>(group.bytes));
-    }
     const Duration time =
         move.replicas == group.replicas
             ? kHandoverTime

@@ -37,7 +37,7 @@ class Dispatcher {
   const Census& census_;
   Instant started_at_, planned_at_, changed_at_;
   std::map<GroupId, UnderWay> under_way_;
-  placement::Allowance allowance_;
+  placement::Allowance allowance_{0, 0, 0};
 };
 
 }  // namespace varde::catalog

@@ -19,37 +19,6 @@ inline constexpr uint64_t kFinest = 2000;
 // the map anyway.
 size_t breadth(size_t nodes);
 
-// Where a shard's features lie.
-struct Patch {
-  struct Spot {
-    Key key = 0;
-    float share = 0;  // Of the features. They are within half a side of it.
-  };
-  uint32_t side = 0;  // Of the square that they would fill at their usual density.
-  std::vector<Spot> spots;
-
-  // From the keys of an even sample of them, in order.
-  static Patch of(std::span<const Key> sample);
-};
-
-// How many features lie where.
-class Density {
- public:
-  explicit Density(size_t nodes) : nodes_(nodes) {}
-  void add(Key at, double features);  // In order of key.
-
-  // How many features a shard should hold, which now has so many.
-  [[nodiscard]] double fair_share(const Patch& patch, double features) const;
-
- private:
-  [[nodiscard]] double around(Key spot, double reach) const;
-  [[nodiscard]] double within(const GridBox& window, std::span<const Key> keys, Key first, int bits) const;
-
-  size_t nodes_;
-  std::vector<Key> keys_;
-  std::vector<double> before_{0};
-};
-
 // Where to cut for a load, in order, given an even sample of its keys, in order. No shard gets much more than
 // `largest` features.
 std::vector<Key> cuts_for(std::span<const Key> sample, double features, double largest, size_t nodes);

@@ -6,8 +6,6 @@
 #include "catalog/cost.h"
 #include "catalog/grain.h"
 
-#include "base/knob.h"
-
 namespace varde::catalog::placement {
 namespace {
 
@@ -17,6 +15,15 @@ constexpr double kMostHiddenDemand = 5;
 // host's load at a time keeps moves out of the slowest hundredth of requests.
 constexpr double kShardsAtOnce = 256, kBytesAtOnce = 128 << 20, kLoadAtOnce = 0.02;
 constexpr size_t kMaxMovesPerPlan = 2000;
+
+// A second's allowance for up to so many hosts.
+constexpr Allowance kEachSecond{.handovers = 20, .copies = 6, .bytes = 30e6};
+constexpr double kHostsToAnAllowance = 120;
+// Above this mean load, only a noticeable shard moves, and only from a host well above the mean.
+constexpr double kServing = 0.2, kWellAbove = 0.15, kNoticeable = 0.02;
+// Of the mean, on the emptiest host: below the first, tidying does not wait for a quiet time, and below the
+// second, not for the allowance either.
+constexpr double kUneven = 0.85, kLopsided = 0.5;
 
 bool has(const Team& team, const Seat* seat) { return std::ranges::find(team, seat) != team.end(); }
 
@@ -32,7 +39,8 @@ Team with(Team team, Seat* seat) {
 
 class Planner {
  public:
-  explicit Planner(const Cluster& cluster) : replicas_(cluster.replicas), allowance_(cluster.allowance), ring_(cluster) {
+  explicit Planner(const Cluster& cluster)
+      : replicas_(cluster.replicas), allowance_(cluster.allowance), ring_(cluster) {
     std::set<NodeId> nodes;
     for (const Host& host : cluster.hosts) {
       if (!host.leaving) nodes.insert(node_of(host.id));
@@ -50,9 +58,10 @@ class Planner {
       if (host.other_load) seat.load = seat.measured = std::max(0.0, seat.measured + *host.other_load);
     }
     cost_.emplace(ring_);
-    if (const double mean = ring_.mean(&Seat::load); mean > knob("serving", 0.2))
-      relieve_above_ = std::min(mean + knob("margin", 0.15), kSaturatedHost);
-    lopsided_ = ring_.least(&Seat::size) < ring_.mean(&Seat::size) / 2;
+    const double mean = ring_.mean(&Seat::load),
+                 emptiest = ring_.least(&Seat::size) / ring_.mean(&Seat::size);
+    if (mean > kServing && emptiest > kUneven) relieve_above_ = std::min(mean + kWellAbove, kSaturatedHost);
+    lopsided_ = emptiest < kLopsided;
     allow_for_hidden_demand();
     for (Shard& shard : shards_) {
       if (const std::optional<Move>& move = shard.group.moving)
@@ -60,7 +69,7 @@ class Planner {
     }
   }
 
-  std::vector<std::pair<size_t, Move>> plan() && {
+  Plan plan() && {
     for (Shard& shard : shards_) {
       const bool urgent = std::ranges::any_of(shard.team, [](const Seat* seat) { return !seat->up; });
       if (is_free(shard) && shard.leader->can_send() && (urgent || shard.leader->can_be_disturbed()) &&
@@ -71,7 +80,7 @@ class Planner {
     for (Shard* shard : busiest_first()) {
       if (may_improve(*shard)) weigh(*shard, &Planner::improve);
     }
-    return std::move(moves_);
+    return {std::move(moves_), allowance_};
   }
 
  private:
@@ -133,14 +142,17 @@ class Planner {
     account(shard, +1);
   }
 
-  [[nodiscard]] bool is_charged(const Shard& shard) const { return improving_ && shard.group.bytes > 0 && !shard.leader->slow && !lopsided_; }
+  // Repairs cannot wait, nor can leaving a slow host or filling a new one. Empty shards move for nothing.
+  [[nodiscard]] bool can_wait(const Shard& shard) const {
+    return improving_ && shard.group.bytes > 0 && !shard.leader->slow && !lopsided_;
+  }
 
-  [[nodiscard]] bool may_copy(const Shard& shard) const {
-    return !is_charged(shard) || (allowance_.copies >= 1 && allowance_.bytes > 0);
+  [[nodiscard]] bool is_allowed(const Shard& shard, int copies) const {
+    return !can_wait(shard) || allowance_.covers(copies);
   }
 
   [[nodiscard]] bool within_budgets(const Shard& shard, const Team& team) const {
-    if (copies_for(shard, team) > 0 ? !may_copy(shard) : is_charged(shard) && allowance_.handovers < 1) return false;
+    if (!is_allowed(shard, copies_for(shard, team))) return false;
     if (copies_for(shard, team) == 0) return shard.leader->can_hand_over();
     return shard.leader->can_send() && std::ranges::all_of(team, [&](const Seat* seat) {
              return has(shard.team, seat) || seat->can_receive();
@@ -167,12 +179,7 @@ class Planner {
     Move move{.group = shard.group.id, .leader = chosen.leader->id};
     for (const Seat* seat : chosen.team) move.replicas.push_back(seat->id);
     std::ranges::sort(move.replicas);
-    if (is_charged(shard)) {
-      const int copies = copies_for(shard, chosen.team);
-      allowance_.handovers -= copies == 0 ? 1 : 0;
-      allowance_.copies -= copies;
-      allowance_.bytes -= copies * shard.weight.bytes;
-    }
+    if (can_wait(shard)) allowance_.spend(copies_for(shard, chosen.team), shard.weight.bytes);
     moves_.emplace_back(shard.index, std::move(move));
     reassign(shard, std::move(chosen.team), chosen.leader);
   }
@@ -276,13 +283,10 @@ class Planner {
   // wait out a silent one's grace period.
   [[nodiscard]] bool may_improve(const Shard& shard) const {
     if (!is_free(shard) || shard.group.id == kCatalogGroup || shard.team.size() != replicas_) return false;
-    if (is_charged(shard)) {
-      if (allowance_.handovers < 1 && !may_copy(shard)) return false;
-      // Under traffic, a move must bring relief. Tidying waits.
-      if (relieve_above_ > 0 && !shard.leader->slow &&
-          (shard.leader->measured < relieve_above_ || shard.weight.load < knob("least", 0.02)))
-        return false;
-    }
+    if (!is_allowed(shard, 0) && !is_allowed(shard, 1)) return false;
+    if (can_wait(shard) && relieve_above_ > 0 &&
+        (shard.leader->measured < relieve_above_ || shard.weight.load < kNoticeable))
+      return false;
     const auto troubled =
         std::ranges::count_if(shard.team, [](const Seat* seat) { return !seat->up || seat->leaving; });
     if (shard.group.settling && shard.weight.load > 0 && !shard.leader->slow) return false;
@@ -295,7 +299,7 @@ class Planner {
     consider(shard, shard.team, best);
     const double ideal = cost_->of_ideal_team(shard.weight, replicas_);
     const auto may_pay = [&](int copies) {
-      return may_copy(shard) && shard.leader->can_send() &&
+      return is_allowed(shard, copies) && shard.leader->can_send() &&
              ideal + cost_->of_move(shard.weight, *shard.leader, copies) < best.cost;
     };
     const bool all_up = std::ranges::all_of(shard.team, &Seat::up);
@@ -324,6 +328,20 @@ class Planner {
 
 }  // namespace
 
-std::vector<std::pair<size_t, Move>> plan(const Cluster& cluster) { return Planner(cluster).plan(); }
+void Allowance::refill(Duration passed, size_t hosts) {
+  const double scale = std::max(1.0, static_cast<double>(hosts) / kHostsToAnAllowance);
+  for (const auto part : {&Allowance::handovers, &Allowance::copies, &Allowance::bytes}) {
+    const double rate = kEachSecond.*part * scale;
+    this->*part = std::min(this->*part + rate * (passed * 1.0 / 1s), 2 * rate);
+  }
+}
+
+void Allowance::spend(int copies_made, double shard_bytes) {
+  handovers -= copies_made == 0 ? 1 : 0;
+  copies -= copies_made;
+  bytes -= copies_made * shard_bytes;
+}
+
+Plan plan(const Cluster& cluster) { return Planner(cluster).plan(); }
 
 }  // namespace varde::catalog::placement

@@ -5,6 +5,8 @@
 // the cost (cost.h) by most. Only so much may be under way to or from each host.
 #pragma once
 
+#include <cmath>
+
 #include "catalog/protocol.h"
 
 namespace varde::catalog::placement {
@@ -31,9 +33,16 @@ struct Group {
   std::optional<Move> moving;
 };
 
-// What the whole cluster may still spend on moves that are not repairs. Empty shards move for nothing.
+// What the whole cluster may still spend on moves that can wait. Moves are load, and in a full cluster
+// would call for more moves without end (journal/scatter.md).
 struct Allowance {
-  double handovers = 1e9, copies = 1e9, bytes = 1e18;
+  double handovers = HUGE_VAL, copies = HUGE_VAL, bytes = HUGE_VAL;
+
+  void refill(Duration passed, size_t hosts);
+  void spend(int copies_made, double shard_bytes);  // With no copies, on a handover.
+  [[nodiscard]] bool covers(int copies_made) const {
+    return copies_made == 0 ? handovers >= 1 : copies >= 1 && bytes > 0;
+  }
 };
 
 struct Cluster {
@@ -43,7 +52,11 @@ struct Cluster {
   Allowance allowance;
 };
 
-// The moves to start now, each with the index of its group.
-std::vector<std::pair<size_t, Move>> plan(const Cluster& cluster);
+struct Plan {
+  std::vector<std::pair<size_t, Move>> moves;  // To start now, each with the index of its group.
+  Allowance left;
+};
+
+Plan plan(const Cluster& cluster);
 
 }  // namespace varde::catalog::placement

@@ -35,7 +35,7 @@ class PlacementTest : public testing::Test {
         group.leader = *std::ranges::max_element(group.replicas, {}, [&](HostId id) { return host(id).up; });
       }
     }
-    const auto moves = plan(cluster_);
+    const auto moves = plan(cluster_).moves;
     for (const auto& [index, move] : moves) {
       Group& group = cluster_.groups[index];
       EXPECT_EQ(std::ranges::count(move.replicas, move.leader), 1);
@@ -307,13 +307,13 @@ TEST_F(PlacementTest, LargeShardsAreCopiedFewAtATimeAndNeverToAFullDisk) {
   for (Group& group : cluster_.groups) group.bytes = 100 << 20;
   host(host_id(3, 0)).leaving = true;
   host(host_id(4, 0)).fit = false;
-  const auto moves = plan(cluster_);
+  const auto moves = plan(cluster_).moves;
   ASSERT_EQ(moves.size(), 2);
   for (const auto& [index, move] : moves) {
     EXPECT_EQ(move.replicas, (std::vector{host_id(1, 0), host_id(2, 0), host_id(5, 0)}));
     cluster_.groups[index].moving = move;
   }
-  EXPECT_TRUE(plan(cluster_).empty());
+  EXPECT_TRUE(plan(cluster_).moves.empty());
 }
 
 TEST_F(PlacementTest, ShardsThatWereSplitInTheMiddleOfAMoveAreTrimmedAndSpreadTogether) {

@@ -4,7 +4,6 @@
 
 #include <map>
 
-#include "base/knob.h"
 #include "base/types.h"
 
 namespace varde {
@@ -22,7 +21,7 @@ class Popularity {
     if (++tally.searches == kSample) {
       // Once the searches are shared out, each replica sees only some.
       const int share = follows || has(shard, now) ? 4 : 1;
-      if (now - tally.since < share * kSample * knob_ms("popular", kLongestGap)) note(shard, now);
+      if (now - tally.since < share * kSample * kLongestGap) note(shard, now);
       tally = {.since = now};
     }
     return has(shard, now);

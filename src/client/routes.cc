@@ -4,8 +4,6 @@
 
 #include "base/numbers.h"
 
-#include "base/knob.h"
-
 namespace varde {
 namespace {
 
@@ -111,7 +109,9 @@ Routes::Lesson Routes::end(const Trip& trip, const Result<HttpResponse>& reply, 
 
 std::optional<Routes::Place> Routes::choose_follower(Key key, Instant now) {
   const Range& range = range_of(key);
-  if (range.followers.empty() || now > range.listed_at + kReadersLifetime || choice_.is_prompt(delay_of(range.leader, now))) return std::nullopt;
+  if (range.followers.empty() || now > range.listed_at + kReadersLifetime ||
+      choice_.is_prompt(delay_of(range.leader, now)))
+    return std::nullopt;
   std::vector<Duration> delays{delay_of(range.leader, now)};
   for (const Place& follower : range.followers) delays.push_back(delay_of(follower, now));
   const size_t chosen = choice_.choose(delays, random_);

@@ -54,7 +54,9 @@ Task<Result<SearchReply>> ReplicaReads::race(SearchRequest request, ReadFrom fro
   const auto own = static_cast<size_t>(std::ranges::find(hosts, self_) - hosts.begin());
   const bool here = from == ReadFrom::here && own < hosts.size();
   const bool popular = router_.popularity().has(shard.id, env_.now());
-  const size_t first = here ? own : popular ? choice_.choose({delays.data(), delays.size()}, env_.random()) : 0;
+  const size_t first = here      ? own
+                       : popular ? choice_.choose({delays.data(), delays.size()}, env_.random())
+                                 : 0;
   // A slow follower is usually waiting for its leader, which has then no time for a hedge either.
   const size_t second = first > 0 ? 0 : std::min_element(delays.begin() + 1, delays.end()) - delays.begin();
 

@@ -5,8 +5,6 @@
 #include "base/rules.h"
 #include "replica/scrub.h"
 
-#include "base/knob.h"
-
 namespace varde::replica {
 namespace {
 
@@ -340,8 +338,8 @@ void Hub::schedule(Replica& replica) {
     deferring_.push_back(replica.id());
   const std::optional<raft::Awaited> awaited = replica.core().awaited();
   if (!awaited || std::exchange(replica.hedging, true)) return;
-  if (hedges_.empty()) hedge_timer_.start(knob_ms("rafthedge", kHedgeDelay), [this] { hedge(); });
-  hedges_.push_back({env.now() + knob_ms("rafthedge", kHedgeDelay), replica.id(), *awaited});
+  if (hedges_.empty()) hedge_timer_.start(kHedgeDelay, [this] { hedge(); });
+  hedges_.push_back({env.now() + kHedgeDelay, replica.id(), *awaited});
 }
 
 // Nearly every hedge proves needless, and should not wake an idle host to find that out.

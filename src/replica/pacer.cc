@@ -2,8 +2,6 @@
 
 #include "replica/hub.h"
 
-#include "base/knob.h"
-
 namespace varde::replica {
 namespace {
 
@@ -25,7 +23,7 @@ void Pacer::release_if_due(bool syncing) {
   if (waiting_.empty()) return;
   const Instant now = hub_.env.now();
   const auto gap = std::chrono::duration_cast<Duration>(
-      knob_ms("gap", kLongestGap) * std::clamp((hub_.vitals.busy() - kCalm) / (kBusy - kCalm), 0.0, 1.0));
+      kLongestGap * std::clamp((hub_.vitals.busy() - kCalm) / (kBusy - kCalm), 0.0, 1.0));
   const Instant due = released_at_ + (syncing ? gap / 2 : gap);
   if (now < due && waiting_.size() < kFullRound) {
     if (std::exchange(timer_set_, true)) return;

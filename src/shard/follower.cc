@@ -3,13 +3,11 @@
 #include "base/rules.h"
 #include "shard/history.h"
 
-#include "base/knob.h"
-
 namespace varde {
 namespace {
 
 // None of these decides what is correct, only how old a true answer may be and who gives it.
-constexpr Duration kRenewAfter = 25ms;
+constexpr Duration kRenewAfter = 50ms;
 constexpr Duration kStalest = 200ms;
 // A leader that owes a grant for this long is at fault. An older answer is then better than none.
 constexpr Duration kSilence = 200ms, kStalestWithoutLeader = 2s;
@@ -82,7 +80,7 @@ Task<Result<Timestamp>> Follower::await_time(const SearchRequest& request, const
     const bool answered = asked_.serial >= own_ask;
     const Timestamp floor = !fresh ? kNever : answered ? asked_.until : kForever;
     if (const std::optional<Timestamp> at = time_for(request, area, floor)) {
-      if (held_->until + knob_ms("renew", kRenewAfter) < clock_.now()) ask_unless_asking();
+      if (held_->until + kRenewAfter < clock_.now()) ask_unless_asking();
       ++stats_.searches;
       co_return *at;
     }

@@ -2,8 +2,6 @@
 #include "base/rules.h"
 #include "shard/leader.h"
 
-#include "base/knob.h"
-
 namespace varde {
 namespace {
 
@@ -54,7 +52,7 @@ Task<Result<std::optional<Grant>>> Leader::serve(const GrantRequest& request) {
 void Leader::grant_now_and_then() {
   if (++searches_since_grant_ < kSearchesToAGrant || env_.now() < next_unasked_grant_) return;
   searches_since_grant_ = 0;
-  next_unasked_grant_ = env_.now() + knob_ms("unasked", kUnaskedGap);
+  next_unasked_grant_ = env_.now() + kUnaskedGap;
   if (catalog_.format() < kGrantsFormat || group_.members().voters.size() == 1) return;
   std::optional<Grant> given = grant();
   if (!given) return;

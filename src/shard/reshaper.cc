@@ -4,8 +4,6 @@
 
 #include "catalog/grain.h"
 
-#include "base/knob.h"
-
 namespace varde {
 namespace {
 
@@ -70,7 +68,7 @@ void Reshaper::consider() {
   const bool large = features > settings.shard_features || stats.live_bytes > settings.shard_bytes;
   // Pieces make work of their own. So where places are spread already, a shard must be more than a host's
   // share.
-  const bool stands_out = catalog_.breadth() == 1 || demand_.load() > std::max(knob("split", 0), catalog_.cluster_load().mean);
+  const bool stands_out = catalog_.breadth() == 1 || demand_.load() > catalog_.cluster_load().mean;
   const bool hot = stands_out && demand_.pieces(rows) > 1 && rows > kSmallestHotShard;
   const bool small = features <= largest_merged(env_, catalog_) / 4 &&
                      stats.live_bytes + stats.history_bytes <= largest_merge(demand_) / env_.thinning() &&

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/knob.h"
-
 namespace varde {
 namespace {
 
@@ -170,7 +168,7 @@ void Shards::tick() {
   }
   measure_load();
   // Raising them all shares a few packets and syncs, where each shard's first reader would wait for its own.
-  if (context_.catalog.breadth() > 1 && vitals_.busy() > kIdleHost && knob("ahead", 1) > 0) {
+  if (context_.catalog.breadth() > 1 && vitals_.busy() > kIdleHost) {
     for (const auto& [key, shard] : serving_) shard->leader()->keep_ceiling_ahead();
   }
   tick_shards(long_ago);

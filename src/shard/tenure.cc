@@ -2,8 +2,6 @@
 
 #include "base/rules.h"
 
-#include "base/knob.h"
-
 namespace varde {
 namespace {
 
@@ -13,7 +11,6 @@ constexpr Duration kReplicationPatience = 2s;
 // Where places are cut finely, most shards are read only now and then, and each such read would wait for the
 // log.
 Duration ceiling_lead(const Catalog& catalog) {
-  if (knob("lead", 0) > 0) return knob_ms("lead", 2s);
   const Duration longest = std::max<Duration>(2s, catalog.view().settings.recent_window / 10);
   return std::min<Duration>(2s * static_cast<int64_t>(catalog.breadth()), longest);
 }
