@@ -7,7 +7,8 @@ namespace {
 
 constexpr double kFeaturesPerKey = 50, kLargest = 125'000;
 
-// Square towns of 45,000 to 4.5 million features, with empty land between them.
+// Square towns of 45,000 to 4.5 million features, with a little empty land between them and a road through
+// it.
 class GrainTest : public testing::Test {
  protected:
   GrainTest() {
@@ -18,7 +19,9 @@ class GrainTest : public testing::Test {
       for (uint32_t i = 0; i < side * side; ++i)
         town.push_back(key_of({west + i % side * kSpacing, 98'765'432 + i / side * kSpacing}));
       sample_.insert(sample_.end(), town.begin(), town.end());
-      west += 1000 * kSpacing;
+      for (uint32_t i = 0; i < 3; ++i)
+        sample_.push_back(key_of({west + (side + 4 * i) * kSpacing, 98'765'432}));
+      west += (side + 12) * kSpacing;
     }
     std::ranges::sort(sample_);
   }

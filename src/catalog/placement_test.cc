@@ -316,6 +316,28 @@ TEST_F(PlacementTest, LargeShardsAreCopiedFewAtATimeAndNeverToAFullDisk) {
   EXPECT_TRUE(plan(cluster_).moves.empty());
 }
 
+TEST_F(PlacementTest, OnlyRepairsAndLeavingASlowHostGoBeyondTheAllowance) {
+  add_nodes(12);
+  add_shards(600);
+  settle();
+  for (Group& group : cluster_.groups) {
+    group.bytes = 1 << 20;
+    group.load = group.leader == host_id(1, 0) ? 0.03 : 0;
+  }
+  EXPECT_GT(plan(cluster_).moves.size(), 3);
+  cluster_.allowance = {.handovers = 3, .copies = 0, .bytes = 0};
+  EXPECT_EQ(plan(cluster_).moves.size(), 3);
+
+  cluster_.allowance.handovers = 0;
+  host(host_id(2, 0)).slow = true;
+  host(host_id(3, 0)).leaving = true;
+  settle();
+  for (const Group& group : cluster_.groups) {
+    EXPECT_NE(group.leader, host_id(2, 0));
+    EXPECT_EQ(std::ranges::count(group.replicas, host_id(3, 0)), 0);
+  }
+}
+
 TEST_F(PlacementTest, ShardsThatWereSplitInTheMiddleOfAMoveAreTrimmedAndSpreadTogether) {
   add_nodes(200);
   add_shards(5000, 4);

@@ -14,6 +14,17 @@ SimNode::Image grow_to_four(Stage& stage) {
   return image;
 }
 
+TEST(Growth, ALargeClusterKeepsWhatLiesOffTheMapSpread) {
+  Stage stage({.nodes = 20, .settings = {.recent_window = 5s}});
+  stage.world.run_for(1min);
+  std::vector<NodeId> leaders;
+  for (const ShardState& shard : stage.cluster.shards(1)) {
+    if (!shard.on_map) leaders.push_back(shard.leader);
+  }
+  EXPECT_EQ(leaders.size(), 8);
+  EXPECT_EQ(std::set(leaders.begin(), leaders.end()).size(), 8);
+}
+
 // No node has saved its cached catalogue by then, so the newcomers know only the founder's address.
 TEST(Growth, SurvivesABlackoutJustAfterTheCatalogueHasSpread) {
   for (Duration delay = 50ms; delay < 600ms; delay += 50ms) {
