@@ -92,13 +92,17 @@ class Cluster(Varde):
         least, most = (pick(leaders[node] for node in up) for pick in (min, max))
         return f"{len(up)} up, {unwell} unwell of {len(shards)} shards, {least} to {most} led by a node"
 
+    def knows_all(self) -> bool:
+        routes = board.fetch(f"{self.url}/cluster/routes")
+        return routes is not None and len(json.loads(routes)["nodes"]) == len(self.servers)
+
     def await_nodes(self) -> None:
         began, census = time.monotonic(), "no answer"
         while not census.startswith(f"{len(self.servers)} up, 0 unwell"):
             if time.monotonic() - began > 300:
                 raise TimeoutError(f"the cluster has not formed: {census}")
             time.sleep(1)
-            if board.fetch(f"{self.url}/cluster/routes") is not None:
+            if self.knows_all():
                 census = self.census()
         print(f"formed after {time.monotonic() - began:.0f} s: {census}")
 
@@ -134,8 +138,7 @@ class Generator:
         return dict(json.loads(board.wait_for(self.given.generators[0], go, PATIENCE)))
 
     def load(self) -> bool:
-        if self.first:
-            self.cluster.await_nodes()
+        self.cluster.await_nodes()
         self.meet()
         began = time.time()
         options = ["--features", self.given.features, "--threads", 2 * self.given.threads, *self.part]

@@ -54,7 +54,7 @@ Async<Status> ask_for_cuts(Client& client, std::vector<Key> cuts) {
 
 // Balance only makes the load faster, so the wait ends when it stops improving.
 Async<Status> await_spread(Client& client, std::vector<Key> cuts) {
-  constexpr Duration kPatience = 6s, kPatienceForCuts = 60s;
+  constexpr Duration kPatience = 6s, kPatienceForCuts = 15s;
   std::pair fewest(SIZE_MAX, SIZE_MAX);
   for (Instant improved = now(); fewest != std::pair<size_t, size_t>() &&
                                  now() - improved < (fewest.first > 0 ? kPatienceForCuts : kPatience);) {
@@ -128,7 +128,12 @@ Async<Status> spread_shards(Client& client, LoadEstimate estimate, bool ask) {
   std::vector<Key> cuts =
       missing_cuts(client.map(), plan_cuts(std::move(estimate), client.map().nodes.size()));
   if (cuts.empty()) co_return Done{};
-  if (!ask) co_return co_await await_spread(client, std::move(cuts));
+  if (!ask) {
+    if (Status spread = co_await await_spread(client, cuts); !spread) co_return spread;
+    // The loader that was to ask may have stopped, or have known of fewer nodes.
+    cuts = missing_cuts(client.map(), std::move(cuts));
+    if (cuts.empty()) co_return Done{};
+  }
   for (const std::vector<Key>& round : grain::in_rounds(cuts)) {
     if (Status made = co_await ask_for_cuts(client, round); !made) co_return made;
     if (Status spread = co_await await_spread(client, round); !spread) co_return spread;

@@ -142,13 +142,14 @@ class Planner {
     account(shard, +1);
   }
 
-  // Repairs cannot wait, nor can leaving a slow host or filling a new one. Empty shards move for nothing.
-  [[nodiscard]] bool can_wait(const Shard& shard) const {
-    return improving_ && shard.group.bytes > 0 && !shard.leader->slow && !lopsided_;
+  // Repairs cannot wait, nor can a handover from a slow host, or filling a new one. Empty shards move for
+  // nothing.
+  [[nodiscard]] bool can_wait(const Shard& shard, int copies) const {
+    return improving_ && shard.group.bytes > 0 && !(shard.leader->slow && copies == 0) && !lopsided_;
   }
 
   [[nodiscard]] bool is_allowed(const Shard& shard, int copies) const {
-    return !can_wait(shard) || allowance_.covers(copies);
+    return !can_wait(shard, copies) || allowance_.covers(copies);
   }
 
   [[nodiscard]] bool within_budgets(const Shard& shard, const Team& team) const {
@@ -179,7 +180,8 @@ class Planner {
     Move move{.group = shard.group.id, .leader = chosen.leader->id};
     for (const Seat* seat : chosen.team) move.replicas.push_back(seat->id);
     std::ranges::sort(move.replicas);
-    if (can_wait(shard)) allowance_.spend(copies_for(shard, chosen.team), shard.weight.bytes);
+    if (const int copies = copies_for(shard, chosen.team); can_wait(shard, copies))
+      allowance_.spend(copies, shard.weight.bytes);
     moves_.emplace_back(shard.index, std::move(move));
     reassign(shard, std::move(chosen.team), chosen.leader);
   }
@@ -284,7 +286,7 @@ class Planner {
   [[nodiscard]] bool may_improve(const Shard& shard) const {
     if (!is_free(shard) || shard.group.id == kCatalogGroup || shard.team.size() != replicas_) return false;
     if (!is_allowed(shard, 0) && !is_allowed(shard, 1)) return false;
-    if (can_wait(shard) && relieve_above_ > 0 &&
+    if (can_wait(shard, 0) && relieve_above_ > 0 &&
         (shard.leader->measured < relieve_above_ || shard.weight.load < kNoticeable))
       return false;
     const auto troubled =

@@ -44,6 +44,17 @@ class Followers : public testing::Test {
     receipt_ = document.receipt;
     return {response.status, document.features.size(), stage_.world.now() - began};
   }
+  // Others search the first town 200 times a second from now on, at its leader.
+  void make_popular() {
+    const auto crowd = [](Cluster& cluster, NodeId leader) -> Task<> {
+      for (Scope searches;; co_await cluster.sleep(5ms)) searches.spawn(search_once(cluster, leader));
+    };
+    crowd_.spawn(crowd(stage_.cluster, shard_.leader));
+    stage_.world.run_for(300ms);
+  }
+  static Task<> search_once(Cluster& cluster, NodeId node) {
+    std::ignore = co_await cluster.send(node - 1, check::get(check::items_target({.area = town(0)}, 100)), 1s);
+  }
   int build(std::string& token, const std::vector<std::string>& receipts = {}, int32_t place = 0) {
     return send(shard_.leader,
                 check::post("/transactions", check::transaction_body(receipts, {house_in(town(place))})),
