@@ -68,6 +68,7 @@ class Followers : public testing::Test {
   NodeId follower_ = 0, stranger_ = 0;  // The second has no replica of the first town.
   std::string token_, receipt_;
   size_t grant_messages_ = 0, searches_at_leader_ = 0;
+  Scope crowd_;
 };
 
 TEST_F(Followers, ShareOneGrantAmongManySearches) {
@@ -130,6 +131,7 @@ TEST_F(Followers, GoOnAfterASplit) {
 }
 
 TEST_F(Followers, TakeOverTheSearchesOfASlowLeader) {
+  make_popular();
   search(stranger_, token_);
   stage_.cluster.node(shard_.leader).for_each_env([](SimEnv& env) { env.send_delay = 20ms; });
   for (int i = 0; i < 20; ++i) search(stranger_, token_);
@@ -141,10 +143,17 @@ TEST_F(Followers, TakeOverTheSearchesOfASlowLeader) {
   EXPECT_GT(prompt, 90);
 }
 
+// A grant for each search would cost the leader as much as the search.
+TEST_F(Followers, LeaveASeldomSearchedShardToItsSlowLeader) {
+  stage_.cluster.node(shard_.leader).for_each_env([](SimEnv& env) { env.send_delay = 12ms; });
+  for (int i = 0; i < 100; ++i) EXPECT_EQ(search(stranger_, token_).status, 200);
+  EXPECT_EQ(grant_messages_, 0);
+}
+
 TEST_F(Followers, AnswerOldSessionsAtOnceWhenTheLeaderHasDied) {
   build_as_another();
   std::string busy = token_;
-  for (int i = 0; i < 32; ++i) search(stranger_, busy);
+  for (int i = 0; i < 64; ++i) search(stranger_, busy);
   stage_.world.run_for(5ms);
   ASSERT_EQ(build(busy), 200);
   stage_.cluster.node(shard_.leader).crash(Crash::power);
