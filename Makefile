@@ -24,11 +24,13 @@ tuned:
 demo: build
 	@scripts/demo
 
+# A file's tests share a cluster, and so a worker. The long tests of faults share nothing.
 test: build
 	@scripts/install-packages test
 	@ninja -C build -j $(JOBS)
 	ctest --test-dir build -j $(JOBS) --output-on-failure
-	/usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile
+	/usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile --ignore tests/test_faults.py
+	/usr/bin/python3 -m pytest -n $(TEST_JOBS) tests/test_faults.py
 
 # Debian 12's QGIS cannot edit, so this takes conda-forge's: about 3 GB.
 test-qgis: export QGIS_PREFIX_PATH ?= $(CURDIR)/.cache/qgis
