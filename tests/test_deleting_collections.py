@@ -141,15 +141,23 @@ def bytes_in_shards(cluster: Cluster) -> int:
     return total
 
 
+def load(view: Service, collection: str, features: list[Json]) -> None:
+    """A node with so little memory may ask for patience."""
+    body = {"writes": [insert(collection, one) for one in features]}
+    wait_until(lambda: view.call("POST", "/transactions", None, json=body).status_code == 200)
+
+
 def test_the_space_comes_back_despite_pins_and_workspaces(make_cluster: Make) -> None:
     cluster = make_cluster(nodes=1, shard_features=25_000, memory="64MB")
     live = Service(cluster.url)
     roads, rivers = live.collection(), live.collection()
     kept = live.add(rivers, *scatter(100))
-    for batch in range(10):
-        live.add(roads, *scatter(4000 + batch, size=2000))
+    load(live, roads, scatter(1000, size=2000))
     live.post("/snapshots", {}, 201)
-    live.workspace().add(roads, *scatter(1000, size=2000))
+    edit = live.workspace()
+    for batch in range(10):
+        load(live, roads, scatter(4000 + batch, size=2000))
+    load(edit, roads, scatter(1000, size=2000))
     wait_until(lambda: bytes_in_shards(cluster) > 20e6)
     remove(live, roads)
     wait_until(lambda: bytes_in_shards(cluster) < 1e6, timeout=60)

@@ -7,8 +7,10 @@
 #include "api/names.h"
 #include "api/qgis.h"
 #include "api/routes.h"
+#include "api/rules.h"
 #include "base/hash.h"
 #include "catalog/state.h"
+#include "rules/values.h"
 
 namespace varde::api {
 namespace {
@@ -24,13 +26,27 @@ Result<std::string> declared_properties(JsonElement schema) {
                R"("schema" must be a JSON Schema like {"properties": {"lanes": {"type": "integer"}}})"};
 }
 
-Result<Bytes> amended(Description description, const JsonObject& body) {
+// They matter only if the schema is enforced, then or later.
+Bytes constraining_keywords(JsonElement schema) {
+  const std::string text = simdjson::minify(schema);
+  json::ObjectWriter keywords;
+  for (const json::Member& member : json::members(text)) {
+    if (member.key != R"("properties")" && !rules::is_annotation(json::unquote(member.key)))
+      keywords.add(member);
+  }
+  Bytes object = keywords.finish();
+  return object == "{}" ? Bytes() : object;
+}
+
+Result<Bytes> amended(const Call& call, Description description, const JsonObject& body) {
   description.title = TRY(body.find<std::string_view>("title")).value_or(description.title);
   description.about = TRY(body.find<std::string_view>("description")).value_or(description.about);
-  std::string properties(description.properties);
-  if (const auto schema = TRY(body.find<JsonElement>("schema")))
-    properties = TRY(declared_properties(*schema));
-  description.properties = properties;
+  std::string properties, keywords;
+  if (const auto schema = TRY(body.find<JsonElement>("schema"))) {
+    description.properties = properties = TRY(declared_properties(*schema));
+    if (call.catalog.format() >= kFenceFormat) keywords = constraining_keywords(*schema);
+    description.keywords = keywords;
+  }
   Bytes encoded = description.encoded();
   if (encoded.size() > kMaxDescriptionBytes) {
     return fail(Errc::too_large, "title, description and schema may take {} bytes in all",
@@ -39,10 +55,7 @@ Result<Bytes> amended(Description description, const JsonObject& body) {
   return encoded;
 }
 
-Result<Collection> parse_collection(BytesView text) {
-  JsonParser parser;
-  const JsonObject body =
-      TRY(JsonObject::parse(parser, text, {"id", "ids", "storageCrs", "title", "description", "schema"}));
+Result<Collection> parse_collection(const Call& call, const JsonObject& body) {
   const auto name = TRY(body.require<std::string_view>("id"));
   TRY(check_collection_name(name));
   const std::string_view ids = TRY(body.find<std::string_view>("ids")).value_or("server");
@@ -52,18 +65,20 @@ Result<Collection> parse_collection(BytesView text) {
   Crs storage = TRY(Crs::parse(TRY(body.find<std::string_view>("storageCrs")).value_or("CRS84")));
   if (storage.epsg == kWgs84) storage = Crs{};
   TRY(Conversion::between(storage, Crs{}));
-  return Collection{
-      .name = std::string(name), .client_ids = ids == "client", .description = TRY(amended({storage}, body))};
+  return Collection{.name = std::string(name),
+                    .client_ids = ids == "client",
+                    .description = TRY(amended(call, {storage}, body))};
 }
 
 struct Summarised {
   Collection collection;
   std::string url;
   std::optional<CollectionSummary> summary;
+  std::vector<JsonText::Member> rules;
 };
 
 JsonText describe(const Summarised& summarised) {
-  const auto& [collection, url, summary] = summarised;
+  const auto& [collection, url, summary, rules] = summarised;
   const Description description = Description::of(collection);
   const Box extent = extent_in_degrees(description.storage, summary ? summary->extent : std::nullopt);
   const JsonText spatial = JsonText::object({{"bbox", JsonText::array({extent})}, {"crs", Crs{}.uri()}});
@@ -75,7 +90,7 @@ JsonText describe(const Summarised& summarised) {
       link("describedBy", kSchemaJson, url + "/schema?profile=geojson"),
       link("http://www.opengis.net/def/rel/ogc/1.0/queryables", kSchemaJson, url + "/queryables"),
   });
-  return JsonText::object({
+  std::vector<JsonText::Member> members{
       {"id", collection.name},
       {"title", description.title.empty() ? collection.name : description.title},
       {"description", unless_empty(description.about)},
@@ -86,7 +101,9 @@ JsonText describe(const Summarised& summarised) {
       {"crs", JsonText::array_of(Dataset::of(collection).offered_crs(), [](Crs crs) { return crs.uri(); })},
       {"storageCrs", description.storage.uri()},
       {"links", links},
-  });
+  };
+  members.insert(members.end() - 1, rules.begin(), rules.end());
+  return JsonText::object(members);
 }
 
 // A shard that is down must not keep clients from opening layers, so the summary is optional.
@@ -96,8 +113,9 @@ Task<Summarised> summarise(Call& call, Collection collection, Duration patience 
   const Result<CollectionSummary> summary =
       co_await within(call.env, patience, pending, Error{Errc::unavailable});
   std::string url = call.collection_url(collection.name);
+  std::vector<JsonText::Member> rules = describe_rules(call.catalog.view(), collection);
   co_return Summarised{std::move(collection), std::move(url),
-                       summary ? std::optional(*summary) : std::nullopt};
+                       summary ? std::optional(*summary) : std::nullopt, std::move(rules)};
 }
 
 // Also checks the workspace in the path.
@@ -134,7 +152,13 @@ Reply list_collections(Call& call) {
 }
 
 Reply create_collection(Call& call) {
-  Collection wanted = CO_TRY(parse_collection(call.request.body));
+  JsonParser parser;
+  const JsonObject body = CO_TRY(JsonObject::parse(
+      parser, call.request.body,
+      {"id", "ids", "storageCrs", "title", "description", "schema", "enforce", "noOverlap", "notCrossedBy"}));
+  if (call.catalog.format() < kFenceFormat) co_await refresh_if_possible(call);
+  Collection wanted = CO_TRY(parse_collection(call, body));
+  CO_TRY(co_await add_rules(call, body, wanted));
   if (const std::string key = CO_TRY(call.retry_key_with_body()); !key.empty())
     wanted.request = hash128(key + call.session.user)[0];
   const Instant deadline = call.deadline();
@@ -148,9 +172,14 @@ Reply create_collection(Call& call) {
   if (!made) {
     const Result<Collection> earlier = find_collection(call, wanted.name);
     if (wanted.request == 0 || !earlier || earlier->request != wanted.request) co_return made.error();
+    made = earlier;
   }
+  const Collection settled = CO_TRY(co_await await_rules(call, *made, deadline));
   const std::string url = call.collection_url(wanted.name);
-  co_return created(url, describe({wanted, url, CollectionSummary{}}));
+  HttpResponse response = created(
+      url, describe({settled, url, CollectionSummary{}, describe_rules(call.catalog.view(), settled)}));
+  if (is_being_checked(settled)) response.status = 202;
+  co_return response;
 }
 
 Reply get_collection(Call& call) {
@@ -165,13 +194,19 @@ Reply patch_collection(Call& call) {
   for (;;) {
     Collection collection = CO_TRY(co_await named_collection(call));
     const JsonObject body =
-        CO_TRY(JsonObject::parse(parser, call.request.body, {"title", "description", "schema"}));
-    const Bytes description = CO_TRY(amended(Description::of(collection), body));
+        CO_TRY(JsonObject::parse(parser, call.request.body,
+                                 {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy"}));
+    const Result<Violations> against = co_await change_rules(
+        call, body, collection, CO_TRY(amended(call, Description::of(collection), body)), deadline);
+    if (against.is(Errc::stale)) continue;
+    if (!CO_TRY(against).empty()) co_return refuse_violations(*against);
+    const Bytes description = CO_TRY(amended(call, Description::of(collection), body));
     const Status changed = co_await call.catalog.describe_collection(collection, description, deadline);
     if (changed.is(Errc::stale)) continue;
     CO_TRY(changed);
     collection.description = description;
-    co_return respond(200, describe(co_await summarise(call, std::move(collection))));
+    const int status = is_being_checked(collection) ? 202 : 200;
+    co_return respond(status, describe(co_await summarise(call, std::move(collection))));
   }
 }
 

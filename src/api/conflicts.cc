@@ -2,6 +2,7 @@
 
 #include "api/dataset.h"
 #include "api/json_stream.h"
+#include "api/rules.h"
 #include "feature/geojson.h"
 #include "feature/merge.h"
 
@@ -93,6 +94,7 @@ Reply respond_with_changes(Call& call, const OwnChanges& changes) {
 }
 
 Reply refuse(Call& call, const Conflicts& conflicts, std::string detail) {
+  if (!conflicts.violations.empty()) co_return refuse_violations(conflicts.violations);
   const size_t count = conflicts.list.size();
   std::vector<JsonText::Member> members = surroundings(call, conflicts);
   members.emplace_back("conflicts",

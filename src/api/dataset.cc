@@ -22,10 +22,18 @@ bool Description::readable(const Collection& collection) {
 }
 
 Description Description::of(const Collection& collection) {
-  const BytesView bytes = collection.description.view();
-  if (bytes.empty()) return {};
-  VARDE_CHECK(bytes.front() == kDescriptionVersion);
-  return decode_trusted<Description>(bytes.substr(1));
+  Description description = of(collection.description.view());
+  if (collection.rules) {
+    description.properties = collection.rules->properties;
+    description.keywords = collection.rules->keywords;
+  }
+  return description;
+}
+
+Description Description::of(BytesView encoded) {
+  if (encoded.empty()) return {};
+  VARDE_CHECK(encoded.front() == kDescriptionVersion);
+  return decode_trusted<Description>(encoded.substr(1));
 }
 
 Bytes Description::encoded() const { return kDescriptionVersion + encode(*this); }

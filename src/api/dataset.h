@@ -13,9 +13,13 @@ struct Description {
   Crs storage;
   std::string_view title, about;
   std::string_view properties;  // The `properties` object of a JSON Schema, or empty if none was declared.
+  std::string_view keywords;    // An object of its other keywords that constrain, or empty.
+  static constexpr std::tuple kAdded{Added{2, &Description::keywords}};
 
   static bool readable(const Collection& collection);
-  static Description of(const Collection& collection);  // Requires that it is.
+  // These require that it is. A schema that is enforced takes the place of the one that was encoded.
+  static Description of(const Collection& collection);
+  static Description of(BytesView encoded);
   [[nodiscard]] Bytes encoded() const;
 };
 

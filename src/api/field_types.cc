@@ -1,7 +1,6 @@
 #include "api/field_types.h"
 
-#include <boost/algorithm/string/case_conv.hpp>
-
+#include "feature/geometry_traits.h"
 #include "feature/json.h"
 
 namespace varde::api {
@@ -75,17 +74,6 @@ Bytes write(const Type* type, BytesView declared, size_t place) {
   return definition.finish();
 }
 
-std::string format_for(uint32_t kinds) {
-  for (uint8_t number = 1; number < Traits::kHeights; ++number) {
-    const GeometryType type{number};
-    const auto name = [](GeometryType of) { return boost::to_lower_copy(std::string(name_of(of))); };
-    if (kinds == bits_of(type)) return "geometry-" + name(type);
-    if (has_parts(type) && type != GeometryType::collection && kinds == bits_of(type, part_type(type)))
-      return fmt::format("geometry-{}-or-{}", name(part_type(type)), name(type));
-  }
-  return "geometry-any";
-}
-
 }  // namespace
 
 Bytes field_definition(uint32_t kinds, BytesView declared, size_t place) {
@@ -115,11 +103,7 @@ std::optional<Bytes> definition_for_gdal(uint32_t kinds, BytesView declared, siz
 
 // A named type makes QGIS treat the layer as two-dimensional, so features with heights name none.
 std::string geometry_format(uint32_t kinds, BytesView declared) {
-  const BytesView named = json::find(declared, R"("format")");
-  for (uint32_t allowed = 1; !named.empty() && allowed < bits_of(Traits::kHeights); ++allowed) {
-    if (json::quote(format_for(allowed)) == named) return format_for(kinds | allowed);
-  }
-  return format_for(kinds);
+  return geometry_format_of(kinds | geometry_types_in(json::find(declared, R"("format")")).value_or(0));
 }
 
 }  // namespace varde::api

@@ -9,6 +9,13 @@ namespace varde::api {
 
 using simdjson::SUCCESS;
 
+bool is_minified_object(std::string_view text) {
+  JsonParser parser;
+  JsonElement object;
+  return text.empty() || (parser.parse(text.data(), text.size()).get(object) == simdjson::SUCCESS &&
+                          object.is_object() && simdjson::minify(object) == text);
+}
+
 Result<JsonObject> JsonObject::of(JsonElement element, std::string_view what, Names allowed) {
   simdjson::dom::object object;
   if (element.get(object) != SUCCESS) return fail(Errc::invalid, "{} must be a JSON object", what);
@@ -53,6 +60,10 @@ std::string_view JsonObject::read(JsonElement element, std::vector<std::string>&
     value.emplace_back(text);
   }
   return {};
+}
+
+std::string_view JsonObject::read(JsonElement element, bool& value) {
+  return element.get(value) == simdjson::SUCCESS ? "" : "true or false";
 }
 
 std::string_view JsonObject::read(JsonElement element, uint64_t& value) {

@@ -18,6 +18,8 @@ struct JsonId {
   std::string json;
 };
 
+bool is_minified_object(std::string_view text);  // Or empty.
+
 // A view into a parser. A null member counts as absent.
 class JsonObject {
  public:
@@ -53,6 +55,7 @@ class JsonObject {
   static std::string_view read(JsonElement element, JsonArray& value);
   static std::string_view read(JsonElement element, std::string_view& value);
   static std::string_view read(JsonElement element, std::vector<std::string>& value);
+  static std::string_view read(JsonElement element, bool& value);
   static std::string_view read(JsonElement element, uint64_t& value);
   static std::string_view read(JsonElement element, Duration& value);  // From seconds.
   static std::string_view read(JsonElement element, Box& value);

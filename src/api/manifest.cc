@@ -4,6 +4,7 @@
 
 #include "api/dataset.h"
 #include "api/names.h"
+#include "api/rules.h"
 #include "base/too_old.h"
 #include "catalog/state.h"
 #include "feature/geojson.h"
@@ -17,7 +18,8 @@ constexpr CollectionId kLastCollection = std::numeric_limits<CollectionId>::max(
 bool is_described(const Collection& collection) {
   if (collection.description.size() > catalog::kMaxDescriptionBytes || !Description::readable(collection))
     return false;
-  const auto [storage, title, about, properties] = Description::of(collection);
+  const auto [storage, title, about, properties, keywords] = Description::of(collection.description.view());
+  if (!is_minified_object(keywords)) return false;
   const Result<Crs> known = Crs::parse(storage.uri());
   simdjson::dom::parser parser;
   const auto schema = parse_json(parser, properties.empty() ? "{}" : properties);
@@ -52,7 +54,9 @@ Status check_manifest(const Manifest& manifest) {
     if (!simdjson::validate_utf8(collection.name) || !check_collection_name(collection.name) ||
         collection.id == 0 || collection.id > kLastCollection || !ids.insert(collection.id).second ||
         !names.insert(collection.name).second || ids.size() > catalog::kMaxCollections ||
-        !is_described(collection) || collection.succession.value_or(Succession{}).since > manifest.at) {
+        !is_described(collection) ||
+        !has_sound_rules(collection, manifest.collections, manifest.definitions) ||
+        collection.succession.value_or(Succession{}).since > manifest.at) {
       return fail(Errc::invalid, "collection number {} of the backup is malformed", collection.id);
     }
   }

@@ -36,7 +36,7 @@ const std::vector<Route>& routes() {
       {"GET", "/collections", both, list_collections, "List the collections"},
       {"POST", "/collections", live, create_collection, "Create a collection", {}, "Collection", 201},
       {"GET", kCollection, both, get_collection, "Describe a collection"},
-      {"PATCH", kCollection, live, patch_collection, "Change a title, description or schema", {}, "Description"},
+      {"PATCH", kCollection, live, patch_collection, "Change a title, description, schema or rules", {}, "Description"},
       {"DELETE", kCollection, live, delete_collection, "Delete a collection and all its features, for good", {}, "", 204},
       {"GET", "/collections/{collectionId}/schema", both, get_schema, "The JSON Schema of the features", {"profile"}},
       {"GET", "/collections/{collectionId}/queryables", both, get_queryables, "What a filter can name"},

@@ -1,5 +1,5 @@
 // A collection's schema: what was declared, widened and completed so that it is true of every feature. It
-// tells GIS clients which fields to offer. Writes are not checked against it.
+// tells GIS clients which fields to offer. rules.h is about enforcing what was declared.
 #include "api/dataset.h"
 #include "api/field_types.h"
 #include "api/gdal.h"
@@ -52,15 +52,19 @@ Task<Result<Schema>> schema_of(Call& call, Collection& collection) {
   co_return combine(declared, CO_TRY(std::move(traits)));
 }
 
-HttpResponse document(const Call& call, std::string_view path, const JsonText& properties) {
-  return respond(200, kSchemaJson,
-                 JsonText::object({{"$schema", "https://json-schema.org/draft/2020-12/schema"},
-                                   {"$id", call.collection_url(call.collection).append(path)},
-                                   {"title", call.collection},
-                                   {"type", "object"},
-                                   {"properties", properties},
-                                   {"additionalProperties", true}})
-                     .text());
+HttpResponse document(const Call& call, std::string_view path, const JsonText& properties,
+                      BytesView enforced = {}) {
+  const BytesView others = json::find(enforced, R"("additionalProperties")");
+  return respond(
+      200, kSchemaJson,
+      JsonText::object({{"$schema", "https://json-schema.org/draft/2020-12/schema"},
+                        {"$id", call.collection_url(call.collection).append(path)},
+                        {"title", call.collection},
+                        {"type", "object"},
+                        {"properties", properties},
+                        {"required", JsonText::raw(Bytes(json::find(enforced, R"("required")")))},
+                        {"additionalProperties", JsonText::raw(Bytes(others.empty() ? "true" : others))}})
+          .text());
 }
 
 // Clients know the geometry by its role, so it gives way to a property that has its name.
@@ -130,7 +134,8 @@ Reply get_schema(Call& call) {
   if (profile) co_return co_await feature_schema(call);
   Collection collection;
   const Schema schema = CO_TRY(co_await schema_of(call, collection));
-  co_return document(call, "/schema", flat_properties(schema, geometry_key(schema)));
+  co_return document(call, "/schema", flat_properties(schema, geometry_key(schema)),
+                     collection.rules ? BytesView(collection.rules->keywords) : "");
 }
 
 Reply get_queryables(Call& call) {

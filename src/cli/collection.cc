@@ -1,10 +1,15 @@
 // varde collection: what an operator does to a collection as a whole.
+#include <fmt/format.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <iostream>
+#include <sstream>
+#include <thread>
 
 #include "api/url.h"
 #include "cli/remote.h"
+#include "feature/json.h"
 
 namespace varde {
 namespace {
@@ -13,6 +18,9 @@ struct Options {
   Remote remote;
   std::string name;
   std::optional<std::string> confirmation;
+  std::string schema_file;
+  std::optional<bool> enforce, no_overlap;
+  std::optional<std::vector<std::string>> crossers;
 
   [[nodiscard]] std::string path() const { return "/collections/" + api::percent_encode(name); }
 };
@@ -52,10 +60,74 @@ Status remove(const Options& options) {
   return Done{};
 }
 
+Result<Bytes> rules_body(const Options& options) {
+  json::ObjectWriter body;
+  if (options.enforce) body.add({R"("enforce")", fmt::to_string(*options.enforce)});
+  if (options.no_overlap) body.add({R"("noOverlap")", fmt::to_string(*options.no_overlap)});
+  if (options.crossers) {
+    std::vector<Bytes> names;
+    for (const std::string& name : *options.crossers) {
+      if (!name.empty()) names.push_back(json::quote(name));
+    }
+    body.add({R"("notCrossedBy")", fmt::format("[{}]", fmt::join(names, ","))});
+  }
+  if (!options.schema_file.empty()) {
+    std::ostringstream text;
+    text << std::ifstream(options.schema_file).rdbuf();
+    const Result<Json> schema = Json::parse(text.str());
+    if (!schema) return fail(Errc::invalid, "{} is not JSON", options.schema_file);
+    body.add({R"("schema")", simdjson::minify(schema->root())});
+  }
+  return body.finish();
+}
+
+Error print_violations(simdjson::dom::array violations) {
+  for (const simdjson::dom::element violation : violations)
+    fmt::print("{}\n", text_or_empty(violation["detail"]));
+  return {Errc::unprocessable, "the rules were not changed, because features break them"};
+}
+
+void print_rules(simdjson::dom::element rules) {
+  if (!rules["enforce"].is_bool()) return fmt::print("No rules are enforced.\n");
+  fmt::print("Features must fit the schema, and be valid geometries.\n");
+  if (rules["noOverlap"].get_bool().value()) fmt::print("Polygons must not overlap.\n");
+  for (const std::string_view lines : rules["notCrossedBy"])
+    fmt::print("Polygons must not be crossed by '{}'.\n", lines);
+}
+
+Result<Json> change_rules(const Options& options, Bytes body) {
+  const HttpResponse reply = TRY(http_call(
+      options.remote.url, json_request("PATCH", options.path(), std::move(body)), options.remote.http));
+  Result<Json> answer = Json::parse(reply.body);
+  if (answer && (*answer)["violations"].is_array()) return print_violations((*answer)["violations"]);
+  if (reply.status >= 400) return error_of(reply);
+  if (reply.status == 202) fmt::print(stderr, "Checking the features. That goes on if you interrupt this.\n");
+  while (answer && text_or_empty((*answer)["proposedRules"]["state"]) == "checking") {
+    std::this_thread::sleep_for(500ms);
+    answer = options.remote.call("GET", options.path());
+  }
+  if (answer && (*answer)["proposedRules"].is_object())
+    return print_violations((*answer)["proposedRules"]["violations"]);
+  return answer;
+}
+
+Status rules(const Options& options) {
+  Bytes body = TRY(rules_body(options));
+  const Json collection =
+      TRY(body == "{}" ? options.remote.call("GET", options.path()) : change_rules(options, std::move(body)));
+  print_rules(collection.root());
+  if (simdjson::dom::element proposed; collection["proposedRules"].get(proposed) == simdjson::SUCCESS) {
+    fmt::print("\nProposed, and {}:\n", text_or_empty(proposed["state"]));
+    print_rules(proposed);
+    if (proposed["violations"].is_array()) print_violations(proposed["violations"]);
+  }
+  return Done{};
+}
+
 }  // namespace
 
 void add_collection_command(CLI::App& app) {
-  const RemoteCommands<Options> group(app, "collection", "List and delete collections");
+  const RemoteCommands<Options> group(app, "collection", "List and delete collections, and set their rules");
   Options* options = group.options.get();
   const auto add_named = [&](const char* name, const char* help, Status (*run)(const Options&)) {
     CLI::App* command = group.add(name, help, run);
@@ -64,6 +136,17 @@ void add_collection_command(CLI::App& app) {
   };
 
   group.add("list", "List the collections", list);
+  CLI::App* command = add_named("rules", "Show or change what a collection refuses", rules);
+  command->add_flag("--enforce,!--no-enforce", options->enforce,
+                    "Enforce its schema and valid geometry, or end all rules");
+  command->add_option("--schema", options->schema_file, "A file with its new JSON Schema")
+      ->check(CLI::ExistingFile);
+  command->add_flag("--no-overlap,!--allow-overlap", options->no_overlap, "Whether its polygons may overlap");
+  command
+      ->add_option_function<std::vector<std::string>>(
+          "--not-crossed-by", [options](const auto& names) { options->crossers = names; },
+          "The collections whose lines must keep out of its polygons, or '' for none")
+      ->delimiter(',');
   add_named("delete", "Delete a collection and all its features, for good", remove)
       ->add_option("--confirm", options->confirmation, "Its name again, in place of being asked");
 }

@@ -3,6 +3,7 @@
 #include "db/database.h"
 #include "db/recent.h"
 #include "db/replica_reads.h"
+#include "db/rule_book.h"
 #include "db/shared_round.h"
 #include "db/whole_features.h"
 #include "env/promises.h"
@@ -21,6 +22,7 @@ struct Context {
   size_t largest_commit = kLargestCommit;
   mutable Compiler compiler{env};
   mutable WholeFeatures whole_features;
+  mutable RuleBook rule_book;
   mutable Recent<std::vector<Finding>> listings;  // Their clashes.
   mutable Recent<ChangeRun> feeds;
   mutable SharedRound fresh_everywhere{env}, settled_everywhere{env};

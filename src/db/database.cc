@@ -8,6 +8,7 @@
 #include "db/fence.h"
 #include "db/landing.h"
 #include "db/own_changes.h"
+#include "db/proposals.h"
 #include "db/retries.h"
 #include "db/searches.h"
 #include "db/transactions.h"
@@ -19,6 +20,7 @@ struct Database::Parts {
   Backups backups{context};
   Committer committer{context};
   Workspaces workspaces{context, committer};
+  Proposals proposals{context};
   std::map<CollectionId, std::pair<Instant, CollectionSummary>> summaries;  // With their expiry.
 
   template <class T, class... Args>
@@ -49,6 +51,10 @@ Task<Status> Database::fence(Instant deadline) { return fence_shards(parts_->con
 
 Task<Status> Database::check_can_fence(Instant deadline) {
   return varde::check_can_fence(parts_->context, deadline);
+}
+
+Task<> Database::settle_proposal(CollectionId collection, uint64_t proposal, Instant until) {
+  return parts_->proposals.settle(collection, proposal, until);
 }
 
 Task<Result<CollectionSummary>> Database::summarise(CollectionId collection) {

@@ -67,6 +67,8 @@ struct Conflicts {
   // A large answer has changed whose history is gone. Its suspects were written since, perhaps harmlessly.
   bool incomplete = false;
   std::vector<Conflict> suspects;
+  Violations violations;  // If there are any, it was refused for these instead.
+  static constexpr std::tuple kAdded{Added{2, &Conflicts::violations}};
 };
 
 // A workspace's features that differ from its base, in the order of the map. None has `theirs`.
@@ -187,6 +189,7 @@ class Database {
   Task<Status> redefine(Collection was, Collection wanted, Instant deadline);
   Task<Status> fence(Instant deadline);
   Task<Status> check_can_fence(Instant deadline);
+  Task<> settle_proposal(CollectionId collection, uint64_t proposal, Instant until);  // See proposals.h.
 
   Task<Result<CollectionSummary>> summarise(CollectionId collection);
   // Of every feature, after every acknowledged write. It adds no dependency to a workspace.

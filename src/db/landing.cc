@@ -282,9 +282,9 @@ Task<Status> Lander::hold_merges() {
 }
 
 // It lies beside the workspace's record, and so costs no further shard.
-Change Lander::refusal_record(Timestamp up_to) const {
-  Change record = make_retry_record(encode(std::pair(id_, retry_key_)) + session_.user,
-                                    record_row(id_).id.home, encode(up_to));
+Change Lander::refusal_record(BytesView result) const {
+  Change record =
+      make_retry_record(encode(std::pair(id_, retry_key_)) + session_.user, record_row(id_).id.home, result);
   record.row.layer = kRefusedLandingsLayer;
   return record;
 }
@@ -295,6 +295,10 @@ Task<Status> Lander::heed_refusal() {
   const std::optional<Row> record =
       CO_TRY(harmless(co_await find_retry_record(context_, refusal_record({}).row, deadline_)));
   if (!record) co_return Done{};
+  if (Result<Refusal> refusal = decode<Refusal>(record->feature().payload())) {
+    refused_ = std::move(refusal->conflicts);
+    co_return std::move(refusal->error);
+  }
   const Listing listing{id_, decode_trusted<Timestamp>(record->feature().payload())};
   Result<Conflicts> listed = co_await list(listing, kConflictsInRefusal, /*pin=*/true);
   // Nobody may be waiting for this try, so a newer listing must not take the pin of the editor's own.
@@ -321,8 +325,18 @@ Task<Result<Plan>> Lander::plan_refusal(Timestamp base) {
   if (draft.record.about.base != base) co_return co_await plan_landing();
   CO_TRY(co_await heed_refusal());
   Plan plan = std::move(draft).touch();
-  plan.changes.push_back(refusal_record(CO_TRY(verify<Listing>(context_, listed.up_to)).up_to));
+  plan.changes.push_back(refusal_record(encode(CO_TRY(verify<Listing>(context_, listed.up_to)).up_to)));
   refused_ = std::move(listed);
+  co_return plan;
+}
+
+Task<Result<Plan>> Lander::plan_refusal_for_rules(Draft draft) {
+  if (co_await inspection_.is_outdated()) co_return co_await plan_landing();
+  const Refusal refusal{0, {Errc::conflict}, Conflicts{.violations = inspection_.violations()}};
+  refused_ = refusal.conflicts;
+  if (retry_key_.empty()) co_return refusal.error;
+  Plan plan = std::move(draft).touch();
+  plan.changes.push_back(refusal_record(encode(refusal)));
   co_return plan;
 }
 
@@ -359,11 +373,20 @@ Task<Result<Plan>> Lander::plan_landing() {
     if (leaves_little(took, std::exchange(last_review, took)) || reviews >= kMostReviews) break;
   }
 
+  Plan ruled;
+  if (inspection_.is_needed()) {
+    CO_TRY(co_await inspection_.add_edits_of(draft, deadline_));
+    const Status obeys = co_await inspection_.check_neighbours(ruled, deadline_);
+    if (!inspection_.violations().empty()) co_return co_await plan_refusal_for_rules(std::move(draft));
+    CO_TRY(obeys);
+  }
+
   const RowKey remains = committed_row(id_);
   const WorkspaceRecord record = draft.record;
   Plan plan = std::move(draft).close();
   plan.changes.push_back({remains, std::nullopt, record_note(remains, {.about = record.about})});
   plan.landing = Landing{id_, reviewed_};
+  plan.premises = std::move(ruled.premises);
   plan.extent = record.extent;
   plan.author = session_.user;
   co_return plan;

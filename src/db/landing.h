@@ -1,6 +1,7 @@
 // Bringing a workspace to the live map: conflicts, rebase, holds and the commit.
 #pragma once
 
+#include "db/inspection.h"
 #include "db/review.h"
 #include "db/tokens.h"
 #include "db/workspaces.h"
@@ -42,9 +43,10 @@ class Lander {
   Task<Status> answer(Draft& draft, Timestamp up_to, const Rebase& rebase, std::optional<Conflicts>& refused);
   Task<> release_old_bases(Timestamp base);
   Task<Status> hold_merges();
-  [[nodiscard]] Change refusal_record(Timestamp up_to) const;
+  [[nodiscard]] Change refusal_record(BytesView result) const;
   Task<Status> heed_refusal();
   Task<Result<Plan>> plan_refusal(Timestamp base);
+  Task<Result<Plan>> plan_refusal_for_rules(Draft draft);
   Task<Result<Plan>> plan_landing();
 
   const Context& context_;
@@ -61,6 +63,7 @@ class Lander {
   std::optional<std::vector<GridBox>> held_;  // Where writes that would need merging are held back.
   Timestamp held_since_{};
   int merges_ = 0;
+  Inspection inspection_{context_, Inspection::Reach::neighbours};
   std::optional<Conflicts> refused_;  // The last planning ended in this, or in a plan to record it.
 };
 

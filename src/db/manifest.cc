@@ -79,16 +79,17 @@ bool sound(const Refusal& refusal) {
   };
   const Conflicts conflicts = refusal.conflicts.value_or(Conflicts{});
   return refusal.error.code <= Errc::forbidden && sound(refusal.error.detail) &&
-         std::ranges::all_of(conflicts.list, plain) && std::ranges::all_of(conflicts.suspects, plain);
+         std::ranges::all_of(conflicts.list, plain) && std::ranges::all_of(conflicts.suspects, plain) &&
+         are_sound(conflicts.violations);
 }
 
 bool is_remembered(const LayerVersion& version) {
   const Feature note(version.feature);
   if (version.layer == kAuthorsLayer) return sound(std::string(note.payload()));
   if (version.layer == committed_row(note.id().tag).layer) return is_record(note, version.begin);
-  if (version.layer == kRefusedLandingsLayer) return bool(decode<Timestamp>(note.payload()));
   if (const auto refusal = decode<Refusal>(note.payload()))
-    return version.layer.collection == 0 && sound(*refusal);
+    return (version.layer.collection == 0 || version.layer == kRefusedLandingsLayer) && sound(*refusal);
+  if (version.layer == kRefusedLandingsLayer) return bool(decode<Timestamp>(note.payload()));
   const auto opened = decode<Workspace>(note.payload());
   return version.layer.collection == 0 && (opened ? sound(*opened) : bool(decode<uint64_t>(note.payload())));
 }
@@ -117,6 +118,16 @@ bool is_row(const LayerVersion& version) {
 }
 
 }  // namespace
+
+bool are_sound(const Violations& violations) {
+  const auto names = [](const Violation::Culprit& culprit) {
+    return sound(culprit.collection) && (culprit.id.empty() || make_feature({}, "null", culprit.id));
+  };
+  return std::ranges::all_of(violations, [&](const Violation& violation) {
+    return violation.rule <= Violation::Rule::not_crossed_by && names(violation.feature) &&
+           (!violation.other || names(*violation.other)) && sound(violation.field) && sound(violation.detail);
+  });
+}
 
 Status check_times(const Manifest& manifest) {
   if (manifest.lead < 0s || manifest.lead > kLongestLead || manifest.at < kNever + manifest.lead)

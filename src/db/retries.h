@@ -17,7 +17,8 @@ struct Refusal {
   std::optional<Conflicts> conflicts;
 };
 
-// The records of workspace commits that were refused. Each holds the time of its listing of conflicts.
+// The records of workspace commits that were refused. Each holds the time of its listing of conflicts,
+// or else a Refusal.
 inline constexpr Layer kRefusedLandingsLayer{kLiveMap, Layer::Kind::retries, 3};
 
 inline Error too_slow_to_commit() {

@@ -26,7 +26,7 @@ Task<Status> StagedWrites::add_to(Plan& plan) {
   // A wait for a hold can outlast a short recent window, and with it the history that a review needs.
   const bool lapsing =
       reads_ && read_at_ + context_.catalog.view().settings.recent_window / 2 < context_.clock.now();
-  if (!staging_ || staging_->lapsed() || lapsing) {
+  if (!staging_ || staging_->lapsed() || lapsing || rewriter_.is_outdated()) {
     CO_TRY(co_await stage_all());
   } else {
     ++setbacks_;

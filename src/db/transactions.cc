@@ -45,11 +45,23 @@ class ShortTransaction {
       if (!done_before_) co_return (looked ? verified : looked).error();
       co_return conclude();
     }
-    const Result<Timestamp> at = transaction_.workspace == kLiveMap
-                                     ? co_await commit_to_the_map()
-                                     : co_await workspaces.amend(
-                                           session_, transaction_.workspace, deadline_,
-                                           [this](Draft& draft) { return edit(draft); }, retry_record_);
+    const auto edit_draft = [this](Draft& draft) { return edit(draft); };
+    const auto commit = [&] {
+      return transaction_.workspace == kLiveMap
+                 ? commit_to_the_map()
+                 : workspaces.amend(session_, transaction_.workspace, deadline_, edit_draft, retry_record_);
+    };
+    Inspection& inspection = rewriter_.inspection();
+    Result<Timestamp> at = co_await commit();
+    while (at.is(Errc::unprocessable) && !inspection.violations().empty()) {
+      if (!co_await inspection.is_outdated()) {
+        outcome_.refused = Conflicts{.violations = inspection.violations()};
+        break;
+      }
+      staged_.reset();
+      inspection.restart();
+      at = co_await commit();
+    }
     if (at) {
       outcome_.at = *at;
     } else if (!done_before_) {
@@ -191,9 +203,12 @@ class ShortTransaction {
     if (refusal == Vote::Kind::clashed) CO_TRY(co_await renew_receipts(present));
 
     Plan plan{.author = session_.user};
-    const Status added = co_await add_writes(plan);
-    // If the client had seen the feature that is now missing or taken, the cause is a conflict.
-    if (!done_before_ && (added.is(Errc::not_found) || added.is(Errc::exists)))
+    Status added = co_await add_writes(plan);
+    const bool has_neighbours = added && rewriter_.inspection().has_neighbours();
+    if (has_neighbours) added = co_await rewriter_.inspection().check_neighbours(plan, deadline_);
+    // If the client had seen the feature that is now missing, taken or in the way, the cause is a conflict.
+    if (!done_before_ && (added.is(Errc::not_found) || added.is(Errc::exists) ||
+                          (has_neighbours && added.is(Errc::unprocessable))))
       CO_TRY(co_await renew_receipts(present));
     CO_TRY(added);
     plan.after = std::max({plan.after, session_.token.value_or(kNever), transaction_.successors.since});

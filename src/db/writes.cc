@@ -171,6 +171,7 @@ Task<std::vector<GridBox>> Rewriter::homes() {
 
 Task<Status> Rewriter::run(View view, Take take) {
   shown_.clear();
+  inspection_.restart();
   for (const auto& [collection, frame] : frames_) shown_[collection] = std::make_shared<ShownVertices>(frame);
   return run(view, steps_, take);
 }
@@ -203,7 +204,30 @@ Task<Status> Rewriter::run(View view, Steps steps, Take take) {
     if (!shown_.empty() && !looks_twice) co_await note_vertices(batch, found);
     CO_TRY(co_await rewrite(batch, std::move(found), take));
   }
-  co_return failure_ ? Status(failure_->second) : Done{};
+  if (!failure_) co_return inspection_.verdict();
+  inspection_.restart();
+  co_return failure_->second;
+}
+
+bool Rewriter::is_outdated() const {
+  const Definitions& definitions = context_.catalog.view().definitions;
+  const auto collection_of = [](const Step& step) { return step.key.collection; };
+  for (auto step = steps_.begin(); step != steps_.end();
+       step = std::ranges::upper_bound(steps_, collection_of(*step), {}, collection_of)) {
+    if (definitions.changed_since(collection_of(*step), inspection_.revision())) return true;
+  }
+  return false;
+}
+
+Task<Status> Rewriter::inspect(std::span<const Rewrite> done) {
+  std::vector<Inspection::Item> items;
+  items.reserve(done.size());
+  for (const Rewrite& one : done) {
+    Inspection::Item& item = items.emplace_back(one.key, std::nullopt, std::nullopt, one.write, one.new_id);
+    if (one.was.visible()) item.before = one.was.visible()->feature();
+    if (one.image) item.after = Feature(*one.image);
+  }
+  co_return co_await inspection_.add(items, deadline_);
 }
 
 // All the writes to a feature are in one batch.
@@ -256,12 +280,13 @@ Task<Status> Rewriter::rewrite(Steps batch, std::vector<Lookup> found, Take take
   std::vector<Rewrite> done;
   size_t bytes = 0;
   Write scratch;
+  const auto is_ruled = [&](const Rewrite& one) { return inspection_.concerns(one.key.collection); };
   for (auto lookup = found.begin(); !batch.empty();) {
     const FeatureKey key = batch.front().key;
     Rewrite state = batch.front().new_id ? Rewrite{.key = key, .new_id = true}
                                          : CO_TRY(before_any_write(key, std::move(*lookup++)));
     for (; !batch.empty() && batch.front().key == key; batch = batch.subspan(1)) {
-      const uint32_t index = batch.front().write;
+      const uint32_t index = state.write = batch.front().write;
       if (failure_ && failure_->first < index) continue;
       if (meter_.spent()) CO_TRY(co_await pace());
       const Write& write = transaction_.at(index, scratch);
@@ -280,7 +305,9 @@ Task<Status> Rewriter::rewrite(Steps batch, std::vector<Lookup> found, Take take
     if (done.empty()) done.reserve(std::min(batch.size() + 1, kRewritesAtOnce));
     done.push_back(std::move(state));
     if (batch.empty() || done.size() == kRewritesAtOnce || bytes > kBytesAtOnce) {
-      CO_TRY(co_await take(std::exchange(done, {})));
+      if (inspection_.is_needed() && std::ranges::any_of(done, is_ruled)) CO_TRY(co_await inspect(done));
+      if (inspection_.violations().empty()) CO_TRY(co_await take(std::move(done)));
+      done = {};
       bytes = 0;
     }
   }

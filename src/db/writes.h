@@ -1,7 +1,7 @@
 // From a client's writes to the features that they leave, a few features at a time.
 #pragma once
 
-#include "db/reader.h"
+#include "db/inspection.h"
 #include "env/meter.h"
 
 namespace varde {
@@ -20,6 +20,7 @@ struct Rewrite {
   bool new_id = false;
   std::optional<Bytes> image;
   FieldSet fields;
+  uint32_t write = 0;  // The last one to it.
 };
 
 class Rewriter {
@@ -27,7 +28,12 @@ class Rewriter {
   using Take = FunctionRef<Task<Status>(std::vector<Rewrite>)>;
 
   Rewriter(const Context& context, const Transaction& transaction, Instant deadline)
-      : context_(context), transaction_(transaction), deadline_(deadline), meter_(context.env) {}
+      : context_(context),
+        transaction_(transaction),
+        deadline_(deadline),
+        meter_(context.env),
+        inspection_(context, transaction.workspace == kLiveMap ? Inspection::Reach::neighbours
+                                                               : Inspection::Reach::features) {}
 
   // Comes first, and gives each write's id. Those that the server makes follow from `seed`, so a retry record
   // need not list them.
@@ -36,10 +42,14 @@ class Rewriter {
   Task<std::vector<GridBox>> homes();
 
   // Applies the writes to the features in `view`, and gives `take` the results in the order of their keys.
+  // It fails if one breaks a rule of its own, which inspection() then tells.
   Task<Status> run(View view, Take take);
   // Likewise for some features only, which are sorted.
   Task<Status> run_again(View view, std::span<const FeatureKey> features, Take take);
   [[nodiscard]] Timestamp read_at() const { return read_at_; }  // The latest time of the last run's reads.
+  Inspection& inspection() { return inspection_; }
+  // Whether a collection that it writes has been redefined since the last whole run began.
+  [[nodiscard]] bool is_outdated() const;
 
  private:
   struct Step {
@@ -60,6 +70,7 @@ class Rewriter {
   Task<> note_vertices(Steps batch, std::span<const Lookup> found);
   Task<Status> rewrite(Steps batch, std::vector<Lookup> found, Take take);
   Task<Status> apply_elsewhere(Write write, size_t index, Rewrite& state);
+  Task<Status> inspect(std::span<const Rewrite> done);
   [[nodiscard]] std::shared_ptr<const ShownVertices> shown_in(CollectionId collection) const;
   [[nodiscard]] Status check_time() const;
   Task<Status> pace();
@@ -68,6 +79,7 @@ class Rewriter {
   const Transaction& transaction_;
   Instant deadline_;
   Meter meter_;
+  Inspection inspection_;
   std::vector<Step> steps_;               // Sorted.
   std::map<CollectionId, Frame> frames_;  // Of the collections whose geometries came in another CRS.
   Shown shown_;

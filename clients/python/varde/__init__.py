@@ -1,7 +1,7 @@
 """A client for the Varde map database. Start with `Client`."""
 
 from .client import Client
-from .errors import Conflict, HistoryGone, NotFound, OutcomeUnknown, Unavailable, VardeError
+from .errors import Conflict, HistoryGone, NotFound, OutcomeUnknown, RuleBroken, Unavailable, VardeError
 from .map import Map, Transaction
 from .values import BBox, Change, Changes, Clash, Commit, Feature, FeatureId, Features, Keep, Review
 from .workspace import Difference, Workspace
@@ -24,6 +24,7 @@ __all__ = [
     "NotFound",
     "OutcomeUnknown",
     "Review",
+    "RuleBroken",
     "Transaction",
     "Unavailable",
     "VardeError",

@@ -39,6 +39,10 @@ class Conflict(VardeError):
     incomplete: bool  # An old read of many features has changed in ways that cannot be listed.
 
 
+class RuleBroken(VardeError):
+    violations: list[Json]  # Each names its "collection", "id", "field" and "rule". Up to 100.
+
+
 def error_of(status: int, problem: Json) -> VardeError:
     code, detail = problem.get("code", str(status)), problem.get("detail", "the reply gives no reason")
     if code == "conflict":
@@ -47,5 +51,9 @@ def error_of(status: int, problem: Json) -> VardeError:
         conflict.up_to = problem.get("upTo")
         conflict.incomplete = problem.get("incomplete", False)
         return conflict
+    if "violations" in problem:
+        broken = RuleBroken(code, detail)
+        broken.violations = problem["violations"]
+        return broken
     kinds = {404: NotFound, 410: HistoryGone, 429: Unavailable, 503: Unavailable}
     return kinds.get(status, OutcomeUnknown if status >= 500 else VardeError)(code, detail)

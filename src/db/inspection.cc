@@ -1,0 +1,152 @@
+#include "db/inspection.h"
+
+#include "base/rules.h"
+#include "db/cells.h"
+#include "db/review.h"
+#include "feature/geometry_traits.h"
+#include "shard/edits.h"
+
+namespace varde {
+namespace {
+
+// With more geometries than this, reading what has changed is quicker than reading again.
+constexpr size_t kFewGeometries = 64;
+constexpr size_t kMostKeptBytes = 1 << 30;
+
+std::optional<Feature> feature_in(const std::optional<Row>& row) {
+  return row ? std::optional(row->feature()) : std::nullopt;
+}
+
+bool moves(const Inspection::Item& item) {
+  return !item.before || !item.after || packed_geometry_of(*item.before) != packed_geometry_of(*item.after);
+}
+
+// Calls take() with all of a workspace's edits, a shard's page at a time. Some may come twice.
+Task<Status> for_each_edit(const Context& context, const Draft& draft, Instant deadline,
+                           FunctionRef<Task<Status>(std::span<const EditMark>)> take) {
+  constexpr uint32_t kFirstPage = 128, kLaterPage = 4096;
+  const EditsRequest first{.space = draft.id(), .at = draft.at(), .limit = kFirstPage};
+  for (EditsRequest::Reply& reply : CO_TRY(co_await sweep(context, draft.record.extent, first, deadline))) {
+    const Key end = reply.end;
+    for (EditsRequest request = first;;
+         reply = CO_TRY(harmless(co_await context.router.call(request, deadline)))) {
+      CO_TRY(co_await take(reply.marks));
+      if (reply.marks.size() == request.limit) {
+        request.from = {reply.marks.back().position, reply.marks.back().collection + 1};
+        request.key = request.from.position.key;
+      } else if (reply.end < end) {
+        request.key = reply.end;
+      } else {
+        break;
+      }
+      request.limit = kLaterPage;
+    }
+  }
+  co_return Done{};
+}
+
+}  // namespace
+
+void Inspection::restart() {
+  revision_ = context_.catalog.view().definitions.revision;
+  violations_.clear();
+  neighbourhood_.reset();
+  kept_bytes_ = 0;
+}
+
+Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
+  std::vector<SharedSuspect> suspects;
+  for (const Item& item : items) {
+    const std::shared_ptr<const Ruling> ruling =
+        context_.rule_book.of(context_.catalog.view(), item.key.collection);
+    if (!ruling || violations_.size() == kMostViolations) continue;
+    SharedSuspect written;
+    if (item.after) {
+      charge(200ns + per_kilobyte(200ns, item.after->bytes().size()));
+      written = std::make_shared<const Suspect>(
+          Suspect{item.key, Bytes(item.after->bytes()), ruling, item.write, item.new_id});
+      if (!ruling->schemas.empty()) suspects.push_back(written);
+    }
+    if (reach_ != Reach::neighbours || !ruling->concerns_neighbours()) continue;
+    if (!neighbourhood_) neighbourhood_ = std::make_unique<Neighbourhood>(context_);
+    // The commit checks that `before` is what it replaces, so a geometry that stays is like any neighbour's.
+    if (!moves(item)) {
+      neighbourhood_->restore(item.key);
+      continue;
+    }
+    if (written && (kept_bytes_ += written->image.size()) > kMostKeptBytes)
+      co_return fail(Errc::too_large, "one commit may move {} MB of features that have rules",
+                     kMostKeptBytes >> 20);
+    neighbourhood_->replace(item.key, written && written->feature().has_geometry() ? written : nullptr);
+  }
+  if (suspects.empty()) co_return Done{};
+  co_return co_await check_each(context_, std::move(suspects), deadline, violations_);
+}
+
+Task<Status> Inspection::add_edits_of(const Draft& draft, Instant deadline) {
+  restart();
+  const auto& revised = context_.catalog.view().definitions.revised;
+  if (std::ranges::none_of(revised, [&](const auto& collection) { return concerns(collection.first); }))
+    co_return Done{};
+  Reader reader(context_, deadline);
+  const auto take = [&](std::span<const EditMark> marks) -> Task<Status> {
+    std::vector<FeatureKey> keys;
+    for (const EditMark& mark : marks) {
+      if (concerns(mark.collection)) keys.push_back({mark.collection, mark.position.id});
+    }
+    const auto inspect = [&](size_t first, size_t count) -> Task<Result<bool>> {
+      const Reader::Lookups lookups =
+          CO_TRY(co_await reader.look_up(std::span(keys).subspan(first, count), draft.view()));
+      std::vector<Item> items;
+      for (const Lookup& lookup : lookups.found)
+        items.push_back({keys[first + items.size()], feature_in(lookup.base), feature_in(lookup.image)});
+      CO_TRY(co_await add(items, deadline));
+      co_return violations_.size() < kMostViolations;
+    };
+    CO_TRY(co_await reader.in_batches(keys.size(), inspect));
+    co_return keys.empty() ? Status(Done{}) : co_await reader.pause();
+  };
+  co_return co_await for_each_edit(context_, draft, deadline, take);
+}
+
+Task<Result<Violations>> Inspection::look_around(bool fresh, Instant deadline) {
+  Neighbourhood& around = *neighbourhood_;
+  const Timestamp at =
+      fresh ? CO_TRY(co_await Reader(context_, deadline).fresh_time(around.extent())) : context_.clock.now();
+  Result<Violations> found = Error{Errc::history_gone};
+  if (around.size() > kFewGeometries && cleared_ && cleared_->revision == revision_ &&
+      cleared_->digest == around.digest())
+    found = co_await around.check_changes(cleared_->at, at, deadline);
+  if (found.is(Errc::history_gone)) found = co_await around.check(at, deadline);
+  if (found && found->empty()) cleared_ = {revision_, around.digest(), at};
+  co_return found;
+}
+
+Task<Status> Inspection::check_neighbours(Plan& plan, Instant deadline) {
+  if (!neighbourhood_ || !violations_.empty()) co_return verdict();
+  co_await neighbourhood_->prepare();
+  if (neighbourhood_->extent().empty()) co_return Done{};
+  context_.clock.observe(plan.after);
+  // The votes check a reading that leads to a commit. One that leads to a refusal has to be fresh.
+  const bool few = neighbourhood_->size() <= kFewGeometries;
+  Duration last_look = Duration::max();
+  for (bool fresh = !few;; fresh = true) {
+    const Instant began = context_.env.now();
+    Result<Violations> found = co_await look_around(fresh, deadline);
+    if (!fresh && (found ? !found->empty() : found.is(Errc::history_gone))) continue;
+    violations_ = CO_TRY(std::move(found));
+    CO_TRY(verdict());
+    const Duration took = context_.env.now() - began;
+    if (few || leaves_little(took, std::exchange(last_look, took))) break;
+  }
+  neighbourhood_->add_premises(cleared_->at, plan.premises);
+  plan.after = std::max(plan.after, cleared_->at);
+  co_return Done{};
+}
+
+Task<bool> Inspection::is_outdated() {
+  std::ignore = co_await context_.catalog.refresh(context_.env.now() + 1s);
+  co_return context_.catalog.view().definitions.revision != revision_;
+}
+
+}  // namespace varde

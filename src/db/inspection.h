@@ -1,0 +1,63 @@
+// Holds one request's writes against the rules, in each of its attempts. Every way into the live map has one.
+#pragma once
+
+#include "db/neighbourhood.h"
+#include "db/plan.h"
+
+namespace varde {
+
+class Draft;
+
+class Inspection {
+ public:
+  struct Item {
+    FeatureKey key;
+    std::optional<Feature> before, after;
+    std::optional<uint32_t> write;
+    bool new_id = false;
+  };
+  // Within a workspace, features may be in each other's way until it lands.
+  enum class Reach : uint8_t { features, neighbours };
+
+  Inspection(const Context& context, Reach reach) : context_(context), reach_(reach) {}
+
+  // False in a cluster without rules, where none of the other calls is needed.
+  [[nodiscard]] bool is_needed() const { return !context_.catalog.view().definitions.revised.empty(); }
+  [[nodiscard]] bool concerns(CollectionId collection) const {
+    return context_.rule_book.of(context_.catalog.view(), collection) != nullptr;
+  }
+
+  void restart();
+  [[nodiscard]] uint64_t revision() const { return revision_; }  // The catalogue's, at the restart.
+  // An item replaces an earlier one for the same feature. What breaks a rule is no error yet.
+  Task<Status> add(std::span<const Item> items, Instant deadline);
+  // Restarts, and adds everything that a workspace has written.
+  Task<Status> add_edits_of(const Draft& draft, Instant deadline);
+  [[nodiscard]] bool has_neighbours() const { return neighbourhood_ != nullptr; }
+  // Once all are added and obey. If their neighbours allow them, the plan is made to rest on that.
+  Task<Status> check_neighbours(Plan& plan, Instant deadline);
+
+  [[nodiscard]] const Violations& violations() const { return violations_; }
+  [[nodiscard]] Status verdict() const {
+    return violations_.empty() ? Status(Done{}) : refusal_of(violations_);
+  }
+  // Before a refusal is told: whether the catalogue has changed, so that it may be for a rule that has ended.
+  Task<bool> is_outdated();
+
+ private:
+  struct Cleared {
+    uint64_t revision = 0, digest = 0;
+    Timestamp at{};
+  };
+  Task<Result<Violations>> look_around(bool fresh, Instant deadline);
+
+  const Context& context_;
+  Reach reach_;
+  uint64_t revision_ = 0;
+  Violations violations_;
+  std::unique_ptr<Neighbourhood> neighbourhood_;
+  size_t kept_bytes_ = 0;
+  std::optional<Cleared> cleared_;  // The last check that found nothing.
+};
+
+}  // namespace varde

@@ -1,0 +1,34 @@
+// The catalogue's rules, compiled for the writers of each collection.
+#pragma once
+
+#include "catalog/view.h"
+#include "rules/schema.h"
+
+namespace varde {
+
+// What binds the writers of one collection.
+struct Ruling {
+  std::vector<rules::Schema> schemas;
+  bool no_overlap = false;
+  std::set<CollectionId> crossers;   // Their lines must keep out of its polygons.
+  std::set<CollectionId> obstacles;  // Its lines must keep out of their polygons.
+
+  [[nodiscard]] bool concerns_neighbours() const {
+    return no_overlap || !crossers.empty() || !obstacles.empty();
+  }
+};
+
+// Requires rules that the catalogue has accepted.
+rules::Schema schema_of(const Rules& rules);
+
+class RuleBook {
+ public:
+  // Null if nothing binds them.
+  std::shared_ptr<const Ruling> of(const CatalogView& view, CollectionId collection);
+
+ private:
+  uint64_t revision_ = 0;
+  std::map<CollectionId, std::shared_ptr<const Ruling>> rulings_;
+};
+
+}  // namespace varde

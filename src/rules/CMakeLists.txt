@@ -1,0 +1,1 @@
+varde_library(rules varde_feature geos_c re2)

@@ -1,0 +1,34 @@
+// A geometry as GEOS judges it: in the plane of its stored coordinates, with no tolerance.
+#pragma once
+
+#include <memory>
+
+#include "feature/feature.h"
+
+namespace varde::rules {
+
+// Why it is not valid as OGC Simple Features define that, and where. Nothing if it is.
+std::optional<std::string> flaw_of(const Geometry& geometry);
+
+// A feature's polygons and lines. It must stay on the thread that made it.
+class Shape {
+ public:
+  enum class Kind : uint8_t { polygons, lines };
+
+  explicit Shape(Feature feature);
+  Shape(const Shape&) = delete;
+  Shape& operator=(const Shape&) = delete;
+  ~Shape();
+
+  // Whether the other's parts of that kind reach the interior of one of these polygons. Sharing a boundary
+  // does not. It fails where GEOS cannot tell, which takes an invalid geometry.
+  Result<bool> is_entered_by(Shape& other, Kind kind);
+
+ private:
+  struct Piece;
+  void add(const Geometry& geometry);
+
+  std::vector<Piece> pieces_;
+};
+
+}  // namespace varde::rules
