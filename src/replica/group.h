@@ -70,6 +70,9 @@ class Group {
   virtual Future<Status> propose_lazily(Bytes command) = 0;
   // An urgent command that may call fork(). It commits before the members change.
   virtual Future<Status> propose_fork(Bytes command) = 0;
+  // Set when that wait is over. A caller that waits here instead, and proposes then, is in nobody's way
+  // meanwhile. Nothing if a command would leave at once.
+  virtual std::optional<Future<Done>> next_round() { return std::nullopt; }
   virtual void hurry() = 0;  // Whatever has been proposed leaves at once.
   // Succeeds if a majority still followed this leader at some time after the call; else Errc::moved.
   // Calls in one turn share one round, and nothing is written.

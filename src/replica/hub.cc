@@ -321,7 +321,7 @@ void Hub::flush_replicas() {
 
 void Hub::flush() {
   flush_replicas();
-  pacer.release_if_due(wal.hurried());
+  if (!pacer.release_if_due(wal.hurried())) return env.at_turn_end([this] { flush(); });
   flush_replicas();
   flush_scheduled_ = false;
   drop_needless_hedges();

@@ -20,17 +20,27 @@ void Pacer::add(GroupId group) {
   hub_.schedule_flush();
 }
 
-void Pacer::release_if_due(bool syncing) {
-  if (waiting_.empty()) return;
+std::optional<Future<Done>> Pacer::next_round() {
+  if (calling_ || hub_.env.now() >= released_at_ + gap_) return std::nullopt;
+  hub_.schedule_flush();
+  return callers_.emplace_back(hub_.env);
+}
+
+bool Pacer::release_if_due(bool syncing) {
+  if (waiting_.empty() && callers_.empty() && !calling_) return true;
   const Instant now = hub_.env.now();
   const Instant due = released_at_ + (syncing ? gap_ / 2 : gap_);
-  if (now < due && waiting_.size() < kFullRound) {
-    if (std::exchange(timer_set_, true)) return;
-    return timer_.start(released_at_ + gap_ - now, [this] {
+  if (!calling_ && now < due && waiting_.size() + callers_.size() < kFullRound) {
+    if (std::exchange(timer_set_, true)) return true;
+    timer_.start(released_at_ + gap_ - now, [this] {
       timer_set_ = false;
       hub_.schedule_flush();
     });
+    return true;
   }
+  calling_ = !callers_.empty();
+  for (const Future<Done>& caller : std::exchange(callers_, {})) caller.set({});
+  if (calling_) return false;
   released_at_ = now;
   timer_set_ = false;
   timer_.cancel();
@@ -38,6 +48,7 @@ void Pacer::release_if_due(bool syncing) {
     if (Replica* replica = hub_.find(group)) replica->hurry();
   }
   waiting_.clear();
+  return true;
 }
 
 void Pacer::tick() {

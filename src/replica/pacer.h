@@ -15,13 +15,17 @@ class Pacer {
   explicit Pacer(Hub& hub);
 
   void add(GroupId group);  // It has a new proposal, and is hurried when the round leaves.
-  // At the end of a turn. A round leaves early if the log is about to be synced anyway.
-  void release_if_due(bool syncing);
+  std::optional<Future<Done>> next_round();  // As Group::next_round.
+  // At the end of a turn. A round leaves early if the log is about to be synced anyway. False if it has only
+  // woken those who wait for the round: call it again in this turn, when they have proposed.
+  bool release_if_due(bool syncing);
   void tick();
 
  private:
   Hub& hub_;
   std::vector<GroupId> waiting_;  // One for each proposal.
+  std::vector<Future<Done>> callers_;
+  bool calling_ = false;  // They have been woken, and the round leaves in this turn.
   Duration gap_{};
   Instant released_at_, ticked_at_;
   Duration busy_time_;

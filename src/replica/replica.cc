@@ -123,6 +123,8 @@ Future<Status> Replica::propose_fork(Bytes command) {
   return done;
 }
 
+std::optional<Future<Done>> Replica::next_round() { return hub_.pacer.next_round(); }
+
 void Replica::hurry() {
   if (!serving()) return;
   core_.hurry();

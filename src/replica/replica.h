@@ -37,6 +37,7 @@ class Replica final : public Group {
   Future<Status> propose(Bytes command, bool urgent) override;
   Future<Status> propose_lazily(Bytes command) override;
   Future<Status> propose_fork(Bytes command) override;
+  std::optional<Future<Done>> next_round() override;
   void hurry() override;
   Future<Status> confirm() override;
   [[nodiscard]] std::optional<Witness> witness() const override;

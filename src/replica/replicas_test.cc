@@ -82,6 +82,32 @@ TEST(Replicas, ABusyHostGathersProposalsUnlessSomebodyWaits) {
   EXPECT_GE(syncs_for_writes(true), 60);
 }
 
+TEST(Replicas, ThoseWhoWaitForARoundLeaveWithIt) {
+  Cluster cluster(3, 3, 1, {});
+  ASSERT_TRUE(cluster.write());
+  Group& group = *cluster.replicas(1).find(kGroup);
+  EXPECT_FALSE(group.next_round());
+  cluster.env(1).looks_busy = true;
+  cluster.world.run_for(2s);
+  const uint64_t before = cluster.replicas(1).stats().log_syncs;
+  std::vector<Duration> waits;
+  const auto write = [&]() -> Task<> {
+    const Duration began = cluster.world.now();
+    if (const auto round = group.next_round()) co_await *round;
+    EXPECT_TRUE(co_await group.propose(encode(cluster.command())));
+    waits.push_back(cluster.world.now() - began);
+  };
+  Scope writers;
+  for (int i = 0; i < 80; ++i) {
+    writers.spawn(write());
+    group.hurry();  // As for a search. Those who wait are not in its way, and stay.
+    cluster.world.run_for(2ms);
+  }
+  cluster.world.run_for(15ms);
+  EXPECT_THAT(waits, testing::AllOf(testing::SizeIs(80), testing::Each(testing::Le(15ms))));
+  EXPECT_LE(cluster.replicas(1).stats().log_syncs - before, 23);
+}
+
 TEST(Replicas, OneGroupsSlowFollowerIsAvoidedByAll) {
   for (const NodeId slow : {2, 3}) {
     Cluster cluster(3, 3, 1, {});

@@ -22,11 +22,25 @@ bool may_have_lost_rows(const Part& part, Timestamp horizon) {
   return part.staged && may_drop_staged(part.staged->since, horizon) && enforced("staged-rows-kept");
 }
 
+// A part that waits for its round in the log stops the reads that touch it, and they send the round off
+// early. So it waits before it votes, unless it is bulky or has lost time to other commits already.
+bool can_wait_outside(const VoteRequest& request) {
+  constexpr size_t kFewWrites = 64;
+  constexpr Duration kFirstTry = 3ms;
+  const Part* part = request.part.get();
+  return part != nullptr && part->writes.size() <= kFewWrites && !part->landing && !part->staged &&
+         request.txn.started < part->first_tried + kFirstTry;
+}
+
 }  // namespace
 
 Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
   const VoteKey key{request.txn, request.key};
   const Instant arrived = env_.now();
+  if (const auto round = can_wait_outside(request) ? group_.next_round() : std::nullopt) {
+    co_await *round;
+    CO_TRY(tenure_.owns(key.key));
+  }
   Judge judge(env_);
   Validation validation = concurrency_.validate(request.part, judge);
   Concurrency::Impacts impacts;

@@ -71,6 +71,24 @@ TEST_F(Contention, EveryWriterOfARiverGetsItsTurn) {
   EXPECT_LT(votes_, 4 * kTowns * statuses_[204]);
 }
 
+TEST_F(Contention, ACommitThatWaitsForItsRoundHoldsUpNoSearch) {
+  stage_.world.network = {100us, 100us};
+  stage_.for_each_env([](SimEnv& env) {
+    env.looks_busy = true;
+    env.job_time = 2ms;
+  });
+  const HttpRequest change = change_of(house_in(town(2)));
+  stage_.world.run_for(1s);
+  start_client(1, change, 1200ms);
+  size_t searches = 0;
+  for (const Duration until = stage_.world.now() + 1s; stage_.world.now() < until; ++searches)
+    ASSERT_EQ(stage_.search(2, town(2)).status, 200);
+  fmt::print("{} searches, {} commits\n", searches, statuses_[204]);
+  // Each search that met a commit would send its round off early.
+  EXPECT_THAT(statuses_, ElementsAre(Pair(204, testing::AllOf(testing::Ge(70), testing::Le(100)))));
+  EXPECT_GT(searches, 500);
+}
+
 TEST_F(Contention, EveryWriterOfAHouseGetsItsTurn) {
   const std::vector<size_t> commits = compete(100, change_of(house_in(town(2))), 2ms);
   EXPECT_THAT(statuses_, ElementsAre(Pair(204, _)));
