@@ -39,7 +39,10 @@ class Disk {
  public:
   virtual ~Disk() = default;
   virtual Result<std::shared_ptr<File>> create(const std::string& name) = 0;  // Empties an existing file.
-  virtual Result<std::shared_ptr<File>> open(const std::string& name) = 0;    // Errc::not_found if absent.
+  // create(), for a file that one thread writes from front to back and that no cache need keep. A write may
+  // add zeros after its bytes, over whatever was there.
+  virtual Result<std::shared_ptr<File>> create_log(const std::string& name) { return create(name); }
+  virtual Result<std::shared_ptr<File>> open(const std::string& name) = 0;  // Errc::not_found if absent.
   virtual Status rename(const std::string& from, const std::string& to) = 0;
   virtual Status remove(const std::string& name) = 0;
   virtual Result<std::vector<std::string>> list() = 0;  // Sorted.

@@ -14,7 +14,7 @@ class Pacer {
  public:
   explicit Pacer(Hub& hub);
 
-  void add(GroupId group);  // It has a new proposal, and is hurried when the round leaves.
+  void add(GroupId group);                   // It has a new proposal, and is hurried when the round leaves.
   std::optional<Future<Done>> next_round();  // As Group::next_round.
   // At the end of a turn. A round leaves early if the log is about to be synced anyway. False if it has only
   // woken those who wait for the round: call it again in this turn, when they have proposed.

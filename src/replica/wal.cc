@@ -112,7 +112,7 @@ void Wal::write() {
 
 Status Wal::Tail::write(Disk& disk, BytesView batch, uint64_t zeros) {
   if (!file) {
-    file = TRY(disk.create(name.file_name()));
+    file = TRY(disk.create_log(name.file_name()));
     TRY(disk.sync());
   }
   TRY(file->write(end, batch));

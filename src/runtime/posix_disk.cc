@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <atomic>
 
-#include "runtime/posix.h"
+#include "runtime/direct_writer.h"
 
 namespace varde {
 namespace {
@@ -19,6 +19,9 @@ class PosixFile final : public File {
  public:
   PosixFile(Fd fd, std::string path, uint64_t size)
       : fd_(std::move(fd)), path_(std::move(path)), size_(size) {}
+
+  // Where the file system allows it.
+  void write_directly() { direct_ = DirectWriter::open(path_); }
 
   [[nodiscard]] uint64_t size() const override { return size_; }
 
@@ -44,35 +47,55 @@ class PosixFile final : public File {
   }
 
   Status write(uint64_t offset, BytesView bytes) override {
+    if (direct_ && !bytes.empty()) {
+      if (direct_->write(offset, bytes)) {
+        grow_to(offset + bytes.size());
+        return Done{};
+      }
+      if (errno != EINVAL) {
+        const Error error = system_failure("write", path_);
+        if (error.code != Errc::disk_full) in_doubt_ = error;
+        return error;
+      }
+      direct_.reset();
+    }
     while (!bytes.empty()) {
       const ssize_t put = TEMP_FAILURE_RETRY(pwrite(fd_.get(), bytes.data(), bytes.size(), off_t(offset)));
       if (put < 0) return system_failure("write", path_);
       bytes.remove_prefix(put);
       offset += put;
-      for (uint64_t known = size_; known < offset && !size_.compare_exchange_weak(known, offset);) {
-      }
+      grow_to(offset);
     }
     return Done{};
   }
 
   Status truncate(uint64_t size) override {
+    direct_.reset();
     if (ftruncate(fd_.get(), off_t(size)) != 0) return system_failure("truncate", path_);
     size_ = size;
     return Done{};
   }
 
   Status sync() override {
+    if (in_doubt_) return *in_doubt_;
     if (fdatasync(fd_.get()) != 0) return system_failure("sync", path_);
     return Done{};
   }
 
  private:
+  void grow_to(uint64_t end) {
+    for (uint64_t known = size_; known < end && !size_.compare_exchange_weak(known, end);) {
+    }
+  }
+
   Fd fd_;
   std::string path_;
   std::atomic<uint64_t> size_;
+  std::unique_ptr<DirectWriter> direct_;
+  std::optional<Error> in_doubt_;  // A direct write that fails may spoil the earlier bytes of its block.
 };
 
-Result<std::shared_ptr<File>> open_file(const fs::path& path, int flags) {
+Result<std::shared_ptr<PosixFile>> open_file(const fs::path& path, int flags) {
   Fd fd(::open(path.c_str(), O_CLOEXEC | flags, 0600));
   struct stat status{};
   if (!fd || fstat(fd.get(), &status) != 0) return system_failure("open", path.native());
@@ -84,10 +107,15 @@ class PosixDisk final : public Disk {
   PosixDisk(Fd fd, fs::path folder) : fd_(std::move(fd)), folder_(std::move(folder)) {}
 
   Result<std::shared_ptr<File>> create(const std::string& name) override {
-    return open_file(folder_ / name, O_RDWR | O_CREAT | O_TRUNC);
+    return TRY(open_file(folder_ / name, O_RDWR | O_CREAT | O_TRUNC));
+  }
+  Result<std::shared_ptr<File>> create_log(const std::string& name) override {
+    auto file = TRY(open_file(folder_ / name, O_RDWR | O_CREAT | O_TRUNC));
+    file->write_directly();
+    return file;
   }
   Result<std::shared_ptr<File>> open(const std::string& name) override {
-    return open_file(folder_ / name, O_RDWR);
+    return TRY(open_file(folder_ / name, O_RDWR));
   }
 
   Status rename(const std::string& from, const std::string& to) override {
