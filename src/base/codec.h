@@ -20,6 +20,7 @@
 
 #include "base/codec_listing.h"
 #include "base/codec_walk.h"
+#include "base/prefetch.h"
 #include "base/result.h"
 
 namespace varde {
@@ -130,7 +131,7 @@ class Decoder {
   }
 
  private:
-  static constexpr size_t kLongestVarint = 10;
+  static constexpr size_t kLongestVarint = 10, kReadAhead = 2048;
   static constexpr size_t kMostReserved = 8192;  // Elements, on the word of a length that may be false.
 
   template <class T>
@@ -150,7 +151,10 @@ class Decoder {
     } else if constexpr (codec::kIs<T, std::chrono::duration>) {
       value = T{part<typename T::rep>()};
     } else if constexpr (codec::Text<T>) {
-      value = take(varint());
+      const BytesView text = take(varint());
+      // Where each value starts depends on the one before, so a long list would wait for memory at each.
+      if (rest_.size() > 2 * kReadAhead) prefetch(text.end() + kReadAhead, std::min(text.size(), kReadAhead));
+      value = text;
     } else if constexpr (codec::kIs<T, std::optional>) {
       value.reset();
       if (varint() != 0) read(value.emplace(typename T::value_type{}));

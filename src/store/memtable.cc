@@ -29,13 +29,16 @@ class SortedCursor final : public Cursor {
 
   std::optional<Row> next() override {
     if (next_ == order_.size()) return std::nullopt;
-    if (next_ + kRowsAhead < order_.size()) prefetch(rows_[order_[next_ + kRowsAhead].second], kRowHeadBytes);
+    if (next_ + 2 * kRowsAhead < order_.size()) {
+      prefetch(&rows_[order_[next_ + 2 * kRowsAhead].second], sizeof(char*));
+      prefetch(rows_[order_[next_ + kRowsAhead].second], kUsualRowBytes);
+    }
     const RowNumber row = order_[next_++].second;
     return Row{row, run_.read(row)};
   }
 
  private:
-  static constexpr size_t kRowsAhead = 8;
+  static constexpr size_t kRowsAhead = 8, kUsualRowBytes = 320;
 
   const Run& run_;
   std::span<const char* const> rows_;
@@ -222,6 +225,7 @@ std::vector<Run::LayerPart> Memtable::layers(const Bitmap& dead) const {
 
 std::unique_ptr<Cursor> Memtable::cursor(const Layer& layer, const Bitmap& dead) const {
   SortedCursor::Order order;
+  order.reserve(slots(layer));
   for (const Slot& slot : tables_.at(layer).slots) {
     if (!dead.contains(slot.row)) order.emplace_back(packing_key(slot.box), slot.row);
   }
