@@ -100,18 +100,10 @@ class Decoder {
   [[nodiscard]] BytesView rest() const { return rest_; }
 
   uint64_t varint() {
-    uint64_t value = 0;
-    const size_t most = std::min(rest_.size(), kLongestVarint);
-    for (size_t at = 0; at < most; ++at) {
-      const auto byte = static_cast<uint8_t>(rest_[at]);
-      value |= static_cast<uint64_t>(byte & 0x7f) << (7 * at);
-      if (byte >= 0x80) continue;
-      rest_.remove_prefix(at + 1);
-      return value;
-    }
-    rest_.remove_prefix(most);
-    ok_ = false;
-    return 0;
+    if (rest_.empty() || static_cast<uint8_t>(rest_.front()) >= 0x80) return long_varint();
+    const auto value = static_cast<uint8_t>(rest_.front());
+    rest_.remove_prefix(1);
+    return value;
   }
 
   BytesView take(uint64_t size) {
@@ -133,6 +125,35 @@ class Decoder {
  private:
   static constexpr size_t kLongestVarint = 10, kReadAhead = 2048;
   static constexpr size_t kMostReserved = 8192;  // Elements, on the word of a length that may be false.
+
+  uint64_t long_varint() {
+    uint64_t value = 0;
+    size_t at = 0;
+    if (rest_.size() >= sizeof value) {  // Eight bytes at once, since no branch could guess the length.
+      std::memcpy(&value, rest_.data(), sizeof value);
+      const uint64_t ends = ~value & 0x8080'8080'8080'8080;
+      value &= (ends ^ (ends - 1)) & 0x7f7f'7f7f'7f7f'7f7f;
+      value = (value & 0x007f'007f'007f'007f) | (value & 0x7f00'7f00'7f00'7f00) >> 1;
+      value = (value & 0x0000'3fff'0000'3fff) | (value & 0x3fff'0000'3fff'0000) >> 2;
+      value = (value & 0x0000'0000'0fff'ffff) | (value & 0x0fff'ffff'0000'0000) >> 4;
+      if (ends != 0) {
+        rest_.remove_prefix(std::countr_zero(ends) / 8 + 1);
+        return value;
+      }
+      at = sizeof value;
+    }
+    const size_t most = std::min(rest_.size(), kLongestVarint);
+    for (; at < most; ++at) {
+      const auto byte = static_cast<uint8_t>(rest_[at]);
+      value |= static_cast<uint64_t>(byte & 0x7f) << (7 * at);
+      if (byte >= 0x80) continue;
+      rest_.remove_prefix(at + 1);
+      return value;
+    }
+    rest_.remove_prefix(most);
+    ok_ = false;
+    return 0;
+  }
 
   template <class T>
   T part() {

@@ -50,6 +50,23 @@ struct Outer {
 };
 }  // namespace third
 
+TEST(Codec, AVarintOfAnyLengthIsReadWhateverFollowsIt) {
+  for (int bits = 0; bits < 64; ++bits) {
+    for (const uint64_t value : {uint64_t{1} << bits, UINT64_MAX >> bits, 0x9e37'79b9'7f4a'7c15 >> bits}) {
+      for (size_t following = 0; following < 12; ++following) {
+        const Bytes bytes = encode(value) + Bytes(following, following % 2 == 0 ? '\xff' : '\x55');
+        Decoder decoder(bytes);
+        EXPECT_EQ(decoder.varint(), value);
+        EXPECT_TRUE(decoder.ok() && decoder.rest().size() == following) << value;
+      }
+    }
+  }
+  for (size_t length = 0; length < 13; ++length) {
+    const Bytes endless(length, '\x81');
+    EXPECT_FALSE(decode<uint64_t>(endless)) << length;
+  }
+}
+
 TEST(Codec, OldBytesDecodeWithDefaultsAndEncodeAsTheyWere) {
   const Bytes old = encode(first::Outer{{kForever}, {{Timestamp{0x80}}, {kLatest}}, 9});
   const auto read = decode_trusted<third::Outer>(old);

@@ -4,6 +4,7 @@
 #include "feature/coded_properties.h"
 #include "feature/json.h"
 #include "feature/layout.h"
+#include "feature/packed_geometry.h"
 
 namespace varde {
 namespace {
@@ -14,9 +15,8 @@ constexpr size_t kSightingsToLearn = 4, kFeaturesInSight = 128;
 // A dictionary is renewed when it has refused this many entries, but it serves this many features first.
 constexpr size_t kMostRefused = 64, kFewestServed = 4096;
 
-Dictionary::Code probe(uint64_t hash, size_t step) {
-  return 1 + (hash % (Dictionary::kCodes - 1) + step) % 255;
-}
+Dictionary::Code first_probe(uint64_t hash) { return 1 + hash % (Dictionary::kCodes - 1); }
+Dictionary::Code next_probe(Dictionary::Code code) { return code == Dictionary::kCodes - 1 ? 1 : code + 1; }
 
 bool is_note(Feature feature) { return (layout::flags(feature) & layout::kNote) != 0; }
 
@@ -47,8 +47,8 @@ void Dictionary::put(Code code, BytesView text) {
 }
 
 Dictionary::Code Dictionary::find(BytesView text, uint64_t hash) const {
-  for (size_t step = 0; step < kProbes; ++step) {
-    const Code code = probe(hash, step);
+  Code code = first_probe(hash);
+  for (size_t step = 0; step < kProbes; ++step, code = next_probe(code)) {
     if (slots_[code].size == 0) break;
     if ((*this)[code] == text) return code;
   }
@@ -56,8 +56,8 @@ Dictionary::Code Dictionary::find(BytesView text, uint64_t hash) const {
 }
 
 Dictionary::Code Dictionary::add(BytesView text, uint64_t hash) {
-  for (size_t step = 0; step < kProbes; ++step) {
-    const Code code = probe(hash, step);
+  Code code = first_probe(hash);
+  for (size_t step = 0; step < kProbes; ++step, code = next_probe(code)) {
     if (slots_[code].size != 0) continue;
     put(code, text);
     return code;
@@ -125,7 +125,8 @@ void Coder::code(Feature feature, Bytes& out) {
   const layout::Sections sections = layout::split(feature);
   const size_t start = out.size();
   out.append(before_properties(feature, sections));
-  if (feature.has_geometry() && !feature.is_stub() && feature.birthplace() == sections.id.home)
+  if (feature.has_geometry() && !feature.is_stub() &&
+      packed::birthplace(sections.shape.geometry) == sections.id.home)
     out[start + layout::kFlagsAt] |= layout::kAtHome;
   if (sections.properties.starts_with('{')) {
     code_properties(sections.properties);

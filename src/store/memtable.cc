@@ -1,8 +1,7 @@
 #include "store/memtable.h"
 
-#include <boost/sort/pdqsort/pdqsort.hpp>
-
 #include "base/hash.h"
+#include "store/radix_sort.h"
 
 namespace varde::storage {
 namespace {
@@ -22,15 +21,13 @@ class SortedCursor final : public Cursor {
   using Order = std::vector<std::pair<uint64_t, RowNumber>>;
   SortedCursor(const Run& run, std::span<const char* const> rows, Order order)
       : run_(run), rows_(rows), order_(std::move(order)) {
-    boost::sort::pdqsort_branchless(order_.begin(), order_.end(), [](const auto& one, const auto& other) {
-      return (one.first < other.first) | ((one.first == other.first) & (one.second < other.second));
-    });
+    radix_sort(order_, &Order::value_type::first);
   }
 
   std::optional<Row> next() override {
     if (next_ == order_.size()) return std::nullopt;
     if (next_ + 2 * kRowsAhead < order_.size()) {
-      prefetch(&rows_[order_[next_ + 2 * kRowsAhead].second], sizeof(char*));
+      prefetch(static_cast<const void*>(&rows_[order_[next_ + 2 * kRowsAhead].second]), sizeof(char*));
       prefetch(rows_[order_[next_ + kRowsAhead].second], kUsualRowBytes);
     }
     const RowNumber row = order_[next_++].second;

@@ -6,7 +6,7 @@ namespace varde::storage {
 namespace {
 
 // Left alone, the kernel would keep a loop on the same processor waiting until its next tick: up to 10 ms.
-constexpr uint64_t kRowsPerYield = 128;
+constexpr uint64_t kRowsPerYield = 256;
 
 // An input's next row.
 struct Head {
@@ -15,9 +15,9 @@ struct Head {
   std::optional<Row> row;
   uint64_t key = 0;
 
-  bool advance() {
+  bool advance(bool has_rivals) {
     row = cursor->next();
-    if (row) key = packing_key(row->version.feature.box());
+    if (row && has_rivals) key = packing_key(row->version.feature.box());
     return row.has_value();
   }
 };
@@ -49,7 +49,7 @@ void Rewrite::merge_layer(const Layer& layer, std::span<const size_t> inputs, Se
   std::vector<Head> heads;
   for (const size_t input : inputs) {
     Head head{input, inputs_[input].run->cursor(layer, inputs_[input].dead)};
-    if (head.advance()) heads.push_back(std::move(head));
+    if (head.advance(inputs.size() > 1)) heads.push_back(std::move(head));
   }
   while (!heads.empty() && !writer.failed()) {
     const auto head = std::ranges::min_element(heads, {}, &Head::key);
@@ -59,7 +59,7 @@ void Rewrite::merge_layer(const Layer& layer, std::span<const size_t> inputs, Se
     } else {
       dropped_any_ = true;
     }
-    if (!head->advance()) heads.erase(head);
+    if (!head->advance(heads.size() > 1)) heads.erase(head);
     if (++rows_seen_ % kRowsPerYield == 0) std::this_thread::yield();
   }
 }

@@ -1,6 +1,6 @@
 #include "store/segment_writer.h"
 
-#include <boost/sort/pdqsort/pdqsort.hpp>
+#include "store/radix_sort.h"
 
 namespace varde::storage {
 namespace {
@@ -22,6 +22,14 @@ auto pack_level(const std::vector<Entry>& entries, size_t fanout, MakeParent mak
         make_parent(std::span(entries).subspan(first, std::min(fanout, entries.size() - first))));
   }
   return parents;
+}
+
+void sort_ids(std::vector<IdEntry>& ids) {
+  radix_sort(ids, &IdEntry::home);
+  for (auto first = ids.begin(), end = first; first != ids.end(); first = end) {
+    end = std::find_if(first, ids.end(), [&](const IdEntry& id) { return id.home != first->home; });
+    if (end - first > 1) std::sort(first, end);
+  }
 }
 
 }  // namespace
@@ -92,9 +100,7 @@ void SegmentWriter::finish_tree() {
     const Extent extent = write_block(bytes_of(entries));
     return IdChild{entries.back().home, entries.back().tag_hash, extent.size, extent.offset};
   };
-  boost::sort::pdqsort_branchless(ids_.begin(), ids_.end(), [](const IdEntry& one, const IdEntry& other) {
-    return one.home != other.home ? one.home < other.home : one < other;
-  });
+  sort_ids(ids_);
   std::vector<IdChild> id_level = pack_level(std::exchange(ids_, {}), kIdsPerLeaf, write_ids);
   for (; id_level.size() > 1; ++tree.id_height) id_level = pack_level(id_level, kIdFanout, write_ids);
   tree.id_root = id_level.front();
