@@ -18,13 +18,19 @@ struct Captures {
   std::string_view collection, id;
 };
 
+// GIS clients do not escape the slash of an id such as way/123, so it takes all the segments that it can.
+std::string_view take_id(std::string_view& path, bool last) {
+  const std::string_view id = last ? path : path.substr(0, path.rfind('/'));
+  path.remove_prefix(std::min(id.size() + 1, path.size()));
+  return id;
+}
+
 std::optional<Captures> match(std::string_view pattern, std::string_view path) {
   Captures captures;
   while (!pattern.empty() && !path.empty()) {
     const std::string_view expected = take_until(pattern, '/');
-    // GIS clients do not escape the slash of an id such as way/123.
     const std::string_view segment =
-        expected == "{featureId}" ? std::exchange(path, {}) : take_until(path, '/');
+        expected == "{featureId}" ? take_id(path, /*last=*/pattern.empty()) : take_until(path, '/');
     if (expected.starts_with('{') && !segment.empty()) {
       (expected == "{collectionId}" ? captures.collection : captures.id) = segment;
     } else if (expected != segment) {
@@ -67,6 +73,7 @@ Result<HttpResponse> answer_without_route(const Call& call, std::string_view pat
     if (!route.serves(call.workspace) || !match(route.path, path)) continue;
     allowed += route.method == "GET" ? "GET, HEAD" : route.method;
     allowed += ", ";
+    if (route.handler == get_history) break;  // A feature's own routes would take the path for an id.
   }
   if (allowed.empty()) return fail(Errc::not_found, "there is nothing at {}; /api lists the routes", path);
   allowed += "OPTIONS";

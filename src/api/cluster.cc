@@ -73,14 +73,16 @@ JsonText describe(const Settings& settings) {
                            {"copyBytes", settings.copy_bytes},
                            {"recentSeconds", seconds(settings.recent_window)},
                            {"retrySeconds", seconds(settings.retry_window)},
+                           {"undoSeconds", seconds(settings.undo_window)},
                            {"repairSeconds", seconds(settings.repair_after)}});
 }
 
 Result<Settings> patched(Settings settings, BytesView patch) {
   JsonParser parser;
-  const JsonObject body = TRY(JsonObject::parse(parser, patch,
-                                                {"replicas", "shardFeatures", "shardBytes", "copyBytes",
-                                                 "recentSeconds", "retrySeconds", "repairSeconds"}));
+  const JsonObject body =
+      TRY(JsonObject::parse(parser, patch,
+                            {"replicas", "shardFeatures", "shardBytes", "copyBytes", "recentSeconds",
+                             "retrySeconds", "undoSeconds", "repairSeconds"}));
   const uint64_t replicas = TRY(body.find<uint64_t>("replicas")).value_or(settings.replicas);
   settings.replicas = static_cast<uint32_t>(std::min<uint64_t>(replicas, UINT32_MAX));
   settings.shard_features = TRY(body.find<uint64_t>("shardFeatures")).value_or(settings.shard_features);
@@ -88,6 +90,7 @@ Result<Settings> patched(Settings settings, BytesView patch) {
   settings.copy_bytes = TRY(body.find<uint64_t>("copyBytes")).value_or(settings.copy_bytes);
   settings.recent_window = TRY(body.find<Duration>("recentSeconds")).value_or(settings.recent_window);
   settings.retry_window = TRY(body.find<Duration>("retrySeconds")).value_or(settings.retry_window);
+  settings.undo_window = TRY(body.find<Duration>("undoSeconds")).value_or(settings.undo_window);
   settings.repair_after = TRY(body.find<Duration>("repairSeconds")).value_or(settings.repair_after);
   return settings;
 }
@@ -220,6 +223,8 @@ Reply patch_settings(Call& call) {
   CO_TRY(co_await call.catalog.refresh(deadline));
   for (;;) {
     const Settings settings = CO_TRY(patched(call.catalog.view().settings, call.request.body));
+    if (settings.undo_window != Settings().undo_window)
+      CO_TRY(co_await call.database.await_format(kHistoryFormat, deadline));
     const Status changed = co_await call.admin.change_settings(settings, deadline);
     if (changed.is(Errc::stale)) continue;
     CO_TRY(changed);

@@ -55,6 +55,11 @@ Result<Bytes> amended(const Call& call, Description description, const JsonObjec
   return encoded;
 }
 
+Result<Duration> history_in(const JsonObject& body, Duration otherwise) {
+  if (const auto whole = body.find<uint64_t>("historySeconds"); whole && *whole == 0) return Duration(0s);
+  return TRY(body.find<Duration>("historySeconds")).value_or(otherwise);
+}
+
 Result<Collection> parse_collection(const Call& call, const JsonObject& body) {
   const auto name = TRY(body.require<std::string_view>("id"));
   TRY(check_collection_name(name));
@@ -67,7 +72,8 @@ Result<Collection> parse_collection(const Call& call, const JsonObject& body) {
   TRY(Conversion::between(storage, Crs{}));
   return Collection{.name = std::string(name),
                     .client_ids = ids == "client",
-                    .description = TRY(amended(call, {storage}, body))};
+                    .description = TRY(amended(call, {storage}, body)),
+                    .history = TRY(history_in(body, 0s))};
 }
 
 struct Summarised {
@@ -96,6 +102,7 @@ JsonText describe(const Summarised& summarised) {
       {"description", unless_empty(description.about)},
       {"itemType", "feature"},
       {"ids", collection.client_ids ? "client" : "server"},
+      {"historySeconds", collection.history > 0s ? seconds(collection.history) : JsonText()},
       {"extent", JsonText::object({{"spatial", spatial}})},
       {"approximateCount", summary ? summary->features : JsonText()},
       {"crs", JsonText::array_of(Dataset::of(collection).offered_crs(), [](Crs crs) { return crs.uri(); })},
@@ -153,11 +160,13 @@ Reply list_collections(Call& call) {
 
 Reply create_collection(Call& call) {
   JsonParser parser;
-  const JsonObject body = CO_TRY(JsonObject::parse(
-      parser, call.request.body,
-      {"id", "ids", "storageCrs", "title", "description", "schema", "enforce", "noOverlap", "notCrossedBy"}));
+  const JsonObject body =
+      CO_TRY(JsonObject::parse(parser, call.request.body,
+                               {"id", "ids", "storageCrs", "title", "description", "schema", "enforce",
+                                "noOverlap", "notCrossedBy", "historySeconds"}));
   if (call.catalog.format() < kFenceFormat) co_await refresh_if_possible(call);
   Collection wanted = CO_TRY(parse_collection(call, body));
+  if (wanted.history > 0s) CO_TRY(co_await call.database.await_format(kHistoryFormat, call.deadline()));
   CO_TRY(co_await add_rules(call, body, wanted));
   if (const std::string key = CO_TRY(call.retry_key_with_body()); !key.empty())
     wanted.request = hash128(key + call.session.user)[0];
@@ -193,13 +202,23 @@ Reply patch_collection(Call& call) {
   JsonParser parser;
   for (;;) {
     Collection collection = CO_TRY(co_await named_collection(call));
-    const JsonObject body =
-        CO_TRY(JsonObject::parse(parser, call.request.body,
-                                 {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy"}));
+    const JsonObject body = CO_TRY(JsonObject::parse(
+        parser, call.request.body,
+        {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy", "historySeconds"}));
+    const Duration history = CO_TRY(history_in(body, collection.history));
+    if (history < collection.history && !call.session.admin)
+      co_return Error{Errc::forbidden, "only an admin may shorten a collection's history"};
     const Result<Violations> against = co_await change_rules(
         call, body, collection, CO_TRY(amended(call, Description::of(collection), body)), deadline);
     if (against.is(Errc::stale)) continue;
     if (!CO_TRY(against).empty()) co_return refuse_violations(*against);
+    if (history != collection.history) {
+      const Collection was = collection;
+      collection.history = history;
+      const Status kept = co_await call.database.redefine(was, collection, deadline);
+      if (kept.is(Errc::stale)) continue;
+      CO_TRY(kept);
+    }
     const Bytes description = CO_TRY(amended(call, Description::of(collection), body));
     const Status changed = co_await call.catalog.describe_collection(collection, description, deadline);
     if (changed.is(Errc::stale)) continue;

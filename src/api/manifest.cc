@@ -54,7 +54,7 @@ Status check_manifest(const Manifest& manifest) {
     if (!simdjson::validate_utf8(collection.name) || !check_collection_name(collection.name) ||
         collection.id == 0 || collection.id > kLastCollection || !ids.insert(collection.id).second ||
         !names.insert(collection.name).second || ids.size() > catalog::kMaxCollections ||
-        !is_described(collection) ||
+        !is_described(collection) || collection.history < 0s ||
         !has_sound_rules(collection, manifest.collections, manifest.definitions) ||
         collection.succession.value_or(Succession{}).since > manifest.at) {
       return fail(Errc::invalid, "collection number {} of the backup is malformed", collection.id);

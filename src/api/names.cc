@@ -5,7 +5,7 @@
 namespace varde::api {
 namespace {
 
-constexpr size_t kMaxCollectionBytes = 128, kMaxAccountBytes = 64;
+constexpr size_t kMaxCollectionBytes = 128, kMaxWorkspaceBytes = 256, kMaxAccountBytes = 64;
 
 }  // namespace
 
@@ -24,6 +24,11 @@ Status check_collection_name(std::string_view name) {
       "'{}' cannot be a collection's id: use letters, digits and '_', and after the first of them also "
       "'-', '.' and ':', up to {} bytes",
       name, kMaxCollectionBytes);
+}
+
+Status check_workspace_name(std::string_view name) {
+  if (!name.empty() && name.size() <= kMaxWorkspaceBytes) return Done{};
+  return fail(Errc::invalid, "a workspace's name has 1 to {} bytes", kMaxWorkspaceBytes);
 }
 
 Status check_account_name(std::string_view name) {

@@ -8,6 +8,7 @@ namespace varde::api {
 inline constexpr std::string_view kRootAccount = "root";
 
 Status check_collection_name(std::string_view name);
+Status check_workspace_name(std::string_view name);
 Status check_account_name(std::string_view name);
 
 }  // namespace varde::api

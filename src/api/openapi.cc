@@ -42,8 +42,9 @@ JsonText operation(const Route& route, std::string_view path) {
     if (route.method != "DELETE") names.emplace_back("Content-Crs");
     if (route.method != "POST") names.insert(names.end(), {"If-Match", "If-None-Match"});
   }
-  if (route.method == "POST" && (route.path == "/collections" || route.path == "/workspaces" ||
-                                 route.path == "/snapshots" || route.path == "/commit"))
+  if (route.method == "POST" &&
+      (route.path == "/collections" || route.path == "/workspaces" || route.path == "/snapshots" ||
+       route.path == "/commit" || route.handler == revert_commit))
     names.emplace_back("Idempotency-Key");
   if (route.handler == delete_collection) names.emplace_back("Idempotency-Key");
   const JsonText success = JsonText::object({{"description", "Done"}, {"content", content(route.reply)}});

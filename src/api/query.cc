@@ -5,6 +5,7 @@
 
 #include "api/qgis.h"
 #include "feature/filter.h"
+#include "feature/filter_value.h"
 #include "feature/json.h"
 
 namespace varde::api {
@@ -102,9 +103,21 @@ Result<Query> parse_query(const Call& call, const Dataset& dataset) {
 Result<std::optional<Timestamp>> timestamp_parameter(const Call& call, std::string_view name) {
   const auto text = call.parameter(name);
   if (!text) return std::nullopt;
-  const std::optional<Timestamp> at = parse_timestamp(*text);
-  if (!at) return fail(Errc::invalid, "{} must be a timestamp that Varde gave out, not '{}'", name, *text);
-  return at;
+  if (const std::optional<Timestamp> at = parse_timestamp(*text)) return at;
+  const std::optional<cql::Moment> moment = cql::parse_moment(*text);
+  if (!moment) {
+    return fail(
+        Errc::invalid,
+        "{} must be a timestamp that Varde gave out, or a date such as 2026-05-17T12:00:00Z, not '{}'", name,
+        *text);
+  }
+  constexpr int64_t kSkewSeconds = 2;
+  if (moment->seconds > Duration(raw(call.env.wall_clock())) / 1s + kSkewSeconds)
+    return fail(Errc::invalid, "{} is in the future", name);
+  const Timestamp date = moment->seconds < 0
+                             ? kNever
+                             : kNever + std::chrono::seconds(moment->seconds) + Duration(moment->nanoseconds);
+  return call.catalog.view().history.time_of(date);
 }
 
 }  // namespace varde::api

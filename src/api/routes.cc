@@ -17,6 +17,8 @@ const std::vector<Route>& routes() {
         "filter-lang", "datetime"}, "", 200, "Page"},
       {"POST", "/transactions", both, commit_transaction, "Commit writes if the receipts' answers still stand",
        {}, "Transaction", 200, "Commit"},
+      {"GET", "/collections/{collectionId}/items/{featureId}/history", live, get_history,
+       "A feature's versions, newest first", {"limit", "cursor", "crs"}, "", 200, "History"},
       {"GET", kItem, both, get_item, "Read a feature; the receipt is in Varde-Receipt, also on a 404",
        {"properties", "snapshot", "track", "crs"}, "", 200, "Feature"},
       {"POST", kItems, both, create_item, "Insert a feature", {}, "Feature", 201, "Inserted"},
@@ -27,6 +29,8 @@ const std::vector<Route>& routes() {
        {"collections", "since", "until", "net", "bbox", "filter", "limit", "cursor", "crs", "bbox-crs",
         "filter-crs"}, "", 200, "Changes"},
       {"GET", "/commits/{commitId}", live, get_commit, "Who made the commit with this timestamp or ETag"},
+      {"POST", "/commits/{commitId}/revert", live, revert_commit, "Open a workspace that undoes a commit",
+       {"pick"}, "Revert", 201, "Workspace"},
 
       {"GET", "", live, get_landing_page, "The landing page"},
       {"GET", "/conformance", both, get_conformance, "The OGC conformance classes"},

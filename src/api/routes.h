@@ -57,6 +57,10 @@ Reply get_item(Call& call);
 Reply list_changes(Call& call);
 Reply get_commit(Call& call);
 
+// history.cc
+Reply get_history(Call& call);
+Reply revert_commit(Call& call);
+
 // writes.cc
 Reply create_item(Call& call);
 Reply replace_item(Call& call);
@@ -73,6 +77,7 @@ Reply delete_snapshot(Call& call);
 // workspaces.cc
 Reply list_workspaces(Call& call);
 Reply open_workspace(Call& call);
+Result<HttpResponse> respond_with_new(Call& call, const Workspace& workspace);
 Reply get_workspace(Call& call);
 Reply share_workspace(Call& call);
 Reply discard_workspace(Call& call);

@@ -8,7 +8,7 @@
 namespace varde::api {
 namespace {
 
-constexpr size_t kMaxNameBytes = 256, kMostReviewers = 100;
+constexpr size_t kMostReviewers = 100;
 constexpr uint32_t kDefaultConflictLimit = 1000;
 
 Result<Tracking> parse_tracking(const Call& call, JsonElement element) {
@@ -47,9 +47,7 @@ Result<Workspace> parse_workspace(const Call& call) {
       TRY(JsonObject::parse(parser, call.request.body, {"name", "bbox", "track", "reviewers"}));
   Workspace workspace{.name = std::string(TRY(body.require<std::string_view>("name"))),
                       .bbox = TRY(in_degrees(call, TRY(body.find<Box>("bbox")), "bbox"))};
-  if (workspace.name.empty() || workspace.name.size() > kMaxNameBytes) {
-    return fail(Errc::invalid, "a workspace's name has 1 to {} bytes", kMaxNameBytes);
-  }
+  TRY(check_workspace_name(workspace.name));
   if (const auto track = TRY(body.find<JsonElement>("track")))
     workspace.tracking = TRY(parse_tracking(call, *track));
   if (const auto names = TRY(body.find<std::vector<std::string>>("reviewers")))
@@ -164,8 +162,12 @@ Reply open_workspace(Call& call) {
   const PinScope scope = CO_TRY(co_await pin_scope(call, wanted.bbox));
   const Workspace workspace =
       CO_TRY(co_await call.database.open_workspace(call.session, std::move(wanted), scope, key));
+  co_return respond_with_new(call, workspace);
+}
+
+Result<HttpResponse> respond_with_new(Call& call, const Workspace& workspace) {
   call.workspace = workspace.id;
-  co_return created(call.service_url(), CO_TRY(describe(call, workspace, service_links(call))));
+  return created(call.service_url(), TRY(describe(call, workspace, service_links(call))));
 }
 
 Reply get_workspace(Call& call) {

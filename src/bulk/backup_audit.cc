@@ -23,7 +23,7 @@ class Tally {
 
   Status add(const LayerVersion& version) {
     const Layer layer = version.layer;
-    if (layer.kind == Layer::Kind::retries) return Done{};
+    if (layer.kind == Layer::Kind::retries || layer.kind == Layer::Kind::landings) return Done{};
     if (layer.kind == Layer::Kind::workspaces) {
       const Pin base = base_pin(decode_trusted<WorkspaceRecord>(Feature(version.feature).payload()));
       return recorded_.emplace(base.owner, encode(base)).second ? Status(Done{}) : unlisted("workspaces");

@@ -75,7 +75,7 @@ class Catalog {
   // An account whose name is taken is left out.
   virtual Task<Status> finish_restore(uint64_t backup, std::vector<Collection> collections,
                                       std::map<std::string, Account> accounts, Definitions definitions,
-                                      Instant deadline) = 0;
+                                      LongHistory history, Instant deadline) = 0;
 };
 
 }  // namespace varde

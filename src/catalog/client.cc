@@ -316,10 +316,10 @@ Task<Status> CatalogClient::begin_restore(uint64_t backup, Timestamp at, Timesta
 
 Task<Status> CatalogClient::finish_restore(uint64_t backup, std::vector<Collection> collections,
                                            std::map<std::string, Account> accounts, Definitions definitions,
-                                           Instant deadline) {
-  return change(
-      command::FinishRestore{backup, std::move(collections), std::move(accounts), std::move(definitions)},
-      deadline);
+                                           LongHistory history, Instant deadline) {
+  return change(command::FinishRestore{backup, std::move(collections), std::move(accounts),
+                                       std::move(definitions), std::move(history)},
+                deadline);
 }
 
 Task<Status> CatalogClient::release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Instant deadline) {

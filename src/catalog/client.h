@@ -60,7 +60,7 @@ class CatalogClient final : public Catalog {
                              Instant deadline) override;
   Task<Status> finish_restore(uint64_t backup, std::vector<Collection> collections,
                               std::map<std::string, Account> accounts, Definitions definitions,
-                              Instant deadline) override;
+                              LongHistory history, Instant deadline) override;
 
  private:
   using Digests = std::map<GroupId, uint64_t>;

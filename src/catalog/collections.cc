@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/history_horizons.h"
+
 namespace varde::catalog {
 namespace {
 
@@ -48,6 +50,7 @@ Result<uint64_t> run(CatalogState& state, const command::CreateCollection& creat
   }
   if (made.succession || !made.binding_rules().empty()) TRY(revise(view.definitions, made));
   view.collections[made.name] = made;
+  follow_history_of(state, made, kNever);
   return state.last_collection = made.id;
 }
 
@@ -68,6 +71,7 @@ Result<uint64_t> run(CatalogState& state, const command::RedefineCollection& red
   if (found == state.view.collections.end() || found->second != redefine.was) return Error{Errc::stale};
   TRY(revise(state.view.definitions, redefine.wanted));
   found->second = redefine.wanted;
+  follow_history_of(state, redefine.wanted, state.view.horizon);
   return 0;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/collections.h"
+#include "catalog/history_horizons.h"
 
 namespace varde::catalog {
 namespace {
@@ -108,6 +109,7 @@ Made run(CatalogState& state, const FinishRestore& finish) {
   view.definitions = finish.definitions;
   for (const auto& [first, last] : finish.definitions.deleted)
     state.last_collection = std::max(state.last_collection, last);
+  restore_history(state, finish.history);
   return 0;
 }
 
@@ -126,6 +128,7 @@ Made run(CatalogState& state, const ChangeSettings& change) {
   if (settings.shard_bytes < 4096) return refuse("a shard must hold at least 4096 bytes");
   if (settings.recent_window < 1s) return refuse("the recent window must be at least a second");
   if (settings.retry_window < 1s) return refuse("the retry window must be at least a second");
+  if (settings.undo_window < 1s) return refuse("the undo window must be at least a second");
   if (settings.repair_after < 1s) return refuse("the wait before repair must be at least a second");
   if (state.view.settings != change.replaces) return Error{Errc::stale};
   state.view.settings = settings;
@@ -238,6 +241,8 @@ Made run(CatalogState& state, const Tick& tick) {
   view.horizon = std::max(view.horizon, state.recent.advance(now, view.settings.recent_window));
   view.retries_horizon =
       std::max(view.retries_horizon, state.retries.advance(now, view.settings.retry_window));
+  advance_history(state, now);
+  if (tick.era) view.history.begin(*tick.era);
   for (auto it = state.leases.begin(); it != state.leases.end();) {
     auto& [pin, ends] = it->second;
     if (!ends && pin.lifetime > 0ns) ends = state.age + std::min(pin.lifetime, Duration::max() - state.age);

@@ -56,6 +56,8 @@ struct Observe {
 struct Tick {
   Duration elapsed{};
   Timestamp now{};
+  std::optional<Era> era;
+  static constexpr std::tuple kAdded{Added{2, &Tick::era}};
 };
 struct SetAccount {
   std::string name;
@@ -80,6 +82,7 @@ struct FinishRestore {
   std::vector<Collection> collections;
   std::map<std::string, Account> accounts;
   Definitions definitions;
+  LongHistory history;
   static constexpr std::tuple kAdded{Added{2, &FinishRestore::definitions}};
 };
 struct RedefineCollection {
@@ -142,6 +145,9 @@ struct CatalogState {
   std::multimap<std::pair<Pin::Kind, uint64_t>, Lease> leases;  // view.pins, by owner.
   uint64_t catalog_version = 0;                                 // Of the membership that catalog_replicas is.
   bool shared = false;  // It was founded for several nodes, and so keeps two replicas even on two.
+  // Behind view.history: for each collection there, how long it keeps history and what trails by that.
+  std::map<CollectionId, std::pair<Duration, TrailingTime>> histories;
+  TrailingTime undo;
   static constexpr std::tuple kAdded{Added{2, &CatalogState::catalog_version}};
 };
 

@@ -154,9 +154,12 @@ Task<> Steward::keep_time() {
     // Short naps, so that a change of settings takes effect soon.
     co_await sleep(env_, std::min<Duration>(state_.view.settings.recent_window / 5, 1s));
     const Instant now = env_.now();
-    if (now - ticked_at < std::min(kLongestTick, state_.view.settings.recent_window / 5)) continue;
+    std::optional<Era> era;
+    if (state_.view.format >= kHistoryFormat)
+      era = state_.view.history.next_era(rpc_.clock().now(), env_.wall_clock());
+    if (!era && now - ticked_at < std::min(kLongestTick, state_.view.settings.recent_window / 5)) continue;
     const Timestamp reached = std::min(rpc_.clock().now(), slowest_clock_.at(now));
-    if (co_await propose_(command::Tick{now - ticked_at, reached})) ticked_at = now;
+    if (co_await propose_(command::Tick{now - ticked_at, reached, era})) ticked_at = now;
   }
 }
 

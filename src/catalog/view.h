@@ -9,6 +9,7 @@
 #include "base/shared_bytes.h"
 #include "base/types.h"
 #include "catalog/definitions.h"
+#include "catalog/long_history.h"
 #include "catalog/rules.h"
 #include "env/env.h"
 #include "geo/grid.h"
@@ -31,6 +32,7 @@ struct Collection {
   std::optional<Succession> succession;
   std::optional<Rules> rules;  // Every feature obeys them.
   std::optional<Proposal> proposal;
+  Duration history{};  // How long a version stays after it has ended, if beyond the recent window.
   static constexpr std::tuple kAdded{Added{2, &Collection::succession}};
   bool operator==(const Collection&) const = default;
 
@@ -87,7 +89,9 @@ struct Settings {
   uint64_t copy_bytes = 64 << 10;       // A larger feature is whole only at its home, and a stub elsewhere.
   Duration recent_window = 5min;        // Timestamps this young are readable without a pin.
   Duration retry_window = 7 * 24h;
-  Duration repair_after = 20s;  // A node that is silent for this long has its replicas rebuilt elsewhere.
+  Duration repair_after = 20s;      // A node that is silent for this long has its replicas rebuilt elsewhere.
+  Duration undo_window = 30 * 24h;  // A workspace that has landed can be reverted for this long.
+  static constexpr std::tuple kAdded{Added{2, &Settings::undo_window}};
 
   bool operator==(const Settings&) const = default;
 };
@@ -128,6 +132,7 @@ struct CatalogView {
   Format format = kFirstFormat;
   Definitions definitions;
   std::vector<Tombstone> tombstones;  // The last few thousand, oldest first.
+  LongHistory history;
   static constexpr std::tuple kAdded{Added{2, &CatalogView::forming}};
 
   [[nodiscard]] bool restoring() const { return restore && !restore->finished; }
@@ -138,6 +143,11 @@ struct CatalogView {
   [[nodiscard]] const Tombstone* last_tombstone(std::string_view name) const {
     const auto found = std::ranges::find(tombstones.rbegin(), tombstones.rend(), name, &Tombstone::name);
     return found == tombstones.rend() ? nullptr : &*found;
+  }
+  // Every version of the collection that ended after this is kept.
+  [[nodiscard]] Timestamp horizon_of(CollectionId collection) const {
+    const auto longer = history.horizons.find(collection);
+    return longer == history.horizons.end() ? horizon : longer->second;
   }
 };
 

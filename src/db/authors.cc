@@ -1,5 +1,7 @@
 #include "db/authors.h"
 
+#include <ranges>
+
 #include "db/cells.h"
 #include "shard/changes.h"
 #include "shard/overlay.h"
@@ -31,6 +33,31 @@ void AuthorNote::add_to(Part& part, Random& random) const {
       {.row = row, .expect = RowWrite::Expect::new_id, .image = make_note(row.id, *box_, names_)});
 }
 
+std::shared_ptr<const Signature> signature_of(const Context& context, const Plan& plan) {
+  if (context.catalog.format() < kHistoryFormat) return nullptr;
+  const auto& histories = context.catalog.view().history.horizons;
+  const auto is_feature = [](const Change& change) {
+    return change.row.layer == live_layer(change.row.layer.collection);
+  };
+  const auto features = std::ranges::count_if(plan.changes, is_feature);
+  if (!plan.landing && features < (plan.author.empty() || histories.empty() ? 2 : 1)) return nullptr;
+
+  Signature signature{plan.landing ? plan.landing->space : context.env.random().next(), plan.author,
+                      plan.approver};
+  std::set<CollectionId> changed;
+  for (const Change& change : plan.changes | std::views::filter(is_feature))
+    changed.insert(changed.end(), change.row.layer.collection);
+  signature.collections.assign(changed.begin(), changed.end());
+  if (!plan.author.empty() && plan.landing) {
+    std::ranges::copy(std::views::keys(histories), std::back_inserter(signature.lasting));
+  } else if (!plan.author.empty()) {
+    std::ranges::copy_if(changed, std::back_inserter(signature.lasting),
+                         [&](CollectionId id) { return histories.contains(id); });
+  }
+  if (features == 1 && signature.lasting.empty()) return nullptr;
+  return std::make_shared<const Signature>(std::move(signature));
+}
+
 Task<Result<Authors>> find_authors(const Context& context, std::vector<GridBox> areas,
                                    std::set<Timestamp> commits, Instant deadline) {
   Authors authors;
@@ -40,8 +67,7 @@ Task<Result<Authors>> find_authors(const Context& context, std::vector<GridBox> 
        CO_TRY(co_await sweep(context, std::move(areas), request, deadline))) {
     for (const auto& [commit, names] : reply.authors) {
       const size_t end = names.find(kBeforeApprover);
-      authors[commit].authors.insert(names.substr(0, end));
-      if (end != std::string::npos) authors[commit].approvers.insert(names.substr(end + 1));
+      authors[commit].add(names.substr(0, end), end == std::string::npos ? "" : names.substr(end + 1));
     }
   }
   co_return authors;

@@ -17,6 +17,9 @@ class AuthorNote {
   std::optional<GridBox> box_;
 };
 
+// What shards are to stamp the plan's changes with, if anything: see ../shard/stamps.h.
+std::shared_ptr<const Signature> signature_of(const Context& context, const Plan& plan);
+
 // Of those of the commits that changed something near the areas. None of them may be in the future.
 Task<Result<Authors>> find_authors(const Context& context, std::vector<GridBox> areas,
                                    std::set<Timestamp> commits, Instant deadline);

@@ -83,6 +83,7 @@ Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline) {
   manifest.definitions = view.definitions;
   manifest.edition = view.edition;
   manifest.format = view.format;
+  manifest.history = view.history;
   manifest.lead = context_.lead_at(manifest.at);
   for (const auto& [name, collection] : view.collections) manifest.collections.push_back(collection);
   manifest.accounts.insert(view.accounts.begin(), view.accounts.end());
@@ -153,9 +154,12 @@ Task<Status> Backups::finish_restore(Manifest manifest) {
     CO_TRY(co_await sweep(context_, {kEverywhere}, nothing, deadline));
   }
   CO_TRY(co_await Reader(context_, deadline).settled_time());
-  co_return co_await context_.catalog.finish_restore(manifest.id, std::move(manifest.collections),
-                                                     std::move(manifest.accounts),
-                                                     std::move(manifest.definitions), deadline);
+  if (const std::optional<Restore>& restore = context_.catalog.view().restore;
+      restore && context_.catalog.format() >= kHistoryFormat)
+    manifest.history.begin({restore->resumed, context_.lead_at(kLatest)});
+  co_return co_await context_.catalog.finish_restore(
+      manifest.id, std::move(manifest.collections), std::move(manifest.accounts),
+      std::move(manifest.definitions), std::move(manifest.history), deadline);
 }
 
 }  // namespace varde

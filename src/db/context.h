@@ -47,6 +47,14 @@ inline Error harmless(Error error) {
   return error;
 }
 
+inline Task<Status> await_format(const Context& context, Format format, Instant deadline) {
+  if (context.catalog.format() >= format) co_return Done{};
+  if (const Status refreshed = co_await context.catalog.refresh(deadline); !refreshed)
+    co_return harmless(refreshed.error());
+  if (context.catalog.format() >= format) co_return Done{};
+  co_return Error{Errc::unavailable, "this needs every node to be upgraded; see `varde status`"};
+}
+
 template <class T>
 Result<T> harmless(Result<T> result) {
   if (result) return result;

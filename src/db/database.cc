@@ -4,12 +4,14 @@
 #include "db/authors.h"
 #include "db/backups.h"
 #include "db/cells.h"
+#include "db/feature_history.h"
 #include "db/feed.h"
 #include "db/fence.h"
 #include "db/landing.h"
 #include "db/own_changes.h"
 #include "db/proposals.h"
 #include "db/retries.h"
+#include "db/revert.h"
 #include "db/searches.h"
 #include "db/transactions.h"
 
@@ -153,7 +155,26 @@ Task<Result<People>> Database::authors_of(Timestamp commit) {
   const Context& context = parts_->context;
   const Instant deadline = context.deadline();
   CO_TRY(co_await await_snapshot(context, commit));
-  co_return CO_TRY(co_await find_authors(context, {kEverywhere}, {commit}, deadline))[commit];
+  People people = CO_TRY(co_await find_authors(context, {kEverywhere}, {commit}, deadline))[commit];
+  const CatalogView& view = context.catalog.view();
+  if (view.format < kHistoryFormat || (!people.authors.empty() && commit > view.retries_horizon))
+    co_return people;
+  for (const auto& [id, trace] : CO_TRY(co_await trace_commits(context, commit, deadline)).commits)
+    people.add(trace.author, trace.approver);
+  co_return people;
+}
+
+Task<Result<HistoryPage>> Database::history(Session& session, CollectionId collection, FeatureId id,
+                                            uint32_t limit, std::string cursor) {
+  return read_history(parts_->context, session, collection, id, limit, std::move(cursor));
+}
+
+Task<Result<Reverted>> Database::revert(Session& session, Revert revert) {
+  return revert_commit(parts_->context, parts_->committer, parts_->workspaces, session, std::move(revert));
+}
+
+Task<Status> Database::await_format(Format format, Instant deadline) {
+  return varde::await_format(parts_->context, format, deadline);
 }
 
 Task<Result<Snapshot>> Database::pin_snapshot(Session& session, PinScope scope, Duration lifetime,

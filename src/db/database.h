@@ -150,6 +150,11 @@ struct FeedEntry {
 // Two commits may share a timestamp. Without accounts, a commit has no author.
 struct People {
   std::set<std::string> authors, approvers;
+
+  void add(const std::string& author, const std::string& approver) {
+    if (!author.empty()) authors.insert(author);
+    if (!approver.empty()) approvers.insert(approver);
+  }
 };
 using Authors = std::map<Timestamp, People>;
 
@@ -179,6 +184,9 @@ struct CollectionSummary {
 };
 
 class Backups;
+struct HistoryPage;  // These are in past.h.
+struct Revert;
+struct Reverted;
 
 class Database {
  public:
@@ -208,8 +216,13 @@ class Database {
   Task<Result<std::unique_ptr<Reservation>>> reserve(size_t bytes, Instant deadline);
   Task<Result<Outcome>> commit(Session& session, Transaction transaction, Instant deadline);
   Task<Result<FeedPage>> changes(Session& session, Feed feed);
-  // Remembered as long as retry keys are. It asks every shard.
+  // Remembered as long as retry keys are, or with the history of a collection that it changed. It asks every
+  // shard.
   Task<Result<People>> authors_of(Timestamp commit);
+  Task<Result<HistoryPage>> history(Session& session, CollectionId collection, FeatureId id, uint32_t limit,
+                                    std::string cursor);
+  Task<Result<Reverted>> revert(Session& session, Revert revert);  // A large one may take longer.
+  Task<Status> await_format(Format format, Instant deadline);  // Errc::unavailable until every node has it.
 
   // Here and in open_workspace, `retry_key` is empty or stands for the whole request.
   Task<Result<Snapshot>> pin_snapshot(Session& session, PinScope scope, Duration lifetime,

@@ -114,14 +114,26 @@ Task<Result<std::map<RowKey, Query>>> Draft::reads(const Context& context, Insta
 
 void Draft::write(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
                   std::optional<Bytes> image, const FieldSet& fields, bool new_id) {
+  Edit edit = next_edit(was, fields, image);
+  if (record.older_edits && was.edit) edit.older = decode_trusted<Edit>(was.edit->feature().payload()).older;
+  put(key, was, base, std::move(image), edit, new_id);
+}
+
+void Draft::write_on_older(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
+                           Edit::Older older) {
+  record.older_edits = true;
+  put(key, was, was.base, std::move(image),
+      {.fields = {.all = true}, .mergeable = false, .older = std::move(older)}, false);
+}
+
+void Draft::put(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
+                std::optional<Bytes> image, const Edit& edit, bool new_id) {
   ++record.edition;
   if (!base && !image) return unwrite(key, was);
   if (base) keep_history_of(key.id, base);
   const GridBox box = base ? base->feature().box() : box_of(key.id.home);
-  change({{edit_layer(id(), key.collection), key.id},
-          was.edit,
-          make_note(key.id, box, encode(next_edit(was, fields, image))),
-          new_id});
+  change(
+      {{edit_layer(id(), key.collection), key.id}, was.edit, make_note(key.id, box, encode(edit)), new_id});
   change({{image_layer(id(), key.collection), key.id}, was.image, std::move(image), new_id});
 }
 
@@ -130,12 +142,9 @@ void Draft::unwrite(const FeatureKey& key, const Lookup& was) {
   change({{image_layer(id(), key.collection), key.id}, was.image});
 }
 
-void Draft::revive(const FeatureKey& key) {
-  const FeatureId note{key.id.home, record.rows};
-  change({{{id(), Layer::Kind::revivals, key.collection}, note},
-          std::nullopt,
-          make_note(note, box_of(note.home), {}),
-          true});
+void Draft::revive(CollectionId collection, const GridBox& homes) {
+  const FeatureId note{first_key(homes), record.rows};
+  change({{{id(), Layer::Kind::revivals, collection}, note}, std::nullopt, make_note(note, homes, {}), true});
 }
 
 Task<Status> Draft::depend_on(Reader& reader, std::vector<Query> queries) {

@@ -7,6 +7,7 @@
 
 #include "db/reader.h"
 #include "db/staging.h"
+#include "shard/overlay.h"
 
 namespace varde {
 
@@ -19,6 +20,7 @@ struct WorkspaceRecord {
   uint64_t rows = 0;              // Ever written.
   Timestamp hold_taken{}, hold_until{};
   uint64_t idle_editions = 0;  // Those of rebases that left its changes as they were.
+  bool older_edits = false;    // It is a revert, and some edits have Edit::older.
   static constexpr std::tuple kAdded{Added{2, &WorkspaceRecord::idle_editions}};
 
   // While this stays the same, so does the listing of its changes.
@@ -59,9 +61,12 @@ class Draft {
   // Makes `image` the workspace's version of a feature whose base is `base`; `was` is from this draft's view.
   void write(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
              std::optional<Bytes> image, const FieldSet& fields, bool new_id = false);
+  // The first write of a feature, made from another version than its base.
+  void write_on_older(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
+                      Edit::Older older);
   void unwrite(const FeatureKey& key, const Lookup& was);
-  // The workspace keeps a feature that its base no longer has.
-  void revive(const FeatureKey& key);
+  // The workspace keeps features with these homes that its base no longer has.
+  void revive(CollectionId collection, const GridBox& homes);
   // Records reads, unless they are known already.
   Task<Status> depend_on(Reader& reader, std::vector<Query> queries);
   void erase(RowKey row, Row was) { change({row, std::move(was)}); }
@@ -84,6 +89,8 @@ class Draft {
   WorkspaceRecord record;
 
  private:
+  void put(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
+           std::optional<Bytes> image, const Edit& edit, bool new_id);
   void change(Change change);
   void keep_history_in(const GridBox& area);
 

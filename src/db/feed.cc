@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "db/authors.h"
 #include "db/cells.h"
+#include "db/feature_history.h"
 #include "db/searches.h"
 #include "db/tokens.h"
 #include "shard/changes.h"
@@ -159,6 +160,7 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
   for (const FeedEntry& change : page.changes) commits.insert(change.commit);
   if (!feed.net && !session.user.empty()) {
     page.authors = CO_TRY(co_await find_authors(context, std::move(areas), std::move(commits), deadline));
+    CO_TRY(co_await add_lasting_authors(context, page, deadline));
   }
   advance(session, cursor.until);
   if (page.changes.size() == marks.size()) co_return std::move(page);

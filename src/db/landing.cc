@@ -38,6 +38,12 @@ Conflict conflict_of(const FeatureKey& key, const Lookup& mine, const Lookup& th
   return conflict;
 }
 
+void use_older_base(Lookup& mine) {
+  if (!mine.edit) return;
+  std::optional<Edit::Older> older = decode_trusted<Edit>(mine.edit->feature().payload()).older;
+  if (older) mine.base = older->feature ? std::optional(Row{*std::move(older->feature)}) : std::nullopt;
+}
+
 Merged merge_of(const Lookup& mine, const Lookup& theirs) {
   return merge_changes(bytes_of(mine.base), bytes_of(mine.visible()), bytes_of(theirs.base));
 }
@@ -59,7 +65,7 @@ Status carry_over(Draft& draft, const FeatureKey& key, const Lookup& mine, const
   }
   const auto fields =
       theirs.base ? decode_trusted<Edit>(mine.edit->feature().payload()).fields : FieldSet{.all = true};
-  if (image && !theirs.base) draft.revive(key);
+  if (image && !theirs.base) draft.revive(key.collection, box_of(key.id.home));
   draft.write(key, mine, theirs.base, std::move(image), fields);
   return Done{};
 }
@@ -73,9 +79,10 @@ Task<Status> Lander::compare(const Draft& draft, Timestamp up_to, std::span<cons
   Reader reader(context_, deadline_);
   const auto take = [&](size_t first, size_t count) -> Task<Result<bool>> {
     const auto batch = std::span(keys).subspan(first, count);
-    const Reader::Lookups mine = CO_TRY(co_await reader.look_up(batch, own));
+    Reader::Lookups mine = CO_TRY(co_await reader.look_up(batch, own));
     const Reader::Lookups theirs = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(up_to)}));
     for (size_t i = 0; i < count; ++i) {
+      use_older_base(mine.found[i]);
       if (!CO_TRY(visit(findings[first + i], mine.found[i], theirs.found[i]))) co_return false;
     }
     co_return true;
@@ -149,7 +156,8 @@ Task<Status> Lander::pin_review(Draft draft, Timestamp up_to, const Findings& fi
 Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& findings,
                                const std::set<FeatureKey>& given_up) {
   const uint64_t content = draft.record.content();
-  bool idle = context_.catalog.format() >= 2;
+  // Every edit that rests on an older version is among the findings.
+  bool idle = !std::exchange(draft.record.older_edits, false) && context_.catalog.format() >= 2;
   const auto carry = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
     TRY(carry_over(draft, key_of(finding), mine, theirs, given_up.contains(key_of(finding))));
     // A write that changed nothing becomes their version, and so stays unlisted.

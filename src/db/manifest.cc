@@ -9,6 +9,7 @@
 #include "db/retries.h"
 #include "shard/changes.h"
 #include "shard/overlay.h"
+#include "shard/stamps.h"
 
 namespace varde {
 namespace {
@@ -60,7 +61,7 @@ bool is_record(Feature note, Timestamp written) {
 
 bool is_edit(Feature note) {
   const auto edit = decode<Edit>(note.payload());
-  return edit &&
+  return edit && (!edit->older || !edit->older->feature || is_feature(*edit->older->feature)) &&
          std::ranges::all_of(edit->earlier, [](const auto& state) { return is_feature(state.second); });
 }
 
@@ -94,6 +95,22 @@ bool is_remembered(const LayerVersion& version) {
   return version.layer.collection == 0 && (opened ? sound(*opened) : bool(decode<uint64_t>(note.payload())));
 }
 
+bool is_stamp(Feature note) {
+  const auto stamp = decode<Stamp>(note.payload());
+  return stamp && sound(stamp->author) && sound(stamp->approver);
+}
+
+bool sound(const LongHistory& history, Timestamp at) {
+  const auto& eras = history.eras;
+  const auto possible = [](const Era& era) {
+    return 0s <= era.lead && era.lead <= kLongestLead && kNever + era.lead < era.from;
+  };
+  return history.undo_horizon <= at &&
+         std::ranges::all_of(history.horizons, [&](const auto& one) { return one.second <= at; }) &&
+         eras.size() <= LongHistory::kMostEras && std::ranges::is_sorted(eras, {}, &Era::from) &&
+         std::ranges::all_of(eras, possible);
+}
+
 bool is_row(const LayerVersion& version) {
   const Layer layer = version.layer;
   const Feature row(version.feature);
@@ -113,6 +130,9 @@ bool is_row(const LayerVersion& version) {
       return layer == record_row(row.id().tag).layer && is_record(row, version.begin);
     case Layer::Kind::retries:
       return !in_workspace && is_remembered(version);
+    case Layer::Kind::stamps:
+    case Layer::Kind::landings:
+      return !in_workspace && is_stamp(row);
   }
   return false;
 }
@@ -130,7 +150,8 @@ bool are_sound(const Violations& violations) {
 }
 
 Status check_times(const Manifest& manifest) {
-  if (manifest.lead < 0s || manifest.lead > kLongestLead || manifest.at < kNever + manifest.lead)
+  if (manifest.lead < 0s || manifest.lead > kLongestLead || manifest.at < kNever + manifest.lead ||
+      !sound(manifest.history, manifest.at))
     return Error{Errc::invalid, "the backup's time is malformed"};
   const auto possible = [&](const Pin& pin) {
     return pin.kind <= Pin::Kind::workspace && pin.at <= manifest.at && sound(pin.area) && pin.lifetime >= 0s;

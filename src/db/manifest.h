@@ -16,6 +16,7 @@ struct Manifest {
   Duration lead{};               // How far earlier restores had put `at` ahead of the wall clock.
   Format format = kFirstFormat;  // The cluster's. No version in the backup has a later one.
   Definitions definitions;
+  LongHistory history;
   static constexpr std::tuple kAdded{Added{2, &Manifest::lead}};
 
   [[nodiscard]] Timestamp taken() const { return at - lead; }

@@ -39,7 +39,8 @@ class Divider {
                .first_tried = first_tried,
                .landing = plan.landing,
                .staged = plan.staged,
-               .revision = revision} {}
+               .revision = revision,
+               .signature = signature_of(context, plan)} {}
 
   Task<Result<Parts>> run(Plan plan) {
     const AuthorNote author(plan);

@@ -98,7 +98,8 @@ Task<Status> check_merges(const Context& context, Reader& reader, const Draft& d
 
 Task<Result<Findings>> review_changes(const Context& context, const Draft& draft, Timestamp since,
                                       Timestamp up_to, Instant deadline) {
-  const ReviewRequest request{0, draft.id(), draft.at(), since, up_to};
+  const ReviewRequest request{
+      0, draft.id(), draft.at(), since, up_to, draft.record.older_edits && since == draft.record.about.base};
   const auto replies = CO_TRY(co_await sweep(context, draft.record.extent, request, deadline));
   Clashes clashes;
   Meter meter(context.env);

@@ -11,6 +11,11 @@ Task<> renew_pin(const Context& context, const Predicate& read, Cursor& cursor) 
   const Duration window = context.catalog.view().settings.recent_window;
   const Timestamp now = context.clock.now();
   if (now < cursor.pinned + window / 3) co_return;
+  const CatalogView& view = context.catalog.view();
+  // It is too late for a pin, but the collection's own history has it.
+  if (cursor.at <= view.horizon && view.horizon_of(read.query().collection) <= cursor.at && !cursor.overlay &&
+      view.history.horizons.contains(read.query().collection))
+    co_return;
   const Pin pin{Pin::Kind::cursor, cursor.query_hash, cursor.at, read.area(), window};
   if (co_await context.catalog.add_pin(pin, context.env.now() + 1s)) cursor.pinned = now;
 }

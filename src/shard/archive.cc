@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "shard/overlay.h"
+#include "shard/stamps.h"
 
 namespace varde {
 namespace {
@@ -42,7 +43,7 @@ class Page {
 }  // namespace
 
 ArchiveRequest::Reply archive_page(const Store& store, KeyRange keys, const ArchiveRequest& request,
-                                   std::span<const Timestamp> pinned) {
+                                   std::span<const Timestamp> pinned, const LongRetention& longer) {
   const KeyRange homes{request.key, std::min(request.end, keys.end)};
   Page page;
   const auto& layers = store.layers();
@@ -50,14 +51,17 @@ ArchiveRequest::Reply archive_page(const Store& store, KeyRange keys, const Arch
     const Layer layer = entry->first;
     if (layer.space != kLiveMap && !std::ranges::binary_search(request.workspaces, layer.space)) continue;
     if (layer.is_of_a_collection() && request.definitions.is_deleted(layer.collection)) continue;
-    const Timestamp oldest = layer == live_layer(layer.collection) ? pinned.front() : request.at;
+    const bool of_the_past = layer == live_layer(layer.collection) ||
+                             layer == stamp_layer(layer.collection) || layer == kLandingsLayer;
+    const Timestamp oldest = of_the_past ? std::min(pinned.front(), longer.oldest) : request.at;
     KeyRange wanted{layer == request.from.layer ? request.from.position.key : 0};
     store.scan(layer, kEverywhere, {.begun_by = request.at, .ended_after = oldest}, wanted,
                [&](const Version& version) {
                  const Feature feature = version.feature;
                  const ArchiveMark mark{layer, {first_key(feature.box()), feature.id()}, version.begin};
                  const bool seen_by_a_pin = *std::ranges::lower_bound(pinned, version.begin) < version.end;
-                 if (!seen_by_a_pin || !homes.contains(feature.id().home) || mark < request.from) return true;
+                 if (!seen_by_a_pin && !longer.keeps(layer, version.begin, version.end)) return true;
+                 if (!homes.contains(feature.id().home) || mark < request.from) return true;
                  // A merge brings home old stubs, which may outlive a version that no pin's area touches.
                  if (feature.is_stub() && version.end <= request.at) return true;
                  page.offer(mark, {layer, version.begin, version.end > request.at ? kForever : version.end,

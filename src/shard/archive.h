@@ -18,7 +18,7 @@ struct ArchiveMark {
 };
 
 // The next versions with homes in [key, end) that are visible at `at`, and the live map's features that
-// are visible at one of the backup's earlier pins.
+// are visible at one of the backup's earlier pins or that are kept for longer.
 struct ArchiveRequest {
   static constexpr Verb kVerb = 92;
   struct Reply {
@@ -38,7 +38,7 @@ struct ArchiveRequest {
 
 // `pinned` has the times of the backup's pins, sorted.
 ArchiveRequest::Reply archive_page(const Store& store, KeyRange keys, const ArchiveRequest& request,
-                                   std::span<const Timestamp> pinned);
+                                   std::span<const Timestamp> pinned, const LongRetention& longer = {});
 
 // Adds those of the versions that reside in the shard. Repeating it changes nothing.
 struct RestoreRequest {
@@ -47,7 +47,7 @@ struct RestoreRequest {
     Key end = 0;  // The shard's.
   };
   Key key = 0;
-  Bytes versions;        // A list of LayerVersion, all whole.
+  Bytes versions;        // A list of LayerVersion, all whole. Each shard gets an empty one last.
   Timestamp at{};        // The backup's time.
   uint64_t edition = 0;  // Of the first catalogue with the pins that they need.
   uint64_t copy_bytes = 0;

@@ -2,6 +2,8 @@
 
 #include "base/effort.h"
 #include "base/rules.h"
+#include "shard/overlay.h"
+#include "shard/stamps.h"
 
 namespace varde {
 namespace {
@@ -17,16 +19,28 @@ bool pin_covers(const std::optional<GridBox>& pinned, const GridBox& area) {
   return !pinned || !area.touches(degrees()) || pinned->contains(area.clipped(degrees()));
 }
 
+LongRetention long_retention_for(const CatalogView& view, const Store& store) {
+  const LongHistory& history = view.history;
+  LongRetention longer{history.horizons, landings_after(store, history.undo_horizon), history.undo_horizon};
+  for (const auto& [collection, horizon] : history.horizons) longer.oldest = std::min(longer.oldest, horizon);
+  charge(50ns * history.horizons.size());
+  return longer;
+}
+
 Retention retention_for(const CatalogView& view, const ShardState& state) {
-  if (view.edition < state.ledger().restored_edition) return {};
+  if (view.edition < state.ledger().restored_edition || view.restoring() ||
+      state.ledger().restoring == Restoring::under_way)
+    return {};
   const KeyRange keys = state.ledger().keys;
   const bool all_degrees = keys.begin < kOffMap && std::ranges::all_of(
                                                        state.store().layers(),
                                                        [](const auto& layer) {
                                                          return layer.first.kind == Layer::Kind::retries ||
+                                                                layer.first == kLandingsLayer ||
                                                                 degrees().contains(layer.second.bounds);
                                                        });
-  Retention retention{view.edition, view.horizon, view.retries_horizon};
+  Retention retention{
+      view.edition, view.horizon, view.retries_horizon, {}, long_retention_for(view, state.store())};
   if (!enforced("pins")) return retention;
   charge(50ns * view.pins.size());
   for (const auto& [at, pin] : view.pins) {
@@ -36,8 +50,12 @@ Retention retention_for(const CatalogView& view, const ShardState& state) {
   return retention;
 }
 
-Kept history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, const GridBox& area) {
+Kept history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, const GridBox& area,
+                  std::optional<Layer> only) {
   if (at >= view.horizon || !enforced("history-gone")) return Kept::everything;
+  if (only && (only == live_layer(only->collection) || only == stamp_layer(only->collection)) &&
+      at >= view.horizon_of(only->collection))
+    return Kept::everything;
   Kept kept = Kept::nothing;
   for (auto [pin, last] = view.pins.equal_range(at); pin != last; ++pin) {
     if (ledger.keys.begin >= kOffMap || pin_covers(pin->second.area, area)) return Kept::everything;
@@ -46,10 +64,11 @@ Kept history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, c
   return kept;
 }
 
-bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, Key home) {
+bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, const RowKey& row) {
   const Timestamp whole_from =
       std::max(state.store().cleaned_horizon(), view.restore ? view.restore->at : kNever);
-  return at < whole_from && history_kept(view, state.ledger(), at, box_of(home)) != Kept::everything;
+  return at < whole_from &&
+         history_kept(view, state.ledger(), at, box_of(row.id.home), row.layer) != Kept::everything;
 }
 
 Timestamp retries_horizon_of(const CatalogView& view, Format format, const Store& store) {

@@ -12,6 +12,7 @@ namespace varde {
 bool pin_covers(const std::optional<GridBox>& pinned, const GridBox& area);
 
 Retention retention_for(const CatalogView& view, const ShardState& state);
+LongRetention long_retention_for(const CatalogView& view, const Store& store);
 
 enum class Kept : uint8_t {
   nothing,
@@ -19,10 +20,12 @@ enum class Kept : uint8_t {
   everything,
 };
 
-// Requires a view that is not behind_clean_up().
-Kept history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, const GridBox& area);
-// Likewise. Whether clean-up, here or before a backup, may have taken a version with this home and time.
-bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, Key home);
+// Requires a view that is not behind_clean_up(). A read of only one collection of the live map may name its
+// layer.
+Kept history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, const GridBox& area,
+                  std::optional<Layer> only = {});
+// Likewise. Whether clean-up, here or before a backup, may have taken the version of that time.
+bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, const RowKey& row);
 // Whether the shard may have removed something of that time on the word of a newer catalogue than this.
 bool behind_clean_up(const CatalogView& view, const ShardState& state, Timestamp at);
 

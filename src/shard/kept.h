@@ -54,6 +54,14 @@ inline bool is_staging(WorkspaceId space) { return space != kLiveMap && space % 
 // Where a delivery has a note over each row that it replaces.
 inline WorkspaceId removals_of(WorkspaceId staging) { return staging + 2; }
 
+// What shards record of a commit beside its versions: see stamps.h.
+struct Signature {
+  uint64_t commit = 0;  // Tells it from others with the same timestamp.
+  std::string author, approver;
+  std::vector<CollectionId> collections;  // All that it changes, in order. A landing names none.
+  std::vector<CollectionId> lasting;      // Those whose versions keep their author, in order.
+};
+
 // One shard's share of a transaction.
 struct Part {
   KeyRange keys;  // The shard's extent as the coordinator knew it.
@@ -67,7 +75,8 @@ struct Part {
   // In a wide commit only the first part, its anchor, names all the others. The rest name just the anchor.
   bool anchored = false;
   std::optional<Staged> staged;
-  uint64_t revision = 0;  // Of the definitions under which it was planned.
+  uint64_t revision = 0;                       // Of the definitions under which it was planned.
+  std::shared_ptr<const Signature> signature;  // May be null.
   static constexpr std::tuple kAdded{Added{2, &Part::anchored}};
 
   [[nodiscard]] bool delivers() const { return staged && staged->into != kLiveMap; }

@@ -5,6 +5,7 @@
 #include "shard/changes.h"
 #include "shard/compiler.h"
 #include "shard/edits.h"
+#include "shard/past.h"
 #include "shard/reshaper.h"
 #include "shard/searcher.h"
 #include "shard/settler.h"
@@ -41,6 +42,9 @@ class Leader {
   Task<Result<SurveyRequest::Reply>> serve(const SurveyRequest& request);
   Task<Result<ChangesRequest::Reply>> serve(const ChangesRequest& request);
   Task<Result<AuthorsRequest::Reply>> serve(const AuthorsRequest& request);
+  // leader_past.cc
+  Task<Result<VersionsRequest::Reply>> serve(const VersionsRequest& request);
+  Task<Result<CommitRequest::Reply>> serve(const CommitRequest& request);
   // leader_grants.cc
   Task<Result<std::optional<Grant>>> serve(const GrantRequest& request);
   // leader_archive.cc
@@ -79,7 +83,7 @@ class Leader {
                                       std::optional<Witness> witness = {});
   Task<Status> admit(Key key, Timestamp at, Blocks blocks, FunctionRef<bool()> fold);
   Task<Status> next_slice(Key key, Judge& judge);
-  Status check_history(Timestamp at, std::optional<GridBox> area);
+  Status check_history(Timestamp at, std::optional<GridBox> area, std::optional<Layer> only = {});
   [[nodiscard]] Status check_open(WorkspaceId space) const;
 
   // leader_grants.cc

@@ -1,4 +1,5 @@
 // Backup and restore.
+#include "shard/history.h"
 #include "shard/leader.h"
 
 namespace varde {
@@ -22,14 +23,18 @@ Task<Result<ArchiveRequest::Reply>> Leader::serve(const ArchiveRequest& request)
   CO_TRY(co_await admit(request.key, request.at, any, [&] { return state_.fold_some(); }));
   const std::vector<Timestamp> pinned = CO_TRY(pinned_times());
   CO_TRY(check_history(pinned.front(), std::nullopt));
-  co_return archive_page(state_.store(), ledger().keys, request, pinned);
+  co_return archive_page(state_.store(), ledger().keys, request, pinned,
+                         long_retention_for(catalog_.view(), state_.store()));
 }
 
 Task<Result<RestoreRequest::Reply>> Leader::serve(const RestoreRequest& request) {
   const uint64_t epoch = ledger().epoch;
   concurrency_.lock_all(request.at);
-  const command::Restore restore{request.key, request.versions, request.at, request.edition,
-                                 request.copy_bytes};
+  const Restoring progress =
+      request.versions == encode(std::vector<LayerVersion>()) ? Restoring::ended : Restoring::under_way;
+  const command::Restore restore{
+      request.key,     request.versions,   request.at,
+      request.edition, request.copy_bytes, catalog_.format() >= kHistoryFormat ? progress : Restoring::never};
   CO_TRY(co_await tenure_.await(group_.propose(tenure_.entry_for(restore))));
   if (ledger().epoch != epoch || ledger().frozen) co_return Error{Errc::moved, "it split or merged"};
   co_return RestoreRequest::Reply{ledger().keys.end};

@@ -66,7 +66,7 @@ Task<Status> Leader::next_slice(Key key, Judge& judge) {
 }
 
 // Without an area, any pin at that time will do.
-Status Leader::check_history(Timestamp at, std::optional<GridBox> area) {
+Status Leader::check_history(Timestamp at, std::optional<GridBox> area, std::optional<Layer> only) {
   const CatalogView& view = catalog_.view();
   if (behind_clean_up(view, state_, at)) {
     tenure_.spawn([](Catalog& catalog, Instant deadline) -> Task<> {
@@ -74,7 +74,7 @@ Status Leader::check_history(Timestamp at, std::optional<GridBox> area) {
     }(catalog_, env_.now() + kReadPatience));
     return Error{Errc::moved, "its leader has yet to hear from the catalogue"};
   }
-  const Kept kept = history_kept(view, ledger(), at, area.value_or(kEverywhere));
+  const Kept kept = history_kept(view, ledger(), at, area.value_or(kEverywhere), only);
   if (kept == Kept::nothing || (area && kept == Kept::elsewhere)) return history_gone();
   return Done{};
 }
@@ -115,7 +115,8 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
       TRY(check_open(request.overlay->space));
       TRY(check_history(request.overlay->base, read.area()));
     }
-    return check_history(at, read.area());
+    return check_history(at, read.area(),
+                         Layer{request.overlay.value_or(OverlayView{}).space, request.kind, collection});
   };
   CO_TRY(co_await searcher_.search(request, read, reply, check));
   demand_.note_read(request.key, reply.rows.size());
@@ -160,7 +161,7 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     const Timestamp at = one.at.value_or(reply.at);
     CO_TRY(check_open(one.row.layer.space));
-    if (at != kLatest) CO_TRY(check_history(at, std::nullopt));
+    if (at != kLatest) CO_TRY(check_history(at, std::nullopt, one.row.layer));
     state_.fold(one.row);
     std::optional<Version> version;
     const auto find = [&] {
@@ -178,7 +179,7 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
       found.row = Row{Bytes(version->feature.bytes()), version->begin};
       bytes += found.row->bytes.size();
     } else {
-      found.unknown = may_lack(catalog_.view(), state_, at, one.row.id.home);
+      found.unknown = may_lack(catalog_.view(), state_, at, one.row);
     }
     if (bytes > kFetchBytes) break;
   }
@@ -254,9 +255,10 @@ Task<Result<ChangesRequest::Reply>> Leader::serve(const ChangesRequest& request)
       CO_TRY(co_await admit(request.key, request.until, writes_map, fold));
       for (Walk walk(read.area());;) {
         if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
-        for (const Timestamp at : {request.since, request.until}) CO_TRY(check_history(at, read.area()));
+        for (const Timestamp at : {request.since, request.until})
+          CO_TRY(check_history(at, read.area(), live_layer(collection)));
         // A pin keeps one moment, and not the commits after it.
-        if (!request.net && request.since < catalog_.view().horizon) co_return history_gone();
+        if (!request.net && request.since < catalog_.view().horizon_of(collection)) co_return history_gone();
         if (changes_slice(state_.store(), request, collection, read, walk, judge, marks)) break;
         CO_TRY(co_await next_slice(request.key, judge));
       }

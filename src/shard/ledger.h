@@ -34,6 +34,9 @@ struct Hold {
   Timestamp taken{}, until{};
 };
 
+// Until a shard has all its share of a backup, it cannot tell which versions a revert needs.
+enum class Restoring : uint8_t { never, under_way, ended };
+
 struct Ledger {
   KeyRange keys;
   uint64_t epoch = 1;
@@ -61,6 +64,8 @@ struct Ledger {
   // Commits to workspaces whose staged rows this replica has yet to move there, in commit order.
   std::vector<std::pair<Timestamp, Staged>> deliveries;
   Definitions fence;
+  std::map<WorkspaceId, Signature> signatures;  // Of what has landed, until this replica has folded it.
+  Restoring restoring{};
   static constexpr std::tuple kAdded{Added{2, &Ledger::deliveries}};
 };
 
@@ -150,6 +155,8 @@ struct Restore {
   Timestamp at{};
   uint64_t edition = 0;
   uint64_t copy_bytes = 0;
+  Restoring progress{};
+  static constexpr std::tuple kAdded{Added{2, &Restore::progress}};
 };
 struct Fence {
   Definitions definitions;

@@ -221,6 +221,8 @@ struct ReviewRequest {
   Key key = 0;
   WorkspaceId space = kLiveMap;
   Timestamp overlay_at{}, since{}, up_to{};
+  bool older_edits = false;  // Edits that rest on something older than the base clash too.
+  static constexpr std::tuple kAdded{Added{2, &ReviewRequest::older_edits}};
 };
 
 struct DependenciesRequest {

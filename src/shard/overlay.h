@@ -4,7 +4,8 @@
 //   edits         a note per written feature, over the box of its base image, with its Edit
 //   dependencies  a note per search, over its area, with its Query
 //   lookups       a note per read by id, at that id's home, with its Query
-//   revivals      an empty note per deleted feature that it keeps, which another may bring back anywhere
+//   revivals      empty notes over the homes of deleted features that it keeps, which another may bring back
+//   anywhere
 //
 // A feature with an edit and no image is deleted.
 #pragma once
@@ -30,6 +31,13 @@ struct Edit {
   // to tell whether a change to the other fields would have altered an answer.
   std::vector<std::pair<FieldSet, Bytes>> earlier;
   bool mergeable = true;  // False once it writes every field, or has had too many states to keep.
+  // A revert's edit rests on what the commit left. If the base has something else, that clashes until a
+  // rebase.
+  struct Older {
+    std::optional<Bytes> feature;
+  };
+  std::optional<Older> older;
+  static constexpr std::tuple kAdded{Added{2, &Edit::older}};
 };
 
 inline std::optional<Feature> feature_of(const std::optional<Version>& version) {

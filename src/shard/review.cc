@@ -7,11 +7,13 @@ Review::Review(Tools tools, KeyRange keys, const ReviewRequest& request)
       keys_(keys),
       since_(request.since),
       up_to_(request.up_to),
+      overlay_at_(request.overlay_at),
       effects_(tools, request.space, request.overlay_at),
       reply_{.end = keys.end} {
   const Overlay overlay(tools.store, request.space, request.overlay_at);
   for (const CollectionId collection : overlay.collections()) {
     if (const std::optional<GridBox> area = overlay.reach(collection)) walks_.emplace_back(collection, *area);
+    if (request.older_edits) edits_.emplace_back(edit_layer(request.space, collection), Walk(kEverywhere));
   }
 }
 
@@ -50,7 +52,25 @@ bool Review::step() {
     walks_.pop_back();
     if (tools_.judge.meter().spent()) break;
   }
-  return walks_.empty();
+  return walks_.empty() && find_older_edits();
+}
+
+bool Review::find_older_edits() {
+  for (; !edits_.empty(); edits_.pop_back()) {
+    const Layer layer = edits_.back().first;
+    const auto visit = [&](const Version& note) {
+      const FeatureId id = note.feature.id();
+      charge(100ns + per_kilobyte(200ns, note.feature.bytes().size()));
+      if (keys_.contains(id.home) && decode_trusted<Edit>(note.feature.payload()).older)
+        reply_.findings.push_back({layer.collection, id, true});
+      return true;
+    };
+    if (tools_.judge.meter().spent() ||
+        !edits_.back().second.step(tools_.store, tools_.judge, layer, {Lifetimes::visible_at(overlay_at_)},
+                                   kLookUp, visit))
+      return false;
+  }
+  return true;
 }
 
 bool Review::recheck(CollectionId collection, FeatureId id) {

@@ -17,12 +17,14 @@ class Review {
 
  private:
   void examine(CollectionId collection, const Version& version);
+  bool find_older_edits();
 
   Tools tools_;
   KeyRange keys_;
-  Timestamp since_, up_to_;
+  Timestamp since_, up_to_, overlay_at_;
   Effects effects_;
   std::vector<std::pair<CollectionId, Walk>> walks_;
+  std::vector<std::pair<Layer, Walk>> edits_;  // Where some may rest on older versions.
   ReviewRequest::Reply reply_;
 };
 

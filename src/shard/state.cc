@@ -3,6 +3,7 @@
 #include "shard/archive.h"
 #include "shard/outcome.h"
 #include "shard/overlay.h"
+#include "shard/stamps.h"
 
 namespace varde {
 namespace {
@@ -203,6 +204,7 @@ void ShardState::commit(const Part& part, Timestamp at, const command::AllReplac
     }
     if (write.image) store_->insert(write.row.layer, Feature(*write.image), at);
   }
+  stamp_part(*store_, part, at);
   if (part.delivers()) ledger_.deliveries.emplace_back(at, *part.staged);
   if (!part.landing) return;
   VARDE_CHECK(part.landing->reviewed < at && !has_landed(part.landing->space));
@@ -210,6 +212,7 @@ void ShardState::commit(const Part& part, Timestamp at, const command::AllReplac
   if (!Overlay(*store_, part.landing->space).layers().empty()) {
     ledger_.landed.emplace_back(at, part.landing->space);
     folding_.push_back(ledger_.landed.back());
+    if (part.signature) ledger_.signatures.emplace(part.landing->space, *part.signature);
   }
 }
 
@@ -285,6 +288,7 @@ void ShardState::apply(const command::Absorb& absorb) {
   ledger_.dropped_edition = std::max(ledger_.dropped_edition, other.dropped_edition);
   ledger_.dropped_horizon = std::max(ledger_.dropped_horizon, other.dropped_horizon);
   ledger_.restored_edition = std::max(ledger_.restored_edition, other.restored_edition);
+  ledger_.restoring = std::max(ledger_.restoring, other.restoring);
   ledger_.absorbed.merge(other.absorbed);
   ledger_.declined_epoch = other.declined_epoch;
   apply(command::Fence{std::move(other.fence)});
@@ -295,6 +299,7 @@ void ShardState::apply(const command::Restore& restore) {
   if (ledger_.frozen) return;
   ledger_.newest = std::max(ledger_.newest, restore.at);
   ledger_.restored_edition = std::max(ledger_.restored_edition, restore.edition);
+  ledger_.restoring = std::max(ledger_.restoring, restore.progress);
   restore_page(*store_, ledger_.keys, restore.versions, restore.copy_bytes);
 }
 
@@ -345,6 +350,9 @@ void ShardState::find_unfolded() {
   std::ranges::copy_if(ledger_.landed, std::back_inserter(folding_), [&](const auto& landed) {
     return is_staging(landed.second) || Overlay(*store_, landed.second).writes_anything();
   });
+  std::erase_if(ledger_.signatures, [&](const auto& signature) {
+    return std::ranges::count(folding_, signature.first, &std::pair<Timestamp, WorkspaceId>::second) == 0;
+  });
 }
 
 void ShardState::fold(const RowKey& row) {
@@ -364,6 +372,10 @@ void ShardState::fold_landed(const RowKey& row) {
     const auto image = take(*store_, image_layer(space, row.layer.collection), row.id, at, ended);
     if (edited || (image && !is_staging(space))) store_->erase(row.layer, row.id, at);
     if (image) store_->insert(row.layer, Feature(*image), at);
+    if ((!edited && !image) || !ledger_.keys.contains(row.id.home)) continue;
+    const auto signature = ledger_.signatures.find(space);
+    stamp_feature(*store_, signature == ledger_.signatures.end() ? nullptr : &signature->second, row,
+                  image.has_value(), at);
   }
 }
 
@@ -423,6 +435,7 @@ void ShardState::list_rows_to_fold() {
   }
   // Nothing of it is left to drop.
   if (is_staging(next.space)) std::erase(ledger_.landed, folding_.front());
+  ledger_.signatures.erase(next.space);
   folding_.erase(folding_.begin());
 }
 

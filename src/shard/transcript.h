@@ -39,7 +39,8 @@ class QuietCatalog : public Catalog {
   MOCK_METHOD(Task<Status>, begin_restore, (uint64_t, Timestamp, Timestamp, std::vector<Pin>, Instant),
               (override));
   MOCK_METHOD(Task<Status>, finish_restore,
-              (uint64_t, std::vector<Collection>, (std::map<std::string, Account>), Definitions, Instant),
+              (uint64_t, std::vector<Collection>, (std::map<std::string, Account>), Definitions, LongHistory,
+               Instant),
               (override));
 
  private:

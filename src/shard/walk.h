@@ -31,6 +31,9 @@ class Walk {
 
   [[nodiscard]] bool begun() const { return begun_; }
   [[nodiscard]] KeyRange keys_at_hand() const;  // During a visit: those of the rest of the step.
+  [[nodiscard]] Position position() const {
+    return batch_.back().place.first;
+  }  // During a visit: that of its row.
 
  private:
   using Place = std::pair<Position, Timestamp>;

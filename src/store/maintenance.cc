@@ -116,7 +116,7 @@ void Store::Impl::drop_spent_runs(const Sieve* sieve) {
   for (Tier* tier : tiers()) {
     std::erase_if(tier->parts, [&](const Part& part) {
       if (part.rows() > 0) {
-        if (sieve == nullptr || !sieve->drops_all(part.run->summary())) return false;
+        if (sieve == nullptr || !sieve->drops_all(part)) return false;
         dropped_versions = true;
         cleaned.raise(cleaned_by(*sieve));
       }

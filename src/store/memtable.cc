@@ -199,6 +199,18 @@ std::optional<Row> Memtable::find(const Layer& layer, FeatureId id, Timestamp at
   return found;
 }
 
+bool Memtable::versions_of(const Layer& layer, FeatureId id, const Lifetimes& lifetimes, Form /*form*/,
+                           const Bitmap& dead, FunctionRef<bool(const Version&)> visit) const {
+  bool going = true;
+  for_each_row(layer, id, dead, [&](RowNumber row) {
+    charge(kVisit);
+    if (const Version version = read(row); lifetimes.admits(version.begin, version.end))
+      going = visit(version);
+    return going;
+  });
+  return going;
+}
+
 void Memtable::suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
                        FunctionRef<void(RowNumber)> visit) const {
   for_each_row(layer, id, dead, [&](RowNumber row) {
@@ -236,14 +248,14 @@ void Memtable::visit_slots(const Layer& layer, size_t first, size_t end, const B
   }
 }
 
-std::vector<Outline> Memtable::outlines() const {
-  std::vector<Outline> outlines;
+std::vector<std::pair<Layer, Outline>> Memtable::outlines() const {
+  std::vector<std::pair<Layer, Outline>> outlines;
   const size_t stride = summary_.rows / kOutlinesPerRun + 1;
   size_t next = 0;
   for (const auto& [layer, table] : tables_) {
     for (; next < table.slots.size(); next += stride) {
       const RowNumber row = table.slots[next].row;
-      outlines.push_back(Outline::of(layer, {row, read(row)}));
+      outlines.emplace_back(layer, Outline::of(layer, {row, read(row)}));
     }
     next -= table.slots.size();
   }

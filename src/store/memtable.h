@@ -32,10 +32,12 @@ class Memtable final : public Run {
   bool scan(const Layer& layer, Search& search, const Bitmap& dead) const override;
   [[nodiscard]] std::optional<Row> find(const Layer& layer, FeatureId id, Timestamp at,
                                         const Bitmap& dead) const override;
+  bool versions_of(const Layer& layer, FeatureId id, const Lifetimes& lifetimes, Form form,
+                   const Bitmap& dead, FunctionRef<bool(const Version&)> visit) const override;
   void suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
                FunctionRef<void(RowNumber)> visit) const override;
   [[nodiscard]] Version read(RowNumber row) const override;
-  [[nodiscard]] std::vector<Outline> outlines() const override;
+  [[nodiscard]] std::vector<std::pair<Layer, Outline>> outlines() const override;
   void add_rows_of(const Layer& layer, Bitmap& rows) const override;
   void find_residents(std::span<Side> sides, const Bitmap& dead) const override;
 

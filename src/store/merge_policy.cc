@@ -21,13 +21,13 @@ double share_to_free(const Part& part, const FileUsage& usage, const Sieve& siev
   // History that the horizon is still passing through will soon free more, and most often all.
   const bool ripe = run.history ? run.bounds.last_end <= sieve.retention().horizon
                                 : run.oldest_retry < sieve.retention().retries_horizon;
-  if (!ripe) return dead;
+  if (!ripe || sieve.keeps_all(part)) return dead;
   double judged = 0;
   double dropped = 0;
-  for (const Outline& outline : part.run->outlines()) {
+  for (const auto& [layer, outline] : part.run->outlines()) {
     if (part.dead.contains(outline.row)) continue;
     ++judged;
-    if (!sieve.keeps(outline)) ++dropped;
+    if (!sieve.keeps(layer, outline)) ++dropped;
   }
   return judged == 0 ? 1 : dead + (1 - dead) * dropped / judged;
 }

@@ -90,12 +90,15 @@ class Run {
   virtual bool scan(const Layer& layer, Search& search, const Bitmap& dead) const = 0;
   [[nodiscard]] virtual std::optional<Row> find(const Layer& layer, FeatureId id, Timestamp at,
                                                 const Bitmap& dead) const = 0;
+  // False if the visitor stopped it.
+  virtual bool versions_of(const Layer& layer, FeatureId id, const Lifetimes& lifetimes, Form form,
+                           const Bitmap& dead, FunctionRef<bool(const Version&)> visit) const = 0;
   // Visits the rows that may have this id, by the index alone.
   virtual void suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
                        FunctionRef<void(RowNumber)> visit) const = 0;
   [[nodiscard]] virtual Version read(RowNumber row) const = 0;
   // About kOutlinesPerRun rows, spread evenly.
-  [[nodiscard]] virtual std::vector<Outline> outlines() const = 0;
+  [[nodiscard]] virtual std::vector<std::pair<Layer, Outline>> outlines() const = 0;
 
   virtual void add_rows_of(const Layer& layer, Bitmap& rows) const = 0;
   virtual void find_residents(std::span<Side> sides, const Bitmap& dead) const = 0;

@@ -336,31 +336,49 @@ bool Segment::scan_ids(const IdChild& entry, Block*& slot, uint32_t height, IdKe
   return true;
 }
 
-std::optional<Row> Segment::find(const Layer& layer, FeatureId id, Timestamp at, const Bitmap& dead) const {
+// It stops where a block is missing, too.
+template <class Visit>
+void Segment::for_each_row(const Layer& layer, FeatureId id, const Lifetimes& lifetimes, const Bitmap& dead,
+                           Visit visit) const {
   OpenTree* tree = tree_of(layer);
-  if (tree == nullptr) return std::nullopt;
+  if (tree == nullptr) return;
   const IdKey key = IdKey::of(id);
-  const Lifetimes visible = Lifetimes::visible_at(at);
-  std::optional<Row> found;
   std::optional<Node> node;  // One feature's versions mostly share their nodes.
   scan_ids(tree->id_root, tree->cached_id_root, tree->id_height, key, [&](std::span<const IdEntry> entries) {
     for (const IdEntry& entry : entries) {
       if (entry.key() != key) return false;
       if (dead.contains(entry.row)) continue;
-      if (!node || entry.row >= node->rows.end) node = locate(*tree, entry.row, visible);
+      if (!node || entry.row >= node->rows.end) node = locate(*tree, entry.row, lifetimes);
       if (!node) return false;
-      if (!node->entry->bounds.may_hold(visible)) continue;
+      if (!node->entry->bounds.may_hold(lifetimes)) continue;
       const std::optional<CachedLeaf> leaf = load_cheapest(*node);
       if (!leaf) return false;
       const Version version = leaf->version(entry.row - node->rows.begin);
-      if (version.feature.id() == id && visible.admits(version.begin, version.end)) {
-        found = Row{entry.row, plain(version)};
+      if (version.feature.id() == id && lifetimes.admits(version.begin, version.end) &&
+          !visit(entry.row, version))
         return false;
-      }
     }
     return true;
   });
+}
+
+std::optional<Row> Segment::find(const Layer& layer, FeatureId id, Timestamp at, const Bitmap& dead) const {
+  std::optional<Row> found;
+  for_each_row(layer, id, Lifetimes::visible_at(at), dead, [&](RowNumber row, const Version& version) {
+    found = Row{row, plain(version)};
+    return false;
+  });
   return found;
+}
+
+bool Segment::versions_of(const Layer& layer, FeatureId id, const Lifetimes& lifetimes, Form form,
+                          const Bitmap& dead, FunctionRef<bool(const Version&)> visit) const {
+  bool going = true;
+  for_each_row(layer, id, lifetimes, dead, [&](RowNumber /*row*/, const Version& version) {
+    charge(kVisit);
+    return going = visit(form == Form::plain ? plain(version) : version);
+  });
+  return going;
 }
 
 void Segment::suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
@@ -377,15 +395,22 @@ void Segment::suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
   });
 }
 
+Segment::OpenTree& Segment::tree_with(RowNumber row) const {
+  return *std::ranges::upper_bound(trees(), row, {}, [](const Tree& each) { return each.rows().end; });
+}
+
 Version Segment::read(RowNumber row) const {
-  OpenTree& tree =
-      *std::ranges::upper_bound(trees(), row, {}, [](const Tree& each) { return each.rows().end; });
-  const Node node = locate(tree, row, {}).value();
+  const Node node = locate(tree_with(row), row, {}).value();
   VARDE_CHECK(node.height == 0);
   return plain(load_cheapest(node).value().version(row - node.rows.begin));
 }
 
-std::vector<Outline> Segment::outlines() const { return read_directory(*file_->file).outlines; }
+std::vector<std::pair<Layer, Outline>> Segment::outlines() const {
+  std::vector<std::pair<Layer, Outline>> outlines;
+  for (const Outline& outline : read_directory(*file_->file).outlines)
+    outlines.emplace_back(tree_with(outline.row).layer, outline);
+  return outlines;
+}
 
 void Segment::add_rows_of(const Layer& layer, Bitmap& rows) const {
   if (const Tree* tree = tree_of(layer)) rows.add(tree->rows());

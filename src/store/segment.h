@@ -25,10 +25,12 @@ class Segment final : public Run {
   bool scan(const Layer& layer, Search& search, const Bitmap& dead) const override;
   [[nodiscard]] std::optional<Row> find(const Layer& layer, FeatureId id, Timestamp at,
                                         const Bitmap& dead) const override;
+  bool versions_of(const Layer& layer, FeatureId id, const Lifetimes& lifetimes, Form form,
+                   const Bitmap& dead, FunctionRef<bool(const Version&)> visit) const override;
   void suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
                FunctionRef<void(RowNumber)> visit) const override;
   [[nodiscard]] Version read(RowNumber row) const override;
-  [[nodiscard]] std::vector<Outline> outlines() const override;
+  [[nodiscard]] std::vector<std::pair<Layer, Outline>> outlines() const override;
   void add_rows_of(const Layer& layer, Bitmap& rows) const override;
   void find_residents(std::span<Side> sides, const Bitmap& dead) const override;
 
@@ -76,6 +78,10 @@ class Segment final : public Run {
   [[nodiscard]] std::optional<CachedLeaf> load_cheapest(const Node& node) const;  // For a few of its rows.
   // The leaf that holds the row, or the first node on the way to it that has nothing of `lifetimes`.
   [[nodiscard]] std::optional<Node> locate(OpenTree& tree, RowNumber row, const Lifetimes& lifetimes) const;
+  [[nodiscard]] OpenTree& tree_with(RowNumber row) const;
+  template <class Visit>
+  void for_each_row(const Layer& layer, FeatureId id, const Lifetimes& lifetimes, const Bitmap& dead,
+                    Visit visit) const;
   [[nodiscard]] Version plain(Version version) const;
   void cache_leaf(const Node& node, Form form, BytesView packed) const;
   void cache_expanded(const Node& node, BytesView coded) const;

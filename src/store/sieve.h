@@ -10,9 +10,11 @@ class Sieve {
   explicit Sieve(Retention retention);
 
   [[nodiscard]] const Retention& retention() const { return retention_; }
-  [[nodiscard]] bool keeps(const Outline& version) const;
+  [[nodiscard]] bool keeps(const Layer& layer, const Outline& version) const;
   // True only if it keeps nothing of the run. Reads no row.
-  [[nodiscard]] bool drops_all(const RunSummary& run) const;
+  [[nodiscard]] bool drops_all(const Part& part) const;
+  // True only if every row is within the history of its collection. Likewise.
+  [[nodiscard]] bool keeps_all(const Part& part) const;
 
  private:
   using Pins = std::span<const Retention::Pin>;

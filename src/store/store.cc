@@ -1,4 +1,6 @@
 // Reading and changing versions.
+#include <ranges>
+
 #include "store/store_impl.h"
 
 namespace varde {
@@ -136,6 +138,10 @@ void Store::rehearse_end(Layer layer, const Version& live) const {
 
 void Store::insert(Layer layer, Feature feature, Timestamp at) { impl_->add(layer, {feature, at, kForever}); }
 
+void Store::insert_until(Layer layer, Feature feature, Timestamp at, Timestamp end) {
+  impl_->add(layer, {feature, at, end});
+}
+
 void Store::forget(WorkspaceId space) {
   const auto& layers = impl_->layers;
   for (auto info = layers.lower_bound({.space = space}); info != layers.end() && info->first.space == space;)
@@ -156,6 +162,18 @@ std::optional<Version> Store::find(Layer layer, FeatureId id, Timestamp at) cons
   auto found = impl_->live.find(layer, id, at);
   if (!found) found = impl_->history.find(layer, id, at);
   return found ? std::optional(found->row.version) : std::nullopt;
+}
+
+void Store::versions_of(Layer layer, FeatureId id, const Lifetimes& lifetimes,
+                        FunctionRef<bool(const Version&)> visit, Form form) const {
+  charge(kLookUp);
+  for (const Tier* tier : impl_->tiers()) {
+    for (const auto& [run, dead] : std::views::reverse(tier->parts)) {
+      if (run->summary().bounds.may_hold(lifetimes) &&
+          !run->versions_of(layer, id, lifetimes, form, dead, visit))
+        return;
+    }
+  }
 }
 
 void Store::scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,

@@ -26,6 +26,8 @@ struct Layer {
     retries,       // Results remembered for idempotency keys.
     lookups,       // What a workspace has read by id.
     revivals,      // Deleted features that a workspace brings back.
+    stamps,        // Which commit changed a feature, and who made it.
+    landings,      // Workspaces and huge commits that have landed.
   };
   WorkspaceId space = kLiveMap;
   Kind kind = Kind::features;
@@ -33,7 +35,9 @@ struct Layer {
   auto operator<=>(const Layer&) const = default;
 
   // The others use `collection` to tell their own kinds apart.
-  [[nodiscard]] bool is_of_a_collection() const { return kind != Kind::workspaces && kind != Kind::retries; }
+  [[nodiscard]] bool is_of_a_collection() const {
+    return kind != Kind::workspaces && kind != Kind::retries && kind != Kind::landings;
+  }
 };
 
 struct Version {
@@ -70,6 +74,16 @@ struct Lifetimes {
   }
 };
 
+// Which versions of the live map stay beyond the horizon without a pin, with their stamps.
+struct LongRetention {
+  std::map<CollectionId, Timestamp> horizons;  // Those of these collections that ended later,
+  std::vector<Timestamp> landings;  // and any that began or ended at one of these times, which are sorted.
+  Timestamp oldest = kForever;      // Nothing that ended by then stays. Later rows of Kind::landings do.
+
+  [[nodiscard]] bool keeps(const Layer& layer, Timestamp begin, Timestamp end) const;
+  [[nodiscard]] Timestamp horizon_of(const Layer& layer) const;  // kForever if it has none of its own.
+};
+
 // What clean-up must keep. An ended version stays if it ended after the horizon, or if a pin's time is in
 // its lifetime and the pin's area touches its box or its home.
 struct Retention {
@@ -81,6 +95,7 @@ struct Retention {
   Timestamp horizon{};
   Timestamp retries_horizon{};  // Rows of Kind::retries that began before this are dropped, live or not.
   std::vector<Pin> pins;
+  LongRetention longer;
 };
 
 struct StoreStats {
@@ -123,11 +138,15 @@ class Store {
   void rehearse_end(Layer layer, const Version& live) const;  // Reads what end() will.
   // put() for an id that the caller knows has no live version here. Skips the lookup.
   void insert(Layer layer, Feature feature, Timestamp at);
+  void insert_until(Layer layer, Feature feature, Timestamp at, Timestamp end);
   // Removes every layer of a workspace, and leaves no history.
   void forget(WorkspaceId space);
   void forget(Layer layer);
 
   [[nodiscard]] std::optional<Version> find(Layer layer, FeatureId id, Timestamp at = kLatest) const;
+  // Visits the selected versions of one id, in no set order, until `visit` returns false.
+  void versions_of(Layer layer, FeatureId id, const Lifetimes& lifetimes,
+                   FunctionRef<bool(const Version&)> visit, Form form = Form::plain) const;
   // Visits, in no set order, the selected versions whose box touches `area`, until `visit` returns false.
   // It may skip one whose box, clipped to `area`, lies wholly below or above `keys` on the curve; `visit`
   // may lower keys.end as it goes, and the walk favours low keys so that this prunes well. It may narrow

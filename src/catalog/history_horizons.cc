@@ -1,0 +1,48 @@
+#include "catalog/history_horizons.h"
+
+namespace varde::catalog {
+
+void follow_history_of(CatalogState& state, const Collection& collection, Timestamp whole_from) {
+  if (collection.history == 0s && !state.histories.contains(collection.id)) return;
+  state.histories[collection.id].first = collection.history;
+  state.view.history.horizons.try_emplace(collection.id, whole_from);
+}
+
+void advance_history(CatalogState& state, TrailingTime::Mark now) {
+  CatalogView& view = state.view;
+  // A backup copies the history that its manifest names.
+  const auto backup = state.leases.lower_bound({Pin::Kind::backup, 0});
+  if (view.format < kHistoryFormat ||
+      (backup != state.leases.end() && backup->first.first == Pin::Kind::backup))
+    return;
+  const auto advance = [&](Timestamp& horizon, TrailingTime& trailing, Duration window) {
+    horizon = std::max(horizon, std::min(view.horizon, trailing.advance(now, window)));
+  };
+  advance(view.history.undo_horizon, state.undo, view.settings.undo_window);
+  for (auto entry = state.histories.begin(); entry != state.histories.end();) {
+    const CollectionId id = entry->first;
+    auto& [window, trailing] = entry->second;
+    if (window == 0s || view.definitions.is_deleted(id)) {
+      view.history.horizons.erase(id);
+      entry = state.histories.erase(entry);
+    } else {
+      advance(view.history.horizons.at(id), trailing, window);
+      ++entry;
+    }
+  }
+}
+
+// How much of its time each version had left is not known, so all get the whole again.
+void restore_history(CatalogState& state, const LongHistory& backed_up) {
+  CatalogView& view = state.view;
+  view.history = {.undo_horizon = backed_up.undo_horizon, .eras = backed_up.eras};
+  state.histories.clear();
+  state.undo = {};
+  for (const auto& [name, collection] : view.collections) {
+    const auto known = backed_up.horizons.find(collection.id);
+    follow_history_of(state, collection,
+                      known == backed_up.horizons.end() ? view.restore->at : known->second);
+  }
+}
+
+}  // namespace varde::catalog

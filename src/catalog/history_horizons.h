@@ -1,0 +1,15 @@
+// How the catalogue's commands move the horizons of long_history.h.
+#pragma once
+
+#include "catalog/state.h"
+
+namespace varde::catalog {
+
+// After a collection has been made or changed. If it only now keeps history, it has all since `whole_from`.
+void follow_history_of(CatalogState& state, const Collection& collection, Timestamp whole_from);
+// After the view's own horizon has moved.
+void advance_history(CatalogState& state, TrailingTime::Mark now);
+// After a backup's collections have been added.
+void restore_history(CatalogState& state, const LongHistory& backed_up);
+
+}  // namespace varde::catalog

@@ -1,0 +1,39 @@
+// What is kept beyond the recent window without a pin, and the dates that its timestamps stand for.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/types.h"
+
+namespace varde {
+
+inline constexpr Format kHistoryFormat = 2;
+
+// From this timestamp on, cluster time was so far ahead of the wall clock. A restore makes it leap.
+struct Era {
+  Timestamp from{};
+  Duration lead{};
+};
+
+// Invariant: no horizon falls from one edition to a later one. A collection that begins to keep history
+// starts at the view's own horizon. So whatever a shard has dropped, it is below the horizons of every view
+// that is as new as its own.
+struct LongHistory {
+  static constexpr size_t kMostEras = 256;
+
+  // Every version of the collection that ended after this is kept. None is above the view's own horizon.
+  std::map<CollectionId, Timestamp> horizons;
+  Timestamp undo_horizon{};  // What a workspace that landed after this replaced and wrote is kept.
+  std::vector<Era> eras;     // In order. Before the first there was no lead.
+
+  // Dates are readings of a wall clock.
+  [[nodiscard]] Timestamp date_of(Timestamp at) const;
+  [[nodiscard]] Timestamp time_of(Timestamp date) const;
+  // The era to begin if the last one no longer fits these readings of the two clocks.
+  [[nodiscard]] std::optional<Era> next_era(Timestamp now, Timestamp wall) const;
+  void begin(Era era);
+};
+
+}  // namespace varde

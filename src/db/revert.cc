@@ -1,0 +1,199 @@
+#include "db/revert.h"
+
+#include <deque>
+
+#include "db/cells.h"
+#include "db/searches.h"
+
+namespace varde {
+namespace {
+
+constexpr size_t kShardsAskedAtOnce = 512, kPagesAtOnce = 4;
+constexpr Duration kTimePerChange = 200us;  // What a large revert may take beyond other requests.
+
+// Gives `take` every reply for these homes. Each home is in one shard's replies only, however shards split
+// and merge.
+Task<Status> ask_homes(const Context& context, const std::vector<KeyRange>& homes, const CommitRequest& blank,
+                       size_t at_once, Instant deadline,
+                       FunctionRef<Task<Status>(KeyRange, CommitRequest::Reply)> take) {
+  std::deque<CommitRequest> left;
+  const auto plan = [&](KeyRange keys, CommitRequest request) {
+    for_each_cell(context.router, kEverywhere, keys, [&](Key key, KeyRange cell) {
+      std::tie(request.key, request.end) = std::pair(key, std::min(cell.end, keys.end));
+      left.push_back(request);
+      return true;
+    });
+  };
+  for (const KeyRange keys : homes) plan(keys, blank);
+  while (!left.empty()) {
+    std::vector<Task<Result<CommitRequest::Reply>>> calls;
+    while (calls.size() < std::min(at_once, left.size()))
+      calls.push_back(context.router.call(left[calls.size()], deadline));
+    for (Result<CommitRequest::Reply>& answer : co_await all(context.env, std::move(calls))) {
+      CommitRequest request = left.front();
+      left.pop_front();
+      CommitRequest::Reply reply = CO_TRY(harmless(std::move(answer)));
+      const KeyRange answered{request.key, reply.end};
+      plan({reply.end, request.end}, request);
+      if (reply.next) {
+        request.from = *reply.next;
+        plan(answered, request);
+      }
+      CO_TRY(co_await take(answered, std::move(reply)));
+    }
+  }
+  co_return Done{};
+}
+
+void add(CommitTrace& sum, CommitTrace part) {
+  if (sum.changes == 0) std::swap(sum, part);
+  sum.changes += part.changes;
+  sum.collections.merge(part.collections);
+  sum.workspace |= part.workspace;
+}
+
+// By a view that is newer than the reads, and so than any by which a shard had cleaned up.
+bool is_whole(const CatalogView& view, const CommitTrace& trace, Timestamp at) {
+  return (trace.workspace && at > view.history.undo_horizon) ||
+         std::ranges::all_of(trace.collections, [&](CollectionId collection) {
+           return at > view.horizon_of(collection) || view.definitions.is_deleted(collection);
+         });
+}
+
+Error gone() {
+  return {Errc::history_gone,
+          "what a commit of that time replaced is no longer kept. That takes historySeconds on every "
+          "collection that it changed, or a workspace that landed within undoSeconds"};
+}
+
+class Reverter {
+ public:
+  Reverter(const Context& context, Committer& committer, Timestamp at)
+      : context_(context), committer_(committer), at_(at), deadline_(context.deadline()) {}
+
+  // Gives the candidates if the client must choose.
+  Task<Result<std::map<uint64_t, CommitTrace>>> choose(std::optional<uint64_t> pick) {
+    CO_TRY(co_await await_format(context_, kHistoryFormat, deadline_));
+    CO_TRY(co_await await_snapshot(context_, at_));
+    Traces traces = CO_TRY(co_await trace_commits(context_, at_, deadline_));
+    CO_TRY(harmless(co_await context_.catalog.refresh(deadline_)));
+    const CatalogView& view = context_.catalog.view();
+    auto& commits = traces.commits;
+    if (pick) std::erase_if(commits, [&](const auto& commit) { return commit.first != pick; });
+    const size_t lost =
+        std::erase_if(commits, [&](const auto& commit) { return !is_whole(view, commit.second, at_); });
+    if (commits.empty() && at_ <= view.horizon) co_return gone();
+    if (commits.empty())
+      co_return Error{Errc::not_found,
+                      pick ? "no commit at that time has that id" : "no commit changed the map at that time"};
+    if (commits.size() + lost > 1) co_return std::move(commits);
+    std::tie(commit_, trace_) = *commits.begin();
+    homes_ = std::move(traces.homes);
+    deadline_ = context_.deadline() + kTimePerChange * trace_.changes;
+    co_return std::map<uint64_t, CommitTrace>();
+  }
+
+  [[nodiscard]] Instant deadline() const { return deadline_; }
+
+  Task<Status> fill(Draft& draft) {
+    if (draft.record.edition != 0) co_return Done{};  // By an earlier try.
+    revived_.clear();
+    const auto take = [&](KeyRange /*homes*/, CommitRequest::Reply reply) {
+      return write_back(draft, std::move(reply.changes));
+    };
+    CO_TRY(co_await ask_homes(context_, homes_, {.at = at_, .only = commit_}, kPagesAtOnce, deadline_, take));
+    for (const auto& [collection, homes] : revived_) {
+      for (const GridBox& area : homes) draft.revive(collection, area);
+    }
+    CO_TRY(harmless(co_await context_.catalog.refresh(deadline_)));
+    co_return is_whole(context_.catalog.view(), trace_, at_) ? Status(Done{}) : gone();
+  }
+
+ private:
+  Task<Status> write_back(Draft& draft, std::vector<PastChange> changes) {
+    std::erase_if(changes, [&](const PastChange& change) {
+      return change.before == change.after ||
+             context_.catalog.view().definitions.is_deleted(change.collection);
+    });
+    Reader reader(context_, deadline_);
+    Meter meter(context_.env);
+    const auto write = [&](size_t first, size_t count) -> Task<Result<bool>> {
+      const auto batch = std::span(changes).subspan(first, count);
+      std::vector<FeatureKey> keys;
+      for (const PastChange& change : batch) keys.push_back({change.collection, change.id});
+      const Reader::Lookups present =
+          CO_TRY(co_await reader.look_up(keys, {ReadTime::exactly(draft.record.about.base)}));
+      for (size_t i = 0; i < count; ++i) {
+        if (meter.spent()) co_await meter.refill();
+        write_back(draft, std::move(batch[i]), present.found[i]);
+      }
+      CO_TRY(co_await draft.unload(context_, committer_, deadline_));
+      co_return true;
+    };
+    co_return co_await reader.in_batches(changes.size(), write);
+  }
+
+  void write_back(Draft& draft, PastChange change, const Lookup& present) {
+    const auto holds = [&](const std::optional<Bytes>& feature) {
+      return present.base ? feature == present.base->bytes : !feature;
+    };
+    charge(500ns + per_kilobyte(300ns, present.base ? present.base->bytes.size() : 0));
+    if (holds(change.before)) return;
+    const FeatureKey key{change.collection, change.id};
+    if (!present.base) extend(revived_[key.collection], box_of(key.id.home));
+    if (holds(change.after))
+      return draft.write(key, present, present.base, std::move(change.before), {.all = true});
+    draft.write_on_older(key, present, std::move(change.before), {std::move(change.after)});
+  }
+
+  const Context& context_;
+  Committer& committer_;
+  Timestamp at_;
+  Instant deadline_;
+  uint64_t commit_ = 0;
+  CommitTrace trace_;
+  std::vector<KeyRange> homes_;
+  std::map<CollectionId, std::vector<GridBox>>
+      revived_;  // Around the homes of the features that it brings back.
+};
+
+}  // namespace
+
+Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant deadline) {
+  Traces traces;
+  if (at == kNever) co_return traces;
+  const auto take = [&](KeyRange homes, CommitRequest::Reply reply) -> Task<Status> {
+    if (std::ranges::any_of(reply.commits, [](const auto& commit) { return commit.second.changes > 0; }))
+      traces.homes.push_back(homes);
+    for (auto& [commit, trace] : reply.commits) add(traces.commits[commit], std::move(trace));
+    co_return Done{};
+  };
+  const std::vector<KeyRange> everywhere{KeyRange{}};
+  CO_TRY(co_await ask_homes(context, everywhere, {.at = at}, kShardsAskedAtOnce, deadline, take));
+  std::erase_if(traces.commits, [](const auto& commit) { return commit.second.changes == 0; });
+  co_return traces;
+}
+
+Task<Result<Reverted>> revert_commit(const Context& context, Committer& committer, Workspaces& workspaces,
+                                     Session& session, Revert revert) {
+  Reverter reverter(context, committer, revert.at);
+  if (auto candidates = CO_TRY(co_await reverter.choose(revert.pick)); !candidates.empty())
+    co_return Reverted{.candidates = std::move(candidates)};
+
+  advance(session, revert.at);
+  const bool repeatable = !revert.retry_key.empty();
+  const WorkspaceId id = CO_TRY(co_await workspaces.open(session, {.name = std::move(revert.name)}, {},
+                                                         std::move(revert.retry_key)))
+                             .id;
+  const Result<Timestamp> filled = co_await workspaces.amend(
+      session, id, reverter.deadline(), [&](Draft& draft) { return reverter.fill(draft); });
+  // One that is not found has been committed or discarded since an earlier try.
+  if (filled || filled.is(Errc::not_found))
+    co_return Reverted{CO_TRY(harmless(co_await workspaces.describe(session, id)))};
+  const bool passing = !filled.is(Errc::history_gone) && !filled.is(Errc::too_large);
+  if (!(repeatable && passing) && co_await workspaces.discard(session, id))
+    co_return harmless(filled.error());
+  co_return filled.error();
+}
+
+}  // namespace varde

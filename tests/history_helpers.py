@@ -1,0 +1,48 @@
+"""What the tests of history and of undo share."""
+
+import time
+from typing import Any
+
+from cluster import Cluster, wait_until
+from service import Json, Service
+
+
+def versions(live: Service, collection: str, feature_id: Json, **parameters: Any) -> list[Json]:
+    pages = live.pages(f"/collections/{collection}/items/{feature_id}/history", **parameters)
+    return [version for page in pages for version in page["versions"]]
+
+
+def settings(live: Service, **members: float) -> None:
+    live.call("PATCH", "/cluster/settings", 200, json=members)
+
+
+def outlast_window(live: Service, seconds: float = 0) -> None:
+    """Lets the recent window pass the present. It is short only meanwhile, or slow requests fail."""
+    now = live.post("/snapshots", {}, 201)
+    live.call("DELETE", f"/snapshots/{now['id']}", 204)
+    settings(live, recentSeconds=1)
+    wait_until(lambda: str(live.get("/cluster")["horizon"]) > str(now["snapshot"]))
+    time.sleep(seconds)
+    settings(live, recentSeconds=300)
+
+
+def old_versions(live: Service) -> int:
+    return sum(shard["oldVersions"] for shard in live.get("/cluster")["shards"])
+
+
+def revert(live: Service, commit: str, **parameters: Any) -> Service:
+    reply = live.call("POST", f"/commits/{commit}/revert", 201, params=parameters)
+    workspace = Service(f"{live.url}/workspaces/{reply.json()['id']}")
+    assert reply.headers["Location"] == workspace.url
+    workspace.http.headers.update(live.http.headers)
+    return workspace
+
+
+def signed_in(cluster: Cluster, name: str = "root", role: str = "editor") -> Service:
+    """Makes the account, unless it is root. REQUESTS_CA_BUNDLE must name the cluster's authority."""
+    token = (cluster.dir / "tls/root.token").read_text().strip()
+    if name != "root":
+        token = signed_in(cluster).call("PUT", f"/accounts/{name}", 200, json={"role": role}).json()["token"]
+    service = Service(cluster.url)
+    service.http.headers["Authorization"] = f"Bearer {token}"
+    return service
