@@ -93,7 +93,7 @@ class Page:
     def look_for(self, text: str) -> list[str]:
         self.find("#place").clear()
         self.find("#place").send_keys(text + "\n")
-        wait_until(lambda: self.texts("#places > *") not in ([], ["Searching…"]))
+        wait_until(lambda: self.texts("#places > *")[-1:] not in ([], ["Searching…"]))
         return self.texts("#places span:not(.swatch)")
 
     def become_a_phone(self) -> None:

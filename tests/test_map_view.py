@@ -123,6 +123,16 @@ def test_finding_names(own_map, page):
     assert workspace.get("/dependencies")["dependencies"] == []
 
 
+def test_the_nearest_of_many_namesakes_is_found(own_map, page):
+    own_map.add(
+        "roads", *(point(i / 10, 1, name="Storgata") for i in range(50)), point(*HERE, name="Storgata")
+    )
+    page.visit(own_map.url)
+    page.wait_for("#layers", "roads")
+    page.look_for("storgata")
+    assert page.shows(*HERE) and page.width() < 0.01
+
+
 def drag(page, position, right, down):
     page.point_at(*position).click_and_hold().move_by_offset(right, down).release().perform()
 
@@ -196,6 +206,24 @@ def test_every_kind_of_geometry_is_shown_and_picked(own_map, page):
         assert page.find("#feature-title").text == f"roads: {one}"
         page.click("#close")
     page.look_for(MARKUP)
+
+
+def test_a_deleted_collection_leaves_the_map(own_map, page):
+    page.expects_failed_requests = True
+    for name in ("paths", "roads"):
+        own_map.add(name, point(9.52, 47.14))
+    page.visit(own_map.url)
+    page.wait_for("#shown", "2 features")
+    page.draw("Point", HERE)
+    own_map.call("DELETE", "/collections/paths", 204)
+    page.click(".ol-zoom-out")
+    page.wait_for("#shown", "1 feature")
+    assert page.texts("#layers label") == ["roads"] and page.find("#trouble").text == ""
+    page.click("#save", then="paths")
+    assert page.find("#message.error") and len(own_map.features("roads")) == 1
+    page.choose("#target", "roads")
+    page.save("{}")
+    assert len(own_map.features("roads")) == 2
 
 
 def test_the_library_is_served_with_its_licences(own_map):

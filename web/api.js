@@ -45,12 +45,17 @@ export const isPassing = ({ status }) => !status || status >= 500 || status === 
 
 export const get = async (path, options) => (await request("GET", path, options)).json;
 
+// The path of the page after this one, if there is one. Links may name another host than the page's.
+export function nextPath(path, page) {
+  const next = page.links.find((link) => link.rel === "next");
+  return next && path.split("?")[0] + new URL(next.href, location.origin).search;
+}
+
 export async function* pages(path) {
   while (path) {
     const page = await get(path);
     yield page;
-    const next = page.links.find((link) => link.rel === "next");
-    path = next && path.split("?")[0] + new URL(next.href, location.origin).search;
+    path = nextPath(path, page);
   }
 }
 
@@ -60,6 +65,6 @@ export const itemsPath = (root, collection) => `${root}/collections/${encodeURIC
 export const itemPath = (root, collection, id) =>
   `${itemsPath(root, collection)}/${encodeURIComponent(idText(id))}`;
 
-export const hasMore = (page) => page.links.some((link) => link.rel === "next");
+export const hasMore = (page) => Boolean(nextPath("", page));
 
 export const newRetryKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");

@@ -1,6 +1,7 @@
 // One clash: the feature as it was, and as each answer will leave it. The server works out the results.
 
 import { idText, same } from "./api.js";
+import { differences } from "./differences.js";
 import { element, swatch } from "./dom.js";
 
 // Members of a clash, in painting order. Widths differ, so that all three show where they coincide.
@@ -11,29 +12,10 @@ export const VERSIONS = {
 };
 const COLUMNS = ["base", "merged", "theirs"];
 const COLUMN_OF_ANSWER = { mine: "merged", theirs: "theirs" };
-const ABSENT = "—";
 
 function shapeName(feature, { base, theirs }) {
-  if (!feature?.geometry) return ABSENT;
   if (same(feature.geometry, base?.geometry)) return "as was";
   return same(feature.geometry, theirs?.geometry) ? "their shape" : "my shape";
-}
-
-function valueText(feature, name) {
-  return Object.hasOwn(feature?.properties ?? {}, name) ? JSON.stringify(feature.properties[name]) : ABSENT;
-}
-
-// Each way in which the columns are not all alike. `pointer` is its JSON Pointer into a feature.
-function differences(clash) {
-  const versions = COLUMNS.map((name) => clash[name]);
-  const row = (title, pointer, text) => ({ title, pointer, values: versions.map(text) });
-  const names = new Set(versions.flatMap((feature) => Object.keys(feature?.properties ?? {})));
-  const pointerTo = (name) => `/properties/${name.replaceAll("~", "~0").replaceAll("/", "~1")}`;
-  return [
-    row(element("i", {}, "exists"), "", (feature) => (feature ? "yes" : "no")),
-    row(element("i", {}, "shape"), "/geometry", (feature) => shapeName(feature, clash)),
-    ...[...names].map((name) => row(name, pointerTo(name), (feature) => valueText(feature, name))),
-  ].filter(({ values }) => new Set(values).size > 1);
 }
 
 function advice({ merged, theirs, contested }) {
@@ -60,13 +42,15 @@ export class ClashCard {
     const heads = COLUMNS.map((name) => cell("th", name, swatch(VERSIONS[name].colour), titles[name]));
     const isContested = (pointer) =>
       clash.contested.some((one) => one === pointer || (pointer && one.startsWith(`${pointer}/`)));
-    const rows = differences(clash).map(({ title, pointer, values }) =>
-      element(
-        "tr",
-        { className: isContested(pointer) ? "contested" : "" },
-        element("td", {}, title),
-        ...values.map((text, i) => cell("td", COLUMNS[i], text)),
-      ),
+    const versions = COLUMNS.map((name) => clash[name]);
+    const rows = differences(versions, (feature) => shapeName(feature, clash)).map(
+      ({ title, pointer, values }) =>
+        element(
+          "tr",
+          { className: isContested(pointer) ? "contested" : "" },
+          element("td", {}, title),
+          ...values.map((text, i) => cell("td", COLUMNS[i], text)),
+        ),
     );
     this.#chooser = element(
       "select",

@@ -9,6 +9,8 @@ import { persistent } from "./persistent.js";
 const STYLES = Object.entries(VERSIONS).map(([name, look], zIndex) => [name, styleOf({ ...look, zIndex })]);
 
 export class Clashes {
+  onRebase = () => {};
+
   #upTo;
   #cards = [];
   #paint;
@@ -75,7 +77,7 @@ export class Clashes {
   }
 
   #locate(clash) {
-    this.map.show(...Object.keys(VERSIONS).map((name) => clash[name]?.geometry));
+    this.map.show(Object.keys(VERSIONS).map((name) => clash[name]?.geometry));
   }
 
   async #rebase() {
@@ -89,7 +91,7 @@ export class Clashes {
     );
     if (root === this.layers.root && !(refusal && isPassing(refusal))) {
       if (!refusal) this.clear();
-      await this.layers.load();
+      await Promise.all([this.layers.load(), this.onRebase()]);
       if (root === this.layers.root) await this.load();
     }
     if (refusal) throw refusal;

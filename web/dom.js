@@ -23,7 +23,10 @@ export function reveal(id, isShown = true) {
   if (isShown && wasHidden) byId(id).scrollIntoView({ block: "nearest" });
 }
 
+// An error stays, and other news fades.
 export function say(text, isError = false) {
+  for (const fading of byId("message").getAnimations()) fading.cancel();
+  if (!isError) byId("message").animate({ opacity: 0 }, { delay: 8000, duration: 400, fill: "forwards" });
   Object.assign(byId("message"), { textContent: text, className: isError ? "error" : "" });
 }
 
@@ -39,11 +42,16 @@ export const reporting =
   };
 
 // The button is disabled meanwhile, so that a double click acts once.
-export function onClick(id, action) {
-  const button = byId(id);
+function handle(button, action) {
   button.onclick = async () => {
     button.disabled = true;
     await reporting(action)();
     button.disabled = false;
   };
+  return button;
 }
+
+export const onClick = (id, action) => handle(byId(id), action);
+
+export const button = (text, action, className = "") =>
+  handle(element("button", { className }, text), action);

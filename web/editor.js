@@ -9,14 +9,17 @@ import { Handles } from "./handles.js";
 export class Editor {
   // Called when a feature has been written.
   onWrite = () => {};
+  // Called with a collection and an id.
+  onHistory = () => {};
 
   #draft = null;
   #handles;
+  #isReadOnly = false;
   // Counts what has made a selection that is still loading out of date.
   #turn = 0;
 
-  constructor(map, layers) {
-    this.layers = layers;
+  constructor(map, layers, refusals) {
+    Object.assign(this, { layers, refusals });
     this.#handles = new Handles(map, (dragged) => {
       if (dragged) this.#draft?.reshape(dragged);
       this.#show();
@@ -30,12 +33,19 @@ export class Editor {
       button.onclick = () => this.#draw(button.dataset.draw);
     byId("target").onchange = () => this.#retarget();
     onClick("save", () => this.#write((draft) => draft.save(), "Saved."));
-    onClick("delete", () => this.#write((draft) => draft.delete(), "Deleted."));
+    onClick("delete", () => this.#delete());
+    onClick("show-history", () => this.onHistory(this.#draft.collection, this.#draft.id));
     byId("undo").onclick = () => {
       this.#draft.undo();
       this.#show();
     };
     onClick("close", () => this.askToClose());
+  }
+
+  set isReadOnly(isReadOnly) {
+    if (isReadOnly === this.#isReadOnly) return;
+    this.#isReadOnly = byId("properties").readOnly = isReadOnly;
+    this.#show();
   }
 
   get isOpen() {
@@ -64,6 +74,7 @@ export class Editor {
 
   #open(draft, hint = "") {
     this.#turn++;
+    if (this.#draft) this.refusals.forget(this.#draft);
     this.#draft = draft;
     byId("properties").value = draft?.text ?? "";
     say(hint);
@@ -77,14 +88,14 @@ export class Editor {
     byId("undo").disabled = !draft?.canUndo;
     byId("feature-title").textContent =
       draft && `${draft.collection}: ${isNew ? "new feature" : idText(draft.id)}`;
-    byId("delete").hidden = isNew;
+    byId("delete").hidden = byId("show-history").hidden = isNew;
     byId("target").disabled = Boolean(draft?.isSketch && draft.isPlaced);
-    this.#handles.show(draft?.geometry);
+    this.#handles.show(draft?.geometry, this.#isReadOnly);
   }
 
   #draw(type) {
     const collection = byId("target").value;
-    if (!collection) return say("There is no collection to draw in yet.", true);
+    if (!collection) return say("Choose a collection to draw in first.", true);
     if (!this.askToClose()) return;
     this.#open(new Draft(this.layers.root, collection, type), "Click the map to add vertices, then save.");
   }
@@ -105,8 +116,15 @@ export class Editor {
     const [found, turn] = [this.layers.pick(pixel), this.#turn];
     if (!found) return;
     const draft = await Draft.read(this.layers.root, found.collection, found.id);
-    if (turn === this.#turn)
-      this.#open(draft, "Drag a vertex or an edge, or change the properties, then save.");
+    const hint = this.#isReadOnly ? "" : "Drag a vertex or an edge, or change the properties, then save.";
+    if (turn === this.#turn) this.#open(draft, hint);
+  }
+
+  // On the live map, the history is the way back.
+  async #delete() {
+    const [{ collection, id }, root] = [this.#draft, this.layers.root];
+    await this.#write((draft) => draft.delete(), "Deleted.");
+    if (!root) await this.onHistory(collection, id);
   }
 
   async #write(action, done) {
@@ -114,7 +132,7 @@ export class Editor {
     say("Sending…");
     const writing = action(draft);
     this.#show();
-    await writing.finally(() => this.#show());
+    await this.refusals.of(writing, draft, "Not saved").finally(() => this.#show());
     const changedMeanwhile = draft === this.#draft && draft.isPlaced && this.isUnsaved;
     if (draft === this.#draft && !changedMeanwhile) this.#open(null);
     await this.onWrite();

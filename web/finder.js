@@ -1,7 +1,7 @@
-// The box that finds a place by name or by coordinates.
+// The box that finds a place by name or by coordinates, or a feature's history by "collection/id".
 
 import { positionText, readPositions } from "./coordinates.js";
-import { byId, element, swatch } from "./dom.js";
+import { byId, element, reporting, swatch } from "./dom.js";
 import { positions } from "./geometry.js";
 import { styleOf } from "./map.js";
 import { findByName } from "./names.js";
@@ -10,17 +10,22 @@ import * as ol from "./ol.js";
 const STYLE = styleOf({ colour: "#d6249f", width: 4, radius: 9, fill: "#d6249f22" });
 
 export class Finder {
+  // Called with a collection and an id.
+  onHistory = () => {};
+
   #latest;
   #mark;
+  // Whether a place of the latest search has been chosen.
+  #hasGone = false;
 
   constructor(map, layers) {
     Object.assign(this, { map, layers });
     this.#mark = map.overlay();
     const input = byId("place");
-    byId("find").onsubmit = (event) => {
+    byId("find").onsubmit = reporting((event) => {
       event.preventDefault();
-      this.#find(input.value.trim());
-    };
+      return this.#find(input.value.trim());
+    });
     input.oninput = () => this.clear();
     input.onfocus = () => (byId("places").hidden = false);
     map.onClick(() => {
@@ -30,6 +35,7 @@ export class Finder {
 
   clear() {
     this.#latest?.abort();
+    this.#hasGone = false;
     this.#mark([]);
     this.#show([]);
   }
@@ -37,14 +43,38 @@ export class Finder {
   async #find(text) {
     this.clear();
     if (!text) return;
+    const [, collection, id] = /^(.+?)\/(.+)$/.exec(text) ?? [];
+    if (this.layers.collections.some((one) => one.id === collection)) return this.onHistory(collection, id);
     const { signal } = (this.#latest = new AbortController());
+    const points = this.#byCoordinates(text);
+    if (points) return this.#show(points).at(0).click();
     this.#show([], "Searching…");
+    const { root, shown } = this.layers;
+    const search = (bbox) =>
+      findByName(
+        root,
+        shown.map(({ id }) => id),
+        text,
+        { bbox, signal },
+      );
+    let places = [];
     try {
-      const { places, note } = this.#byCoordinates(text) ?? (await this.#byName(text, signal));
+      // Names have no index, so the whole map may take long. What is in view is offered meanwhile.
+      const near = await search(this.map.bbox);
       signal.throwIfAborted();
-      this.#show(places, note);
+      this.#show((places = this.#placesOf(near.matches, shown)), "Searching…");
+      const { matches, isPartial } = await search();
+      signal.throwIfAborted();
+      places = this.#placesOf([...near.matches, ...matches], shown);
+      const hint = readPositions(text) ? " Give coordinates in degrees of latitude and longitude." : "";
+      const nothing = `Nothing on the shown layers is called "${text}".${hint}`;
+      const buttons = this.#show(
+        places,
+        places.length ? isPartial && "There are more: type more of the name." : nothing,
+      );
+      if (!this.#hasGone) buttons[0]?.click();
     } catch (error) {
-      if (!signal.aborted) this.#show([], `The search failed: ${error.message}`);
+      if (!signal.aborted) this.#show(places, `The search was not finished: ${error.message}`);
     }
   }
 
@@ -56,18 +86,11 @@ export class Finder {
       name: positionText(coordinates),
       geometry: { type: "Point", coordinates },
     }));
-    return { places: places.sort((a, b) => this.#distance(a) - this.#distance(b)) };
+    return places.sort((a, b) => this.#distance(a) - this.#distance(b));
   }
 
-  async #byName(text, signal) {
-    const { root, shown } = this.layers;
-    const { matches, isPartial } = await findByName(
-      root,
-      shown.map(({ id }) => id),
-      text,
-      signal,
-    );
-    // A street is many features of one name, and is one place where they lie together.
+  // A street is many features of one name, and is one place where they lie together.
+  #placesOf(matches, shown) {
     const places = [];
     for (const match of matches.filter(({ geometry }) => positions(geometry).length)) {
       const { collection, name, geometry } = match;
@@ -87,30 +110,28 @@ export class Finder {
           geometry: { type: "GeometryCollection", geometries: [geometry] },
         });
     }
-    places.sort((a, b) => b.isExact - a.isExact || this.#distance(a) - this.#distance(b));
-    if (places.length) return { places, note: isPartial && "There are more: type more of the name." };
-    const hint = readPositions(text) ? " Give coordinates in degrees of latitude and longitude." : "";
-    return { places, note: `Nothing on the shown layers is called "${text}".${hint}` };
+    return places.sort((a, b) => b.isExact - a.isExact || this.#distance(a) - this.#distance(b));
   }
 
   #distance({ geometry }) {
     return ol.getDistance(ol.getCenter(this.map.bbox), positions(geometry)[0]);
   }
 
-  // Goes to the first of them.
+  // Returns their buttons.
   #show(places, note) {
     const buttons = places.map(({ name, collection, colour, geometry }) => {
       const source = collection ? [element("small", {}, swatch(colour), collection)] : [];
       const button = element("button", { type: "button" }, element("span", {}, name), ...source);
       button.onclick = () => {
         for (const one of buttons) one.ariaCurrent = String(one === button);
+        this.#hasGone = true;
         this.#mark([[geometry, STYLE]]);
-        this.map.show(geometry);
+        this.map.show([geometry]);
       };
       return button;
     });
     byId("places").replaceChildren(...buttons, ...(note ? [element("p", {}, note)] : []));
     byId("places").hidden = false;
-    buttons[0]?.click();
+    return buttons;
   }
 }

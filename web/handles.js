@@ -37,8 +37,9 @@ export class Handles {
     map.addInteraction(modify);
   }
 
-  show(geometry) {
+  show(geometry, isReadOnly) {
     this.#features.clear();
-    this.#features.extend(this.#paint(geometry ? [[geometry, [OUTLINE, VERTICES]]] : []));
+    const features = this.#paint(geometry ? [[geometry, isReadOnly ? OUTLINE : [OUTLINE, VERTICES]]] : []);
+    if (!isReadOnly) this.#features.extend(features);
   }
 }

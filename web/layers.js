@@ -56,7 +56,9 @@ export class Layers {
     for (const gone of this.#layers.filter((layer) => !isKept(layer))) {
       this.map.removeLayers(gone.drawings);
       gone.label.remove();
+      const wasChosen = gone.option.selected;
       gone.option.remove();
+      if (wasChosen) byId("target").value = ""; // A drawing must not seem to belong to another.
     }
     this.#layers = this.#layers.filter(isKept);
     for (const { id } of collections) {

@@ -1,23 +1,31 @@
 // Wiring. The address keeps the view and the workspace.
 
+import { Changes } from "./changes.js";
 import { Clashes } from "./clashes.js";
 import { showCluster } from "./cluster.js";
 import { byId, onClick } from "./dom.js";
 import { Editor } from "./editor.js";
 import { Finder } from "./finder.js";
 import { firstView } from "./first-view.js";
+import { History } from "./history.js";
 import { Layers } from "./layers.js";
 import { MapView } from "./map.js";
 import { persistent } from "./persistent.js";
+import { Refusals } from "./refusals.js";
+import { Sharing } from "./sharing.js";
 import { Workspaces } from "./workspaces.js";
 
 const map = new MapView(byId("map"), byId("zoom"));
 const layers = new Layers(map);
 showCluster(map);
-new Finder(map, layers);
+const finder = new Finder(map, layers);
+const changes = new Changes(map, layers);
 const clashes = new Clashes(map, layers);
-const editor = new Editor(map, layers);
-const workspaces = new Workspaces(layers, editor, clashes);
+const refusals = new Refusals(map, layers);
+const editor = new Editor(map, layers, refusals);
+const workspaces = new Workspaces(layers, editor, clashes, refusals);
+const sharing = new Sharing(workspaces, changes);
+const past = new History(map, workspaces, changes);
 
 // Until the address, the data or the user has given one.
 let hasView = false;
@@ -65,7 +73,16 @@ onClick("home", async () => {
   await showData();
 });
 workspaces.onEnter = remember;
-editor.onWrite = () => Promise.all([layers.load(), clashes.refresh()]);
+workspaces.onSwitch = () => [finder, changes, past, refusals].forEach((panel) => panel.clear());
+changes.onShow = () => sharing.show();
+workspaces.onDescribe = () => {
+  sharing.show();
+  editor.isReadOnly = workspaces.isGuest;
+  if (workspaces.isGuest && !changes.isOpen) changes.open();
+};
+editor.onWrite = () => Promise.all([layers.load(), clashes.refresh(), changes.refresh(), past.refresh()]);
+editor.onHistory = finder.onHistory = (collection, id) => past.open(collection, id);
+clashes.onRebase = () => changes.refresh();
 map.settlers.push(() => {
   remember();
   layers.load();

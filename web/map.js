@@ -62,9 +62,16 @@ export class MapView {
     this.#map.renderSync(); // Clicks are placed by the last frame.
   }
 
-  show(...geometries) {
+  show(geometries) {
     const points = geometries.flatMap(positions);
     if (points.length) this.fit(ol.boundingExtent(points), 0.25);
+  }
+
+  // Stays if it shows any of them already.
+  showUnlessSeen(geometries) {
+    const view = this.bbox;
+    const points = geometries.flatMap(positions);
+    if (!points.some((point) => ol.containsCoordinate(view, point))) this.show(geometries);
   }
 
   toPixel(position) {

@@ -2,20 +2,26 @@
 //
 // Entering one takes no request, so the map that the chooser names is always the one that is read and written.
 
-import { get, newRetryKey, request } from "./api.js";
+import { account, learnAccount } from "./account.js";
+import { get, isPassing, newRetryKey, request } from "./api.js";
 import { byId, onClick, reporting, say } from "./dom.js";
 import { persistent } from "./persistent.js";
 
 export class Workspaces {
   onEnter = () => {};
+  // Called when the page has gone to another map.
+  onSwitch = () => {};
+  // Called when `current` may have changed.
+  onDescribe = () => {};
 
   // Empty on the live map.
   #id = "";
-  #names = new Map();
-  #openingKey = newRetryKey();
+  // The open workspaces by id, as the server describes them.
+  #known = new Map();
+  #retryKeys = new Map();
 
-  constructor(layers, editor, clashes) {
-    Object.assign(this, { layers, editor, clashes });
+  constructor(layers, editor, clashes, refusals) {
+    Object.assign(this, { layers, editor, clashes, refusals });
     byId("workspace").onchange = (event) => this.enter(event.target.value);
     byId("open").onsubmit = reporting((event) => {
       event.preventDefault();
@@ -33,6 +39,17 @@ export class Workspaces {
     return this.#id;
   }
 
+  // Undefined on the live map, and until the workspace has been listed.
+  get current() {
+    return this.#known.get(this.#id);
+  }
+
+  // Whether this is someone else's workspace, which the user may only look at.
+  get isGuest() {
+    const owner = this.current?.owner;
+    return Boolean(owner) && owner !== account.name && !account.admin;
+  }
+
   get hasUnsavedWork() {
     return this.editor.isUnsaved || this.clashes.hasAnswers;
   }
@@ -43,6 +60,7 @@ export class Workspaces {
     if (willing && id !== this.#id) {
       this.#id = id;
       this.layers.enter(id && `/workspaces/${id}`);
+      this.onSwitch();
       this.list();
     }
     this.#show();
@@ -51,10 +69,14 @@ export class Workspaces {
   }
 
   list = persistent("The workspaces are not listed", async (signal) => {
-    const { workspaces } = await get("/workspaces", { signal });
+    const [{ workspaces }] = await Promise.all([get("/workspaces", { signal }), learnAccount(signal)]);
     signal.throwIfAborted();
-    this.#names = new Map(workspaces.map(({ id, name }) => [id, name]));
-    if (this.#id && !this.#names.has(this.#id)) this.#ended(this.#id, "That workspace is no longer open.");
+    this.#known = new Map(workspaces.map((one) => [one.id, one]));
+    if (this.#id && !this.#known.has(this.#id))
+      this.#ended(
+        this.#id,
+        `That workspace is no longer open${account.name ? ", or is not shared with you" : ""}.`,
+      );
     this.#show();
   });
 
@@ -75,25 +97,35 @@ export class Workspaces {
   }
 
   #show() {
-    const names = new Map([["", "Live map"], ...this.#names]);
+    const label = ({ name, owner }) => (owner && owner !== account.name ? `${name} (${owner})` : name);
+    const names = new Map([["", "Live map"], ...[...this.#known].map(([id, one]) => [id, label(one)])]);
     if (!names.has(this.#id)) names.set(this.#id, `Workspace ${this.#id}`);
     byId("workspace").replaceChildren(...[...names].map(([id, name]) => new Option(name, id)));
     byId("workspace").value = this.#id;
     byId("workspace-actions").hidden = !this.#id;
+    document.body.classList.toggle("guest", this.isGuest);
+    this.onDescribe();
+  }
+
+  // Makes a workspace by a POST, and enters it. False if the user would rather stay with their unsaved work.
+  async make(path, body) {
+    if (!this.#askToLeave()) return false;
+    if (!this.#retryKeys.has(path)) this.#retryKeys.set(path, newRetryKey());
+    const headers = { "Idempotency-Key": this.#retryKeys.get(path) };
+    const { json } = await request("POST", path, { body, headers }).catch((error) => {
+      if (!isPassing(error)) this.#retryKeys.delete(path);
+      throw error;
+    });
+    this.#retryKeys.delete(path);
+    this.#known.set(json.id, json);
+    if (!this.enter(json.id)) return false;
+    await this.layers.load();
+    return true;
   }
 
   async #open(form) {
-    if (!this.#askToLeave()) return;
-    const body = { name: form.elements.name.value };
-    const { json } = await request("POST", "/workspaces", {
-      body,
-      headers: { "Idempotency-Key": this.#openingKey },
-    });
-    this.#openingKey = newRetryKey();
-    this.#names.set(json.id, json.name);
+    if (!(await this.make("/workspaces", { name: form.elements.name.value }))) return;
     form.reset();
-    if (!this.enter(json.id)) return;
-    await this.layers.load();
     say("Edits here are private until you commit.");
   }
 
@@ -101,7 +133,7 @@ export class Workspaces {
     if (this.editor.isOpen) throw new Error("Save or close the open feature first.");
     const id = this.#id;
     try {
-      await request("POST", `${this.layers.root}/commit`);
+      await this.refusals.of(request("POST", `${this.layers.root}/commit`), this, "Not committed");
     } catch (error) {
       if (error.status === 409 && id === this.#id) return this.clashes.load();
       throw error;

@@ -22,6 +22,10 @@ std::string_view media_type(std::string_view name) {
 }  // namespace
 
 Reply get_map_page(Call& call) {
+  if (call.id == "account.json") {
+    co_return respond(
+        200, JsonText::object({{"name", unless_empty(call.session.user)}, {"admin", call.session.admin}}));
+  }
   const std::string_view name = call.id.empty() ? "index.html" : std::string_view(call.id);
   const auto* file = std::ranges::find(kFiles, name, &WebFile::name);
   if (file == std::end(kFiles)) co_return fail(Errc::not_found, "the map page has no such file");

@@ -8,6 +8,7 @@ export { default as Zoom } from "ol/control/Zoom.js";
 export {
   boundingExtent,
   buffer,
+  containsCoordinate,
   extend,
   getArea,
   getCenter,

@@ -1,0 +1,24 @@
+// How versions of one feature differ, as the rows of a table.
+
+import { element } from "./dom.js";
+
+const ABSENT = "—";
+
+function valueText(feature, name) {
+  return Object.hasOwn(feature?.properties ?? {}, name) ? JSON.stringify(feature.properties[name]) : ABSENT;
+}
+
+// Each way in which the versions are not all alike, as {title, pointer, values}. `pointer` is its JSON Pointer
+// into a feature. `shapeName` must give different names to features with different geometries.
+export function differences(versions, shapeName) {
+  const row = (title, pointer, text) => ({ title, pointer, values: versions.map(text) });
+  const names = new Set(versions.flatMap((feature) => Object.keys(feature?.properties ?? {})));
+  const pointerTo = (name) => `/properties/${name.replaceAll("~", "~0").replaceAll("/", "~1")}`;
+  return [
+    row(element("i", {}, "exists"), "", (feature) => (feature ? "yes" : "no")),
+    row(element("i", {}, "shape"), "/geometry", (feature) =>
+      feature?.geometry ? shapeName(feature) : ABSENT,
+    ),
+    ...[...names].map((name) => row(name, pointerTo(name), (feature) => valueText(feature, name))),
+  ].filter(({ values }) => new Set(values).size > 1);
+}
