@@ -3,6 +3,7 @@
 #include "db/database.h"
 #include "db/recent.h"
 #include "db/replica_reads.h"
+#include "db/rule_book.h"
 #include "db/shared_round.h"
 #include "db/whole_features.h"
 #include "env/promises.h"
@@ -21,6 +22,7 @@ struct Context {
   size_t largest_commit = kLargestCommit;
   mutable Compiler compiler{env};
   mutable WholeFeatures whole_features;
+  mutable RuleBook rule_book;
   mutable Recent<std::vector<Finding>> listings;  // Their clashes.
   mutable Recent<ChangeRun> feeds;
   mutable SharedRound fresh_everywhere{env}, settled_everywhere{env};
@@ -43,6 +45,14 @@ inline void advance(Session& session, Timestamp seen) {
 inline Error harmless(Error error) {
   if (error.code == Errc::outcome_unknown || error.code == Errc::moved) error.code = Errc::unavailable;
   return error;
+}
+
+inline Task<Status> await_format(const Context& context, Format format, Instant deadline) {
+  if (context.catalog.format() >= format) co_return Done{};
+  if (const Status refreshed = co_await context.catalog.refresh(deadline); !refreshed)
+    co_return harmless(refreshed.error());
+  if (context.catalog.format() >= format) co_return Done{};
+  co_return Error{Errc::unavailable, "this needs every node to be upgraded; see `varde status`"};
 }
 
 template <class T>

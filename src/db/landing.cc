@@ -38,6 +38,12 @@ Conflict conflict_of(const FeatureKey& key, const Lookup& mine, const Lookup& th
   return conflict;
 }
 
+void use_older_base(Lookup& mine) {
+  if (!mine.edit) return;
+  std::optional<Edit::Older> older = decode_trusted<Edit>(mine.edit->feature().payload()).older;
+  if (older) mine.base = older->feature ? std::optional(Row{*std::move(older->feature)}) : std::nullopt;
+}
+
 Merged merge_of(const Lookup& mine, const Lookup& theirs) {
   return merge_changes(bytes_of(mine.base), bytes_of(mine.visible()), bytes_of(theirs.base));
 }
@@ -59,7 +65,7 @@ Status carry_over(Draft& draft, const FeatureKey& key, const Lookup& mine, const
   }
   const auto fields =
       theirs.base ? decode_trusted<Edit>(mine.edit->feature().payload()).fields : FieldSet{.all = true};
-  if (image && !theirs.base) draft.revive(key);
+  if (image && !theirs.base) draft.revive(key.collection, box_of(key.id.home));
   draft.write(key, mine, theirs.base, std::move(image), fields);
   return Done{};
 }
@@ -73,9 +79,10 @@ Task<Status> Lander::compare(const Draft& draft, Timestamp up_to, std::span<cons
   Reader reader(context_, deadline_);
   const auto take = [&](size_t first, size_t count) -> Task<Result<bool>> {
     const auto batch = std::span(keys).subspan(first, count);
-    const Reader::Lookups mine = CO_TRY(co_await reader.look_up(batch, own));
+    Reader::Lookups mine = CO_TRY(co_await reader.look_up(batch, own));
     const Reader::Lookups theirs = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(up_to)}));
     for (size_t i = 0; i < count; ++i) {
+      use_older_base(mine.found[i]);
       if (!CO_TRY(visit(findings[first + i], mine.found[i], theirs.found[i]))) co_return false;
     }
     co_return true;
@@ -149,7 +156,8 @@ Task<Status> Lander::pin_review(Draft draft, Timestamp up_to, const Findings& fi
 Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& findings,
                                const std::set<FeatureKey>& given_up) {
   const uint64_t content = draft.record.content();
-  bool idle = context_.catalog.format() >= 2;
+  // Every edit that rests on an older version is among the findings.
+  bool idle = !std::exchange(draft.record.older_edits, false) && context_.catalog.format() >= 2;
   const auto carry = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
     TRY(carry_over(draft, key_of(finding), mine, theirs, given_up.contains(key_of(finding))));
     // A write that changed nothing becomes their version, and so stays unlisted.
@@ -282,9 +290,9 @@ Task<Status> Lander::hold_merges() {
 }
 
 // It lies beside the workspace's record, and so costs no further shard.
-Change Lander::refusal_record(Timestamp up_to) const {
-  Change record = make_retry_record(encode(std::pair(id_, retry_key_)) + session_.user,
-                                    record_row(id_).id.home, encode(up_to));
+Change Lander::refusal_record(BytesView result) const {
+  Change record =
+      make_retry_record(encode(std::pair(id_, retry_key_)) + session_.user, record_row(id_).id.home, result);
   record.row.layer = kRefusedLandingsLayer;
   return record;
 }
@@ -295,6 +303,10 @@ Task<Status> Lander::heed_refusal() {
   const std::optional<Row> record =
       CO_TRY(harmless(co_await find_retry_record(context_, refusal_record({}).row, deadline_)));
   if (!record) co_return Done{};
+  if (Result<Refusal> refusal = decode<Refusal>(record->feature().payload())) {
+    refused_ = std::move(refusal->conflicts);
+    co_return std::move(refusal->error);
+  }
   const Listing listing{id_, decode_trusted<Timestamp>(record->feature().payload())};
   Result<Conflicts> listed = co_await list(listing, kConflictsInRefusal, /*pin=*/true);
   // Nobody may be waiting for this try, so a newer listing must not take the pin of the editor's own.
@@ -321,8 +333,18 @@ Task<Result<Plan>> Lander::plan_refusal(Timestamp base) {
   if (draft.record.about.base != base) co_return co_await plan_landing();
   CO_TRY(co_await heed_refusal());
   Plan plan = std::move(draft).touch();
-  plan.changes.push_back(refusal_record(CO_TRY(verify<Listing>(context_, listed.up_to)).up_to));
+  plan.changes.push_back(refusal_record(encode(CO_TRY(verify<Listing>(context_, listed.up_to)).up_to)));
   refused_ = std::move(listed);
+  co_return plan;
+}
+
+Task<Result<Plan>> Lander::plan_refusal_for_rules(Draft draft) {
+  if (co_await inspection_.is_outdated()) co_return co_await plan_landing();
+  const Refusal refusal{0, {Errc::conflict}, Conflicts{.violations = inspection_.violations()}};
+  refused_ = refusal.conflicts;
+  if (retry_key_.empty()) co_return refusal.error;
+  Plan plan = std::move(draft).touch();
+  plan.changes.push_back(refusal_record(encode(refusal)));
   co_return plan;
 }
 
@@ -359,11 +381,20 @@ Task<Result<Plan>> Lander::plan_landing() {
     if (leaves_little(took, std::exchange(last_review, took)) || reviews >= kMostReviews) break;
   }
 
+  Plan ruled;
+  if (inspection_.is_needed()) {
+    CO_TRY(co_await inspection_.add_edits_of(draft, deadline_));
+    const Status obeys = co_await inspection_.check_neighbours(ruled, deadline_);
+    if (!inspection_.violations().empty()) co_return co_await plan_refusal_for_rules(std::move(draft));
+    CO_TRY(obeys);
+  }
+
   const RowKey remains = committed_row(id_);
   const WorkspaceRecord record = draft.record;
   Plan plan = std::move(draft).close();
   plan.changes.push_back({remains, std::nullopt, record_note(remains, {.about = record.about})});
   plan.landing = Landing{id_, reviewed_};
+  plan.premises = std::move(ruled.premises);
   plan.extent = record.extent;
   plan.author = session_.user;
   co_return plan;

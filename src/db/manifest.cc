@@ -9,6 +9,7 @@
 #include "db/retries.h"
 #include "shard/changes.h"
 #include "shard/overlay.h"
+#include "shard/stamps.h"
 
 namespace varde {
 namespace {
@@ -60,7 +61,7 @@ bool is_record(Feature note, Timestamp written) {
 
 bool is_edit(Feature note) {
   const auto edit = decode<Edit>(note.payload());
-  return edit &&
+  return edit && (!edit->older || !edit->older->feature || is_feature(*edit->older->feature)) &&
          std::ranges::all_of(edit->earlier, [](const auto& state) { return is_feature(state.second); });
 }
 
@@ -79,18 +80,35 @@ bool sound(const Refusal& refusal) {
   };
   const Conflicts conflicts = refusal.conflicts.value_or(Conflicts{});
   return refusal.error.code <= Errc::forbidden && sound(refusal.error.detail) &&
-         std::ranges::all_of(conflicts.list, plain) && std::ranges::all_of(conflicts.suspects, plain);
+         std::ranges::all_of(conflicts.list, plain) && std::ranges::all_of(conflicts.suspects, plain) &&
+         are_sound(conflicts.violations);
 }
 
 bool is_remembered(const LayerVersion& version) {
   const Feature note(version.feature);
   if (version.layer == kAuthorsLayer) return sound(std::string(note.payload()));
   if (version.layer == committed_row(note.id().tag).layer) return is_record(note, version.begin);
-  if (version.layer == kRefusedLandingsLayer) return bool(decode<Timestamp>(note.payload()));
   if (const auto refusal = decode<Refusal>(note.payload()))
-    return version.layer.collection == 0 && sound(*refusal);
+    return (version.layer.collection == 0 || version.layer == kRefusedLandingsLayer) && sound(*refusal);
+  if (version.layer == kRefusedLandingsLayer) return bool(decode<Timestamp>(note.payload()));
   const auto opened = decode<Workspace>(note.payload());
   return version.layer.collection == 0 && (opened ? sound(*opened) : bool(decode<uint64_t>(note.payload())));
+}
+
+bool is_stamp(Feature note) {
+  const auto stamp = decode<Stamp>(note.payload());
+  return stamp && sound(stamp->author) && sound(stamp->approver);
+}
+
+bool sound(const LongHistory& history, Timestamp at) {
+  const auto& eras = history.eras;
+  const auto possible = [](const Era& era) {
+    return 0s <= era.lead && era.lead <= kLongestLead && kNever + era.lead < era.from;
+  };
+  return history.undo_horizon <= at &&
+         std::ranges::all_of(history.horizons, [&](const auto& one) { return one.second <= at; }) &&
+         eras.size() <= LongHistory::kMostEras && std::ranges::is_sorted(eras, {}, &Era::from) &&
+         std::ranges::all_of(eras, possible);
 }
 
 bool is_row(const LayerVersion& version) {
@@ -112,14 +130,28 @@ bool is_row(const LayerVersion& version) {
       return layer == record_row(row.id().tag).layer && is_record(row, version.begin);
     case Layer::Kind::retries:
       return !in_workspace && is_remembered(version);
+    case Layer::Kind::stamps:
+    case Layer::Kind::landings:
+      return !in_workspace && is_stamp(row);
   }
   return false;
 }
 
 }  // namespace
 
+bool are_sound(const Violations& violations) {
+  const auto names = [](const Violation::Culprit& culprit) {
+    return sound(culprit.collection) && (culprit.id.empty() || make_feature({}, "null", culprit.id));
+  };
+  return std::ranges::all_of(violations, [&](const Violation& violation) {
+    return violation.rule <= Violation::Rule::not_crossed_by && names(violation.feature) &&
+           (!violation.other || names(*violation.other)) && sound(violation.field) && sound(violation.detail);
+  });
+}
+
 Status check_times(const Manifest& manifest) {
-  if (manifest.lead < 0s || manifest.lead > kLongestLead || manifest.at < kNever + manifest.lead)
+  if (manifest.lead < 0s || manifest.lead > kLongestLead || manifest.at < kNever + manifest.lead ||
+      !sound(manifest.history, manifest.at))
     return Error{Errc::invalid, "the backup's time is malformed"};
   const auto possible = [&](const Pin& pin) {
     return pin.kind <= Pin::Kind::workspace && pin.at <= manifest.at && sound(pin.area) && pin.lifetime >= 0s;

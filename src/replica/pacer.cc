@@ -12,26 +12,35 @@ constexpr double kCalm = 0.3, kBusy = 0.8;
 
 }  // namespace
 
-Pacer::Pacer(Hub& hub) : hub_(hub), timer_(hub.env) {}
+Pacer::Pacer(Hub& hub)
+    : hub_(hub), ticked_at_(hub.env.now()), busy_time_(hub.env.busy_time()), timer_(hub.env) {}
 
 void Pacer::add(GroupId group) {
   waiting_.push_back(group);
   hub_.schedule_flush();
 }
 
-void Pacer::release_if_due(bool syncing) {
-  if (waiting_.empty()) return;
+std::optional<Future<Done>> Pacer::next_round() {
+  if (calling_ || hub_.env.now() >= released_at_ + gap()) return std::nullopt;
+  hub_.schedule_flush();
+  return callers_.emplace_back(hub_.env);
+}
+
+bool Pacer::release_if_due(bool syncing) {
+  if (waiting_.empty() && callers_.empty() && !calling_) return true;
   const Instant now = hub_.env.now();
-  const auto gap = std::chrono::duration_cast<Duration>(
-      kLongestGap * std::clamp((hub_.vitals.busy() - kCalm) / (kBusy - kCalm), 0.0, 1.0));
-  const Instant due = released_at_ + (syncing ? gap / 2 : gap);
-  if (now < due && waiting_.size() < kFullRound) {
-    if (std::exchange(timer_set_, true)) return;
-    return timer_.start(released_at_ + gap - now, [this] {
+  const Instant due = released_at_ + (syncing ? gap() / 2 : gap());
+  if (!calling_ && now < due && waiting_.size() + callers_.size() < kFullRound) {
+    if (std::exchange(timer_set_, true)) return true;
+    timer_.start(released_at_ + gap() - now, [this] {
       timer_set_ = false;
       hub_.schedule_flush();
     });
+    return true;
   }
+  calling_ = !callers_.empty();
+  for (const Future<Done>& caller : std::exchange(callers_, {})) caller.set({});
+  if (calling_) return false;
   released_at_ = now;
   timer_set_ = false;
   timer_.cancel();
@@ -39,6 +48,12 @@ void Pacer::release_if_due(bool syncing) {
     if (Replica* replica = hub_.find(group)) replica->hurry();
   }
   waiting_.clear();
+  return true;
+}
+
+Duration Pacer::gap() const {
+  const double pressure = std::clamp((hub_.vitals.busy() - kCalm) / (kBusy - kCalm), 0.0, 1.0);
+  return std::chrono::duration_cast<Duration>(kLongestGap * pressure);
 }
 
 }  // namespace varde::replica

@@ -1,8 +1,7 @@
 #include "store/memtable.h"
 
-#include <boost/sort/pdqsort/pdqsort.hpp>
-
 #include "base/hash.h"
+#include "store/radix_sort.h"
 
 namespace varde::storage {
 namespace {
@@ -22,20 +21,21 @@ class SortedCursor final : public Cursor {
   using Order = std::vector<std::pair<uint64_t, RowNumber>>;
   SortedCursor(const Run& run, std::span<const char* const> rows, Order order)
       : run_(run), rows_(rows), order_(std::move(order)) {
-    boost::sort::pdqsort_branchless(order_.begin(), order_.end(), [](const auto& one, const auto& other) {
-      return (one.first < other.first) | ((one.first == other.first) & (one.second < other.second));
-    });
+    radix_sort(order_, &Order::value_type::first);
   }
 
   std::optional<Row> next() override {
     if (next_ == order_.size()) return std::nullopt;
-    if (next_ + kRowsAhead < order_.size()) prefetch(rows_[order_[next_ + kRowsAhead].second], kRowHeadBytes);
+    if (next_ + 2 * kRowsAhead < order_.size()) {
+      prefetch(static_cast<const void*>(&rows_[order_[next_ + 2 * kRowsAhead].second]), sizeof(char*));
+      prefetch(rows_[order_[next_ + kRowsAhead].second], kUsualRowBytes);
+    }
     const RowNumber row = order_[next_++].second;
     return Row{row, run_.read(row)};
   }
 
  private:
-  static constexpr size_t kRowsAhead = 8;
+  static constexpr size_t kRowsAhead = 8, kUsualRowBytes = 320;
 
   const Run& run_;
   std::span<const char* const> rows_;
@@ -199,6 +199,18 @@ std::optional<Row> Memtable::find(const Layer& layer, FeatureId id, Timestamp at
   return found;
 }
 
+bool Memtable::versions_of(const Layer& layer, FeatureId id, const Lifetimes& lifetimes, Form /*form*/,
+                           const Bitmap& dead, FunctionRef<bool(const Version&)> visit) const {
+  bool going = true;
+  for_each_row(layer, id, dead, [&](RowNumber row) {
+    charge(kVisit);
+    if (const Version version = read(row); lifetimes.admits(version.begin, version.end))
+      going = visit(version);
+    return going;
+  });
+  return going;
+}
+
 void Memtable::suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
                        FunctionRef<void(RowNumber)> visit) const {
   for_each_row(layer, id, dead, [&](RowNumber row) {
@@ -222,6 +234,7 @@ std::vector<Run::LayerPart> Memtable::layers(const Bitmap& dead) const {
 
 std::unique_ptr<Cursor> Memtable::cursor(const Layer& layer, const Bitmap& dead) const {
   SortedCursor::Order order;
+  order.reserve(slots(layer));
   for (const Slot& slot : tables_.at(layer).slots) {
     if (!dead.contains(slot.row)) order.emplace_back(packing_key(slot.box), slot.row);
   }
@@ -235,14 +248,14 @@ void Memtable::visit_slots(const Layer& layer, size_t first, size_t end, const B
   }
 }
 
-std::vector<Outline> Memtable::outlines() const {
-  std::vector<Outline> outlines;
+std::vector<std::pair<Layer, Outline>> Memtable::outlines() const {
+  std::vector<std::pair<Layer, Outline>> outlines;
   const size_t stride = summary_.rows / kOutlinesPerRun + 1;
   size_t next = 0;
   for (const auto& [layer, table] : tables_) {
     for (; next < table.slots.size(); next += stride) {
       const RowNumber row = table.slots[next].row;
-      outlines.push_back(Outline::of(layer, {row, read(row)}));
+      outlines.emplace_back(layer, Outline::of(layer, {row, read(row)}));
     }
     next -= table.slots.size();
   }
