@@ -24,7 +24,7 @@ struct LedShard {
 };
 
 inline constexpr Duration kShortestHeartbeatPeriod = 500ms;
-inline constexpr Duration kNoticeableLag = 15ms;
+inline constexpr Duration kNoticeableLag = 30ms;
 
 struct Heartbeat {
   static constexpr Verb kVerb = 35;

@@ -12,8 +12,7 @@ constexpr double kCalm = 0.3, kBusy = 0.8;
 
 }  // namespace
 
-Pacer::Pacer(Hub& hub)
-    : hub_(hub), ticked_at_(hub.env.now()), busy_time_(hub.env.busy_time()), timer_(hub.env) {}
+Pacer::Pacer(Hub& hub) : hub_(hub), timer_(hub.env) {}
 
 void Pacer::add(GroupId group) {
   waiting_.push_back(group);
