@@ -53,7 +53,8 @@ class Followers : public testing::Test {
     stage_.world.run_for(300ms);
   }
   static Task<> search_once(Cluster& cluster, NodeId node) {
-    std::ignore = co_await cluster.send(node - 1, check::get(check::items_target({.area = town(0)}, 100)), 1s);
+    std::ignore =
+        co_await cluster.send(node - 1, check::get(check::items_target({.area = town(0)}, 100)), 1s);
   }
   int build(std::string& token, const std::vector<std::string>& receipts = {}, int32_t place = 0) {
     return send(shard_.leader,
