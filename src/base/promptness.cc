@@ -10,7 +10,7 @@ constexpr Duration kHalfForgotten = 500ms;
 // followers have cold caches, so only slowness that lasts may count (journal/follower-reads.md).
 constexpr Duration kHiccup = 10ms, kLasting = 40ms;
 constexpr Duration kHarmlessDelay = 2ms;
-constexpr Duration kLeastHedge = 50ms;
+constexpr Duration kLeastHedge = 35ms;
 constexpr double kClearlySlower = 1.5;
 
 }  // namespace

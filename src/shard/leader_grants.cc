@@ -6,7 +6,7 @@ namespace varde {
 namespace {
 
 constexpr Duration kGrantPatience = 100ms;  // A follower must not take a slow split for a silent leader.
-// A shard that is searched often gives grants unasked, so that its followers can go on if the leader dies.
+// A popular shard gives grants unasked, so that its followers can go on if the leader dies.
 constexpr uint32_t kSearchesToAGrant = 32;
 constexpr Duration kUnaskedGap = 100ms;
 
@@ -50,7 +50,7 @@ Task<Result<std::optional<Grant>>> Leader::serve(const GrantRequest& request) {
 }
 
 void Leader::grant_now_and_then() {
-  if (++searches_since_grant_ < kSearchesToAGrant || env_.now() < next_unasked_grant_) return;
+  if (searches_since_grant_ < kSearchesToAGrant || env_.now() < next_unasked_grant_) return;
   searches_since_grant_ = 0;
   next_unasked_grant_ = env_.now() + kUnaskedGap;
   if (catalog_.format() < kGrantsFormat || group_.members().voters.size() == 1) return;

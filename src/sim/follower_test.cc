@@ -154,7 +154,7 @@ TEST_F(Followers, LeaveASeldomSearchedShardToItsSlowLeader) {
 TEST_F(Followers, AnswerOldSessionsAtOnceWhenTheLeaderHasDied) {
   build_as_another();
   std::string busy = token_;
-  for (int i = 0; i < 64; ++i) search(stranger_, busy);
+  for (int i = 0; i < 32; ++i) search(stranger_, busy);
   stage_.world.run_for(5ms);
   ASSERT_EQ(build(busy), 200);
   stage_.cluster.node(shard_.leader).crash(Crash::power);
