@@ -1,9 +1,15 @@
 """POST /commits/{timestamp}/revert."""
 
+import sys
+
 import pytest
-from cluster import wait_until
+from cluster import ROOT, varde, wait_until
 from history_helpers import old_versions, outlast_window, revert, settings, versions
 from service import Service, delete, feature, insert, line, move, point, update
+
+sys.path.insert(0, str(ROOT / "clients/python"))
+
+import varde as client  # noqa: E402
 
 
 def by_id(live, collection):
@@ -123,7 +129,7 @@ def test_two_reverts_cannot_both_bring_a_feature_back(live, roads):
     assert [one["geometry"]["coordinates"] for one in live.features(roads)] == [[-100, -50]]
 
 
-def test_commits_that_share_a_timestamp_are_told_apart(live):
+def test_commits_that_share_a_timestamp_are_told_apart(cluster, live):
     def in_the_past():
         """Transactions that rest on a read which was overwritten commit just after that read."""
         roads, marks = live.collection(), live.collection()
@@ -143,6 +149,13 @@ def test_commits_that_share_a_timestamp_are_told_apart(live):
         changes = revert(live, shared, pick=listed["id"]).get("/changes")["changes"]
         assert sorted(one["id"] for one in changes) == sorted(made)
     live.post(f"/commits/{shared}/revert?pick={'0' * 16}", status=404)
+
+    refused = varde("revert", "--url", cluster.url, shared, check=False)
+    assert refused.returncode == 1 and refused.stderr.count("--pick=") == 4
+    assert varde("revert", "--url", cluster.url, shared, refused.stderr.split()[0]).stdout.strip()
+    with client.Client(cluster.url) as db, pytest.raises(client.Ambiguous) as raised:
+        db.revert(shared)
+    assert raised.value.commits == problem["commits"]
 
 
 def test_a_repeat_gives_the_same_workspace(cluster, live, roads):

@@ -218,6 +218,8 @@ Reply patch_collection(Call& call) {
       const Status kept = co_await call.database.redefine(was, collection, deadline);
       if (kept.is(Errc::stale)) continue;
       CO_TRY(kept);
+    } else if (CO_TRY(body.find<JsonElement>("historySeconds"))) {
+      CO_TRY(co_await call.database.fence(deadline));  // It may be a repeat.
     }
     const Bytes description = CO_TRY(amended(call, Description::of(collection), body));
     const Status changed = co_await call.catalog.describe_collection(collection, description, deadline);

@@ -1,6 +1,11 @@
 #include "catalog/history_horizons.h"
 
 namespace varde::catalog {
+namespace {
+
+constexpr Duration kHostsHearWithin = 1min;
+
+}  // namespace
 
 void follow_history_of(CatalogState& state, const Collection& collection, Timestamp whole_from) {
   if (collection.history == 0s && !state.histories.contains(collection.id)) return;
@@ -8,8 +13,15 @@ void follow_history_of(CatalogState& state, const Collection& collection, Timest
   state.view.history.horizons.try_emplace(collection.id, whole_from);
 }
 
+void begin_stamping(CatalogState& state) {
+  if (state.view.collections.empty()) return;
+  state.view.history.stamped_from = kForever;
+  state.upgraded = state.age;
+}
+
 void advance_history(CatalogState& state, TrailingTime::Mark now) {
   CatalogView& view = state.view;
+  if (view.history.stamped_from == kForever && now.age >= state.upgraded + kHostsHearWithin) view.history.stamped_from = now.time;
   // A backup copies the history that its manifest names.
   const auto backup = state.leases.lower_bound({Pin::Kind::backup, 0});
   if (view.format < kHistoryFormat ||
@@ -35,7 +47,7 @@ void advance_history(CatalogState& state, TrailingTime::Mark now) {
 // How much of its time each version had left is not known, so all get the whole again.
 void restore_history(CatalogState& state, const LongHistory& backed_up) {
   CatalogView& view = state.view;
-  view.history = {.undo_horizon = backed_up.undo_horizon, .eras = backed_up.eras};
+  view.history = {.undo_horizon = backed_up.undo_horizon, .stamped_from = std::min(backed_up.stamped_from, view.restore->at), .eras = backed_up.eras};
   state.histories.clear();
   state.undo = {};
   for (const auto& [name, collection] : view.collections) {

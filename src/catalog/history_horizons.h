@@ -7,6 +7,8 @@ namespace varde::catalog {
 
 // After a collection has been made or changed. If it only now keeps history, it has all since `whole_from`.
 void follow_history_of(CatalogState& state, const Collection& collection, Timestamp whole_from);
+// Just before the view reaches kHistoryFormat.
+void begin_stamping(CatalogState& state);
 // After the view's own horizon has moved.
 void advance_history(CatalogState& state, TrailingTime::Mark now);
 // After a backup's collections have been added.

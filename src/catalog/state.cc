@@ -189,7 +189,9 @@ void revoke_if_unused(CatalogState& state, CertificateId certificate) {
 void raise_format(CatalogState& state) {
   Format least = UINT8_MAX;
   for (const auto& [id, node] : state.nodes) least = std::min(least, node.release.format);
-  if (!state.nodes.empty()) state.view.format = std::max(state.view.format, least);
+  if (state.nodes.empty()) return;
+  if (state.view.format < kHistoryFormat && least >= kHistoryFormat) begin_stamping(state);
+  state.view.format = std::max(state.view.format, least);
 }
 
 Made run(CatalogState& state, const RemoveNode& remove) {

@@ -148,6 +148,7 @@ struct CatalogState {
   // Behind view.history: for each collection there, how long it keeps history and what trails by that.
   std::map<CollectionId, std::pair<Duration, TrailingTime>> histories;
   TrailingTime undo;
+  Duration upgraded{};  // The age at which a cluster that had data reached kHistoryFormat.
   static constexpr std::tuple kAdded{Added{2, &CatalogState::catalog_version}};
 };
 

@@ -18,6 +18,7 @@ void add_init_command(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_workspace_command(CLI::App& app);
+void add_history_commands(CLI::App& app);
 void add_import_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_backup_commands(CLI::App& app);

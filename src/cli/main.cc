@@ -26,6 +26,7 @@ int main(int argc, char** argv) try {
   varde::add_status_command(app);
   varde::add_collection_command(app);
   varde::add_workspace_command(app);
+  varde::add_history_commands(app);
   varde::add_import_command(app);
   varde::add_export_command(app);
   varde::add_backup_commands(app);

@@ -17,6 +17,14 @@ std::string_view text_or_empty(simdjson::simdjson_result<simdjson::dom::element>
   return field.is_string() ? std::string_view(field) : "";
 }
 
+std::string next_query(const Json& page) {
+  for (const simdjson::dom::element link : page["links"]) {
+    const std::string_view href = link["href"];
+    if (text_or_empty(link["rel"]) == "next") return std::string(href.substr(href.find('?')));
+  }
+  return {};
+}
+
 Timestamp timestamp_in(simdjson::dom::element field) {
   return Timestamp{std::stoull(std::string(field), nullptr, 16)};
 }

@@ -21,6 +21,7 @@ class Json {
 };
 
 std::string_view text_or_empty(simdjson::simdjson_result<simdjson::dom::element> field);
+std::string next_query(const Json& page);  // Of its next link, with the '?'. Empty on the last page.
 Timestamp timestamp_in(simdjson::dom::element field);
 std::string format_time(simdjson::dom::element timestamp);  // In UTC, for a person.
 

@@ -1,6 +1,7 @@
 // varde workspace: the steps of a long edit, apart from the editing.
 #include <fmt/format.h>
 
+#include "cli/difference.h"
 #include "cli/remote.h"
 #include "feature/feature.h"
 #include "feature/json.h"
@@ -34,10 +35,7 @@ Result<Json> for_each_listed(const Options& options, std::string_view listing, V
   for (std::string query;;) {
     Json page = TRY(options.call("GET", fmt::format("/{}{}", listing, query)));
     for (const simdjson::dom::element one : page[listing]) visit(one);
-    query.clear();
-    for (const simdjson::dom::element link : page["links"]) {
-      if (text(link["rel"]) == "next") query = text(link["href"]).substr(text(link["href"]).find('?'));
-    }
+    query = next_query(page);
     if (query.empty()) return page;
   }
 }
@@ -60,27 +58,6 @@ std::string describe(simdjson::dom::element change) {
   const std::string id = simdjson::minify(change["id"]), name = name_of_client_id(id);
   const bool plain = std::ranges::none_of(name, [](unsigned char letter) { return letter < ' '; });
   return fmt::format("{}/{} was {}", text(change["collection"]), plain ? name : id, text(change["change"]));
-}
-
-// What an update has changed, or else the feature's properties.
-std::string details(simdjson::dom::element change) {
-  const simdjson::dom::element base = change["base"], mine = change["mine"];
-  if (base.is_null() || mine.is_null()) return simdjson::minify((base.is_null() ? mine : base)["properties"]);
-  std::map<std::string_view, std::array<std::optional<std::string>, 2>> values;
-  for (const size_t side : {0, 1}) {
-    const simdjson::dom::element properties = (side == 0 ? base : mine)["properties"];
-    if (properties.is_null()) continue;
-    for (const auto [key, value] : simdjson::dom::object(properties))
-      values[key][side] = simdjson::minify(value);
-  }
-  std::vector<std::string> parts;
-  if (simdjson::minify(base["geometry"]) != simdjson::minify(mine["geometry"]))
-    parts.emplace_back("geometry");
-  for (const auto& [key, sides] : values) {
-    const std::string was = sides[0].value_or("null"), now = sides[1].value_or("null");
-    if (was != now) parts.push_back(fmt::format("{} {} -> {}", json::quote(key), was, now));
-  }
-  return parts.empty() ? "only in how it is written" : fmt::to_string(fmt::join(parts, ", "));
 }
 
 std::string quote_all(std::vector<std::string> names) {
@@ -151,7 +128,7 @@ Status share(const Options& options) {
 Status changes(const Options& options) {
   size_t count = 0;
   TRY(for_each_listed(options, "changes", [&](simdjson::dom::element change) {
-    fmt::print("{}\n", options.json ? simdjson::minify(change) : describe(change) + ": " + details(change));
+    fmt::print("{}\n", options.json ? simdjson::minify(change) : describe(change) + ": " + describe_difference(change["base"], change["mine"]));
     ++count;
   }));
   fmt::print(stderr, "Changes: {}.\n", count);

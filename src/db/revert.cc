@@ -54,6 +54,7 @@ void add(CommitTrace& sum, CommitTrace part) {
 
 // By a view that is newer than the reads, and so than any by which a shard had cleaned up.
 bool is_whole(const CatalogView& view, const CommitTrace& trace, Timestamp at) {
+  if (!trace.stamped && at <= view.history.stamped_from) return false;
   return (trace.workspace && at > view.history.undo_horizon) ||
          std::ranges::all_of(trace.collections, [&](CollectionId collection) {
            return at > view.horizon_of(collection) || view.definitions.is_deleted(collection);
@@ -83,6 +84,7 @@ class Reverter {
     const size_t lost =
         std::erase_if(commits, [&](const auto& commit) { return !is_whole(view, commit.second, at_); });
     if (commits.empty() && at_ <= view.horizon) co_return gone();
+    if (commits.empty() && lost > 0) co_return Error{Errc::history_gone, "that commit is from before the cluster's upgrade, or just after"};
     if (commits.empty())
       co_return Error{Errc::not_found,
                       pick ? "no commit at that time has that id" : "no commit changed the map at that time"};

@@ -72,6 +72,7 @@ bool CommitScan::visit(const Store& store, const Judge& judge, CollectionId coll
         std::tuple(collection, id, version.feature.client_id());
     if (!stamp) return true;
     trace.collections.insert(stamp->collections.begin(), stamp->collections.end());
+    trace.stamped = true;
     trace.author = stamp->author;
     trace.approver = stamp->approver;
   }

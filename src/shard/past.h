@@ -38,7 +38,7 @@ struct CommitTrace {
   uint64_t changes = 0;
   std::set<CollectionId> collections;  // Also those that it is known to have changed elsewhere.
   std::string author, approver;
-  bool workspace = false;
+  bool stamped = false, workspace = false;
   // One of its features, if there are any changes.
   CollectionId collection = 0;
   FeatureId id;

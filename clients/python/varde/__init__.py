@@ -2,11 +2,13 @@
 
 from .client import Client
 from .errors import Conflict, HistoryGone, NotFound, OutcomeUnknown, RuleBroken, Unavailable, VardeError
+from .history import Ambiguous, Version, Versions
 from .map import Map, Transaction
 from .values import BBox, Change, Changes, Clash, Commit, Feature, FeatureId, Features, Keep, Review
 from .workspace import Difference, Workspace
 
 __all__ = [
+    "Ambiguous",
     "BBox",
     "Change",
     "Changes",
@@ -28,5 +30,7 @@ __all__ = [
     "Transaction",
     "Unavailable",
     "VardeError",
+    "Version",
+    "Versions",
     "Workspace",
 ]

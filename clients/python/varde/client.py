@@ -11,6 +11,7 @@ from urllib.parse import quote
 
 from .definitions import Definitions
 from .errors import NotFound
+from .history import History
 from .map import Map
 from .transport import Transport, next_cursor
 from .values import BBox, Change, Changes, Json
@@ -22,7 +23,7 @@ def _edges(bbox: BBox | None) -> list[float] | None:
     return None if bbox is None else [float(edge) for edge in bbox]
 
 
-class Client(Definitions, Map):
+class Client(Definitions, History, Map):
     """Give it the addresses of one or more nodes; it learns the rest. Threads may share it.
 
     crs: of the coordinates that go in and come out, such as "EPSG:25833". By default longitude, latitude.
@@ -70,9 +71,9 @@ class Client(Definitions, Map):
         return [collection["id"] for collection in self._get("/collections")["collections"]]
 
     def create_collection(
-        self, name: str, *, ids: Literal["server", "client"] = "server", storage_crs: str | None = None
+        self, name: str, *, ids: Literal["server", "client"] = "server", storage_crs: str | None = None, history_seconds: float | None = None
     ) -> None:
-        self._create("/collections", {"id": name, "ids": ids, "storageCrs": storage_crs})
+        self._create("/collections", {"id": name, "ids": ids, "storageCrs": storage_crs, "historySeconds": history_seconds})
 
     @contextmanager
     def snapshot(self, bbox: BBox | None = None) -> Iterator[str]:

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <simdjson.h>
+
+#include <string>
+
+namespace varde {
+
+// For a person: what changed between two GeoJSON features, or the properties of one if the other is null.
+std::string describe_difference(simdjson::dom::element before, simdjson::dom::element after);
+
+}  // namespace varde
