@@ -21,7 +21,8 @@ void begin_stamping(CatalogState& state) {
 
 void advance_history(CatalogState& state, TrailingTime::Mark now) {
   CatalogView& view = state.view;
-  if (view.history.stamped_from == kForever && now.age >= state.upgraded + kHostsHearWithin) view.history.stamped_from = now.time;
+  if (view.history.stamped_from == kForever && now.age >= state.upgraded + kHostsHearWithin)
+    view.history.stamped_from = now.time;
   // A backup copies the history that its manifest names.
   const auto backup = state.leases.lower_bound({Pin::Kind::backup, 0});
   if (view.format < kHistoryFormat ||
@@ -47,7 +48,9 @@ void advance_history(CatalogState& state, TrailingTime::Mark now) {
 // How much of its time each version had left is not known, so all get the whole again.
 void restore_history(CatalogState& state, const LongHistory& backed_up) {
   CatalogView& view = state.view;
-  view.history = {.undo_horizon = backed_up.undo_horizon, .stamped_from = std::min(backed_up.stamped_from, view.restore->at), .eras = backed_up.eras};
+  view.history = {.undo_horizon = backed_up.undo_horizon,
+                  .stamped_from = std::min(backed_up.stamped_from, view.restore->at),
+                  .eras = backed_up.eras};
   state.histories.clear();
   state.undo = {};
   for (const auto& [name, collection] : view.collections) {

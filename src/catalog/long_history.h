@@ -26,7 +26,8 @@ struct LongHistory {
   // Every version of the collection that ended after this is kept. None is above the view's own horizon.
   std::map<CollectionId, Timestamp> horizons;
   Timestamp undo_horizon{};  // What a workspace that landed after this replaced and wrote is kept.
-  Timestamp stamped_from{};  // An earlier commit may come from a node that did not stamp yet: see ../shard/stamps.h.
+  Timestamp stamped_from{};  // An earlier commit may come from a node that did not stamp yet: see
+                             // ../shard/stamps.h.
   std::vector<Era> eras;     // In order. Before the first there was no lead.
 
   // Dates are readings of a wall clock.

@@ -45,11 +45,16 @@ Task<> read_a_pin(User& user, Duration span) {
   co_await read_at(user, draw_search(user, map, {}), at, kLongAgo);
 }
 
-Task<> follow_changes(User& user) {
+Task<> follow_changes(User& user, std::optional<Timestamp> kept_from) {
   Random& random = user.random();
   Recorder& recorder = user.recorder();
   SearchPlan plan = draw_search(user, draw_area(random, whole_map(recorder.options), 32), {});
   plan.query.fields = kAllFields;
+  if (kept_from) {
+    if (plan.query.layer == Layer::buildings) plan.query.layer = Layer::roads;
+    plan.snapshot = kept_from;
+    plan.recent_at = kPinned;
+  }
   const std::optional<Evidence> first = co_await user.search(plan);
   if (!first || plan.query.id || !first->read.complete) co_return;
 
@@ -68,7 +73,8 @@ Task<> follow_changes(User& user) {
       next = changes_target(copy.query, *copy.snapshot, plan.limit) + (random.chance(0.2) ? "&net=true" : "");
     }
     const Reply page = co_await user.ask(get(next), {200, 410});
-    if (page.status == 410 && page.call.answered - first->read.call.sent < recorder.options.recent_window / 2)
+    if (page.status == 410 &&
+        (kept_from || page.call.answered - first->read.call.sent < recorder.options.recent_window / 2))
       user.complain("history", next + " got " + page.response.body);
     if (page.status != 200) co_return;
     bool whole = true;

@@ -10,6 +10,7 @@ Task<> read_a_pin(User& user, Duration span);
 // Repeats an earlier search at its own snapshot, or reads at the timestamp of an earlier commit.
 Task<> revisit(User& user);
 // Keeps a copy of an area in step by the change feed. After each commit, the copy counts as a search.
-Task<> follow_changes(User& user);
+// With `kept_from`, it starts there, in a layer that has history since.
+Task<> follow_changes(User& user, std::optional<Timestamp> kept_from = {});
 
 }  // namespace varde::check

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "check/edit_checker.h"
+#include "check/past_checker.h"
 #include "check/refusal_checker.h"
 #include "check/restore_checker.h"
 #include "check/session_checker.h"
@@ -83,6 +84,7 @@ std::vector<Violation> find_violations(const History& history) {
     check_reads("backup", restored.reads, timeline, found);
     check_workspaces(restored, history.edits, timeline, found);
   }
+  check_past(history, timeline, found);
   check_sessions(history, timeline, found);
   for (const Transaction& transaction : history.transactions) check_refusal(transaction, timeline, found);
   return found;

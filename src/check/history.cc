@@ -8,7 +8,7 @@
 namespace varde::check {
 namespace {
 
-constexpr std::string_view kMagic = "varde history 2\n";
+constexpr std::string_view kMagic = "varde history 3\n";
 
 template <class T>
 void append(std::vector<T>& to, std::vector<T>& from) {
@@ -23,6 +23,8 @@ void History::merge(History other) {
   append(pins, other.pins);
   append(edits, other.edits);
   append(restores, other.restores);
+  append(biographies, other.biographies);
+  append(undos, other.undos);
   append(complaints, other.complaints);
   requests += other.requests;
   failed_requests += other.failed_requests;

@@ -92,6 +92,26 @@ struct Restored {
   std::map<std::string, Workspace> workspaces;
 };
 
+// A feature's history, over all the pages that were fetched.
+struct Biography {
+  Call call;
+  Ref ref;
+  std::vector<std::pair<Timestamp, Image>> versions;  // Newest first.
+  Timestamp since{};                                  // As its last page said.
+  bool complete = true;
+  Timestamp restored = kLatest;  // The backup's time, if it was read from a restored cluster.
+};
+
+// What the workspace of a revert held when it was new.
+struct Undo {
+  Call call;
+  Timestamp commit{}, base{};
+  std::optional<Ref> example;  // Of the commit that was picked.
+  std::map<Ref, Clash> changes, clashes;
+  bool refused = false;  // As if no commit had that time, or as gone although it had to be kept.
+  Timestamp restored = kLatest;
+};
+
 struct Violation {
   std::string promise;  // A short name, as in docs/guarantees.md.
   std::string detail;
@@ -103,6 +123,9 @@ struct History {
   std::vector<Pin> pins;
   std::vector<Edit> edits;
   std::vector<Restored> restores;
+  std::vector<Biography> biographies;
+  std::vector<Undo> undos;
+  Timestamp kept_from = kForever;     // From then on, every layer but buildings keeps its history for good.
   std::vector<Violation> complaints;  // What was wrong on its face, such as a status that the API rules out.
   uint64_t requests = 0, failed_requests = 0;
   bool settled = false;  // Every unknown outcome was found out in the end.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "check/user.h"
+#include "check/historian.h"
 
 namespace varde::check {
 namespace {
@@ -42,6 +42,7 @@ Task<History> inspect_restored(Gateway& gateway, Timestamp at, const History& so
         .query = {.area = workspace.bbox}, .root = "/workspaces/" + workspace.id, .tracked = false};
     restored.workspaces[workspace.id] = {workspace.at, co_await read_every_layer(user, plan)};
   }
+  co_await inspect_history(user, source, at);
   co_return std::move(recorder.history);
 }
 

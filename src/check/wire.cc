@@ -167,7 +167,20 @@ Document to_document(Json json) {
     if (text(open["name"]) == kWorkspaceName) document.listed.push_back(parse_listed(open, "base"));
   });
   document.incomplete = json["incomplete"].error() == simdjson::SUCCESS;
+  const auto is_mark = [](Json named) { return text(named["collection"]) == collection_name(kMarks); };
+  const auto ref_of = [](Json named) { return Ref{layer_named(named["collection"]), text(named["id"])}; };
+  for_each(json["changes"], [&](Json change) {
+    if (is_mark(change)) return;
+    document.changes.emplace_back(ref_of(change), Clash{text(change["change"]), parse_feature(change["base"]),
+                                                        parse_feature(change["mine"])});
+  });
+  for_each(json["versions"], [&](Json version) {
+    document.past.emplace_back(parse_stamp(text(version["commit"])).value_or(kNever),
+                               parse_feature(version["feature"]));
+  });
+  document.since = parse_stamp(text(json["since"])).value_or(kNever);
   for_each(json["conflicts"], [&](Json clash) {
+    if (is_mark(clash)) return;
     document.conflicts.emplace_back(
         Ref{layer_named(clash["collection"]), text(clash["id"])},
         Clash{text(clash["change"]), parse_feature(clash["base"]), parse_feature(clash["mine"]),
@@ -175,6 +188,10 @@ Document to_document(Json json) {
               clash["contested"].at(0).error() == simdjson::SUCCESS});
   });
   for_each(json["commits"], [&](Json listed) {
+    if (document.code == "ambiguous") {
+      if (!is_mark(listed["example"])) document.candidates[text(listed["id"])] = ref_of(listed["example"]);
+      return;
+    }
     FeedCommit& commit = document.commits.emplace_back(parse_stamp(text(listed["commit"])).value_or(kNever),
                                                        bool(listed["complete"]));
     for_each(listed["changes"], [&](Json change) {

@@ -34,6 +34,10 @@ struct Document {
   std::vector<std::pair<Ref, Clash>> conflicts;
   bool incomplete = false;
   std::vector<FeedCommit> commits;
+  std::vector<std::pair<Timestamp, Image>> past;  // Of a feature,
+  Timestamp since{};                              // and from when that is whole.
+  std::vector<std::pair<Ref, Clash>> changes;     // Of a workspace, without its marks.
+  std::map<std::string, Ref> candidates;          // For a revert, each with a feature that it changed.
   double seconds = 0;
 };
 Result<Document> parse_document(BytesView json);

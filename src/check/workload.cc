@@ -73,6 +73,10 @@ void Workload::start() {
     busy_.spawn(keep_busy(
         visitor, [&] { return visitor.random().chance(0.1) ? follow_changes(visitor) : revisit(visitor); }));
   }
+  if (options.history > 0s) {
+    User& user = add_user(random.chance(0.5));
+    busy_.spawn(keep_busy(user, [&historian = historian_.emplace(user)] { return historian.step(); }));
+  }
 }
 
 // A feature that covers the map needs the vote of every shard on it, and a new parcel that of one off it.
@@ -103,6 +107,7 @@ Task<Done> Workload::finish() {
   for (Editor& editor : editors_) {
     if (!co_await editor.settle()) co_return Done{};
   }
+  if (historian_ && !co_await historian_->settle()) co_return Done{};
   for (const Layer layer : kLayers) {
     const std::optional<Evidence> all =
         co_await auditor.search({{.layer = layer, .area = everywhere(recorder_.options)}});

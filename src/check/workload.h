@@ -7,6 +7,7 @@
 
 #include "check/editor.h"
 #include "check/fixer.h"
+#include "check/historian.h"
 
 namespace varde::check {
 
@@ -33,6 +34,7 @@ class Workload {
   std::list<User> users_;
   std::list<Fixer> fixers_;
   std::list<Editor> editors_;
+  std::optional<Historian> historian_;
   Scope busy_;
 };
 

@@ -126,7 +126,11 @@ Status rules(const Options& options) {
 }
 
 Status history(const Options& options) {
-  const Json collection = TRY(options.history_seconds ? options.remote.call("PATCH", options.path(), fmt::format(R"({{"historySeconds":{}}})", *options.history_seconds)) : options.remote.call("GET", options.path()));
+  const Json collection =
+      TRY(options.history_seconds
+              ? options.remote.call("PATCH", options.path(),
+                                    fmt::format(R"({{"historySeconds":{}}})", *options.history_seconds))
+              : options.remote.call("GET", options.path()));
   double seconds = 0;
   if (collection["historySeconds"].get(seconds) != simdjson::SUCCESS) {
     fmt::print("No history is kept.\n");
@@ -139,7 +143,8 @@ Status history(const Options& options) {
 }  // namespace
 
 void add_collection_command(CLI::App& app) {
-  const RemoteCommands<Options> group(app, "collection", "List and delete collections, and set their rules and history");
+  const RemoteCommands<Options> group(app, "collection",
+                                      "List and delete collections, and set their rules and history");
   Options* options = group.options.get();
   const auto add_named = [&](const char* name, const char* help, Status (*run)(const Options&)) {
     CLI::App* command = group.add(name, help, run);
@@ -160,7 +165,8 @@ void add_collection_command(CLI::App& app) {
           "The collections whose lines must keep out of its polygons, or '' for none")
       ->delimiter(',');
   add_named("history", "Show or change how long a collection keeps old versions", history)
-      ->add_option("--keep", options->history_seconds, "Such as 365d, or 0 for none. Less than before drops the rest for good")
+      ->add_option("--keep", options->history_seconds,
+                   "Such as 365d, or 0 for none. Less than before drops the rest for good")
       ->transform(as_seconds());
   add_named("delete", "Delete a collection and all its features, for good", remove)
       ->add_option("--confirm", options->confirmation, "Its name again, in place of being asked");

@@ -10,7 +10,8 @@
 namespace varde {
 
 std::string describe_difference(simdjson::dom::element before, simdjson::dom::element after) {
-  if (before.is_null() || after.is_null()) return simdjson::minify((before.is_null() ? after : before)["properties"]);
+  if (before.is_null() || after.is_null())
+    return simdjson::minify((before.is_null() ? after : before)["properties"]);
   std::map<std::string_view, std::array<std::optional<std::string>, 2>> values;
   for (const size_t side : {0, 1}) {
     const simdjson::dom::element properties = (side == 0 ? before : after)["properties"];

@@ -21,8 +21,10 @@ struct Options {
 };
 
 std::string people_of(element commit) {
-  const std::string_view author = text_or_empty(commit["author"]), approver = text_or_empty(commit["approver"]);
-  return (author.empty() ? "" : fmt::format("  by {}", author)) + (approver.empty() ? "" : fmt::format(", approved by {}", approver));
+  const std::string_view author = text_or_empty(commit["author"]),
+                         approver = text_or_empty(commit["approver"]);
+  return (author.empty() ? "" : fmt::format("  by {}", author)) +
+         (approver.empty() ? "" : fmt::format(", approved by {}", approver));
 }
 
 void print_version(element version, std::optional<element> earlier, bool first_ever) {
@@ -33,11 +35,14 @@ void print_version(element version, std::optional<element> earlier, bool first_e
   } else if (!feature.is_null()) {
     what = (earlier || first_ever ? "inserted " : "had ") + simdjson::minify(feature["properties"]);
   }
-  fmt::print("{}  {:.19}Z{}: {}\n", text_or_empty(version["commit"]), text_or_empty(version["time"]), people_of(version), what);
+  fmt::print("{}  {:.19}Z{}: {}\n", text_or_empty(version["commit"]), text_or_empty(version["time"]),
+             people_of(version), what);
 }
 
 Status history(const Options& options) {
-  const std::string path = fmt::format("/collections/{}/items/{}/history", api::percent_encode(options.collection), api::percent_encode(options.id));
+  const std::string path =
+      fmt::format("/collections/{}/items/{}/history", api::percent_encode(options.collection),
+                  api::percent_encode(options.id));
   std::optional<Json> last;  // A version is described by how it differs from the one listed after it.
   std::string since;
   size_t printed = 0;
@@ -62,14 +67,17 @@ Status history(const Options& options) {
 
 Error list_candidates(simdjson::dom::array commits) {
   for (const element commit : commits) {
-    fmt::print(stderr, "--pick={}  changes: {}, such as {} in {}{}\n", text_or_empty(commit["id"]), uint64_t(commit["changes"]),
-               simdjson::minify(commit["example"]["id"]), text_or_empty(commit["example"]["collection"]), people_of(commit));
+    fmt::print(stderr, "--pick={}  changes: {}, such as {} in {}{}\n", text_or_empty(commit["id"]),
+               uint64_t(commit["changes"]), simdjson::minify(commit["example"]["id"]),
+               text_or_empty(commit["example"]["collection"]), people_of(commit));
   }
   return {Errc::conflict, "several commits have that timestamp; add one of the options above"};
 }
 
 Status revert(const Options& options) {
-  const std::string target = fmt::format("/commits/{}/revert{}", api::percent_encode(options.commit), options.pick.empty() ? "" : "?pick=" + api::percent_encode(options.pick));
+  const std::string target =
+      fmt::format("/commits/{}/revert{}", api::percent_encode(options.commit),
+                  options.pick.empty() ? "" : "?pick=" + api::percent_encode(options.pick));
   const Bytes body = options.name.empty() ? "{}" : fmt::format(R"({{"name":{}}})", json::quote(options.name));
   HttpOptions http = options.remote.http;
   http.timeout = kLongestRevert;
@@ -80,7 +88,9 @@ Status revert(const Options& options) {
   if (!answer) return answer.error();
   const std::string_view id = (*answer)["id"];
   fmt::print("{}\n", id);
-  fmt::print(stderr, "The map is unchanged so far. Next: varde workspace changes {0}; varde workspace commit {0}\n", id);
+  fmt::print(stderr,
+             "The map is unchanged so far. Next: varde workspace changes {0}; varde workspace commit {0}\n",
+             id);
   return Done{};
 }
 
@@ -96,7 +106,8 @@ void add_history_commands(CLI::App& app) {
   CLI::App* command = add("history", "List a feature's versions, newest first", history);
   command->add_option("COLLECTION", options->collection, "Its collection")->required();
   command->add_option("ID", options->id, "The feature")->required();
-  command->add_option("--limit", options->limit, "The most versions to list")->check(CLI::PositiveNumber.description(""));
+  command->add_option("--limit", options->limit, "The most versions to list")
+      ->check(CLI::PositiveNumber.description(""));
   command->add_flag("--json", options->json, "One a line, with the whole feature");
 
   command = add("revert", "Open a workspace that undoes a commit, and print its id", revert);

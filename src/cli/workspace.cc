@@ -128,7 +128,9 @@ Status share(const Options& options) {
 Status changes(const Options& options) {
   size_t count = 0;
   TRY(for_each_listed(options, "changes", [&](simdjson::dom::element change) {
-    fmt::print("{}\n", options.json ? simdjson::minify(change) : describe(change) + ": " + describe_difference(change["base"], change["mine"]));
+    fmt::print("{}\n", options.json
+                           ? simdjson::minify(change)
+                           : describe(change) + ": " + describe_difference(change["base"], change["mine"]));
     ++count;
   }));
   fmt::print(stderr, "Changes: {}.\n", count);

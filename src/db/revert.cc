@@ -84,7 +84,8 @@ class Reverter {
     const size_t lost =
         std::erase_if(commits, [&](const auto& commit) { return !is_whole(view, commit.second, at_); });
     if (commits.empty() && at_ <= view.horizon) co_return gone();
-    if (commits.empty() && lost > 0) co_return Error{Errc::history_gone, "that commit is from before the cluster's upgrade, or just after"};
+    if (commits.empty() && lost > 0)
+      co_return Error{Errc::history_gone, "that commit is from before the cluster's upgrade, or just after"};
     if (commits.empty())
       co_return Error{Errc::not_found,
                       pick ? "no commit at that time has that id" : "no commit changed the map at that time"};

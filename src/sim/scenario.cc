@@ -90,6 +90,8 @@ Scenario Scenario::draw(uint64_t seed) {
   } else if (random.chance(0.2)) {
     scenario.cluster.largest_commit = one_of(random, {1U, 2U});
   }
+  if (random.chance(0.25))
+    scenario.workload.history = random.chance(0.7) ? 1h : 2 * scenario.cluster.settings.recent_window;
   return scenario;
 }
 
@@ -101,6 +103,7 @@ std::string Scenario::describe() const {
   std::vector<std::string_view> names;
   if (cluster.release == kOldRelease) names.emplace_back("upgrade");
   if (cluster.largest_commit < kLargestCommit) names.emplace_back("staging");
+  if (workload.history > 0s) names.emplace_back("history");
   for (const Fault fault : plan.faults) names.emplace_back(kFaultNames[static_cast<size_t>(fault)]);
   return fmt::format(
       "{} nodes of {} lanes, {} KiB; {} replicas, shards of {}, window {} s; {} fixers, {} editors; faults: "
@@ -118,6 +121,7 @@ Verdict play(const Scenario& scenario) {
   check::WorkloadOptions options = scenario.workload;
   const bool upgrades = scenario.cluster.release == kOldRelease;
   options.calm = scenario.plan.faults.empty() && !upgrades;
+  options.of_any_format = upgrades;
   check::Workload workload(cluster, options);
   Nemesis nemesis(cluster, world.random().next());
 
