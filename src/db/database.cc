@@ -22,6 +22,7 @@ struct Database::Parts {
   Backups backups{context};
   Committer committer{context};
   Workspaces workspaces{context, committer};
+  Reverts reverts{context, committer, workspaces};
   Proposals proposals{context};
   std::map<CollectionId, std::pair<Instant, CollectionSummary>> summaries;  // With their expiry.
 
@@ -170,7 +171,7 @@ Task<Result<HistoryPage>> Database::history(Session& session, CollectionId colle
 }
 
 Task<Result<Reverted>> Database::revert(Session& session, Revert revert) {
-  return revert_commit(parts_->context, parts_->committer, parts_->workspaces, session, std::move(revert));
+  return parts_->reverts.revert(session, std::move(revert));
 }
 
 Task<Status> Database::await_format(Format format, Instant deadline) {

@@ -92,13 +92,13 @@ class Reverter {
     if (commits.size() + lost > 1) co_return std::move(commits);
     std::tie(commit_, trace_) = *commits.begin();
     homes_ = std::move(traces.homes);
-    deadline_ = context_.deadline() + kTimePerChange * trace_.changes;
     co_return std::map<uint64_t, CommitTrace>();
   }
 
-  [[nodiscard]] Instant deadline() const { return deadline_; }
+  [[nodiscard]] Duration extra_time() const { return kTimePerChange * trace_.changes; }
 
-  Task<Status> fill(Draft& draft) {
+  Task<Status> fill(Draft& draft, Instant deadline) {
+    deadline_ = deadline;
     if (draft.record.edition != 0) co_return Done{};  // By an earlier try.
     revived_.clear();
     const auto take = [&](KeyRange /*homes*/, CommitRequest::Reply reply) {
@@ -177,26 +177,50 @@ Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant
   co_return traces;
 }
 
-Task<Result<Reverted>> revert_commit(const Context& context, Committer& committer, Workspaces& workspaces,
-                                     Session& session, Revert revert) {
-  Reverter reverter(context, committer, revert.at);
+struct Reverts::Job {
+  Session session;
+  Instant answer_by;
+  bool opening = false;  // There may be a workspace.
+  std::optional<Result<Reverted>> result;
+};
+
+Task<Result<Reverted>> Reverts::revert(Session& session, Revert revert) {
+  const auto job = std::make_shared<Job>(Job{{session.token, session.user, session.admin}, context_.deadline() + 1s});
+  running_.spawn(run(job, std::move(revert)));
+  while (!job->result && context_.env.now() < job->answer_by) co_await ended_.wait_until(job->answer_by);
+  if (job->session.token) advance(session, *job->session.token);
+  if (job->result) co_return *std::move(job->result);
+  job->answer_by = {};
+  if (!job->opening) co_return Error{Errc::unavailable, "the search for the commit took too long"};
+  co_return Error{Errc::outcome_unknown, "its workspace is not ready yet, and may never be"};
+}
+
+Task<> Reverts::run(std::shared_ptr<Job> job, Revert revert) {
+  job->result = co_await make_workspace(*job, std::move(revert));
+  ended_.notify();
+}
+
+Task<Result<Reverted>> Reverts::make_workspace(Job& job, Revert revert) {
+  Reverter reverter(context_, committer_, revert.at);
   if (auto candidates = CO_TRY(co_await reverter.choose(revert.pick)); !candidates.empty())
     co_return Reverted{.candidates = std::move(candidates)};
+  if (job.answer_by == Instant{}) co_return Error{Errc::unavailable};  // The client has been told so.
+  job.answer_by += reverter.extra_time();
+  job.opening = true;
 
+  Session& session = job.session;
   advance(session, revert.at);
   const bool repeatable = !revert.retry_key.empty();
-  const WorkspaceId id = CO_TRY(co_await workspaces.open(session, {.name = std::move(revert.name)}, {},
-                                                         std::move(revert.retry_key)))
-                             .id;
-  const Result<Timestamp> filled = co_await workspaces.amend(
-      session, id, reverter.deadline(), [&](Draft& draft) { return reverter.fill(draft); });
-  // One that is not found has been committed or discarded since an earlier try.
-  if (filled || filled.is(Errc::not_found))
-    co_return Reverted{CO_TRY(harmless(co_await workspaces.describe(session, id)))};
-  const bool passing = !filled.is(Errc::history_gone) && !filled.is(Errc::too_large);
-  if (!(repeatable && passing) && co_await workspaces.discard(session, id))
-    co_return harmless(filled.error());
-  co_return filled.error();
+  const Workspace opened = CO_TRY(co_await workspaces_.open(session, {.name = std::move(revert.name)}, {}, std::move(revert.retry_key)));
+  const Instant deadline = context_.deadline() + reverter.extra_time();
+  const auto fill = [&](Draft& draft) { return reverter.fill(draft, deadline); };
+  const Result<Timestamp> filled = co_await workspaces_.amend(session, opened.id, deadline, fill);
+  if (filled) co_return Reverted{opened};
+  // It has been committed or discarded since an earlier try.
+  if (filled.is(Errc::not_found)) co_return Reverted{CO_TRY(harmless(co_await workspaces_.describe(session, opened.id)))};
+  const bool lasting = filled.is(Errc::history_gone) || filled.is(Errc::too_large);
+  if ((lasting || !repeatable) && co_await workspaces_.discard(session, opened.id)) co_return harmless(filled.error());
+  co_return Error{Errc::outcome_unknown, filled.error().detail};
 }
 
 }  // namespace varde
