@@ -104,6 +104,8 @@ Task<> Historian::step() {
   Random& random = user_.random();
   History& history = user_.recorder().history;
   if (history.transactions.empty()) co_return;
+  // An upgrade may outlast the faults, and until it ends every request here gets 503.
+  user_.patience = user_.recorder().options.of_any_format && !keeping_ ? 0s : 12s;
   if (!keeping_ && random.chance(0.3)) co_return co_await keep_history();
   const Transaction past = draw_from(random, history.transactions);
   if (random.chance(0.3)) co_return co_await revert_something();

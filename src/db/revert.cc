@@ -185,7 +185,8 @@ struct Reverts::Job {
 };
 
 Task<Result<Reverted>> Reverts::revert(Session& session, Revert revert) {
-  const auto job = std::make_shared<Job>(Job{{session.token, session.user, session.admin}, context_.deadline() + 1s});
+  const auto job =
+      std::make_shared<Job>(Job{{session.token, session.user, session.admin}, context_.deadline() + 1s});
   running_.spawn(run(job, std::move(revert)));
   while (!job->result && context_.env.now() < job->answer_by) co_await ended_.wait_until(job->answer_by);
   if (job->session.token) advance(session, *job->session.token);
@@ -211,15 +212,18 @@ Task<Result<Reverted>> Reverts::make_workspace(Job& job, Revert revert) {
   Session& session = job.session;
   advance(session, revert.at);
   const bool repeatable = !revert.retry_key.empty();
-  const Workspace opened = CO_TRY(co_await workspaces_.open(session, {.name = std::move(revert.name)}, {}, std::move(revert.retry_key)));
+  const Workspace opened = CO_TRY(
+      co_await workspaces_.open(session, {.name = std::move(revert.name)}, {}, std::move(revert.retry_key)));
   const Instant deadline = context_.deadline() + reverter.extra_time();
   const auto fill = [&](Draft& draft) { return reverter.fill(draft, deadline); };
   const Result<Timestamp> filled = co_await workspaces_.amend(session, opened.id, deadline, fill);
   if (filled) co_return Reverted{opened};
   // It has been committed or discarded since an earlier try.
-  if (filled.is(Errc::not_found)) co_return Reverted{CO_TRY(harmless(co_await workspaces_.describe(session, opened.id)))};
+  if (filled.is(Errc::not_found))
+    co_return Reverted{CO_TRY(harmless(co_await workspaces_.describe(session, opened.id)))};
   const bool lasting = filled.is(Errc::history_gone) || filled.is(Errc::too_large);
-  if ((lasting || !repeatable) && co_await workspaces_.discard(session, opened.id)) co_return harmless(filled.error());
+  if ((lasting || !repeatable) && co_await workspaces_.discard(session, opened.id))
+    co_return harmless(filled.error());
   co_return Error{Errc::outcome_unknown, filled.error().detail};
 }
 

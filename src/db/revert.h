@@ -14,11 +14,12 @@ struct Traces {
 // What is left of the commits with this timestamp, which must not be in the future. It asks every shard.
 Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant deadline);
 
-// A revert takes two commits: one opens the workspace, and one gives it all its writes. It goes on if the client has to be
-// answered between them, so that no empty workspace stays behind while its node lives.
+// A revert takes two commits: one opens the workspace, and one gives it all its writes. It goes on if the
+// client has to be answered between them, so that no empty workspace stays behind while its node lives.
 class Reverts {
  public:
-  Reverts(const Context& context, Committer& committer, Workspaces& workspaces) : context_(context), committer_(committer), workspaces_(workspaces) {}
+  Reverts(const Context& context, Committer& committer, Workspaces& workspaces)
+      : context_(context), committer_(committer), workspaces_(workspaces) {}
 
   Task<Result<Reverted>> revert(Session& session, Revert revert);
 
