@@ -166,7 +166,7 @@ def test_a_repeat_gives_the_same_workspace(cluster, live, roads):
     other = Service(cluster.nodes[2].url)
     assert other.post(f"/commits/{bad}/revert", {"name": "Oops"}, **keyed)["id"] == first["id"]
     live.post(f"/workspaces/{first['id']}/commit")
-    assert other.post(f"/commits/{bad}/revert", {"name": "Oops"}, **keyed)["state"] == "committed"
+    assert other.post(f"/commits/{bad}/revert", {"name": "Oops"}, **keyed)["id"] == first["id"]
     another = fix(live, insert(roads, point(1, 1)))
     assert live.post(f"/commits/{another}/revert", {"name": "Oops"}, **keyed)["id"] != first["id"]
 

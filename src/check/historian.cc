@@ -46,7 +46,8 @@ Task<std::string> revert(User& user, Undo undo, bool promised) {
   Random& random = user.random();
   const auto ask = [&](const std::string& query) {
     const HttpRequest request = post(fmt::format("/commits/{}/revert{}", describe(undo.commit), query));
-    return user.ask(promised ? with_retry_key(request, random.next()) : request, {201, 404, 409, 410});
+    return user.ask(promised && random.chance(0.8) ? with_retry_key(request, random.next()) : request,
+                    {201, 404, 409, 410});
   };
   Reply reply = co_await ask("");
   if (const auto candidates = reply.document.candidates; !candidates.empty()) {

@@ -22,7 +22,6 @@ struct Database::Parts {
   Backups backups{context};
   Committer committer{context};
   Workspaces workspaces{context, committer};
-  Reverts reverts{context, committer, workspaces};
   Proposals proposals{context};
   std::map<CollectionId, std::pair<Instant, CollectionSummary>> summaries;  // With their expiry.
 
@@ -171,7 +170,7 @@ Task<Result<HistoryPage>> Database::history(Session& session, CollectionId colle
 }
 
 Task<Result<Reverted>> Database::revert(Session& session, Revert revert) {
-  return parts_->reverts.revert(session, std::move(revert));
+  return revert_commit(parts_->context, parts_->committer, parts_->workspaces, session, std::move(revert));
 }
 
 Task<Status> Database::await_format(Format format, Instant deadline) {
@@ -213,7 +212,8 @@ Task<Status> Database::release_snapshot(uint64_t id) {
 
 Task<Result<Workspace>> Database::open_workspace(Session& session, Workspace workspace, PinScope scope,
                                                  std::string retry_key) {
-  return parts_->workspaces.open(session, std::move(workspace), scope, std::move(retry_key));
+  return parts_->workspaces.open(session, std::move(workspace), scope, std::move(retry_key),
+                                 parts_->context.deadline());
 }
 
 Task<Result<Workspace>> Database::workspace(Session& session, WorkspaceId id) {

@@ -96,6 +96,14 @@ Task<Result<Draft>> Draft::read_open(Reader reader, const Session& session, Work
   co_return draft;
 }
 
+Draft Draft::unopened(WorkspaceRecord record) {
+  Draft draft;
+  draft.home_ = {record_note(record_row(record.about.id), record), kNever};
+  draft.at_ = record.about.base;
+  draft.record = std::move(record);
+  return draft;
+}
+
 Task<Result<std::map<RowKey, Query>>> Draft::reads(const Context& context, Instant deadline) const {
   const auto replies =
       CO_TRY(co_await sweep(context, record.extent, DependenciesRequest{0, id(), at_}, deadline));
@@ -234,7 +242,11 @@ Task<Result<Plan>> Draft::finish(const Context& context, Committer& committer, I
     CO_TRY(harmless(pinned));
   }
   Bytes note = record_note(record_row(id()), record);
-  if (note != home_.bytes) changes_.push_back({record_row(id()), std::move(home_), std::move(note)});
+  if (revision() == kNever) {
+    changes_.push_back({record_row(id()), std::nullopt, std::move(note), true});
+  } else if (note != home_.bytes) {
+    changes_.push_back({record_row(id()), std::move(home_), std::move(note)});
+  }
   std::ranges::move(changes_, std::back_inserter(writes_));
   Plan plan{.after = at_, .changes = std::move(writes_)};
   if (staging_) CO_TRY(co_await staging_->complete(plan));

@@ -47,6 +47,8 @@ class Draft {
   static Task<Result<Draft>> read(Reader reader, const Session& session, WorkspaceId id, ReadTime time);
   // Likewise, but fails for a committed one.
   static Task<Result<Draft>> read_open(Reader reader, const Session& session, WorkspaceId id, ReadTime time);
+  // Of a workspace whose base is pinned, and which its plan will open.
+  static Draft unopened(WorkspaceRecord record);
 
   [[nodiscard]] WorkspaceId id() const { return record.about.id; }
   [[nodiscard]] Timestamp at() const { return at_; }

@@ -92,15 +92,13 @@ class Reverter {
     if (commits.size() + lost > 1) co_return std::move(commits);
     std::tie(commit_, trace_) = *commits.begin();
     homes_ = std::move(traces.homes);
+    deadline_ += kTimePerChange * trace_.changes;
     co_return std::map<uint64_t, CommitTrace>();
   }
 
-  [[nodiscard]] Duration extra_time() const { return kTimePerChange * trace_.changes; }
+  [[nodiscard]] Instant deadline() const { return deadline_; }
 
-  Task<Status> fill(Draft& draft, Instant deadline) {
-    deadline_ = deadline;
-    if (draft.record.edition != 0) co_return Done{};  // By an earlier try.
-    revived_.clear();
+  Task<Status> fill(Draft& draft) {
     const auto take = [&](KeyRange /*homes*/, CommitRequest::Reply reply) {
       return write_back(draft, std::move(reply.changes));
     };
@@ -177,54 +175,20 @@ Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant
   co_return traces;
 }
 
-struct Reverts::Job {
-  Session session;
-  Instant answer_by;
-  bool opening = false;  // There may be a workspace.
-  std::optional<Result<Reverted>> result;
-};
-
-Task<Result<Reverted>> Reverts::revert(Session& session, Revert revert) {
-  const auto job =
-      std::make_shared<Job>(Job{{session.token, session.user, session.admin}, context_.deadline() + 1s});
-  running_.spawn(run(job, std::move(revert)));
-  while (!job->result && context_.env.now() < job->answer_by) co_await ended_.wait_until(job->answer_by);
-  if (job->session.token) advance(session, *job->session.token);
-  if (job->result) co_return *std::move(job->result);
-  job->answer_by = {};
-  if (!job->opening) co_return Error{Errc::unavailable, "the search for the commit took too long"};
-  co_return Error{Errc::outcome_unknown, "its workspace is not ready yet, and may never be"};
-}
-
-Task<> Reverts::run(std::shared_ptr<Job> job, Revert revert) {
-  job->result = co_await make_workspace(*job, std::move(revert));
-  ended_.notify();
-}
-
-Task<Result<Reverted>> Reverts::make_workspace(Job& job, Revert revert) {
-  Reverter reverter(context_, committer_, revert.at);
+Task<Result<Reverted>> revert_commit(const Context& context, Committer& committer, Workspaces& workspaces,
+                                     Session& session, Revert revert) {
+  Reverter reverter(context, committer, revert.at);
+  if (!revert.retry_key.empty()) {
+    std::optional<Workspace> earlier =
+        CO_TRY(harmless(co_await workspaces.opened_with(session, revert.retry_key, reverter.deadline())));
+    if (earlier) co_return Reverted{std::move(earlier)};
+  }
   if (auto candidates = CO_TRY(co_await reverter.choose(revert.pick)); !candidates.empty())
     co_return Reverted{.candidates = std::move(candidates)};
-  if (job.answer_by == Instant{}) co_return Error{Errc::unavailable};  // The client has been told so.
-  job.answer_by += reverter.extra_time();
-  job.opening = true;
-
-  Session& session = job.session;
   advance(session, revert.at);
-  const bool repeatable = !revert.retry_key.empty();
-  const Workspace opened = CO_TRY(
-      co_await workspaces_.open(session, {.name = std::move(revert.name)}, {}, std::move(revert.retry_key)));
-  const Instant deadline = context_.deadline() + reverter.extra_time();
-  const auto fill = [&](Draft& draft) { return reverter.fill(draft, deadline); };
-  const Result<Timestamp> filled = co_await workspaces_.amend(session, opened.id, deadline, fill);
-  if (filled) co_return Reverted{opened};
-  // It has been committed or discarded since an earlier try.
-  if (filled.is(Errc::not_found))
-    co_return Reverted{CO_TRY(harmless(co_await workspaces_.describe(session, opened.id)))};
-  const bool lasting = filled.is(Errc::history_gone) || filled.is(Errc::too_large);
-  if ((lasting || !repeatable) && co_await workspaces_.discard(session, opened.id))
-    co_return harmless(filled.error());
-  co_return Error{Errc::outcome_unknown, filled.error().detail};
+  co_return Reverted{CO_TRY(co_await workspaces.open(session, {.name = std::move(revert.name)}, {},
+                                                     std::move(revert.retry_key), reverter.deadline(),
+                                                     [&](Draft& draft) { return reverter.fill(draft); }))};
 }
 
 }  // namespace varde

@@ -14,25 +14,7 @@ struct Traces {
 // What is left of the commits with this timestamp, which must not be in the future. It asks every shard.
 Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant deadline);
 
-// A revert takes two commits: one opens the workspace, and one gives it all its writes. It goes on if the
-// client has to be answered between them, so that no empty workspace stays behind while its node lives.
-class Reverts {
- public:
-  Reverts(const Context& context, Committer& committer, Workspaces& workspaces)
-      : context_(context), committer_(committer), workspaces_(workspaces) {}
-
-  Task<Result<Reverted>> revert(Session& session, Revert revert);
-
- private:
-  struct Job;
-  Task<> run(std::shared_ptr<Job> job, Revert revert);
-  Task<Result<Reverted>> make_workspace(Job& job, Revert revert);
-
-  const Context& context_;
-  Committer& committer_;
-  Workspaces& workspaces_;
-  Signal ended_{context_.env};
-  Scope running_;
-};
+Task<Result<Reverted>> revert_commit(const Context& context, Committer& committer, Workspaces& workspaces,
+                                     Session& session, Revert revert);
 
 }  // namespace varde

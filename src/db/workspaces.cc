@@ -34,25 +34,32 @@ Workspaces::Workspaces(const Context& context, Committer& committer)
 }
 
 Task<Result<Workspace>> Workspaces::open(Session& session, Workspace workspace, PinScope scope,
-                                         std::string retry_key) {
-  const Instant deadline = context_.deadline();
+                                         std::string retry_key, Instant deadline, Edit first) {
   if (!workspace.reviewers.empty()) CO_TRY(co_await require_review_format(context_));
   workspace.id = context_.env.random().next() | 1;
   workspace.owner = session.user;
-  const Result<Workspace> opened = co_await create(session, workspace, scope, retry_key, deadline);
+  const Result<Workspace> opened = co_await create(session, workspace, scope, retry_key, deadline, first);
   if (opened || retry_key.empty() || opened.is(Errc::outcome_unknown)) co_return opened;
 
   // The failure may be the work of an earlier try.
-  const std::optional<Row> earlier = CO_TRY(co_await find_retry_record(
-      context_, record_of_opening(workspace, retry_key).row, last_look_deadline(context_.env, deadline)));
+  const std::optional<Workspace> earlier =
+      CO_TRY(co_await opened_with(session, retry_key, last_look_deadline(context_.env, deadline)));
   if (!earlier) co_return opened;
-  advance(session, earlier->version);
   if (opened.is(Errc::exists)) chores_.spawn(release_pins(workspace.id));
-  co_return decode<Workspace>(earlier->feature().payload());
+  co_return *earlier;
+}
+
+Task<Result<std::optional<Workspace>>> Workspaces::opened_with(Session& session, const std::string& retry_key,
+                                                               Instant deadline) {
+  const RowKey row = record_of_opening({.owner = session.user}, retry_key).row;
+  const std::optional<Row> earlier = CO_TRY(co_await find_retry_record(context_, row, deadline));
+  if (!earlier) co_return std::nullopt;
+  advance(session, earlier->version);
+  co_return CO_TRY(decode<Workspace>(earlier->feature().payload()));
 }
 
 Task<Result<Workspace>> Workspaces::create(Session& session, Workspace workspace, PinScope scope,
-                                           std::string retry_key, Instant deadline) {
+                                           std::string retry_key, Instant deadline, const Edit& first) {
   WorkspaceRecord record{.about = std::move(workspace)};
   if (scope.box) record.pinned = to_grid(*scope.box);
   context_.clock.observe(session.token.value_or(kNever));
@@ -62,7 +69,9 @@ Task<Result<Workspace>> Workspaces::create(Session& session, Workspace workspace
   if (pinned.is(Errc::history_gone)) co_return too_slow_to_commit();
   CO_TRY(pinned);
 
-  const RowKey row = record_row(record.about.id);
+  Draft draft = Draft::unopened(record);
+  if (first) CO_TRY(harmless(co_await first(draft)));
+  const Plan rows = CO_TRY(co_await std::move(draft).finish(context_, committer_, deadline));
   const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
     const Change once = record_of_opening(record.about, retry_key);
     if (!retry_key.empty() && refusal == Vote::Kind::mismatched) {
@@ -75,9 +84,9 @@ Task<Result<Workspace>> Workspaces::create(Session& session, Workspace workspace
     // A claim expires with the retry keys. But a shard that has dropped one has also cleaned up past the
     // base, and then refuses any read of that time.
     if (refusal == Vote::Kind::clashed) co_return too_slow_to_commit();
-    Plan plan{.after = record.about.base,
-              .premises = {{{.id = claim.row.id}, record.about.base}},
-              .changes = {{row, std::nullopt, record_note(row, record), true}, claim}};
+    Plan plan = rows;
+    plan.premises = {{{.id = claim.row.id}, record.about.base}};
+    plan.changes.push_back(claim);
     if (!retry_key.empty()) plan.changes.push_back(once);
     co_return plan;
   };

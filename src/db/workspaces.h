@@ -11,7 +11,14 @@ class Workspaces {
  public:
   Workspaces(const Context& context, Committer& committer);
 
-  Task<Result<Workspace>> open(Session& session, Workspace workspace, PinScope scope, std::string retry_key);
+  using Edit = std::function<Task<Status>(Draft&)>;
+
+  // What `first` writes is there from the moment that it opens.
+  Task<Result<Workspace>> open(Session& session, Workspace workspace, PinScope scope, std::string retry_key,
+                               Instant deadline, Edit first = {});
+  // As it was when an earlier try opened it, if one has.
+  Task<Result<std::optional<Workspace>>> opened_with(Session& session, const std::string& retry_key,
+                                                     Instant deadline);
   Task<Result<Workspace>> describe(Session& session, WorkspaceId id);
   Task<Result<std::vector<Workspace>>> list(Session& session);
   Task<Result<Workspace>> share(Session& session, WorkspaceId id, std::set<std::string> reviewers);
@@ -21,7 +28,6 @@ class Workspaces {
 
   // Commits what `edit` does to a draft, and starts again from a new draft if another change came first.
   // `also` joins the commit. Only for those in charge of the workspace.
-  using Edit = std::function<Task<Status>(Draft&)>;
   Task<Result<Timestamp>> amend(Session& session, WorkspaceId id, Instant deadline, Edit edit,
                                 std::optional<Change> also = {});
 
@@ -30,7 +36,7 @@ class Workspaces {
 
  private:
   Task<Result<Workspace>> create(Session& session, Workspace workspace, PinScope scope, std::string retry_key,
-                                 Instant deadline);
+                                 Instant deadline, const Edit& first);
   Task<> release_orphaned_pins();
   Task<bool> stays_closed(WorkspaceId id);
 
