@@ -52,7 +52,7 @@ Task<Result<Backup>> take_backup(Cluster& cluster) {
 
 void restore_and_inspect(const Backup& backup, uint64_t seed, const ClusterOptions& options,
                          check::History& history, const std::vector<Fault>& faults) {
-  World world(seed);
+  World world(Random(seed).next());  // Or it would draw the same ids as the cluster that was backed up.
   Cluster cluster(world, options);
   world.run_for(1s);
   Nemesis nemesis(cluster, seed);
