@@ -184,6 +184,26 @@ def test_a_refusal_leaves_no_workspace(live, roads):
     assert live.get("/workspaces") == open_before
 
 
+def test_rules_bind_a_revert(live):
+    roads = live.collection(schema={"properties": {"lanes": {"type": "integer"}}})
+    (road,) = live.add(roads, point(1, 1, lanes="many"))
+    mended = fix(live, update(roads, road, lanes=2))
+    live.call("PATCH", f"/collections/{roads}", 200, json={"enforce": True})
+    (violation,) = revert(live, mended).post("/commit", status=422)["violations"]
+    assert violation["id"] == road and live.item(roads, road)["properties"] == {"lanes": 2}
+
+
+def test_a_revert_leaves_out_a_collection_that_was_deleted(live, roads):
+    gone = live.collection(ids="client")
+    live.add(gone, {**point(1, 1), "id": 1})
+    bad = land(live, insert(roads, point(1, 1)), delete(gone, 1))
+    live.call("DELETE", f"/collections/{gone}", 204)
+    live.post("/collections", {"id": gone, "ids": "client"}, 201)
+    revert(live, bad).post("/commit")
+    assert live.features(roads) == live.features(gone) == []
+    live.get(f"/collections/{gone}/items/1/history", 404)
+
+
 def test_huge_commits(make_cluster):
     live = Service(make_cluster(nodes=3, shard_features=4000, memory="1GB").url)
     roads = live.collection()

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "api/binary.h"
+#include "check/timeline.h"
 #include "replica/protocol.h"
 #include "sim/backup.h"
 #include "sim/rolling_upgrade.h"
@@ -58,6 +59,31 @@ TEST_F(Upgrade, TheNewFormatBeginsWhenTheLastNodeHasIt) {
   run_release(4, kNewRelease);
   EXPECT_EQ(versions().cluster, kNewRelease.format);
   EXPECT_THAT(formats_written(), ElementsAre(kNewRelease.format));
+}
+
+TEST_F(Upgrade, HistoryAndUndoWaitForItAndRevertNoPartOfAnOlderCommit) {
+  const std::string roads = "/collections/" + check::collection_name(check::Layer::roads);
+  HttpRequest keep = check::post(roads, R"({"historySeconds":3600})");
+  keep.method = "PATCH";
+  const auto revert = [&](const Answered& made) {
+    return stage_.ask(1, check::post("/commits/" + check::describe(*made.document.commit) + "/revert"))
+        .status;
+  };
+  for (const NodeId id : {1, 2, 3}) run_release(id, kNewRelease);
+  const Answered older = stage_.commit(4, {river(), river()});
+  const HttpRequest history = check::get(roads + "/items/" + older.document.ids.at(0) + "/history");
+  EXPECT_EQ(stage_.ask(1, keep).status, 503);
+  EXPECT_EQ(stage_.ask(1, history).status, 503);
+  EXPECT_EQ(revert(older), 503);
+
+  run_release(4, kNewRelease);
+  EXPECT_EQ(stage_.ask(1, keep).status, 200);
+  EXPECT_EQ(stage_.ask(1, history).document.past.at(0).first, older.document.commit);
+  EXPECT_EQ(revert(older), 410);
+  EXPECT_EQ(revert(stage_.commit(4, {river(), river()})), 201);
+  stage_.world.run_for(90s);
+  EXPECT_EQ(revert(older), 410);
+  EXPECT_EQ(revert(stage_.commit(4, {river()})), 201);
 }
 
 TEST_F(Upgrade, ANodeThatIsDownHoldsItBackUntilItIsRemoved) {
