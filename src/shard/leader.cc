@@ -32,7 +32,7 @@ ShardReport Leader::report() const {
           .history_bytes = stats.history_bytes,
           .prepared = static_cast<uint32_t>(ledger().prepared.size()),
           .load = demand_.load(),
-          .cleaned_horizon = state_.store().cleaned_horizon(),
+          .cleaned_horizon = state_.store().swept_horizon(),
           .dead_bytes = stats.dead_bytes};
 }
 

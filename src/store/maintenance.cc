@@ -74,6 +74,7 @@ void Store::maintain(FunctionRef<Retention()> retention) {
       store.queue_rewrite(*tier, chosen, sieve);
       return;
     }
+    store.swept = store.horizon;
   }
   for (Tier* tier : store.tiers()) {
     std::vector<size_t> chosen = choose_merge(tier->parts, store.horizon);

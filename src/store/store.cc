@@ -209,6 +209,7 @@ StoreStats Store::stats() const {
 }
 
 Timestamp Store::cleaned_horizon() const { return impl_->cleaned.horizon; }
+Timestamp Store::swept_horizon() const { return std::max(impl_->cleaned.horizon, impl_->swept); }
 uint64_t Store::cleaned_edition() const { return impl_->cleaned.edition; }
 
 }  // namespace varde

@@ -190,6 +190,8 @@ class Store {
   // The newest retention that has removed anything. Carried through checkpoints, splits and absorb.
   [[nodiscard]] Timestamp cleaned_horizon() const;
   [[nodiscard]] uint64_t cleaned_edition() const;
+  // Likewise, or a newer one by which nothing was worth removing. It is for people to look at.
+  [[nodiscard]] Timestamp swept_horizon() const;
 
  private:
   friend class PatientRead;

@@ -80,6 +80,7 @@ struct Store::Impl : std::enable_shared_from_this<Impl> {
   bool rewriting = false;     // Queued or running.
   Instant next_merge{}, next_clean_up{};
   Timestamp horizon{};            // As of the last look for something to clean.
+  Timestamp swept{};              // Likewise, of the last that found nothing.
   Duration clean_up_pause{};      // Grows while there is nothing to clean.
   std::optional<Damaged> damage;  // Found in the background.
 };
