@@ -6,7 +6,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -30,11 +30,10 @@ class Searches:
 
 class OneNode(Varde):
     def __init__(self, setup: Setup, folder: Path, loops: int) -> None:
-        super().__init__(setup, folder, nodes=1)
-        self.loops = loops
+        super().__init__(replace(setup, node_threads=loops), folder, nodes=1)
 
     def start(self, *options: object) -> None:
-        super().start("--threads", self.loops, f"--recent-window={RECENT_SECONDS}s", *options)
+        super().start(f"--recent-window={RECENT_SECONDS}s", *options)
 
     def load(self, *more: object) -> float:
         started = time.monotonic()

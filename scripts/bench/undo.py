@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Times long history and reverts on one node, at one size and at ten times that.
 
-A twin without historySeconds gets the same writes, and each pass of searches or of the mix alternates between the two.
+A twin without historySeconds gets the same writes, and passes of searches and of the mix alternate with it.
 """
 
 import argparse
@@ -38,7 +38,9 @@ def pages(node: OneNode, path: str) -> Iterator[Any]:
     while path:
         page = node.call("GET", path)
         yield page
-        path = next((link["href"] for link in page["links"] if link["rel"] == "next"), "").removeprefix(node.url)
+        path = next((link["href"] for link in page["links"] if link["rel"] == "next"), "").removeprefix(
+            node.url
+        )
 
 
 def write(node: OneNode, root: str, writes: list[Any]) -> Any:
@@ -62,7 +64,9 @@ def update(collection: str, feature: str, value: int) -> Any:
 
 
 def searches_and_feed(node: OneNode, twin: OneNode) -> None:
-    (name,) = (one["id"] for one in node.call("GET", "/collections")["collections"] if one["approximateCount"] > 100)
+    (name,) = (
+        one["id"] for one in node.call("GET", "/collections")["collections"] if one["approximateCount"] > 100
+    )
     node.call("PATCH", f"/collections/{name}", {"historySeconds": YEAR})
     since = node.call("GET", f"/collections/{name}/items?limit=1")["snapshot"]
     original = node.search(SEARCHES).versions
@@ -78,7 +82,7 @@ def searches_and_feed(node: OneNode, twin: OneNode) -> None:
             yardstick = twin.search(SEARCHES).cpu_us
             live.append(node.search(SEARCHES).cpu_us / yardstick)
             past.append(node.search(SEARCHES, since).cpu_us / yardstick)
-        print(f"{node.old_versions():,} old versions, in {node.data_mb()} MB against the twin's {twin.data_mb()}")
+        print(f"{node.old_versions():,} old versions, in {node.data_mb()} MB; twin {twin.data_mb()}")
         print(f"  CPU of a search over the twin's: live {spread(live)}, of the past {spread(past)}")
         started = time.monotonic()
         feed = pages(node, f"/changes?collections={name}&since={since}&limit=10000")
@@ -90,7 +94,8 @@ def the_mix(node: OneNode, twin: OneNode, rate: int) -> None:
     for _ in range(3):
         for title, one in (("with history", node), ("twin", twin)):
             report = one.mix(rate, 10)
-            print(f"the mix, {title}: {report['perCpuSecond']:.0f} ops a CPU-second, fix p50 {report['fix']['p50']:.2f} ms", flush=True)
+            work, fix = report["perCpuSecond"], report["fix"]["p50"]
+            print(f"the mix, {title}: {work:.0f} ops a CPU-second, fix p50 {fix:.2f} ms", flush=True)
 
 
 def count_versions(node: OneNode, path: str) -> int:
@@ -113,7 +118,10 @@ def histories(node: OneNode) -> None:
 def revert(node: OneNode, title: str, commit: str, changes: int) -> None:
     opened: list[str] = []
     took = timed(lambda: opened.append(node.call("POST", f"/commits/{commit}/revert")["id"]), 5)
-    if sum(len(page["changes"]) for page in pages(node, f"/workspaces/{opened[0]}/changes?limit=10000")) != changes:
+    if (
+        sum(len(page["changes"]) for page in pages(node, f"/workspaces/{opened[0]}/changes?limit=10000"))
+        != changes
+    ):
         sys.exit("the revert has other changes")
     for workspace in opened:
         node.call("DELETE", f"/workspaces/{workspace}")
@@ -129,7 +137,9 @@ def reverts(node: OneNode, largest: int) -> None:
         root = "/workspaces/" + node.call("POST", "/workspaces", {"name": "edit"})["id"]
         for batch in ids:
             write(node, root, [update("plain", feature, 1) for feature in batch])
-        revert(node, f"a workspace of {count:,} updates", node.call("POST", f"{root}/commit")["commit"], count)
+        revert(
+            node, f"a workspace of {count:,} updates", node.call("POST", f"{root}/commit")["commit"], count
+        )
 
 
 def main() -> None:

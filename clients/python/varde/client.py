@@ -71,9 +71,17 @@ class Client(Definitions, History, Map):
         return [collection["id"] for collection in self._get("/collections")["collections"]]
 
     def create_collection(
-        self, name: str, *, ids: Literal["server", "client"] = "server", storage_crs: str | None = None, history_seconds: float | None = None
+        self,
+        name: str,
+        *,
+        ids: Literal["server", "client"] = "server",
+        storage_crs: str | None = None,
+        history_seconds: float | None = None,
     ) -> None:
-        self._create("/collections", {"id": name, "ids": ids, "storageCrs": storage_crs, "historySeconds": history_seconds})
+        self._create(
+            "/collections",
+            {"id": name, "ids": ids, "storageCrs": storage_crs, "historySeconds": history_seconds},
+        )
 
     @contextmanager
     def snapshot(self, bbox: BBox | None = None) -> Iterator[str]:

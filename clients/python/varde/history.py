@@ -13,7 +13,9 @@ from .values import Feature, FeatureId, Json
 from .workspace import Workspace
 
 _PAGE = 1000
-_REVERT_PATIENCE_SECONDS = 600.0  # A large revert outlasts one request; repeating it gives the same workspace.
+_REVERT_PATIENCE_SECONDS = (
+    600.0  # A large revert outlasts one request; repeating it gives the same workspace.
+)
 
 
 def _parse_time(text: str) -> datetime:
@@ -33,7 +35,9 @@ class Version:
     @staticmethod
     def parse(json: Json) -> Version:
         feature = Feature.parse(json["feature"]) if json["feature"] else None
-        return Version(json["commit"], _parse_time(json["time"]), feature, json.get("author"), json.get("approver"))
+        return Version(
+            json["commit"], _parse_time(json["time"]), feature, json.get("author"), json.get("approver")
+        )
 
 
 class Versions(list[Version]):
@@ -57,7 +61,9 @@ class History:
 
     def keep_history(self, collection: str, seconds: float) -> None:
         """Keeps each version for so long after it has ended. Less than before drops the rest for good."""
-        self._transport.send("PATCH", f"/collections/{quote(collection, safe='')}", {"historySeconds": seconds}).checked()
+        self._transport.send(
+            "PATCH", f"/collections/{quote(collection, safe='')}", {"historySeconds": seconds}
+        ).checked()
 
     def history(self, collection: str, id: FeatureId, *, limit: int | None = None) -> Versions:
         """All of a feature's versions, or the newest `limit`. Raises NotFound if it has none."""
