@@ -1,9 +1,15 @@
 """POST /commits/{timestamp}/revert."""
 
+import sys
+
 import pytest
-from cluster import wait_until
+from cluster import ROOT, varde, wait_until
 from history_helpers import old_versions, outlast_window, revert, settings, versions
 from service import Service, delete, feature, insert, line, move, point, update
+
+sys.path.insert(0, str(ROOT / "clients/python"))
+
+import varde as client  # noqa: E402
 
 
 def by_id(live, collection):
@@ -123,7 +129,7 @@ def test_two_reverts_cannot_both_bring_a_feature_back(live, roads):
     assert [one["geometry"]["coordinates"] for one in live.features(roads)] == [[-100, -50]]
 
 
-def test_commits_that_share_a_timestamp_are_told_apart(live):
+def test_commits_that_share_a_timestamp_are_told_apart(cluster, live):
     def in_the_past():
         """Transactions that rest on a read which was overwritten commit just after that read."""
         roads, marks = live.collection(), live.collection()
@@ -144,6 +150,13 @@ def test_commits_that_share_a_timestamp_are_told_apart(live):
         assert sorted(one["id"] for one in changes) == sorted(made)
     live.post(f"/commits/{shared}/revert?pick={'0' * 16}", status=404)
 
+    refused = varde("revert", "--url", cluster.url, shared, check=False)
+    assert refused.returncode == 1 and refused.stderr.count("--pick=") == 4
+    assert varde("revert", "--url", cluster.url, shared, refused.stderr.split()[0]).stdout.strip()
+    with client.Client(cluster.url) as db, pytest.raises(client.Ambiguous) as raised:
+        db.revert(shared)
+    assert raised.value.commits == problem["commits"]
+
 
 def test_a_repeat_gives_the_same_workspace(cluster, live, roads):
     bad = fix(live, insert(roads, point(1, 1)))
@@ -153,7 +166,7 @@ def test_a_repeat_gives_the_same_workspace(cluster, live, roads):
     other = Service(cluster.nodes[2].url)
     assert other.post(f"/commits/{bad}/revert", {"name": "Oops"}, **keyed)["id"] == first["id"]
     live.post(f"/workspaces/{first['id']}/commit")
-    assert other.post(f"/commits/{bad}/revert", {"name": "Oops"}, **keyed)["state"] == "committed"
+    assert other.post(f"/commits/{bad}/revert", {"name": "Oops"}, **keyed)["id"] == first["id"]
     another = fix(live, insert(roads, point(1, 1)))
     assert live.post(f"/commits/{another}/revert", {"name": "Oops"}, **keyed)["id"] != first["id"]
 
@@ -169,6 +182,26 @@ def test_a_refusal_leaves_no_workspace(live, roads):
     live.post(f"/commits/{bad}/revert", {"name": ""}, 400)
     live.post(f"/commits/{bad}/revert", {"bbox": [0, 0, 1, 1]}, 400)
     assert live.get("/workspaces") == open_before
+
+
+def test_rules_bind_a_revert(live):
+    roads = live.collection(schema={"properties": {"lanes": {"type": "integer"}}})
+    (road,) = live.add(roads, point(1, 1, lanes="many"))
+    mended = fix(live, update(roads, road, lanes=2))
+    live.call("PATCH", f"/collections/{roads}", 200, json={"enforce": True})
+    (violation,) = revert(live, mended).post("/commit", status=422)["violations"]
+    assert violation["id"] == road and live.item(roads, road)["properties"] == {"lanes": 2}
+
+
+def test_a_revert_leaves_out_a_collection_that_was_deleted(live, roads):
+    gone = live.collection(ids="client")
+    live.add(gone, {**point(1, 1), "id": 1})
+    bad = land(live, insert(roads, point(1, 1)), delete(gone, 1))
+    live.call("DELETE", f"/collections/{gone}", 204)
+    live.post("/collections", {"id": gone, "ids": "client"}, 201)
+    revert(live, bad).post("/commit")
+    assert live.features(roads) == live.features(gone) == []
+    live.get(f"/collections/{gone}/items/1/history", 404)
 
 
 def test_huge_commits(make_cluster):

@@ -212,7 +212,8 @@ Task<Status> Database::release_snapshot(uint64_t id) {
 
 Task<Result<Workspace>> Database::open_workspace(Session& session, Workspace workspace, PinScope scope,
                                                  std::string retry_key) {
-  return parts_->workspaces.open(session, std::move(workspace), scope, std::move(retry_key));
+  return parts_->workspaces.open(session, std::move(workspace), scope, std::move(retry_key),
+                                 parts_->context.deadline());
 }
 
 Task<Result<Workspace>> Database::workspace(Session& session, WorkspaceId id) {

@@ -54,6 +54,7 @@ void add(CommitTrace& sum, CommitTrace part) {
 
 // By a view that is newer than the reads, and so than any by which a shard had cleaned up.
 bool is_whole(const CatalogView& view, const CommitTrace& trace, Timestamp at) {
+  if (!trace.stamped && at <= view.history.stamped_from) return false;
   return (trace.workspace && at > view.history.undo_horizon) ||
          std::ranges::all_of(trace.collections, [&](CollectionId collection) {
            return at > view.horizon_of(collection) || view.definitions.is_deleted(collection);
@@ -83,21 +84,21 @@ class Reverter {
     const size_t lost =
         std::erase_if(commits, [&](const auto& commit) { return !is_whole(view, commit.second, at_); });
     if (commits.empty() && at_ <= view.horizon) co_return gone();
+    if (commits.empty() && lost > 0)
+      co_return Error{Errc::history_gone, "that commit is from before the cluster's upgrade, or just after"};
     if (commits.empty())
       co_return Error{Errc::not_found,
                       pick ? "no commit at that time has that id" : "no commit changed the map at that time"};
     if (commits.size() + lost > 1) co_return std::move(commits);
     std::tie(commit_, trace_) = *commits.begin();
     homes_ = std::move(traces.homes);
-    deadline_ = context_.deadline() + kTimePerChange * trace_.changes;
+    deadline_ += kTimePerChange * trace_.changes;
     co_return std::map<uint64_t, CommitTrace>();
   }
 
   [[nodiscard]] Instant deadline() const { return deadline_; }
 
   Task<Status> fill(Draft& draft) {
-    if (draft.record.edition != 0) co_return Done{};  // By an earlier try.
-    revived_.clear();
     const auto take = [&](KeyRange /*homes*/, CommitRequest::Reply reply) {
       return write_back(draft, std::move(reply.changes));
     };
@@ -177,23 +178,17 @@ Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant
 Task<Result<Reverted>> revert_commit(const Context& context, Committer& committer, Workspaces& workspaces,
                                      Session& session, Revert revert) {
   Reverter reverter(context, committer, revert.at);
+  if (!revert.retry_key.empty()) {
+    std::optional<Workspace> earlier =
+        CO_TRY(harmless(co_await workspaces.opened_with(session, revert.retry_key, reverter.deadline())));
+    if (earlier) co_return Reverted{std::move(earlier)};
+  }
   if (auto candidates = CO_TRY(co_await reverter.choose(revert.pick)); !candidates.empty())
     co_return Reverted{.candidates = std::move(candidates)};
-
   advance(session, revert.at);
-  const bool repeatable = !revert.retry_key.empty();
-  const WorkspaceId id = CO_TRY(co_await workspaces.open(session, {.name = std::move(revert.name)}, {},
-                                                         std::move(revert.retry_key)))
-                             .id;
-  const Result<Timestamp> filled = co_await workspaces.amend(
-      session, id, reverter.deadline(), [&](Draft& draft) { return reverter.fill(draft); });
-  // One that is not found has been committed or discarded since an earlier try.
-  if (filled || filled.is(Errc::not_found))
-    co_return Reverted{CO_TRY(harmless(co_await workspaces.describe(session, id)))};
-  const bool passing = !filled.is(Errc::history_gone) && !filled.is(Errc::too_large);
-  if (!(repeatable && passing) && co_await workspaces.discard(session, id))
-    co_return harmless(filled.error());
-  co_return filled.error();
+  co_return Reverted{CO_TRY(co_await workspaces.open(session, {.name = std::move(revert.name)}, {},
+                                                     std::move(revert.retry_key), reverter.deadline(),
+                                                     [&](Draft& draft) { return reverter.fill(draft); }))};
 }
 
 }  // namespace varde
