@@ -32,7 +32,9 @@ SATURATED = 0.95
 
 def packets() -> int:
     """TCP segments, both ways."""
-    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line)
+    names, values = (
+        line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line
+    )
     return sum(int(values[names.index(name)]) for name in ("InSegs", "OutSegs"))
 
 
