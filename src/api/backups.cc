@@ -29,7 +29,7 @@ Reply begin_backup(Call& call) {
 
 Reply renew_backup(Call& call) {
   const uint64_t id = CO_TRY(named_backup(call));
-  CO_TRY(co_await call.catalog.renew_pins(Pin::Kind::backup, id, call.deadline()));
+  CO_TRY(co_await call.catalog.renew_pins(Pin::Kind::backup, id, /*lifetime=*/{}, call.deadline()));
   co_return no_content();
 }
 

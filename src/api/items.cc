@@ -1,13 +1,15 @@
-// Searches, and reads by id.
+// Searches, counts, and reads by id.
 #include "api/binary.h"
 #include "api/gdal.h"
 #include "api/json_stream.h"
+#include "api/near.h"
 #include "api/preconditions.h"
 #include "api/qgis.h"
 #include "api/query.h"
 #include "api/routes.h"
 #include "env/sort.h"
 #include "feature/geojson.h"
+#include "feature/nearness.h"
 
 namespace varde::api {
 namespace {
@@ -54,8 +56,11 @@ struct Presentation {
 };
 
 Result<Search> parse_search(const Call& call, const Dataset& dataset) {
+  Query query = TRY(parse_query(call, dataset));
+  if (const auto near = call.parameter("near"))
+    query.near = TRY(parse_near(*near, call.parameter("near-crs"), dataset));
   return Search{.workspace = call.workspace,
-                .query = TRY(parse_query(call, dataset)),
+                .query = std::move(query),
                 .limit = TRY(call.limit(kDefaultLimit)),
                 .snapshot = TRY(timestamp_parameter(call, "snapshot")),
                 .cursor = std::string(call.parameter("cursor").value_or("")),
@@ -80,8 +85,9 @@ HttpResponse in_crs(HttpResponse response, Crs crs) {
 
 class RowsAsGeoJson {
  public:
-  RowsAsGeoJson(Bytes rows, bool compact) : rows_(std::move(rows)) {
-    if (compact) compact_.emplace(rows_);
+  RowsAsGeoJson(Page page, bool etags)
+      : rows_(std::move(page.rows)), distances_(std::move(page.distances)), etags_(etags) {
+    if (page.compact) compact_.emplace(rows_);
   }
 
   [[nodiscard]] size_t likely_bytes() const {
@@ -98,8 +104,10 @@ class RowsAsGeoJson {
     for (size_t index = 0; index < count; ++index) {
       if (meter.spent()) co_await meter.refill();
       if (!compact_) {
-        const Feature feature = take_row(plain).first;
-        if (has_long_geojson(env, feature)) texts[index] = co_await geojson_of(env, feature);
+        const auto [feature, version] = take_row(plain);
+        if (!has_long_geojson(env, feature)) continue;
+        texts[index] = co_await geojson_of(env, feature);
+        annotate(index, version, texts[index]);
         continue;
       }
       charge(100ns);
@@ -113,29 +121,46 @@ class RowsAsGeoJson {
                              append_geojson(text, CompactRow{id, {}, client_id, properties, geometry});
                              return text;
                            });
+      annotate(index, row.version, texts[index]);
     }
     for (const auto& [index, text] : texts) written_.insert(index);
     co_return std::move(texts);
   }
 
   void append_next(size_t index, Bytes& text) {
-    const auto append = [&](const auto& row) {
-      if (!written_.contains(index)) append_geojson(text, row);
+    const auto append = [&](const auto& row, Timestamp version) {
+      if (written_.contains(index)) return;
+      append_geojson(text, row);
+      annotate(index, version, text);
     };
-    if (!compact_) return append(take_row(plain_).first);
+    if (!compact_) {
+      const auto [feature, version] = take_row(plain_);
+      return append(feature, version);
+    }
     const Result<std::optional<CompactRow>> row = compact_->next();
     VARDE_CHECK(row && *row);
-    append(**row);
+    append(**row, (*row)->version);
   }
 
  private:
+  // Puts members of Varde's own at the end of a feature's text.
+  void annotate(size_t index, Timestamp version, Bytes& text) const {
+    if (!etags_ && distances_.empty()) return;
+    text.pop_back();
+    if (etags_) text.append(R"(,"etag":"\")").append(format_timestamp(version)).append(R"(\"")");
+    if (!distances_.empty()) append_metres(text.append(R"(,"distance":)"), distances_[index]);
+    text += '}';
+  }
+
   Bytes rows_;
+  std::vector<Key> distances_;
+  bool etags_;
   BytesView plain_ = rows_;
   std::optional<CompactReader> compact_;
   std::set<size_t> written_;
 };
 
-Task<HttpResponse> feature_collection(const Call& call, Page page) {
+Task<HttpResponse> feature_collection(const Call& call, Page page, bool etags) {
   const std::string_view cursor = call.parameter("cursor").value_or("");
   const bool whole = cursor.empty() && page.next.empty();
   const JsonText next = page.next.empty() ? JsonText() : link("next", kGeoJson, call.page_url(page.next));
@@ -146,13 +171,14 @@ Task<HttpResponse> feature_collection(const Call& call, Page page) {
                         {"numberReturned", page.count},
                         {"numberMatched", whole ? JsonText(page.count) : JsonText()},
                         {"links", JsonText::array({link("self", kGeoJson, call.page_url(cursor)), next})}});
-  const auto rows = std::make_shared<RowsAsGeoJson>(std::move(page.rows), page.compact);
-  LongTexts long_texts = co_await rows->write_long_rows(call.env, page.count);
+  const uint32_t count = page.count;
+  const auto rows = std::make_shared<RowsAsGeoJson>(std::move(page), etags);
+  LongTexts long_texts = co_await rows->write_long_rows(call.env, count);
   const auto step = [rows](size_t index, Bytes& text) {
     index == 0 ? text.reserve(text.size() + rows->likely_bytes()) : text.push_back(',');
     rows->append_next(index, text);
   };
-  co_return respond_with_list(kGeoJson, std::move(rest), "features", page.count, step, std::move(long_texts));
+  co_return respond_with_list(kGeoJson, std::move(rest), "features", count, step, std::move(long_texts));
 }
 
 Task<HttpResponse> linked_feature(const Call& call, Feature feature) {
@@ -179,6 +205,8 @@ Reply search_items(Call& call) {
   const Dataset dataset = CO_TRY(co_await dataset_of(call));
   Search search = CO_TRY(parse_search(call, dataset));
   search.from = CO_TRY(read_from(call));
+  const bool etags = CO_TRY(call.flag("etags", false));
+  if (search.query.near) CO_TRY(co_await call.database.await_format(2, call.deadline()));
   Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   search.compact = call.wants_compact() && presentation.as_stored();
   search.compact_from_afar = !call.wants_binary() && presentation.as_stored() && !is_sample_for_gdal(call);
@@ -186,7 +214,20 @@ Reply search_items(Call& call) {
   if (is_sample_for_gdal(call)) CO_TRY(co_await widen_sample_for_gdal(call, dataset.id, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
   if (call.wants_binary()) co_return binary_page(call, std::move(page));
-  co_return in_crs(co_await feature_collection(call, std::move(page)), presentation.crs);
+  co_return in_crs(co_await feature_collection(call, std::move(page), etags), presentation.crs);
+}
+
+Reply count_items(Call& call) {
+  const Dataset dataset = CO_TRY(co_await dataset_of(call));
+  Search search = CO_TRY(parse_search(call, dataset));
+  CO_TRY(co_await call.database.await_format(2, call.deadline()));
+  search.query.ids_only = true;
+  search.query.fields.reset();
+  // Of all that `near` says, only that a match has a geometry bears on their number.
+  if (std::exchange(search.query.near, std::nullopt) && !search.query.bbox) search.query.bbox = kWholePlane;
+  const Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
+  co_return respond(
+      200, JsonText::object({{"count", page.count}, {"snapshot", page.snapshot}, {"receipt", page.receipt}}));
 }
 
 Reply get_item(Call& call) {

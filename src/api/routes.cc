@@ -14,7 +14,7 @@ const std::vector<Route>& routes() {
   static const std::vector<Route> table{
       {"GET", kItems, both, search_items, "Search one snapshot, and get a receipt",
        {"bbox", "limit", "cursor", "filter", "properties", "snapshot", "track", "crs", "bbox-crs", "filter-crs",
-        "filter-lang", "datetime"}, "", 200, "Page"},
+        "filter-lang", "datetime", "near", "near-crs", "etags"}, "", 200, "Page"},
       {"POST", "/transactions", both, commit_transaction, "Commit writes if the receipts' answers still stand",
        {}, "Transaction", 200, "Commit"},
       {"GET", "/collections/{collectionId}/items/{featureId}/history", live, get_history,
@@ -25,6 +25,9 @@ const std::vector<Route>& routes() {
       {"PUT", kItem, both, replace_item, "Replace a feature", {}, "Feature", 204},
       {"PATCH", kItem, both, patch_item, "Change a feature's geometry or properties", {}, "Patch", 204},
       {"DELETE", kItem, both, delete_item, "Delete a feature", {}, "", 204},
+      {"GET", "/collections/{collectionId}/count", both, count_items, "Count a search's features, and get a receipt",
+       {"bbox", "limit", "filter", "properties", "snapshot", "track", "crs", "bbox-crs", "filter-crs", "filter-lang",
+        "datetime", "near", "near-crs", "etags"}, "", 200, "Count"},
       {"GET", "/changes", live, list_changes, "Whole commits in an area since a timestamp, in order",
        {"collections", "since", "until", "net", "bbox", "filter", "limit", "cursor", "crs", "bbox-crs",
         "filter-crs"}, "", 200, "Changes"},
@@ -48,6 +51,7 @@ const std::vector<Route>& routes() {
       {"GET", "/snapshots", live, list_snapshots, "List the pinned snapshots"},
       {"POST", "/snapshots", live, create_snapshot, "Pin the present", {"bbox-crs"}, "Pin", 201, "Snapshot"},
       {"GET", "/snapshots/{snapshotId}", live, get_snapshot, "Describe a pin", {}, "", 200, "Snapshot"},
+      {"PATCH", "/snapshots/{snapshotId}", live, renew_snapshot, "Renew a pin", {}, "Renewal", 200, "Snapshot"},
       {"DELETE", "/snapshots/{snapshotId}", live, delete_snapshot, "Release a pin", {}, "", 204},
 
       {"GET", "/workspaces", live, list_workspaces, "List the open workspaces"},

@@ -51,6 +51,7 @@ Reply delete_collection(Call& call);
 
 // items.cc
 Reply search_items(Call& call);
+Reply count_items(Call& call);
 Reply get_item(Call& call);
 
 // changes.cc
@@ -72,6 +73,7 @@ Reply commit_transaction(Call& call);
 Reply list_snapshots(Call& call);
 Reply create_snapshot(Call& call);
 Reply get_snapshot(Call& call);
+Reply renew_snapshot(Call& call);
 Reply delete_snapshot(Call& call);
 
 // workspaces.cc

@@ -24,11 +24,15 @@ Task<Result<std::vector<Pin>>> pinned_snapshots(Call& call) {
   co_return std::move(pins);
 }
 
+Error no_such_snapshot(const Call& call) {
+  return fail(Errc::not_found, "there is no pinned snapshot '{}'", call.id);
+}
+
 Task<Result<Pin>> named_snapshot(Call& call) {
   CO_TRY(co_await call.catalog.refresh(call.env.now() + kCatalogPatience));
   const std::optional<uint64_t> id = parse_hex(call.id);
   if (const auto pin = id ? call.catalog.pin_of(Pin::Kind::snapshot, *id) : std::nullopt) co_return *pin;
-  co_return fail(Errc::not_found, "there is no pinned snapshot '{}'", call.id);
+  co_return no_such_snapshot(call);
 }
 
 }  // namespace
@@ -54,6 +58,20 @@ Reply create_snapshot(Call& call) {
 Reply get_snapshot(Call& call) {
   const Pin pin = CO_TRY(co_await named_snapshot(call));
   co_return respond(200, describe(pin.owner, pin.at, pin.lifetime));
+}
+
+Reply renew_snapshot(Call& call) {
+  JsonParser parser;
+  const BytesView text = call.request.body;
+  const JsonObject body = CO_TRY(JsonObject::parse(parser, text.empty() ? "{}" : text, {"seconds"}));
+  const std::optional<Duration> lifetime = CO_TRY(body.find<Duration>("seconds"));
+  const Instant deadline = call.deadline();
+  const Pin pin = CO_TRY(co_await named_snapshot(call));
+  if (lifetime) CO_TRY(co_await call.database.await_format(2, deadline));
+  const Status renewed = co_await call.catalog.renew_pins(pin.kind, pin.owner, lifetime, deadline);
+  if (renewed.is(Errc::history_gone)) co_return no_such_snapshot(call);
+  CO_TRY(renewed);
+  co_return respond(200, describe(pin.owner, pin.at, lifetime.value_or(pin.lifetime)));
 }
 
 Reply delete_snapshot(Call& call) {

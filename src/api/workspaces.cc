@@ -4,6 +4,7 @@
 #include "api/json_object.h"
 #include "api/names.h"
 #include "api/routes.h"
+#include "feature/nearness.h"
 
 namespace varde::api {
 namespace {
@@ -84,6 +85,7 @@ Result<JsonText> describe(const Call& call, const Dependency& dependency) {
   const Query& query = dependency.query;
   const Collection collection = TRY(find_collection(call, query.collection));
   const std::optional<FramedBox>& foreign = query.foreign_bbox;
+  const std::optional<Nearness>& near = query.near;
   const auto name_of = [](const Frame& frame) {
     return JsonText(name_in_reply({.epsg = frame.epsg, .north_first = frame.north_first}));
   };
@@ -91,12 +93,16 @@ Result<JsonText> describe(const Call& call, const Dependency& dependency) {
   const JsonText feature = query.id && !collection.client_ids ? format_id(*query.id) : JsonText();
   return JsonText::object(
       {{"id", format_id(dependency.id)},
-       {"kind", query.id ? "feature" : "search"},
+       {"kind", query.id         ? "feature"
+                : query.ids_only ? "count"
+                                 : "search"},
        {"collection", collection.name},
        {"feature", feature},
        {"bbox", foreign ? foreign->box : query.bbox},
        {"bboxCrs", foreign ? name_of(foreign->frame) : JsonText()},
        {"alsoTouching", query.second_bbox},
+       {"near", near ? JsonText::array({near->longitude, near->latitude}) : JsonText()},
+       {"withinMetres", near && near->before ? JsonText(metres_up_to(near->before->key)) : JsonText()},
        {"filter", unless_empty(query.filter)},
        {"filterCrs", query.filter_frame ? name_of(query.filter_frame->coordinates) : JsonText()},
        {"properties", query.fields},

@@ -67,7 +67,8 @@ class Catalog {
   // All of them or none.
   virtual Task<Status> add_pins(std::vector<Pin> pins, Instant deadline) = 0;
   // Errc::history_gone if the owner has none.
-  virtual Task<Status> renew_pins(Pin::Kind kind, uint64_t owner, Instant deadline) = 0;
+  virtual Task<Status> renew_pins(Pin::Kind kind, uint64_t owner, std::optional<Duration> lifetime,
+                                  Instant deadline) = 0;
   // Needs a cluster without collections. Installs the pins, raises the horizon to `at`, and moves every
   // host's clock on to `resumed`.
   virtual Task<Status> begin_restore(uint64_t backup, Timestamp at, Timestamp resumed, std::vector<Pin> pins,

@@ -305,8 +305,9 @@ Task<Status> CatalogClient::add_pins(std::vector<Pin> pins, Instant deadline) {
   return change(command::AddPins{std::move(pins)}, deadline);
 }
 
-Task<Status> CatalogClient::renew_pins(Pin::Kind kind, uint64_t owner, Instant deadline) {
-  return change(command::RenewPins{kind, owner}, deadline);
+Task<Status> CatalogClient::renew_pins(Pin::Kind kind, uint64_t owner, std::optional<Duration> lifetime,
+                                       Instant deadline) {
+  return change(command::RenewPins{kind, owner, lifetime}, deadline);
 }
 
 Task<Status> CatalogClient::begin_restore(uint64_t backup, Timestamp at, Timestamp resumed,

@@ -55,7 +55,8 @@ class CatalogClient final : public Catalog {
   Task<Status> add_pin(Pin pin, Instant deadline) override;
   Task<Status> release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Instant deadline) override;
   Task<Status> add_pins(std::vector<Pin> pins, Instant deadline) override;
-  Task<Status> renew_pins(Pin::Kind kind, uint64_t owner, Instant deadline) override;
+  Task<Status> renew_pins(Pin::Kind kind, uint64_t owner, std::optional<Duration> lifetime,
+                          Instant deadline) override;
   Task<Status> begin_restore(uint64_t backup, Timestamp at, Timestamp resumed, std::vector<Pin> pins,
                              Instant deadline) override;
   Task<Status> finish_restore(uint64_t backup, std::vector<Collection> collections,

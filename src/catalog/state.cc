@@ -16,11 +16,13 @@ bool same_pin(const Pin& a, const Pin& b) {
   return a.kind == b.kind && a.owner == b.owner && a.at == b.at && a.area == b.area;
 }
 
+auto find_in_view(CatalogView& view, const Pin& pin) {
+  const auto [first, last] = view.pins.equal_range(pin.at);
+  return std::find_if(first, last, [&](const auto& held) { return same_pin(held.second, pin); });
+}
+
 LeaseIterator drop_pin(CatalogState& state, LeaseIterator lease) {
-  const Pin& pin = lease->second.pin;
-  const auto [first, last] = state.view.pins.equal_range(pin.at);
-  state.view.pins.erase(
-      std::find_if(first, last, [&](const auto& held) { return same_pin(held.second, pin); }));
+  state.view.pins.erase(find_in_view(state.view, lease->second.pin));
   return state.leases.erase(lease);
 }
 
@@ -78,7 +80,12 @@ Made run(CatalogState& state, const AddPins& add) {
 Made run(CatalogState& state, const RenewPins& renew) {
   auto [lease, last] = state.leases.equal_range({renew.kind, renew.owner});
   if (lease == last) return Error{Errc::history_gone, "those pins have expired or been released"};
-  for (; lease != last; ++lease) lease->second.ends.reset();
+  for (; lease != last; ++lease) {
+    auto& [pin, ends] = lease->second;
+    ends.reset();
+    pin.lifetime = renew.lifetime.value_or(pin.lifetime);
+    find_in_view(state.view, pin)->second = pin;
+  }
   return 0;
 }
 

@@ -69,6 +69,8 @@ struct AddPins {
 struct RenewPins {
   Pin::Kind kind{};
   uint64_t owner = 0;
+  std::optional<Duration> lifetime;  // Instead of their own.
+  static constexpr std::tuple kAdded{Added{2, &RenewPins::lifetime}};
 };
 struct BeginRestore {
   uint64_t backup = 0;

@@ -38,8 +38,8 @@ Task<> read_a_pin(User& user, Duration span) {
   for (int reads = 0; reads < kReads && !recorder.stopping; ++reads) {
     co_await recorder.gateway.sleep(random.between(span / kReads, 3 * span / kReads / 2));
     const bool inside = random.chance(0.8);
-    const SearchPlan plan = draw_search(user, inside ? area.value_or(map) : map, {});
-    co_await read_at(user, plan, at, !area || (inside && !plan.query.id) ? kPinned : kLongAgo);
+    const SearchPlan plan = vary(user, draw_search(user, inside ? area.value_or(map) : map, {}));
+    co_await read_at(user, plan, at, !area || plan.query.stays_in(*area) ? kPinned : kLongAgo);
   }
   co_await user.ask({"DELETE", "/snapshots/" + pin.document.id}, {200, 204, 404});
   co_await read_at(user, draw_search(user, map, {}), at, kLongAgo);

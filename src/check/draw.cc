@@ -60,6 +60,25 @@ SearchPlan draw_search(User& user, const Area& district, const std::vector<Ref>&
   return plan;
 }
 
+SearchPlan vary(User& user, SearchPlan plan) {
+  Random& random = user.random();
+  const WorkloadOptions& options = user.recorder().options;
+  if (!plan.query.area || options.of_any_format || !random.chance(0.2)) return plan;
+  plan.query.counted = random.chance(0.35);
+  if (plan.query.counted) return plan;
+  // A centre on the lattice has many ties.
+  const auto within_a_step = [&] {
+    return random.chance(0.3) ? 0 : static_cast<double>(random.below(1024)) / 1024;
+  };
+  const Area spot = draw_area(random, *plan.query.area, 1);
+  const double east = within_a_step(), north = within_a_step();
+  plan.query.circle = {spot.west + east, spot.south + north, latitude(spot.south) + north * kLatticeStep};
+  plan.limit = user.small_limit();
+  plan.most_pages = random.chance(0.7) ? 1 : 2 + random.below(3);
+  if (random.chance(0.7)) plan.query.area = everywhere(options);
+  return plan;
+}
+
 Write draw_insert(Random& random, const Area& district) {
   const Layer layer = draw_layer(random);
   if (layer != Layer::parcels) return {Write::Op::insert, {layer}, draw_item(random, district)};

@@ -11,6 +11,8 @@ Area whole_map(const WorkloadOptions& options);
 std::optional<Area> everywhere(const WorkloadOptions& options);
 // Sometimes paged, filtered, narrowed to some fields, or by one of the `known` ids.
 SearchPlan draw_search(User& user, const Area& district, const std::vector<Ref>& known);
+// Now and then makes a search a count, or one by distance, which may lose its box.
+SearchPlan vary(User& user, SearchPlan plan);
 // An insert into the district, or a change to one of the `known` features. A few are rivers across all of it.
 Write draw_write(Random& random, const Area& district, const std::vector<Ref>& known);
 Write draw_insert(Random& random, const Area& district);

@@ -158,10 +158,9 @@ class Workspace {
   // The server does not keep the order of reads and writes, so it may judge a read under any of them.
   void check_listed(const Ref& ref, const Clash& clash, Timestamp at) {
     const auto affected = [&](const Dependency& dependency) {
-      const auto after = [&](const auto& write) {
-        return affects(dependency.query, ref, at, write.first + 1);
-      };
-      return affects(dependency.query, ref, at, 0) ||
+      const Query query = dependency.query.with_all_ties();
+      const auto after = [&](const auto& write) { return affects(query, ref, at, write.first + 1); };
+      return affects(query, ref, at, 0) ||
              (writes_.contains(ref) && std::ranges::any_of(writes_.at(ref), after));
     };
     if (!overwritten(ref, at) && std::ranges::none_of(dependencies_, affected)) {

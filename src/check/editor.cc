@@ -87,11 +87,10 @@ Task<bool> Editor::work() {
 }
 
 Task<bool> Editor::search() {
-  SearchPlan plan = draw_search(user_, open_.district, open_.known);
+  SearchPlan plan = vary(user_, draw_search(user_, open_.district, open_.known));
   plan.root = path();
   plan.tracked = user_.random().chance(open_.tracked_share);
-  // A feature that is sought by id may have lain outside the district.
-  plan.recent_at = open_.edit.bbox && plan.query.id ? kLongAgo : kPinned;
+  plan.recent_at = open_.edit.bbox && !plan.query.stays_in(*open_.edit.bbox) ? kLongAgo : kPinned;
   const std::optional<Evidence> evidence = co_await user_.search(plan);
   if (!evidence) co_return false;
   open_.stragglers |= evidence->in_doubt;

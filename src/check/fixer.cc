@@ -33,7 +33,7 @@ Task<> Fixer::step() {
     const bool wide = random.chance(0.03);
     if (wide && !plan.query.id) plan.query.area = everywhere(recorder.options);
     if (random.chance(0.3) || wide || plan.query.id) plan.most_pages = 1 + random.below(3);
-    std::optional<Evidence> evidence = co_await user_.search(plan);
+    std::optional<Evidence> evidence = co_await user_.search(vary(user_, plan));
     if (!evidence) continue;
     recorder.history.reads.push_back(evidence->read);
     add_refs(evidence->read, known);
@@ -65,7 +65,7 @@ Task<> Fixer::step() {
   // A blind write or a read, at once, may overtake the news of the commit.
   if (random.chance(0.15)) co_await commit({.writes = {draw_write(random, district, last_written_)}}, {});
   if (!random.chance(0.3)) co_return;
-  if (const auto evidence = co_await user_.search({look_back}))
+  if (const auto evidence = co_await user_.search(vary(user_, {look_back})))
     recorder.history.reads.push_back(evidence->read);
 }
 

@@ -28,6 +28,7 @@ struct Read {
   bool of_the_past = false;           // The client named the snapshot.
   bool complete = true;
   Answer answer;
+  std::optional<uint64_t> count;              // In place of the answer.
   std::map<std::string, Timestamp> versions;  // Of some of the features: an ETag, or a binary row's.
 };
 

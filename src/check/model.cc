@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace varde::check {
 namespace {
@@ -48,12 +49,21 @@ Image Query::shows(const Image& image) const {
     const uint64_t value = image->fields[field];
     if ((filtered >> field & 1) != 0 && (value == 0 || value >= kValueLimit / 2)) return std::nullopt;
   }
-  return Item{}.overlaid(*image, fields | kShape);
+  if (circle && !(image->shape && circle->holds(*image->shape))) return std::nullopt;
+  return counted ? Item{} : Item{}.overlaid(*image, fields | kShape);
 }
 
 bool Query::affected_by(const Image& before, const Image& after) const {
-  const Query read{.area = area, .fields = static_cast<Parts>(fields | filtered), .filtered = filtered};
+  if (before == after) return false;
+  Query read = *this;
+  read.fields |= filtered;
   return read.shows(before) != read.shows(after);
+}
+
+Query Query::with_all_ties() const {
+  Query wider = *this;
+  if (wider.circle) wider.circle->all_ties = true;
+  return wider;
 }
 
 Image Write::applied_to(const Image& image) const {
@@ -74,8 +84,13 @@ std::string describe(const Image& image) {
 }
 
 std::string describe(const Query& query) {
-  return fmt::format("{} {} fields {:03b} filter {:03b}", describe(Ref{query.layer, query.id.value_or("*")}),
-                     query.area ? describe(*query.area) : "anywhere", query.fields, query.filtered);
+  const std::optional<Circle>& circle = query.circle;
+  const std::string near =
+      circle ? fmt::format(" within {} m of {},{}", circle->radius.value_or(INFINITY), circle->x, circle->y)
+             : "";
+  return fmt::format("{}{} {}{} fields {:03b} filter {:03b}", query.counted ? "the count of " : "",
+                     describe(Ref{query.layer, query.id.value_or("*")}),
+                     query.area ? describe(*query.area) : "anywhere", near, query.fields, query.filtered);
 }
 
 }  // namespace varde::check

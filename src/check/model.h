@@ -57,17 +57,40 @@ struct Item {
 using Image = std::optional<Item>;  // Empty where the feature does not exist.
 using Answer = std::map<std::string, Item>;
 
+// In degrees. Lattice points are exact in binary, so touching is exact too.
+inline constexpr double kLatticeStep = 1.0 / 128;
+
+// What a search by distance has read. The server breaks ties in a way that the model does not know.
+struct Circle {
+  double x = 0, y = 0, latitude = 0;  // Its centre on the lattice, and on the earth.
+  std::optional<double> radius;       // In metres, to the answer's last feature. None if it has no end.
+  std::vector<uint64_t> heights;      // Of the answer's shapes. Of those on the edge, it holds only these,
+  bool all_ties = false;              // or all.
+
+  static double doubt_at(double metres) { return 1e-3 + 2e-6 * metres; }
+  [[nodiscard]] double distance_to(const Shape& shape) const;
+  [[nodiscard]] bool holds(const Shape& shape) const;
+};
+
 struct Query {
   Layer layer{};
   std::optional<std::string> id;
   std::optional<Area> area;
   Parts fields = kAllFields;
   Parts filtered = 0;  // These fields must be present, and in the lower half of their range.
+  std::optional<Circle> circle;
+  bool counted = false;  // It shows only that a feature matches.
 
   // What the answer holds for a feature that has the right layer and id.
   [[nodiscard]] Image shows(const Image& image) const;
   // Whether the change clashes with this read. Filtered fields count as read.
   [[nodiscard]] bool affected_by(const Image& before, const Image& after) const;
+  [[nodiscard]] bool stays_in(const Area& box) const {
+    return area && box.west <= area->west && area->east <= box.east && box.south <= area->south &&
+           area->north <= box.north;
+  }
+  // The most that the server may take it to cover.
+  [[nodiscard]] Query with_all_ties() const;
   [[nodiscard]] bool concerns(const Ref& ref) const { return ref.layer == layer && (!id || id == ref.id); }
 };
 

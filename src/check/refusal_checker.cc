@@ -12,7 +12,7 @@ bool has_clashed(const Ref& ref, const Read& read, const Transaction& refused, c
   const std::span<const Version> versions = timeline.life(ref).since(read.snapshot.value_or(kNever));
   for (size_t index = 1; index < versions.size(); ++index) {
     if (refused.call.precedes(versions[index].call)) continue;
-    if (read.query.affected_by(versions[index - 1].image, versions[index].image)) return true;
+    if (read.query.with_all_ties().affected_by(versions[index - 1].image, versions[index].image)) return true;
   }
   return false;
 }

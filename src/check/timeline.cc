@@ -60,6 +60,11 @@ Answer Timeline::answer(const Query& query, Timestamp at) const {
 }
 
 std::string discrepancy(const Read& read, const Answer& truth) {
+  if (read.count) {
+    if (*read.count == truth.size()) return {};
+    return fmt::format("{} read {} as {}, but it is {}", describe(read.call), describe(read.query),
+                       *read.count, truth.size());
+  }
   const auto find = [](const Answer& answer, const std::string& id) {
     return answer.contains(id) ? Image(answer.at(id)) : std::nullopt;
   };

@@ -160,6 +160,23 @@ Task<Reply> User::insist(HttpRequest request, std::vector<int> expected, Repeat 
   co_return reply;
 }
 
+// A search by distance is whole up to the last feature of each page.
+void User::close_circle(Read& read, const Document& page, uint32_t limit) {
+  Circle& circle = *read.query.circle;
+  double farthest = circle.radius.value_or(0);
+  for (const auto& [id, item] : page.features) {
+    const double metres = item.shape ? circle.distance_to(*item.shape) : -1;
+    if (metres < farthest - Circle::doubt_at(farthest))
+      complain("snapshot", fmt::format("{} has {} out of order", describe(read.query), id));
+    farthest = metres;
+    circle.heights.push_back(item.shape.value_or(Shape{}).height);
+  }
+  read.complete = true;
+  circle.radius.reset();
+  if (page.next.empty() && read.snapshot) recorder_.history.reads.push_back(read);
+  if (!page.next.empty() || page.features.size() == limit) circle.radius = farthest;
+}
+
 void User::add_page(Evidence& evidence, const Reply& page, const SearchPlan& plan) {
   Read& read = evidence.read;
   const Document& document = page.document;
@@ -181,18 +198,24 @@ void User::add_page(Evidence& evidence, const Reply& page, const SearchPlan& pla
   }
   read.call.answered = page.call.answered;
   read.complete = document.next.empty();
+  read.count = document.count;
+  if (plan.query.counted && !read.count) complain("interface", "a count got " + page.response.body);
+  if (read.query.circle) close_circle(read, document, plan.limit);
   evidence.receipt = document.receipt;
   evidence.etag = find_header(page.response.headers, "etag");
 }
 
 Task<std::optional<Evidence>> User::search(SearchPlan plan) {
+  if (std::optional<Circle>& circle = plan.query.circle)
+    circle = Circle{circle->x, circle->y, circle->latitude};
   std::string target = plan.root + items_target(plan.query, plan.limit);
   if (!plan.tracked) target += "&track=false";
   if (plan.snapshot) target += "&snapshot=" + describe(*plan.snapshot);
   std::vector<int> expected{200, 410};
   if (plan.query.id) expected.push_back(404);
 
-  const bool calm = recorder_.options.calm, binary = random_.chance(0.5);
+  const bool calm = recorder_.options.calm, binary = random_.chance(0.5) && !plan.query.counted;
+  if (!binary && !plan.query.id && plan.query.fields == kAllFields) target += "&etags=true";
   std::optional<Evidence> evidence;
   for (uint32_t pages = 0; pages < plan.most_pages && !target.empty(); ++pages) {
     if (pages > 0) co_await think(random_.chance(0.02) ? 20 : 0.2);
@@ -203,7 +226,10 @@ Task<std::optional<Evidence>> User::search(SearchPlan plan) {
       complain("history", fmt::format("{} got {}", target, page.response.body));
     }
     if (page.status == 0 || page.status == 410) {
-      if (evidence) evidence->in_doubt = true;
+      if (evidence) {
+        evidence->in_doubt = true;
+        evidence->read.complete = false;
+      }
       break;
     }
     const bool retried = page.last_sent != page.call.sent;

@@ -91,6 +91,7 @@ class User {
  private:
   Task<Reply> insist(HttpRequest request, std::vector<int> expected, Repeat repeat);
   Task<Result<HttpResponse>> try_once(HttpRequest request, Repeat repeat);
+  void close_circle(Read& read, const Document& page, uint32_t limit);
   void add_page(Evidence& evidence, const Reply& page, const SearchPlan& plan);
 
   Recorder& recorder_;

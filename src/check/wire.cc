@@ -15,8 +15,7 @@ namespace {
 using Json = simdjson::dom::element;
 
 constexpr std::string_view kPrefix = "check-";
-// Lattice points are exact in binary, so touching is exact too.
-constexpr double kStep = 1.0 / 128;
+constexpr double kStep = kLatticeStep;
 double origin_x = 9.75, origin_y = 59.75;
 
 std::string format_geometry(const std::optional<Shape>& shape) {
@@ -71,6 +70,8 @@ std::string format_write(const Write& write) {
 std::string format_search(const Query& query, uint32_t limit) {
   std::string text = fmt::format("?limit={}", limit);
   if (query.area) text += "&bbox=" + format_bbox(*query.area);
+  if (query.circle)
+    text += fmt::format("&near={},{}", origin_x + query.circle->x * kStep, query.circle->latitude);
   std::vector<char> fields;
   std::vector<std::string> conditions;
   for (size_t field = 0; field < kFieldNames.size(); ++field) {
@@ -158,6 +159,8 @@ Document to_document(Json json) {
                     .base = parse_stamp(text(json["base"]))};
   const auto add_feature = [&](Json feature) {
     document.features.emplace_back(text(feature["id"]), parse_feature(Json(feature)).value_or(Item{}));
+    if (const std::string etag = text(feature["etag"]); !etag.empty())
+      document.versions.push_back(parse_stamp(etag.substr(1, etag.size() - 2)).value_or(kNever));
   };
   if (text(json["type"]) == "Feature") add_feature(json);
   for_each(json["features"], add_feature);
@@ -203,6 +206,7 @@ Document to_document(Json json) {
     const std::string href = text(link["href"]);
     document.next = href.substr(href.starts_with('/') ? 0 : href.find('/', href.find("//") + 2));
   });
+  if (json["count"].is_number()) document.count = uint64_t(json["count"]);
   if (json["seconds"].is_number()) document.seconds = json["seconds"];
   return document;
 }
@@ -268,7 +272,8 @@ std::string format_bbox(const Area& area) {
 }
 
 std::string items_target(const Query& query, uint32_t limit) {
-  const std::string items = fmt::format("/collections/{}/items", collection_name(query.layer));
+  const std::string items =
+      fmt::format("/collections/{}/{}", collection_name(query.layer), query.counted ? "count" : "items");
   return query.id ? fmt::format("{}/{}?f=json", items, *query.id) : items + format_search(query, limit);
 }
 

@@ -39,6 +39,7 @@ struct Document {
   std::vector<std::pair<Ref, Clash>> changes;     // Of a workspace, without its marks.
   std::map<std::string, Ref> candidates;          // For a revert, each with a feature that it changed.
   double seconds = 0;
+  std::optional<uint64_t> count;
 };
 Result<Document> parse_document(BytesView json);
 // As two tries of one keyed request must have. Links name their node, and a repeat may list clashes anew.

@@ -17,6 +17,7 @@ void add_collection_command(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_query_commands(CLI::App& app);
 void add_workspace_command(CLI::App& app);
 void add_history_commands(CLI::App& app);
 void add_import_command(CLI::App& app);

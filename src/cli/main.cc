@@ -25,6 +25,7 @@ int main(int argc, char** argv) try {
   varde::add_node_command(app);
   varde::add_status_command(app);
   varde::add_collection_command(app);
+  varde::add_query_commands(app);
   varde::add_workspace_command(app);
   varde::add_history_commands(app);
   varde::add_import_command(app);

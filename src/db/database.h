@@ -48,8 +48,9 @@ struct Page {
   uint32_t count = 0;
   Timestamp snapshot{};
   std::string receipt;
-  std::string next;      // The cursor, if more remains.
-  bool compact = false;  // The rows are as in compact_rows.h instead.
+  std::string next;            // The cursor, if more remains.
+  bool compact = false;        // The rows are as in compact_rows.h instead.
+  std::vector<Key> distances;  // Of each row if the query has `near`, in the steps of nearness.h.
 };
 
 struct Conflict {
@@ -211,6 +212,7 @@ class Database {
   [[nodiscard]] Status check_not_lost(std::string_view session) const;
   [[nodiscard]] Timestamp wall_time_of(Timestamp at) const;  // Roughly, for a person.
 
+  // With `near`, the nearest come first. With `ids_only`, the page has the whole count and no rows.
   Task<Result<Page>> search(Session& session, Search search);
   // Memory for reading a large request. It comes from that of pages.
   Task<Result<std::unique_ptr<Reservation>>> reserve(size_t bytes, Instant deadline);

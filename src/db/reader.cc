@@ -10,20 +10,14 @@ namespace {
 
 constexpr size_t kSearchBytes = 1 << 20, kWaveBytes = 4 << 20;  // From one shard at a time, and from a wave.
 constexpr size_t kFirstWave = 3, kWidestWave = 64;              // Shards asked at once.
-constexpr Duration kWaveOfQueries = 100ms;  // By their cost to compile, since each shard is sent the text.
-constexpr uint32_t kSearchRows = 1024;      // From one shard at a time, so that a large page comes in slices.
-constexpr size_t kFetchRows = 768;          // In one request.
+constexpr uint32_t kSearchRows = 1024;  // From one shard at a time, so that a large page comes in slices.
+constexpr size_t kFetchRows = 768;      // In one request.
 
 constexpr size_t kBatch = 256;
 constexpr size_t kBatchBytes = 1 << 20;  // Of features that are fetched together, but need not be.
 
 bool is_bulky(const Answer& answer) {
   return answer.count >= kSearchRows || answer.rows.size() >= kSearchBytes / 2;
-}
-
-Position after(Position last) {
-  if (++last.id.tag == 0) ++last.id.home;
-  return last;
 }
 
 Position after_last(const Predicate& read, BytesView rows) {
@@ -149,8 +143,7 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
   Answer answer{.at = view.time.at, .compact = view.compact};
   Position last;
   size_t wave = kFirstWave;
-  const size_t widest =
-      std::clamp<size_t>(kWaveOfQueries / Predicate::cost_to_compile(read.query()), 1, kWidestWave);
+  const size_t widest = widest_wave(read.query(), kWidestWave);
   for (Key next = from.key; next < end;) {
     if (!one_shard && view.time.mode != ReadTime::Mode::exact) {
       context_.clock.observe(view.time.at);

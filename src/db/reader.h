@@ -29,7 +29,8 @@ struct Answer {
   bool stubs = false;            // Never in an answer that leaves the Reader.
   std::optional<Position> next;  // Just after the last row, if more remains.
   bool compact = false;
-  std::vector<Seen> roster;  // Of a few compact rows.
+  std::vector<Seen> roster;    // Of a few compact rows, or of a small count.
+  std::vector<Key> distances;  // Of each row, in a search by distance.
 };
 
 // One feature in a view.
@@ -48,6 +49,12 @@ struct FeatureKey {
   auto operator<=>(const FeatureKey&) const = default;
 };
 
+// How many shards to ask at once, at most. Each is sent the query's text, and has to compile it.
+inline size_t widest_wave(const Query& query, size_t most) {
+  constexpr Duration kWaveOfQueries = 100ms;
+  return std::clamp<size_t>(kWaveOfQueries / Predicate::cost_to_compile(query), 1, most);
+}
+
 inline constexpr size_t kMostFetchedBytes = 128 << 20;
 inline Error names_too_much() {
   return fail(Errc::too_large, "the features that one request names may take {} MB at most",
@@ -61,6 +68,8 @@ class Reader {
       : context_(context), deadline_(deadline), session_(session) {}
 
   [[nodiscard]] Env& env() const { return context_.env; }
+  [[nodiscard]] const Context& context() const { return context_; }
+  [[nodiscard]] Instant deadline() const { return deadline_; }
   // These may wait for another thread, but no longer than the request has.
   Task<Result<Predicate>> compile(Query query);
   Task<Result<std::shared_ptr<const QuerySet>>> index(std::vector<Query> queries);

@@ -1,5 +1,7 @@
 #include "db/receipts.h"
 
+#include "db/counts.h"
+
 namespace varde {
 namespace {
 
@@ -47,7 +49,7 @@ Task<Result<std::optional<Features>>> recall(Reader& reader, const Predicate& re
 
 struct Differences {
   std::map<FeatureKey, Conflict> certain, possible;
-  bool incomplete = false;
+  bool any = false, incomplete = false;
 };
 
 Task<Status> list_differences(Reader& reader, const Predicate& read, const Receipt& receipt,
@@ -90,6 +92,29 @@ Task<Status> list_differences(Reader& reader, const Predicate& read, const Recei
   co_return co_await reader.in_batches(came_or_went.size(), classify);
 }
 
+// A count may stand for more features than could be read. False if they have to be.
+Task<Result<bool>> renew_count(Reader& reader, const Predicate& read, Receipt& receipt, View now,
+                               Differences& differences) {
+  constexpr uint32_t kMostToRead = 200'000;
+  const Answer tally = CO_TRY(co_await count_matches(reader, read, now));
+  if (tally.digest == receipt.digest) {
+    receipt.at = tally.at;
+    receipt.overlay = now.overlay;
+    co_return true;
+  }
+  if (!now.overlay) {
+    if (auto changes = CO_TRY(co_await changes_to_count(reader, read, receipt.at, tally.at))) {
+      for (Conflict& change : *changes)
+        differences.certain.try_emplace({change.collection, change.id}, change);
+      differences.any = true;
+      co_return true;
+    }
+  }
+  if (tally.count <= kMostToRead) co_return false;
+  differences.any = differences.incomplete = true;
+  co_return true;
+}
+
 // Receipts of searches in much the same area.
 struct Crowd {
   CollectionId collection;
@@ -103,7 +128,8 @@ std::vector<Crowd> crowds_in(std::span<Receipt> receipts) {
   constexpr size_t kLookBack = 32;
   std::vector<Crowd> crowds;
   for (Receipt& receipt : receipts) {
-    if (receipt.query.id || receipt.query.before) continue;  // Their own reads are short.
+    // Their own reads are short, or return no rows.
+    if (receipt.query.id || receipt.query.before || receipt.query.ids_only) continue;
     const GridBox area = Predicate::area_of(receipt.query);
     const auto last_few = std::span(crowds).last(std::min(crowds.size(), kLookBack));
     const auto crowd = std::ranges::find_if(last_few, [&](const Crowd& other) {
@@ -165,7 +191,7 @@ Task<Status> renew_together(Reader& reader, const Crowd& crowd, View now, std::s
 std::optional<std::vector<Seen>> take_roster(const Predicate& read, Answer& answer) {
   if (answer.count > kRosterFeatures) return std::nullopt;
   std::vector<Seen> roster = std::move(answer.roster);
-  if (!answer.compact) {
+  if (!answer.compact && !read.query().ids_only) {
     roster.reserve(answer.count);
     for_each_row(answer.rows,
                  [&](Feature feature, Timestamp /*version*/) { roster.push_back(read.seen(feature)); });
@@ -184,24 +210,25 @@ Conflict::Change change_between(const Lookup& before, const Lookup& after) {
 
 Task<Result<std::optional<Conflicts>>> renew(Reader& reader, std::span<Receipt> receipts, View now) {
   Differences differences;
-  bool all_stand = true;
   std::set<const Receipt*> renewed;
   for (const Crowd& crowd : crowds_in(receipts)) CO_TRY(co_await renew_together(reader, crowd, now, renewed));
   for (Receipt& receipt : receipts) {
     if (renewed.contains(&receipt)) continue;
     if (&receipt != receipts.data()) CO_TRY(co_await reader.pause());
     const Predicate read = CO_TRY(co_await reader.compile(receipt.query));
+    if (receipt.query.ids_only && CO_TRY(co_await renew_count(reader, read, receipt, now, differences)))
+      continue;
     const Reading reading = CO_TRY(co_await read_all(reader, read, now, receipt.at));
     if (reading.digest == receipt.digest) {
       receipt.at = reading.at;
       receipt.overlay = now.overlay;
     } else {
-      all_stand = false;
+      differences.any = true;
       CO_TRY(co_await list_differences(reader, read, receipt, reading,
                                        {ReadTime::exactly(reading.at), now.overlay}, differences));
     }
   }
-  if (all_stand) co_return std::nullopt;
+  if (!differences.any) co_return std::nullopt;
   Conflicts refusal{.incomplete = differences.incomplete};
   for (auto& [key, conflict] : differences.possible) {
     if (!differences.certain.contains(key)) refusal.suspects.push_back(std::move(conflict));

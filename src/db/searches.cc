@@ -1,6 +1,8 @@
 #include "db/searches.h"
 
 #include "base/hash.h"
+#include "db/counts.h"
+#include "db/nearest.h"
 #include "db/receipts.h"
 
 namespace varde {
@@ -27,6 +29,13 @@ Task<bool> was_behind(const Context& context, const Answer& answer, Instant dead
   if (answer.next && co_await context.catalog.refresh(std::min(deadline, context.env.now() + 1s)))
     co_return true;
   co_return answer.at + context.catalog.view().settings.recent_window / 4 < context.clock.now();
+}
+
+Task<Result<Answer>> read_page(Reader& reader, const Predicate& read, View view, Position from,
+                               uint32_t limit, PageRoom& room) {
+  if (read.query().near) return nearest_page(reader, read, view, from, limit, room);
+  return read.query().ids_only ? count_matches(reader, read, view)
+                               : reader.page(read, view, from, limit, room);
 }
 
 }  // namespace
@@ -86,7 +95,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     view.compact = (search.compact || afar) && context.catalog.format() >= 2;
     PageRoom room(context, session);
     Result<Answer> found = co_await room.fill(deadline, [&](size_t& bytes) -> Task<Result<Answer>> {
-      Result<Answer> page = co_await reader.page(read, view, cursor.from, search.limit, room);
+      Result<Answer> page = co_await read_page(reader, read, view, cursor.from, search.limit, room);
       if (page) bytes = page->rows.size();
       co_return std::move(page);
     });
@@ -97,7 +106,11 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     answer = CO_TRY(std::move(found));
     if (std::exchange(unsure_of_time, false)) again = co_await was_behind(context, answer, deadline);
     if (again) continue;
-    covered.before = answer.next;
+    if (covered.near) {
+      covered = nearer_than(read, edge_of(answer, search.limit));
+    } else {
+      covered.before = answer.next;
+    }
     if (!draft || !search.track || is_reviewer(draft->record.about, session)) break;
 
     const std::optional<Query> dependency =
@@ -120,6 +133,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   Page page{std::move(answer.rows), answer.count, view.overlay ? view.overlay->base : answer.at,
             sign(context, receipt)};
   page.compact = answer.compact;
+  page.distances = std::move(answer.distances);
   if (answer.next) {
     page.next = sign(context, Cursor{query_hash(), answer.at, view.overlay, *answer.next, cursor.digest,
                                      std::max(cursor.pinned, answer.at)});

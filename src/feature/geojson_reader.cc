@@ -196,8 +196,10 @@ Result<bool> is_flat_property(simdjson::dom::object patch, simdjson::dom::key_va
                               std::string_view name) {
   const auto [key, value] = member;
   if (key == "type") return !is_text(value, "Feature");
-  if (key != "id" && key != "bbox" && key != "crs" && key != "links") return true;
   const auto has = [&](std::string_view other) { return patch[other].error() == simdjson::SUCCESS; };
+  // A search adds these to a whole feature.
+  if (key == "etag" || key == "distance") return !(has("type") && has("id") && has("properties"));
+  if (key != "id" && key != "bbox" && key != "crs" && key != "links") return true;
   const bool is_feature = has("properties") || (has("type") && is_text(patch["type"].value(), "Feature"));
   if (key == "id") {
     const Result<Bytes> id = read_client_id(value);

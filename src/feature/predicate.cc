@@ -6,6 +6,7 @@
 #include "base/effort.h"
 #include "base/hash.h"
 #include "feature/filter.h"
+#include "feature/nearness.h"
 #include "feature/patch.h"
 
 namespace varde {
@@ -65,6 +66,12 @@ Status Predicate::complete(Query query) {
   }
   if (const std::optional<FramedBox>& foreign = query.foreign_bbox)
     foreign_bbox_ = std::make_shared<const Area>(TRY(Area::of(foreign->box, foreign->frame)));
+  if (query.near) {
+    const auto& [longitude, latitude, storage, before] = *query.near;
+    if (query.id || !(std::abs(longitude) <= 180) || !(std::abs(latitude) <= 90))
+      return fail(Errc::invalid, "near must be a longitude within 180 and a latitude within 90");
+    ruler_ = std::make_shared<const Ruler>(Vertex{longitude, latitude}, storage);
+  }
   query_ = std::move(query);
   return Done{};
 }
@@ -73,7 +80,8 @@ Duration Predicate::cost_to_compile(const Query& query) {
   const bool projects =
       query.filter_frame && query.filter_frame->coordinates.epsg != query.filter_frame->coordinates.storage;
   return 200ns + (projects ? 3 : 1) * kCompilingAByte * query.filter.size() +
-         Duration(200ns) * (query.fields ? query.fields->size() : 0) + (query.foreign_bbox ? 100us : 0ns);
+         Duration(200ns) * (query.fields ? query.fields->size() : 0) + (query.foreign_bbox ? 100us : 0ns) +
+         (query.near && query.near->storage != kWgs84 ? 20us : 0ns);
 }
 
 GridBox Predicate::area_of(const Query& query) {
@@ -93,14 +101,14 @@ GridBox Predicate::area_of(const Query& query) {
 
 Duration Predicate::cost() const {
   return 100ns + (filter_ ? 500ns + filter_->cost() : 0ns) + (query_.fields ? 500ns : 0ns) +
-         (foreign_bbox_ ? 2us : 0ns);
+         (foreign_bbox_ ? 2us : 0ns) + (ruler_ ? 500ns : 0ns);
 }
 
 Duration Predicate::cost(Feature feature) const {
   const size_t size = feature.bytes().size();
   if (size < kOrdinaryBytes || feature.is_stub()) return cost();
   return cost() + (filter_ ? filter_->cost_of_size(feature) : 0ns) +
-         per_kilobyte(foreign_bbox_ ? 100us : 0ns, size);
+         (ruler_ ? ruler_->cost(feature.box(), size) : 0ns) + per_kilobyte(foreign_bbox_ ? 100us : 0ns, size);
 }
 
 size_t Predicate::bytes() const {
@@ -111,6 +119,7 @@ size_t Predicate::bytes() const {
 bool Predicate::matches(Feature feature) const {
   charge(cost(feature));
   if (query_.id) return feature.id() == *query_.id;
+  if (ruler_ && !is_near_enough(feature)) return false;
   if (feature.is_stub()) {
     return feature.first_key_in(area_) && (!query_.before || position(feature) < *query_.before);
   }
@@ -126,6 +135,23 @@ bool Predicate::matches(Feature feature) const {
       !(foreign_bbox_->may_touch(feature.box()) && foreign_bbox_->touches(feature.geometry())))
     return false;
   return !query_.before || position(feature) < *query_.before;
+}
+
+bool Predicate::is_near_enough(Feature feature) const {
+  if (!feature.has_geometry()) return false;
+  const std::optional<Position>& before = query_.near->before;
+  if (!before) return true;
+  // The answer's last feature lies on the very edge, and must be in it also for a node that rounds otherwise.
+  const Key edge = before->key + (after({before->key, feature.id()}) == *before ? 1 : 0);
+  if (steps_at_least(*ruler_, feature, edge) > edge) return false;
+  if (feature.is_stub() || steps_in(ruler_->at_most(feature.box())) < edge) return true;
+  return Position{steps_to(*ruler_, feature, edge), feature.id()} < Position{edge, before->id};
+}
+
+bool Predicate::box_decides(Feature feature) const {
+  if (!is_plain() || query_.id || query_.second_bbox || query_.before) return false;
+  const std::optional<Box>& bbox = query_.bbox;
+  return !bbox || (bbox->min_x <= bbox->max_x && bbox->contains(from_grid(feature.box())));
 }
 
 // A feature read by id need not touch its home.
@@ -145,6 +171,7 @@ Bytes Predicate::in_order(BytesView rows) const {
 }
 
 uint64_t Predicate::fingerprint(Feature feature, uint64_t hash) const {
+  if (query_.ids_only) return hash64(feature.bytes().substr(0, sizeof(FeatureId)));
   if (query_.fields) return hash64(project(feature, *fields_read_));
   return hash != 0 ? hash : hash64(feature.bytes());
 }
@@ -153,6 +180,8 @@ bool Predicate::affected_by(std::optional<Feature> before, std::optional<Feature
   const bool was_in = before && matches(*before);
   const bool is_in = after && matches(*after);
   if (!was_in || !is_in) return was_in != is_in;
+  const auto is_in_for_certain = [&](Feature image) { return !image.is_stub() || box_decides(image); };
+  if (query_.ids_only && is_in_for_certain(*before) && is_in_for_certain(*after)) return false;
   const bool by_fields = query_.fields && !before->is_stub() && !after->is_stub();
   return by_fields ? project(*before, *fields_read_) != project(*after, *fields_read_)
                    : before->bytes() != after->bytes();

@@ -16,6 +16,11 @@ struct Position {
   auto operator<=>(const Position&) const = default;
 };
 
+inline Position after(Position last) {
+  if (++last.id.tag == 0) ++last.id.home;
+  return last;
+}
+
 // How a filter's text is to be read. Receipts and workspaces of release 0.1.0 hold filters without one. Those
 // keep their meaning: stored coordinates, no escapes, letter-by-letter case, no comparison across types.
 struct FilterFrame {
@@ -35,6 +40,14 @@ struct FramedBox {
   bool operator==(const FramedBox&) const = default;
 };
 
+// Of a search by distance. A feature without a geometry has none, and does not match.
+struct Nearness {
+  double longitude = 0, latitude = 0;
+  uint32_t storage = kWgs84;       // The collection's CRS.
+  std::optional<Position> before;  // Only the features below this rank: see nearness.h.
+  bool operator==(const Nearness&) const = default;
+};
+
 struct Query {
   CollectionId collection = 0;
   std::optional<FeatureId> id;                     // One feature. Excludes bbox, filter and before.
@@ -45,7 +58,9 @@ struct Query {
   std::optional<FilterFrame> filter_frame;
   // One that is no box in stored coordinates. `bbox` is then its cover.
   std::optional<FramedBox> foreign_bbox;
-  std::optional<Box> second_bbox;  // A match touches this too, perhaps elsewhere. Only in dependencies.
+  std::optional<Box> second_bbox;  // A match touches this too, perhaps elsewhere.
+  std::optional<Nearness> near;    // It does not narrow the area, so `before` comes with a bbox around it.
+  bool ids_only = false;           // Only which features match was read, as by a count.
   static constexpr std::tuple kAdded{Added{2, &Query::filter_frame}};
   bool operator==(const Query&) const = default;
 };
@@ -60,6 +75,7 @@ struct Seen {
 inline constexpr size_t kRosterFeatures = 32;  // A receipt lists an answer of up to this many.
 
 class Filter;
+class Ruler;
 
 inline constexpr Duration kCompilingAByte = 100ns;
 
@@ -84,8 +100,11 @@ class Predicate {
   [[nodiscard]] Duration cost(Feature feature) const;
   [[nodiscard]] size_t bytes() const;  // Of memory, roughly.
   [[nodiscard]] const Filter* filter() const { return filter_.get(); }
+  [[nodiscard]] const Ruler* ruler() const { return ruler_.get(); }  // If the query has `near`.
+  // Whether a feature matches for certain by its box alone, which a stub has too.
+  [[nodiscard]] bool box_decides(Feature feature) const;
   // Every row that its area finds is cheap to test, and nearly all match, so a page's limit bounds its work.
-  [[nodiscard]] bool is_plain() const { return !filter_ && !query_.fields && !foreign_bbox_; }
+  [[nodiscard]] bool is_plain() const { return !filter_ && !query_.fields && !foreign_bbox_ && !ruler_; }
   // Of a match: first_key_in(area()) and its id.
   [[nodiscard]] Position position(Feature feature) const;
   // Of rows that match (see for_each_row): the same rows, by position.
@@ -104,11 +123,13 @@ class Predicate {
   Predicate() = default;
   void drop_filter() { filter_.reset(); }  // Of its tests, only fingerprint() still works.
   Status complete(Query query);
+  [[nodiscard]] bool is_near_enough(Feature feature) const;
 
   Query query_;
   GridBox area_;
   std::shared_ptr<const Filter> filter_;
   std::shared_ptr<const Area> foreign_bbox_;
+  std::shared_ptr<const Ruler> ruler_;
   std::shared_ptr<const std::vector<std::string>> fields_read_;  // The query's and the filter's, sorted.
 };
 

@@ -2,13 +2,10 @@
 
 #include <geodesic.h>
 
-#include <boost/container/small_vector.hpp>
-#include <cmath>
 #include <numbers>
 
 #include "base/effort.h"
 #include "geo/area.h"
-#include "geo/exact.h"
 
 namespace varde {
 namespace {
@@ -62,13 +59,14 @@ const geod_geodesic& ellipsoid() {
 }
 
 template <class Visit>
-void for_each_edge(const Geometry& geometry, const Visit& visit) {
-  for_each_primitive(geometry, [&](const Geometry& primitive) {
-    for (const Path& path : primitive.paths) {
-      if (path.size() == 1) visit(path[0], path[0]);
-      for (size_t i = 1; i < path.size(); ++i) visit(path[i - 1], path[i]);
+void for_each_edge(const Ruler::Outline& outline, const Visit& visit) {
+  for (size_t i = 0; i < outline.size(); ++i) {
+    if (!outline[i].begins) {
+      visit(outline[i - 1], outline[i]);
+    } else if (i + 1 == outline.size() || outline[i + 1].begins) {
+      visit(outline[i], outline[i]);
     }
-  });
+  }
 }
 
 }  // namespace
@@ -77,8 +75,9 @@ void for_each_edge(const Geometry& geometry, const Visit& visit) {
 class Ruler::Gauge {
  public:
   struct Edge {
-    const Vertex *from, *to;
+    const Corner *from, *to;
     double at_least;
+    std::optional<double> foot;  // How far along the nearest point is, if the plane tells that well enough.
   };
   using Edges = boost::container::small_vector<Edge, 16>;
 
@@ -125,32 +124,43 @@ class Ruler::Gauge {
 
   // These two list the edges that may hold the nearest point, and return a distance that it is within. The
   // first gives up if that is beyond the plane's range.
-  std::optional<double> sift_on_plane(const Geometry& stored, Edges& edges) const {
+  std::optional<double> sift_on_plane(const Outline& stored, Edges& edges) const {
     const Plane& plane = ruler_.plane_;
     if (plane.range == 0) return std::nullopt;
-    const auto flat = [&](const Vertex& vertex) {
-      return Offset{(vertex.x - ruler_.origin_->x) * plane.x_scale,
-                    (vertex.y - ruler_.origin_->y) * plane.y_scale};
+    charge(Duration(10ns) * stored.size());
+    const Vertex origin = *ruler_.origin_;
+    const auto flat = [&](const Corner& corner) {
+      return Offset{(corner.x - origin.x) * plane.x_scale, (corner.y - origin.y) * plane.y_scale};
     };
-    double within = plane.at_least(plane.range);
+    double within = plane.at_least(plane.range), beyond2 = plane.range * plane.range;
     bool bounded = false;
-    for_each_edge(stored, [&](const Vertex& from, const Vertex& to) {
-      const double metres = distance_to_segment(flat(from), flat(to)), at_least = plane.at_least(metres);
-      if (at_least >= within) return;
-      edges.push_back({&from, &to, at_least});
-      const double at_most = metres + plane.slack(metres);
-      bounded |= at_most < within;
-      within = std::min(within, at_most);
+    for_each_edge(stored, [&](const Corner& from, const Corner& to) {
+      const Offset start = flat(from), along = flat(to) - start;
+      const double foot = foot_of(start, along);
+      const Offset nearest = start + along * foot;
+      if (nearest.dot(nearest) >= beyond2) return;
+      const double metres = nearest.length(), at_most = metres + plane.slack(metres);
+      // If the plane's directions are wrong by a small angle, the distance to its foot is by the square of
+      // that.
+      const double angle = plane.linear + 2 * plane.quadratic * metres;
+      const bool tells = plane.linear == 0 && metres * angle * angle < 1e-5;
+      edges.push_back({&from, &to, plane.at_least(metres), tells ? std::optional(foot) : std::nullopt});
+      if (at_most >= within) return;
+      bounded = true;
+      within = at_most;
+      if (const double beyond = within + 2 * plane.slack(within); plane.at_least(beyond) > within)
+        beyond2 = beyond * beyond;
     });
     return bounded ? std::optional(within) : std::nullopt;
   }
 
-  double sift_roughly(const Geometry& stored, Edges& edges) const {
+  double sift_roughly(const Outline& stored, Edges& edges) const {
+    charge(Duration(ruler_.storage_ == kWgs84 ? 150ns : 1us) * stored.size());
     double within = INFINITY;
-    std::pair<const Vertex*, Point> last{};
-    for_each_edge(stored, [&](const Vertex& from, const Vertex& to) {
-      const Point start = last.first == &from ? last.second : point_at(from, false);
-      last = {&to, &to == &from ? start : point_at(to, false)};
+    std::pair<const Corner*, Point> last{};
+    for_each_edge(stored, [&](const Corner& from, const Corner& to) {
+      const Point start = last.first == &from ? last.second : point_at({from.x, from.y}, false);
+      last = {&to, &to == &from ? start : point_at({to.x, to.y}, false)};
       const Piece piece = piece_between(start, last.second, false);
       const double at_least = piece.at_least - error_of_rough(piece.at_least);
       within = std::min(within, piece.at_most + error_of_rough(piece.at_most));
@@ -176,11 +186,22 @@ class Ruler::Gauge {
       }
     };
     size_t halvings = kLeastHalvings;
+    const Corner* measured = nullptr;
     for (const Edge& edge : edges) {
       if (edge.at_least > std::min(within, nearest)) continue;
+      const Corner &from = *edge.from, &to = *edge.to;
+      if (edge.foot) {
+        if (*edge.foot == 0 && &from == measured) continue;
+        if (*edge.foot == 1) measured = &to;
+        charge(50ns);
+        const Vertex foot{std::lerp(from.x, to.x, *edge.foot), std::lerp(from.y, to.y, *edge.foot)};
+        nearest = std::min(nearest, rough(foot).length());
+        continue;
+      }
+      charge(ruler_.storage_ == kWgs84 && within < kRoughIsExact ? 200ns : 3us);
       halvings += kHalvingsForAnEdge;
-      const Point from = point_at(*edge.from, true);
-      add(from, edge.to == edge.from ? from : point_at(*edge.to, true));
+      const Point start = point_at({from.x, from.y}, true);
+      add(start, &to == &from ? start : point_at({to.x, to.y}, true));
     }
     // Only an edge that circles the origin uses them up, and any point of that will do.
     for (; halvings > 0 && !curved.empty() && curved.front().at_least < nearest; --halvings) {
@@ -279,13 +300,14 @@ Ruler::Ruler(const Vertex& degrees, uint32_t storage)
   if (storage == kWgs84) {
     origin_ = degrees;
     plane_ = plane_of_degrees();
-    return;
+  } else {
+    charge(20us);
+    if (const Result<Chart> chart = Chart::of(storage)) origin_ = chart->place(degrees);
+    for (const double radius : {100'000, 3'000}) {
+      if (origin_ && plane_.range == 0) plane_ = sampled_plane(radius);
+    }
   }
-  charge(20us);
-  if (const Result<Chart> chart = Chart::of(storage)) origin_ = chart->place(degrees);
-  for (const double radius : {100'000, 3'000}) {
-    if (origin_ && plane_.range == 0) plane_ = sampled_plane(radius);
-  }
+  if (origin_) origin_cell_ = to_grid(Box{origin_->x, origin_->y, origin_->x, origin_->y});
 }
 
 // A degree of longitude shrinks with the distance from the axis, by at most a metre for each metre.
@@ -331,8 +353,7 @@ Ruler::Plane Ruler::sampled_plane(double radius) const {
   return plane.linear < 0.25 ? plane : Plane{};
 }
 
-double Ruler::to(const Geometry& stored, double enough) const {
-  if (origin_ && in_polygon(stored, *origin_)) return 0;
+double Ruler::to(const Outline& stored, double enough) const {
   const Gauge gauge(*this);
   Gauge::Edges edges;
   std::optional<double> within = gauge.sift_on_plane(stored, edges);
@@ -346,30 +367,16 @@ double Ruler::to(const Geometry& stored, double enough) const {
 
 Duration Ruler::cost(const GridBox& stored, size_t bytes) const {
   const bool projected = storage_ != kWgs84;
-  if (plane_.range > 0 && flat_to_farthest(from_grid(stored)) < plane_.range / 2)
+  if (flat_to_farthest(stored) < plane_.range / 2)
     return (projected ? 2us : 200ns) + per_kilobyte(4us, bytes);
   return (projected ? 8us : 4us) + per_kilobyte(projected ? 300us : 50us, bytes);
 }
 
-double Ruler::flat_to_nearest(const Box& stored) const {
-  const Vertex& origin = *origin_;
-  return Offset{std::max({stored.min_x - origin.x, origin.x - stored.max_x, 0.0}) * plane_.x_scale,
-                std::max({stored.min_y - origin.y, origin.y - stored.max_y, 0.0}) * plane_.y_scale}
-      .length();
-}
-
-double Ruler::flat_to_farthest(const Box& stored) const {
-  const Vertex& origin = *origin_;
-  return Offset{std::max(origin.x - stored.min_x, stored.max_x - origin.x) * plane_.x_scale,
-                std::max(origin.y - stored.min_y, stored.max_y - origin.y) * plane_.y_scale}
-      .length();
-}
-
 // The distance to the box's centre, less and plus its radius on the ground.
-std::pair<double, double> Ruler::span_of(const Box& stored) const {
+std::pair<double, double> Ruler::span_of(const GridBox& stored) const {
   constexpr std::pair kUnknown{0.0, kHalfRoundTheEarth};
   const Gauge gauge(*this);
-  Box box = stored;
+  Box box = from_grid(stored);
   double radius = 0;
   if (storage_ == kWgs84) {
     charge(80ns);
@@ -401,25 +408,15 @@ std::pair<double, double> Ruler::span_of(const Box& stored) const {
   return {std::max(metres - radius, 0.0), std::min(metres + radius, kHalfRoundTheEarth)};
 }
 
-double Ruler::at_least(const GridBox& stored, double enough) const {
-  const Box box = from_grid(stored);
-  if (plane_.range == 0) return span_of(box).first;
-  const double flat = flat_to_nearest(box), metres = plane_.at_least(flat);
-  return flat < plane_.range || metres > enough ? metres : std::max(metres, span_of(box).first);
-}
-
-double Ruler::at_most(const GridBox& stored) const {
-  const Box box = from_grid(stored);
-  const double flat = plane_.range > 0 ? flat_to_farthest(box) : INFINITY;
-  return flat < plane_.range ? flat + plane_.slack(flat) : span_of(box).second;
+std::optional<Box> Ruler::cover_if_cheap(double metres) const {
+  const double flat = metres + 2 * plane_.slack(metres) + 1e-3;
+  if (flat >= plane_.range || plane_.at_least(flat) <= metres) return std::nullopt;
+  const double across = flat / plane_.x_scale, up = flat / plane_.y_scale;
+  return Box{origin_->x - across, origin_->y - up, origin_->x + across, origin_->y + up};
 }
 
 Box Ruler::cover(double metres) const {
-  if (const double flat = metres + 2 * plane_.slack(metres) + 1e-3;
-      flat < plane_.range && plane_.at_least(flat) > metres) {
-    const double across = flat / plane_.x_scale, up = flat / plane_.y_scale;
-    return {origin_->x - across, origin_->y - up, origin_->x + across, origin_->y + up};
-  }
+  if (const std::optional<Box> box = cover_if_cheap(metres)) return *box;
   // Nothing is nearer on the ellipsoid than on a sphere of its least radius.
   const double angle = (metres + 1e-3) / kLeastRadius, up = angle / kRadians;
   Box degrees{-181, std::max(degrees_.y - up, -91.0), 181, std::min(degrees_.y + up, 91.0)};

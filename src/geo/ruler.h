@@ -2,6 +2,9 @@
 // in the collection's coordinates, as in area.h, and Z does not count.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+#include <cmath>
+
 #include "base/types.h"
 #include "geo/geometry.h"
 
@@ -15,23 +18,40 @@ class Ruler {
   // `degrees` is on the earth, and `storage` is the collection's CRS.
   Ruler(const Vertex& degrees, uint32_t storage);
 
-  // To the nearest point of a geometry that has a vertex, and 0 from within a polygon. It is right to a few
-  // micrometres and a few parts in a billion. Where that exceeds `enough`, it may give any number that does.
-  [[nodiscard]] double to(const Geometry& stored, double enough = kHalfRoundTheEarth) const;
-  // Of to(), for a geometry in this box that is encoded in this many bytes.
+  // Paths, one after another.
+  struct Corner {
+    double x, y;
+    bool begins;
+  };
+  using Outline = boost::container::small_vector<Corner, 32>;
+
+  [[nodiscard]] const std::optional<Vertex>& origin() const { return origin_; }
+  [[nodiscard]] bool is_in(const GridBox& stored) const { return stored.touches(origin_cell_); }
+
+  // To the nearest point of the paths. It is right to 0.02 mm and a few parts in a billion. Where that
+  // exceeds `enough`, it may give any number that does.
+  [[nodiscard]] double to(const Outline& stored, double enough = kHalfRoundTheEarth) const;
+  // Of to() at worst, for a geometry in this box that is encoded in this many bytes.
   [[nodiscard]] Duration cost(const GridBox& stored, size_t bytes) const;
 
   // No point of the box is nearer than the first, or farther than the second.
-  [[nodiscard]] double at_least(const GridBox& stored, double enough = kHalfRoundTheEarth) const;
-  [[nodiscard]] double at_most(const GridBox& stored) const;
+  [[nodiscard]] double at_least(const GridBox& stored, double enough = kHalfRoundTheEarth) const {
+    const double flat = flat_to_nearest(stored), metres = plane_.at_least(flat);
+    return flat < plane_.range || metres > enough ? metres : std::max(metres, span_of(stored).first);
+  }
+  [[nodiscard]] double at_most(const GridBox& stored) const {
+    const double flat = flat_to_farthest(stored);
+    return flat < plane_.range ? flat + plane_.slack(flat) : span_of(stored).second;
+  }
   // Around every point within this distance. With min_x > max_x it wraps.
   [[nodiscard]] Box cover(double metres) const;
+  [[nodiscard]] std::optional<Box> cover_if_cheap(double metres) const;
 
  private:
   class Gauge;
 
   // Near the origin, stored coordinates are almost metres times a factor for each axis. That rules out most
-  // boxes and edges for a few multiplications, and never decides a distance.
+  // boxes and edges for a few multiplications.
   struct Plane {
     double x_scale = 0, y_scale = 0;
     double range = 0;                             // Up to which slack() bounds the plane's error.
@@ -45,14 +65,32 @@ class Ruler {
   };
   [[nodiscard]] Plane plane_of_degrees() const;
   [[nodiscard]] Plane sampled_plane(double radius) const;
-  [[nodiscard]] double flat_to_nearest(const Box& stored) const;
-  [[nodiscard]] double flat_to_farthest(const Box& stored) const;
-  [[nodiscard]] std::pair<double, double> span_of(const Box& stored) const;
+  [[nodiscard]] std::pair<double, double> span_of(const GridBox& stored) const;
+
+  // On the plane.
+  [[nodiscard]] double length_of(double x, double y) const {
+    x *= plane_.x_scale;
+    y *= plane_.y_scale;
+    return std::sqrt(x * x + y * y);
+  }
+  [[nodiscard]] double flat_to_nearest(const GridBox& stored) const {
+    const Box box = from_grid(stored);
+    const Vertex at = origin_.value_or(Vertex{});
+    return length_of(std::max(std::max(box.min_x - at.x, at.x - box.max_x), 0.0),
+                     std::max(std::max(box.min_y - at.y, at.y - box.max_y), 0.0));
+  }
+  [[nodiscard]] double flat_to_farthest(const GridBox& stored) const {
+    const Box box = from_grid(stored);
+    const Vertex at = origin_.value_or(Vertex{});
+    return length_of(std::max(at.x - box.min_x, box.max_x - at.x),
+                     std::max(at.y - box.min_y, box.max_y - at.y));
+  }
 
   Vertex degrees_;
   uint32_t storage_;
   double sin_, cos_, normal_;     // Of the latitude, and the radius of curvature across the meridian there.
   std::optional<Vertex> origin_;  // In stored coordinates, if it has any.
+  GridBox origin_cell_;
   Plane plane_;
 };
 

@@ -45,6 +45,12 @@ double by_sampling(const Vertex& origin, const Chart& chart, const Vertex& from,
   return nearest;
 }
 
+Ruler::Outline outline_of(const Path& path) {
+  Ruler::Outline outline;
+  for (const Vertex& vertex : path) outline.push_back({vertex.x, vertex.y, outline.empty()});
+  return outline;
+}
+
 struct Region {
   uint32_t epsg;
   Box degrees;
@@ -91,11 +97,11 @@ TEST_P(RulerIn, MeasuresAndBoundsLikeDenseSampling) {
       expected = std::min(expected, by_sampling(origin, chart, path[i - 1], path[i]));
 
     const Ruler ruler(origin, GetParam().epsg);
-    const Geometry shape = path.size() == 1 ? Geometry::point(path[0]) : Geometry::line(path);
+    const Ruler::Outline shape = outline_of(path);
     const double metres = ruler.to(shape);
     ASSERT_NEAR(metres, expected, 2e-5 + 5e-9 * expected);
     ASSERT_EQ(ruler.to(shape, metres), metres);
-    const GridBox box = to_grid(*envelope(shape));
+    const GridBox box = to_grid(*envelope(Geometry::line(path)));
     ASSERT_LE(ruler.at_least(box), metres);
     ASSERT_LE(ruler.at_least(box, 0), metres);
     for (const Vertex& vertex : path) ASSERT_GE(ruler.at_most(box), geodesic(origin, *chart.show(vertex)));
@@ -116,15 +122,8 @@ INSTANTIATE_TEST_SUITE_P(Systems, RulerIn,
                                          Region{3413, {-180, 60, 180, 90}}, Region{2263, {-76, 39, -71, 43}}),
                          [](const auto& info) { return "EPSG" + std::to_string(info.param.epsg); });
 
-TEST(Ruler, IsZeroInAPolygonButNotInItsHole) {
-  Geometry ring = Geometry::rectangle({10, 60, 11, 61});
-  ring.paths.push_back(Geometry::rectangle({10.4, 60.4, 10.6, 60.6}).paths.front());
-  EXPECT_EQ(Ruler({10.1, 60.1}, kWgs84).to(ring), 0);
-  EXPECT_NEAR(Ruler({10.5, 60.41}, kWgs84).to(ring), geodesic({10.5, 60.41}, {10.5, 60.4}), 1e-5);
-}
-
 TEST(Ruler, EndsOnAnEdgeThatCirclesTheOrigin) {
-  const Geometry parallel = Geometry::line({{-180, 80}, {180, 80}});
+  const Ruler::Outline parallel = outline_of({{-180, 80}, {180, 80}});
   EXPECT_NEAR(Ruler({30, 90}, kWgs84).to(parallel), geodesic({0, 90}, {0, 80}), 0.01);
   EXPECT_NEAR(Ruler({31, 89.99}, kWgs84).to(parallel), geodesic({31, 89.99}, {31, 80}), 0.01);
 }

@@ -109,14 +109,20 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
   }
 
   SearchReply reply{.at = at, .end = std::min(ledger().keys.end, request.end)};
-  const auto check = [&]() -> Status {
-    TRY(tenure_.owns(reply.end - 1));
+  const auto check_in = [&](std::optional<GridBox> area) -> Status {
     if (request.overlay) {
       TRY(check_open(request.overlay->space));
-      TRY(check_history(request.overlay->base, read.area()));
+      TRY(check_history(request.overlay->base, area));
     }
-    return check_history(at, read.area(),
+    return check_history(at, area,
                          Layer{request.overlay.value_or(OverlayView{}).space, request.kind, collection});
+  };
+  const auto check = [&]() -> Status {
+    TRY(tenure_.owns(reply.end - 1));
+    Status kept = check_in(read.area());
+    if (!request.nearest || !kept.is(Errc::history_gone)) return kept;
+    reply.gaps = true;  // Only the coordinator learns how far the search reaches.
+    return check_in(std::nullopt);
   };
   CO_TRY(co_await searcher_.search(request, read, reply, check));
   demand_.note_read(request.key, reply.rows.size());

@@ -36,6 +36,12 @@ struct SearchReply {
   // For compact rows, which do not tell these:
   Position last;             // The highest, unless the reply is the whole answer.
   std::vector<Seen> roster;  // Complete if there are no more than kRosterFeatures.
+  // For a search by distance, whose rows come by rank. With `more`, it is complete below the rank `last`.
+  std::vector<Key> distances;
+  Key begin = 0;      // With `end`, the keys that it speaks for.
+  bool gaps = false;  // History is kept for only a part of the area.
+  // Also for a count: features that may match, and that the caller has to fetch. With the least rank of each.
+  std::vector<Position> unsure;
   static constexpr std::tuple kAdded{Added{2, &SearchReply::withheld}};
 };
 
@@ -58,6 +64,12 @@ struct SearchRequest {
   std::optional<Witness> witness;
   GroupId replica = 0;   // Unless it is zero, a follower in this group may answer, at a time a little past.
   bool compact = false;  // As in compact_rows.h, which has no stubs. If there are any, the rows are void.
+  struct Nearest {
+    Nearness near;
+    Position from;  // A rank.
+  };
+  std::optional<Nearest> nearest;  // Of all the shard's rows, copies included. They are never compact.
+  bool tally = false;              // Only their count, digest and roster.
   static constexpr std::tuple kAdded{Added{2, &SearchRequest::max_row_bytes}};
 
   [[nodiscard]] bool needs_witness() const { return time.mode == ReadTime::Mode::fresh; }

@@ -1,8 +1,28 @@
 #include "shard/searcher.h"
 
+#include "shard/nearest.h"
 #include "shard/scans.h"
+#include "shard/tally.h"
 
 namespace varde {
+namespace {
+
+class ByPosition {
+ public:
+  ByPosition(const SearchRequest& request, const Predicate& read, const SearchReply& reply)
+      : request_(request), read_(read), walk_(read.area(), {request.key, request.first_id}, reply.end) {}
+
+  bool step(const ShardState& state, Judge& judge, SearchReply& reply) {
+    return search_slice(state, request_, read_, walk_, judge, reply);
+  }
+
+ private:
+  const SearchRequest& request_;
+  const Predicate& read_;
+  Walk walk_;
+};
+
+}  // namespace
 
 bool Searcher::turn_is_full() {
   constexpr size_t kMostBytesInATurn = 8 << 20;
@@ -10,17 +30,25 @@ bool Searcher::turn_is_full() {
   return turn_bytes_ > kMostBytesInATurn;
 }
 
-Task<Status> Searcher::search(const SearchRequest& request, const Predicate& read, SearchReply& reply,
-                              FunctionRef<Status()> check) {
+template <class Work>
+Task<Status> Searcher::in_steps(const SearchRequest& request, const Predicate& read, SearchReply& reply,
+                                FunctionRef<Status()> check) {
   if (turn_is_full()) co_await give_way(env_);
   Judge judge(env_, 2 * request.limit);
-  for (Walk walk(read.area(), {request.key, request.first_id}, reply.end);;) {
+  for (Work work(request, read, reply);;) {
     CO_TRY(check());
-    if (search_slice(state_, request, read, walk, judge, reply)) break;
+    if (work.step(state_, judge, reply)) break;
     CO_TRY(co_await judge.wait());
   }
   count(reply.rows.size());
   co_return Done{};
+}
+
+Task<Status> Searcher::search(const SearchRequest& request, const Predicate& read, SearchReply& reply,
+                              FunctionRef<Status()> check) {
+  if (request.nearest) return in_steps<Nearest>(request, read, reply, check);
+  return request.tally ? in_steps<Tally>(request, read, reply, check)
+                       : in_steps<ByPosition>(request, read, reply, check);
 }
 
 }  // namespace varde

@@ -20,6 +20,10 @@ class Searcher {
   void count(size_t bytes) { turn_bytes_ += bytes; }
 
  private:
+  template <class Work>
+  Task<Status> in_steps(const SearchRequest& request, const Predicate& read, SearchReply& reply,
+                        FunctionRef<Status()> check);
+
   Env& env_;
   const ShardState& state_;
   Instant counted_turn_;   // Of the loop,

@@ -30,11 +30,16 @@ class Stack {
 
   // Calls visit(version, level), also for what is hidden.
   template <class Visit>
-  void scan(const KeyRange& keys, Visit visit, const Ranking* ranking = nullptr) const {
+  void scan(const KeyRange& keys, Visit visit) const {
+    scan(area_, keys, visit, nullptr);
+  }
+  // For those of its rows that also touch `area`. It may visit others that do.
+  template <class Visit>
+  void scan(const GridBox& area, const KeyRange& keys, Visit visit, const Ranking* ranking) const {
     for (size_t level = overlays_.size(); level > 0; --level) {
       const Level& overlay = overlays_[level - 1];
       store_.scan(
-          image_layer(overlay.space, bottom_.collection), area_, Lifetimes::visible_at(overlay.at), keys,
+          image_layer(overlay.space, bottom_.collection), area, Lifetimes::visible_at(overlay.at), keys,
           [&](Version image) {
             image.begin = overlay.landed.value_or(image.begin);
             visit(image, level);
@@ -43,7 +48,7 @@ class Stack {
           form_, ranking);
     }
     store_.scan(
-        bottom_, area_, Lifetimes::visible_at(bottom_at_), keys,
+        bottom_, area, Lifetimes::visible_at(bottom_at_), keys,
         [&](const Version& version) {
           visit(version, 0);
           return true;

@@ -35,7 +35,7 @@ class QuietCatalog : public Catalog {
   MOCK_METHOD(Task<Status>, add_pin, (Pin, Instant), (override));
   MOCK_METHOD(Task<Status>, release_pins, (Pin::Kind, uint64_t, Timestamp, Instant), (override));
   MOCK_METHOD(Task<Status>, add_pins, (std::vector<Pin>, Instant), (override));
-  MOCK_METHOD(Task<Status>, renew_pins, (Pin::Kind, uint64_t, Instant), (override));
+  MOCK_METHOD(Task<Status>, renew_pins, (Pin::Kind, uint64_t, std::optional<Duration>, Instant), (override));
   MOCK_METHOD(Task<Status>, begin_restore, (uint64_t, Timestamp, Timestamp, std::vector<Pin>, Instant),
               (override));
   MOCK_METHOD(Task<Status>, finish_restore,

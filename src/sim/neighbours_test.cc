@@ -82,6 +82,18 @@ class Neighbours : public testing::Test {
   Stage stage_;
 };
 
+TEST_F(Neighbours, APileAndARowAreCountedAndRanked) {
+  add_points(0);
+  add_points(1e-5);
+  const auto read = [&](const std::string& rest) { return ask(get("/collections/c/" + rest)); };
+  EXPECT_EQ(count(read("count"), fmt::format(R"("count":{},)", 2 * kPoints)), 1);
+  EXPECT_EQ(count(read("count?filter=v%3D7"), R"("count":2,)"), 1);
+  for (const std::string near : {"10,60", "10.01,60", "-170,-60"}) {
+    EXPECT_EQ(count(read("items?limit=3000&near=" + near), R"("distance":)"), 3000);
+    EXPECT_EQ(count(read("items?filter=v%3D7&near=" + near), R"("distance":)"), 2);
+  }
+}
+
 TEST_F(Neighbours, APileOnOneKeyIsSearchedAndFollowedWhole) {
   const std::string since = member(search("v = 0"), "snapshot");
   add_points(0);

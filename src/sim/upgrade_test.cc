@@ -86,6 +86,17 @@ TEST_F(Upgrade, HistoryAndUndoWaitForItAndRevertNoPartOfAnOlderCommit) {
   EXPECT_EQ(revert(stage_.commit(4, {river()})), 201);
 }
 
+TEST_F(Upgrade, CountsAndSearchesByDistanceWaitForIt) {
+  const auto statuses = [&] {
+    return std::vector{stage_.ask(1, check::get(check::items_target({.counted = true}, 1))).status,
+                       stage_.search(1, kValley, "&near=10,60").status};
+  };
+  for (const NodeId id : {1, 2, 3}) run_release(id, kNewRelease);
+  EXPECT_THAT(statuses(), ElementsAre(503, 503));
+  run_release(4, kNewRelease);
+  EXPECT_THAT(statuses(), ElementsAre(200, 200));
+}
+
 TEST_F(Upgrade, ANodeThatIsDownHoldsItBackUntilItIsRemoved) {
   for (const NodeId id : {1, 2, 3}) run_release(id, kNewRelease);
   stage_.cluster.node(4).crash(Crash::power);

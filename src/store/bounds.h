@@ -43,9 +43,9 @@ class Search {
  public:
   Search(const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys, Form form,
          FunctionRef<bool(const Version&)> visit)
-      : area(area), lifetimes(lifetimes), keys(keys), form(form), visit_(visit) {}
+      : area(area), lifetimes(lifetimes), keys(keys), form(form), narrowing_(area), visit_(visit) {}
 
-  const GridBox area;
+  GridBox area;  // With a ranking, it follows the caller's, which a visit may change.
   const Lifetimes& lifetimes;  // May narrow during any visit.
   const KeyRange& keys;        // Its end may fall during any visit.
   const Form form;
@@ -56,6 +56,8 @@ class Search {
   // visitor has stopped the search.
   bool offer(const Version& version) {
     charge(kVisit);
+    if (ranking != nullptr) [[unlikely]]
+      return visit_at_once(version);
     const BytesView bytes = version.feature.bytes();
     prefetch(bytes.data(), std::min(bytes.size(), kFeatureHeadBytes));
     const bool going = offered_ < kLag || visit_(waiting_[offered_ % kLag].version);
@@ -99,7 +101,7 @@ class Search {
       if (!may_hold(index)) continue;
       const std::optional<Key> first = first_key_of(boxes[index]);
       if (!first) continue;
-      expect(index);
+      if (ranking == nullptr) expect(index);
       size_t place = count++;
       for (; place > 0 && candidates[place - 1].first > *first; --place)
         candidates[place] = candidates[place - 1];
@@ -118,6 +120,13 @@ class Search {
     Version version;
   };
 
+  bool visit_at_once(const Version& version) {
+    const bool going = visit_(version);
+    area = narrowing_;
+    return going;
+  }
+
+  const GridBox& narrowing_;
   FunctionRef<bool(const Version&)> visit_;
   std::array<Place, kLag> waiting_;
   size_t offered_ = 0;

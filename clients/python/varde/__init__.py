@@ -1,10 +1,20 @@
 """A client for the Varde map database. Start with `Client`."""
 
 from .client import Client
-from .errors import Conflict, HistoryGone, NotFound, OutcomeUnknown, RuleBroken, Unavailable, VardeError
+from .errors import (
+    Conflict,
+    HistoryGone,
+    NotFound,
+    OutcomeUnknown,
+    RuleBroken,
+    Stale,
+    Unavailable,
+    VardeError,
+)
 from .history import Ambiguous, Version, Versions
 from .map import Map, Transaction
-from .values import BBox, Change, Changes, Clash, Commit, Feature, FeatureId, Features, Keep, Review
+from .pins import Pin
+from .values import BBox, Change, Changes, Clash, Commit, Count, Feature, FeatureId, Features, Keep, Review
 from .workspace import Difference, Workspace
 
 __all__ = [
@@ -16,6 +26,7 @@ __all__ = [
     "Client",
     "Commit",
     "Conflict",
+    "Count",
     "Difference",
     "Feature",
     "FeatureId",
@@ -25,8 +36,10 @@ __all__ = [
     "Map",
     "NotFound",
     "OutcomeUnknown",
+    "Pin",
     "Review",
     "RuleBroken",
+    "Stale",
     "Transaction",
     "Unavailable",
     "VardeError",

@@ -3,16 +3,17 @@
 from __future__ import annotations
 
 import os
+import time
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import Any, Literal
 from urllib.parse import quote
 
 from .definitions import Definitions
-from .errors import NotFound
 from .history import History
 from .map import Map
+from .pins import Pin
 from .transport import Transport, next_cursor
 from .values import BBox, Change, Changes, Json
 from .workspace import Workspace
@@ -83,15 +84,22 @@ class Client(Definitions, History, Map):
             {"id": name, "ids": ids, "storageCrs": storage_crs, "historySeconds": history_seconds},
         )
 
+    def pin(self, bbox: BBox | None = None, *, seconds: float | None = None) -> Pin:
+        """Pins the present, for 30 days by default. With a `bbox`, history is kept only there."""
+        body = {"bbox": _edges(bbox), "seconds": seconds}
+        return Pin(self._transport, self._create("/snapshots", body, {"bbox-crs": self._wire_crs}))
+
+    def pins(self) -> list[Pin]:
+        return [Pin(self._transport, one) for one in self._get("/snapshots")["snapshots"]]
+
     @contextmanager
     def snapshot(self, bbox: BBox | None = None) -> Iterator[str]:
         """Pins the present while the block runs. Pass what it yields as `snapshot=`."""
-        pin = self._create("/snapshots", {"bbox": _edges(bbox)}, {"bbox-crs": self._wire_crs})
+        pin = self.pin(bbox)
         try:
-            yield pin["snapshot"]
+            yield pin.snapshot
         finally:
-            with suppress(NotFound):
-                self._transport.send("DELETE", f"/snapshots/{pin['id']}").checked()
+            pin.release()
 
     def changes(
         self,
@@ -100,6 +108,7 @@ class Client(Definitions, History, Map):
         bbox: BBox | None = None,
         *,
         filter: str | None = None,
+        until: str | None = None,
         net: bool = False,
     ) -> Changes:
         """What has been committed to an area after `since`: a search's `snapshot`, or an earlier `up_to`.
@@ -109,6 +118,7 @@ class Client(Definitions, History, Map):
         query = self._area_query(bbox, filter) | {
             "collections": collections if isinstance(collections, str) else ",".join(collections),
             "since": since,
+            "until": until,
             "net": "true" if net else None,
         }
         changes: list[Change] = []
@@ -118,6 +128,23 @@ class Client(Definitions, History, Map):
             query["cursor"] = next_cursor(page)
             if query["cursor"] is None:
                 return Changes(changes, page["upTo"])
+
+    def follow(
+        self,
+        collections: str | Sequence[str],
+        since: str,
+        bbox: BBox | None = None,
+        *,
+        filter: str | None = None,
+        every: float = 1,
+    ) -> Iterator[Changes]:
+        """Polls changes() for ever, and yields each answer. After an empty one it waits `every` seconds."""
+        while True:
+            changes = self.changes(collections, since, bbox, filter=filter)
+            since, idle = changes.up_to, not changes
+            yield changes
+            if idle:
+                time.sleep(every)
 
     def open_workspace(
         self, name: str, bbox: BBox | None = None, *, track: Mapping[str, Any] | None = None

@@ -23,6 +23,10 @@ class HistoryGone(VardeError):
     pass
 
 
+class Stale(VardeError):
+    """A feature has been written since the ETag in `if_match`."""
+
+
 class Unavailable(VardeError):
     pass
 
@@ -55,5 +59,5 @@ def error_of(status: int, problem: Json) -> VardeError:
         broken = RuleBroken(code, detail)
         broken.violations = problem["violations"]
         return broken
-    kinds = {404: NotFound, 410: HistoryGone, 429: Unavailable, 503: Unavailable}
+    kinds = {404: NotFound, 410: HistoryGone, 412: Stale, 429: Unavailable, 503: Unavailable}
     return kinds.get(status, OutcomeUnknown if status >= 500 else VardeError)(code, detail)

@@ -3,15 +3,27 @@
 from __future__ import annotations
 
 import uuid
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any, cast
 from urllib.parse import quote
 
 from .errors import Conflict, OutcomeUnknown
 from .pages import MEDIA_TYPE, VERSION, Page, read_page
 from .routing import key_of
 from .transport import Transport, back_off, next_cursor
-from .values import BBox, Commit, Feature, FeatureId, Features, Geometry, Json, as_geojson, as_wkt
+from .values import (
+    BBox,
+    Commit,
+    Count,
+    Feature,
+    FeatureId,
+    Features,
+    Geometry,
+    Json,
+    Point,
+    as_geojson,
+    as_wkt,
+)
 
 _PAGE = 10_000
 _CRS_PARAMETERS = ("crs", "bbox-crs", "filter-crs")
@@ -22,6 +34,26 @@ def _key_of_first_vertex(geometry: Json | None) -> int | None:
     while len(position) > 0 and hasattr(position[0], "__len__"):
         position = position[0]
     return key_of(position[0], position[1]) if len(position) >= 2 else None
+
+
+def _narrowed(filter: str | None, intersects: Geometry | None) -> str | None:
+    if shape := as_geojson(intersects):
+        return f"S_INTERSECTS(geometry,{as_wkt(shape)})" + (f" AND ({filter})" if filter else "")
+    return filter
+
+
+def _key_of_centre(bbox: BBox | None) -> int | None:
+    return None if bbox is None else key_of((bbox[0] + bbox[2]) / 2, (bbox[1] + bbox[3]) / 2)
+
+
+def _east_and_north(point: Point | Geometry) -> Point:
+    if isinstance(point, Mapping) or hasattr(point, "__geo_interface__"):
+        shape = as_geojson(cast("Geometry", point))
+        if not shape or shape["type"] != "Point" or len(shape["coordinates"]) < 2:
+            raise ValueError("near must be a point")
+        point = shape["coordinates"][:2]
+    east, north = cast("Point", point)
+    return float(east), float(north)
 
 
 class _Reader:
@@ -37,6 +69,7 @@ class _Reader:
         bbox: BBox | None = None,
         *,
         intersects: Geometry | None = None,
+        near: Point | Geometry | None = None,
         filter: str | None = None,
         properties: Sequence[str] | None = None,
         limit: int | None = None,
@@ -45,15 +78,15 @@ class _Reader:
     ) -> Features:
         """Every match, or the first `limit`, from one snapshot.
 
-        `filter` is CQL2 text. Naming only the `properties` that you need makes conflicts rarer. In a
-        workspace, `track=False` looks without depending on the answer.
+        With `near`, a point, they come nearest first, each with its `distance`. `filter` is CQL2 text. Naming
+        only the `properties` that you need makes conflicts rarer. In a workspace, `track=False` looks without
+        depending on the answer.
         """
-        if shape := as_geojson(intersects):
-            filter = f"S_INTERSECTS(geometry,{as_wkt(shape)})" + (f" AND ({filter})" if filter else "")
         pages = self.pages(
             collection,
             bbox,
-            filter=filter,
+            near=near,
+            filter=_narrowed(filter, intersects),
             properties=properties,
             limit=limit,
             snapshot=snapshot,
@@ -70,6 +103,7 @@ class _Reader:
         collection: str,
         bbox: BBox | None = None,
         *,
+        near: Point | Geometry | None = None,
         filter: str | None = None,
         properties: Sequence[str] | None = None,
         limit: int | None = None,
@@ -81,38 +115,64 @@ class _Reader:
         query = self._area_query(bbox, filter) | {"snapshot": snapshot, "track": None if track else "false"}
         if properties is not None:
             query["properties"] = properties if isinstance(properties, str) else ",".join(properties)
-        near = None if bbox is None else key_of((bbox[0] + bbox[2]) / 2, (bbox[1] + bbox[3]) / 2)
+        key = _key_of_centre(bbox)
+        if near is not None:
+            east, north = _east_and_north(near)
+            query |= {"near": f"{east!r},{north!r}", "near-crs": self._wire_crs, "etags": "true"}
+            key = key_of(east, north)
         receipt = None
         while True:
             query["limit"] = page_size if limit is None else min(limit, page_size)
-            read = self._page(collection, query, near)
+            read = self._page(collection, query, key)
             page = Features(read.features, read.snapshot, read.receipt, self._crs)
-            self._note_read(page.receipt, receipt, near)
+            self._note_read(page.receipt, receipt, key)
             receipt, query["cursor"] = page.receipt, read.cursor
             limit = None if limit is None else limit - len(page)
             yield page
             if query["cursor"] is None or limit == 0:
                 return
 
+    def count(
+        self,
+        collection: str,
+        bbox: BBox | None = None,
+        *,
+        intersects: Geometry | None = None,
+        filter: str | None = None,
+        snapshot: str | None = None,
+        track: bool = True,
+    ) -> Count:
+        """How many features search() would give."""
+        query = self._area_query(bbox, _narrowed(filter, intersects))
+        query |= {"snapshot": snapshot, "track": None if track else "false"}
+        path, key = f"{self._collection(collection)}/count", _key_of_centre(bbox)
+        json = self._transport.send("GET", path, query=query, near=key).checked()
+        count = Count(json["count"])
+        count.snapshot, count.receipt = json["snapshot"], json["receipt"]
+        self._note_read(count.receipt, None, key)
+        return count
+
     def get(self, collection: str, id: FeatureId) -> Feature | None:
         path = f"{self._items(collection)}/{quote(str(id), safe='')}"
         reply = self._transport.send("GET", path, query={"crs": self._wire_crs})
         receipt = reply.headers.get("Varde-Receipt")
         # Without a receipt it is the collection or the workspace that is missing.
-        feature = None if reply.status == 404 and receipt else Feature.parse(reply.checked())
+        absent = reply.status == 404 and receipt
+        feature = None if absent else Feature.parse(reply.checked() | {"etag": reply.headers["ETag"]})
         self._note_read(receipt, None, _key_of_first_vertex(feature.geometry) if feature else None)
         return feature
 
     def _page(self, collection: str, query: dict[str, object], near: int | None) -> Page:
         path = self._items(collection)
-        named = query | dict.fromkeys(
-            _CRS_PARAMETERS, self._wire_crs or "OGC:CRS84"
-        )  # Or binary means as stored.
-        reply = self._transport.send("GET", path, query=named, headers={"Accept": MEDIA_TYPE}, near=near)
-        reply.checked()
-        if reply.body.startswith(VERSION):
-            return read_page(reply.body)
-        json = self._transport.send("GET", path, query=query, near=near).checked()  # From release 0.1.0.
+        if "near" not in query:  # Only GeoJSON has distances.
+            named = query | dict.fromkeys(
+                _CRS_PARAMETERS, self._wire_crs or "OGC:CRS84"
+            )  # Or it is as stored.
+            reply = self._transport.send("GET", path, query=named, headers={"Accept": MEDIA_TYPE}, near=near)
+            reply.checked()
+            if reply.body.startswith(VERSION):  # Release 0.1.0 has only the version before.
+                return read_page(reply.body)
+        json = self._transport.send("GET", path, query=query, near=near).checked()
         features = [Feature.parse(feature) for feature in json["features"]]
         return Page(features, json["snapshot"], json["receipt"], next_cursor(json))
 
@@ -124,8 +184,11 @@ class _Reader:
             **dict.fromkeys(_CRS_PARAMETERS, self._wire_crs),
         }
 
+    def _collection(self, name: str) -> str:
+        return f"{self._root}/collections/{quote(name, safe='')}"
+
     def _items(self, collection: str) -> str:
-        return f"{self._root}/collections/{quote(collection, safe='')}/items"
+        return f"{self._collection(collection)}/items"
 
     def _note_read(self, receipt: str, replaces: str | None, near: int | None) -> None:
         pass
@@ -141,6 +204,15 @@ class Transaction(_Reader):
         self._near: int | None = None
         self._retry_key = uuid.uuid4().hex
 
+    @property
+    def receipts(self) -> list[str]:
+        """Of all that it has read. They are plain text and do not expire, so they can be saved for later."""
+        return list(self._receipts)
+
+    def depend_on(self, *receipts: str) -> None:
+        """Adds reads that were made earlier, perhaps by another program."""
+        self._receipts += receipts
+
     def insert(
         self,
         collection: str,
@@ -152,10 +224,27 @@ class Transaction(_Reader):
         """`id` is for collections whose ids clients choose."""
         self._write("insert", collection, feature=self._feature(id, geometry, properties))
 
-    def replace(
-        self, collection: str, id: FeatureId, geometry: Geometry | None, properties: Mapping[str, Any]
+    def upsert(
+        self,
+        collection: str,
+        id: FeatureId,
+        geometry: Geometry | None,
+        properties: Mapping[str, Any] | None = None,
     ) -> None:
-        self._write("replace", collection, id=id, feature=self._feature(id, geometry, properties))
+        """Inserts or replaces, in a collection whose ids clients choose."""
+        self._write("upsert", collection, feature=self._feature(id, geometry, properties))
+
+    def replace(
+        self,
+        collection: str,
+        id: FeatureId,
+        geometry: Geometry | None,
+        properties: Mapping[str, Any],
+        *,
+        if_match: str | None = None,
+    ) -> None:
+        """Here and below, commit() raises Stale unless the feature's `etag` is still `if_match`."""
+        self._write("replace", collection, if_match, id=id, feature=self._feature(id, geometry, properties))
 
     def update(
         self,
@@ -164,13 +253,16 @@ class Transaction(_Reader):
         properties: Mapping[str, Any] | None = None,
         *,
         geometry: Geometry | None = None,
+        if_match: str | None = None,
     ) -> None:
         """Merges `properties`, where None removes one, and replaces the geometry if one is given."""
         patch = {"properties": dict(properties or {}), "geometry": as_geojson(geometry)}
-        self._write("update", collection, id=id, patch={name: part for name, part in patch.items() if part})
+        self._write(
+            "update", collection, if_match, id=id, patch={name: part for name, part in patch.items() if part}
+        )
 
-    def delete(self, collection: str, id: FeatureId) -> None:
-        self._write("delete", collection, id=id)
+    def delete(self, collection: str, id: FeatureId, *, if_match: str | None = None) -> None:
+        self._write("delete", collection, if_match, id=id)
 
     def commit(self) -> Commit:
         """Raises Conflict. After OutcomeUnknown, call it again: it applies at most once."""
@@ -195,7 +287,9 @@ class Transaction(_Reader):
         self._near = self._near or _key_of_first_vertex(shape)
         return {"type": "Feature", "id": id, "geometry": shape, "properties": dict(properties or {})}
 
-    def _write(self, op: str, collection: str, **members: object) -> None:
+    def _write(self, op: str, collection: str, if_match: str | None = None, **members: object) -> None:
+        if if_match is not None:
+            members["ifMatch"] = if_match
         self._writes.append({"op": op, "collection": collection, **members})
 
     def _note_read(self, receipt: str, replaces: str | None, near: int | None) -> None:
@@ -206,9 +300,11 @@ class Transaction(_Reader):
 
 
 class Map(_Reader):
-    def begin(self) -> Transaction:
-        """The server holds nothing for it, so it may simply be dropped."""
-        return Transaction(self._transport, self._root, self._crs)
+    def begin(self, receipts: Iterable[str] = ()) -> Transaction:
+        """The server holds nothing for it, so it may simply be dropped. `receipts` are as for depend_on()."""
+        transaction = Transaction(self._transport, self._root, self._crs)
+        transaction.depend_on(*([receipts] if isinstance(receipts, str) else receipts))
+        return transaction
 
     def transact(self, edit: Callable[[Transaction], object], *, attempts: int = 20) -> Commit:
         """Runs `edit` and commits what it wrote. After a conflict it runs it again on the newer map, so

@@ -65,13 +65,17 @@ def read_page(body: bytes) -> Page:
     receipt, at = read_bytes(body, at)
     cursor, at = read_bytes(body, at)
     dictionary = _Dictionary()
-    numbers, client_ids, geometries, texts = [], [], [], []
+    numbers, client_ids, geometries, texts, etags = [], [], [], [], []
+    etag = ""
     while at < len(body):
         head, at = read_varint(body, at)
         if head & _ENTRY:
             dictionary.define(body[at], body[at + 1 : at + 1 + (head >> 3)])
             at += 1 + (head >> 3)
             continue
+        if head & _HAS_VERSION:
+            etag = f'"{body[at + 7 : at - 1 : -1].hex()}"'
+        etags.append(etag)
         start = at + (8 if head & _HAS_VERSION else 0) + (16 if head & _HAS_HOME else 8)
         client_id, at = read_bytes(body, start)
         coded, at = read_bytes(body, at)
@@ -86,5 +90,5 @@ def read_page(body: bytes) -> Page:
     # A collection's ids are all of one kind.
     ids = json.loads(b"[%b]" % b",".join(client_ids)) if client_ids else _spell_ids(numbers)
     properties = json.loads(b"[{%b}]" % b"},{".join(texts))
-    features = list(map(Feature.from_row, ids, geometries, properties))
+    features = list(map(Feature.from_row, ids, geometries, properties, etags))
     return Page(features, snapshot, receipt.decode(), cursor.decode() or None)

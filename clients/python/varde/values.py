@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import lru_cache
 from itertools import chain
 from typing import TYPE_CHECKING, Any, Literal, Protocol
@@ -17,6 +17,7 @@ if TYPE_CHECKING:
 Json = dict[str, Any]
 FeatureId = str | int
 BBox = tuple[float, float, float, float]  # West, south, east, north.
+Point = tuple[float, float]  # East, north.
 Keep = Literal["merge", "mine", "theirs"]
 
 
@@ -58,17 +59,21 @@ class Feature:
     id: FeatureId
     geometry: Json | None
     properties: Json
+    etag: str | None = field(default=None, compare=False)  # From a search or get(), for `if_match`.
+    distance: float | None = field(default=None, compare=False)  # In metres, from a search with `near`.
 
     @staticmethod
     def parse(json: Json) -> Feature:
-        return Feature(json["id"], json["geometry"], json["properties"] or {})
+        return Feature(
+            json["id"], json["geometry"], json["properties"] or {}, json.get("etag"), json.get("distance")
+        )
 
     @staticmethod
-    def from_row(id: FeatureId, geometry: bytes, properties: Json) -> Feature:
+    def from_row(id: FeatureId, geometry: bytes, properties: Json, etag: str) -> Feature:
         """Its geometry becomes GeoJSON when it is first asked for."""
         feature = object.__new__(Feature)
         fields = feature.__dict__
-        fields["id"], fields["_packed"], fields["properties"] = id, geometry, properties
+        fields["id"], fields["_packed"], fields["properties"], fields["etag"] = id, geometry, properties, etag
         return feature
 
     if not TYPE_CHECKING:  # Or a checker would accept any name.
@@ -130,6 +135,13 @@ class Features(list[Feature]):
         columns = {name: column(name) for name in dict.fromkeys(chain.from_iterable(rows))}
         ids = pandas.Index([feature.id for feature in self], name="id")
         return geopandas.GeoDataFrame(columns | {"geometry": shapes}, index=ids)
+
+
+class Count(int):
+    """How many features matched at one snapshot. The receipt stands while the same ones do."""
+
+    snapshot: str
+    receipt: str
 
 
 @dataclass(frozen=True)

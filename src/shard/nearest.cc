@@ -1,0 +1,230 @@
+#include "shard/nearest.h"
+
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
+#include "feature/nearness.h"
+
+namespace varde {
+namespace {
+
+constexpr Duration kBox = 15ns, kCandidate = 40ns;
+constexpr int kSlicesForADescent = 2, kSizeBits = 6;
+constexpr size_t kSmallBytes = 150;  // Such a feature is never too long to measure.
+
+}  // namespace
+
+Nearest::Nearest(const SearchRequest& request, const Predicate& read, const SearchReply& reply)
+    : request_(request),
+      read_(read),
+      from_(request.nearest->from),
+      ruler_({request.nearest->near.longitude, request.nearest->near.latitude},
+             request.nearest->near.storage),
+      keys_{0, reply.end} {
+  best_.reserve(request.limit + 1);
+  start_over();
+}
+
+void Nearest::start_over() {
+  best_.clear();
+  straddlers_.clear();
+  narrow_to(request_.nearest->near.before.value_or(Position{kEndKey - 1}));
+}
+
+void Nearest::narrow_to(Position before) {
+  before_ = before;
+  metres_ = metres_up_to(before.key);
+  steps_.end = (std::min(before.key, kEndKey >> (kSizeBits + 1)) + 1) << kSizeBits;
+}
+
+Key Nearest::rank_of(const GridBox& box) const {
+  charge(kBox);
+  if (!box.touches(kWholeMap)) return kEndKey;
+  const GridBox on_map = box.clipped(kWholeMap);
+  return is_passed(on_map) ? kEndKey : steps_in(ruler_.at_least(on_map, metres_));
+}
+
+bool Nearest::is_passed(const GridBox& box) const {
+  return from_.key > 0 && steps_in(ruler_.at_most(box)) < from_.key;
+}
+
+std::optional<Key> Nearest::sift(const Stack& stack, Judge& judge, const Version& row, size_t level) {
+  const Feature feature = row.feature;
+  if (!feature.has_geometry() || is_passed(feature.box())) return std::nullopt;
+  charge(kBox);
+  const Key at_least = steps_at_least(ruler_, feature, before_.key);
+  if (at_least > before_.key || !feature.resides_in(keys_)) return std::nullopt;
+  const bool expand = row.dictionary != nullptr && read_.filter() != nullptr;
+  if (!judge.matches(read_, expand ? expander_.expand(feature, *row.dictionary) : feature))
+    return std::nullopt;
+  if ((!stack.flat() && stack.is_edited_above(feature.id(), level)) || judge.missed()) return std::nullopt;
+  return at_least;
+}
+
+void Nearest::measure(const Env& env, Feature feature, Key at_least, uint32_t index) {
+  const size_t size = feature.bytes().size();
+  Candidate candidate{{at_least, feature.id()}, index, feature.is_stub()};
+  candidate.unsure |= size > kSmallBytes && is_too_long(env, ruler_.cost(feature.box(), size));
+  if (!candidate.unsure) {
+    candidate.rank.key = steps_to(ruler_, feature, before_.key);
+    if (candidate.rank < from_) return;
+    candidate.unsure = size > request_.max_bytes;
+  }
+  if (candidate.rank >= before_) return;
+  if (candidate.rank < from_) return straddlers_.push_back(candidate.rank);
+
+  charge(kCandidate);
+  if (best_.size() == request_.limit) {
+    std::ranges::pop_heap(best_, {}, &Candidate::rank);
+    best_.back() = candidate;
+    std::ranges::push_heap(best_, {}, &Candidate::rank);
+  } else {
+    best_.push_back(candidate);
+    if (best_.size() < request_.limit) return;
+    std::ranges::make_heap(best_, {}, &Candidate::rank);
+  }
+  narrow_to(after(best_.front().rank));
+}
+
+// The boxes alone tell how far to look. Then the rows are measured, nearest box first, which takes few more
+// than are wanted. False if it missed something, or gave up.
+bool Nearest::descend(const Stack& stack, const Store& store, Judge& judge) {
+  const Duration give_up_at = effort.total + kSlicesForADescent * judge.env().slice();
+  const auto in_time = [&] {
+    if (effort.total >= give_up_at) stage_ = Stage::circles;
+    return stage_ == Stage::descent;
+  };
+  // Many boxes hold the point itself, if only because of some long river. The smallest have its neighbours.
+  const auto rank = [&](const GridBox& box) {
+    const Key steps = in_time() ? rank_of(box) : kEndKey;
+    if (steps == kEndKey) return kEndKey;
+    return steps << kSizeBits | std::bit_width(Key{box.max_x - box.min_x} + (box.max_y - box.min_y));
+  };
+  GridBox area = read_.area();
+  double area_metres = INFINITY;
+  const Ranking ranking(rank);
+  std::vector<std::pair<Key, uint32_t>> sifted;  // How far each is at least, and where in `rows_`.
+  std::vector<Key> at_most;                      // A heap of the lowest.
+  const auto visit = [&](const Version& row, size_t level) {
+    const std::optional<Key> at_least = in_time() ? sift(stack, judge, row, level) : std::nullopt;
+    if (!at_least) return;
+    sifted.emplace_back(*at_least, rows_.size());
+    rows_.push_back(row);
+    const Position beyond{steps_in(ruler_.at_most(row.feature.box())) + 1};
+    if (Position{*at_least} < from_ || beyond >= before_) return;
+    charge(kCandidate);
+    at_most.push_back(beyond.key);
+    std::ranges::push_heap(at_most);
+    if (at_most.size() > request_.limit) {
+      std::ranges::pop_heap(at_most);
+      at_most.pop_back();
+    }
+    if (at_most.size() < request_.limit) return;
+    narrow_to({at_most.front()});
+    if (metres_ > 0.95 * area_metres) return;
+    area_metres = metres_;
+    if (const std::optional<Box> cover = ruler_.cover_if_cheap(metres_); cover && size_of(to_grid(*cover)) < size_of(area))
+      area = to_grid(*cover);
+  };
+  start_over();
+  rows_.clear();
+  const size_t likely = 3 * request_.limit + 32;
+  rows_.reserve(likely);
+  sifted.reserve(likely);
+  at_most.reserve(request_.limit + 1);
+  if (!judge.attempt(store, [&] { stack.scan(area, steps_, visit, &ranking); }) && in_time()) return false;
+
+  std::erase_if(sifted, [&](const auto& row) { return row.first > before_.key; });
+  boost::sort::pdqsort_branchless(sifted.begin(), sifted.end(),
+                                  [](const auto& a, const auto& b) { return a.first < b.first; });
+  for (const auto& [at_least, index] : sifted) {
+    if (at_least > before_.key || !in_time()) break;
+    measure(judge.env(), rows_[index].feature, at_least, index);
+  }
+  if (stage_ == Stage::descent) return true;
+  radius_ = at_most.size() == request_.limit ? metres_ : metres_up_to(from_.key) + 100;
+  return false;
+}
+
+bool Nearest::walk_circles(const ShardState& state, const Stack& stack, Judge& judge,
+                           const SearchReply& reply) {
+  if (!walk_) {
+    start_over();
+    radius_ = std::min(radius_, metres_);
+    const std::optional<GridBox> bounds = stack.bounds();
+    if (!bounds || !bounds->touches(kWholeMap)) return true;
+    circle_ = Predicate::area_of({.bbox = ruler_.cover(radius_)});
+    last_circle_ = circle_.contains(bounds->clipped(kWholeMap)) || size_of(read_.area()) <= size_of(circle_);
+    if (last_circle_) circle_ = read_.area();
+    walk_.emplace(circle_);
+  }
+  const Stack circle(state, request_, circle_, reply.at);
+  const auto scan = [&](const KeyRange& keys, Walk::Offer offer) { circle.scan(keys, offer); };
+  const auto visit = [&](const Version& row, size_t level) {
+    if (const auto at_least = sift(circle, judge, row, level))
+      measure(judge.env(), row.feature, *at_least, 0);
+    return true;
+  };
+  // Folding moves rows between the layers of a stack.
+  const std::optional<Layer> layer = circle.flat() ? std::optional(circle.bottom()) : std::nullopt;
+  if (!walk_->step(state.store(), judge, {scan, layer, read_.cost() + 300ns}, visit)) return false;
+  if (last_circle_ || metres_ <= radius_) return true;
+  radius_ = best_.size() == request_.limit ? metres_ : 3 * radius_;
+  walk_.reset();
+  return false;
+}
+
+void Nearest::end_search(SearchReply& reply) {
+  stage_ = Stage::rows;
+  boost::sort::pdqsort(best_.begin(), best_.end(),
+                       [](const Candidate& a, const Candidate& b) { return a.rank < b.rank; });
+  reply.unsure = std::move(straddlers_);
+  reply.more = best_.size() == request_.limit;
+  reply.last = before_;
+  reply.distances.reserve(best_.size());
+}
+
+void Nearest::add(const Candidate& candidate, const Version& version, SearchReply& reply) {
+  const Feature feature = version.dictionary != nullptr
+                              ? expander_.expand(version.feature, *version.dictionary)
+                              : version.feature;
+  charge(kCandidate + per_kilobyte(100ns, feature.bytes().size()));
+  if (reply.rows.empty())
+    reply.rows.reserve(std::min<size_t>(3 * feature.bytes().size() * best_.size() / 2, request_.max_bytes));
+  append_row(reply.rows, feature, version.begin);
+  reply.distances.push_back(candidate.rank.key);
+  ++reply.count;
+}
+
+bool Nearest::step(const ShardState& state, Judge& judge, SearchReply& reply) {
+  const Store& store = state.store();
+  keys_.begin = reply.begin = state.ledger().keys.begin;
+  std::optional<Stack> stack;
+  if (!judge.attempt(store, [&] { stack.emplace(state, request_, read_.area(), reply.at); })) return false;
+
+  const bool at_hand = stage_ == Stage::descent;
+  if (stage_ != Stage::rows) {
+    if (!(at_hand ? descend(*stack, store, judge) : walk_circles(state, *stack, judge, reply))) return false;
+    end_search(reply);
+  }
+  for (const size_t first = added_; added_ < best_.size(); ++added_) {
+    const Candidate& candidate = best_[added_];
+    if (reply.rows.size() >= request_.max_bytes) {
+      reply.more = true;
+      reply.last = candidate.rank;
+      break;
+    }
+    if (candidate.unsure) {
+      reply.unsure.push_back(candidate.rank);
+      continue;
+    }
+    std::optional<Version> version = at_hand ? std::optional(rows_[candidate.index]) : std::nullopt;
+    if (!at_hand && ((added_ > first && judge.meter().spent()) ||
+                     !judge.attempt(store, [&] { version = stack->find(candidate.rank.id); })))
+      return false;
+    // It can only have gone where history is not kept, and the reply says so.
+    if (version) add(candidate, *version, reply);
+  }
+  return true;
+}
+
+}  // namespace varde

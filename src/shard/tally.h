@@ -1,0 +1,35 @@
+// Counts a shard's part of a search's answer. journal/nearest.md has the reasons.
+#pragma once
+
+#include "shard/stack.h"
+#include "shard/walk.h"
+
+namespace varde {
+
+// It needs no order, so it takes stretches of keys whose length it adapts to fill a slice. Where that fails,
+// as for thousands of rows on one key, and under overlays, it walks by position.
+class Tally {
+ public:
+  Tally(const SearchRequest& request, const Predicate& read, const SearchReply& reply)
+      : request_(request), read_(read), from_(request.key), stride_(reply.end - request.key) {}
+
+  // Does a slice of the work, and returns true once the reply is filled. After much work it lowers the
+  // reply's end instead of going on.
+  bool step(const ShardState& state, Judge& judge, SearchReply& reply);
+
+ private:
+  bool stride(const Store& store, const Stack& stack, Judge& judge, SearchReply& reply);
+  bool walk(const Store& store, Stack& stack, Judge& judge, SearchReply& reply);
+  [[nodiscard]] bool has_done_enough(const SearchReply& reply) const;
+  void consider(Judge& judge, const Version& row, SearchReply& reply);
+
+  const SearchRequest& request_;
+  const Predicate& read_;
+  Key from_, stride_;
+  int failures_ = 0;  // In a row.
+  std::optional<Walk> walk_;
+  Expander expander_;
+  Duration spent_{};
+};
+
+}  // namespace varde
