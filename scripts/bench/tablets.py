@@ -21,7 +21,7 @@ from one_node import OneNode, one_node
 from servers import Setup
 
 COLLECTION = "/collections/nordkart"
-CONNECTIONS, PLACES, TURNS = 16, 800, 5
+CONNECTIONS, PLACES, TURNS = 16, 320, 5
 GEOJSON, BINARY = "application/geo+json", "application/vnd.varde.features;version=2"
 METRES_IN_A_DEGREE = 111_400
 

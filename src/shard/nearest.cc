@@ -122,7 +122,8 @@ bool Nearest::descend(const Stack& stack, const Store& store, Judge& judge) {
     narrow_to({at_most.front()});
     if (metres_ > 0.95 * area_metres) return;
     area_metres = metres_;
-    if (const std::optional<Box> cover = ruler_.cover_if_cheap(metres_); cover && size_of(to_grid(*cover)) < size_of(area))
+    if (const std::optional<Box> cover = ruler_.cover_if_cheap(metres_);
+        cover && size_of(to_grid(*cover)) < size_of(area))
       area = to_grid(*cover);
   };
   start_over();

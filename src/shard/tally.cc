@@ -34,7 +34,8 @@ bool Tally::stride(const Store& store, const Stack& stack, Judge& judge, SearchR
     }
 
     // Round keys make squares, and a scan skips what is outside those without looking at the rows.
-    const Key end = stride_ >= reply.end - from_ ? reply.end : roundest_key(from_ + stride_ / 2, from_ + stride_);
+    const Key end =
+        stride_ >= reply.end - from_ ? reply.end : roundest_key(from_ + stride_ / 2, from_ + stride_);
     KeyRange keys{from_, end};
     const Duration began = effort.total;
     const GridBox area = bounds_of(keys).clipped(read_.area());

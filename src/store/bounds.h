@@ -45,7 +45,7 @@ class Search {
          FunctionRef<bool(const Version&)> visit)
       : area(area), lifetimes(lifetimes), keys(keys), form(form), narrowing_(area), visit_(visit) {}
 
-  GridBox area;  // With a ranking, it follows the caller's, which a visit may change.
+  GridBox area;                // With a ranking, it follows the caller's, which a visit may change.
   const Lifetimes& lifetimes;  // May narrow during any visit.
   const KeyRange& keys;        // Its end may fall during any visit.
   const Form form;
