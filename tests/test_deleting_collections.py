@@ -106,6 +106,13 @@ def test_a_repeated_deletion_spares_the_successor(live: Service, roads: str) -> 
     assert live.ids(roads) == made
 
 
+def test_a_repeated_creation_does_not_bring_it_back(live: Service) -> None:
+    live.post("/collections", {"id": "brief"}, 201, headers={"Idempotency-Key": "once"})
+    remove(live, "brief")
+    live.post("/collections", {"id": "brief"}, 410, headers={"Idempotency-Key": "once"})
+    live.search("brief", 404)
+
+
 @pytest.mark.parametrize("rebases", [False, True])
 def test_a_workspace_keeps_its_other_edits(
     cluster: Cluster, live: Service, roads: str, rebases: bool

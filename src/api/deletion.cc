@@ -10,7 +10,7 @@ namespace {
 bool was_tried(const CatalogView& view, std::string_view name, uint64_t request) {
   return std::ranges::any_of(view.tombstones, [&](const Tombstone& tombstone) {
     return tombstone.name == name &&
-           (tombstone.fenced == kNever || (request != 0 && tombstone.request == request));
+           (tombstone.fenced == kNever || (request != 0 && tombstone.deleted_by == request));
   });
 }
 

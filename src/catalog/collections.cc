@@ -39,6 +39,8 @@ Result<uint64_t> run(CatalogState& state, const command::CreateCollection& creat
   Collection made = create.collection;
   if (view.restoring()) return Error{Errc::unavailable, "a backup is being restored"};
   TRY(check_description(made.description));
+  if (made.request != 0 && std::ranges::count(view.tombstones, made.request, &Tombstone::made_by) > 0)
+    return Error{Errc::deleted, "the collection that this Idempotency-Key made has been deleted"};
   if (view.collections.contains(made.name))
     return fail(Errc::exists, "collection '{}' exists already", made.name);
   if (view.collections.size() >= kMaxCollections)
@@ -92,8 +94,8 @@ Result<uint64_t> run(CatalogState& state, const command::DeleteCollection& remov
     view.tombstones.erase(view.tombstones.begin());
   }
   const std::string name = found->name;
-  view.tombstones.push_back({name, found->succession ? found->succession->lineage : remove.id, remove.request,
-                             ++view.definitions.revision});
+  view.tombstones.push_back({name, found->succession ? found->succession->lineage : remove.id, found->request,
+                             remove.request, ++view.definitions.revision});
   view.definitions.revised.erase(remove.id);
   add_to_runs(view.definitions.deleted, remove.id);
   view.collections.erase(name);

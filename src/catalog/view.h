@@ -48,7 +48,7 @@ struct Collection {
 struct Tombstone {
   std::string name;
   CollectionId lineage = 0;
-  uint64_t request = 0;  // A digest of the retry key that deleted it, if there was one.
+  uint64_t made_by = 0, deleted_by = 0;  // Digests of those requests, if they had retry keys.
   uint64_t revision = 0;
   Timestamp fenced{};  // When every shard knew. Until then the name cannot be used again.
 };

@@ -111,7 +111,10 @@ Task<Reply> User::ask(HttpRequest request, std::vector<int> expected, Repeat rep
   hedging.spawn(hedge());
   Reply reply = co_await insist(request, expected, repeat);
   while (hedging.size() > 0) co_await recorder_.gateway.sleep(1ms);
-  if (reply.status != 0 && other.status != 0 && !same_result(reply.document, other.document)) {
+  const auto is_settled = [&](const Reply& one) {
+    return one.status != 0 && !(recorder_.options.deletes && (one.status == 404 || one.status == 410));
+  };
+  if (is_settled(reply) && is_settled(other) && !same_result(reply.document, other.document)) {
     complain("once", fmt::format("{} {} got both {:?} and {:?}", request.method, request.target,
                                  reply.response.body, other.response.body));
   }

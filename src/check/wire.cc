@@ -184,6 +184,7 @@ Document to_document(Json json) {
   document.since = parse_stamp(text(json["since"])).value_or(kNever);
   for_each(json["conflicts"], [&](Json clash) {
     if (is_mark(clash)) return;
+    if (text(clash["collection"]).starts_with(kSidePrefix)) return;
     document.conflicts.emplace_back(
         Ref{layer_named(clash["collection"]), text(clash["id"])},
         Clash{text(clash["change"]), parse_feature(clash["base"]), parse_feature(clash["mine"]),

@@ -15,6 +15,8 @@ struct FeedCommit {
 
 inline constexpr std::string_view kWorkspaceName = "edit";  // Other clients' are left out of listings.
 
+inline constexpr std::string_view kSidePrefix = "side-";  // Of the collections of side_show.h.
+
 // A pin or an open workspace.
 struct Listed {
   std::string id;

@@ -139,7 +139,7 @@ Task<Status> Inspection::check_neighbours(Plan& plan, Instant deadline) {
     const Duration took = context_.env.now() - began;
     if (few || leaves_little(took, std::exchange(last_look, took))) break;
   }
-  neighbourhood_->add_premises(cleared_->at, plan.premises);
+  if (enforced("rules-lock-regions")) neighbourhood_->add_premises(cleared_->at, plan.premises);
   plan.after = std::max(plan.after, cleared_->at);
   co_return Done{};
 }

@@ -1,4 +1,5 @@
 // The fence against writes that were planned under an older definition of a collection. See README.md.
+#include "base/rules.h"
 #include "shard/leader.h"
 
 namespace varde {
@@ -42,7 +43,7 @@ void Leader::drop_deleted_collections() {
 
 bool Leader::is_outdated(const Part& part) const {
   const Definitions& fence = ledger().fence;
-  if (part.revision >= fence.revision) return false;
+  if (part.revision >= fence.revision || !enforced("fence")) return false;
   if (part.landing || part.staged) return true;
   const auto changed = [&](CollectionId collection) {
     return fence.changed_since(collection, part.revision);

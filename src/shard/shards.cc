@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/rules.h"
+
 namespace varde {
 namespace {
 
@@ -150,7 +152,8 @@ Task<Result<typename Request::Reply>> Shards::serve(std::shared_ptr<Role> role, 
   try {
     Result<typename Request::Reply> reply = co_await role->serve(request);
     // Afterwards, since the rows may have gone between two slices.
-    if (!fence_.deleted.empty() && reads_deleted(request, fence_)) co_return collection_deleted();
+    if (!fence_.deleted.empty() && reads_deleted(request, fence_) && enforced("deleted-reads"))
+      co_return collection_deleted();
     co_return std::move(reply);
   } catch (const Damaged& damage) {
     role->report_damage(damage);

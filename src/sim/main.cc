@@ -19,7 +19,8 @@ struct Options {
   uint64_t first = 1, count = 1, jobs = 1, most_failures = 20, twice_every = 50;
   std::optional<std::vector<std::string>> faults;
   std::string broken;
-  bool trace = false, destroy = false, long_lived_only = false, wrong_answers_only = false;
+  bool trace = false, destroy = false, long_lived_only = false, side_shows = false,
+       wrong_answers_only = false;
   std::string replay;  // The command, up to the seed.
 };
 
@@ -36,6 +37,7 @@ bool passes(uint64_t seed, const Options& options, Totals& totals) {
     });
   }
   scenario.destruction = options.destroy;
+  if (options.side_shows) scenario.zoning = scenario.succession = true;
   if (options.destroy && !scenario.survives_destruction()) return true;
   if (options.long_lived_only && !scenario.long_lived) return true;
   ++totals.played;
@@ -128,6 +130,7 @@ int main(int argc, char** argv) {
                "End by destroying a node, and skip the seeds whose clusters need not survive that");
   app.add_flag("--long-lived", options.long_lived_only,
                "Skip all seeds but those in which nodes and disks come and go in turn");
+  app.add_flag("--rules", options.side_shows, "Let rules and deleted collections come and go in every seed");
   app.add_flag("--trace", options.trace, "Print every request, fault and log line");
 #ifdef VARDE_BREAKABLE
   app.add_option("--break", options.broken, "Switch this safety rule off");
@@ -140,6 +143,7 @@ int main(int argc, char** argv) {
   if (!options.broken.empty()) options.replay += " --break " + options.broken;
   if (options.faults) options.replay += fmt::format(" --faults {}", fmt::join(*options.faults, ","));
   if (options.destroy) options.replay += " --destroy";
+  if (options.side_shows) options.replay += " --rules";
   if (options.trace) setenv("SPDLOG_LEVEL", "debug", /*replace=*/0);
   return sim::play_all(options) == 0 ? 0 : 1;
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "check/checker.h"
+#include "check/side_show.h"
 #include "check/workload.h"
 #include "sim/backup.h"
 #include "sim/rolling_upgrade.h"
@@ -92,6 +93,8 @@ Scenario Scenario::draw(uint64_t seed) {
   }
   if (random.chance(0.25))
     scenario.workload.history = random.chance(0.7) ? 1h : 2 * scenario.cluster.settings.recent_window;
+  scenario.zoning = random.chance(0.12);
+  scenario.succession = random.chance(0.08);
   return scenario;
 }
 
@@ -104,6 +107,8 @@ std::string Scenario::describe() const {
   if (cluster.release == kOldRelease) names.emplace_back("upgrade");
   if (cluster.largest_commit < kLargestCommit) names.emplace_back("staging");
   if (workload.history > 0s) names.emplace_back("history");
+  if (zoning) names.emplace_back("zoning");
+  if (succession) names.emplace_back("succession");
   for (const Fault fault : plan.faults) names.emplace_back(kFaultNames[static_cast<size_t>(fault)]);
   return fmt::format(
       "{} nodes of {} lanes, {} KiB; {} replicas, shards of {}, window {} s; {} fixers, {} editors; faults: "
@@ -123,6 +128,10 @@ Verdict play(const Scenario& scenario) {
   options.calm = scenario.plan.faults.empty() && !upgrades;
   options.of_any_format = upgrades;
   check::Workload workload(cluster, options);
+  std::vector<std::unique_ptr<check::SideShow>> side_shows;
+  if (scenario.zoning) side_shows.push_back(check::make_zoning(cluster, options));
+  if (scenario.succession) side_shows.push_back(check::make_succession(cluster, options));
+  std::vector<check::Violation> aside;
   Nemesis nemesis(cluster, world.random().next());
 
   Scope scope;
@@ -132,17 +141,22 @@ Verdict play(const Scenario& scenario) {
   world.run_for(1s);  // As `varde cluster up` waits until every node serves.
   if (cluster.run(workload.set_up()) == true) {
     workload.start();
+    for (const auto& show : side_shows) show->start();
     if (scenario.backup_after)
       backup = start(cluster.clients(), scope, back_up_after(cluster, *scenario.backup_after));
     if (upgrades) upgrade.emplace(cluster, scenario.seed, scenario.duration);
     nemesis.rage(scenario.plan, scenario.duration);
     workload.stop();
+    for (const auto& show : side_shows) show->stop();
     world.run_for(scenario.lull);
     nemesis.heal();
     if (scenario.destruction) nemesis.destroy_a_node();
     cluster.run(workload.finish());
+    for (const auto& show : side_shows)
+      std::ranges::move(cluster.run(show->finish()).value(), std::back_inserter(aside));
   }
   check::History history = workload.history();
+  std::ranges::move(aside, std::back_inserter(history.complaints));
   if (upgrade)
     std::ranges::move(upgrade->verdict(!scenario.destruction), std::back_inserter(history.complaints));
   if (backup) {

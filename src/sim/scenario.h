@@ -18,6 +18,7 @@ struct Scenario {
   bool troubled_restore = false;         // That cluster meets the same faults meanwhile.
   Duration lull{};           // The clients stop, and the faults of that moment stay for so much longer.
   bool destruction = false;  // Just after the healing, one node is lost for good.
+  bool zoning = false, succession = false;  // The workloads of ../check/side_show.h.
 
   // Each seed leaves out most faults, so that those it has meet each other often.
   static Scenario draw(uint64_t seed);

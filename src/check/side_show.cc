@@ -1,0 +1,59 @@
+#include "check/side_show.h"
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "client/http_client.h"
+
+namespace varde::check {
+
+SideShow::SideShow(Gateway& gateway, WorkloadOptions options) : recorder_{gateway, options} {
+  recorder_.options.seed = Random(options.seed).next();
+}
+
+User& SideShow::add_user(bool uses_token) {
+  return users_.emplace_back(recorder_, users_.size() + 1, uses_token);
+}
+
+void SideShow::keep_busy(User& user, double think_scale, std::function<Task<>(User&)> step) {
+  busy_.spawn([](User& user, double think_scale, std::function<Task<>(User&)> step) -> Task<> {
+    while (!user.recorder().stopping) {
+      co_await step(user);
+      co_await user.think(think_scale);
+    }
+  }(user, think_scale, std::move(step)));
+}
+
+Task<Reply> SideShow::settle(User& user, HttpRequest request, std::vector<int> expected) {
+  if (find_header(request.headers, "idempotency-key").empty())
+    request = with_retry_key(std::move(request), user.random().next());
+  Reply reply = co_await user.ask(request, expected);
+  const Duration sent = reply.call.sent;
+  while (reply.status == 0 && user.recorder().history.complaints.empty())
+    reply = co_await user.ask(request, expected);
+  reply.call.sent = sent;
+  co_return reply;
+}
+
+HttpRequest SideShow::aside(HttpRequest request) {
+  for (std::string* text : {&request.target, &request.body})
+    boost::replace_all(*text, collection_name(""), kSidePrefix);
+  return request;
+}
+
+Task<std::string> SideShow::open_workspace(User& user) {
+  co_return "/workspaces/" +
+      (co_await settle(user, post("/workspaces", R"({"name":"side"})"), {201})).document.id;
+}
+
+Task<std::vector<Violation>> SideShow::finish() {
+  stop();
+  Gateway& gateway = recorder_.gateway;
+  for (const Duration until = gateway.now() + 1min; busy_.size() > 0; co_await gateway.sleep(100ms)) {
+    if (gateway.now() > until)
+      co_return std::vector<Violation>{{"progress", "a request beside the main workload hangs"}};
+  }
+  co_await look(add_user());
+  co_return recorder_.history.complaints.empty() ? judge() : recorder_.history.complaints;
+}
+
+}  // namespace varde::check

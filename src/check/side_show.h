@@ -1,0 +1,47 @@
+// A workload beside the main one, on collections of its own whose definitions keep changing. It judges its
+// own history. Call the phases in order, as for Workload.
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "check/user.h"
+
+namespace varde::check {
+
+class SideShow {
+ public:
+  SideShow(Gateway& gateway, WorkloadOptions options);
+  virtual ~SideShow() = default;
+
+  void start() { busy_.spawn(open()); }
+  void stop() { recorder_.stopping = true; }
+  // Once every fault is healed.
+  Task<std::vector<Violation>> finish();
+
+ protected:
+  virtual Task<> open() = 0;            // Sets up, and gives the users their work.
+  virtual Task<> look(User& user) = 0;  // Reads everything, and records that.
+  [[nodiscard]] virtual std::vector<Violation> judge() const = 0;
+
+  User& add_user(bool uses_token = false);
+  void keep_busy(User& user, double think_scale, std::function<Task<>(User&)> step);
+  // Repeats it under one retry key until it has an answer. The call is from the first try.
+  static Task<Reply> settle(User& user, HttpRequest request, std::vector<int> expected);
+  // The main workload's requests, for these collections in place of its layers.
+  static HttpRequest aside(HttpRequest request);
+  static Task<std::string> open_workspace(User& user);  // Its path.
+
+  Recorder recorder_;
+
+ private:
+  std::list<User> users_;
+  Scope busy_;
+};
+
+// Short and long edits race to break rules that come and go. No snapshot under the rules may break them.
+std::unique_ptr<SideShow> make_zoning(Gateway& gateway, WorkloadOptions options);
+// A collection is deleted and made anew under its writers. Nothing may cross from one to the next.
+std::unique_ptr<SideShow> make_succession(Gateway& gateway, WorkloadOptions options);
+
+}  // namespace varde::check
