@@ -97,6 +97,29 @@ def test_the_key_of_a_huge_transaction_does_not_either(live: Service, roads: str
     assert live.ids(roads) == []
 
 
+def test_nor_does_a_key_when_the_successor_has_other_ids_or_storage(live: Service, roads: str) -> None:
+    keyed, road = {"headers": {"Idempotency-Key": roads}}, {**point(10, 60), "id": 1}
+    live.commit(insert(roads, road), **keyed)
+    live.post(f"/collections/{roads}/items", point(11, 60), 201, **keyed)
+    for options in ({"ids": "client"}, {"storageCrs": "EPSG:25833"}, {"ids": "client"}, {}):
+        replace(live, roads, **options)
+        live.commit(insert(roads, road), status=410, **keyed)
+        live.post(f"/collections/{roads}/items", point(11, 60), 410, **keyed)
+        assert live.ids(roads) == []
+        live.commit(insert(roads, road), headers={"Idempotency-Key": f"{roads} {random.random()}"})
+
+
+def test_history_and_undo_do_not_reach_a_successor(live: Service) -> None:
+    wells, rivers = (live.collection(ids="client", historySeconds=3600) for _ in "12")
+    both = live.commit(*(insert(name, {**point(1, 1), "id": 1}) for name in (wells, rivers)))
+    replace(live, wells, ids="client", historySeconds=3600)
+    live.add(wells, {**point(2, 2), "id": 1})
+    assert len(live.get(f"/collections/{wells}/items/1/history")["versions"]) == 1
+    undo = live.post(f"/commits/{both['commit']}/revert", status=201)
+    live.post(f"/workspaces/{undo['id']}/commit")
+    assert (live.ids(wells), live.ids(rivers)) == ([1], [])
+
+
 def test_a_repeated_deletion_spares_the_successor(live: Service, roads: str) -> None:
     remove(live, roads, headers={"Idempotency-Key": "once"})
     live.post("/collections", {"id": roads}, 201)

@@ -302,6 +302,13 @@ def test_a_feature_that_a_rebase_brings_back_needs_room(live: Service, parcels: 
     assert broken(edit.post("/commit", status=422)) == [("noOverlap", "geometry")]
 
 
+def test_an_undo_needs_room_too(live: Service, parcels: str) -> None:
+    removal = live.commit(delete(parcels, live.add(parcels, square(0, 0))[0]))
+    live.add(parcels, square(0.5, 0.5))
+    undo = live.post(f"/commits/{removal['commit']}/revert", status=201)
+    assert broken(live.post(f"/workspaces/{undo['id']}/commit", status=422)) == [("noOverlap", "geometry")]
+
+
 def test_a_huge_transaction_is_checked_whole(live: Service, parcels: str) -> None:
     writes = [insert(parcels, tile) for tile in tiles(100)]
     (last,) = live.add(parcels, square(99.5 / 128, 99.5 / 128))

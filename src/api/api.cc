@@ -118,20 +118,21 @@ bool may_be_outdated(const Call& call, const Route& route, const Result<HttpResp
          call.catalog.format() >= kFenceFormat;
 }
 
-// Runs the route again if the catalogue turns out to have changed.
-Reply reconsider(Call& call, const Route& route, Error refusal, uint64_t revision, Instant began) {
-  const Status refreshed = co_await call.catalog.refresh(call.env.now() + kRefreshPatience);
-  const bool changed = call.catalog.view().definitions.revision != revision;
-  if (changed && call.env.now() < began + kRefreshPatience) {
-    revision = call.catalog.view().definitions.revision;
-    Result<HttpResponse> response = co_await route.handler(call);
-    if (!may_be_outdated(call, route, response)) co_return std::move(response);
-    co_return co_await reconsider(call, route, response.error(), revision, began);
+// Runs the route again for as long as the catalogue turns out to have changed.
+Reply reconsider(Call& call, const Route& route, Result<HttpResponse> response, uint64_t revision,
+                 Instant deadline) {
+  while (may_be_outdated(call, route, response)) {
+    const Status refreshed =
+        co_await call.catalog.refresh(std::min(deadline, call.env.now() + kRefreshPatience));
+    const uint64_t used = std::exchange(revision, call.catalog.view().definitions.revision);
+    if (used == revision && !refreshed && response.is(Errc::deleted))
+      co_return fail(Errc::unavailable, "a collection has just been deleted, and {}",
+                     refreshed.error().detail);
+    if (used == revision) break;
+    response = co_await within(call.env, deadline - call.env.now(), route.handler(call),
+                               Error{Errc::outcome_unknown, "its collection was replaced, and time ran out"});
   }
-  // Any other refusal may have been recorded under a retry key, and so stands.
-  if (refusal.code == Errc::deleted && (changed || !refreshed))
-    co_return Error{Errc::unavailable, "a collection has just been deleted"};
-  co_return refusal;
+  co_return std::move(response);
 }
 
 Reply dispatch(Call& call) {
@@ -162,10 +163,10 @@ Reply dispatch(Call& call) {
     if (!call.session.token && method == "GET" && concerns_the_map(call, route))
       CO_TRY(call.database.check_not_lost(call.header("varde-session").value_or("")));
     const uint64_t revision = call.catalog.view().definitions.revision;
-    const Instant began = call.env.now();
+    const Instant deadline = call.deadline();
     Result<HttpResponse> response = co_await route.handler(call);
     if (!response && may_be_outdated(call, route, response))
-      response = co_await reconsider(call, route, response.error(), revision, began);
+      response = co_await reconsider(call, route, std::move(response), revision, deadline);
     // A read has no outcome to be unsure of.
     if (method == "GET" && (response.is(Errc::outcome_unknown) || response.is(Errc::io))) {
       co_return Error{Errc::unavailable, response.error().detail};

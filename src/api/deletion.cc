@@ -27,9 +27,10 @@ Reply delete_collection(Call& call) {
     co_return Error{Errc::unavailable, refreshed.error().detail};
 
   if (!was_tried(call.catalog.view(), call.collection, request)) {
-    const CollectionId id = CO_TRY(find_collection(call, call.collection)).id;
+    const Dataset dataset = CO_TRY(find_dataset(call, call.collection));
     CO_TRY(co_await call.database.check_can_fence(deadline));
-    const Status deleted = co_await call.catalog.delete_collection(id, request, deadline);
+    const Status deleted =
+        co_await call.catalog.delete_collection(dataset.id, request, dataset.dialect(), deadline);
     if (!deleted.is(Errc::stale)) CO_TRY(deleted);  // Or another request has just done it.
   }
   CO_TRY(co_await call.database.fence(deadline));

@@ -89,7 +89,7 @@ Duration cost_to_check(const Target& target, const Stated& stated) {
 
 }  // namespace
 
-Task<Result<Edit>> Edit::begin(Call& call) {
+Task<Result<Edit>> Edit::of(Call& call, FunctionRef<Task<Status>(Edit&)> read) {
   // Smaller bodies are bounded by the limit on bodies in memory.
   constexpr size_t kSmallBody = 4 << 20, kMemoryPerByte = 6;
   Edit edit(call);
@@ -98,22 +98,40 @@ Task<Result<Edit>> Edit::begin(Call& call) {
     edit.reserved_ =
         CO_TRY(co_await call.database.reserve(kMemoryPerByte * bytes, call.env.now() + kRequestTime / 2));
   }
+  CO_TRY(co_await read(edit));
+  for (size_t which = 0; which < edit.predecessors_; ++which) {
+    Edit earlier(call);
+    earlier.transaction = {.workspace = call.workspace, .retry_key = edit.transaction.retry_key};
+    earlier.as_predecessor_ = which;
+    if (co_await read(earlier))
+      CO_TRY(co_await call.database.check_not_for_predecessor(call.session, earlier.transaction,
+                                                              edit.deadline_));
+  }
   co_return std::move(edit);
+}
+
+Task<Status> Edit::aim_at(std::string_view collection) {
+  Call& call = *call_;
+  Dataset dataset = CO_TRY(co_await look_up(call, [&] { return find_dataset(call, collection); }));
+  if (const std::optional<Succession> succession = dataset.succession) {
+    if (transaction.successors.lineages.emplace(dataset.id, succession->lineage).second) {
+      transaction.successors.since = std::max(transaction.successors.since, succession->since);
+      if (call.workspace != kLiveMap) CO_TRY(co_await check_workspace_knows(call, *succession));
+    }
+    if (!transaction.retry_key.empty()) {
+      const std::vector<Dataset> predecessors = dataset.as_its_predecessors(call.catalog.view(), collection);
+      predecessors_ = std::max(predecessors_, predecessors.size());
+      if (as_predecessor_ && *as_predecessor_ < predecessors.size()) dataset = predecessors[*as_predecessor_];
+    }
+  }
+  last_target_ = {std::string(collection),
+                  {dataset, dataset.crs(call.header("content-crs"), call.sent_binary())}};
+  co_return Done{};
 }
 
 Task<Status> Edit::add(Stated& stated) {
   Call& call = *call_;
-  if (!last_target_ || last_target_->first != stated.collection) {
-    const Dataset dataset =
-        CO_TRY(co_await look_up(call, [&] { return find_dataset(call, stated.collection); }));
-    if (const auto& succession = dataset.succession;
-        succession && transaction.successors.lineages.emplace(dataset.id, succession->lineage).second) {
-      transaction.successors.since = std::max(transaction.successors.since, succession->since);
-      if (call.workspace != kLiveMap) CO_TRY(co_await check_workspace_knows(call, *succession));
-    }
-    last_target_ = {stated.collection,
-                    {dataset, dataset.crs(call.header("content-crs"), call.sent_binary())}};
-  }
+  if (!last_target_ || last_target_->first != stated.collection) CO_TRY(co_await aim_at(stated.collection));
   const Target& target = last_target_->second;
   const Duration cost = cost_to_check(target, stated);
   if (!is_too_long(call.env, cost)) {

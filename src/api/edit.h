@@ -25,8 +25,12 @@ struct Target {
 // A transaction, and how to name its features in the reply.
 class Edit {
  public:
-  // Waits for memory if the body is large.
-  static Task<Result<Edit>> begin(Call& call);
+  // Waits for memory if the body is large, and has `read` add the request's writes. It may do so again with
+  // another Edit, to see whether the request repeats one to a deleted collection that understood it
+  // otherwise.
+  static Task<Result<Edit>> of(Call& call, FunctionRef<Task<Status>(Edit&)> read);
+  Task<Status> aim_at(std::string_view collection);
+  [[nodiscard]] const Dataset& dataset() const { return last_target_->second.dataset; }  // Aimed at.
   Task<Status> add(Stated& stated);  // Takes its contents.
   Task<Result<Outcome>> commit();
 
@@ -43,6 +47,8 @@ class Edit {
   Instant deadline_;
   std::unique_ptr<Reservation> reserved_;
   std::optional<std::pair<std::string, Target>> last_target_;
+  size_t predecessors_ = 0;  // The most that a collection has in other dialects.
+  std::optional<size_t> as_predecessor_;
 };
 
 }  // namespace varde::api

@@ -117,6 +117,7 @@ HttpResponse refuse_violations(const Violations& violations) {
 }
 
 Task<Status> add_rules(Call& call, const JsonObject& body, Collection& wanted) {
+  if (CO_TRY(body.find<JsonElement>("notCrossedBy"))) co_await refresh_if_possible(call);
   wanted.rules = CO_TRY(co_await wanted_rules(call, body, wanted, Description::of(wanted)));
   if (!wanted.rules) co_return Done{};
   // The writers of the lines must first hear of it.

@@ -54,10 +54,12 @@ Task<Result<Stated>> read_single_write(Call& call, const Dataset& dataset, Op op
 }
 
 Reply write_item(Call& call, Op op) {
-  const Dataset dataset = CO_TRY(co_await dataset_of(call));
-  Edit edit = CO_TRY(co_await Edit::begin(call));
-  Stated stated = CO_TRY(co_await read_single_write(call, dataset, op));
-  CO_TRY(co_await edit.add(stated));
+  const auto read = [&](Edit& edit) -> Task<Status> {
+    CO_TRY(co_await edit.aim_at(call.collection));
+    Stated stated = CO_TRY(co_await read_single_write(call, edit.dataset(), op));
+    co_return co_await edit.add(stated);
+  };
+  Edit edit = CO_TRY(co_await Edit::of(call, read));
   const Outcome outcome = CO_TRY(co_await edit.commit());
   if (outcome.refused) co_return co_await refuse(call, *outcome.refused);
 
@@ -81,8 +83,8 @@ Reply patch_item(Call& call) { return write_item(call, Op::update); }
 Reply delete_item(Call& call) { return write_item(call, Op::erase); }
 
 Reply commit_transaction(Call& call) {
-  Edit edit = CO_TRY(co_await Edit::begin(call));
-  CO_TRY(co_await read_transaction(call, edit));
+  const auto read = [&](Edit& edit) { return read_transaction(call, edit); };
+  Edit edit = CO_TRY(co_await Edit::of(call, read));
   Outcome outcome = CO_TRY(co_await edit.commit());
   if (outcome.refused) co_return co_await refuse(call, *outcome.refused);
   if (call.wants_binary()) {

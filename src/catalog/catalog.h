@@ -55,7 +55,8 @@ class Catalog {
   // Also raises the revision of view().definitions. Errc::stale unless it is as `was`. Use ../db/fence.h.
   virtual Task<Status> redefine_collection(Collection was, Collection wanted, Instant deadline) = 0;
   // Errc::stale if it is gone already. The shards must then be fenced.
-  virtual Task<Status> delete_collection(CollectionId id, uint64_t request, Instant deadline) = 0;
+  virtual Task<Status> delete_collection(CollectionId id, uint64_t request, Bytes dialect,
+                                         Instant deadline) = 0;
   // Every shard had that revision's fence by `at`.
   virtual Task<Status> confirm_fence(uint64_t revision, Timestamp at, Instant deadline) = 0;
   // Errc::history_gone unless it is above the horizon or a pin at the same time contains its area. Adding

@@ -289,8 +289,9 @@ Task<Status> CatalogClient::redefine_collection(Collection was, Collection wante
   return change(command::RedefineCollection{std::move(was), std::move(wanted)}, deadline);
 }
 
-Task<Status> CatalogClient::delete_collection(CollectionId id, uint64_t request, Instant deadline) {
-  return change(command::DeleteCollection{id, request}, deadline);
+Task<Status> CatalogClient::delete_collection(CollectionId id, uint64_t request, Bytes dialect,
+                                              Instant deadline) {
+  return change(command::DeleteCollection{id, request, std::move(dialect)}, deadline);
 }
 
 Task<Status> CatalogClient::confirm_fence(uint64_t revision, Timestamp at, Instant deadline) {

@@ -50,7 +50,7 @@ class CatalogClient final : public Catalog {
   Task<Result<Collection>> create_collection(Collection collection, Instant deadline) override;
   Task<Status> describe_collection(const Collection& was, SharedBytes description, Instant deadline) override;
   Task<Status> redefine_collection(Collection was, Collection wanted, Instant deadline) override;
-  Task<Status> delete_collection(CollectionId id, uint64_t request, Instant deadline) override;
+  Task<Status> delete_collection(CollectionId id, uint64_t request, Bytes dialect, Instant deadline) override;
   Task<Status> confirm_fence(uint64_t revision, Timestamp at, Instant deadline) override;
   Task<Status> add_pin(Pin pin, Instant deadline) override;
   Task<Status> release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Instant deadline) override;

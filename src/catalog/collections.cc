@@ -95,7 +95,7 @@ Result<uint64_t> run(CatalogState& state, const command::DeleteCollection& remov
   }
   const std::string name = found->name;
   view.tombstones.push_back({name, found->succession ? found->succession->lineage : remove.id, found->request,
-                             remove.request, ++view.definitions.revision});
+                             remove.request, ++view.definitions.revision, kNever, remove.dialect});
   view.definitions.revised.erase(remove.id);
   add_to_runs(view.definitions.deleted, remove.id);
   view.collections.erase(name);

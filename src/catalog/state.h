@@ -93,6 +93,7 @@ struct RedefineCollection {
 struct DeleteCollection {
   CollectionId id = 0;
   uint64_t request = 0;
+  Bytes dialect;
 };
 struct ConfirmFence {
   uint64_t revision = 0;

@@ -51,6 +51,7 @@ struct Tombstone {
   uint64_t made_by = 0, deleted_by = 0;  // Digests of those requests, if they had retry keys.
   uint64_t revision = 0;
   Timestamp fenced{};  // When every shard knew. Until then the name cannot be used again.
+  Bytes dialect;       // Owned by api/: what decided the meaning of a write to it.
 };
 
 struct Pin {

@@ -14,6 +14,7 @@
 #include "db/revert.h"
 #include "db/searches.h"
 #include "db/transactions.h"
+#include "db/writes.h"
 
 namespace varde {
 
@@ -145,6 +146,17 @@ Task<Result<std::unique_ptr<Reservation>>> Database::reserve(size_t bytes, Insta
 Task<Result<Outcome>> Database::commit(Session& session, Transaction transaction, Instant deadline) {
   return run_transaction(parts_->context, parts_->committer, parts_->workspaces, session,
                          std::move(transaction), deadline);
+}
+
+Task<Status> Database::check_not_for_predecessor(const Session& session, const Transaction& transaction,
+                                                 Instant deadline) {
+  const Context& context = parts_->context;
+  const RowKey row = make_retry_record(co_await fingerprint(context.env, transaction, session.user),
+                                       first_home(transaction), {})
+                         .row;
+  const std::optional<Row> record = CO_TRY(co_await find_retry_record(context, row, deadline));
+  if (record && record->version <= transaction.successors.since) co_return key_of_predecessor();
+  co_return Done{};
 }
 
 Task<Result<FeedPage>> Database::changes(Session& session, Feed feed) {

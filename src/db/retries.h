@@ -25,6 +25,10 @@ inline Error too_slow_to_commit() {
   return {Errc::unavailable, "the commit took longer than recent versions are kept"};
 }
 
+inline Error key_of_predecessor() {
+  return {Errc::deleted, "this Idempotency-Key was used for a deleted collection of the same name"};
+}
+
 // After a request has failed, it may look for an earlier try until then, and still be answered in time.
 inline Instant last_look_deadline(Env& env, Instant deadline) {
   return std::min<Instant>(env.now() + 1500ms, deadline + 500ms);

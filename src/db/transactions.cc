@@ -116,8 +116,7 @@ class ShortTransaction {
     if (!record) co_return Done{};
     const BytesView result = record->feature().payload();
     if (record->version <= transaction_.successors.since) {
-      error_ =
-          Error{Errc::deleted, "this Idempotency-Key was used for a deleted collection of the same name"};
+      error_ = key_of_predecessor();
       outcome_.refused.reset();
     } else if (Result<Refusal> refusal = decode<Refusal>(result)) {
       error_ = std::move(refusal->error);

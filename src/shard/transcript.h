@@ -30,7 +30,7 @@ class QuietCatalog : public Catalog {
   MOCK_METHOD(Task<Result<Collection>>, create_collection, (Collection, Instant), (override));
   MOCK_METHOD(Task<Status>, describe_collection, (const Collection&, SharedBytes, Instant), (override));
   MOCK_METHOD(Task<Status>, redefine_collection, (Collection, Collection, Instant), (override));
-  MOCK_METHOD(Task<Status>, delete_collection, (CollectionId, uint64_t, Instant), (override));
+  MOCK_METHOD(Task<Status>, delete_collection, (CollectionId, uint64_t, Bytes, Instant), (override));
   MOCK_METHOD(Task<Status>, confirm_fence, (uint64_t, Timestamp, Instant), (override));
   MOCK_METHOD(Task<Status>, add_pin, (Pin, Instant), (override));
   MOCK_METHOD(Task<Status>, release_pins, (Pin::Kind, uint64_t, Timestamp, Instant), (override));
