@@ -184,9 +184,11 @@ Reply create_collection(Call& call) {
     made = earlier;
   }
   const Collection settled = CO_TRY(co_await await_rules(call, *made, deadline));
+  wanted.rules = settled.rules;
+  wanted.proposal = settled.proposal;
   const std::string url = call.collection_url(wanted.name);
   HttpResponse response = created(
-      url, describe({settled, url, CollectionSummary{}, describe_rules(call.catalog.view(), settled)}));
+      url, describe({wanted, url, CollectionSummary{}, describe_rules(call.catalog.view(), settled)}));
   if (is_being_checked(settled)) response.status = 202;
   co_return response;
 }

@@ -19,8 +19,8 @@ struct WorkloadOptions {
   Duration recent_window = 5min;  // The cluster's setting.
   bool calm = false;              // No faults are planned, so no request may fail.
   bool of_any_format = false;     // It asks nothing that waits for an upgrade to end.
-  Duration history{};  // If any, a historian has it kept for so long, reads it, and reverts commits.
-  bool deletes = false;           // Its collections are deleted, after which a repeat may get another answer.
+  Duration history{};    // If any, a historian has it kept for so long, reads it, and reverts commits.
+  bool deletes = false;  // Its collections are deleted, after which a repeat may get another answer.
   bool confined =
       false;  // Every search, pin and workspace has a box, so that few of a large map's shards take part.
 };

@@ -144,8 +144,11 @@ Task<Status> Inspection::check_neighbours(Plan& plan, Instant deadline) {
   co_return Done{};
 }
 
-Task<bool> Inspection::is_outdated() {
-  std::ignore = co_await context_.catalog.refresh(context_.env.now() + 1s);
+Task<Result<bool>> Inspection::is_outdated(Instant deadline) {
+  if (const Status refreshed = co_await context_.catalog.refresh(deadline); !refreshed) {
+    co_return fail(Errc::unavailable, "it breaks a rule, unless that has ended, and {}. The rule: {}",
+                   refreshed.error().detail, refusal_of(violations_).detail);
+  }
   co_return context_.catalog.view().definitions.revision != revision_;
 }
 

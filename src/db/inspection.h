@@ -42,7 +42,7 @@ class Inspection {
     return violations_.empty() ? Status(Done{}) : refusal_of(violations_);
   }
   // Before a refusal is told: whether the catalogue has changed, so that it may be for a rule that has ended.
-  Task<bool> is_outdated();
+  Task<Result<bool>> is_outdated(Instant deadline);
 
  private:
   struct Cleared {

@@ -339,7 +339,7 @@ Task<Result<Plan>> Lander::plan_refusal(Timestamp base) {
 }
 
 Task<Result<Plan>> Lander::plan_refusal_for_rules(Draft draft) {
-  if (co_await inspection_.is_outdated()) co_return co_await plan_landing();
+  if (CO_TRY(co_await inspection_.is_outdated(deadline_))) co_return co_await plan_landing();
   const Refusal refusal{0, {Errc::conflict}, Conflicts{.violations = inspection_.violations()}};
   refused_ = refusal.conflicts;
   if (retry_key_.empty()) co_return refusal.error;

@@ -54,10 +54,10 @@ class ShortTransaction {
     Inspection& inspection = rewriter_.inspection();
     Result<Timestamp> at = co_await commit();
     while (at.is(Errc::unprocessable) && !inspection.violations().empty()) {
-      if (!co_await inspection.is_outdated()) {
-        outcome_.refused = Conflicts{.violations = inspection.violations()};
-        break;
-      }
+      const Result<bool> outdated = co_await inspection.is_outdated(deadline_);
+      if (!outdated) at = outdated.error();
+      if (outdated && !*outdated) outcome_.refused = Conflicts{.violations = inspection.violations()};
+      if (!outdated || !*outdated) break;
       staged_.reset();
       inspection.restart();
       at = co_await commit();
