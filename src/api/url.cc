@@ -22,8 +22,8 @@ std::string percent_encode(std::string_view text) {
 Result<std::string> percent_decode(std::string_view text, bool in_query) {
   const bool plus_is_space = in_query && text.find("%20") == std::string_view::npos;
   std::string out(text);
-  size_t size = 0;
-  for (size_t i = 0; i < text.size(); ++i) {
+  size_t size = std::min({text.find('%'), text.find('+'), text.size()});
+  for (size_t i = size; i < text.size(); ++i) {
     char c = text[i];
     if (c == '%') {
       const auto byte = i + 2 < text.size() ? parse_number<uint8_t>(text.substr(i + 1, 2), 16) : std::nullopt;

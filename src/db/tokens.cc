@@ -26,6 +26,11 @@ std::string hex(uint64_t value) {
   return text;
 }
 
+// It writes every character, so that the compiler can take many at once.
+void swap_digit(std::string& text, char from, char to) {
+  for (char& c : text) c = static_cast<char>(c ^ (c == from ? from ^ to : 0));
+}
+
 unsigned char* unsigned_data(Bytes& bytes) { return reinterpret_cast<unsigned char*>(bytes.data()); }
 
 }  // namespace
@@ -41,7 +46,8 @@ std::string sign_bytes(BytesView secret, char tag, BytesView payload) {
 
   std::string text(message.size() / 3 * 4, '\0');
   EVP_EncodeBlock(unsigned_data(text), unsigned_data(message), static_cast<int>(message.size()));
-  for (char& c : text) c = c == '+' ? '-' : c == '/' ? '_' : c;
+  swap_digit(text, '+', '-');
+  swap_digit(text, '/', '_');
   return text;
 }
 
@@ -50,7 +56,8 @@ Result<Bytes> verify_bytes(BytesView secret, char tag, std::string_view name, st
     return fail(Errc::invalid, "that is not a {} that this cluster gave out", name);
   };
   std::string base64(text);
-  for (char& c : base64) c = c == '-' ? '+' : c == '_' ? '/' : c;
+  swap_digit(base64, '-', '+');
+  swap_digit(base64, '_', '/');
   Bytes message(text.size() / 4 * 3, '\0');
   if (text.size() % 4 != 0 || message.size() < kSignatureBytes + 3 ||
       EVP_DecodeBlock(unsigned_data(message), unsigned_data(base64), static_cast<int>(text.size())) < 0) {
