@@ -8,7 +8,6 @@
 #include <csignal>
 #include <future>
 
-#include "runtime/huge_pages.h"
 #include "runtime/posix_disk.h"
 #include "runtime/socket.h"
 
@@ -119,7 +118,6 @@ void Node::run() {
   http_port_->spawn(accept_all(loop_, Fd(fcntl(setup_.http_socket.get(), F_DUPFD_CLOEXEC, 0)),
                                [this](Fd socket) { give_to_a_lane(std::move(socket)); }));
   tasks_.spawn(stop_on_signal());
-  gather_huge_pages();
   spdlog::info("serving");
   loop_.run();
 }
