@@ -8,6 +8,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/connect.hpp>
+#include <boost/asio/detached.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -157,6 +158,8 @@ Result<asio::ssl::context> tls_context(const Address& address, const HttpOptions
   return context;
 }
 
+Error withdrawal() { return {Errc::unavailable, "the request was withdrawn"}; }
+
 }  // namespace
 
 class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
@@ -244,8 +247,21 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
   bool timed_out_ = false;
 };
 
-struct HttpClient::Origin {
+struct HttpClient::Origin : std::enable_shared_from_this<Origin> {
   using Pool = std::deque<std::shared_ptr<Connection>>;
+
+  Origin(asio::io_context& io, HttpOptions options, std::string url, Address address,
+         std::optional<asio::ssl::context> tls)
+      : io(io),
+        options(std::move(options)),
+        url(std::move(url)),
+        address(std::move(address)),
+        tls(std::move(tls)) {}
+
+  Async<Result<HttpResponse>> exchange(const HttpRequest& request, Duration limit,
+                                       std::optional<uint8_t> thread, Leash* leash);
+  Async<Result<HttpResponse>> exchange_aside(const HttpRequest& request, Duration limit,
+                                             std::optional<uint8_t> thread, Leash& leash);
 
   // A new connection costs more than moving one, so a thread that has none to spare takes another's.
   std::shared_ptr<Connection> take_idle(size_t min_connections, std::optional<uint8_t> thread) {
@@ -265,6 +281,9 @@ struct HttpClient::Origin {
     return nullptr;
   }
 
+  asio::io_context& io;
+  HttpOptions options;
+  std::string url;
   std::list<Connection*> busy;
   Address address;
   std::optional<asio::ssl::context> tls;
@@ -286,66 +305,98 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
     Address address = CO_TRY(parse_origin(origin_url));
     std::optional<asio::ssl::context> tls;
     if (address.secure) tls = CO_TRY(tls_context(address, options_));
-    known =
-        origins_
-            .emplace(origin_url,
-                     std::make_shared<Origin>(Origin{.address = std::move(address), .tls = std::move(tls)}))
-            .first;
+    auto origin = std::make_shared<Origin>(io_, options_, origin_url, std::move(address), std::move(tls));
+    known = origins_.emplace(origin_url, std::move(origin)).first;
   }
   Origin& origin = *known->second;
   const Duration limit = timeout.value_or(options_.timeout);
+  if (leash != nullptr && leash->pulled()) co_return withdrawal();
+  if (leash != nullptr && origin.tls)
+    co_return co_await origin.exchange_aside(request, limit, thread, *leash);
+  co_return co_await origin.exchange(request, limit, thread, leash);
+}
+
+// A handshake costs a node as much as dozens of searches. If each withdrawn request led to one, a slow moment
+// would feed itself. So the exchange outlives its caller for a while, and mostly saves its connection.
+Async<Result<HttpResponse>> HttpClient::Origin::exchange_aside(const HttpRequest& request, Duration limit,
+                                                               std::optional<uint8_t> thread, Leash& leash) {
+  constexpr Duration kGrace = 1s;
+  struct Aside {
+    HttpRequest request;
+    asio::steady_timer timer;  // For the caller, and then for the grace.
+    Leash leash;
+    std::optional<Result<HttpResponse>> reply;
+  };
+  const auto aside = std::make_shared<Aside>(Aside{request, asio::steady_timer(io, Instant::max())});
+  const auto run = [origin = shared_from_this(), aside, limit, thread]() -> Async<> {
+    aside->reply = co_await origin->exchange(aside->request, limit, thread, &aside->leash);
+    aside->timer.cancel();
+  };
+  asio::co_spawn(io, run, asio::detached);
+  leash.wait_ = &aside->timer;
+  const Finally done([&] { leash.wait_ = nullptr; });
+  if (!aside->reply) co_await aside->timer.async_wait(kAwait);
+  if (aside->reply) co_return *std::move(aside->reply);
+  aside->timer.expires_after(kGrace);
+  aside->timer.async_wait([aside](error_code cancelled) {
+    if (!cancelled) aside->leash.pull();
+  });
+  co_return Error{Errc::outcome_unknown, withdrawal().detail};
+}
+
+Async<Result<HttpResponse>> HttpClient::Origin::exchange(const HttpRequest& request, Duration limit,
+                                                         std::optional<uint8_t> thread, Leash* leash) {
   const auto withdrawn = [&] { return leash != nullptr && leash->pulled(); };
-  if (withdrawn()) co_return Error{Errc::unavailable, "the request was withdrawn"};
-  const auto entry = origin.busy.emplace(origin.busy.end());
+  if (withdrawn()) co_return withdrawal();
+  const auto entry = busy.emplace(busy.end());
   if (leash) leash->connection_ = &*entry;
-  const Finally done([kept = known->second, entry, leash] {
+  const Finally done([kept = shared_from_this(), entry, leash] {
     if (leash) leash->connection_ = nullptr;
     kept->busy.erase(entry);
   });
 
-  std::shared_ptr<Connection> connection = origin.take_idle(options_.min_connections, thread);
+  std::shared_ptr<Connection> connection = take_idle(options.min_connections, thread);
   *entry = connection.get();
   if (!connection) {
     error_code error;
-    tcp::resolver::results_type endpoints = origin.endpoints;
-    if (endpoints.empty()) {
-      tcp::resolver resolver(io_);
-      std::tie(error, endpoints) =
-          co_await resolver.async_resolve(origin.address.host, origin.address.port, kAwait);
+    tcp::resolver::results_type found = endpoints;
+    if (found.empty()) {
+      tcp::resolver resolver(io);
+      std::tie(error, found) = co_await resolver.async_resolve(address.host, address.port, kAwait);
     }
     if (withdrawn()) error = asio::error::operation_aborted;
-    connection = std::make_shared<Connection>(io_);
+    connection = std::make_shared<Connection>(io);
     *entry = connection.get();
-    if (!error) error = co_await connection->open(endpoints, std::min(limit, options_.connect_timeout));
-    if (!error && origin.tls) error = co_await connection->secure(*origin.tls, origin.address.host, limit);
+    if (!error) error = co_await connection->open(found, std::min(limit, options.connect_timeout));
+    if (!error && tls) error = co_await connection->secure(*tls, address.host, limit);
     if (error.category() == asio::error::get_ssl_category()) {
-      co_return fail(Errc::invalid, "TLS with {} failed: {}. Does VARDE_CA name the cluster's ca.crt?",
-                     origin_url, error.message());
+      co_return fail(Errc::invalid, "TLS with {} failed: {}. Does VARDE_CA name the cluster's ca.crt?", url,
+                     error.message());
     }
-    origin.endpoints = error ? tcp::resolver::results_type() : endpoints;
-    if (error) co_return fail(Errc::unavailable, "cannot connect to {}: {}", origin_url, error.message());
+    endpoints = error ? tcp::resolver::results_type() : found;
+    if (error) co_return fail(Errc::unavailable, "cannot connect to {}: {}", url, error.message());
   }
 
   boost::beast::flat_buffer buffer;
-  if (!origin.spare_buffers.empty()) {
-    buffer = std::move(origin.spare_buffers.back());
-    origin.spare_buffers.pop_back();
+  if (!spare_buffers.empty()) {
+    buffer = std::move(spare_buffers.back());
+    spare_buffers.pop_back();
   }
   buffer.reserve(kReadBufferBytes);
   if (thread) connection->thread = thread;
   ReplyParser parser;
   parser.skip(request.method == "HEAD");
-  const std::string head = request_head(request, origin.address, options_, thread);
+  const std::string head = request_head(request, address, options, thread);
   const error_code error = co_await connection->exchange(head, request.body, parser, buffer, limit);
   buffer.clear();
-  origin.spare_buffers.push_back(std::move(buffer));
+  spare_buffers.push_back(std::move(buffer));
   if (error) {
-    if (error == asio::error::timed_out) origin.idle.clear();  // They would look sound, and be as dead.
-    const bool hung_up = !origin.tls && error == http::error::end_of_stream;
-    co_return fail(Errc::outcome_unknown, "no reply from {}: {}{}", origin_url, error.message(),
+    if (error == asio::error::timed_out) idle.clear();  // They would look sound, and be as dead.
+    const bool hung_up = !tls && error == http::error::end_of_stream;
+    co_return fail(Errc::outcome_unknown, "no reply from {}: {}{}", url, error.message(),
                    hung_up ? " (a node with TLS needs https://)" : "");
   }
-  if (connection->is_open()) origin.idle[connection->thread].push_back(std::move(connection));
+  if (connection->is_open()) idle[connection->thread].push_back(std::move(connection));
   HttpResponse& response = parser.response;
   if (!response.body.empty() && find_header(response.headers, "content-encoding") == "gzip")
     response.body = CO_TRY(gunzip(response.body));
@@ -354,6 +405,7 @@ Async<Result<HttpResponse>> HttpClient::send(std::string origin_url, const HttpR
 
 void HttpClient::Leash::pull() {
   pulled_ = true;
+  if (wait_) wait_->cancel();
   if (connection_ && *connection_) (*connection_)->close();
 }
 

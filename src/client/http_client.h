@@ -4,6 +4,7 @@
 #include <boost/asio/awaitable.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <map>
 #include <memory>
 
@@ -34,7 +35,8 @@ class HttpClient {
   class Connection;
 
  public:
-  // Lets another coroutine fail one exchange, at the cost of its connection.
+  // Lets another coroutine fail one exchange. That closes its connection: at once, or with TLS if no reply
+  // comes within a second.
   class Leash {
    public:
     void pull();
@@ -42,7 +44,8 @@ class HttpClient {
 
    private:
     friend HttpClient;
-    Connection* const* connection_ = nullptr;  // While the exchange is under way.
+    Connection* const* connection_ = nullptr;    // While the exchange is under way.
+    boost::asio::steady_timer* wait_ = nullptr;  // In its place, with TLS.
     bool pulled_ = false;
   };
 
