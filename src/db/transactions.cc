@@ -54,10 +54,10 @@ class ShortTransaction {
     Inspection& inspection = rewriter_.inspection();
     Result<Timestamp> at = co_await commit();
     while (at.is(Errc::unprocessable) && !inspection.violations().empty()) {
-      if (!co_await inspection.is_outdated()) {
-        outcome_.refused = Conflicts{.violations = inspection.violations()};
-        break;
-      }
+      const Result<bool> outdated = co_await inspection.is_outdated(deadline_);
+      if (!outdated) at = outdated.error();
+      if (outdated && !*outdated) outcome_.refused = Conflicts{.violations = inspection.violations()};
+      if (!outdated || !*outdated) break;
       staged_.reset();
       inspection.restart();
       at = co_await commit();
@@ -116,8 +116,7 @@ class ShortTransaction {
     if (!record) co_return Done{};
     const BytesView result = record->feature().payload();
     if (record->version <= transaction_.successors.since) {
-      error_ =
-          Error{Errc::deleted, "this Idempotency-Key was used for a deleted collection of the same name"};
+      error_ = key_of_predecessor();
       outcome_.refused.reset();
     } else if (Result<Refusal> refusal = decode<Refusal>(result)) {
       error_ = std::move(refusal->error);
