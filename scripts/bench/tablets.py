@@ -18,7 +18,7 @@ from typing import Any
 from urllib.parse import quote
 
 from one_node import OneNode, one_node
-from servers import Setup
+from servers import Setup, run
 
 COLLECTION = "/collections/nordkart"
 CONNECTIONS, PLACES, TURNS = 16, 320, 5
@@ -39,9 +39,9 @@ class Case:
 
 CASES = [
     *(Case("In towns", limit) for limit in (1, 10, 100, 1000)),
-    *(Case("In towns, binary", limit, BINARY) for limit in (10, 100, 1000)),
+    *(Case("In towns, binary", limit, BINARY) for limit in (10, 100)),
     Case("Rivers only, 2% of all", 10, more="&filter=" + quote("kind='river'")),
-    *(Case("Anywhere in the country", limit, anywhere=True) for limit in (10, 100)),
+    Case("Anywhere in the country", 10, anywhere=True),
 ]
 
 
@@ -73,6 +73,15 @@ class Load:
     def microseconds_each(self, targets: Sequence[str], accept: str) -> float:
         before = self.cpu_seconds()
         return 1e6 / len(list(self.bodies(targets, accept))) * (self.cpu_seconds() - before)
+
+    def median_wait(self, targets: Sequence[str], accept: str) -> float:
+        """In microseconds, for one request at a time."""
+        waits = []
+        for target in targets:
+            started = time.perf_counter()
+            list(self.bodies([target], accept))
+            waits.append(time.perf_counter() - started)
+        return 1e6 * statistics.median(waits)
 
 
 def places_of_features(node: OneNode) -> list[Point]:
@@ -123,8 +132,9 @@ def compare(load: Load, case: Case, towns: list[Point]) -> str:
         1:
     ]
     by_distance, by_box = (statistics.median(turn[kind] for turn in turns) for kind in (0, 1))
-    figures = f"{statistics.median(radii):,.0f} | {by_distance:.0f} | {by_box:.0f} | {found:.1f}"
-    return f"| {case.name} | {case.limit:,} | {figures} | {by_distance / by_box:.1f} |"
+    waits = " / ".join(f"{load.median_wait(kind, case.accept):,.0f}" for kind in (near, boxes))
+    costs = f"{by_distance:,.0f} / {by_box:,.0f} | {by_distance / by_box:.1f}"
+    return f"| {case.name} | {case.limit:,} | {statistics.median(radii):,.0f} | {found:.1f} | {costs} | {waits} |"
 
 
 def time_count(load: Load, name: str, query: str) -> str:
@@ -144,18 +154,30 @@ def measure(node: OneNode) -> None:
     print(time_count(load, "All", ""))
     print(time_count(load, "The southern half", f"bbox=-180,-90,180,{middle}"))
     print(time_count(load, "With a filter", "filter=" + quote("kind='road'")))
-    print("\n| Nearest | Limit | Median radius, m | CPU µs | Of a box | Features in that | Ratio |")
+    print("\n| Nearest | Limit | Median radius, m | Features in the box | CPU µs | Ratio | Wait, µs |")
     print("| --- | --: | --: | --: | --: | --: | --: |")
     for case in CASES:
         print(compare(load, case, towns), flush=True)
 
 
+def load_projected(node: OneNode, crs: str) -> None:
+    node.call("POST", "/collections", {"id": "nordkart", "storageCrs": crs})
+    path = node.folder / "map.geojsonl"
+    run([node.program, "generate", *node.setup.map_options(), "-o", path])
+    run(node.command("import", path, "--collection", "nordkart"), quiet=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     Setup.add_arguments(parser, features="1M")
-    setup = Setup.of(parser.parse_args())
+    parser.add_argument("--storage-crs", help="store the map in this system, such as EPSG:25833")
+    given = parser.parse_args()
+    setup = Setup.of(given)
     with one_node(setup, setup.node_threads) as node:
-        node.load()
+        if given.storage_crs:
+            load_projected(node, given.storage_crs)
+        else:
+            node.load()
         node.settle()
         measure(node)
 

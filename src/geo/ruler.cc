@@ -140,10 +140,12 @@ class Ruler::Gauge {
       const Offset nearest = start + along * foot;
       if (nearest.dot(nearest) >= beyond2) return;
       const double metres = nearest.length(), at_most = metres + plane.slack(metres);
-      // If the plane's directions are wrong by a small angle, the distance to its foot is by the square of
-      // that.
+      // If the plane's directions are wrong by a small angle, the distance to its foot is wrong by the square
+      // of that. And an edge that plainly leads away is nearest at its end.
       const double angle = plane.linear + 2 * plane.quadratic * metres;
-      const bool tells = plane.linear == 0 && metres * angle * angle < 1e-5;
+      const double away = nearest.dot(along), margin = 3 * (angle * metres + plane.fixed);
+      const bool tells = (plane.linear == 0 && metres * angle * angle < 1e-5) ||
+                         ((foot == 0 || foot == 1) && away * away >= margin * margin * along.dot(along));
       edges.push_back({&from, &to, plane.at_least(metres), tells ? std::optional(foot) : std::nullopt});
       if (at_most >= within) return;
       bounded = true;
@@ -187,18 +189,20 @@ class Ruler::Gauge {
     };
     size_t halvings = kLeastHalvings;
     const Corner* measured = nullptr;
+    const bool is_cheap = ruler_.storage_ == kWgs84 && within < kRoughIsExact;
     for (const Edge& edge : edges) {
       if (edge.at_least > std::min(within, nearest)) continue;
       const Corner &from = *edge.from, &to = *edge.to;
       if (edge.foot) {
         if (*edge.foot == 0 && &from == measured) continue;
         if (*edge.foot == 1) measured = &to;
-        charge(50ns);
+        charge(is_cheap ? 50ns : 1us);
         const Vertex foot{std::lerp(from.x, to.x, *edge.foot), std::lerp(from.y, to.y, *edge.foot)};
-        nearest = std::min(nearest, rough(foot).length());
+        if (const std::optional<Vertex> shown = show(foot))
+          nearest = std::min(nearest, exact(*shown).length());
         continue;
       }
-      charge(ruler_.storage_ == kWgs84 && within < kRoughIsExact ? 200ns : 3us);
+      charge(is_cheap ? 200ns : 3us);
       halvings += kHalvingsForAnEdge;
       const Point start = point_at({from.x, from.y}, true);
       add(start, &to == &from ? start : point_at({to.x, to.y}, true));

@@ -8,7 +8,7 @@ namespace varde {
 namespace {
 
 constexpr Duration kBox = 15ns, kCandidate = 40ns;
-constexpr int kSlicesForADescent = 2, kSizeBits = 6;
+constexpr int kSlicesForADescent = 4, kSizeBits = 6;
 constexpr size_t kSmallBytes = 150;  // Such a feature is never too long to measure.
 
 }  // namespace

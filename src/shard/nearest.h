@@ -7,7 +7,7 @@
 
 namespace varde {
 
-// It descends the trees, nearest box first, and usually ends within one slice. If a filter or a crowd of ties
+// It descends the trees, nearest box first, and usually ends within one step. If a filter or a crowd of ties
 // makes that too long, it walks through ever wider circles instead, since a descent cannot be resumed.
 class Nearest {
  public:
