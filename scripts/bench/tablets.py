@@ -4,6 +4,7 @@ node serves both kinds in turns, so that they share whatever else the machine do
 """
 
 import argparse
+import itertools
 import json
 import math
 import random
@@ -18,7 +19,7 @@ from typing import Any
 from urllib.parse import quote
 
 from one_node import OneNode, one_node
-from servers import Setup, run
+from servers import Setup
 
 COLLECTION = "/collections/nordkart"
 CONNECTIONS, PLACES, TURNS = 16, 320, 5
@@ -84,20 +85,23 @@ class Load:
         return 1e6 * statistics.median(waits)
 
 
-def places_of_features(node: OneNode) -> list[Point]:
-    """Within 50 m of features from all over the map, so the larger a town is, the more of them it has."""
+def generated(node: OneNode) -> Iterator[bytes]:
     command = [str(node.program), "generate", *node.setup.map_options()]
-    rng, places = random.Random(1), list[Point]()
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as generator:
         assert generator.stdout
-        for index, text in enumerate(generator.stdout):
-            if (slot := index if index < PLACES else rng.randrange(index + 1)) < PLACES:
-                position = json.loads(text)["geometry"]["coordinates"]
-                while isinstance(position[0], list):
-                    position = position[0]
-                places[slot : slot + 1] = [
-                    (position[0] + rng.uniform(-8e-4, 8e-4), position[1] + rng.uniform(-4e-4, 4e-4))
-                ]
+        yield from generator.stdout
+
+
+def places_of_features(node: OneNode) -> list[Point]:
+    """Within 50 m of features from all over the map, so the larger a town is, the more of them it has."""
+    rng, places = random.Random(1), list[Point]()
+    for index, text in enumerate(generated(node)):
+        if (slot := index if index < PLACES else rng.randrange(index + 1)) < PLACES:
+            position = json.loads(text)["geometry"]["coordinates"]
+            while isinstance(position[0], list):
+                position = position[0]
+            east, north = rng.uniform(-8e-4, 8e-4), rng.uniform(-4e-4, 4e-4)
+            places[slot : slot + 1] = [(position[0] + east, position[1] + north)]
     return places
 
 
@@ -162,9 +166,10 @@ def measure(node: OneNode) -> None:
 
 def load_projected(node: OneNode, crs: str) -> None:
     node.call("POST", "/collections", {"id": "nordkart", "storageCrs": crs})
-    path = node.folder / "map.geojsonl"
-    run([node.program, "generate", *node.setup.map_options(), "-o", path])
-    run(node.command("import", path, "--collection", "nordkart"), quiet=True)
+    features = generated(node)
+    while batch := list(itertools.islice(features, 2000)):
+        writes = [{"op": "insert", "collection": "nordkart", "feature": json.loads(text)} for text in batch]
+        node.call("POST", "/transactions", {"writes": writes})
 
 
 def main() -> None:

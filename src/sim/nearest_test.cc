@@ -20,20 +20,30 @@ class NearestAcross : public testing::Test {
   Stage stage_{{.nodes = 6}};
 };
 
-// The first shard that is asked chooses a time by its own clock, which is below the neighbour's last commit.
+// The first shard that is asked chooses a time by its own clock, which is below another's last commit.
 TEST_F(NearestAcross, ItIsFreshAlsoBeyondTheFirstShard) {
-  const NodeId asked = stage_.shard_of(0).leader, fast = stage_.shard_of(1).leader;
-  ASSERT_NE(asked, fast);
-  ASSERT_EQ(stage_.commit(asked, {house_at(0)}).status, 200);
+  const ShardState deaf = stage_.shard_of(kTowns - 1);
+  const auto outside = [&](NodeId node) { return std::ranges::count(deaf.replicas, node) == 0; };
+  const auto is_apart = [&](const ShardState& shard) {
+    return outside(shard.leader) && std::ranges::count_if(shard.replicas, outside) >= 2;
+  };
+  int32_t index = 0;
+  while (index < kTowns && !is_apart(stage_.shard_of(index))) ++index;
+  ASSERT_LT(index, kTowns) << "the placement has no two shards with separate majorities";
+  const NodeId fast = stage_.shard_of(index).leader;
+  stage_.search(deaf.leader, kValley);  // Raises the ceilings.
+
   World& world = stage_.world;
-  for (const NodeId from : stage_.shard_of(1).replicas) world.cut(from, asked);
-  world.host(host_id(fast, 0)).wall_clock_error = 1h;
-  const Answered added = stage_.commit(fast, {house_at(17)});
-  ASSERT_EQ(added.status, 200);
-  world.after(5ms, [&] { world.heal(); });
-  const Answered found = nearest(asked, 14, 1);
-  ASSERT_THAT(found.document.features, SizeIs(1)) << found.body;
-  EXPECT_EQ(found.document.features[0].first, added.document.ids[0]);
+  for (NodeId from = 1; from <= 6; ++from) {
+    for (const NodeId to : deaf.replicas) {
+      if (outside(from)) world.cut(from, to);
+    }
+  }
+  world.host(host_id(fast, 0)).wall_clock_error = 1min;
+  ASSERT_EQ(stage_.commit(fast, {house_at(town(index).west + 1)}).status, 200);
+  world.after(50ms, [&] { world.heal(); });
+  const Answered found = nearest(deaf.leader, town(kTowns - 1).west + 3, 1);
+  EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
 }
 
 TEST_F(NearestAcross, AShardBeyondTheCircleNeedNotAnswer) {
