@@ -138,7 +138,8 @@ def compare(load: Load, case: Case, towns: list[Point]) -> str:
     by_distance, by_box = (statistics.median(turn[kind] for turn in turns) for kind in (0, 1))
     waits = " / ".join(f"{load.median_wait(kind, case.accept):,.0f}" for kind in (near, boxes))
     costs = f"{by_distance:,.0f} / {by_box:,.0f} | {by_distance / by_box:.1f}"
-    return f"| {case.name} | {case.limit:,} | {statistics.median(radii):,.0f} | {found:.1f} | {costs} | {waits} |"
+    sizes = f"{case.limit:,} | {statistics.median(radii):,.0f} | {found:.1f}"
+    return f"| {case.name} | {sizes} | {costs} | {waits} |"
 
 
 def time_count(load: Load, name: str, query: str) -> str:

@@ -247,6 +247,10 @@ Task<std::optional<Evidence>> User::search(SearchPlan plan) {
     if (!plan.snapshot && (pages == 0 || calm))
       plan.recent_at = recent && !retried ? page.last_sent : kLongAgo;
   }
+  // A try that straggles in after later writes may find a circle of any size, and the workspace would record
+  // it.
+  if (evidence && evidence->in_doubt && plan.query.circle && !plan.root.empty())
+    evidence->read.complete = false;
   co_return evidence;
 }
 

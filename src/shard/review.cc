@@ -28,10 +28,13 @@ void Review::examine(CollectionId collection, const Version& version) {
   if (is_last) std::swap(before, after);
   const Effect effect = effects_.of(collection, id, before, after, keys_.contains(id.home));
   if (effect == Effect::none || tools_.judge.missed()) return;
-  if ((before && before->is_stub()) || (after && after->is_stub())) {
+  const bool stubs = (before && before->is_stub()) || (after && after->is_stub());
+  // Away from its home, a feature that seems to come or go may only have moved. That alters no count.
+  if (stubs || (!(before && after) && !keys_.contains(id.home))) {
     Doubt doubt{collection, id, effects_.reads_of(collection, version.feature)};
-    if (!tools_.judge.missed()) reply_.doubts.push_back(std::move(doubt));
-    return;
+    if (tools_.judge.missed()) return;
+    if (stubs || std::ranges::all_of(doubt.reads, &Query::ids_only))
+      return reply_.doubts.push_back(std::move(doubt));
   }
   const Finding finding{collection, id, effect == Effect::clash};
   if (reply_.findings.empty() || reply_.findings.back() != finding) reply_.findings.push_back(finding);

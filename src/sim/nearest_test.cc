@@ -1,4 +1,4 @@
-// Searches by distance that reach from one shard into others.
+// Searches by distance, and counts, that reach from one shard into others.
 #include <gmock/gmock.h>
 
 #include "sim/stage.h"
@@ -61,6 +61,23 @@ TEST_F(NearestAcross, AShardBeyondTheCircleNeedNotAnswer) {
   EXPECT_THAT(found.document.features, SizeIs(1));
   EXPECT_EQ(stage_.commit(near.leader, {house_at(5)}, {found.document.receipt}).status, 200);
   EXPECT_EQ(nearest(near.leader, 3, 10).status, 503);
+}
+
+// Each of the two shards sees it only come or go.
+TEST_F(NearestAcross, AMoveBetweenShardsIsNoClashWithACount) {
+  check::Write move = house_at(1);
+  move.ref.id = stage_.commit(1, {move}).document.ids.at(0);
+  move.op = check::Write::Op::replace;
+  const std::string root = stage_.open_workspace();
+  const std::string count = root + check::items_target({.area = kValley, .counted = true}, 1);
+  ASSERT_EQ(stage_.ask(1, check::get(count)).document.count, 1);
+  const auto clashes_at = [&](int32_t x) {
+    move.item = house_at(x).item;
+    EXPECT_EQ(stage_.commit(1, {move}).status, 200);
+    return stage_.ask(1, check::get(root + "/conflicts")).document.conflicts.size();
+  };
+  EXPECT_EQ(clashes_at(town(2).west + 1), 0);
+  EXPECT_EQ(clashes_at(kValley.east + 1), 1);
 }
 
 }  // namespace
