@@ -16,7 +16,7 @@ from typing import Any
 from one_node import OneNode, one_node
 from servers import Setup
 
-SEARCHES = 3000
+SEARCHES = 10_000
 ROUNDS = 11
 YEAR = 365 * 86400
 
@@ -84,10 +84,11 @@ def searches_and_feed(node: OneNode, twin: OneNode) -> None:
             past.append(node.search(SEARCHES, since).cpu_us / yardstick)
         print(f"{node.old_versions():,} old versions, in {node.data_mb()} MB; twin {twin.data_mb()}")
         print(f"  CPU of a search over the twin's: live {spread(live)}, of the past {spread(past)}")
-        started = time.monotonic()
+        started, cpu = time.monotonic(), node.cpu_seconds()
         feed = pages(node, f"/changes?collections={name}&since={since}&limit=10000")
         changes = sum(len(commit["changes"]) for page in feed for commit in page["commits"])
-        print(f"  the feed: {changes:,} changes in {time.monotonic() - started:.1f} s", flush=True)
+        took, cpu = time.monotonic() - started, node.cpu_seconds() - cpu
+        print(f"  the feed: {changes:,} changes in {took:.1f} s, and {cpu:.1f} s of CPU", flush=True)
 
 
 def the_mix(node: OneNode, twin: OneNode, rate: int) -> None:
