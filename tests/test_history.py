@@ -140,6 +140,8 @@ def test_history_outlives_clean_up_splits_merges_and_restarts(make_cluster):
     for when, everything, some in moments:
         assert live.features(kept, snapshot=when, limit=50) == everything
         assert live.features(kept, snapshot=when, bbox="40,-5,110,55") == some
+        assert live.get(f"/collections/{kept}/count", snapshot=when)["count"] == len(everything)
+        assert live.search(kept, snapshot=when, near="0,0", limit=1)["features"][0]["id"] == ids[kept][0]
         live.search(plain, 410, snapshot=when)
     assert live.item(kept, ids[kept][0], snapshot=moments[0][0])["properties"]["n"] == 1
     assert (

@@ -115,7 +115,7 @@ Task<> Historian::step() {
   if (past.at <= history.kept_from) co_return;
   if (random.chance(0.3)) co_return co_await follow_changes(user_, past.at);
 
-  SearchPlan plan = draw_search(user_, whole_map(user_.recorder().options), {});
+  SearchPlan plan = vary(user_, draw_search(user_, whole_map(user_.recorder().options), {}));
   if (plan.query.layer == Layer::buildings) co_return;
   plan.snapshot = past.at - Duration(random.below(2));
   plan.recent_at = kPinned;
