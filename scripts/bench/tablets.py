@@ -4,6 +4,7 @@ node serves both kinds in turns, so that they share whatever else the machine do
 """
 
 import argparse
+import itertools
 import json
 import math
 import random
@@ -39,9 +40,9 @@ class Case:
 
 CASES = [
     *(Case("In towns", limit) for limit in (1, 10, 100, 1000)),
-    *(Case("In towns, binary", limit, BINARY) for limit in (10, 100, 1000)),
+    *(Case("In towns, binary", limit, BINARY) for limit in (10, 100)),
     Case("Rivers only, 2% of all", 10, more="&filter=" + quote("kind='river'")),
-    *(Case("Anywhere in the country", limit, anywhere=True) for limit in (10, 100)),
+    Case("Anywhere in the country", 10, anywhere=True),
 ]
 
 
@@ -74,21 +75,33 @@ class Load:
         before = self.cpu_seconds()
         return 1e6 / len(list(self.bodies(targets, accept))) * (self.cpu_seconds() - before)
 
+    def median_wait(self, targets: Sequence[str], accept: str) -> float:
+        """In microseconds, for one request at a time."""
+        waits = []
+        for target in targets:
+            started = time.perf_counter()
+            list(self.bodies([target], accept))
+            waits.append(time.perf_counter() - started)
+        return 1e6 * statistics.median(waits)
+
+
+def generated(node: OneNode) -> Iterator[bytes]:
+    command = [str(node.program), "generate", *node.setup.map_options()]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as generator:
+        assert generator.stdout
+        yield from generator.stdout
+
 
 def places_of_features(node: OneNode) -> list[Point]:
     """Within 50 m of features from all over the map, so the larger a town is, the more of them it has."""
-    command = [str(node.program), "generate", *node.setup.map_options()]
     rng, places = random.Random(1), list[Point]()
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as generator:
-        assert generator.stdout
-        for index, text in enumerate(generator.stdout):
-            if (slot := index if index < PLACES else rng.randrange(index + 1)) < PLACES:
-                position = json.loads(text)["geometry"]["coordinates"]
-                while isinstance(position[0], list):
-                    position = position[0]
-                places[slot : slot + 1] = [
-                    (position[0] + rng.uniform(-8e-4, 8e-4), position[1] + rng.uniform(-4e-4, 4e-4))
-                ]
+    for index, text in enumerate(generated(node)):
+        if (slot := index if index < PLACES else rng.randrange(index + 1)) < PLACES:
+            position = json.loads(text)["geometry"]["coordinates"]
+            while isinstance(position[0], list):
+                position = position[0]
+            east, north = rng.uniform(-8e-4, 8e-4), rng.uniform(-4e-4, 4e-4)
+            places[slot : slot + 1] = [(position[0] + east, position[1] + north)]
     return places
 
 
@@ -123,8 +136,10 @@ def compare(load: Load, case: Case, towns: list[Point]) -> str:
         1:
     ]
     by_distance, by_box = (statistics.median(turn[kind] for turn in turns) for kind in (0, 1))
-    figures = f"{statistics.median(radii):,.0f} | {by_distance:.0f} | {by_box:.0f} | {found:.1f}"
-    return f"| {case.name} | {case.limit:,} | {figures} | {by_distance / by_box:.1f} |"
+    waits = " / ".join(f"{load.median_wait(kind, case.accept):,.0f}" for kind in (near, boxes))
+    costs = f"{by_distance:,.0f} / {by_box:,.0f} | {by_distance / by_box:.1f}"
+    sizes = f"{case.limit:,} | {statistics.median(radii):,.0f} | {found:.1f}"
+    return f"| {case.name} | {sizes} | {costs} | {waits} |"
 
 
 def time_count(load: Load, name: str, query: str) -> str:
@@ -144,18 +159,31 @@ def measure(node: OneNode) -> None:
     print(time_count(load, "All", ""))
     print(time_count(load, "The southern half", f"bbox=-180,-90,180,{middle}"))
     print(time_count(load, "With a filter", "filter=" + quote("kind='road'")))
-    print("\n| Nearest | Limit | Median radius, m | CPU µs | Of a box | Features in that | Ratio |")
+    print("\n| Nearest | Limit | Median radius, m | Features in the box | CPU µs | Ratio | Wait, µs |")
     print("| --- | --: | --: | --: | --: | --: | --: |")
     for case in CASES:
         print(compare(load, case, towns), flush=True)
 
 
+def load_projected(node: OneNode, crs: str) -> None:
+    node.call("POST", "/collections", {"id": "nordkart", "storageCrs": crs})
+    features = generated(node)
+    while batch := list(itertools.islice(features, 2000)):
+        writes = [{"op": "insert", "collection": "nordkart", "feature": json.loads(text)} for text in batch]
+        node.call("POST", "/transactions", {"writes": writes})
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     Setup.add_arguments(parser, features="1M")
-    setup = Setup.of(parser.parse_args())
+    parser.add_argument("--storage-crs", help="store the map in this system, such as EPSG:25833")
+    given = parser.parse_args()
+    setup = Setup.of(given)
     with one_node(setup, setup.node_threads) as node:
-        node.load()
+        if given.storage_crs:
+            load_projected(node, given.storage_crs)
+        else:
+            node.load()
         node.settle()
         measure(node)
 

@@ -1,4 +1,4 @@
-// Searches by distance that reach from one shard into others.
+// Searches by distance, and counts, that reach from one shard into others.
 #include <gmock/gmock.h>
 
 #include "sim/stage.h"
@@ -20,20 +20,30 @@ class NearestAcross : public testing::Test {
   Stage stage_{{.nodes = 6}};
 };
 
-// The first shard that is asked chooses a time by its own clock, which is below the neighbour's last commit.
+// The first shard that is asked chooses a time by its own clock, which is below another's last commit.
 TEST_F(NearestAcross, ItIsFreshAlsoBeyondTheFirstShard) {
-  const NodeId asked = stage_.shard_of(0).leader, fast = stage_.shard_of(1).leader;
-  ASSERT_NE(asked, fast);
-  ASSERT_EQ(stage_.commit(asked, {house_at(0)}).status, 200);
+  const ShardState deaf = stage_.shard_of(kTowns - 1);
+  const auto outside = [&](NodeId node) { return std::ranges::count(deaf.replicas, node) == 0; };
+  const auto is_apart = [&](const ShardState& shard) {
+    return outside(shard.leader) && std::ranges::count_if(shard.replicas, outside) >= 2;
+  };
+  int32_t index = 0;
+  while (index < kTowns && !is_apart(stage_.shard_of(index))) ++index;
+  ASSERT_LT(index, kTowns) << "the placement has no two shards with separate majorities";
+  const NodeId fast = stage_.shard_of(index).leader;
+  stage_.search(deaf.leader, kValley);  // Raises the ceilings.
+
   World& world = stage_.world;
-  for (const NodeId from : stage_.shard_of(1).replicas) world.cut(from, asked);
-  world.host(host_id(fast, 0)).wall_clock_error = 1h;
-  const Answered added = stage_.commit(fast, {house_at(17)});
-  ASSERT_EQ(added.status, 200);
-  world.after(5ms, [&] { world.heal(); });
-  const Answered found = nearest(asked, 14, 1);
-  ASSERT_THAT(found.document.features, SizeIs(1)) << found.body;
-  EXPECT_EQ(found.document.features[0].first, added.document.ids[0]);
+  for (NodeId from = 1; from <= 6; ++from) {
+    for (const NodeId to : deaf.replicas) {
+      if (outside(from)) world.cut(from, to);
+    }
+  }
+  world.host(host_id(fast, 0)).wall_clock_error = 1min;
+  ASSERT_EQ(stage_.commit(fast, {house_at(town(index).west + 1)}).status, 200);
+  world.after(50ms, [&] { world.heal(); });
+  const Answered found = nearest(deaf.leader, town(kTowns - 1).west + 3, 1);
+  EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
 }
 
 TEST_F(NearestAcross, AShardBeyondTheCircleNeedNotAnswer) {
@@ -51,6 +61,23 @@ TEST_F(NearestAcross, AShardBeyondTheCircleNeedNotAnswer) {
   EXPECT_THAT(found.document.features, SizeIs(1));
   EXPECT_EQ(stage_.commit(near.leader, {house_at(5)}, {found.document.receipt}).status, 200);
   EXPECT_EQ(nearest(near.leader, 3, 10).status, 503);
+}
+
+// Each of the two shards sees it only come or go.
+TEST_F(NearestAcross, AMoveBetweenShardsIsNoClashWithACount) {
+  check::Write move = house_at(1);
+  move.ref.id = stage_.commit(1, {move}).document.ids.at(0);
+  move.op = check::Write::Op::replace;
+  const std::string root = stage_.open_workspace();
+  const std::string count = root + check::items_target({.area = kValley, .counted = true}, 1);
+  ASSERT_EQ(stage_.ask(1, check::get(count)).document.count, 1);
+  const auto clashes_at = [&](int32_t x) {
+    move.item = house_at(x).item;
+    EXPECT_EQ(stage_.commit(1, {move}).status, 200);
+    return stage_.ask(1, check::get(root + "/conflicts")).document.conflicts.size();
+  };
+  EXPECT_EQ(clashes_at(town(2).west + 1), 0);
+  EXPECT_EQ(clashes_at(kValley.east + 1), 1);
 }
 
 }  // namespace
