@@ -67,6 +67,7 @@ def serve(given: argparse.Namespace) -> None:
     taken: deque[samples.Sample] = deque(maxlen=7200)
     board.Board(given.bind, lambda page: samples.between(list(taken), *map(float, page.split("-"))))
     with ExitStack() as programs:
+        run([Varde.program, "--version"])
         for command in (node, floor):
             programs.callback(programs.enter_context(subprocess.Popen([Varde.program, *command])).terminate)
         for sample in samples.take_samples(f"http://{given.name}:{NODE_PORT}"):

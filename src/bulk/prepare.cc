@@ -4,6 +4,7 @@
 #include <simdjson.h>
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/asio/experimental/awaitable_operators.hpp>
 
 #include "api/crs.h"
 #include "api/url.h"
@@ -17,7 +18,7 @@ namespace {
 // Half of the sizes at which shards split by default.
 constexpr uint64_t kFeaturesPerShard = 125'000, kBytesPerShard = 128 << 20;
 constexpr uint64_t kFewestFeaturesPerShard = 20'000, kShardsPerNode = 4;
-constexpr size_t kCutsPerRequest = 512;
+constexpr size_t kCutsPerRequest = 512, kFewestCutsToShare = 50;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -42,14 +43,29 @@ size_t misplaced_shards(const ClusterMap& map) {
   return misplaced;
 }
 
-Async<Status> ask_for_cuts(Client& client, std::vector<Key> cuts) {
-  for (const std::vector<Key>& some : in_requests(cuts)) {
+// A request cuts one shard and goes to its leader, so no node has to reach the others for it.
+Async<Status> ask_in_turn(Client& client, std::span<const Key> cuts) {
+  while (!cuts.empty()) {
+    const ClusterMap::Shard* shard = client.map().shard_at(cuts.front());
+    const auto inside =
+        std::ranges::lower_bound(cuts, shard != nullptr ? shard->keys.end : kEndKey) - cuts.begin();
+    const std::span<const Key> some = cuts.first(std::clamp<size_t>(inside, 1, kCutsPerRequest));
+    cuts = cuts.subspan(some.size());
     const Bytes body = fmt::format(R"({{"keys":["{:016x}"]}})", fmt::join(some, R"(",")"));
-    const Result<Bytes> split =
-        co_await client.fetch(json_request("POST", "/cluster/splits", body), {.repeatable = true});
+    const Result<Bytes> split = co_await client.fetch(json_request("POST", "/cluster/splits", body),
+                                                      {.near = some.front(), .repeatable = true});
     if (!split) co_return split.error();
   }
   co_return Done{};
+}
+
+Async<Status> ask_for_cuts(Client& client, std::span<const Key> cuts, size_t at_once) {
+  using boost::asio::experimental::awaitable_operators::operator&&;
+  if (at_once < 2 || cuts.size() < 2 * kFewestCutsToShare) co_return co_await ask_in_turn(client, cuts);
+  const size_t half = cuts.size() / 2;
+  const auto [lower, upper] = co_await (ask_for_cuts(client, cuts.first(half), at_once / 2) &&
+                                        ask_for_cuts(client, cuts.subspan(half), at_once / 2));
+  co_return lower ? upper : lower;
 }
 
 // Balance only makes the load faster, so the wait ends when it stops improving.
@@ -117,12 +133,6 @@ std::vector<Key> plan_cuts(LoadEstimate estimate, size_t nodes) {
                          features / static_cast<double>(std::max<uint64_t>(wanted, 1)), nodes);
 }
 
-std::vector<std::vector<Key>> in_requests(std::span<const Key> cuts) {
-  std::vector<std::vector<Key>> requests((cuts.size() + kCutsPerRequest - 1) / kCutsPerRequest);
-  for (size_t i = 0; i < cuts.size(); ++i) requests[i % requests.size()].push_back(cuts[i]);
-  return requests;
-}
-
 Async<Status> spread_shards(Client& client, LoadEstimate estimate, bool ask) {
   if (Status known = co_await client.refresh(); !known) co_return known;
   std::vector<Key> cuts =
@@ -135,7 +145,8 @@ Async<Status> spread_shards(Client& client, LoadEstimate estimate, bool ask) {
     if (cuts.empty()) co_return Done{};
   }
   for (const std::vector<Key>& round : grain::in_rounds(cuts)) {
-    if (Status made = co_await ask_for_cuts(client, round); !made) co_return made;
+    if (Status made = co_await ask_for_cuts(client, round, client.map().nodes.size() / 4); !made)
+      co_return made;
     if (Status spread = co_await await_spread(client, round); !spread) co_return spread;
   }
   co_return Done{};

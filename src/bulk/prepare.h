@@ -30,9 +30,6 @@ struct LoadEstimate {
 // spread (catalog/grain.h), in key order. A small load gets no cuts.
 std::vector<Key> plan_cuts(LoadEstimate estimate, size_t nodes);
 
-// Each request takes cuts from all over the map, so that many hosts split side by side.
-std::vector<std::vector<Key>> in_requests(std::span<const Key> cuts);
-
 // Waits until shards are cut as planned and have spread over the nodes, which is cheap while they are
 // empty. Of several loaders with the same estimate, only one need `ask` for the cuts.
 Async<Status> spread_shards(Client& client, LoadEstimate estimate, bool ask);

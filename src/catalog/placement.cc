@@ -14,7 +14,9 @@ constexpr double kMostHiddenDemand = 5;
 // What one host may have under way. A move stalls its shard for a few log rounds, so moving little of a
 // host's load at a time keeps moves out of the slowest hundredth of requests.
 constexpr double kShardsAtOnce = 256, kBytesAtOnce = 128 << 20, kLoadAtOnce = 0.02;
-constexpr size_t kMaxMovesPerPlan = 2000;
+// Rebuilding a zone of small shards all at once would saturate the two that are left.
+constexpr double kShardsAtOnceWhileServing = 4;
+constexpr size_t kMaxMovesPerPlan = 5000;
 
 // A second's allowance for up to so many hosts.
 constexpr Allowance kEachSecond{.handovers = 20, .copies = 6, .bytes = 30e6};
@@ -60,7 +62,8 @@ class Planner {
     cost_.emplace(ring_);
     const double mean = ring_.mean(&Seat::load),
                  emptiest = ring_.least(&Seat::size) / ring_.mean(&Seat::size);
-    if (mean > kServing && emptiest > kUneven) relieve_above_ = std::min(mean + kWellAbove, kSaturatedHost);
+    serving_ = mean > kServing;
+    if (serving_ && emptiest > kUneven) relieve_above_ = std::min(mean + kWellAbove, kSaturatedHost);
     lopsided_ = emptiest < kLopsided;
     allow_for_hidden_demand();
     for (Shard& shard : shards_) {
@@ -129,11 +132,12 @@ class Planner {
   void reassign(Shard& shard, Team team, Seat* leader) {
     const double bytes = static_cast<double>(shard.group.bytes + shard.group.dead_bytes) / kBytesAtOnce;
     shard.leader->disturbed += shard.weight.load / kLoadAtOnce;
-    for (Seat* seat : team) seat->receiving += has(shard.team, seat) ? 0 : 1 / kShardsAtOnce + bytes;
+    const double at_once = serving_ && shard.group.bytes > 0 ? kShardsAtOnceWhileServing : kShardsAtOnce;
+    for (Seat* seat : team) seat->receiving += has(shard.team, seat) ? 0 : 1 / at_once + bytes;
     if (const int copies = copies_for(shard, team); copies == 0) {
       shard.leader->handing_over += 1 / kShardsAtOnce;
     } else {
-      shard.leader->sending += 1 / kShardsAtOnce + copies * bytes;
+      shard.leader->sending += 1 / at_once + copies * bytes;
     }
     account(shard, -1);
     shard.team = std::move(team);
@@ -319,7 +323,7 @@ class Planner {
 
   uint32_t replicas_;
   Allowance allowance_;
-  bool improving_ = false, lopsided_ = false;
+  bool serving_ = false, improving_ = false, lopsided_ = false;
   double relieve_above_ = 0;
   size_t breadth_ = 1;
   Ring ring_;

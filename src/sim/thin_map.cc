@@ -68,7 +68,10 @@ Status ThinMap::load(Cluster& cluster, uint64_t shard_features) const {
   TRY(expect(
       cluster.call(1, check::post("/collections", fmt::format(R"({{"id":"{}"}})", bench::kCollection)))));
   for (const std::vector<Key>& round : grain::in_rounds(cuts)) {
-    for (const std::vector<Key>& keys : in_requests(round)) TRY(expect(cluster.call(1, split_request(keys))));
+    for (auto first = round.begin(), last = first; first != round.end(); first = last) {
+      last += std::min<ptrdiff_t>(round.end() - first, 24);
+      TRY(expect(cluster.call(1, split_request({first, last}))));
+    }
     TRY(await_rest(cluster));
   }
 
