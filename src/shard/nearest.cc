@@ -20,7 +20,9 @@ Nearest::Nearest(const SearchRequest& request, const Predicate& read, const Sear
       ruler_({request.nearest->near.longitude, request.nearest->near.latitude},
              request.nearest->near.storage),
       keys_{0, reply.end} {
-  best_.reserve(request.limit + 1);
+  best_.reserve(request.limit);
+  rows_.reserve(3 * request.limit + 32);
+  sifted_.reserve(rows_.capacity());
   start_over();
 }
 
@@ -85,29 +87,60 @@ void Nearest::measure(const Env& env, Feature feature, Key at_least, uint32_t in
   narrow_to(after(best_.front().rank));
 }
 
-// The boxes alone tell how far to look. Then the rows are measured, nearest box first, which takes few more
-// than are wanted. False if it missed something, or gave up.
+// A descent that had no limit could spend all its time in a far subtree whose box happens to hold the point.
+// False if it missed something, or gave up.
 bool Nearest::descend(const Stack& stack, const Store& store, Judge& judge) {
-  const Duration give_up_at = effort.total + kSlicesForADescent * judge.env().slice();
-  const auto in_time = [&] {
-    if (effort.total >= give_up_at) stage_ = Stage::circles;
-    return stage_ == Stage::descent;
-  };
+  constexpr double kSpacing = 50, kGrowth = 6, kWidest = 60'000;
+  give_up_at_ = effort.total + kSlicesForADescent * judge.env().slice();
+  const double start = metres_up_to(from_.key);
+  for (double beyond = kSpacing * std::sqrt(request_.limit);; beyond *= kGrowth) {
+    start_over();
+    radius_ = start + beyond;
+    const bool limited = beyond < kWidest && radius_ < metres_;
+    if (limited) narrow_to({steps_in(radius_)});
+    bool enough = false;
+    if (!judge.attempt(store, [&] { enough = sift_by_boxes(stack, judge); }) && in_time()) return false;
+    if (enough) radius_ = std::min(radius_, metres_);
+    if (enough || !limited || !in_time()) break;
+  }
+  // Nearest box first, it has to measure few more rows than are wanted.
+  std::erase_if(sifted_, [&](const auto& row) { return row.first > before_.key; });
+  boost::sort::pdqsort_branchless(sifted_.begin(), sifted_.end(),
+                                  [](const auto& a, const auto& b) { return a.first < b.first; });
+  for (const auto& [at_least, index] : sifted_) {
+    if (at_least > before_.key || !in_time()) break;
+    measure(judge.env(), rows_[index].feature, at_least, index);
+  }
+  return stage_ == Stage::descent;
+}
+
+bool Nearest::in_time() {
+  if (effort.total >= give_up_at_) stage_ = Stage::circles;
+  return stage_ == Stage::descent;
+}
+
+// Returns whether enough rows lie wholly within reach.
+bool Nearest::sift_by_boxes(const Stack& stack, Judge& judge) {
   // Many boxes hold the point itself, if only because of some long river. The smallest have its neighbours.
   const auto rank = [&](const GridBox& box) {
     const Key steps = in_time() ? rank_of(box) : kEndKey;
     if (steps == kEndKey) return kEndKey;
     return steps << kSizeBits | std::bit_width(Key{box.max_x - box.min_x} + (box.max_y - box.min_y));
   };
+  const Ranking ranking(rank);
   GridBox area = read_.area();
   double area_metres = INFINITY;
-  const Ranking ranking(rank);
-  std::vector<std::pair<Key, uint32_t>> sifted;  // How far each is at least, and where in `rows_`.
-  std::vector<Key> at_most;                      // A heap of the lowest.
+  const auto narrow_area = [&] {
+    if (metres_ > 0.95 * area_metres) return;
+    area_metres = metres_;
+    const std::optional<Box> cover = ruler_.cover_if_cheap(metres_);
+    if (cover && size_of(to_grid(*cover)) < size_of(area)) area = to_grid(*cover);
+  };
+  std::vector<Key> at_most;  // A heap of the lowest.
   const auto visit = [&](const Version& row, size_t level) {
     const std::optional<Key> at_least = in_time() ? sift(stack, judge, row, level) : std::nullopt;
     if (!at_least) return;
-    sifted.emplace_back(*at_least, rows_.size());
+    sifted_.emplace_back(*at_least, rows_.size());
     rows_.push_back(row);
     const Position beyond{steps_in(ruler_.at_most(row.feature.box())) + 1};
     if (Position{*at_least} < from_ || beyond >= before_) return;
@@ -120,30 +153,14 @@ bool Nearest::descend(const Stack& stack, const Store& store, Judge& judge) {
     }
     if (at_most.size() < request_.limit) return;
     narrow_to({at_most.front()});
-    if (metres_ > 0.95 * area_metres) return;
-    area_metres = metres_;
-    if (const std::optional<Box> cover = ruler_.cover_if_cheap(metres_);
-        cover && size_of(to_grid(*cover)) < size_of(area))
-      area = to_grid(*cover);
+    narrow_area();
   };
-  start_over();
   rows_.clear();
-  const size_t likely = 3 * request_.limit + 32;
-  rows_.reserve(likely);
-  sifted.reserve(likely);
+  sifted_.clear();
   at_most.reserve(request_.limit + 1);
-  if (!judge.attempt(store, [&] { stack.scan(area, steps_, visit, &ranking); }) && in_time()) return false;
-
-  std::erase_if(sifted, [&](const auto& row) { return row.first > before_.key; });
-  boost::sort::pdqsort_branchless(sifted.begin(), sifted.end(),
-                                  [](const auto& a, const auto& b) { return a.first < b.first; });
-  for (const auto& [at_least, index] : sifted) {
-    if (at_least > before_.key || !in_time()) break;
-    measure(judge.env(), rows_[index].feature, at_least, index);
-  }
-  if (stage_ == Stage::descent) return true;
-  radius_ = at_most.size() == request_.limit ? metres_ : metres_up_to(from_.key) + 100;
-  return false;
+  narrow_area();
+  stack.scan(area, steps_, visit, &ranking);
+  return at_most.size() == request_.limit;
 }
 
 bool Nearest::walk_circles(const ShardState& state, const Stack& stack, Judge& judge,

@@ -24,6 +24,8 @@ class Nearest {
   };
 
   bool descend(const Stack& stack, const Store& store, Judge& judge);
+  bool in_time();  // If not, the descent has given up.
+  bool sift_by_boxes(const Stack& stack, Judge& judge);
   bool walk_circles(const ShardState& state, const Stack& stack, Judge& judge, const SearchReply& reply);
   // The fewest steps that it may be away, if it is wanted apart from its exact distance.
   std::optional<Key> sift(const Stack& stack, Judge& judge, const Version& row, size_t level);
@@ -43,6 +45,8 @@ class Nearest {
   KeyRange keys_;  // Only what resides here is known to be up to date.
   Expander expander_;
   std::vector<Version> rows_;  // That the descent has met. They are good only during its step.
+  std::vector<std::pair<Key, uint32_t>> sifted_;  // How far each is at least, and its index.
+  Duration give_up_at_{};
 
   std::vector<Candidate> best_;  // Once it is full, a heap with the farthest first. In the end it is sorted.
   std::vector<Position> straddlers_;  // Unsure rows that may be on either side of `from_`.
