@@ -16,7 +16,7 @@ namespace {
 
 constexpr uint32_t kRowsFromAShard = 512, kBytesFromAShard = 256 << 10;  // At a time.
 constexpr size_t kWidestWave = 16, kUnsureAtOnce = 16;
-constexpr double kFirstRadius = 2000, kGrowth = 4;
+constexpr double kFirstRadius = 2000, kLeastReach = 16'000, kGrowth = 4;
 constexpr Position kBeyondAll{kEndKey};
 
 // For each key, the rank below which its shard has told of all rows.
@@ -138,15 +138,19 @@ class Seeker {
       std::vector<Unheard> unheard = co_await unheard_in(areas, radius, meter);
       if (unheard.empty() && radius < edge && areas.front() != read_.area()) {
         radius_ = std::max(kGrowth * radius_, kFirstRadius);
+        if (!podium_.answer().next) wave = 1;  // The first rows spare the other shards most of their work.
       } else if (!is_fresh_for(unheard, radius)) {
         CO_TRY(co_await start_again_fresh(std::min(kGrowth * radius, 1.25 * edge)));
+        if (radius > kLeastReach) wave = 1;
       } else if (unheard.empty()) {
         break;
       } else {
         const auto last = unheard.begin() + static_cast<ptrdiff_t>(std::min(wave, unheard.size()));
         std::ranges::partial_sort(unheard, last, {},
                                   [](const Unheard& one) { return std::pair(one.steps, one.key); });
-        CO_TRY(co_await ask({unheard.begin(), last}));
+        // A shard that has nothing near should not look far for rows that another's will displace.
+        CO_TRY(co_await ask({unheard.begin(), last},
+                            horizon_within(areas, std::max(kGrowth * radius, kLeastReach))));
         if (!unsure_.empty()) CO_TRY(co_await fetch_unsure());
         wave = std::min(3 * wave, widest);
         radius_ = std::max(radius_, kFirstRadius);
@@ -179,15 +183,21 @@ class Seeker {
     return size < size_of(read_.area()) ? areas : Areas{read_.area()};
   }
 
+  [[nodiscard]] Position horizon_within(const Areas& areas, double radius) const {
+    if (areas.front() == read_.area() || radius >= kHalfRoundTheEarth) return podium_.horizon();
+    return std::min(podium_.horizon(), Position{steps_in(radius) + 1});
+  }
+
   Task<std::vector<Unheard>> unheard_in(const Areas& areas, double radius, Meter& meter) {
     std::vector<Unheard> unheard;
     const bool by_circle = areas.front() != read_.area();
+    const Position wanted = horizon_within(areas, radius);
     for (const GridBox& area : areas) {
       const size_t earlier = unheard.size();
       for (std::optional<Key> key = first_key(area); key;) {
         if (meter.spent()) co_await meter.refill();
         auto [keys, heard] = heard_.at(*key);
-        if (heard < podium_.horizon()) {
+        if (heard < wanted) {
           const KeyRange cell = context_.router.cell_of(*key);
           keys = {std::max(keys.begin, cell.begin), std::min(keys.end, cell.end)};
           const bool alone = unheard.empty() && areas.size() == 1 && last_key(area) < keys.end;
@@ -233,9 +243,10 @@ class Seeker {
     co_return Done{};
   }
 
-  Task<Status> ask(std::span<const Unheard> shards) {
+  Task<Status> ask(std::span<const Unheard> shards, Position before) {
     Query query = podium_.answer().next ? nearer_than(read_, podium_.horizon()) : read_.query();
-    const Nearness near = *std::exchange(query.near, std::nullopt);
+    Nearness near = *std::exchange(query.near, std::nullopt);
+    if (before != kBeyondAll) near.before = before;
     std::vector<Task<Result<SearchReply>>> calls;
     for (const Unheard& shard : shards) {
       SearchRequest request{.key = shard.key,
@@ -257,7 +268,7 @@ class Seeker {
                           std::min(shards[i].keys.end, reply.end)};
       if (view_.time.mode != ReadTime::Mode::exact) fresh_keys_ = keys;
       view_.time = ReadTime::exactly(reply.at);
-      heard_.raise(keys, reply.more ? reply.last : near.before.value_or(kBeyondAll));
+      heard_.raise(keys, reply.more ? reply.last : before);
       gaps_ |= reply.gaps;
       unsure_.insert(reply.unsure.begin(), reply.unsure.end());
       podium_.merge(std::move(reply.rows), std::move(reply.distances));

@@ -37,11 +37,12 @@ class Ruler {
   // No point of the box is nearer than the first, or farther than the second.
   [[nodiscard]] double at_least(const GridBox& stored, double enough = kHalfRoundTheEarth) const {
     const double flat = flat_to_nearest(stored), metres = plane_.at_least(flat);
-    return flat < plane_.range || metres > enough ? metres : std::max(metres, span_of(stored).first);
+    return is_close(flat) || metres > enough ? metres : std::max(metres, span_of(stored).first);
   }
   [[nodiscard]] double at_most(const GridBox& stored) const {
     const double flat = flat_to_farthest(stored);
-    return flat < plane_.range ? flat + plane_.slack(flat) : span_of(stored).second;
+    const double metres = flat < plane_.range ? flat + plane_.slack(flat) : kHalfRoundTheEarth;
+    return is_close(flat) ? metres : std::min(metres, span_of(stored).second);
   }
   // Around every point within this distance. With min_x > max_x it wraps.
   [[nodiscard]] Box cover(double metres) const;
@@ -66,6 +67,12 @@ class Ruler {
   [[nodiscard]] Plane plane_of_degrees() const;
   [[nodiscard]] Plane sampled_plane(double radius) const;
   [[nodiscard]] std::pair<double, double> span_of(const GridBox& stored) const;
+
+  // Farther out, the plane's error would take in too much of a town.
+  [[nodiscard]] bool is_close(double flat) const {
+    constexpr double kLargestSlack = 50;
+    return flat < plane_.range && plane_.slack(flat) - plane_.fixed < kLargestSlack;
+  }
 
   // On the plane.
   [[nodiscard]] double length_of(double x, double y) const {

@@ -17,6 +17,7 @@ Nearest::Nearest(const SearchRequest& request, const Predicate& read, const Sear
     : request_(request),
       read_(read),
       from_(request.nearest->from),
+      bound_(request.nearest->near.before.value_or(Position{kEndKey - 1})),
       ruler_({request.nearest->near.longitude, request.nearest->near.latitude},
              request.nearest->near.storage),
       keys_{0, reply.end} {
@@ -29,7 +30,7 @@ Nearest::Nearest(const SearchRequest& request, const Predicate& read, const Sear
 void Nearest::start_over() {
   best_.clear();
   straddlers_.clear();
-  narrow_to(request_.nearest->near.before.value_or(Position{kEndKey - 1}));
+  narrow_to(bound_);
 }
 
 void Nearest::narrow_to(Position before) {
@@ -100,7 +101,10 @@ bool Nearest::descend(const Stack& stack, const Store& store, Judge& judge) {
     if (limited) narrow_to({steps_in(radius_)});
     bool enough = false;
     if (!judge.attempt(store, [&] { enough = sift_by_boxes(stack, judge); }) && in_time()) return false;
-    if (enough) radius_ = std::min(radius_, metres_);
+    if (enough && !judge.missed()) {
+      bound_ = before_;
+      bounded_ = true;
+    }
     if (enough || !limited || !in_time()) break;
   }
   // Nearest box first, it has to measure few more rows than are wanted.
@@ -176,7 +180,17 @@ bool Nearest::walk_circles(const ShardState& state, const Stack& stack, Judge& j
     walk_.emplace(circle_);
   }
   const Stack circle(state, request_, circle_, reply.at);
-  const auto scan = [&](const KeyRange& keys, Walk::Offer offer) { circle.scan(keys, offer); };
+  // By key, as a walk needs it. Far away, the circle's box has much more than the circle.
+  const auto scan = [&](const KeyRange& keys, Walk::Offer offer) {
+    const auto rank = [&](const GridBox& box) {
+      const GridBox part = box.clipped(circle_);
+      const bool wanted =
+          first_key(part) < keys.end && last_key(part) >= keys.begin && rank_of(box) <= before_.key;
+      return wanted ? first_key(part) : kEndKey;
+    };
+    const Ranking ranking(rank);
+    circle.scan(circle_, keys, offer, &ranking);
+  };
   const auto visit = [&](const Version& row, size_t level) {
     if (const auto at_least = sift(circle, judge, row, level))
       measure(judge.env(), row.feature, *at_least, 0);
@@ -186,7 +200,11 @@ bool Nearest::walk_circles(const ShardState& state, const Stack& stack, Judge& j
   const std::optional<Layer> layer = circle.flat() ? std::optional(circle.bottom()) : std::nullopt;
   if (!walk_->step(state.store(), judge, {scan, layer, read_.cost() + 300ns}, visit)) return false;
   if (last_circle_ || metres_ <= radius_) return true;
-  radius_ = best_.size() == request_.limit ? metres_ : 3 * radius_;
+  if (best_.size() == request_.limit) {
+    bound_ = before_;
+    bounded_ = true;
+  }
+  radius_ *= 3;
   walk_.reset();
   return false;
 }
@@ -196,7 +214,7 @@ void Nearest::end_search(SearchReply& reply) {
   boost::sort::pdqsort(best_.begin(), best_.end(),
                        [](const Candidate& a, const Candidate& b) { return a.rank < b.rank; });
   reply.unsure = std::move(straddlers_);
-  reply.more = best_.size() == request_.limit;
+  reply.more = bounded_ || best_.size() == request_.limit;
   reply.last = before_;
   reply.distances.reserve(best_.size());
 }

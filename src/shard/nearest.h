@@ -41,6 +41,8 @@ class Nearest {
   const SearchRequest& request_;
   const Predicate& read_;
   const Position from_;
+  Position bound_;        // The request's, or one below which enough rows have been seen.
+  bool bounded_ = false;  // The latter.
   const Ruler ruler_;
   KeyRange keys_;  // Only what resides here is known to be up to date.
   Expander expander_;
