@@ -128,7 +128,7 @@ def compare(load: Load, case: Case, towns: list[Point]) -> str:
         ]
     )
     boxes = [
-        f"{items}bbox={square_like_circle(place, radius)}&limit=10000{case.more}"
+        f"{items}bbox={square_like_circle(place, radius)}&bbox-crs=OGC:CRS84&limit=10000{case.more}"
         for place, radius in zip(towns, around, strict=True)
     ]
     found = statistics.mean(json.loads(body)["numberReturned"] for body in load.bodies(boxes))

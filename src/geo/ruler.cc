@@ -160,12 +160,14 @@ class Ruler::Gauge {
     charge(Duration(ruler_.storage_ == kWgs84 ? 150ns : 1us) * stored.size());
     double within = INFINITY;
     std::pair<const Corner*, Point> last{};
+    std::optional<Anchor> anchor;
     for_each_edge(stored, [&](const Corner& from, const Corner& to) {
       const Point start = last.first == &from ? last.second : point_at({from.x, from.y}, false);
       last = {&to, &to == &from ? start : point_at({to.x, to.y}, false)};
       const Piece piece = piece_between(start, last.second, false);
-      const double at_least = piece.at_least - error_of_rough(piece.at_least);
-      within = std::min(within, piece.at_most + error_of_rough(piece.at_most));
+      const auto [bias, error] = correction_for(piece, anchor);
+      const double at_least = piece.at_least + bias - error;
+      within = std::min(within, piece.at_most + bias + error);
       if (at_least <= within) edges.push_back({&from, &to, at_least});
     });
     return within;
@@ -230,6 +232,30 @@ class Ruler::Gauge {
     double at_least = 0, at_most = kHalfRoundTheEarth;
     bool is_parabola = false;
   };
+
+  struct Anchor {
+    Offset rough;
+    double bias;  // The true distance less the rough one.
+  };
+
+  // What to add to a rough piece's distances, and how wrong they may then be. Far away the rough ones are
+  // wrong by more than a feature is wide. But that changes slowly, so one geodesic corrects them for all
+  // around it.
+  std::pair<double, double> correction_for(const Piece& piece, std::optional<Anchor>& anchor) const {
+    constexpr double kAround = 1000, kFarthest = 15'000'000;
+    const double metres = piece.at_most, error = error_of_rough(metres);
+    if (metres < kRoughIsExact || metres > kFarthest || !piece.from.offset || !piece.middle.offset ||
+        !piece.to.offset)
+      return {0, error};
+    const Offset &from = *piece.from.offset, &middle = *piece.middle.offset, &to = *piece.to.offset;
+    const double length = 2 * ((middle - from).length() + (to - middle).length());
+    if (length > kAround) return {0, error};
+    if (!anchor || (from - anchor->rough).length() > kAround) {
+      charge(1500ns);
+      anchor = {from, exact(*show(piece.from.stored)).length() - from.length()};
+    }
+    return {anchor->bias, 1e-5 + 8 * error / metres * ((from - anchor->rough).length() + length)};
+  }
 
   [[nodiscard]] Point point_at(const Vertex& stored, bool exactly) const {
     const std::optional<Vertex> shown = show(stored);
