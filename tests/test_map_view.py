@@ -229,4 +229,5 @@ def test_a_deleted_collection_leaves_the_map(own_map, page):
 def test_the_library_is_served_with_its_licences(own_map):
     licences = requests.get(f"{own_map.url}/map/licences.txt").text
     assert all(name in licences for name in ("OpenLayers Contributors", "rbush", "quickselect"))
-    assert "/map/licences.txt" in requests.get(f"{own_map.url}/map/ol.js").text[:200]
+    library = requests.get(f"{own_map.url}/map/ol.js")
+    assert "/map/licences.txt" in library.text[:200] and library.headers["Content-Encoding"] == "gzip"

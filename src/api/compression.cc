@@ -82,8 +82,9 @@ class GzipParts {
 bool is_worth_compressing(const HttpResponse& response) {
   if (response.status != 200 || response.body.size() < kLeastBytes || !response.tail.empty()) return false;
   // An ETag names one encoding, and If-Match needs the plain one's.
-  return find_header(response.headers, "Content-Type").find("json") != std::string_view::npos &&
-         find_header(response.headers, "ETag").empty();
+  if (!find_header(response.headers, "ETag").empty()) return false;
+  const std::string_view type = find_header(response.headers, "Content-Type");
+  return type.find("json") != std::string_view::npos || type.starts_with("text/javascript");
 }
 
 }  // namespace
