@@ -267,3 +267,14 @@ def test_head_has_no_body(live, roads):
     head = live.call("HEAD", f"/collections/{roads}/items", 200)
     assert head.headers["Content-Type"] == "application/geo+json" and head.content == b""
     assert live.ids(roads) == []
+
+
+@pytest.mark.parametrize("places", [1, 7, 1000])
+def test_a_search_of_many_megabytes_finds_each_feature_once(live, roads, places):
+    draw = random.Random(places)
+    spots = [(draw.uniform(0, 1), draw.uniform(0, 1)) for _ in range(places)]
+    sizes = [draw.choice([0, 500, 50_000]) for _ in range(400)]
+    made = live.add(roads, *(point(*draw.choice(spots), text="x" * size) for size in sizes))
+    for limit in (10_000, 90):
+        found = live.features(roads, bbox="0,0,1,1", limit=limit)
+        assert sorted(each["id"] for each in found) == sorted(made)

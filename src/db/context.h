@@ -22,6 +22,7 @@ struct Context {
   size_t largest_commit = kLargestCommit;
   mutable Compiler compiler{env};
   mutable WholeFeatures whole_features;
+  mutable size_t pages_to_start_wide = 0;  // See PageRoom.
   mutable RuleBook rule_book;
   mutable Recent<std::vector<Finding>> listings;  // Their clashes.
   mutable Recent<ChangeRun> feeds;

@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kPageBytes = 32 << 20;
 constexpr size_t kFreeBytes = 256 << 10, kFreeBytesWhenPressed = 32 << 10;
+constexpr size_t kWideStartBytes = 1 << 20, kWideStarts = 16;
 constexpr size_t kUncountedBytes = 16 << 10;
 constexpr size_t kLargeRowBytes = 128 << 10;
 constexpr size_t kTextPerLargeRow = 3;  // Its text is made in one piece, however the page is sent.
@@ -17,6 +18,13 @@ PageRoom::PageRoom(const Context& context, Session& session, size_t copies)
       copies_(copies),
       limit_(context.reply_memory->pressed() ? kFreeBytesWhenPressed : kFreeBytes),
       largest_row_(context.catalog.format() >= 2 ? kFreeBytes : 0) {}
+
+void PageRoom::start_wide_if_usual() {
+  if (context_->pages_to_start_wide == 0 || context_->reply_memory->pressed()) return;
+  --context_->pages_to_start_wide;
+  started_wide_ = reservation().try_grow(copies_ * kWideStartBytes);
+  if (started_wide_) limit_ = kWideStartBytes;
+}
 
 Reservation& PageRoom::reservation() {
   if (!session_->reserved) session_->reserved = std::make_shared<Reservation>(context_->reply_memory);
@@ -47,8 +55,10 @@ size_t PageRoom::needed_for(size_t bytes) const {
 }
 
 bool PageRoom::settle(size_t bytes) {
+  if (bytes > kFreeBytes) context_->pages_to_start_wide = kWideStarts;
   if (bytes > limit_ + kLargeRowBytes) return reservation().try_grow(needed_for(bytes));
-  if (bytes > kUncountedBytes && largest_row_ <= kFreeBytes) reservation().resize(copies_ * bytes);
+  if ((bytes > kUncountedBytes || started_wide_) && largest_row_ <= kFreeBytes)
+    reservation().resize(copies_ * bytes);
   return true;
 }
 

@@ -27,6 +27,7 @@ class PageRoom {
   // a page that a large one has taken past the room is dropped, and filled again when memory is free.
   template <class Fill>
   std::invoke_result_t<Fill, size_t&> fill(Instant deadline, Fill fill) {
+    start_wide_if_usual();
     for (bool waited = false;; waited = true) {
       size_t bytes = 0;
       if (auto page = co_await fill(bytes); !page || settle(bytes) || waited) co_return std::move(page);
@@ -35,6 +36,8 @@ class PageRoom {
   }
 
  private:
+  // Each widening asks the shard again, so after a large page the next few reserve more from the start.
+  void start_wide_if_usual();
   Reservation& reservation();
   [[nodiscard]] size_t needed_for(size_t bytes) const;
   bool settle(size_t bytes);
@@ -45,6 +48,7 @@ class PageRoom {
   size_t copies_ = 1;
   size_t limit_ = 1 << 20;
   size_t largest_row_ = 0;
+  bool started_wide_ = false;
 };
 
 }  // namespace varde

@@ -19,16 +19,18 @@ constexpr auto kByPosition = [](const Hit& a, const Hit& b) {
   return a.position.key != b.position.key ? a.position.key < b.position.key : a.position.id < b.position.id;
 };
 
-// Keeps the `limit` + 1 lowest rows offered, and narrows keys() so that scans skip the rest.
+// Keeps the `limit` + 1 lowest rows offered, or one more than fill `bytes`, and narrows keys() so that scans
+// skip the rest.
 class Lowest {
  public:
   using Place = FunctionRef<Position(Feature)>;
 
   // While all of `area` is in range and the rows are few, it has no need of their positions.
-  Lowest(const GridBox& area, Position from, Key end, size_t limit, Place place)
+  Lowest(const GridBox& area, Position from, Key end, size_t limit, size_t bytes, Place place)
       : from_(from),
         keys_{from.key, end},
         keep_(limit + 1),
+        bytes_(bytes),
         place_(place),
         placed_(from > Position{first_key(area)} || last_key(area) >= end) {
     hits_.reserve(std::min<size_t>(keep_, 256));
@@ -42,21 +44,28 @@ class Lowest {
       hit.position = place_(version.feature);
       if (hit.position.key >= keys_.end || hit.position < from_) return hits_.pop_back();
     }
-    offered_bytes_ += kRowHeaderBytes + version.feature.bytes().size();
+    offered_bytes_ += bytes_of(hit);
     if (hits_.size() >= 2 * keep_) trim();
+    if (offered_bytes_ > bytes_ + trimmed_at_ && hits_.size() > 2 * trimmed_to_) trim_to_bytes();
   }
 
-  [[nodiscard]] bool fits_in(size_t bytes) const { return hits_.size() < keep_ && offered_bytes_ < bytes; }
+  [[nodiscard]] bool fits() const { return hits_.size() < keep_ && offered_bytes_ < bytes_; }
   std::vector<Hit> unsorted() && { return std::move(hits_); }
 
   std::vector<Hit> sorted() && {
     if (hits_.size() > keep_) trim();
-    place_all();
-    boost::sort::pdqsort_branchless(hits_.begin(), hits_.end(), kByPosition);
+    sort();
     return std::move(hits_);
   }
 
  private:
+  static size_t bytes_of(const Hit& hit) { return kRowHeaderBytes + hit.version.feature.bytes().size(); }
+
+  void sort() {
+    place_all();
+    boost::sort::pdqsort_branchless(hits_.begin(), hits_.end(), kByPosition);
+  }
+
   void place_all() {
     if (std::exchange(placed_, true)) return;
     for (Hit& hit : hits_) hit.position = place_(hit.version.feature);
@@ -66,16 +75,30 @@ class Lowest {
     place_all();
     const auto last = hits_.begin() + static_cast<ptrdiff_t>(keep_) - 1;
     std::ranges::nth_element(hits_, last, kByPosition);
+    end_with(last);
+  }
+
+  void trim_to_bytes() {
+    sort();
+    auto last = hits_.begin();
+    for (size_t bytes = 0; last != hits_.end() && bytes < bytes_; ++last) bytes += bytes_of(*last);
+    if (last != hits_.end()) end_with(last);
+    trimmed_at_ = offered_bytes_;
+    trimmed_to_ = hits_.size();
+  }
+
+  void end_with(std::vector<Hit>::iterator last) {
     keys_.end = last->position.key + 1;
     hits_.erase(last + 1, hits_.end());
   }
 
   Position from_;
   KeyRange keys_;
-  size_t keep_;
+  size_t keep_, bytes_;
   Place place_;
   bool placed_;
   size_t offered_bytes_ = 0;
+  size_t trimmed_at_ = 0, trimmed_to_ = 0;  // Bytes offered and hits kept, as of the last trim_to_bytes().
   std::vector<Hit> hits_;
 };
 
@@ -134,14 +157,15 @@ bool add_rows(const SearchRequest& request, const Predicate& read, std::span<con
 bool search_at_once(const Store& store, const Stack& stack, const SearchRequest& request,
                     const Predicate& read, Judge& judge, SearchReply& reply) {
   const auto place = [&](Feature feature) { return read.position(feature); };
-  Lowest lowest(read.area(), {request.key, request.first_id}, reply.end, request.limit, place);
+  Lowest lowest(read.area(), {request.key, request.first_id}, reply.end, request.limit, request.max_bytes,
+                place);
   const auto find_hits = [&] {
     stack.scan(lowest.keys(), [&](const Version& version, size_t /*level*/) {
       if (read.matches(version.feature)) lowest.offer(version);
     });
   };
   if (!judge.attempt(store, find_hits)) return false;
-  const bool sorted = request.ordered || !lowest.fits_in(request.max_bytes);
+  const bool sorted = request.ordered || !lowest.fits();
   add_rows(request, read, sorted ? std::move(lowest).sorted() : std::move(lowest).unsorted(), sorted, reply);
   return true;
 }
