@@ -42,7 +42,7 @@ struct SearchReply {
   bool gaps = false;  // History is kept for only a part of the area.
   // Also for a count: features that may match, and that the caller has to fetch. With the least rank of each.
   std::vector<Position> unsure;
-  bool popular = false;      // The shard is searched so often that its followers should help.
+  bool popular = false;  // The shard is searched so often that its followers should help.
   static constexpr std::tuple kAdded{Added{2, &SearchReply::withheld}};
 };
 
