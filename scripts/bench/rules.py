@@ -142,14 +142,17 @@ def among_fixes(url: str, parcels: list[tuple[int, int, str]]) -> None:
         own, times = Api(url), []
         while not done.is_set():
             x, y, name = parcels[random.randrange(1, len(parcels), 2)]
-            times.append(seconds(partial(own.call, "PATCH", f"/collections/parcels/items/{name}", dented(x, y))))
+            times.append(
+                seconds(partial(own.call, "PATCH", f"/collections/parcels/items/{name}", dented(x, y)))
+            )
         return times
 
     landings, fixed = [], []
     for _ in range(3):
         root = "/workspaces/" + api.call("POST", "/workspaces", {"name": "district"})["id"]
         writes = [
-            {"op": "update", "collection": "parcels", "id": name, "patch": dented(x, y)} for x, y, name in parcels[::2]
+            {"op": "update", "collection": "parcels", "id": name, "patch": dented(x, y)}
+            for x, y, name in parcels[::2]
         ]
         api.call("POST", f"{root}/transactions", {"writes": writes})
         done.clear()
@@ -160,7 +163,10 @@ def among_fixes(url: str, parcels: list[tuple[int, int, str]]) -> None:
             finally:
                 done.set()
         fixed += [took for fixer in fixers for took in fixer.result()]
-    show(f"the commit of {len(parcels) // 2:,} among {len(fixed) / sum(landings):,.0f} fixes a second", landings)
+    show(
+        f"the commit of {len(parcels) // 2:,} among {len(fixed) / sum(landings):,.0f} fixes a second",
+        landings,
+    )
     show("those fixes", fixed)
 
 

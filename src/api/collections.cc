@@ -210,6 +210,7 @@ Reply patch_collection(Call& call) {
     const Duration history = CO_TRY(history_in(body, collection.history));
     if (history < collection.history && !call.session.admin)
       co_return Error{Errc::forbidden, "only an admin may shorten a collection's history"};
+    const Collection found = collection;
     const Result<Violations> against = co_await change_rules(
         call, body, collection, CO_TRY(amended(call, Description::of(collection), body)), deadline);
     if (against.is(Errc::stale)) continue;
@@ -226,6 +227,9 @@ Reply patch_collection(Call& call) {
     const Bytes description = CO_TRY(amended(call, Description::of(collection), body));
     const Status changed = co_await call.catalog.describe_collection(collection, description, deadline);
     if (changed.is(Errc::stale)) continue;
+    if (!changed && collection != found)
+      co_return fail(Errc::outcome_unknown, "only part of it has been done, so repeat it: {}",
+                     changed.error().detail);
     CO_TRY(changed);
     collection.description = description;
     const int status = is_being_checked(collection) ? 202 : 200;

@@ -12,6 +12,8 @@ namespace {
 // With more geometries than this, reading what has changed is quicker than reading again.
 constexpr size_t kFewGeometries = 64;
 constexpr size_t kMostKeptBytes = 1 << 30;
+constexpr int kAttemptsWithoutHold = 2;
+constexpr Duration kLease = 1s;
 
 std::optional<Feature> feature_in(const std::optional<Row>& row) {
   return row ? std::optional(row->feature()) : std::nullopt;
@@ -52,6 +54,7 @@ void Inspection::restart() {
   violations_.clear();
   neighbourhood_.reset();
   kept_bytes_ = 0;
+  edits_added_ = kNever;
 }
 
 Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
@@ -84,6 +87,9 @@ Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
 }
 
 Task<Status> Inspection::add_edits_of(const Draft& draft, Instant deadline) {
+  if (edits_added_ == draft.revision() && revision_ == context_.catalog.view().definitions.revision &&
+      violations_.empty())
+    co_return Done{};
   restart();
   const auto& revised = context_.catalog.view().definitions.revised;
   if (std::ranges::none_of(revised, [&](const auto& collection) { return concerns(collection.first); }))
@@ -106,7 +112,9 @@ Task<Status> Inspection::add_edits_of(const Draft& draft, Instant deadline) {
     CO_TRY(co_await reader.in_batches(keys.size(), inspect));
     co_return keys.empty() ? Status(Done{}) : co_await reader.pause();
   };
-  co_return co_await for_each_edit(context_, draft, deadline, take);
+  CO_TRY(co_await for_each_edit(context_, draft, deadline, take));
+  edits_added_ = draft.revision();
+  co_return Done{};
 }
 
 Task<Result<Violations>> Inspection::look_around(bool fresh, Instant deadline) {
@@ -122,12 +130,8 @@ Task<Result<Violations>> Inspection::look_around(bool fresh, Instant deadline) {
   co_return found;
 }
 
-Task<Status> Inspection::check_neighbours(Plan& plan, Instant deadline) {
-  if (!neighbourhood_ || !violations_.empty()) co_return verdict();
-  co_await neighbourhood_->prepare();
-  if (neighbourhood_->extent().empty()) co_return Done{};
-  context_.clock.observe(plan.after);
-  // The votes check a reading that leads to a commit. One that leads to a refusal has to be fresh.
+// The votes check a reading that leads to a commit. One that leads to a refusal has to be fresh.
+Task<Status> Inspection::look_until_current(Instant deadline) {
   const bool few = neighbourhood_->size() <= kFewGeometries;
   Duration last_look = Duration::max();
   for (bool fresh = !few;; fresh = true) {
@@ -135,9 +139,35 @@ Task<Status> Inspection::check_neighbours(Plan& plan, Instant deadline) {
     Result<Violations> found = co_await look_around(fresh, deadline);
     if (!fresh && (found ? !found->empty() : found.is(Errc::history_gone))) continue;
     violations_ = CO_TRY(std::move(found));
-    CO_TRY(verdict());
     const Duration took = context_.env.now() - began;
-    if (few || leaves_little(took, std::exchange(last_look, took))) break;
+    if (!violations_.empty() || few || leaves_little(took, std::exchange(last_look, took)))
+      co_return verdict();
+  }
+}
+
+Task<Status> Inspection::hold(Duration lease, Instant deadline) {
+  if (hold_.holder == 0) hold_ = {.holder = context_.env.random().next() | 1, .taken = context_.clock.now()};
+  hold_.lease = lease;
+  hold_.zones = neighbourhood_->outline();
+  std::vector<GridBox> areas;
+  for (const auto& [collection, zones] : hold_.zones) areas.insert(areas.end(), zones.begin(), zones.end());
+  CO_TRY(co_await sweep(context_, std::move(areas), hold_, deadline));
+  co_return Done{};
+}
+
+Task<Status> Inspection::check_neighbours(Plan& plan, Instant deadline) {
+  if (!neighbourhood_ || !violations_.empty()) co_return verdict();
+  co_await neighbourhood_->prepare();
+  if (neighbourhood_->extent().empty()) co_return Done{};
+  context_.clock.observe(plan.after);
+  CO_TRY(co_await look_until_current(deadline));
+  // A fix is as quick as its rivals, and can also commit just before them.
+  if (++attempts_ > kAttemptsWithoutHold && (plan.landing || neighbourhood_->size() > kFewGeometries)) {
+    CO_TRY(co_await hold(kLease, deadline));
+    const Status looked = co_await look_until_current(deadline);
+    if (!looked) std::ignore = co_await hold(0s, deadline);
+    CO_TRY(looked);
+    plan.holder = hold_.holder;
   }
   if (enforced("rules-lock-regions")) neighbourhood_->add_premises(cleared_->at, plan.premises);
   plan.after = std::max(plan.after, cleared_->at);

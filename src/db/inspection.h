@@ -3,6 +3,7 @@
 
 #include "db/neighbourhood.h"
 #include "db/plan.h"
+#include "shard/zone_holds.h"
 
 namespace varde {
 
@@ -31,7 +32,7 @@ class Inspection {
   [[nodiscard]] uint64_t revision() const { return revision_; }  // The catalogue's, at the restart.
   // An item replaces an earlier one for the same feature. What breaks a rule is no error yet.
   Task<Status> add(std::span<const Item> items, Instant deadline);
-  // Restarts, and adds everything that a workspace has written.
+  // Restarts, and adds everything that a workspace has written, unless it has just that already.
   Task<Status> add_edits_of(const Draft& draft, Instant deadline);
   [[nodiscard]] bool has_neighbours() const { return neighbourhood_ != nullptr; }
   // Once all are added and obey. If their neighbours allow them, the plan is made to rest on that.
@@ -50,6 +51,8 @@ class Inspection {
     Timestamp at{};
   };
   Task<Result<Violations>> look_around(bool fresh, Instant deadline);
+  Task<Status> look_until_current(Instant deadline);
+  Task<Status> hold(Duration lease, Instant deadline);
 
   const Context& context_;
   Reach reach_;
@@ -58,6 +61,9 @@ class Inspection {
   std::unique_ptr<Neighbourhood> neighbourhood_;
   size_t kept_bytes_ = 0;
   std::optional<Cleared> cleared_;  // The last check that found nothing.
+  Timestamp edits_added_{};         // The revision of the workspace whose edits it has, all of them.
+  int attempts_ = 0;
+  ZoneHoldRequest hold_;
 };
 
 }  // namespace varde

@@ -381,7 +381,7 @@ Task<Result<Plan>> Lander::plan_landing() {
     if (leaves_little(took, std::exchange(last_review, took)) || reviews >= kMostReviews) break;
   }
 
-  Plan ruled;
+  Plan ruled{.landing = Landing{id_}};
   if (inspection_.is_needed()) {
     CO_TRY(co_await inspection_.add_edits_of(draft, deadline_));
     const Status obeys = co_await inspection_.check_neighbours(ruled, deadline_);
@@ -395,6 +395,7 @@ Task<Result<Plan>> Lander::plan_landing() {
   plan.changes.push_back({remains, std::nullopt, record_note(remains, {.about = record.about})});
   plan.landing = Landing{id_, reviewed_};
   plan.premises = std::move(ruled.premises);
+  plan.holder = ruled.holder;
   plan.extent = record.extent;
   plan.author = session_.user;
   co_return plan;

@@ -119,6 +119,12 @@ std::vector<GridBox> Neighbourhood::extent() const {
   return bounds ? std::vector{*bounds} : std::vector<GridBox>();
 }
 
+std::map<CollectionId, std::vector<GridBox>> Neighbourhood::outline() const {
+  std::map<CollectionId, std::vector<GridBox>> outline;
+  for (const Zone& zone : locked_) extend(outline[zone.collection], zone.box);
+  return outline;
+}
+
 std::vector<uint32_t> Neighbourhood::near(Feature feature, size_t end) const {
   std::vector<uint32_t> subjects;
   feature.cover([&](const GridBox& box) {

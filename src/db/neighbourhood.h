@@ -31,6 +31,7 @@ class Neighbourhood {
   // For one that had no violation at `since`, it looks only at what has changed.
   Task<Result<Violations>> check_changes(Timestamp since, Timestamp at, Instant deadline);
   void add_premises(Timestamp at, std::vector<Premise>& premises) const;
+  [[nodiscard]] std::map<CollectionId, std::vector<GridBox>> outline() const;  // A few boxes around those.
 
  private:
   // Part of a written geometry's cover.

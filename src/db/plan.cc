@@ -40,6 +40,7 @@ class Divider {
                .landing = plan.landing,
                .staged = plan.staged,
                .revision = revision,
+               .holder = plan.holder,
                .signature = signature_of(context, plan)} {}
 
   Task<Result<Parts>> run(Plan plan) {

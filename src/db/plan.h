@@ -25,6 +25,7 @@ struct Plan {
   std::optional<Staged> staged;
   std::vector<GridBox> extent;  // Of the rows that land or are staged.
   std::string author;           // Empty if there is none to record.
+  uint64_t holder = 0;          // As in Part.
   bool insists = false;         // It waits out an overload, since much work would be lost with it.
   std::string approver;         // Empty if there is none. It needs an author, and format 2.
 };

@@ -47,6 +47,7 @@ void Concurrency::applied(const Command& command) {
 void Concurrency::expire(Instant now) {
   locks_.expire(clock_.now() - kLockLifetime);
   turns_.expire(now);
+  if (!zone_holds_.empty()) zone_holds_.expire(clock_.now());
   dependencies_.expire(now);
 }
 
@@ -157,6 +158,7 @@ void Concurrency::conclude(TxnId txn, std::optional<Timestamp> commit) {
   const auto pending = std::ranges::find(pending_, txn, &Pending::txn);
   if (pending == pending_.end()) return;
   if (pending->part->landing) waiters_.wake(kRelease);
+  if (commit && zone_holds_.release(pending->part->holder)) waiters_.wake(kRelease);
   if (commit) {
     VARDE_CHECK(pending->window.contains(*commit));  // Or a reader that did not wait for it has missed it.
     clock_.observe(*commit);

@@ -16,6 +16,7 @@
 #include "shard/state.h"
 #include "shard/turns.h"
 #include "shard/validation.h"
+#include "shard/zone_holds.h"
 
 namespace varde {
 
@@ -62,6 +63,7 @@ class Concurrency {
   std::optional<Duration> time_held(const Part& part, Impacts& impacts, Judge& judge);
   static Obstacle hold_for(const Part& part, Duration time_held);
   [[nodiscard]] std::optional<RowKey> contended_row(const Part& part) const;
+  void hold(const ZoneHoldRequest& request);
   Turns& turns() { return turns_; }
 
  private:
@@ -78,6 +80,7 @@ class Concurrency {
   std::vector<Validation*> validations_;  // Those that take several steps.
   Dependencies dependencies_;
   Turns turns_{waiters_};
+  ZoneHolds zone_holds_;
   uint64_t serial_ = 0;
 };
 

@@ -76,6 +76,7 @@ struct Part {
   bool anchored = false;
   std::optional<Staged> staged;
   uint64_t revision = 0;                       // Of the definitions under which it was planned.
+  uint64_t holder = 0;                         // Of its own hold, if it has one: see zone_holds.h.
   std::shared_ptr<const Signature> signature;  // May be null.
   static constexpr std::tuple kAdded{Added{2, &Part::anchored}};
 

@@ -54,6 +54,7 @@ class Leader {
   Task<Result<Vote>> serve(const VoteRequest& request);
   Task<Status> serve(const FinishRequest& request);
   Task<Result<HoldRequest::Reply>> serve(const HoldRequest& request);
+  Task<Result<ZoneHoldRequest::Reply>> serve(const ZoneHoldRequest& request);
   Task<Result<bool>> serve(const TurnRequest& request);
   Task<Result<bool>> serve(const ClearanceRequest& request);
   // leader_fence.cc

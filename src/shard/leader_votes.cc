@@ -175,6 +175,11 @@ Task<Result<HoldRequest::Reply>> Leader::serve(const HoldRequest& request) {
   co_return HoldRequest::Reply{ledger().keys.end};
 }
 
+Task<Result<ZoneHoldRequest::Reply>> Leader::serve(const ZoneHoldRequest& request) {
+  concurrency_.hold(request);
+  co_return ZoneHoldRequest::Reply{ledger().keys.end};
+}
+
 Task<Result<bool>> Leader::serve(const TurnRequest& request) {
   if (request.leave) {
     concurrency_.turns().leave(request.row, request.first_tried, env_.now());

@@ -52,6 +52,10 @@ std::string describe(const Pending& obstacle) {
 }
 
 std::optional<Duration> Concurrency::time_held(const Part& part, Impacts& impacts, Judge& judge) {
+  if (!zone_holds_.empty()) {
+    if (const Duration held = zone_holds_.time_held(part, state_.store(), clock_.now()); held > 0ns)
+      return held;
+  }
   const WorkspaceId own = part.landing ? part.landing->space : kLiveMap;
   const auto& holds = ledger().holds;
   const Timestamp now = holds.empty() ? kNever : clock_.now();
@@ -74,6 +78,11 @@ std::optional<Duration> Concurrency::time_held(const Part& part, Impacts& impact
       return Duration(raw(until) - raw(now));
   }
   return 0ns;
+}
+
+void Concurrency::hold(const ZoneHoldRequest& request) {
+  zone_holds_.set(request, clock_.now());
+  waiters_.wake(kRelease);
 }
 
 Concurrency::Obstacle Concurrency::hold_for(const Part& part, Duration time_held) {

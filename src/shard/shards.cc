@@ -47,9 +47,9 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Store
     (router.serve<Requests>([this](const Requests& request) { return dispatch(request); }), ...);
   }(std::type_identity<std::variant<
         GrantRequest, FetchRequest, StampRequest, VoteRequest, TurnRequest, ClearanceRequest, FinishRequest,
-        OldestPreparedRequest, ReviewRequest, DependenciesRequest, HoldRequest, FenceRequest, SummaryRequest,
-        SurveyRequest, ChangesRequest, AuthorsRequest, VersionsRequest, CommitRequest, ArchiveRequest,
-        RestoreRequest, SplitRequest, MergeOffer, AbsorbRequest, EditsRequest>>{});
+        OldestPreparedRequest, ReviewRequest, DependenciesRequest, HoldRequest, FenceRequest, ZoneHoldRequest,
+        SummaryRequest, SurveyRequest, ChangesRequest, AuthorsRequest, VersionsRequest, CommitRequest,
+        ArchiveRequest, RestoreRequest, SplitRequest, MergeOffer, AbsorbRequest, EditsRequest>>{});
   router.serve<SearchRequest>([this](const SearchRequest& request) { return search(request); });
   rpc.on<Granted>([this](HostId /*from*/, Granted granted) {
     if (Shard* shard = replica_of(granted.grant.group)) shard->follower()->receive(std::move(granted.grant));

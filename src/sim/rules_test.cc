@@ -1,0 +1,127 @@
+// Rules and deletions when nodes die, hosts are behind, and edits never pause. varde-sim --rules has the
+// races.
+#include <gmock/gmock.h>
+
+#include "sim/rolling_upgrade.h"
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+using check::Write;
+using testing::HasSubstr;
+using testing::Not;
+
+const std::string kRoads = "/collections/" + check::collection_name("roads");
+constexpr std::string_view kNoOverlap = R"({"enforce":true,"noOverlap":true})";
+
+HttpRequest patch(std::string_view rules) { return {"PATCH", kRoads, {}, Bytes(rules)}; }
+
+// Each height makes another geometry.
+Write plot(int32_t x, int32_t y, uint64_t height = 1, std::string id = {}) {
+  const Write::Op op = id.empty() ? Write::Op::insert : Write::Op::replace;
+  return {op,
+          {check::Layer::roads, std::move(id)},
+          {check::Shape{check::Shape::Kind::rectangle, {x, y, x + 1, y + 1}, height}}};
+}
+
+// It stops the replicas of one town's shard, and gives them and a node that has none of them.
+std::pair<std::vector<NodeId>, NodeId> silence_a_town(Stage& stage) {
+  const Survey survey = stage.cluster.run(stage.cluster.survey(1, 5s))->value();
+  for (int32_t index = 0; index < kTowns; ++index) {
+    std::vector<NodeId> replicas = stage.shard_of(index).replicas;
+    std::erase_if(replicas, [&](NodeId id) { return survey.catalogue.contains(id); });
+    if (replicas.size() < 2) continue;
+    for (const NodeId id : replicas) stage.cluster.node(id).crash(Crash::process);
+    stage.world.run_for(3s);
+    return {replicas, *survey.catalogue.begin()};
+  }
+  ADD_FAILURE() << "every shard shares its majority with the catalogue";
+  return {{}, 1};
+}
+
+TEST(Rules, ACheckWaitsForEveryShardAndOutlivesItsNode) {
+  for (const bool overlaps : {false, true}) {
+    Stage stage({.nodes = 7});
+    ASSERT_EQ(stage.commit(1, {plot(0, 0), plot(overlaps ? 0 : 1, 0)}).status, 200);
+    const auto [silent, asked] = silence_a_town(stage);
+    EXPECT_EQ(stage.ask(asked, patch(kNoOverlap)).status, 202);
+    stage.cluster.node(asked).crash(Crash::process);
+    for (const NodeId id : silent) stage.cluster.node(id).start();
+    stage.cluster.node(asked).start();
+    stage.world.run_for(30s);
+
+    const std::string described = stage.ask(1, check::get(kRoads)).body;
+    EXPECT_THAT(described, Not(HasSubstr("checking")));
+    EXPECT_EQ(described.find(R"("state":"refused")") != std::string::npos, overlaps) << described;
+    EXPECT_EQ(stage.commit(2, {plot(0, 0)}).status, overlaps ? 200 : 422);
+  }
+}
+
+TEST(Rules, ANameIsFreeOnlyWhenEveryShardHasHeardOfTheDeletion) {
+  Stage stage({.nodes = 7});
+  ASSERT_EQ(stage.commit(1, {river()}).status, 200);
+  const auto [silent, asked] = silence_a_town(stage);
+  const HttpRequest create = check::post("/collections", R"({"id":"check-roads"})");
+  EXPECT_EQ(stage.ask(asked, {"DELETE", kRoads}).status, 504);
+  EXPECT_EQ(stage.ask(asked, create).status, 503);
+  for (const NodeId id : silent) stage.cluster.node(id).start();
+  stage.world.run_for(5s);
+  EXPECT_EQ(stage.ask(asked, create).status, 201);
+  for (NodeId id = 1; id <= 7; ++id) {
+    const Answered found = stage.search(id, kValley);
+    EXPECT_EQ(found.status, 200);
+    EXPECT_TRUE(found.document.features.empty());
+  }
+}
+
+TEST(Rules, WaitForTheEndOfAnUpgrade) {
+  Stage stage({.release = kOldRelease});
+  EXPECT_EQ(stage.ask(1, patch(kNoOverlap)).status, 503);
+  EXPECT_EQ(stage.ask(1, check::post("/collections", R"({"id":"plots","enforce":true})")).status, 503);
+  EXPECT_EQ(stage.ask(1, {"DELETE", kRoads}).status, 503);
+  EXPECT_EQ(stage.commit(1, {plot(0, 0), plot(0, 0)}).status, 200);
+}
+
+// Plots in a chequer over two shards. Half are the long edit's, and fixers keep reshaping the others.
+TEST(Rules, ALongEditLandsAmongFixesOfItsNeighbours) {
+  constexpr int32_t kSide = 24;
+  for (const bool in_workspace : {true, false}) {
+    Stage stage;
+    ASSERT_EQ(stage.ask(1, patch(kNoOverlap)).status, 200);
+    std::vector<Write> plots, mine;
+    for (int32_t place = 0; place < kSide * kSide; ++place)
+      plots.push_back(plot(place / kSide, place % kSide));
+    const std::vector<std::string> ids = stage.commit(1, plots).document.ids;
+    const auto reshaped = [&](int32_t place, uint64_t height) {
+      return plot(place / kSide, place % kSide, height, ids.at(place));
+    };
+    for (int32_t place = 0; place < kSide * kSide; place += 2) mine.push_back(reshaped(place, 2));
+
+    int fixed = 0, failed = 0;
+    const auto keep_fixing = [&](size_t fixer) -> Task<> {
+      for (Random random(fixer);;) {
+        const Write fix =
+            reshaped(1 + 2 * static_cast<int32_t>(random.below(kSide * kSide / 2)), random.below(1 << 30));
+        const auto reply = co_await stage.cluster.send(
+            fixer % 3, check::post("/transactions", check::transaction_body({}, {fix})), 11s);
+        ++(reply && reply->status == 200 ? fixed : failed);
+      }
+    };
+    const std::string root = in_workspace ? stage.open_workspace() : "";
+    const HttpRequest write = check::post(root + "/transactions", check::transaction_body({}, mine));
+    if (in_workspace) ASSERT_EQ(stage.ask(1, write).status, 200);
+    Scope fixers;
+    for (size_t fixer = 0; fixer < 12; ++fixer) fixers.spawn(keep_fixing(fixer));
+    stage.world.run_for(50ms);
+
+    EXPECT_EQ(stage.ask(1, in_workspace ? check::post(root + "/commit") : write).status, 200);
+    const int before = fixed;
+    stage.world.run_for(100ms);
+    EXPECT_GT(fixed, before + 12);  // The hold has ended with the commit.
+    EXPECT_EQ(failed, 0);
+  }
+}
+
+}  // namespace
+}  // namespace varde::sim
