@@ -289,3 +289,21 @@ def test_a_refused_request_stays_refused_when_its_conflict_is_undone(live):
     assert [clash["id"] for clash in send("first", 409)["conflicts"]] == [intruder]
     assert live.features(wells) == []
     send("second", 200)
+
+
+def test_a_refusal_of_several_receipts_lists_one_snapshot(cluster, roads):
+    live = Service(cluster.url, token=True)  # So that it cannot commit before the first insert.
+    places = [(x, 1) for x in range(-40, 40, 10)]
+    receipts = [live.search(roads, bbox=f"{x},{y},{x},{y}")["receipt"] for x, y in places]
+    (token,) = live.add(roads, point(*places[0]))
+
+    def pass_on(token):
+        other = Service(cluster.nodes[1].url)
+        for turn in range(600):
+            token = other.commit(insert(roads, point(*places[turn * 3 % 8])), delete(roads, token))["ids"][0]
+
+    with ThreadPoolExecutor(1) as pool:
+        passing = pool.submit(pass_on, token)
+        while not passing.done():
+            assert len(live.commit(reads=receipts, status=409)["conflicts"]) == 1
+        passing.result()

@@ -1,6 +1,7 @@
 #include "db/receipts.h"
 
 #include "db/counts.h"
+#include "db/plan.h"
 
 namespace varde {
 namespace {
@@ -186,6 +187,16 @@ Task<Status> renew_together(Reader& reader, const Crowd& crowd, View now, std::s
   co_return Done{};
 }
 
+Task<Result<Timestamp>> common_time(Reader& reader, std::span<const Receipt> receipts) {
+  std::vector<GridBox> areas;
+  Meter meter(reader.env());
+  for (const Receipt& receipt : receipts) {
+    co_await meter.pace();
+    extend(areas, Predicate::area_of(receipt.query));
+  }
+  co_return co_await reader.fresh_time(std::move(areas));
+}
+
 }  // namespace
 
 std::optional<std::vector<Seen>> take_roster(const Predicate& read, Answer& answer) {
@@ -210,9 +221,12 @@ Conflict::Change change_between(const Lookup& before, const Lookup& after) {
 
 Task<Result<std::optional<Conflicts>>> renew(Reader& reader, std::span<Receipt> receipts, View now) {
   Differences differences;
+  // Each may be renewed at a time of its own, but a refusal lists the clashes of one snapshot.
+  const bool at_several_times = receipts.size() > 1 && now.time.mode != ReadTime::Mode::exact;
   std::set<const Receipt*> renewed;
   for (const Crowd& crowd : crowds_in(receipts)) CO_TRY(co_await renew_together(reader, crowd, now, renewed));
   for (Receipt& receipt : receipts) {
+    if (differences.any && at_several_times) break;
     if (renewed.contains(&receipt)) continue;
     if (&receipt != receipts.data()) CO_TRY(co_await reader.pause());
     const Predicate read = CO_TRY(co_await reader.compile(receipt.query));
@@ -229,6 +243,10 @@ Task<Result<std::optional<Conflicts>>> renew(Reader& reader, std::span<Receipt> 
     }
   }
   if (!differences.any) co_return std::nullopt;
+  if (at_several_times) {
+    now.time = ReadTime::exactly(std::max(now.time.at, CO_TRY(co_await common_time(reader, receipts))));
+    co_return co_await renew(reader, receipts, now);
+  }
   Conflicts refusal{.incomplete = differences.incomplete};
   for (auto& [key, conflict] : differences.possible) {
     if (!differences.certain.contains(key)) refusal.suspects.push_back(std::move(conflict));
