@@ -98,7 +98,7 @@ def seconds(action: Callable[[], object]) -> float:
 
 
 def show(what: str, times: list[float]) -> None:
-    median, least, most = (1000 * pick(times) for pick in (statistics.median, min, max))
+    median, least, most = 1000 * statistics.median(times), 1000 * min(times), 1000 * max(times)
     print(f"  {what:48}{median:10.1f} ms ({least:.1f}-{most:.1f})", flush=True)
 
 
