@@ -65,10 +65,20 @@ def test_each_feature_counts_once_while_shards_split(cluster, live, ids):
     assert count(live, name, **mercator)["count"] == len(live.ids(name, **mercator)) > 0
 
 
-def test_a_projected_collection_is_counted_in_degrees(live):
+def test_a_projected_collection_is_counted_in_degrees(make_cluster):
+    live = Service(make_cluster(nodes=1).url)
     name = live.collection(storageCrs="EPSG:25833")
     live.add(name, *(point(5 + x / 10, 60 + y / 10) for x in range(20) for y in range(20)))
     assert count(live, name, bbox="5.05,60.05,5.55,60.35")["count"] == 15
+
+    rng = random.Random(4)
+    town = [(rng.uniform(20, 20.2), rng.uniform(65, 65.1), rng.randrange(2)) for _ in range(9000)]
+    live.add(name, *(point(x, y, v=v) for x, y, v in town))
+    for west, south in ((19, 64), (20.03, 65.01), (20.1, 65.05)):
+        inside = [v for x, y, v in town if west <= x <= 20.19 and y >= south]
+        assert count(live, name, bbox=f"{west},{south},20.19,66")["count"] == len(inside)
+        north_first = {"bbox": f"{south},{west},66,20.19", "bbox-crs": "EPSG:4326", "filter": "v = 1"}
+        assert count(live, name, **north_first)["count"] == sum(inside)
 
 
 @pytest.mark.parametrize("crowd", [0, 100])

@@ -12,9 +12,11 @@ constexpr int kMostFailures = 4;
 void Tally::consider(Judge& judge, const Version& row, SearchReply& reply) {
   const Feature feature = row.feature;
   const bool expand = row.dictionary != nullptr && read_.filter() != nullptr;
-  if (!judge.matches(read_, expand ? expander_.expand(feature, *row.dictionary) : feature) || judge.missed())
+  const Predicate* test = interior_.test_for(feature);
+  if (test == nullptr) return;
+  if (!judge.matches(*test, expand ? expander_.expand(feature, *row.dictionary) : feature) || judge.missed())
     return;
-  if (feature.is_stub() && !read_.box_decides(feature)) return reply.unsure.push_back({0, feature.id()});
+  if (feature.is_stub() && !test->box_decides(feature)) return reply.unsure.push_back({0, feature.id()});
   if (++reply.count <= kRosterFeatures) reply.roster.push_back(read_.seen(feature));
   reply.digest += read_.fingerprint(feature);
 }

@@ -1,6 +1,7 @@
 // Counts a shard's part of a search's answer. journal/nearest.md has the reasons.
 #pragma once
 
+#include "shard/interior.h"
 #include "shard/stack.h"
 #include "shard/walk.h"
 
@@ -28,6 +29,7 @@ class Tally {
   Key from_, stride_;
   int failures_ = 0;  // In a row.
   std::optional<Walk> walk_;
+  Interior interior_{read_};
   Expander expander_;
   Duration spent_{};
 };
