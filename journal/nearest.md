@@ -18,6 +18,9 @@ afterwards would avoid that only for a search that never suspends, and was not b
 
 A count's receipt hashes ids only. One that hashed whole features would break at every fix in a county, and the count would stand.
 
+The checker then found needless clashes in 7 seeds of 1,500. A feature that moves between two shards seems to each to come or go, which for a search
+is a change anyway, and for a count is none. A review now leaves that case to the coordinator.
+
 ## Finding them
 
 | Option | Verdict |
@@ -40,6 +43,10 @@ The changes within a row were not measured apart. I had expected geodesics to be
 the point, and so does every node above them, so the descent had no order to go by, and then it unpacked 100,000 vertices.
 What is left is flat in a profile. A box search hands on a row without unpacking its geometry, and a search by distance cannot.
 
+**Ten times the map found a tail that the median hid.** One request in a hundred took 70 to 370 ms: the descent had entered a far subtree whose box held the
+point, and never left it. Its first tries now have a radius, and the worst of 320 took 0.7 ms. From 2,600 km away a search then ran out of its ten seconds,
+since sixteen shards each looked for their own nearest. Asking one first and keeping its bound made that 1.4 s, and one geodesic for each feature instead of three for each edge 0.3 s.
+
 ## Distance
 
 PROJ's geodesic takes about a microsecond. Within 40 km, the circle that touches the ellipsoid at the origin and passes through the point gives
@@ -57,4 +64,5 @@ The test's model disagreed by half a metre in EPSG:2263 until it converted to EP
 | ... that end at round keys, and scan only their own square | 180 | 382 |
 
 The second lost with a filter because its stretches are short, and each met every leaf that a river had made wide.
+A box in degrees over half of a projected million took 3.1 s, converting every vertex. Judging blocks of 2 km that lie inside it made that 1.9 s, and those outside too 0.4 s.
 Adding up counts that branches keep was not built: the receipt needs a digest too, which would be a new file format, and dead rows and copies would spoil both.
