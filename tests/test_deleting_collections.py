@@ -48,7 +48,8 @@ def test_every_node_knows_at_once(cluster: Cluster) -> None:
         assert reader.ids(name) == [old]
         remove(admin, name)
         if turn % 2:
-            reader.search(name, 404)
+            path = {1: "items", 3: "count", 5: "items?near=1,1", 7: "schema"}[turn]
+            reader.get(f"/collections/{name}/{path}", 404)
             writer.commit(insert(name, point(1, 1)), status=404)
             reader.get(f"/collections/{name}", 404)
             assert name not in [one["id"] for one in writer.get("/collections")["collections"]]
@@ -74,6 +75,7 @@ def test_nothing_old_touches_a_successor(live: Service, roads: str) -> None:
         live.commit(insert(rivers, point(1, 1)), reads=[empty], status=410),
         live.commit(insert(roads, point(1, 1)), status=410, **keyed),
         live.search(roads, 410, snapshot=pin),
+        live.get(f"/collections/{roads}/count", 410, snapshot=pin),
         live.get("/changes", 410, collections=f"{rivers},{roads}", since=page["snapshot"]),
     ]
     assert {problem["code"] for problem in gone} == {"collection-deleted"}

@@ -4,11 +4,13 @@ import itertools
 import json
 import random
 import sys
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+import requests
 import shapely.geometry
 from cluster import ROOT, Cluster, varde
 from service import Json, Service, delete, feature, insert, line, point, update
@@ -63,6 +65,22 @@ def set_rules(live: Service, collection: str, status: int = 200, **rules: Json) 
 
 def broken(problem: Json) -> list[tuple[str, str]]:
     return [(one["rule"], one["field"]) for one in problem["violations"]]
+
+
+@pytest.fixture(autouse=True)
+def patience(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Huge commits leave the small nodes busy with their disks, and a client must then try again."""
+    send = requests.Session.request
+
+    def patiently(*arguments: Json, **options: Json) -> requests.Response:
+        for _ in range(100):
+            reply = send(*arguments, **options)
+            if reply.status_code != 429 or "as fast as its disk allows" not in reply.text:
+                break
+            time.sleep(0.05)
+        return reply
+
+    monkeypatch.setattr(requests.Session, "request", patiently)
 
 
 @pytest.fixture

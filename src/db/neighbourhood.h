@@ -42,7 +42,7 @@ class Neighbourhood {
     auto operator<=>(const Patch& other) const {
       return std::pair(key, subject) <=> std::pair(other.key, other.subject);
     }
-    bool operator==(const Patch& other) const { return *this <=> other == 0; }
+    bool operator==(const Patch& other) const { return std::is_eq(*this <=> other); }
   };
   // Where another collection, or the same, is read.
   struct Zone {
