@@ -21,11 +21,17 @@ ARGUMENTS = {
     "backup": "new-backup",
     "bench": "--features 10000",
     "check": "--seconds 1",
+    "collection delete": "roads --confirm roads",
+    "collection history": "roads",
+    "collection rules": "roads",
     "export": "--collection roads",
     "generate": "--features 10000",
+    "history": "roads 1",
     "import": "--collection roads roads.geojson",
     "probe": "search",
     "restore": "backup",
+    "revert": WORKSPACE,
+    "workspace approve": f"{WORKSPACE} --shown x",
     "workspace changes": WORKSPACE,
     "workspace commit": WORKSPACE,
     "workspace conflicts": WORKSPACE,
@@ -33,6 +39,7 @@ ARGUMENTS = {
     "workspace open": "edit",
     "workspace rebase": f"{WORKSPACE} --up-to 1",
     "workspace share": f"{WORKSPACE} ola",
+    "workspace withdraw": WORKSPACE,
 }
 IGNORE_THE_VARIABLE = {"generate", "check"}
 

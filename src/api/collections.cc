@@ -1,6 +1,7 @@
 // Creating and describing collections.
 #include <ranges>
 
+#include "api/approval.h"
 #include "api/dataset.h"
 #include "api/json_object.h"
 #include "api/json_stream.h"
@@ -103,6 +104,7 @@ JsonText describe(const Summarised& summarised) {
       {"itemType", "feature"},
       {"ids", collection.client_ids ? "client" : "server"},
       {"historySeconds", collection.history > 0s ? seconds(collection.history) : JsonText()},
+      {"requireApproval", collection.needs_approval},
       {"extent", JsonText::object({{"spatial", spatial}})},
       {"approximateCount", summary ? summary->features : JsonText()},
       {"crs", JsonText::array_of(Dataset::of(collection).offered_crs(), [](Crs crs) { return crs.uri(); })},
@@ -163,10 +165,11 @@ Reply create_collection(Call& call) {
   const JsonObject body =
       CO_TRY(JsonObject::parse(parser, call.request.body,
                                {"id", "ids", "storageCrs", "title", "description", "schema", "enforce",
-                                "noOverlap", "notCrossedBy", "historySeconds"}));
+                                "noOverlap", "notCrossedBy", "historySeconds", "requireApproval"}));
   if (call.catalog.format() < kFenceFormat) co_await refresh_if_possible(call);
   Collection wanted = CO_TRY(parse_collection(call, body));
   if (wanted.history > 0s) CO_TRY(co_await call.database.await_format(kHistoryFormat, call.deadline()));
+  wanted.needs_approval = CO_TRY(co_await wanted_approval(call, body, wanted, call.deadline())) == true;
   CO_TRY(co_await add_rules(call, body, wanted));
   if (const std::string key = CO_TRY(call.retry_key_with_body()); !key.empty())
     wanted.request = hash128(key + call.session.user)[0];
@@ -204,13 +207,15 @@ Reply patch_collection(Call& call) {
   JsonParser parser;
   for (;;) {
     Collection collection = CO_TRY(co_await named_collection(call));
-    const JsonObject body = CO_TRY(JsonObject::parse(
-        parser, call.request.body,
-        {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy", "historySeconds"}));
+    const JsonObject body =
+        CO_TRY(JsonObject::parse(parser, call.request.body,
+                                 {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy",
+                                  "historySeconds", "requireApproval"}));
     const Duration history = CO_TRY(history_in(body, collection.history));
     if (history < collection.history && !call.session.admin)
       co_return Error{Errc::forbidden, "only an admin may shorten a collection's history"};
     const Collection found = collection;
+    const std::optional<bool> approval = CO_TRY(co_await wanted_approval(call, body, collection, deadline));
     const Result<Violations> against = co_await change_rules(
         call, body, collection, CO_TRY(amended(call, Description::of(collection), body)), deadline);
     if (against.is(Errc::stale)) continue;
@@ -223,6 +228,11 @@ Reply patch_collection(Call& call) {
       CO_TRY(kept);
     } else if (CO_TRY(body.find<JsonElement>("historySeconds"))) {
       CO_TRY(co_await call.database.fence(deadline));  // It may be a repeat.
+    }
+    if (approval) {
+      const Status set = co_await set_approval(call, collection, *approval, deadline);
+      if (set.is(Errc::stale)) continue;
+      CO_TRY(set);
     }
     const Bytes description = CO_TRY(amended(call, Description::of(collection), body));
     const Status changed = co_await call.catalog.describe_collection(collection, description, deadline);

@@ -88,7 +88,8 @@ Reply respond_with_conflicts(Call& call, const Conflicts& conflicts) {
 Reply respond_with_changes(Call& call, const OwnChanges& changes) {
   std::vector<JsonText> links;
   if (!changes.next.empty()) links.push_back(link("next", kJson, call.page_url(changes.next)));
-  co_return respond_with_each(JsonText::object({{"links", links}}), "changes",
+  co_return respond_with_each(JsonText::object({{"shown", unless_empty(changes.shown)}, {"links", links}}),
+                              "changes",
                               CO_TRY(co_await describe(call, changes.list, Features::base_and_mine)),
                               [](JsonText text) { return text; });
 }

@@ -82,6 +82,8 @@ Reply open_workspace(Call& call);
 Result<HttpResponse> respond_with_new(Call& call, const Workspace& workspace);
 Reply get_workspace(Call& call);
 Reply share_workspace(Call& call);
+Reply approve_workspace(Call& call);
+Reply withdraw_approval(Call& call);
 Reply discard_workspace(Call& call);
 Reply list_own_changes(Call& call);
 Reply list_dependencies(Call& call);

@@ -78,6 +78,7 @@ Result<JsonText> describe(const Call& call, const Workspace& workspace, const Js
                            {"bbox", workspace.bbox},
                            {"track", track},
                            {"reviewers", JsonText::array_of(workspace.reviewers, std::identity())},
+                           {"approvedBy", unless_empty(workspace.approver)},
                            {"links", links}});
 }
 
@@ -188,6 +189,19 @@ Reply share_workspace(Call& call) {
   auto reviewers = CO_TRY(co_await look_up(call, [&] { return parse_reviewers(call, names); }));
   co_return co_await respond_with(
       call, CO_TRY(co_await call.database.share(call.session, call.workspace, std::move(reviewers))));
+}
+
+Reply approve_workspace(Call& call) {
+  JsonParser parser;
+  const JsonObject body = CO_TRY(JsonObject::parse(parser, call.request.body, {"shown"}));
+  const std::string shown(CO_TRY(body.require<std::string_view>("shown")));
+  co_return co_await respond_with(
+      call, CO_TRY(co_await call.database.approve(call.session, call.workspace, shown)));
+}
+
+Reply withdraw_approval(Call& call) {
+  CO_TRY(co_await call.database.withdraw_approval(call.session, call.workspace));
+  co_return no_content();
 }
 
 Reply discard_workspace(Call& call) {

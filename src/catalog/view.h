@@ -32,7 +32,8 @@ struct Collection {
   std::optional<Succession> succession;
   std::optional<Rules> rules;  // Every feature obeys them.
   std::optional<Proposal> proposal;
-  Duration history{};  // How long a version stays after it has ended, if beyond the recent window.
+  Duration history{};           // How long a version stays after it has ended, if beyond the recent window.
+  bool needs_approval = false;  // See ../db/approvals.h.
   static constexpr std::tuple kAdded{Added{2, &Collection::succession}};
   bool operator==(const Collection&) const = default;
 

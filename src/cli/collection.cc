@@ -19,7 +19,7 @@ struct Options {
   std::string name;
   std::optional<std::string> confirmation;
   std::string schema_file;
-  std::optional<bool> enforce, no_overlap;
+  std::optional<bool> enforce, no_overlap, approval;
   std::optional<std::vector<std::string>> crossers;
   std::optional<uint64_t> history_seconds;
 
@@ -65,6 +65,7 @@ Result<Bytes> rules_body(const Options& options) {
   json::ObjectWriter body;
   if (options.enforce) body.add({R"("enforce")", fmt::to_string(*options.enforce)});
   if (options.no_overlap) body.add({R"("noOverlap")", fmt::to_string(*options.no_overlap)});
+  if (options.approval) body.add({R"("requireApproval")", fmt::to_string(*options.approval)});
   if (options.crossers) {
     std::vector<Bytes> names;
     for (const std::string& name : *options.crossers) {
@@ -117,6 +118,8 @@ Status rules(const Options& options) {
   const Json collection =
       TRY(body == "{}" ? options.remote.call("GET", options.path()) : change_rules(options, std::move(body)));
   print_rules(collection.root());
+  if (collection["requireApproval"].get_bool().value())
+    fmt::print("Every change needs a second editor's approval.\n");
   if (simdjson::dom::element proposed; collection["proposedRules"].get(proposed) == simdjson::SUCCESS) {
     fmt::print("\nProposed, and {}:\n", text_or_empty(proposed["state"]));
     print_rules(proposed);
@@ -158,6 +161,8 @@ void add_collection_command(CLI::App& app) {
                     "Enforce its schema and valid geometry, or end all rules");
   command->add_option("--schema", options->schema_file, "A file with its new JSON Schema")
       ->check(CLI::ExistingFile);
+  command->add_flag("--require-approval,!--no-approval", options->approval,
+                    "Whether a second editor must approve every change");
   command->add_flag("--no-overlap,!--allow-overlap", options->no_overlap, "Whether its polygons may overlap");
   command
       ->add_option_function<std::vector<std::string>>(

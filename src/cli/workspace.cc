@@ -13,7 +13,7 @@ constexpr int kMaxRebases = 10;
 
 struct Options {
   Remote remote;
-  std::string id, name, up_to, keep;
+  std::string id, name, up_to, keep, shown;
   std::vector<double> bbox, track_area;
   std::vector<std::string> reviewers, track_collections, track_fields;
   std::vector<std::string> merge, mine, theirs;  // COLLECTION/ID
@@ -113,9 +113,10 @@ Status open(const Options& options) {
 Status list(const Options& options) {
   const Json all = TRY(options.remote.call("GET", "/workspaces"));
   for (const simdjson::dom::element one : all["workspaces"]) {
-    const std::string_view owner = text_or_empty(one["owner"]);
-    fmt::print("{}  {}{}{}\n", text(one["id"]), json::quote(text(one["name"])), owner.empty() ? "" : "  ",
-               owner);
+    std::string line = fmt::format("{}  {}", text(one["id"]), json::quote(text(one["name"])));
+    if (one["owner"].is_string()) line += fmt::format("  {}", text(one["owner"]));
+    if (one["approvedBy"].is_string()) line += fmt::format(", approved by {}", text(one["approvedBy"]));
+    fmt::print("{}\n", line);
   }
   return Done{};
 }
@@ -127,13 +128,28 @@ Status share(const Options& options) {
 
 Status changes(const Options& options) {
   size_t count = 0;
-  TRY(for_each_listed(options, "changes", [&](simdjson::dom::element change) {
+  const Json last_page = TRY(for_each_listed(options, "changes", [&](simdjson::dom::element change) {
     fmt::print("{}\n", options.json
                            ? simdjson::minify(change)
                            : describe(change) + ": " + describe_difference(change["base"], change["mine"]));
     ++count;
   }));
   fmt::print(stderr, "Changes: {}.\n", count);
+  const Json about = TRY(options.call("GET", ""));
+  const std::string_view owner = text_or_empty(about["owner"]), token = options.remote.http.token;
+  if (!owner.empty() && owner != token.substr(0, token.rfind('.')))
+    fmt::print(stderr, "Approve them with: varde workspace approve {} --shown={}\n", options.id,
+               text(last_page["shown"]));
+  return Done{};
+}
+
+Status approve(const Options& options) {
+  TRY(options.call("POST", "/approval", fmt::format(R"({{"shown":{}}})", json::quote(options.shown))));
+  return Done{};
+}
+
+Status withdraw(const Options& options) {
+  TRY(options.call("DELETE", "/approval"));
   return Done{};
 }
 
@@ -248,6 +264,10 @@ void add_workspace_command(CLI::App& app) {
   whom->require_option(1);
   add_step("changes", "List how it differs from its base", changes)
       ->add_flag("--json", options->json, "One a line, with base and mine");
+  add_step("approve", "Approve the changes that were listed", approve)
+      ->add_option("--shown", options->shown, "As `changes` printed it")
+      ->required();
+  add_step("withdraw", "Withdraw the approval", withdraw);
   add_step("conflicts", "List the clashes with the live map", conflicts)
       ->add_flag("--json", options->json, "One a line, with base, mine, theirs and merged");
   command = add_step("rebase", "Answer listed clashes, and print the new base", rebase);

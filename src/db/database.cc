@@ -257,6 +257,14 @@ Task<Result<Workspace>> Database::share(Session& session, WorkspaceId id, std::s
   return parts_->workspaces.share(session, id, std::move(reviewers));
 }
 
+Task<Result<Workspace>> Database::approve(Session& session, WorkspaceId id, std::string shown) {
+  return parts_->workspaces.approve(session, id, std::move(shown));
+}
+
+Task<Status> Database::withdraw_approval(Session& session, WorkspaceId id) {
+  return parts_->workspaces.withdraw_approval(session, id);
+}
+
 Task<Result<Conflicts>> Database::conflicts(Session& session, WorkspaceId id, uint32_t limit,
                                             std::string cursor) {
   return parts_->with_lander(session, id, &Lander::conflicts, limit, std::move(cursor));

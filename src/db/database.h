@@ -76,6 +76,7 @@ struct Conflicts {
 struct OwnChanges {
   std::vector<Conflict> list;
   std::string next;
+  std::string shown;  // On the last page. It lets the same account approve these changes.
 };
 
 // Of a commit or a rebase. If `refused` is set, nothing was written.
@@ -103,6 +104,7 @@ struct Workspace {
   Timestamp base{};
   std::optional<Timestamp> commit;  // Once it has landed.
   std::set<std::string> reviewers;  // The accounts that may look, or kEveryAccount.
+  std::string approver;             // Of its changes as they are now, if anyone has approved them.
   static constexpr std::tuple kAdded{Added{2, &Workspace::reviewers}};
 };
 
@@ -245,6 +247,8 @@ class Database {
   // Every page of a listing shows the same state of the workspace. One may end early, and even be empty.
   Task<Result<OwnChanges>> own_changes(Session& session, WorkspaceId id, uint32_t limit, std::string cursor);
   Task<Result<Workspace>> share(Session& session, WorkspaceId id, std::set<std::string> reviewers);
+  Task<Result<Workspace>> approve(Session& session, WorkspaceId id, std::string shown);
+  Task<Status> withdraw_approval(Session& session, WorkspaceId id);
   Task<Result<Conflicts>> conflicts(Session& session, WorkspaceId id, uint32_t limit, std::string cursor);
   Task<Result<Outcome>> rebase(Session& session, WorkspaceId id, Rebase rebase);
   Task<Result<Duration>> hold(Session& session, WorkspaceId id);

@@ -1,6 +1,7 @@
 #include "db/draft.h"
 
 #include "base/hash.h"
+#include "base/rules.h"
 #include "db/cells.h"
 #include "shard/history.h"
 #include "shard/overlay.h"
@@ -137,6 +138,7 @@ void Draft::write_on_older(const FeatureKey& key, const Lookup& was, std::option
 void Draft::put(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
                 std::optional<Bytes> image, const Edit& edit, bool new_id) {
   ++record.edition;
+  newest_written_ = std::max(newest_written_, key.collection);
   if (!base && !image) return unwrite(key, was);
   if (base) keep_history_of(key.id, base);
   const GridBox box = base ? base->feature().box() : box_of(key.id.home);
@@ -222,6 +224,7 @@ Task<Status> Draft::unload(const Context& context, Committer& committer, Instant
 
 void Draft::resume(const Draft& earlier) {
   staging_ = earlier.staging_;
+  newest_written_ = earlier.newest_written_;
   record.edition = earlier.record.edition;
   record.rows = std::max(record.rows, earlier.record.rows) + 1;
   for (const GridBox& box : earlier.record.extent) extend(record.extent, box);
@@ -241,6 +244,9 @@ Task<Result<Plan>> Draft::finish(const Context& context, Committer& committer, I
     }
     CO_TRY(harmless(pinned));
   }
+  if (record.content() != old.content() && enforced("approvals-end")) record.about.approver.clear();
+  if (context.catalog.format() >= 2)
+    record.newest_collection = std::max(record.newest_collection, newest_written_);
   Bytes note = record_note(record_row(id()), record);
   if (revision() == kNever) {
     changes_.push_back({record_row(id()), std::nullopt, std::move(note), true});

@@ -19,8 +19,10 @@ struct WorkspaceRecord {
   uint64_t edition = 0;           // Rises when what it shows changes, but not when it only records a read.
   uint64_t rows = 0;              // Ever written.
   Timestamp hold_taken{}, hold_until{};
-  uint64_t idle_editions = 0;  // Those of rebases that left its changes as they were.
-  bool older_edits = false;    // It is a revert, and some edits have Edit::older.
+  uint64_t idle_editions = 0;          // Those of rebases that left its changes as they were.
+  std::set<std::string> co_authors;    // Admins who have altered its changes.
+  CollectionId newest_collection = 0;  // Of those that it has written to since format 2.
+  bool older_edits = false;            // It is a revert, and some edits have Edit::older.
   static constexpr std::tuple kAdded{Added{2, &WorkspaceRecord::idle_editions}};
 
   // While this stays the same, so does the listing of its changes.
@@ -101,6 +103,7 @@ class Draft {
   std::vector<Change> changes_;  // Of notes and records.
   std::vector<Change> writes_;   // Of images and edits, until they are staged.
   size_t written_bytes_ = 0;
+  CollectionId newest_written_ = 0;
   std::shared_ptr<Staging> staging_;
 };
 

@@ -348,11 +348,21 @@ Task<Result<Plan>> Lander::plan_refusal_for_rules(Draft draft) {
   co_return plan;
 }
 
+// This too is recorded, since an approval may be given while another try is on its way.
+Result<Plan> Lander::plan_denial(Draft draft, Error reason) {
+  if (retry_key_.empty()) return reason;
+  Plan plan = std::move(draft).touch();
+  plan.changes.push_back(refusal_record(encode(Refusal{.error = reason})));
+  denied_ = std::move(reason);
+  return plan;
+}
+
 // Reviews until little is left. Edits that must be merged with newer fields take a rebase first. If busy
 // traffic outruns those, a hold stops just the writes that would need merging.
 Task<Result<Plan>> Lander::plan_landing() {
   merged_base_.reset();
   refused_.reset();
+  denied_.reset();
   Draft draft = CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_)));
   if (draft.record.about.commit) co_return Plan{.after = *draft.record.about.commit};
   CO_TRY(co_await heed_refusal());
@@ -361,6 +371,10 @@ Task<Result<Plan>> Lander::plan_landing() {
   if (std::exchange(revision_, draft.revision()) != draft.revision() || lapsing)
     reviewed_ = draft.record.about.base;
   context_.clock.observe(draft.at());
+
+  // A lack is told only after clashes, merges and broken rules, since mending those would end a new approval.
+  const Status approved = co_await workspaces_.guard().check_landing(draft, deadline_);
+  if (!approved.is(Errc::forbidden)) CO_TRY(approved);
 
   Duration last_review = Duration::max();
   for (int reviews = 1;; ++reviews) {
@@ -388,6 +402,7 @@ Task<Result<Plan>> Lander::plan_landing() {
     if (!inspection_.violations().empty()) co_return co_await plan_refusal_for_rules(std::move(draft));
     CO_TRY(obeys);
   }
+  if (!approved) co_return plan_denial(std::move(draft), approved.error());
 
   const RowKey remains = committed_row(id_);
   const WorkspaceRecord record = draft.record;
@@ -397,7 +412,9 @@ Task<Result<Plan>> Lander::plan_landing() {
   plan.premises = std::move(ruled.premises);
   plan.holder = ruled.holder;
   plan.extent = record.extent;
-  plan.author = session_.user;
+  plan.approver = record.about.approver;
+  // An admin may both approve and commit, and the record must still name two people.
+  plan.author = plan.approver.empty() || record.about.owner.empty() ? session_.user : record.about.owner;
   co_return plan;
 }
 
@@ -422,6 +439,7 @@ Task<Result<Outcome>> Lander::land(std::string retry_key) {
     co_await release_old_bases(*merged_base_);
     at = co_await commit();
   }
+  if (denied_) at = at ? *denied_ : harmless(at.error());
   if (!at || refused_) {
     if (held_)
       std::ignore = co_await sweep(context_, *held_, HoldRequest{.space = id_, .merges = true},

@@ -47,6 +47,7 @@ class Lander {
   Task<Status> heed_refusal();
   Task<Result<Plan>> plan_refusal(Timestamp base);
   Task<Result<Plan>> plan_refusal_for_rules(Draft draft);
+  Result<Plan> plan_denial(Draft draft, Error reason);
   Task<Result<Plan>> plan_landing();
 
   const Context& context_;
@@ -65,6 +66,7 @@ class Lander {
   int merges_ = 0;
   Inspection inspection_{context_, Inspection::Reach::neighbours};
   std::optional<Conflicts> refused_;  // The last planning ended in this, or in a plan to record it.
+  std::optional<Error> denied_;       // Or in a plan to record this.
 };
 
 }  // namespace varde

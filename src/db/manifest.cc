@@ -44,7 +44,8 @@ bool is_feature(BytesView bytes) { return Feature::validate(bytes) && is_point(F
 bool sound(const Workspace& workspace) {
   const Tracking& tracking = workspace.tracking;
   return workspace.id != kLiveMap && sound(workspace.name) && sound(workspace.owner) &&
-         sound(workspace.bbox) && sound(tracking.fields) && sound(tracking.area) &&
+         sound(workspace.reviewers) && sound(workspace.approver) && sound(workspace.bbox) &&
+         sound(tracking.fields) && sound(tracking.area) &&
          std::ranges::all_of(tracking.areas, [](const auto& area) { return sound(area.second); });
 }
 

@@ -1,6 +1,7 @@
 #include "db/own_changes.h"
 
-#include "db/receipts.h"
+#include "db/approvals.h"
+#include "db/tokens.h"
 #include "shard/edits.h"
 
 namespace varde {
@@ -15,8 +16,7 @@ constexpr uint32_t kMarksAfterUnchanged = 2048;
 struct ChangesCursor {
   static constexpr char kTag = 'o';
   static constexpr std::string_view kName = "cursor";
-  WorkspaceId workspace = 0;
-  uint64_t content = 0;    // See WorkspaceRecord::content().
+  Shown shown;             // Once the rest has been listed.
   Timestamp at{}, base{};  // A state of the workspace that had that content.
   EditMark from;
 };
@@ -46,8 +46,8 @@ class Lister {
     const Draft draft = CO_TRY(co_await Draft::read_open(reader_, session_, id, present_for(session_)));
     advance(session_, draft.at());
     extent_ = draft.record.extent;
-    const ChangesCursor now{id, draft.record.content(), draft.at(), draft.record.about.base};
-    cursor_ = earlier && earlier->content != now.content ? *earlier : now;
+    const ChangesCursor now{{id, draft.record.content(), session_.user}, draft.at(), draft.record.about.base};
+    cursor_ = earlier && earlier->shown.content != now.shown.content ? *earlier : now;
     if (cursor_.base != now.base) co_return outdated();
 
     PageRoom room(context_, session_, kCopies);
@@ -77,7 +77,7 @@ class Lister {
       bytes += (change.base ? change.base->size() : 0) + (change.mine ? change.mine->size() : 0);
     };
 
-    const View view{ReadTime::exactly(cursor_.at), OverlayView{cursor_.workspace, cursor_.base}};
+    const View view{ReadTime::exactly(cursor_.at), OverlayView{cursor_.shown.workspace, cursor_.base}};
     for (uint32_t wanted = limit;; wanted = std::max(limit, kMarksAfterUnchanged)) {
       // One more than is looked up, to tell where the rest begins.
       const std::vector<EditMark> marks = CO_TRY(co_await find_marks(wanted + 1));
@@ -97,7 +97,10 @@ class Lister {
         co_return !full;
       };
       CO_TRY(co_await reader_.in_batches(std::min<size_t>(marks.size(), wanted), take));
-      if (seen == marks.size()) co_return page;
+      if (seen == marks.size()) {
+        page.shown = sign(context_, cursor_.shown);
+        co_return page;
+      }
       cursor_.from = marks[seen];
       if (full) break;
     }
@@ -117,8 +120,8 @@ class Lister {
       for (std::optional<Key> key = next; key && calls.size() < wave; key = after(ends.back())) {
         ends.push_back(context_.router.cell_of(*key).end);
         const EditMark from = marks.empty() ? cursor_.from : following(marks.back());
-        calls.push_back(
-            context_.router.call(EditsRequest{*key, cursor_.workspace, cursor_.at, from, limit}, deadline_));
+        calls.push_back(context_.router.call(
+            EditsRequest{*key, cursor_.shown.workspace, cursor_.at, from, limit}, deadline_));
       }
       auto replies = co_await all(context_.env, std::move(calls));
       for (size_t i = 0; i < replies.size(); ++i) {
@@ -158,8 +161,8 @@ Task<Result<OwnChanges>> list_own_changes(const Context& context, Session& sessi
   CO_TRY(co_await require_review_format(context));
   std::optional<ChangesCursor> earlier;
   if (!cursor.empty()) earlier = CO_TRY(verify<ChangesCursor>(context, cursor));
-  if (earlier && earlier->workspace != id)
-    co_return Error{Errc::invalid, "the cursor belongs to another workspace"};
+  if (earlier && (earlier->shown.workspace != id || earlier->shown.user != session.user))
+    co_return Error{Errc::invalid, "the cursor belongs to another workspace or account"};
   Result<OwnChanges> page = co_await Lister(context, session).list(id, limit, earlier);
   // The workspace may just have left its base, or this host's clock was behind.
   if (page.is(Errc::history_gone)) page = co_await Lister(context, session).list(id, limit, earlier);

@@ -48,7 +48,7 @@ class ShortTransaction {
     const auto edit_draft = [this](Draft& draft) { return edit(draft); };
     const auto commit = [&] {
       return transaction_.workspace == kLiveMap
-                 ? commit_to_the_map()
+                 ? commit_to_the_map(workspaces.guard())
                  : workspaces.amend(session_, transaction_.workspace, deadline_, edit_draft, retry_record_);
     };
     Inspection& inspection = rewriter_.inspection();
@@ -76,10 +76,10 @@ class ShortTransaction {
 
  private:
   // Any wait can outlast a short recent window, and with it the history that staged writes rest on.
-  Task<Result<Timestamp>> commit_to_the_map() {
+  Task<Result<Timestamp>> commit_to_the_map(ApprovalGuard& guard) {
     for (;; staged_.reset()) {
       Result<Timestamp> at =
-          co_await committer_.commit([this](auto refusal) { return plan(refusal); }, deadline_);
+          co_await committer_.commit([&](auto refusal) { return plan(guard, refusal); }, deadline_);
       if (!at.is(Errc::history_gone) || !staged_ || context_.env.now() >= deadline_) co_return at;
     }
   }
@@ -195,7 +195,8 @@ class ShortTransaction {
     co_return co_await staged_->add_to(plan);
   }
 
-  Task<Result<Plan>> plan(std::optional<Vote::Kind> refusal) {
+  Task<Result<Plan>> plan(ApprovalGuard& guard, std::optional<Vote::Kind> refusal) {
+    if (guard.guards_any()) CO_TRY(co_await guard.check_direct_writes(rewriter_.collections()));
     // Fresh even with a token, or a refusal could leave out a clash that was acknowledged to someone else.
     const View present{{ReadTime::Mode::fresh, session_.token.value_or(kNever)}};
     if (refusal == Vote::Kind::mismatched) CO_TRY(co_await find_earlier_try(deadline_));

@@ -2,6 +2,7 @@
 
 #include "db/cells.h"
 #include "db/retries.h"
+#include "db/tokens.h"
 #include "feature/filter.h"
 
 namespace varde {
@@ -116,14 +117,39 @@ Task<Result<std::vector<Workspace>>> Workspaces::list(Session& session) {
 
 Task<Result<Workspace>> Workspaces::share(Session& session, WorkspaceId id, std::set<std::string> reviewers) {
   CO_TRY(co_await require_review_format(context_));
-  Workspace shared;
-  const auto edit = [&](Draft& draft) -> Task<Status> {
-    draft.record.about.reviewers = reviewers;
-    shared = draft.record.about;
+  co_return co_await revise_record(session, id, [&](WorkspaceRecord& record) {
+    record.about.reviewers = reviewers;
+    return check_in_charge(record.about, session);
+  });
+}
+
+Task<Result<Workspace>> Workspaces::approve(Session& session, WorkspaceId id, std::string shown) {
+  const Shown token = CO_TRY(verify<Shown>(context_, shown));
+  co_return co_await revise_record(
+      session, id, [&](WorkspaceRecord& record) { return varde::approve(record, session, token); });
+}
+
+Task<Status> Workspaces::withdraw_approval(Session& session, WorkspaceId id) {
+  CO_TRY(co_await revise_record(
+      session, id, [&](WorkspaceRecord& record) { return varde::withdraw_approval(record, session); }));
+  co_return Done{};
+}
+
+Task<Result<Workspace>> Workspaces::revise_record(Session& session, WorkspaceId id,
+                                                  std::function<Status(WorkspaceRecord&)> edit) {
+  Workspace revised;
+  const auto apply = [&](Draft& draft) -> Task<Status> {
+    CO_TRY(edit(draft.record));
+    revised = draft.record.about;
     co_return Done{};
   };
-  CO_TRY(co_await amend(session, id, context_.deadline(), edit));
-  co_return shared;
+  const Instant deadline = context_.deadline();
+  // If it seems that nothing is to be changed, no vote would notice that the record was out of date.
+  const Draft latest =
+      CO_TRY(co_await Draft::read({context_, deadline}, session, id, {ReadTime::Mode::fresh}));
+  advance(session, latest.at());
+  CO_TRY(co_await revise(session, id, deadline, apply));
+  co_return revised;
 }
 
 Task<Status> Workspaces::discard(Session& session, WorkspaceId id) {
@@ -191,6 +217,23 @@ Task<bool> Workspaces::stays_closed(WorkspaceId id) {
 
 Task<Result<Timestamp>> Workspaces::amend(Session& session, WorkspaceId id, Instant deadline, Edit edit,
                                           std::optional<Change> also) {
+  return revise(
+      session, id, deadline,
+      [this, &session, edit = std::move(edit)](Draft& draft) -> Task<Status> {
+        WorkspaceRecord& record = draft.record;
+        CO_TRY(check_in_charge(record.about, session));
+        const uint64_t content = record.content();
+        CO_TRY(co_await edit(draft));
+        if (record.content() != content && session.user != record.about.owner &&
+            context_.catalog.format() >= 2)
+          record.co_authors.insert(session.user);
+        co_return Done{};
+      },
+      std::move(also));
+}
+
+Task<Result<Timestamp>> Workspaces::revise(Session& session, WorkspaceId id, Instant deadline, Edit edit,
+                                           std::optional<Change> also) {
   const bool queued = amending_.contains(id);
   while (!amending_.insert(id).second) {
     if (!co_await amended_.wait_until(deadline - 1s)) {
@@ -206,7 +249,6 @@ Task<Result<Timestamp>> Workspaces::amend(Session& session, WorkspaceId id, Inst
   Timestamp staged_on{};
   const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
     Draft draft = CO_TRY(co_await Draft::read_open({context_, deadline}, session, id, present_for(session)));
-    CO_TRY(check_in_charge(draft.record.about, session));
     advance(session, draft.at());
     const Timestamp revision = draft.revision();
     if (staged && staged_on == revision && refusal != Vote::Kind::clashed) co_return *staged;

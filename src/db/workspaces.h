@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "db/draft.h"
+#include "db/approvals.h"
 
 namespace varde {
 
@@ -22,6 +22,8 @@ class Workspaces {
   Task<Result<Workspace>> describe(Session& session, WorkspaceId id);
   Task<Result<std::vector<Workspace>>> list(Session& session);
   Task<Result<Workspace>> share(Session& session, WorkspaceId id, std::set<std::string> reviewers);
+  Task<Result<Workspace>> approve(Session& session, WorkspaceId id, std::string shown);
+  Task<Status> withdraw_approval(Session& session, WorkspaceId id);
   Task<Status> discard(Session& session, WorkspaceId id);
   Task<Result<std::vector<Dependency>>> dependencies(Session& session, WorkspaceId id);
   Task<Status> drop_dependencies(Session& session, WorkspaceId id, std::optional<FeatureId> only);
@@ -34,7 +36,14 @@ class Workspaces {
   // Best effort: a pin that is left behind is found later.
   Task<> release_pins(WorkspaceId id);
 
+  ApprovalGuard& guard() { return guard_; }
+
  private:
+  // As amend(), for anyone who may look.
+  Task<Result<Timestamp>> revise(Session& session, WorkspaceId id, Instant deadline, Edit edit,
+                                 std::optional<Change> also = {});
+  Task<Result<Workspace>> revise_record(Session& session, WorkspaceId id,
+                                        std::function<Status(WorkspaceRecord&)> edit);
   Task<Result<Workspace>> create(Session& session, Workspace workspace, PinScope scope, std::string retry_key,
                                  Instant deadline, const Edit& first);
   Task<> release_orphaned_pins();
@@ -42,6 +51,7 @@ class Workspaces {
 
   const Context& context_;
   Committer& committer_;
+  ApprovalGuard guard_{context_};
   std::set<WorkspaceId> amending_;  // Changes from this host take turns rather than race.
   Signal amended_;
   Scope chores_;

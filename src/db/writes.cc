@@ -159,6 +159,15 @@ Task<std::vector<FeatureId>> Rewriter::identify(uint64_t seed) {
   co_return ids;
 }
 
+std::vector<CollectionId> Rewriter::collections() const {
+  std::vector<CollectionId> collections;
+  const auto collection_of = [](const Step& step) { return step.key.collection; };
+  for (auto step = steps_.begin(); step != steps_.end();
+       step = std::ranges::upper_bound(steps_, collections.back(), {}, collection_of))
+    collections.push_back(step->key.collection);
+  return collections;
+}
+
 Task<std::vector<GridBox>> Rewriter::homes() {
   std::vector<GridBox> homes;
   for (const Step& step : steps_) {

@@ -38,6 +38,7 @@ class Rewriter {
   // Comes first, and gives each write's id. Those that the server makes follow from `seed`, so a retry record
   // need not list them.
   Task<std::vector<FeatureId>> identify(uint64_t seed);
+  [[nodiscard]] std::vector<CollectionId> collections() const;  // That it writes to.
   // Around the homes of the features that must be looked up, if there are any.
   Task<std::vector<GridBox>> homes();
 

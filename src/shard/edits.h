@@ -2,6 +2,8 @@
 // them itself.
 #pragma once
 
+#include <set>
+
 #include "feature/predicate.h"
 #include "rpc/rpc.h"
 
@@ -29,6 +31,7 @@ struct EditsRequest {
   Timestamp at{};
   EditMark from;
   uint32_t limit = 0;
+  std::optional<std::set<CollectionId>> only;
 };
 
 }  // namespace varde

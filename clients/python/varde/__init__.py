@@ -15,7 +15,7 @@ from .history import Ambiguous, Version, Versions
 from .map import Map, Transaction
 from .pins import Pin
 from .values import BBox, Change, Changes, Clash, Commit, Count, Feature, FeatureId, Features, Keep, Review
-from .workspace import Difference, Workspace
+from .workspace import Difference, Differences, Workspace
 
 __all__ = [
     "Ambiguous",
@@ -28,6 +28,7 @@ __all__ = [
     "Conflict",
     "Count",
     "Difference",
+    "Differences",
     "Feature",
     "FeatureId",
     "Features",

@@ -27,6 +27,10 @@ class Definitions:
             "DELETE", _path_of(name), headers={"Idempotency-Key": uuid.uuid4().hex}
         ).checked()
 
+    def require_approval(self, collection: str, required: bool = True) -> None:
+        """It then changes only through workspaces that a second editor has approved."""
+        self._transport.send("PATCH", _path_of(collection), {"requireApproval": required}).checked()
+
     def rules(self, collection: str) -> Json:
         """Those that stand, as the keywords of `set_rules`."""
         described = self._transport.send("GET", _path_of(collection)).checked()

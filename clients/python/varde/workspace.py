@@ -1,7 +1,7 @@
 """Long edits."""
 
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Literal, TypeVar
@@ -33,6 +33,14 @@ class Difference:
         return Difference(json["collection"], json["id"], json["change"], base, mine)
 
 
+class Differences(list[Difference]):
+    """Every change of a workspace, as one account was shown them."""
+
+    def __init__(self, differences: Iterable[Difference], shown: str) -> None:
+        super().__init__(differences)
+        self.shown = shown
+
+
 class Workspace(Map):
     """The map at a base, with private edits on top. It lives on the server until committed or discarded."""
 
@@ -51,10 +59,22 @@ class Workspace(Map):
         """Lets just these accounts look, or with "*" every account. Their reads add no dependencies."""
         self._transport.send("PATCH", self._root, {"reviewers": list(reviewers)}).checked()
 
-    def changes(self) -> list[Difference]:
+    def changes(self) -> Differences:
         """How it differs from its base."""
-        changes, _ = self._listing("changes", Difference.parse)
-        return changes
+        changes, last_page = self._listing("changes", Difference.parse)
+        return Differences(changes, last_page["shown"])
+
+    def approve(self, changes: Differences) -> None:
+        """Fails with the code "stale" if the workspace has changed since they were listed."""
+        self._transport.send("POST", f"{self._root}/approval", {"shown": changes.shown}).checked()
+
+    def withdraw_approval(self) -> None:
+        self._transport.send("DELETE", f"{self._root}/approval").checked()
+
+    def approved_by(self) -> str | None:
+        """Who has approved its changes as they are now."""
+        approver: str | None = self._transport.send("GET", self._root).checked().get("approvedBy")
+        return approver
 
     def conflicts(self) -> Review:
         clashes, last_page = self._listing("conflicts", Clash.parse)
