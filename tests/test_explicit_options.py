@@ -24,6 +24,7 @@ ARGUMENTS = {
     "collection delete": "roads --confirm roads",
     "collection history": "roads",
     "collection rules": "roads",
+    "count": "roads",
     "export": "--collection roads",
     "generate": "--features 10000",
     "history": "roads 1",

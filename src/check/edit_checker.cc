@@ -42,6 +42,7 @@ class Workspace {
       report("serializable", fmt::format("it wrote {}, which was {}", describe(write.ref), describe(before)));
     }
     writes_[write.ref].emplace_back(steps_++, write);
+    approval_.reset();
   }
 
   void operator()(const Edit::Rebase& rebase) {
@@ -73,7 +74,38 @@ class Workspace {
 
   void operator()(Edit::DropDependencies /*step*/) { dependencies_.clear(); }
 
+  void operator()(const Edit::Review& review) {
+    Changes unlisted = changes(base_);
+    for (const auto& [ref, listed] : review.listed) {
+      const Image &base = timeline_.life(ref).at(base_), mine = view(ref, base_);
+      const std::string_view change = !base ? "inserted" : mine ? "updated" : "deleted";
+      // The model cannot tell all that differs, such as the order of fields, so any written feature may be
+      // listed.
+      if (!writes_.contains(ref) || cancels_out(ref) || listed.change != change || listed.base != base ||
+          listed.mine != mine) {
+        report("review", fmt::format("it listed {} as {} from {} to {}, not from {} to {}", describe(ref),
+                                     listed.change, describe(listed.base), describe(listed.mine),
+                                     describe(base), describe(mine)));
+      }
+      unlisted.erase(ref);
+    }
+    for (const auto& [ref, change] : unlisted) report("review", "its changes left out " + describe(ref));
+    if (review.approval == Edit::Review::Approval::none) return;
+    approval_ = {changes(base_), {}, base_, review.approval == Edit::Review::Approval::given};
+    for (const auto& [ref, writes] : writes_) approval_->written.push_back(ref);
+  }
+
+  void operator()(Edit::Denial /*step*/) {
+    const auto untouched = [&](const Ref& ref) {
+      return timeline_.life(ref).since(base_).front().at <= approval_->base;
+    };
+    if (approval_ && approval_->certain && std::ranges::all_of(approval_->written, untouched))
+      report("approval", "it lost its approval for no reason");
+  }
+
   void commit(Timestamp at, Timeline& timeline) {
+    if (edit_.needs_approval && (!approval_ || approval_->changes != changes(kLatest)))
+      report("approval", fmt::format("what it committed at {} had not been approved", describe(at)));
     std::erase_if(writes_, [&](const auto& entry) { return cancels_out(entry.first); });
     if (writes_.empty()) return;
     if (at <= base_) report("serializable", "it committed below its base");
@@ -91,6 +123,24 @@ class Workspace {
     bool complete = true;
     size_t steps = 0;  // It saw the writes numbered below this.
   };
+
+  using Changes = std::map<Ref, std::pair<Image, Image>>;
+  struct Approval {
+    Changes changes;
+    std::vector<Ref> written;
+    Timestamp base{};
+    bool certain = false;
+  };
+
+  // What it would do to the map of that time.
+  [[nodiscard]] Changes changes(Timestamp at) const {
+    Changes changes;
+    for (const auto& [ref, writes] : writes_) {
+      const Image &before = timeline_.life(ref).at(at), after = view(ref, at);
+      if (before != after && !cancels_out(ref)) changes[ref] = {before, after};
+    }
+    return changes;
+  }
 
   void report(std::string promise, const std::string& detail) {
     found_.push_back(
@@ -192,6 +242,7 @@ class Workspace {
   size_t steps_ = 0;
   std::map<Ref, std::vector<std::pair<size_t, Write>>> writes_;
   std::vector<Dependency> dependencies_;
+  std::optional<Approval> approval_;  // The last, unless it has written since.
 };
 
 }  // namespace

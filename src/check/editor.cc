@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "check/approval.h"
 #include "check/draw.h"
 
 namespace varde::check {
@@ -39,6 +40,8 @@ std::string_view draw_answer(Random& random, bool contested) {
   return random.chance(0.4) ? "theirs" : contested || random.chance(0.5) ? "mine" : "merge";
 }
 
+std::vector<int> answers_to_commit(const Edit& edit) { return {200, 409, edit.needs_approval ? 403 : 409}; }
+
 }  // namespace
 
 std::string Editor::path(std::string_view rest) const {
@@ -63,11 +66,15 @@ Task<bool> Editor::open() {
   open_.edit.bbox = random.chance(0.5) ? open_.district : everywhere(user_.recorder().options);
   const std::string bbox =
       open_.edit.bbox ? fmt::format(R"(,"bbox":[{}])", format_bbox(*open_.edit.bbox)) : "";
-  const HttpRequest request = post("/workspaces", fmt::format(R"({{"name":"{}"{}}})", kWorkspaceName, bbox));
+  const bool shared = user_.recorder().options.accounts && random.chance(0.7);
+  const std::string reviewers = shared ? fmt::format(R"(,"reviewers":["{}"])", kReviewer) : "";
+  const HttpRequest request =
+      post("/workspaces", fmt::format(R"({{"name":"{}"{}{}}})", kWorkspaceName, bbox, reviewers));
   const Reply reply =
       co_await user_.ask(random.chance(0.5) ? with_retry_key(request, random.next()) : request, {201});
   if (reply.status == 0) co_return false;
   open_.edit.id = reply.document.id;
+  open_.edit.needs_approval = shared;
   open_.edit.base = reply.document.base.value_or(kNever);
   user_.recorder().history.pins.push_back({reply.call, open_.edit.bbox, open_.edit.base});
   co_return true;
@@ -75,26 +82,31 @@ Task<bool> Editor::open() {
 
 Task<bool> Editor::work() {
   Random& random = user_.random();
+  if (open_.edit.needs_approval &&
+      !(co_await user_.ask(insert_deed(random, path(), collection_name(kDeeds)), {201})).succeeded())
+    co_return false;
   for (uint64_t left = 1 + random.below(4); left > 0 && !user_.recorder().stopping; --left) {
-    if (!co_await search()) co_return false;
+    if (!co_await search(user_)) co_return false;
     if (!co_await write(user_)) co_return false;
-    if (random.chance(0.5) && !co_await search()) co_return false;
+    if (random.chance(0.5) && !co_await search(user_)) co_return false;
     if (random.chance(0.05) && !co_await drop_dependencies()) co_return false;
     co_await user_.think(random.chance(0.05) ? 50 : 1);
     if (random.chance(0.15) && !co_await rebase()) co_return false;
+    if (user_.recorder().options.reviews && random.chance(0.2) && !co_await review(/*approves=*/false))
+      co_return false;
   }
   co_return true;
 }
 
-Task<bool> Editor::search() {
+Task<bool> Editor::search(User& reader) {
   SearchPlan plan = vary(user_, draw_search(user_, open_.district, open_.known));
   plan.root = path();
   plan.tracked = user_.random().chance(open_.tracked_share);
   plan.recent_at = open_.edit.bbox && !plan.query.stays_in(*open_.edit.bbox) ? kLongAgo : kPinned;
-  const std::optional<Evidence> evidence = co_await user_.search(plan);
+  const std::optional<Evidence> evidence = co_await reader.search(plan);
   if (!evidence) co_return false;
   open_.stragglers |= evidence->in_doubt;
-  open_.edit.steps.emplace_back(Edit::Search{evidence->read, plan.tracked});
+  open_.edit.steps.emplace_back(Edit::Search{evidence->read, plan.tracked && &reader == &user_});
   add_refs(evidence->read, open_.known);
   co_return evidence->read.complete;
 }
@@ -187,7 +199,7 @@ Task<bool> Editor::rebase(std::optional<Reply> refusal) {
   }
   co_await user_.think(random.chance(0.03) ? 50 : 0.2);
   const bool read_on = random.chance(0.15);
-  if (read_on && !co_await search()) co_return false;
+  if (read_on && !co_await search(user_)) co_return false;
   const size_t steps = open_.edit.steps.size();
   if (!step.theirs.empty() && random.chance(0.1)) {
     Write late{Write::Op::update, *step.theirs.begin(), {.fields = {1 + random.below(kValueLimit - 1)}}, 1};
@@ -216,10 +228,56 @@ Task<bool> Editor::rebase(std::optional<Reply> refusal) {
   co_return true;
 }
 
+// Now and then the owner writes on meanwhile.
+Task<bool> Editor::review(bool approves) {
+  Random& random = user_.random();
+  std::vector<Edit::Step>& steps = open_.edit.steps;
+  User reviewer = user_.stranger();
+  if (open_.edit.needs_approval) {
+    reviewer.account_token = user_.recorder().reviewer_token;
+    if (random.chance(0.5) && !co_await search(reviewer)) co_return false;
+  }
+  const size_t place = steps.size();
+  Edit::Review seen;
+  const uint32_t limit = random.chance(0.5) ? user_.small_limit() : 1000;
+  Reply page = co_await reviewer.ask(get(path(fmt::format("/changes?limit={}", limit))), {200});
+  const Duration began = page.last_sent;
+  bool wrote_on = false;
+  for (;; page = co_await reviewer.ask(get(page.document.next), {200, wrote_on ? 410 : 200})) {
+    if (page.status == 410 && page.call.answered - began < user_.recorder().options.recent_window / 2)
+      user_.complain("history", path() + " lost a recent listing of its changes");
+    if (!page.succeeded()) co_return true;
+    for (const auto& [ref, change] : page.document.changes) {
+      if (!seen.listed.emplace(ref, change).second)
+        user_.complain("review", describe(ref) + " is listed twice");
+    }
+    if (random.chance(0.1) && !co_await write(user_)) co_return false;
+    wrote_on = steps.size() > place;
+    if (page.document.next.empty()) break;
+  }
+  if (approves) {
+    const std::string body = fmt::format(R"({{"shown":"{}"}})", page.document.shown);
+    const Reply reply = co_await reviewer.ask(post(path("/approval"), body), {200, wrote_on ? 412 : 200});
+    using enum Edit::Review::Approval;
+    seen.approval = reply.succeeded() ? given : reply.in_doubt ? in_doubt : none;
+  }
+  steps.emplace(steps.begin() + static_cast<ptrdiff_t>(place), std::move(seen));
+  co_return true;
+}
+
+// It may forget to, or go on working afterwards.
+Task<bool> Editor::seek_approval() {
+  Random& random = user_.random();
+  if (random.chance(0.9) && !co_await review(/*approves=*/true)) co_return false;
+  if (random.chance(0.1) && !co_await write(user_)) co_return false;
+  co_return random.chance(0.8) || co_await rebase();
+}
+
 Task<> Editor::land() {
   Random& random = user_.random();
   Recorder& recorder = user_.recorder();
   for (int tries = 0; tries < 5 && !recorder.stopping; ++tries) {
+    if (open_.edit.needs_approval && !co_await seek_approval()) co_return;
     Duration held_until = kLongAgo;
     Call hold_call;
     if (random.chance(tries == 0 ? 0.2 : 0.6)) {
@@ -241,7 +299,7 @@ Task<> Editor::land() {
     if (raced) colleague.spawn(write_as_colleague());
     if (raced) co_await recorder.gateway.sleep(random.between(0ns, 10ms));
     const HttpRequest commit = with_retry_key(post(path("/commit")), random.next());
-    const Reply reply = co_await user_.ask(commit, {200, 409});
+    const Reply reply = co_await user_.ask(commit, answers_to_commit(open_.edit));
     while (colleague.size() > 0) co_await recorder.gateway.sleep(1ms);
     if (open_.edit.steps.size() > steps_before_race) co_await note_base_before(steps_before_race);
     open_.edit.commit_call = reply.call;
@@ -257,7 +315,8 @@ Task<> Editor::land() {
     }
     if (reply.status == 0 && reply.in_doubt) co_return doubts_.push_back({std::move(open_.edit), commit});
     if (reply.status == 0 || raced) co_return;
-    if (recorder.options.calm && recorder.options.editors == 1 && reply.call.answered < held_until &&
+    if (reply.status == 409 && recorder.options.calm && recorder.options.editors == 1 &&
+        reply.call.answered < held_until &&
         !only_starved_writes_clash(reply.document, hold_call,
                                    std::get<Edit::Rebase>(open_.edit.steps.back()).base, recorder.history)) {
       user_.complain("hold", fmt::format("{} was held and rebased, and got {}", path(), reply.response.body));
@@ -266,15 +325,16 @@ Task<> Editor::land() {
     const Reply about = co_await user_.ask(get(path()), {200});
     if (about.status == 0) co_return;
     open_.edit.steps.emplace_back(Edit::Rebase{.base = about.document.base.value_or(kNever)});
-    if (!co_await rebase(reply)) co_return;
-    if (random.chance(0.2) && (co_await user_.ask(commit, {200, 409})).status == 200)
+    if (reply.status == 403) open_.edit.steps.emplace_back(Edit::Denial{});
+    if (!co_await (reply.status == 403 ? review(/*approves=*/true) : rebase(reply))) co_return;
+    if (random.chance(0.2) && (co_await user_.ask(commit, answers_to_commit(open_.edit))).status == 200)
       co_return user_.complain("once", path("/commit") + " was refused, and then landed with the same key");
   }
 }
 
 Task<bool> Editor::settle() {
   for (auto& [edit, commit] : std::exchange(doubts_, {})) {
-    const Reply reply = co_await user_.ask(commit, {200, 409});
+    const Reply reply = co_await user_.ask(commit, answers_to_commit(edit));
     if (reply.status == 0) co_return false;
     edit.commit = reply.document.commit;
     edit.commit_call.answered = reply.call.answered;

@@ -18,11 +18,13 @@ class Editor {
  private:
   // Each returns whether the edit can go on.
   Task<bool> open();
-  Task<bool> search();
+  Task<bool> search(User& reader);
   Task<bool> write(User& author);
   Task<bool> send(User& author, std::vector<Write> writes);
   Task<bool> drop_dependencies();
   Task<bool> rebase(std::optional<Reply> refusal = {});
+  Task<bool> review(bool approves);
+  Task<bool> seek_approval();
   Task<bool> work();
   Task<> land();
   Task<> write_as_colleague();

@@ -70,7 +70,13 @@ struct Edit {
     Timestamp base{};
   };
   struct DropDependencies {};
-  using Step = std::variant<Search, Write, Rebase, DropDependencies>;
+  struct Review {
+    enum class Approval : uint8_t { none, in_doubt, given };
+    std::map<Ref, Clash> listed;  // Its own changes.
+    Approval approval{};          // Of that listing. It may have been asked for after later steps.
+  };
+  struct Denial {};  // A commit was refused for want of approval.
+  using Step = std::variant<Search, Write, Rebase, DropDependencies, Review, Denial>;
 
   std::string id;
   Timestamp base{};
@@ -80,6 +86,7 @@ struct Edit {
   std::optional<Area> bbox;           // History is kept here only.
   std::vector<Timestamp> written_at;  // One for each Write among the steps.
   bool abandoned = false;             // One more step may have happened.
+  bool needs_approval = false;
 };
 
 // What a cluster held when it had been restored from a backup.

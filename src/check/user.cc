@@ -104,7 +104,7 @@ Task<Reply> User::ask(HttpRequest request, std::vector<int> expected, Repeat rep
   User twin = stranger();
   twin.token_ = token_;
   twin.patience = 0s;
-  twin.token_ = token_;
+  twin.account_token = account_token;
   Reply other;
   const auto hedge = [&]() -> Task<> { other = co_await twin.insist(request, expected, repeat); };
   Scope hedging;
@@ -125,6 +125,7 @@ Task<Reply> User::ask(HttpRequest request, std::vector<int> expected, Repeat rep
 Task<Reply> User::insist(HttpRequest request, std::vector<int> expected, Repeat repeat) {
   Gateway& gateway = recorder_.gateway;
   Reply reply{.call = {recorder_.options.seed, id_, !token_.empty(), gateway.now()}};
+  if (!account_token.empty()) request.headers.emplace_back("authorization", "Bearer " + account_token);
   if (!token_.empty()) request.headers.emplace_back("varde-session", token_);
   if (request.method == "GET" && random_.chance(0.4)) request.headers.emplace_back("varde-read", "here");
   while (true) {

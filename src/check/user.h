@@ -23,6 +23,8 @@ struct WorkloadOptions {
   bool deletes = false;  // Its collections are deleted, after which a repeat may get another answer.
   bool confined =
       false;  // Every search, pin and workspace has a box, so that few of a large map's shards take part.
+  bool reviews = false;   // Editors list their changes, which needs format 2.
+  bool accounts = false;  // The gateway signs in as an admin, so that workspaces can need approval.
 };
 
 // What all the users of one process share.
@@ -32,6 +34,7 @@ struct Recorder {
   History history;
   bool stopping = false;
   Duration last_doubt{};  // When a try last went unanswered.
+  std::string reviewer_token;
 };
 
 struct Reply {
@@ -87,7 +90,8 @@ class User {
 
   Random& random() { return random_; }
   Recorder& recorder() { return recorder_; }
-  Duration patience = 12s;  // How long to go on retrying one request, while there are faults.
+  Duration patience = 12s;    // How long to go on retrying one request, while there are faults.
+  std::string account_token;  // If it is not the gateway's.
 
  private:
   Task<Reply> insist(HttpRequest request, std::vector<int> expected, Repeat repeat);

@@ -154,6 +154,8 @@ Document to_document(Json json) {
                     .code = text(json["code"]),
                     .receipt = text(json["receipt"]),
                     .up_to = text(json["upTo"]),
+                    .shown = text(json["shown"]),
+                    .token = text(json["token"]),
                     .snapshot = parse_stamp(text(json["snapshot"])),
                     .commit = parse_stamp(text(json["commit"])),
                     .base = parse_stamp(text(json["base"]))};
@@ -173,7 +175,7 @@ Document to_document(Json json) {
   const auto is_mark = [](Json named) { return text(named["collection"]) == collection_name(kMarks); };
   const auto ref_of = [](Json named) { return Ref{layer_named(named["collection"]), text(named["id"])}; };
   for_each(json["changes"], [&](Json change) {
-    if (is_mark(change)) return;
+    if (is_mark(change) || text(change["collection"]) == collection_name(kDeeds)) return;
     document.changes.emplace_back(ref_of(change), Clash{text(change["change"]), parse_feature(change["base"]),
                                                         parse_feature(change["mine"])});
   });

@@ -26,7 +26,7 @@ struct Listed {
 
 // Whatever a reply may hold that the workload cares about.
 struct Document {
-  std::string id, code, receipt, up_to;
+  std::string id, code, receipt, up_to, shown, token;
   std::string next;  // The target of the `next` link.
   std::optional<Timestamp> snapshot, commit, base;
   std::vector<std::pair<std::string, Item>> features;  // Of a page, or the one that the reply is.
@@ -52,6 +52,8 @@ std::optional<Timestamp> parse_stamp(std::string_view hex);
 // committed.
 inline constexpr std::string_view kMarks = "marks";
 inline constexpr Parts kMarkParts = kShape | 1;
+// Likewise outside the model. It requires approval.
+inline constexpr std::string_view kDeeds = "deeds";
 
 // Moves the lattice's south-west corner, for the whole process. Call it before any work.
 void place_lattice(double longitude, double latitude);

@@ -1,5 +1,6 @@
 #include "check/workload.h"
 
+#include "check/approval.h"
 #include "check/archivist.h"
 #include "check/draw.h"
 
@@ -25,6 +26,7 @@ Task<bool> Workload::set_up() {
                     layer == kLayerNames[static_cast<size_t>(Layer::parcels)] ? R"(,"ids":"client")" : "");
     if ((co_await user.ask(post("/collections", body), {201, 409})).status == 0) co_return false;
   }
+  if (recorder_.options.accounts && !co_await set_up_approval(user)) co_return false;
   Fixer& fixer = fixers_.emplace_back(user);
   const Area map = whole_map(recorder_.options);
   for (int32_t rounds = map.east * map.north / 400 + 1; rounds > 0; --rounds) {
@@ -65,6 +67,10 @@ void Workload::start() {
   for (uint32_t count = 0; count < options.editors; ++count) {
     User& user = add_user(random.chance(0.5));
     busy_.spawn(keep_busy(user, [&editor = editors_.emplace_back(user)] { return editor.step(); }));
+  }
+  if (options.accounts) {
+    User& user = add_user(random.chance(0.5));
+    busy_.spawn(keep_busy(user, [&user] { return try_to_bypass_approval(user); }));
   }
   for (uint32_t count = 0; count < options.archivists; ++count) {
     User &pinner = add_user(random.chance(0.5)), &visitor = add_user(random.chance(0.5));

@@ -1,6 +1,5 @@
 #include "db/approvals.h"
 
-#include "base/rules.h"
 #include "db/cells.h"
 #include "shard/edits.h"
 
@@ -14,7 +13,7 @@ Status approve(WorkspaceRecord& record, const Session& session, const Shown& sho
     return Error{Errc::forbidden, "nobody can approve a workspace that they own or have written in"};
   if (shown.workspace != record.about.id || shown.user != session.user)
     return Error{Errc::invalid, R"("shown" is from another workspace's listing, or another account's)"};
-  if (shown.content != record.content() && enforced("approve-only-shown"))
+  if (shown.content != record.content())
     return Error{Errc::stale, "the workspace has changed since that listing: list its changes again"};
   record.about.approver = session.user;
   return Done{};

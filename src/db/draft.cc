@@ -1,7 +1,6 @@
 #include "db/draft.h"
 
 #include "base/hash.h"
-#include "base/rules.h"
 #include "db/cells.h"
 #include "shard/history.h"
 #include "shard/overlay.h"
@@ -244,7 +243,7 @@ Task<Result<Plan>> Draft::finish(const Context& context, Committer& committer, I
     }
     CO_TRY(harmless(pinned));
   }
-  if (record.content() != old.content() && enforced("approvals-end")) record.about.approver.clear();
+  if (record.content() != old.content()) record.about.approver.clear();
   if (context.catalog.format() >= 2)
     record.newest_collection = std::max(record.newest_collection, newest_written_);
   Bytes note = record_note(record_row(id()), record);

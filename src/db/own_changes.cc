@@ -47,7 +47,8 @@ class Lister {
     advance(session_, draft.at());
     extent_ = draft.record.extent;
     const ChangesCursor now{{id, draft.record.content(), session_.user}, draft.at(), draft.record.about.base};
-    cursor_ = earlier && earlier->shown.content != now.shown.content ? *earlier : now;
+    behind_ = earlier && earlier->shown.content != now.shown.content;
+    cursor_ = behind_ ? *earlier : now;
     if (cursor_.base != now.base) co_return outdated();
 
     PageRoom room(context_, session_, kCopies);
@@ -56,6 +57,8 @@ class Lister {
       return fill(limit, room, bytes);
     });
   }
+
+  [[nodiscard]] bool behind() const { return behind_; }  // It has listed a state that the workspace has left.
 
  private:
   Task<Result<OwnChanges>> fill(uint32_t limit, PageRoom& room, size_t& bytes) {
@@ -152,6 +155,7 @@ class Lister {
   Reader reader_;
   std::vector<GridBox> extent_;
   ChangesCursor cursor_;
+  bool behind_ = false;
 };
 
 }  // namespace
@@ -163,11 +167,12 @@ Task<Result<OwnChanges>> list_own_changes(const Context& context, Session& sessi
   if (!cursor.empty()) earlier = CO_TRY(verify<ChangesCursor>(context, cursor));
   if (earlier && (earlier->shown.workspace != id || earlier->shown.user != session.user))
     co_return Error{Errc::invalid, "the cursor belongs to another workspace or account"};
-  Result<OwnChanges> page = co_await Lister(context, session).list(id, limit, earlier);
+  Lister lister(context, session);
+  Result<OwnChanges> page = co_await lister.list(id, limit, earlier);
   // The workspace may just have left its base, or this host's clock was behind.
-  if (page.is(Errc::history_gone)) page = co_await Lister(context, session).list(id, limit, earlier);
+  if (page.is(Errc::history_gone)) page = co_await lister.list(id, limit, earlier);
   if (!page.is(Errc::history_gone)) co_return page;
-  co_return earlier ? outdated() : Error{Errc::unavailable, "the listing took too long"};
+  co_return lister.behind() ? outdated() : Error{Errc::unavailable, "the listing took too long"};
 }
 
 }  // namespace varde

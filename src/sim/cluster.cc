@@ -3,11 +3,13 @@
 #include <simdjson.h>
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
 #include "check/user.h"
 
 namespace varde::sim {
 namespace {
 
+constexpr std::string_view kRootToken = "root.simulated";
 constexpr NodeId kClientsNode = 100'000;
 
 std::string peer_address(NodeId node) { return fmt::format("node{}.test:7401", node); }
@@ -76,6 +78,7 @@ SimNode& Cluster::add_node() {
                                                .reserve_bytes = 16 << 10}};
   config.replicas->snapshot_bytes_per_second /= world_.thinning;
   config.replicas->scrub_bytes_per_second /= world_.thinning;
+  if (options_.accounts) config.access = {hash128(kRootToken), [](std::string_view) { return std::nullopt; }};
   config.seeds = first_nodes(options_.nodes);
   if (id <= options_.nodes) config.release = options_.release;
   const std::vector<NodeId> founders =
@@ -89,6 +92,8 @@ Task<Result<HttpResponse>> Cluster::send(size_t node, HttpRequest request, Durat
   const uint64_t number = world_.events();
   spdlog::debug("#{} to node {}: {} {} {}", number, node + 1, request.method, request.target, request.body);
   request.headers.emplace_back("host", fmt::format("node{}.test:7400", node + 1));
+  if (options_.accounts && find_header(request.headers, "authorization").empty())
+    request.headers.emplace_back("authorization", fmt::format("Bearer {}", kRootToken));
   const Future<Result<HttpResponse>> reply(clients_);
   // A keyed try that its client will abandon may arrive after the next one has been answered.
   const bool straggles = timeout < 10ms && !find_header(request.headers, "idempotency-key").empty();

@@ -17,6 +17,7 @@ struct ClusterOptions {
   uint64_t memory_bytes = 64 << 20;
   size_t largest_commit = kLargestCommit;
   Release release = HostConfig().release;  // Of the first nodes. Those that join later are up to date.
+  bool accounts = false;  // A request without a token is then sent with the built-in admin's.
 };
 
 struct ShardState {

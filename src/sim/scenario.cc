@@ -95,6 +95,9 @@ Scenario Scenario::draw(uint64_t seed) {
     scenario.workload.history = random.chance(0.7) ? 1h : 2 * scenario.cluster.settings.recent_window;
   scenario.zoning = random.chance(0.12);
   scenario.succession = random.chance(0.08);
+  scenario.workload.reviews = scenario.cluster.release != kOldRelease;
+  scenario.workload.accounts = scenario.cluster.accounts =
+      scenario.workload.reviews && scenario.workload.history == 0s && random.chance(0.4);
   return scenario;
 }
 
@@ -109,6 +112,7 @@ std::string Scenario::describe() const {
   if (workload.history > 0s) names.emplace_back("history");
   if (zoning) names.emplace_back("zoning");
   if (succession) names.emplace_back("succession");
+  if (cluster.accounts) names.emplace_back("approval");
   for (const Fault fault : plan.faults) names.emplace_back(kFaultNames[static_cast<size_t>(fault)]);
   return fmt::format(
       "{} nodes of {} lanes, {} KiB; {} replicas, shards of {}, window {} s; {} fixers, {} editors; faults: "
