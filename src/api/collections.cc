@@ -206,7 +206,10 @@ Reply patch_collection(Call& call) {
   const Instant deadline = call.deadline();
   JsonParser parser;
   for (;;) {
-    Collection collection = CO_TRY(co_await named_collection(call));
+    // What looks like no change is not sent to the catalogue, so a cached collection will not do.
+    if (const Status refreshed = co_await call.catalog.refresh(deadline); !refreshed)
+      co_return Error{Errc::unavailable, refreshed.error().detail};
+    Collection collection = CO_TRY(find_collection(call, call.collection));
     const JsonObject body =
         CO_TRY(JsonObject::parse(parser, call.request.body,
                                  {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy",

@@ -75,6 +75,21 @@ TEST(Rules, ANameIsFreeOnlyWhenEveryShardHasHeardOfTheDeletion) {
   }
 }
 
+TEST(Rules, ANodeThatWasCutOffDoesNotTakeItsCacheForTheTruth) {
+  Stage stage({.nodes = 5});
+  const NodeId behind = 5;
+  ASSERT_EQ(stage.ask(behind, patch(kNoOverlap)).status, 200);
+  stage.world.isolate(behind);
+  stage.world.run_for(5s);
+  ASSERT_EQ(stage.ask(1, patch(R"({"enforce":false})")).status, 200);
+  const auto heal_late = [&] {
+    stage.world.run_for(1500ms);
+    stage.world.heal();
+  };
+  ASSERT_EQ(stage.ask(behind, patch(kNoOverlap), heal_late).status, 200);
+  EXPECT_EQ(stage.commit(1, {plot(0, 0), plot(0, 0)}).status, 422);
+}
+
 TEST(Rules, WaitForTheEndOfAnUpgrade) {
   Stage stage({.release = kOldRelease});
   EXPECT_EQ(stage.ask(1, patch(kNoOverlap)).status, 503);
