@@ -128,6 +128,56 @@ def test_sharing_on_a_tls_cluster(office, page):
     assert page.value("#workspace") == ""
 
 
+def test_approving_on_a_tls_cluster(office, page):
+    client, sign_in = office
+    client("root").collection(id="paths", requireApproval=True)
+    workspace = id_of(client("kari").workspace(reviewers=["*"]))
+    drafted = client("kari", workspace)
+    drafted.add("paths", point(*HERE, n=1), *(point(20, 50) for _ in range(250)))
+
+    def approve(then):
+        page.wait_for("#change-count", "maybe more")
+        assert not page.find("#approve").is_displayed()
+        page.click("#more-changes")
+        wait_until(page.find("#approve").is_displayed)
+        page.click("#approve", then=then)
+
+    sign_in("kari", workspace)
+    page.wait_for("#shared", "every account")
+    page.click("#commit", then="approv")
+    sign_in("per", workspace)
+    approve(then="needs the role editor")
+
+    sign_in("ola", workspace)
+    page.wait_for("#change-count", "maybe more")
+    drafted.add("paths", point(*THERE, unseen=True))
+    approve(then="has changed since")
+    assert "approvedBy" not in drafted.get("")
+    page.wait_for("#changes", "unseen")
+    page.click("#approve", then="Approved")
+    page.click("#withdraw", then="withdrawn")
+    assert "approvedBy" not in drafted.get("")
+    page.click("#approve", then="Approved")
+
+    sign_in("kari", workspace)
+    page.wait_for("#approved", "Approved by ola")
+    page.wait_for("#shown", "2 features")
+    page.select(HERE)
+    page.save('{"n": 2}')
+    assert not page.find("#approval").is_displayed()
+    sign_in("ola", workspace)
+    approve(then="Approved")
+    sign_in("kari", workspace)
+    page.click("#commit", then="Committed")
+
+    page.wait_for("#shown", "2 features")
+    page.select(HERE)
+    page.click("#show-history")
+    page.wait_for("#versions", "by kari, approved by ola")
+    page.click("#versions .undo", then="undoes")
+    page.wait_for("#shared", "Owned by kari")
+
+
 def test_history_and_undo(own_map, page):
     own_map.collection(id="wells", ids="client", historySeconds=3600)
     name = f"a/b#{MARKUP}"

@@ -26,7 +26,6 @@ export class Changes {
   constructor(map, layers) {
     Object.assign(this, { map, layers });
     this.#paint = map.overlay();
-    onClick("show-changes", () => this.open());
     onClick("close-changes", () => this.clear());
     // Each press doubles the list.
     onClick("more-changes", async () => {
@@ -40,9 +39,9 @@ export class Changes {
     return this.#isWanted;
   }
 
-  // The last page, once every change is on show.
-  get lastPage() {
-    return this.#listing && !this.#listing.hasMore ? this.#listing.page : undefined;
+  // The server's proof of what is on show, once that is every change.
+  get shown() {
+    return this.#listing && !this.#listing.hasMore ? this.#listing.page.shown : undefined;
   }
 
   async open() {

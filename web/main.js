@@ -80,9 +80,13 @@ workspaces.onDescribe = () => {
   editor.isReadOnly = workspaces.isGuest;
   if (workspaces.isGuest && !changes.isOpen) changes.open();
 };
-editor.onWrite = () => Promise.all([layers.load(), clashes.refresh(), changes.refresh(), past.refresh()]);
+// A write or a rebase may end an approval.
+const refreshReview = () =>
+  Promise.all([changes.refresh(), workspaces.current?.approvedBy && workspaces.list()]);
+onClick("show-changes", () => Promise.all([changes.open(), workspaces.list()]));
+editor.onWrite = () => Promise.all([layers.load(), clashes.refresh(), refreshReview(), past.refresh()]);
 editor.onHistory = finder.onHistory = (collection, id) => past.open(collection, id);
-clashes.onRebase = () => changes.refresh();
+clashes.onRebase = refreshReview;
 map.settlers.push(() => {
   remember();
   layers.load();

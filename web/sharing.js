@@ -1,7 +1,8 @@
-// Who may look at a workspace. There is nobody to share with on a cluster without accounts.
+// Who may look at a workspace, and who has approved it. Both need a cluster with accounts.
 
+import { account } from "./account.js";
 import { request } from "./api.js";
-import { byId, reporting, say } from "./dom.js";
+import { byId, onClick, reporting, say } from "./dom.js";
 
 const audience = (reviewers) => (reviewers.includes("*") ? "every account" : reviewers.join(", "));
 
@@ -15,16 +16,42 @@ export class Sharing {
       event.preventDefault();
       return this.#share();
     });
+    onClick("approve", () => this.#approve());
+    onClick("withdraw", async () => {
+      await request("DELETE", `/workspaces/${workspaces.id}/approval`);
+      await workspaces.list();
+      say("The approval is withdrawn.");
+    });
   }
 
   show() {
-    const { id, owner, reviewers } = this.workspaces.current ?? {};
+    const { id, owner, reviewers, approvedBy } = this.workspaces.current ?? {};
+    const canApprove = owner && owner !== account.name && !approvedBy && this.changes.shown;
+    byId("approve").hidden = !canApprove;
+    byId("approval").hidden = !approvedBy;
+    byId("approved").textContent = `Approved by ${approvedBy}`;
+    byId("withdraw").hidden = this.workspaces.isGuest && approvedBy !== account.name;
     byId("sharing").hidden = !owner;
     if (!owner) return;
     if (this.#filled !== `${id} ${reviewers}`) byId("reviewers").value = reviewers.join(", ");
     this.#filled = `${id} ${reviewers}`;
     byId("shared").textContent =
       `Owned by ${owner}, and ${reviewers.length ? `shared with ${audience(reviewers)}` : "not shared"}.`;
+  }
+
+  // The server approves exactly what the list on show holds, or nothing.
+  async #approve() {
+    try {
+      await request("POST", `/workspaces/${this.workspaces.id}/approval`, {
+        body: { shown: this.changes.shown },
+      });
+    } catch (error) {
+      if (error.status !== 412) throw error;
+      await this.changes.open();
+      throw new Error("Not approved: the workspace has changed since. Look over the changes again.");
+    }
+    await this.workspaces.list();
+    say("Approved. Any further change ends the approval.");
   }
 
   async #share() {
