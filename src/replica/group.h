@@ -104,7 +104,7 @@ class Group {
   virtual void report_damage(const std::string& what) = 0;
   virtual void request_checkpoint() = 0;
   // Whether the host has memory for changes that the machine makes at its own pace, outside apply().
-  virtual bool has_room() { return true; }
+  virtual bool has_room(bool /*bulky*/) { return true; }
 };
 
 }  // namespace varde

@@ -280,9 +280,9 @@ void Replica::count_unflushed() {
   hub_.budget.count(unflushed - std::exchange(unflushed_bytes_, unflushed), 0);
 }
 
-bool Replica::has_room() {
-  count_unflushed();
-  return hub_.budget.has_room(/*bulky=*/true);
+bool Replica::has_room(bool bulky) {
+  if (bulky) count_unflushed();  // Folding adds to it between entries.
+  return hub_.budget.has_room(bulky);
 }
 
 Task<> Replica::await_disk(Task<Status> wait) {

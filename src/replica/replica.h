@@ -53,7 +53,7 @@ class Replica final : public Group {
   void dissolve() override;
   void report_damage(const std::string& what) override;
   void request_checkpoint() override;
-  bool has_room() override;
+  bool has_room(bool bulky) override;
 
   [[nodiscard]] const raft::Core& core() const { return core_; }
   [[nodiscard]] Machine* machine() const { return machine_.get(); }

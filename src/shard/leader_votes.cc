@@ -9,6 +9,9 @@ namespace {
 
 using enum Vote::Kind;
 
+// The other parts of a wide commit may be what fills the host's log, and would do so again at every retry.
+constexpr Duration kRoomWait = 200ms;
+
 // Of a logged part's premises, a later leader needs only the regions.
 std::shared_ptr<const Part> for_the_log(std::shared_ptr<const Part> part) {
   constexpr size_t kFewPremises = 64, kLittleText = 4 << 10;
@@ -66,6 +69,8 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
     } else if (may_have_lost_rows(*request.part,
                                   std::max(catalog_.view().horizon, ledger().dropped_horizon))) {
       co_return co_await cast(key, {clashed}, std::nullopt);
+    } else if (env_.now() < arrived + kRoomWait && !group_.has_room(/*bulky=*/false)) {
+      until = env_.now() + kRoomWait / 100;
     } else if (!fold_for(*request.part)) {
       until = env_.now();
     } else {

@@ -91,7 +91,7 @@ void Shard::tick(Timestamp long_ago) {
 }
 
 bool Shard::fold_some() {
-  if (!folding() || !group_.has_room()) return false;
+  if (!folding() || !group_.has_room(/*bulky=*/true)) return false;
   try {
     state_.fold_some();
   } catch (const Damaged& damage) {

@@ -11,7 +11,7 @@ constexpr size_t kShards = 200, kNodes = 5;
 
 class WideCommit : public testing::Test {
  protected:
-  WideCommit() {
+  explicit WideCommit(ClusterOptions options = {.nodes = kNodes}) : stage_(options) {
     std::vector<Key> cuts;
     for (int32_t index = 0; index < static_cast<int32_t>(kShards); ++index)
       cuts.push_back(key_at({index % 20 * 4, 2 + index / 20 * 4}));
@@ -27,9 +27,19 @@ class WideCommit : public testing::Test {
   }
 
   std::map<Verb, size_t> sent_, bytes_;
-  Stage stage_{{.nodes = kNodes}};
+  Stage stage_;
   HttpRequest commit_;
 };
+
+class WideCommitInLittleMemory : public WideCommit {
+ protected:
+  WideCommitInLittleMemory() : WideCommit({.nodes = 3, .memory_bytes = 32 << 10}) {}
+};
+
+TEST_F(WideCommitInLittleMemory, IsNotRefusedForTheRoomThatItsOwnPartsTake) {
+  const Answered reply = stage_.ask(1, commit_);
+  EXPECT_EQ(reply.status, 200) << reply.body;
+}
 
 TEST_F(WideCommit, DoesNotTellEachPartOfAllTheOthers) {
   ASSERT_EQ(stage_.ask(1, commit_).status, 200);
