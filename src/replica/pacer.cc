@@ -28,10 +28,13 @@ std::optional<Future<Done>> Pacer::next_round() {
 bool Pacer::release_if_due(bool syncing) {
   if (waiting_.empty() && callers_.empty() && !calling_) return true;
   const Instant now = hub_.env.now();
-  const Instant due = released_at_ + (syncing ? gap() / 2 : gap());
+  // A round sets off those of its followers. If their own timers rang just before it came, they would sync
+  // twice, so a host that joined the last round is slower to begin the next.
+  const Instant alone = released_at_ + gap() + (joined_ ? gap() / 6 : 0ns);
+  const Instant due = syncing ? released_at_ + gap() / 2 : alone;
   if (!calling_ && now < due && waiting_.size() + callers_.size() < kFullRound) {
     if (std::exchange(timer_set_, true)) return true;
-    timer_.start(released_at_ + gap() - now, [this] {
+    timer_.start(alone - now, [this] {
       timer_set_ = false;
       hub_.schedule_flush();
     });
@@ -41,6 +44,7 @@ bool Pacer::release_if_due(bool syncing) {
   for (const Future<Done>& caller : std::exchange(callers_, {})) caller.set({});
   if (calling_) return false;
   released_at_ = now;
+  joined_ = syncing;
   timer_set_ = false;
   timer_.cancel();
   for (const GroupId group : waiting_) {

@@ -27,6 +27,7 @@ class Pacer {
   std::vector<GroupId> waiting_;  // One for each proposal.
   std::vector<Future<Done>> callers_;
   bool calling_ = false;  // They have been woken, and the round leaves in this turn.
+  bool joined_ = false;   // The last round shared a sync that was due anyway.
   Instant released_at_;
   Timer timer_;
   bool timer_set_ = false;
