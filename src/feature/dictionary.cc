@@ -69,6 +69,7 @@ void Coder::renew_if_crowded() {
   if (refused_ < kMostRefused || features_ < kFewestServed) return;
   dictionaries_.emplace_back();
   features_ = refused_ = 0;
+  translations_.clear();
 }
 
 Dictionary::Code Coder::learn(BytesView text, uint64_t hash) {
@@ -87,11 +88,15 @@ Dictionary::Code Coder::code_of_member(BytesView member) {
   return sighting.count < kSightingsToLearn ? Dictionary::kNoCode : learn(member, hash);
 }
 
-Dictionary::Code Coder::code_of_key(BytesView key) {
-  if (key.size() > Dictionary::kLongestEntry) return Dictionary::kNoCode;
-  const uint64_t hash = hash64(key);
-  const Dictionary::Code code = dictionaries_.back().find(key, hash);
-  return code != Dictionary::kNoCode ? code : learn(key, hash);
+Dictionary::Code Coder::code_of_entry(BytesView text) {
+  if (text.size() > Dictionary::kLongestEntry) return Dictionary::kNoCode;
+  const uint64_t hash = hash64(text);
+  const Dictionary::Code code = dictionaries_.back().find(text, hash);
+  return code != Dictionary::kNoCode ? code : learn(text, hash);
+}
+
+void Coder::count_feature() {
+  if (++features_ % kFeaturesInSight == 0) sightings_ = {};
 }
 
 void Coder::code_properties(BytesView properties) {
@@ -107,7 +112,7 @@ void Coder::code_properties(BytesView properties) {
     BytesView literal(member->key.begin(), member->value.end());
     Dictionary::Code code = code_of_member(literal);
     if (code == Dictionary::kNoCode) {
-      code = code_of_key({member->key.begin(), member->value.begin()});
+      code = code_of_entry({member->key.begin(), member->value.begin()});
       if (code != Dictionary::kNoCode) literal = member->value;
       const bool quoted = literal.front() == '"' && literal.back() == '"';
       if (quoted) literal = literal.substr(1, literal.size() - 2);
@@ -121,7 +126,7 @@ void Coder::code_properties(BytesView properties) {
 
 void Coder::code(Feature feature, Bytes& out) {
   if (is_note(feature)) return void(out.append(feature.bytes()));
-  if (++features_ % kFeaturesInSight == 0) sightings_ = {};
+  count_feature();
   const layout::Sections sections = layout::split(feature);
   const size_t start = out.size();
   out.append(before_properties(feature, sections));
@@ -137,6 +142,28 @@ void Coder::code(Feature feature, Bytes& out) {
     put_varint(out, 0);
   }
   out.append(sections.shape.geometry);
+}
+
+void Coder::recode(Feature coded, const Dictionary& from, Bytes& out) {
+  const size_t start = out.size();
+  out.append(coded.bytes());
+  const BytesView properties = layout::split(coded).properties;
+  if (is_note(coded) || properties.empty()) return;
+  Decoder decoder(properties);
+  const BytesView codes = decoder.take(decoder.varint());
+  auto& translation = translations_[&from];
+  for (size_t at = start + (codes.data() - coded.bytes().data()); const Dictionary::Code theirs : codes) {
+    Dictionary::Code& ours = translation[theirs];
+    if (ours == Dictionary::kNoCode && theirs != Dictionary::kNoCode) {
+      ours = code_of_entry(from[theirs]);
+      if (ours == Dictionary::kNoCode) {
+        out.resize(start);
+        return code(expander_.expand(coded, from), out);
+      }
+    }
+    out[at++] = static_cast<char>(ours);
+  }
+  count_feature();
 }
 
 template <class Room>

@@ -45,11 +45,27 @@ class Dictionary {
   Bytes texts_ = Bytes(kPadding, 0);
 };
 
+// Gives coded features back as they were.
+class Expander {
+ public:
+  char* write(char* out, Feature coded, const Dictionary& dictionary);  // Returns the feature's end.
+  Feature expand(Feature coded, const Dictionary& dictionary);          // Valid until the next call.
+
+ private:
+  template <class Room>
+  BytesView expand_into(Room room, Feature coded, const Dictionary& dictionary);
+
+  Bytes properties_, feature_;
+};
+
 // Codes features one after another, and learns as it goes: every key, and the members that are frequent.
 class Coder {
  public:
   // Appends the coded feature, whose dictionary is dictionaries().back().
   void code(Feature feature, Bytes& out);
+  // Likewise for one that another coder has coded, which mostly takes no more than a copy. `from` must
+  // outlive this.
+  void recode(Feature coded, const Dictionary& from, Bytes& out);
   // Begins another dictionary if the present one has become too full for what comes now.
   void renew_if_crowded();
   [[nodiscard]] const std::deque<Dictionary>& dictionaries() const {
@@ -62,26 +78,17 @@ class Coder {
   };
   void code_properties(BytesView properties);
   Dictionary::Code code_of_member(BytesView member);
-  Dictionary::Code code_of_key(BytesView key);
+  Dictionary::Code code_of_entry(BytesView text);  // Learns it at once.
+  void count_feature();
   Dictionary::Code learn(BytesView text, uint64_t hash);
 
   std::deque<Dictionary> dictionaries_{1};
   std::array<Sighting, 1024> sightings_{};  // Of members without a code, in the last few features.
   size_t features_ = 0, refused_ = 0;       // Since the dictionary began.
   Bytes codes_, literals_;
-};
-
-// Gives coded features back as they were.
-class Expander {
- public:
-  char* write(char* out, Feature coded, const Dictionary& dictionary);  // Returns the feature's end.
-  Feature expand(Feature coded, const Dictionary& dictionary);          // Valid until the next call.
-
- private:
-  template <class Room>
-  BytesView expand_into(Room room, Feature coded, const Dictionary& dictionary);
-
-  Bytes properties_, feature_;
+  // From each other dictionary's codes to the present one's, as far as they have been needed.
+  std::map<const Dictionary*, std::array<Dictionary::Code, Dictionary::kCodes>> translations_;
+  Expander expander_;
 };
 
 }  // namespace varde

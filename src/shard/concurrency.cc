@@ -1,6 +1,7 @@
 #include "shard/concurrency.h"
 
 #include "base/rules.h"
+#include "shard/coded_part.h"
 
 namespace varde {
 namespace {
@@ -21,7 +22,8 @@ Concurrency::Concurrency(ShardState& state, ClusterClock& clock, WaitQueue& wait
     for (const RowWrite& write : part->writes) state.fold(write.row);
     std::vector<Region> reads;
     for (const Premise& premise : part->premises) reads.push_back(Region::of(premise.query));
-    add({state.store(), txn, part, std::move(reads)}, ledger().votes.at({txn, part->keys.begin}).window, now);
+    add({state.store(), txn, with_plain_images(part), std::move(reads)},
+        ledger().votes.at({txn, part->keys.begin}).window, now);
   }
 }
 

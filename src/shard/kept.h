@@ -3,6 +3,7 @@
 #pragma once
 
 #include "feature/predicate.h"
+#include "store/coded_rows.h"
 #include "store/store.h"
 
 namespace varde {
@@ -27,6 +28,9 @@ struct RowWrite {
   Expect expect{};
   Timestamp version{};
   std::optional<Bytes> image;  // Absent if the row is deleted, or will not reside in this shard.
+
+  // Only in the log. Its image is then the next of Part::coded.
+  [[nodiscard]] bool is_coded() const { return image && image->empty(); }
 };
 
 // A read of the live map that must still hold at the commit.
@@ -78,6 +82,7 @@ struct Part {
   uint64_t revision = 0;                       // Of the definitions under which it was planned.
   uint64_t holder = 0;                         // Of its own hold, if it has one: see zone_holds.h.
   std::shared_ptr<const Signature> signature;  // May be null.
+  std::shared_ptr<const CodedRows> coded;      // See coded_part.h. May be null.
   static constexpr std::tuple kAdded{Added{2, &Part::anchored}};
 
   [[nodiscard]] bool delivers() const { return staged && staged->into != kLiveMap; }

@@ -1,5 +1,6 @@
 // Voting on a part: wait out what is in its way, compute its window, and make the vote durable.
 #include "base/rules.h"
+#include "shard/coded_part.h"
 #include "shard/history.h"
 #include "shard/leader.h"
 #include "shard/outline.h"
@@ -41,6 +42,11 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
     co_await *round;
     CO_TRY(tenure_.owns(key.key));
   }
+  std::shared_ptr<const Part> logged = request.part;
+  if (logged && is_worth_coding(*logged, catalog_)) {
+    logged = co_await with_coded_images(env_, logged);
+    CO_TRY(tenure_.owns(key.key));
+  }
   Judge judge(env_);
   Validation validation = concurrency_.validate(request.part, judge);
   Concurrency::Impacts impacts;
@@ -78,6 +84,7 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
         obstacle = concurrency_.find_obstacle(mine, judge);
         if (!obstacle) {
           const Vote vote = concurrency_.evaluate(mine, validation);
+          mine.logged = std::move(logged);
           co_return co_await cast(key, vote, std::move(mine));
         }
       }
@@ -133,7 +140,7 @@ Task<Result<Vote>> Leader::cast(VoteKey key, Vote vote, std::optional<Pending> p
     const Part& part = *pending->part;
     demand_.note_commit(pending->bounds ? first_key(*pending->bounds) : key.key, part.writes.size());
     const Future<Status> done = group_.propose(tenure_.entry_for(command::Accept{
-        key.txn, vote.window, for_the_log(pending->part), std::exchange(pending->replaced, {}),
+        key.txn, vote.window, for_the_log(std::move(pending->logged)), std::exchange(pending->replaced, {}),
         retries_horizon_of(catalog_.view(), catalog_.format(), state_.store())}));
     if (!done.ready()) {
       if (pending->alone()) vote.kind = committed;

@@ -192,6 +192,8 @@ bool ShardState::may_have(const RowWrite& write, Timestamp retries_horizon) cons
 void ShardState::commit(const Part& part, Timestamp at, const command::AllReplaced& replaced,
                         Timestamp retries_horizon) {
   ledger_.newest = std::max(ledger_.newest, at);
+  std::optional<CodedRowsReader> coded;
+  if (part.coded) coded.emplace(*part.coded);
   for (size_t i = 0; i < part.writes.size(); ++i) {
     const RowWrite& write = part.writes[i];
     VARDE_CHECK(write.version < at);
@@ -202,7 +204,11 @@ void ShardState::commit(const Part& part, Timestamp at, const command::AllReplac
     } else if (may_have(write, retries_horizon)) {
       store_->erase(write.row.layer, write.row.id, at);
     }
-    if (write.image) store_->insert(write.row.layer, Feature(*write.image), at);
+    if (write.is_coded()) {
+      store_->insert_next(write.row.layer, coded.value(), at);
+    } else if (write.image) {
+      store_->insert(write.row.layer, Feature(*write.image), at);
+    }
   }
   stamp_part(*store_, part, at);
   if (part.delivers()) ledger_.deliveries.emplace_back(at, *part.staged);

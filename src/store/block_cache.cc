@@ -31,11 +31,12 @@ Block& BlockCache::add(Block*& slot, uint32_t size, uint32_t child_count) {
   return *slot;
 }
 
-BytesView BlockCache::keep(BytesView bytes) {
+Version BlockCache::expanded(Version coded) {
   constexpr size_t kWorthFreeing = 64 << 10;
+  const BytesView bytes = expander_.expand(coded.feature, *coded.dictionary).bytes();
   char* copy = kept_.allocate(bytes.size());
   if (kept_.bytes() > kWorthFreeing) trim_soon();
-  return {copy, write_bytes(copy, bytes)};
+  return {Feature({copy, write_bytes(copy, bytes)}), coded.begin, coded.end, coded.hash};
 }
 
 void BlockCache::trim_soon() {

@@ -58,8 +58,8 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   Bytes& scratch() { return scratch_; }
   Bytes& leaf_scratch() { return leaf_scratch_; }
   Expander& expander() { return expander_; }
-  // A copy that stays as long as a block would.
-  BytesView keep(BytesView bytes);
+  // Of a coded version. It stays as long as a block would.
+  Version expanded(Version coded);
 
   storage::MergeQueue& merges() { return merges_; }
   storage::FileUsage& usage() { return usage_; }

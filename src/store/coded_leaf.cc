@@ -12,28 +12,29 @@ uint32_t size_from_end(BytesView bytes, size_t place) {
 
 }  // namespace
 
-void CodedLeafPacker::add(const Version& plain, Coder& coder) {
+void CodedLeafPacker::add(const Version& version, size_t plain_bytes, Coder& coder) {
   coded_.clear();
-  coder.code(plain.feature, coded_);
+  const bool is_plain = version.dictionary == nullptr;
+  is_plain ? coder.code(version.feature, coded_) : coder.recode(version.feature, *version.dictionary, coded_);
   coded_bytes_ += coded_.size();
-  plain_bytes_ += plain.feature.bytes().size();
+  plain_bytes_ += plain_bytes;
 
   std::array<char, kLongestRowStart> start;  // NOLINT(*-member-init): filled as far as it is read.
   char* at = start.data();
   const auto put = [&](uint64_t& last, uint64_t value) {
     at = write_varint(at, to_zigzag(static_cast<int64_t>(value - std::exchange(last, value))));
   };
-  const GridBox box = plain.feature.box();
-  put(last_.begin, raw(plain.begin));
-  if (plain.end != kForever) put(last_.end, raw(plain.end));
-  put(last_.home, plain.feature.id().home);
+  const GridBox box = version.feature.box();
+  put(last_.begin, raw(version.begin));
+  if (version.end != kForever) put(last_.end, raw(version.end));
+  put(last_.home, version.feature.id().home);
   put(last_.west, box.min_x);
   put(last_.south, box.min_y);
   at = write_varint(at, box.max_x - box.min_x);
   at = write_varint(at, box.max_y - box.min_y);
   at = write_varint(at, coded_.size() - kIdAndBoxBytes);
-  at = write_fixed(at, plain.feature.id().tag);
-  at = write_fixed(at, plain.hash != 0 ? plain.hash : hash64(plain.feature.bytes()));
+  at = write_fixed(at, version.feature.id().tag);
+  at = write_fixed(at, is_plain && version.hash == 0 ? hash64(version.feature.bytes()) : version.hash);
   rows_.append(start.data(), at - start.data()).append(coded_, kIdAndBoxBytes);
 }
 

@@ -18,7 +18,7 @@ struct RowStart {
 
 class CodedLeafPacker {
  public:
-  void add(const Version& plain, Coder& coder);
+  void add(const Version& version, size_t plain_bytes, Coder& coder);  // It may be coded already.
   [[nodiscard]] size_t feature_bytes() const { return coded_bytes_; }
   void finish(Bytes& packed);  // And it is empty again.
 

@@ -16,11 +16,12 @@ constexpr size_t kSlotsPerGroup = 64;
 constexpr size_t kFewestIndexed = 32, kSlotsTestedPerIndexed = 256;
 constexpr size_t kRowsPerVisit = 16, kRowHeadBytes = 64;
 
-class SortedCursor final : public Cursor {
+}  // namespace
+
+class Memtable::SortedCursor final : public Cursor {
  public:
   using Order = std::vector<std::pair<uint64_t, RowNumber>>;
-  SortedCursor(const Run& run, std::span<const char* const> rows, Order order)
-      : run_(run), rows_(rows), order_(std::move(order)) {
+  SortedCursor(std::span<const char* const> rows, Order order) : rows_(rows), order_(std::move(order)) {
     radix_sort(order_, &Order::value_type::first);
   }
 
@@ -31,32 +32,66 @@ class SortedCursor final : public Cursor {
       prefetch(rows_[order_[next_ + kRowsAhead].second], kUsualRowBytes);
     }
     const RowNumber row = order_[next_++].second;
-    return Row{row, run_.read(row)};
+    return row_at(rows_[row], row);
   }
 
  private:
   static constexpr size_t kRowsAhead = 8, kUsualRowBytes = 320;
 
-  const Run& run_;
   std::span<const char* const> rows_;
   Order order_;
   size_t next_ = 0;
 };
 
-}  // namespace
+template <class Head>
+const char* Memtable::place(Arena& arena, const Head& header, BytesView feature) {
+  char* start = arena.allocate(sizeof header + feature.size());
+  std::memcpy(start, &header, sizeof header);
+  write_bytes(start + sizeof header, feature);
+  return start;
+}
+
+Row Memtable::row_at(const char* place, RowNumber number) {
+  Header header{};
+  std::memcpy(&header, place, sizeof header);
+  if (header.plain_bytes == 0)
+    return {number, {Feature({place + sizeof header, header.size}), header.begin, header.end}};
+  CodedHeader coded{};
+  std::memcpy(&coded, place, sizeof coded);
+  return {
+      number,
+      {Feature({place + sizeof coded, header.size}), header.begin, header.end, coded.hash, coded.dictionary},
+      header.plain_bytes};
+}
 
 void Memtable::add(const Layer& layer, const Version& version) {
-  VARDE_CHECK(!frozen_ && (version.end != kForever) == summary_.history);
-  const auto [place, is_new] = tables_.try_emplace(layer);
-  Table& table = place->second;
   const BytesView bytes = version.feature.bytes();
-  const FeatureId id = version.feature.id();
+  summary_.bytes += sizeof(Header) + bytes.size();
+  enter(layer, place(arena_, Header{version.begin, version.end, static_cast<uint32_t>(bytes.size())}, bytes));
+}
+
+void Memtable::add(const Layer& layer, const CodedRow& row,
+                   const std::shared_ptr<const Dictionary>& dictionary, Timestamp begin) {
+  VARDE_CHECK(layer.kind == Layer::Kind::features);
+  if (dictionaries_.empty() || dictionaries_.back() != dictionary) {
+    dictionaries_.push_back(dictionary);
+    summary_.bytes += 2 * sizeof(Dictionary);
+  }
+  const CodedHeader header{{begin, kForever, static_cast<uint32_t>(row.feature.size()), row.plain_bytes},
+                           row.hash,
+                           dictionary.get()};
+  summary_.bytes += sizeof header + row.feature.size();
+  enter(layer, place(arena_, header, row.feature));
+}
+
+void Memtable::enter(const Layer& layer, const char* place) {
   const RowNumber row = summary_.rows++;
-  const Header header{version.begin, version.end, static_cast<uint32_t>(bytes.size())};
-  char* stored = arena_.allocate(sizeof header + bytes.size());
-  std::memcpy(stored, &header, sizeof header);
-  bytes.copy(stored + sizeof header, bytes.size());
-  rows_.push_back(stored);
+  const Version version = row_at(place, row).version;
+  VARDE_CHECK(!frozen_ && (version.end != kForever) == summary_.history);
+  const auto [found, is_new] = tables_.try_emplace(layer);
+  Table& table = found->second;
+  const FeatureId id = version.feature.id();
+  rows_.push_back(place);
 
   const Bounds bounds = Bounds::of(version);
   if (table.slots.size() % kSlotsPerGroup == 0) table.groups.push_back(bounds.box);
@@ -65,7 +100,7 @@ void Memtable::add(const Layer& layer, const Version& version) {
   if (layer.space != kLiveMap) index_ids(table);  // Each will be looked up, when it is folded at the latest.
   table.bounds.add(bounds);
   summary_.add(layer, bounds);
-  summary_.bytes += sizeof header + bytes.size() + kIndexBytesPerRow + (is_new ? kBytesPerTable : 0);
+  summary_.bytes += kIndexBytesPerRow + (is_new ? kBytesPerTable : 0);
 }
 
 const Memtable::Table* Memtable::table_of(const Layer& layer) const {
@@ -74,8 +109,8 @@ const Memtable::Table* Memtable::table_of(const Layer& layer) const {
 }
 
 Version Memtable::read(RowNumber row) const {
-  const auto header = load_fixed<Header>(rows_[row]);
-  return {Feature({rows_[row] + sizeof header, header.size}), header.begin, header.end};
+  const Version version = stored(row);
+  return version.dictionary == nullptr ? version : cache_->expanded(version);
 }
 
 const char* Memtable::coded_copy(RowNumber row) const {
@@ -83,29 +118,24 @@ const char* Memtable::coded_copy(RowNumber row) const {
 }
 
 Version Memtable::read_coded(RowNumber row, size_t& allowance) const {
-  if (const char* copy = coded_copy(row)) {
-    CodedHeader stored;
-    std::memcpy(&stored, copy, sizeof stored);
-    const auto& [header, hash, dictionary] = stored;
-    return {Feature({copy + sizeof(CodedHeader), header.size}), header.begin, header.end, hash, dictionary};
-  }
-  const Version plain = read(row);
-  if (allowance == 0 || plain.feature.bytes().size() > kLargestCoded) return plain;
+  if (const char* copy = coded_copy(row)) return row_at(copy, row).version;
+  const Version plain = stored(row);
+  if (plain.dictionary != nullptr || allowance == 0 || plain.feature.bytes().size() > kLargestCoded)
+    return plain;
   --allowance;
   if (!coded_) {
-    coded_ = std::make_unique<CodedRows>();
-    summary_.bytes += sizeof(CodedRows) + 2 * sizeof(Dictionary);
+    coded_ = std::make_unique<CodedCopies>();
+    summary_.bytes += sizeof(CodedCopies) + 2 * sizeof(Dictionary);
   }
   auto& [coder, rows, arena, coded] = *coded_;
   coded.clear();
   coder.renew_if_crowded();
   coder.code(plain.feature, coded);
-  const CodedHeader header{{plain.begin, plain.end, static_cast<uint32_t>(coded.size())},
+  const CodedHeader header{{plain.begin, plain.end, static_cast<uint32_t>(coded.size()),
+                            static_cast<uint32_t>(plain.feature.bytes().size())},
                            hash64(plain.feature.bytes()),
                            &coder.dictionaries().back()};
-  char* copy = arena.allocate(sizeof header + coded.size());
-  std::memcpy(copy, &header, sizeof header);
-  write_bytes(copy + sizeof header, coded);
+  const char* copy = place(arena, header, coded);
   summary_.bytes += sizeof header + coded.size() + sizeof copy * (rows_.size() - rows.size());
   rows.resize(rows_.size());
   rows[row] = copy;
@@ -121,7 +151,7 @@ void Memtable::index_some(const Table& table, const Bitmap& dead) const {
                table.indexed + kFewestIndexed + std::exchange(table.tested, 0) / kSlotsTestedPerIndexed);
   for (; table.indexed < end; ++table.indexed) {
     const RowNumber row = table.slots[table.indexed].row;
-    if (!dead_for_all.contains(row)) table.tree.insert(Bounds::of(read(row)), row, dead_for_all);
+    if (!dead_for_all.contains(row)) table.tree.insert(Bounds::of(stored(row)), row, dead_for_all);
   }
 }
 
@@ -238,7 +268,7 @@ std::unique_ptr<Cursor> Memtable::cursor(const Layer& layer, const Bitmap& dead)
   for (const Slot& slot : tables_.at(layer).slots) {
     if (!dead.contains(slot.row)) order.emplace_back(packing_key(slot.box), slot.row);
   }
-  return std::make_unique<SortedCursor>(*this, rows_, std::move(order));
+  return std::make_unique<SortedCursor>(rows_, std::move(order));
 }
 
 void Memtable::visit_slots(const Layer& layer, size_t first, size_t end, const Bitmap& dead,
@@ -255,7 +285,7 @@ std::vector<std::pair<Layer, Outline>> Memtable::outlines() const {
   for (const auto& [layer, table] : tables_) {
     for (; next < table.slots.size(); next += stride) {
       const RowNumber row = table.slots[next].row;
-      outlines.emplace_back(layer, Outline::of(layer, {row, read(row)}));
+      outlines.emplace_back(layer, Outline::of(layer, {row, stored(row)}));
     }
     next -= table.slots.size();
   }
@@ -273,8 +303,8 @@ void Memtable::find_residents(std::span<Side> sides, const Bitmap& dead) const {
     for (const Slot& slot : table.slots) {
       if (dead.contains(slot.row)) continue;
       for (Side& side : sides) {
-        if (side.keys.contains(slot.id.home) ||
-            (side.overlap(slot.box) != Side::Overlap::none && read(slot.row).feature.resides_in(side.keys))) {
+        if (side.keys.contains(slot.id.home) || (side.overlap(slot.box) != Side::Overlap::none &&
+                                                 stored(slot.row).feature.resides_in(side.keys))) {
           side.residents.add(slot.row);
         }
       }

@@ -2,7 +2,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "store/arena.h"
+#include "store/block_cache.h"
+#include "store/coded_rows.h"
 #include "store/rtree.h"
 #include "store/run.h"
 
@@ -13,10 +14,15 @@ namespace varde::storage {
 // coded copy of each row that they find. So followers and bulk loads never pay for what nobody reads.
 class Memtable final : public Run {
  public:
-  explicit Memtable(bool history) { summary_.history = history; }
+  Memtable(bool history, std::shared_ptr<BlockCache> cache) : cache_(std::move(cache)) {
+    summary_.history = history;
+  }
 
   // Copies the version, whose bytes may be in this table already.
   void add(const Layer& layer, const Version& version);
+  // It stays coded, and is expanded each time that it is read plain.
+  void add(const Layer& layer, const CodedRow& row, const std::shared_ptr<const Dictionary>& dictionary,
+           Timestamp begin);
   // Ends the adding. Until then it has one reader, and so one bitmap of dead rows.
   void freeze() { frozen_ = true; }
 
@@ -42,19 +48,21 @@ class Memtable final : public Run {
   void find_residents(std::span<Side> sides, const Bitmap& dead) const override;
 
  private:
+  class SortedCursor;
   static constexpr uint32_t kNoSlot = UINT32_MAX;
 
   // In the arena, just before the feature.
   struct Header {
     Timestamp begin, end;
     uint32_t size;
+    uint32_t plain_bytes = 0;  // Unless this is zero, it starts a CodedHeader.
   };
   struct CodedHeader {
     Header row;
     uint64_t hash;
     const Dictionary* dictionary;
   };
-  struct CodedRows {
+  struct CodedCopies {
     Coder coder;
     std::vector<const char*> rows;  // Null for one without a copy.
     Arena arena;
@@ -77,6 +85,11 @@ class Memtable final : public Run {
     mutable std::vector<uint32_t> previous;
   };
 
+  template <class Head>
+  static const char* place(Arena& arena, const Head& header, BytesView feature);
+  static Row row_at(const char* place, RowNumber number);
+  void enter(const Layer& layer, const char* place);
+  [[nodiscard]] Version stored(RowNumber row) const { return row_at(rows_[row], row).version; }  // Or coded.
   [[nodiscard]] const Table* table_of(const Layer& layer) const;
   [[nodiscard]] const char* coded_copy(RowNumber row) const;
   // It makes a copy if there is none and `allowance` is not used up, and otherwise gives the row as it is.
@@ -90,7 +103,9 @@ class Memtable final : public Run {
   std::map<Layer, Table> tables_;
   std::vector<const char*> rows_;
   Arena arena_;
-  mutable std::unique_ptr<CodedRows> coded_;
+  std::vector<std::shared_ptr<const Dictionary>> dictionaries_;  // Of the rows that came coded.
+  std::shared_ptr<BlockCache> cache_;
+  mutable std::unique_ptr<CodedCopies> coded_;
   bool frozen_ = false;
   mutable int scans_under_way_ = 0;  // A visitor may scan too, and must not move the nodes under its caller.
 };

@@ -3,6 +3,7 @@
 
 #include "base/hash.h"
 #include "geo/geometry.h"
+#include "store/coded_rows.h"
 #include "store/test_host.h"
 
 namespace varde {
@@ -127,12 +128,25 @@ class Trial {
         shard.store->end(layer, *live, now_);
       if (removes || !Feature(bytes).resides_in(shard.keys)) {
         shard.store->erase(layer, id, now_);
+      } else if (layer.kind == Layer::Kind::features && random_.chance(0.3)) {
+        shard.store->erase(layer, id, now_);
+        insert_coded(*shard.store, layer, Feature(bytes));
       } else if (existed) {
         shard.store->put(layer, Feature(bytes), now_);
       } else {
         shard.store->insert(layer, Feature(bytes), now_);
       }
     }
+  }
+
+  // With enough previews all its members get codes, which crowds the dictionary of the file.
+  void insert_coded(Store& store, Layer layer, Feature feature) {
+    CodedRowsWriter writer;
+    for (uint64_t left = random_.below(6); left > 0; --left) writer.preview(feature);
+    writer.add(feature);
+    const CodedRows rows = std::move(writer).finish();
+    CodedRowsReader reader(rows);
+    store.insert_next(layer, reader, now_);
   }
 
   void forget_workspace() {

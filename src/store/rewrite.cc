@@ -55,7 +55,7 @@ void Rewrite::merge_layer(const Layer& layer, std::span<const size_t> inputs, Se
     const auto head = std::ranges::min_element(heads, {}, &Head::key);
     const Row& row = *head->row;
     if (!sieve_ || sieve_->keeps(layer, Outline::of(layer, row))) {
-      new_rows_[head->input][row.number] = writer.add(layer, row.version);
+      new_rows_[head->input][row.number] = writer.add(layer, row.version, row.plain_bytes);
     } else {
       dropped_any_ = true;
     }

@@ -25,6 +25,7 @@ struct RunSummary {
 struct Row {
   RowNumber number;
   Version version;
+  uint32_t plain_bytes = 0;  // Of a coded version, which only a memtable's cursor gives.
 };
 
 // As much of a row as decides whether clean-up keeps it.

@@ -236,9 +236,7 @@ std::optional<CachedLeaf> Segment::load_cheapest(const Node& node) const {
 }
 
 Version Segment::plain(Version version) const {
-  if (const Dictionary* dictionary = std::exchange(version.dictionary, nullptr))
-    version.feature = Feature(cache_->keep(cache_->expander().expand(version.feature, *dictionary).bytes()));
-  return version;
+  return version.dictionary == nullptr ? version : cache_->expanded(version);
 }
 
 std::vector<Run::LayerPart> Segment::layers(const Bitmap& dead) const {

@@ -37,12 +37,14 @@ void sort_ids(std::vector<IdEntry>& ids) {
 SegmentWriter::SegmentWriter(File& file, bool history, uint64_t expected_rows)
     : file_(file), summary_{.history = history}, outline_stride_(expected_rows / kOutlinesPerRun + 1) {}
 
-RowNumber SegmentWriter::add(const Layer& layer, const Version& version) {
+RowNumber SegmentWriter::add(const Layer& layer, const Version& version, uint32_t plain_bytes) {
+  VARDE_CHECK(version.dictionary == nullptr || (plain_bytes > 0 && layer.kind == Layer::Kind::features));
+  const size_t size = version.dictionary != nullptr ? plain_bytes : version.feature.bytes().size();
   if (tree_ && tree_->layer != layer) finish_tree();
   if (!tree_) tree_ = Tree{.layer = layer, .first_row = summary_.rows};
   const size_t held = coded_leaf_.feature_bytes() + features_.size();
-  if (leaf_rows_ == kLeafRows || held + version.feature.bytes().size() > kLeafBytes) finish_leaf();
-  layer.kind == Layer::Kind::features ? add_coded(version) : add_plain(version);
+  if (leaf_rows_ == kLeafRows || held + size > kLeafBytes) finish_leaf();
+  layer.kind == Layer::Kind::features ? add_coded(version, size) : add_plain(version);
   ++leaf_rows_;
   leaf_bounds_.add(Bounds::of(version));
 
@@ -53,10 +55,10 @@ RowNumber SegmentWriter::add(const Layer& layer, const Version& version) {
   return row;
 }
 
-void SegmentWriter::add_coded(const Version& version) {
+void SegmentWriter::add_coded(const Version& version, size_t plain_bytes) {
   if (leaf_rows_ == 0) coder_.renew_if_crowded();
   dictionary_starts_.resize(coder_.dictionaries().size(), summary_.rows);
-  coded_leaf_.add(version, coder_);
+  coded_leaf_.add(version, plain_bytes, coder_);
 }
 
 void SegmentWriter::add_plain(const Version& version) {

@@ -10,15 +10,16 @@ class SegmentWriter {
   // `expected_rows` only spaces the outlines.
   SegmentWriter(File& file, bool history, uint64_t expected_rows);
 
-  // Rows come by layer, and then by packing_key(). Returns the row's number.
-  RowNumber add(const Layer& layer, const Version& version);
+  // Rows come by layer, and then by packing_key(). Returns the row's number. A version of Kind::features may
+  // be coded, if its plain size comes with it and its dictionary outlives the writer.
+  RowNumber add(const Layer& layer, const Version& version, uint32_t plain_bytes = 0);
   // After a failed write, further rows are wasted and finish() returns the error.
   [[nodiscard]] bool failed() const { return !status_; }
   // Syncs the file.
   Result<RunSummary> finish();
 
  private:
-  void add_coded(const Version& version);
+  void add_coded(const Version& version, size_t plain_bytes);
   void add_plain(const Version& version);
   void finish_leaf();
   void finish_tree();

@@ -8,12 +8,12 @@ namespace varde {
 using storage::Part;
 using storage::Tier;
 
-void Tier::add(const Layer& layer, const Version& version) {
+storage::Memtable& Tier::to_add_to(const std::shared_ptr<BlockCache>& cache) {
   if (!open) {
-    open = std::make_shared<Memtable>(history);
+    open = std::make_shared<Memtable>(history, cache);
     parts.push_back({open});
   }
-  open->add(layer, version);
+  return *open;
 }
 
 void Tier::freeze() {
@@ -73,9 +73,13 @@ void count_in(std::map<Layer, Store::LayerInfo>& layers, const storage::Run::Lay
 }  // namespace
 
 void Store::Impl::add(const Layer& layer, const Version& version) {
+  (version.end == kForever ? live : history).to_add_to(context.cache).add(layer, version);
+  count_added(layer, version);
+}
+
+void Store::Impl::count_added(const Layer& layer, const Version& version) {
   charge(kAddedRow + per_kilobyte(200ns, version.feature.bytes().size()));
   VARDE_CHECK(kNever < version.begin && version.begin < version.end);
-  (version.end == kForever ? live : history).add(layer, version);
   count_in(layers, {layer, storage::Bounds::of(version), 1});
   if (version.end == kForever && is_drafted(layer)) ++drafted;
   if (version.end != kForever) last_end = std::max(last_end, version.end);
@@ -140,6 +144,12 @@ void Store::insert(Layer layer, Feature feature, Timestamp at) { impl_->add(laye
 
 void Store::insert_until(Layer layer, Feature feature, Timestamp at, Timestamp end) {
   impl_->add(layer, {feature, at, end});
+}
+
+void Store::insert_next(Layer layer, CodedRowsReader& rows, Timestamp at) {
+  const CodedRow row = rows.next();
+  impl_->live.to_add_to(impl_->context.cache).add(layer, row, rows.dictionary(), at);
+  impl_->count_added(layer, {Feature(row.feature), at, kForever});
 }
 
 void Store::forget(WorkspaceId space) {

@@ -121,6 +121,8 @@ struct StoreContext {
   std::shared_ptr<BlockCache> cache;
 };
 
+class CodedRowsReader;
+
 class Store {
  public:
   explicit Store(StoreContext context);
@@ -138,6 +140,7 @@ class Store {
   void rehearse_end(Layer layer, const Version& live) const;  // Reads what end() will.
   // put() for an id that the caller knows has no live version here. Skips the lookup.
   void insert(Layer layer, Feature feature, Timestamp at);
+  void insert_next(Layer layer, CodedRowsReader& rows, Timestamp at);  // Likewise, for Kind::features.
   void insert_until(Layer layer, Feature feature, Timestamp at, Timestamp end);
   // Removes every layer of a workspace, and leaves no history.
   void forget(WorkspaceId space);

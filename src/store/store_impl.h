@@ -12,7 +12,7 @@ struct Tier {
   std::vector<Part> parts;         // Roughly oldest first. No run is without rows.
   std::shared_ptr<Memtable> open;  // If there is one, it is the last part, and no job or other store has it.
 
-  void add(const Layer& layer, const Version& version);
+  Memtable& to_add_to(const std::shared_ptr<BlockCache>& cache);
   void freeze();
 
   struct Found {
@@ -43,6 +43,7 @@ struct Store::Impl : std::enable_shared_from_this<Impl> {
 
   // store.cc
   void add(const Layer& layer, const Version& version);
+  void count_added(const Layer& layer, const Version& version);
   void remove(const Layer& layer, const storage::Tier::Found& found);
   void end(const Layer& layer, const storage::Tier::Found& found, Timestamp at);
   // Counts the layers anew, after rows have gone in bulk.
