@@ -324,7 +324,6 @@ void Hub::flush() {
   flush_replicas();
   if (!pacer.release_if_due(wal.hurried())) return env.at_turn_end([this] { flush(); });
   flush_replicas();
-  pacer.time_the_sync();
   flush_scheduled_ = false;
   drop_needless_hedges();
   wal.submit();

@@ -12,7 +12,7 @@ constexpr double kCalm = 0.3, kBusy = 0.8;
 
 }  // namespace
 
-Pacer::Pacer(Hub& hub) : hub_(hub), timer_(hub.env), sync_timer_(hub.env) {}
+Pacer::Pacer(Hub& hub) : hub_(hub), timer_(hub.env) {}
 
 void Pacer::add(GroupId group) {
   waiting_.push_back(group);
@@ -50,20 +50,8 @@ bool Pacer::release_if_due(bool syncing) {
   for (const GroupId group : waiting_) {
     if (Replica* replica = hub_.find(group)) replica->hurry();
   }
-  began_round_ = !syncing && waiting_.size() < kFullRound;
   waiting_.clear();
   return true;
-}
-
-void Pacer::time_the_sync() {
-  const Duration delay = std::exchange(began_round_, false) ? gap() / 6 : 0ns;
-  if (!hub_.wal.hurried()) return;
-  if (delay == 0ns) return sync_timer_.cancel();
-  hub_.wal.relax();
-  sync_timer_.start(delay, [this] {
-    hub_.wal.hurry();
-    hub_.schedule_flush();
-  });
 }
 
 Duration Pacer::gap() const {

@@ -19,7 +19,6 @@ class Pacer {
   // At the end of a turn. A round leaves early if the log is about to be synced anyway. False if it has only
   // woken those who wait for the round: call it again in this turn, when they have proposed.
   bool release_if_due(bool syncing);
-  void time_the_sync();  // A host that began the round puts off its own sync for a moment.
 
  private:
   [[nodiscard]] Duration gap() const;
@@ -30,8 +29,7 @@ class Pacer {
   bool calling_ = false;  // They have been woken, and the round leaves in this turn.
   bool joined_ = false;   // The last round shared a sync that was due anyway.
   Instant released_at_;
-  Timer timer_, sync_timer_;
-  bool began_round_ = false;
+  Timer timer_;
   bool timer_set_ = false;
 };
 

@@ -31,7 +31,6 @@ class Wal {
   void release(BatchNumber oldest);
   // What has been appended so far is waited for.
   void hurry() { hurried_ = !open_.empty(); }
-  void relax() { hurried_ = false; }  // Until the next hurry().
   // Starts writing what has gathered, if it is waited for or large, unless a batch is still on its way.
   void submit();
   // Follows the newest batch with an empty one, so that damage to it cannot pass for a torn write.
