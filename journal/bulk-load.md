@@ -52,5 +52,31 @@ the profile suggests about 9 CPU-seconds, which is what the target needs. Three 
 
 The last is the design to try if the load's time comes to matter more than that.
 
-A later profile of 3 million features, before leaves were coded, gave flushing 27%, applying 11%, the log's thread 10% and the network 9%. From that we estimate that shipping files
-would save a third of the CPU, where the target needs nearly half. It is still not built.
+## Coding once
+
+With coded leaves, flushing was 35% of a load, and half of that was coding the same rows on three replicas. So the leader now codes a large part before it votes, and
+the entry carries coded rows and their dictionary. Replicas keep them coded in memory. A flush still sorts them, and copies each with its codes translated to the file's own.
+
+That avoids all three objections above. A coded row has no timestamp, the files are as well packed as before, and the log remains the only way to become durable.
+Votes, rules, receipts and the feed see plain rows as ever. Shipping whole leaves would also spare replicas the sort, but a file of joined batches would not be in the order that merges count on.
+
+Server CPU seconds for 3 million features, until the load had ended and until its flushes had. Rivals ran at the same time on the same three cores, at load averages of 39 to 60.
+
+| | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| `edefaf9` | 31.5; 34.1 | 25.7; 29.7 | 20.3; 22.5 | 24.0; 28.2 | 18.1; 20.8 |
+| The log past the page cache, reading ahead, radix sorts and quicker varints | 22.5; 26.8 | 22.0; 25.1 | 17.1; 18.9 | | |
+| And coding once | 19.9; 22.9 | 18.8; 20.8 | 14.8; 16.6 | 16.7; 18.5 | 14.1; 15.3 |
+
+That is 22 to 37% less. Coding once gave 12 to 17% by itself. Four times PostGIS needs 45% less, so the target is still missed. A search's mean reply stayed at 11.3 KB.
+
+The changes in the second row were not timed apart. `O_DIRECT` is the largest: the log's thread fell from 15% of the profile to 5%. It had lost before, but on this machine a new page of the cache is dear, and varies: in loads of
+600,000 features that row gained only 3 to 7%. Radix sorting takes 12 ns a row, against 31 for pdqsort and 43 for spreadsort.
+
+| What lost | Result |
+| --- | --- |
+| Batches of 1,024 features, which fit the processor's cache | 13% more CPU during the load, and 2% in all |
+| jemalloc keeping freed memory for 20 s | 2 to 4% less, which is not worth the memory |
+| Huge pages for the heap | 13 to 14% more |
+
+What is left is spread out: reading and checking the request 9%, coding 8%, applying 10%, flushing 14% and writing its files up to 16%, and page faults 7%.
