@@ -51,3 +51,36 @@ those. With a workspace of 500,000 features landing on a map of 2 million:
 Afterwards the longest turn spent folding was 33 ms, and the longest of all was a split under the workspace's writes, 87 ms.
 We then spared splits some reading, but did not measure again. One request of many writes still takes a turn for each
 stage, in proportion to its size.
+
+## On a quiet machine, for 0.2.0
+
+Three nodes, 3 million lean features, rivals side by side on separate cores. Figures are operations per CPU-second.
+
+**The roofline.** The floor of the mix is 22 µs an operation. At saturation the tuned build takes 87, and at the gated rate 124. Of a search, the kernel is 35%, the store and
+its rows 30%, and everything else 35%. It runs about 150,000 instructions, half of them for its rows, and Callgrind finds 3,100 misses of the first instruction cache
+and 400 reads beyond a 1 MB cache. No function has a tenth of it.
+
+| Tried | Without | With | Verdict |
+| --- | --- | --- | --- |
+| BOLT after the tuned build, the mix | 8,467; 9,536; 10,201 | 8,282; 9,799; 9,147 | No gain, in spite of those misses |
+| `thp:always` | The same | 9,120; 10,320; 10,712 | It looked like 7% |
+| ... again, for twice as long | 12,121; 11,367; 9,299 | 11,247; 11,484; 9,468 | It was noise |
+| A thread that joins full stretches into huge pages (`dbce272`) | The same | 10,859; 11,612; 9,328 | No gain, and 3.5 ms a page. Removed |
+| Searching only at leaders, the mix | 11,054 | 11,640 | One run, and none at a fixed rate |
+| **Keeping a withdrawn search's TLS connection**, busy machine | 2,133; 2,414; 2,019 | 7,659; 6,706; 6,919 | Kept |
+| **Scanning only a page's bytes, and starting pages wide**, heavy map | 1,401; 1,331; 1,390 | 1,899; 1,695; 1,759 | Kept. The two were not measured apart |
+
+**Handshakes.** A hedge closed the loser's connection. With TLS the next request paid for a handshake, which slowed the node and caused more hedges: a third of its CPU
+went there. That machine's OpenSSL prefers P-384, which makes it worse, and we leave that choice to the system.
+
+**Heavy pages.** The heavy mix had fallen to half of 0.1.0's (1,255 against 2,616). A page began with 256 KiB and doubled, and each step scanned and loaded up to 1,024 rows
+again. Some loss remains. At saturation followers answered four searches in ten or more, each from a cold cache, which may be the cause.
+
+**What stops the gates.** We suspected the disk, or long turns. At 20,000 a second without tuning, a cluster with its files in memory had as many bad seconds as one on the disk
+(49 and 47), and in nearly all of them the longest turn was under 15 ms. The loops were simply 85 to 98% busy.
+
+**Why lean searches are dearer than in 0.1.0** is not established. An earlier build of 0.2.0 was level with it (14,327 against 14,300), and the later one runs only 2% more
+instructions on one node. With the generator of 0.1.0, and so without compact rows, that earlier build was 10% dearer.
+
+**Earlier headlines.** Before the busy towns changed within a trial, and before PostGIS got its best pool, the ratio inside the gates was 6.1 on a calm host (23,200 against 3,800)
+and 3.8 to 6.0 on a noisy one. With the page cache limited too, the heavy map's was 4.8.
