@@ -183,6 +183,25 @@ def test_a_revert_needs_approval_too(staff, parcels):
     assert staff.kari.ids(parcels) == [1, 2]
 
 
+def test_history_names_who_approved_an_edit_and_its_revert(staff):
+    name = staff.kari.collection(ids="client", historySeconds=3600)
+    staff.kari.add(name, {**point(1, 1, a=1), "id": 1})
+    require(staff.per, name)
+    edit = draft(staff, update(name, 1, a=2))
+    approve(staff.ola, edit)
+    opened = staff.per.post(f"/commits/{edit.post('/commit')['commit']}/revert", {}, 201)
+    undo = staff.per.visit(Service(f"/{opened['id']}"))
+    assert is_denied(undo)
+    approve(staff.root, undo)
+    undo.post("/commit")
+    versions = staff.guest.get(f"/collections/{name}/items/1/history")["versions"]
+    assert [(one["feature"]["properties"]["a"], one["author"], one.get("approver")) for one in versions] == [
+        (1, "per", "root"),
+        (2, "kari", "ola"),
+        (1, "kari", None),
+    ]
+
+
 def test_an_approval_can_be_withdrawn(staff, parcels):
     edit = draft(staff, delete(parcels, 1))
     edit.call("PATCH", "", 200, json={"reviewers": ["*"]})

@@ -59,13 +59,13 @@ Task<Status> ApprovalGuard::check_direct_writes(std::vector<CollectionId> collec
 
 Task<Status> ApprovalGuard::check_landing(const Draft& draft, Instant deadline) {
   const WorkspaceRecord& record = draft.record;
-  if (!record.about.approver.empty()) co_return Done{};
-  // A collection may have had the requirement from its start, and then no fence tells of it.
+  // A collection may have had the requirement or rules from its start, and then no fence need tell of it.
+  // The inspection that follows relies on this too, so an approved workspace is no exception.
   guarded();
   if (newest_ < record.newest_collection &&
       !context_.catalog.view().definitions.is_deleted(record.newest_collection))
     CO_TRY(harmless(co_await context_.catalog.refresh(deadline)));
-  if (!guards_any()) co_return Done{};
+  if (!record.about.approver.empty() || !guards_any()) co_return Done{};
 
   EditsRequest request{.space = draft.id(), .at = draft.at(), .limit = 1, .only = std::set<CollectionId>()};
   for (const auto& [id, name] : guarded()) request.only->insert(id);

@@ -90,6 +90,41 @@ TEST(Rules, ANodeThatWasCutOffDoesNotTakeItsCacheForTheTruth) {
   EXPECT_EQ(stage.commit(1, {plot(0, 0), plot(0, 0)}).status, 422);
 }
 
+// No shard need have a fence for a new collection, and the node that lands may never have heard of it.
+TEST(Rules, OfANewCollectionBindALandingAtAnyNode) {
+  const auto member = [](const HttpResponse& answer, const std::string& name) {
+    const size_t key = answer.body.find('"' + name + R"(":")");
+    EXPECT_NE(key, std::string::npos) << answer.body;
+    const size_t begin = key + name.size() + 4;
+    return answer.body.substr(begin, answer.body.find('"', begin) - begin);
+  };
+  Stage stage({.nodes = 7, .accounts = true});
+  const std::string token =
+      member(*stage.cluster.call(1, {"PUT", "/accounts/ola", {}, R"({"role":"admin"})"}), "token");
+  const auto as_ola = [&](HttpRequest request) {
+    request.headers.emplace_back("authorization", "Bearer " + token);
+    return *stage.cluster.call(1, std::move(request));
+  };
+  for (const bool approved : {false, true}) {
+    for (NodeId lander = 2; lander <= 7; ++lander) {
+      const std::string root = stage.open_workspace(), name = fmt::format("plots-{}-{}", approved, lander);
+      stage.world.run_for(5s);
+      const std::string wanted = fmt::format(R"({{"id":"{}","enforce":true,"noOverlap":true}})", name);
+      ASSERT_EQ(stage.cluster.call(1, check::post("/collections", wanted))->status, 201);
+      const HttpRequest add =
+          check::post(fmt::format("{}/collections/{}/items", root, name), R"({"type":"Feature",
+          "properties":{},"geometry":{"type":"Polygon","coordinates":[[[0,0],[1e-4,0],[0,1e-4],[0,0]]]}})");
+      for (int copy = 0; copy < 2; ++copy) ASSERT_EQ(stage.cluster.call(1, add)->status, 201);
+      if (approved) {
+        const std::string shown = member(as_ola(check::get(root + "/changes")), "shown");
+        ASSERT_EQ(as_ola(check::post(root + "/approval", R"({"shown":")" + shown + R"("})")).status, 200);
+      }
+      EXPECT_THAT(stage.cluster.call(lander, check::post(root + "/commit"))->body, HasSubstr("noOverlap"))
+          << name;
+    }
+  }
+}
+
 TEST(Rules, WaitForTheEndOfAnUpgrade) {
   Stage stage({.release = kOldRelease});
   EXPECT_EQ(stage.ask(1, patch(kNoOverlap)).status, 503);
