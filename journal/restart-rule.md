@@ -179,3 +179,11 @@ a slow clean-up, because of the 2 s window. Blank replicas now keep their votes;
 - Two copies of one folder that run at the same time.
 - A stale twin combined with changes of membership behind a partition. The argument about runs assumes that the twin's voters overlap those who recorded the newer run.
 - A diverged node that gains empty joiners before it meets its cluster is no longer a lone voter, and is not detected.
+
+## Files that a restart swept too early
+
+Seed 79,069 at `0265bd0` lost a data file of a lone replica. A restart reads the log's last batch from the page cache and writes it again, but it removed every file that no checkpoint named at once.
+That batch had replaced a checkpoint, the disk refused to sync it, and a power cut brought the old checkpoint back without its files. The code was the same in 0.1.0.
+
+Putting off the whole sweep would leave a full disk with no room to write that batch. So files that any record of the log names are held until it is durable, and the rest go at once.
+A first script of 300 crashes passed without the fix; the kept one crashes 30 times in each run, and fails in its first.

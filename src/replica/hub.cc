@@ -66,7 +66,12 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
 Status Hub::recover() {
   TRY(solitude.check_mark());
   Recovery recovery;
-  const Wal::Found found = TRY(wal.recover([&](Record record) { recovery.add(std::move(record)); }));
+  std::set<uint64_t> named;
+  const Wal::Found found = TRY(wal.recover([&](Record record) {
+    if (const auto* base = std::get_if<BaseRecord>(&record); base != nullptr && base->checkpoint)
+      named.insert(base->checkpoint->files.begin(), base->checkpoint->files.end());
+    recovery.add(std::move(record));
+  }));
   const LifeRecord last = recovery.life.value_or(LifeRecord{self});
   if (last.host != self) {
     return fail(Errc::invalid, "the disk belongs to lane {} of node {}, not to lane {} of node {}",
@@ -96,7 +101,16 @@ Status Hub::recover() {
     advance_soon(replica);
   }
   // The files of a replica whose records were lost are left for a person to look at.
-  if (!found.lossy) std::ignore = files.sweep();
+  if (!found.lossy) {
+    // The last batch may have come from the page cache. Until it is durable, a power cut can bring back a
+    // checkpoint that it replaced.
+    std::vector<FileHandle> kept;
+    for (const uint64_t id : named) {
+      if (Result<FileHandle> file = files.open(id)) kept.push_back(*std::move(file));
+    }
+    wal.when_durable([kept = std::move(kept)] {});
+    std::ignore = files.sweep();
+  }
   for (const auto& [id, replica] : replicas_) replica->restore();
   for (const auto& [id, replica] : replicas_) replica->replay_forks();
   reconsider_doubts();

@@ -245,6 +245,30 @@ TEST(BadDisk, AFailedSyncIsNeverAcknowledged) {
   EXPECT_THAT(stage.search(1, town(1)).document.features, SizeIs(1));
 }
 
+// The restart reads a checkpoint's record from the page cache, and the power cut then takes that record away.
+TEST(BadDisk, ARestartKeepsTheFilesOfACheckpointUntilTheNextIsDurable) {
+  const std::vector<check::Write> houses(100, house_in(town(0)));
+  for (uint64_t seed = 1; seed <= 15; ++seed) {
+    Stage stage({.nodes = 1, .memory_bytes = 128 << 10}, seed);
+    SimNode& node = stage.cluster.node(1);
+    SimEnv& env = stage.world.host(host_id(1, 0));
+    for (size_t round = 1; round <= 30; ++round) {
+      ASSERT_EQ(stage.commit(1, houses).status, 200) << seed;
+      env.disk().faults.sync_failure = 0.3;
+      stage.world.run_for(env.random().between(0ms, 1500ms));
+      node.crash(Crash::process);
+      env.disk().faults.sync_failure = 1;
+      node.start();
+      stage.world.run_for(10ms);
+      node.crash(Crash::power);
+      env.disk().faults = {};
+      node.start();
+      stage.world.run_for(3s);
+      ASSERT_EQ(stage.search(1, town(0)).document.features.size(), round * houses.size()) << seed;
+    }
+  }
+}
+
 TEST(BadDisk, AFullOneRefusesWritesUntilSpaceReturns) {
   Stage stage;
   stage.for_each_env([](SimEnv& env) { env.disk().faults.capacity = env.disk().used_bytes() + 10'000; });

@@ -1,0 +1,91 @@
+# The journal
+
+One file for each key decision: the problem, the options with their figures, and what went wrong. Figures are of their day; [the manual](../README.md#documentation) has the current ones.
+
+## Transactions
+
+- [Concurrency control, and where region locks live](concurrency-control.md)
+- [Region locks: their own structure, or timestamps on R-tree nodes](region-locks.md)
+- [Timestamp windows, or refusing every overwritten read](timestamp-windows.md)
+- [Many writers of one feature](contention.md)
+- [What a second reading of the commit path found](commit-review.md)
+- [A refusal of a keyed write is final](final-refusals.md)
+- [Commits on hundreds of shards](wide-commits.md)
+- [Huge commits](huge-commits.md)
+- [Workspaces](workspaces.md)
+- [The horizon trails the slowest clock](slow-clocks.md)
+- [The parts of a leader](leader-parts.md)
+
+## Storage
+
+- [How versions are stored](storage.md)
+- [How a feature is encoded](feature-encoding.md)
+- [Storing leaves as they are sent](coded-leaves.md)
+- [Large features: a cover, and boxes within paths](large-features.md)
+- [The change feed has no log](change-feed.md)
+- [History is the old versions, kept longer](history-and-undo.md)
+- [A backup is versions, not files](backup.md)
+- [A restored cluster leaps ahead](lost-future.md)
+- [Changing formats](formats.md)
+
+## Replication
+
+- [Consensus: what a replicated write may cost](consensus.md)
+- [Fewer rounds for the same commits](rounds.md)
+- [A silent leader, replaced within a second](failover.md)
+- [Keeping a split durable](forks.md)
+- [The restart rule](restart-rule.md)
+- [Founding a cluster once](founding.md)
+- [Revoking a node](revocation.md)
+
+## Shards and scale
+
+- [Sharding](sharding.md)
+- [The catalogue: one small log that everybody copies](catalogue.md)
+- [A catalogue change costs what it changes](large-catalogue.md)
+- [Placement: a stateless planner on a ring](placement.md). `scatter.md` replaced its passes with one cost.
+- [Capacity before the traffic](scatter.md)
+- [Reads at followers](follower-reads.md). Its first verdict was overturned, and `scatter.md` narrowed the second.
+- [How clients find leaders](client-routes.md)
+- [What each step up in size broke](scale.md)
+
+## Speed
+
+- [The baseline](baseline.md)
+- [A benchmark that can check 200 million features, and a fair rival](benchmark.md)
+- [What a search costs](read-path.md)
+- [The cost of a commit](write-path.md)
+- [CPU per operation, and the pauses of long edits](hot-path.md)
+- [Plain clients, threads and TLS](plain-clients.md)
+- [Bulk load](bulk-load.md)
+- [The runtime: event loop, HTTP, overload and TLS](runtime.md)
+
+## The tail and overload
+
+- [Why the gates failed with CPU to spare](stalls.md)
+- [Keeping long edits out of the tail](bulky-work.md)
+- [Costly filters and many receipts](costly-requests.md)
+- [Pages within the memory budget](page-memory.md)
+- [Overload: whom to refuse, and when](overload.md)
+- [Overload under a seed](cpu-model.md)
+
+## Features and clients
+
+- [Areas in another CRS: a cover, then an exact test at the shard](areas.md)
+- [A schema that is true of every feature](schema.md)
+- [Searches by distance, and counts](nearest.md)
+- [Rules, deletion, and the fence beneath both](rules.md)
+- [Review and approval](review.md)
+- [Serving GIS clients](gis-clients.md)
+- [Which filters QGIS may send](qgis-filters.md)
+- [Reading and writing files of other formats](file-formats.md)
+- [East first in the Python client](python-axis-order.md)
+- [The map page: what it may assume when a request fails](map-page.md). `map-library.md` replaced its canvas.
+- [The map page's library](map-library.md)
+- [Listening on the machine's own name](listening-on-a-name.md)
+
+## Testing
+
+- [Simulation and the history checker](simulation.md)
+- [Checking the promises from outside](independent-check.md)
+- [What outside input could do to a node](outside-input.md)
