@@ -85,6 +85,8 @@ Timestamp retries_horizon_of(const CatalogView& view, Format format, const Store
 bool behind_clean_up(const CatalogView& view, const ShardState& state, Timestamp at) {
   const Ledger& ledger = state.ledger();
   if (view.edition < ledger.restored_edition) return true;
+  // The end of a restore brings the backup's horizons, which are lower. It may have come already.
+  if (view.restoring() && at <= view.horizon) return true;
   return at < std::max(state.store().cleaned_horizon(), ledger.dropped_horizon) &&
          view.edition < std::max(state.store().cleaned_edition(), ledger.dropped_edition);
 }
