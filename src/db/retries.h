@@ -21,6 +21,11 @@ struct Refusal {
 // or else a Refusal.
 inline constexpr Layer kRefusedLandingsLayer{kLiveMap, Layer::Kind::retries, 3};
 
+inline bool invites_a_retry(const Error& error) {
+  return error.code == Errc::unavailable || error.code == Errc::overloaded || error.code == Errc::disk_full ||
+         error.code == Errc::deleted;
+}
+
 inline Error too_slow_to_commit() {
   return {Errc::unavailable, "the commit took longer than recent versions are kept"};
 }

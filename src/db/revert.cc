@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "db/cells.h"
+#include "db/retries.h"
 #include "db/searches.h"
 
 namespace varde {
@@ -66,6 +67,11 @@ Error gone() {
           "what a commit of that time replaced is no longer kept. That takes historySeconds on every "
           "collection that it changed, or a workspace that landed within undoSeconds"};
 }
+
+// The recorded refusal of a client that must choose.
+constexpr std::string_view kAmbiguous = "several commits have that timestamp";
+
+bool is_final(const Error& error) { return error.code != Errc::outcome_unknown && !invites_a_retry(error); }
 
 class Reverter {
  public:
@@ -178,17 +184,32 @@ Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant
 Task<Result<Reverted>> revert_commit(const Context& context, Committer& committer, Workspaces& workspaces,
                                      Session& session, Revert revert) {
   Reverter reverter(context, committer, revert.at);
-  if (!revert.retry_key.empty()) {
-    std::optional<Workspace> earlier =
-        CO_TRY(harmless(co_await workspaces.opened_with(session, revert.retry_key, reverter.deadline())));
-    if (earlier) co_return Reverted{std::move(earlier)};
+  const std::string& key = revert.retry_key;
+  std::map<uint64_t, CommitTrace> candidates;
+  const auto first_try = [&]() -> Task<Result<Workspace>> {
+    candidates = CO_TRY(co_await reverter.choose(revert.pick));
+    if (!candidates.empty()) co_return Error{Errc::conflict, std::string(kAmbiguous)};
+    advance(session, revert.at);
+    co_return co_await workspaces.open(session, {.name = std::move(revert.name)}, {}, key, reverter.deadline(),
+                                       [&](Draft& draft) { return reverter.fill(draft); });
+  };
+  // Time turns a 201, 404 or 409 into a 410. So a refusal takes the key before it is told.
+  const auto once = [&]() -> Task<Result<Workspace>> {
+    if (key.empty()) co_return co_await first_try();
+    if (const auto earlier = CO_TRY(harmless(co_await workspaces.opened_with(session, key, reverter.deadline()))))
+      co_return *earlier;
+    Result<Workspace> opened = co_await first_try();
+    if (opened || !is_final(opened.error()) || context.catalog.format() < kHistoryFormat) co_return opened;
+    co_return co_await workspaces.refuse_opening(session, key, opened.error(),
+                                                 last_look_deadline(context.env, reverter.deadline()));
+  };
+  Result<Workspace> opened = co_await once();
+  if (opened || opened.error().detail != kAmbiguous) co_return Reverted{CO_TRY(std::move(opened))};
+  if (candidates.empty()) {
+    auto kept = co_await reverter.choose(revert.pick);
+    if (kept || !is_final(kept.error())) candidates = CO_TRY(std::move(kept));
   }
-  if (auto candidates = CO_TRY(co_await reverter.choose(revert.pick)); !candidates.empty())
-    co_return Reverted{.candidates = std::move(candidates)};
-  advance(session, revert.at);
-  co_return Reverted{CO_TRY(co_await workspaces.open(session, {.name = std::move(revert.name)}, {},
-                                                     std::move(revert.retry_key), reverter.deadline(),
-                                                     [&](Draft& draft) { return reverter.fill(draft); }))};
+  co_return Reverted{.candidates = std::move(candidates)};
 }
 
 }  // namespace varde

@@ -14,11 +14,6 @@ namespace {
 
 constexpr size_t kMostPremiseText = 8 << 20;
 
-bool invites_a_retry(const Error& error) {
-  return error.code == Errc::unavailable || error.code == Errc::overloaded || error.code == Errc::disk_full ||
-         error.code == Errc::deleted;
-}
-
 // One request.
 class ShortTransaction {
  public:

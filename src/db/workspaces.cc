@@ -56,7 +56,27 @@ Task<Result<std::optional<Workspace>>> Workspaces::opened_with(Session& session,
   const std::optional<Row> earlier = CO_TRY(co_await find_retry_record(context_, row, deadline));
   if (!earlier) co_return std::nullopt;
   advance(session, earlier->version);
-  co_return CO_TRY(decode<Workspace>(earlier->feature().payload()));
+  const BytesView result = earlier->feature().payload();
+  // A workspace's id, which comes first, is never zero.
+  if (const auto refusal = decode<Refusal>(result); refusal && refusal->no_seed == 0) co_return refusal->error;
+  co_return CO_TRY(decode<Workspace>(result));
+}
+
+Task<Result<Workspace>> Workspaces::refuse_opening(Session& session, const std::string& retry_key, Error why,
+                                                   Instant deadline) {
+  const RowKey row = record_of_opening({.owner = session.user}, retry_key).row;
+  const Bytes note = make_note(row.id, box_of(row.id.home), encode(Refusal{.error = why}));
+  const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
+    if (refusal == Vote::Kind::mismatched) {
+      if (CO_TRY(co_await find_retry_record(context_, row, deadline))) co_return Error{Errc::exists};
+    }
+    co_return Plan{.changes = {{row, std::nullopt, note}}};
+  };
+  const Result<Timestamp> recorded = co_await committer_.commit(plan, deadline);
+  if (recorded) co_return why;
+  const std::optional<Workspace> earlier = CO_TRY(co_await opened_with(session, retry_key, deadline));
+  if (earlier) co_return *earlier;
+  co_return recorded.error();
 }
 
 Task<Result<Workspace>> Workspaces::create(Session& session, Workspace workspace, PinScope scope,

@@ -36,7 +36,8 @@ Kept history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, c
                   std::optional<Layer> only = {});
 // Likewise. Whether clean-up, here or before a backup, may have taken the version of that time.
 bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, const RowKey& row);
-// Whether the shard may have removed something of that time on the word of a newer catalogue than this.
+// Whether the shard may have removed something of that time on the word of a newer catalogue than this,
+// or may have more of it from a restore than this one knows.
 bool behind_clean_up(const CatalogView& view, const ShardState& state, Timestamp at);
 
 // No retry record that began after this has been dropped here. kForever if that cannot be told, or sent.

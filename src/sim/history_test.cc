@@ -92,6 +92,16 @@ TEST_F(Past, VersionsStayForTimeThatReallyPassed) {
   EXPECT_EQ(old_versions(), 1);
 }
 
+TEST_F(Past, ARefusedRevertWithAKeyGetsTheSameRefusalLater) {
+  const Timestamp idle = stage_.commit(1, {edit(2)}).document.commit.value() - 1ns;
+  const HttpRequest keyed =
+      check::with_retry_key(check::post("/commits/" + check::describe(idle) + "/revert"), 1);
+  EXPECT_EQ(stage_.ask(1, keyed).status, 404);
+  stage_.world.run_for(10min);
+  EXPECT_EQ(revert(idle), 410);
+  EXPECT_EQ(stage_.ask(2, keyed).status, 404);
+}
+
 TEST_F(Past, DatesStayTrueAfterAWrongClockHasMadeClusterTimeLeap) {
   keep_history(1h);
   const auto date = [&] {
