@@ -144,6 +144,9 @@ def test_commits_that_share_a_timestamp_are_told_apart(cluster, live):
     problem = live.post(f"/commits/{shared}/revert", status=409)
     assert problem["code"] == "ambiguous"
     assert sorted(one["changes"] for one in problem["commits"]) == [1, 1, 2, 300]
+    for _ in range(2):
+        keyed = live.call("POST", f"/commits/{shared}/revert", None, headers={"Idempotency-Key": "again"})
+        assert keyed.json() == problem
     for listed in problem["commits"]:
         (made,) = (reply["ids"] for reply in replies if listed["example"]["id"] in reply["ids"])
         changes = revert(live, shared, pick=listed["id"]).get("/changes")["changes"]

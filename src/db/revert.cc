@@ -190,13 +190,15 @@ Task<Result<Reverted>> revert_commit(const Context& context, Committer& committe
     candidates = CO_TRY(co_await reverter.choose(revert.pick));
     if (!candidates.empty()) co_return Error{Errc::conflict, std::string(kAmbiguous)};
     advance(session, revert.at);
-    co_return co_await workspaces.open(session, {.name = std::move(revert.name)}, {}, key, reverter.deadline(),
+    co_return co_await workspaces.open(session, {.name = std::move(revert.name)}, {}, key,
+                                       reverter.deadline(),
                                        [&](Draft& draft) { return reverter.fill(draft); });
   };
   // Time turns a 201, 404 or 409 into a 410. So a refusal takes the key before it is told.
   const auto once = [&]() -> Task<Result<Workspace>> {
     if (key.empty()) co_return co_await first_try();
-    if (const auto earlier = CO_TRY(harmless(co_await workspaces.opened_with(session, key, reverter.deadline()))))
+    if (const auto earlier =
+            CO_TRY(harmless(co_await workspaces.opened_with(session, key, reverter.deadline()))))
       co_return *earlier;
     Result<Workspace> opened = co_await first_try();
     if (opened || !is_final(opened.error()) || context.catalog.format() < kHistoryFormat) co_return opened;

@@ -19,8 +19,10 @@ class Workspaces {
   // As it was when an earlier try opened it, if one has. If one was refused for good, this fails as it did.
   Task<Result<std::optional<Workspace>>> opened_with(Session& session, const std::string& retry_key,
                                                      Instant deadline);
-  // Makes `why` the result of every try with this key, unless another try has given it one. Gives that result.
-  Task<Result<Workspace>> refuse_opening(Session& session, const std::string& retry_key, Error why, Instant deadline);
+  // Makes `why` the result of every try with this key, unless another try has given it one. Gives that
+  // result.
+  Task<Result<Workspace>> refuse_opening(Session& session, const std::string& retry_key, Error why,
+                                         Instant deadline);
   Task<Result<Workspace>> describe(Session& session, WorkspaceId id);
   Task<Result<std::vector<Workspace>>> list(Session& session);
   Task<Result<Workspace>> share(Session& session, WorkspaceId id, std::set<std::string> reviewers);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "check/timeline.h"
+#include "sim/backup.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -100,6 +101,21 @@ TEST_F(Past, ARefusedRevertWithAKeyGetsTheSameRefusalLater) {
   stage_.world.run_for(10min);
   EXPECT_EQ(revert(idle), 410);
   EXPECT_EQ(stage_.ask(2, keyed).status, 404);
+}
+
+TEST_F(Past, HistoryIsWholeFromTheMomentThatARestoreEnds) {
+  keep_history(1h);
+  ASSERT_EQ(stage_.commit(1, {edit(2)}).status, 200);
+  const Result<Backup> backup = stage_.cluster.run(take_backup(stage_.cluster)).value();
+  ASSERT_TRUE(backup);
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    check::History history;
+    history.kept_from = kNever;
+    history.biographies.push_back({.ref = {check::Layer::roads, house_}});
+    restore_and_inspect(*backup, seed, {.nodes = 6}, history);
+    ASSERT_THAT(history.biographies, SizeIs(2));
+    EXPECT_THAT(history.biographies.back().versions, SizeIs(2)) << seed;
+  }
 }
 
 TEST_F(Past, DatesStayTrueAfterAWrongClockHasMadeClusterTimeLeap) {
