@@ -56,6 +56,12 @@ Result<Bytes> amended(const Call& call, Description description, const JsonObjec
   return encoded;
 }
 
+// `amended` drops keywords until the upgrade has ended, so rules must be made from what it gives after this.
+Task<Status> check_can_enforce(Call& call, const JsonObject& body, Instant deadline) {
+  if (CO_TRY(body.find<bool>("enforce")) != true) co_return Done{};
+  co_return co_await call.database.check_can_fence(deadline);
+}
+
 Result<Duration> history_in(const JsonObject& body, Duration otherwise) {
   if (const auto whole = body.find<uint64_t>("historySeconds"); whole && *whole == 0) return Duration(0s);
   return TRY(body.find<Duration>("historySeconds")).value_or(otherwise);
@@ -170,6 +176,8 @@ Reply create_collection(Call& call) {
   Collection wanted = CO_TRY(parse_collection(call, body));
   if (wanted.history > 0s) CO_TRY(co_await call.database.await_format(kHistoryFormat, call.deadline()));
   wanted.needs_approval = CO_TRY(co_await wanted_approval(call, body, wanted, call.deadline())) == true;
+  CO_TRY(co_await check_can_enforce(call, body, call.deadline()));
+  wanted.description = CO_TRY(amended(call, Description::of(wanted), body));  // The upgrade may have ended.
   CO_TRY(co_await add_rules(call, body, wanted));
   if (const std::string key = CO_TRY(call.retry_key_with_body()); !key.empty())
     wanted.request = hash128(key + call.session.user)[0];
@@ -219,6 +227,7 @@ Reply patch_collection(Call& call) {
       co_return Error{Errc::forbidden, "only an admin may shorten a collection's history"};
     const Collection found = collection;
     const std::optional<bool> approval = CO_TRY(co_await wanted_approval(call, body, collection, deadline));
+    CO_TRY(co_await check_can_enforce(call, body, deadline));
     const Result<Violations> against = co_await change_rules(
         call, body, collection, CO_TRY(amended(call, Description::of(collection), body)), deadline);
     if (against.is(Errc::stale)) continue;

@@ -133,6 +133,29 @@ TEST(Rules, WaitForTheEndOfAnUpgrade) {
   EXPECT_EQ(stage.commit(1, {plot(0, 0), plot(0, 0)}).status, 200);
 }
 
+// The upgrade ends at some moment of the request, which has read its schema by then.
+TEST(Rules, AskedForAsAnUpgradeEndsHaveTheWholeSchema) {
+  constexpr std::string_view kWanted = R"("enforce":true,"schema":{"required":["name"],"properties":{}}})";
+  for (const bool creates : {false, true}) {
+    Stage stage({.release = kOldRelease});
+    for (NodeId id = 1; id <= stage.cluster.nodes(); ++id) {
+      stage.cluster.node(id).crash(Crash::process);
+      stage.cluster.node(id).install(kNewRelease);
+      stage.cluster.node(id).start();
+    }
+    const HttpRequest request =
+        creates ? check::post("/collections", fmt::format(R"({{"id":"plots",{})", kWanted))
+                : patch(fmt::format("{{{}", kWanted));
+    int status = 503;
+    for (int tries = 0; status >= 500 && tries < 100'000; ++tries)
+      status = stage.cluster.call(2, request)->status;
+    ASSERT_EQ(status, creates ? 201 : 200);
+    const HttpRequest nameless = check::post((creates ? "/collections/plots" : kRoads) + "/items",
+                                             R"({"type":"Feature","properties":{},"geometry":null})");
+    EXPECT_EQ(stage.cluster.call(2, nameless)->status, 422);
+  }
+}
+
 // Plots in a chequer over two shards. Half are the long edit's, and fixers keep reshaping the others.
 TEST(Rules, ALongEditLandsAmongFixesOfItsNeighbours) {
   constexpr int32_t kSide = 24;
