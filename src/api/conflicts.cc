@@ -44,6 +44,7 @@ Task<Result<std::vector<JsonText>>> describe(Call& call, std::span<const Conflic
   }
   const Crs crs = CO_TRY(crs_of_conflicts(call));
   std::vector<JsonText> list;
+  std::vector<std::pair<size_t, Conflict>> large;  // With their places in the list.
   Meter meter(call.env);
   for (const Conflict& conflict : conflicts) {
     co_await meter.pace();
@@ -52,13 +53,21 @@ Task<Result<std::vector<JsonText>>> describe(Call& call, std::span<const Conflic
     for (const auto* image : {&conflict.base, &conflict.mine, &conflict.theirs})
       bytes += *image ? (*image)->size() : 0;
     if (is_too_long(call.env, per_kilobyte(50us, bytes))) {  // To merge, convert and write them.
-      list.push_back(CO_TRY(co_await offload(call.env, Work::costly,
-                                             [=] { return describe(conflict, collection, crs, shown); })));
+      large.emplace_back(list.size(), conflict);
+      list.emplace_back();
     } else {
       list.push_back(CO_TRY(describe(conflict, collection, crs, shown)));
     }
   }
-  co_return list;
+  if (large.empty()) co_return list;
+  // In one job, since each job waits its turn behind those of other requests.
+  auto job = [list = std::move(list), large = std::move(large), collections = std::move(collections), crs,
+              shown]() mutable -> Result<std::vector<JsonText>> {
+    for (const auto& [place, conflict] : large)
+      list[place] = TRY(describe(conflict, collections.at(conflict.collection), crs, shown));
+    return std::move(list);
+  };
+  co_return co_await offload(call.env, Work::costly, std::move(job));
 }
 
 std::vector<JsonText::Member> surroundings(const Call& call, const Conflicts& conflicts) {

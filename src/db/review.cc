@@ -100,7 +100,10 @@ Task<Result<Findings>> review_changes(const Context& context, const Draft& draft
                                       Timestamp up_to, Instant deadline) {
   const ReviewRequest request{
       0, draft.id(), draft.at(), since, up_to, draft.record.older_edits && since == draft.record.about.base};
-  const auto replies = CO_TRY(co_await sweep(context, draft.record.extent, request, deadline));
+  Reader reader(context, deadline);
+  // Its length depends on the workspace, and the router does not time a leader on this host.
+  const auto replies =
+      CO_TRY(co_await reader.while_wanted(sweep(context, draft.record.extent, request, deadline)));
   Clashes clashes;
   Meter meter(context.env);
   for (const ReviewRequest::Reply& reply : replies) {
@@ -111,7 +114,6 @@ Task<Result<Findings>> review_changes(const Context& context, const Draft& draft
         clashes[key_of(finding)] |= finding.clash;
     }
   }
-  Reader reader(context, deadline);
   CO_TRY(co_await settle_doubts(reader, context.catalog.view().definitions, replies, since, up_to, clashes));
   CO_TRY(co_await check_merges(context, reader, draft, up_to, deadline, clashes));
 
