@@ -253,8 +253,10 @@ bool Replica::advance(uint64_t& budget) {
   const auto behind = [&] { return usable() && applied_ < core_.commit() && !awaiting_disk_; };
   if (checkpointing_.wanted() && parent_token_) start_checkpoint();
   release_parent();
-  while (behind() && budget > 0) {
-    budget -= std::min(budget, kCostOfAnEntry + core_.log().at(applied_ + 1).data.size());
+  for (bool first = true; behind() && budget > 0; first = false) {
+    const size_t bytes = core_.log().at(applied_ + 1).data.size();
+    if (!first && bytes > std::max(budget, kCostOfAnEntry)) break;  // It begins the next turn.
+    budget -= std::min(budget, kCostOfAnEntry + bytes);
     guarded([&] { apply_next(/*patiently=*/true); });
   }
   if (usable()) machine_->caught_up();
