@@ -109,7 +109,7 @@ Status write_features(const ExportOptions& options, const Stream& output,
 }
 
 Status write_geojson_file(const ExportOptions& options, const fs::path& path) {
-  Staging staging(path);
+  HiddenFolder staging(path);
   const Stream output = TRY(open_stream(TRY(staging.open()), "w"));
   return write_features(options, output, [&](const CollectionShape&) { return staging.publish(); });
 }
@@ -120,7 +120,7 @@ Status write_converted_file(ExportOptions options) {
   if (std::error_code ignored; fs::exists(fs::symlink_status(options.path, ignored)))
     return fail(Errc::exists, "{} exists; remove it or choose another name", options.path);
   options.by_line = true;
-  Staging staging(options.path);
+  HiddenFolder staging(options.path);
   const fs::path staged = TRY(staging.open());
   const Stream lines = TRY(open_stream(staging.scratch(), "w"));
   return write_features(options, lines, [&](const CollectionShape& collection) -> Status {

@@ -30,20 +30,20 @@ Status check_replaceable(const fs::path& made, const fs::path& place) {
 
 }  // namespace
 
-Staging::~Staging() {
+HiddenFolder::~HiddenFolder() {
   watcher_.stop();
   watcher_.join();
   discard();
 }
 
-void Staging::discard() {
+void HiddenFolder::discard() {
   std::error_code error;
   // Another thread or the converter may still be adding files.
   do fs::remove_all(folder_, error);
   while (error == std::errc::directory_not_empty);
 }
 
-Result<fs::path> Staging::open() {
+Result<fs::path> HiddenFolder::open() {
   const std::scoped_lock lock(mutex_);
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);  // The write then fails like any other.
   for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
@@ -63,7 +63,7 @@ Result<fs::path> Staging::open() {
   return folder_ / "made" / target_.filename();
 }
 
-Status Staging::publish() {
+Status HiddenFolder::publish() {
   const fs::path made = folder_ / "made", home = target_.parent_path();
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(made)) TRY(sync_path(entry));
   std::vector<fs::path> names;

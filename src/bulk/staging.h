@@ -11,10 +11,10 @@ namespace varde {
 
 // A hidden folder beside a file's place, where it and its companions are made. Nothing of it stays behind,
 // even if a signal such as SIGINT ends the program.
-class Staging {
+class HiddenFolder {
  public:
-  explicit Staging(const std::filesystem::path& target) : target_(std::filesystem::absolute(target)) {}
-  ~Staging();
+  explicit HiddenFolder(const std::filesystem::path& target) : target_(std::filesystem::absolute(target)) {}
+  ~HiddenFolder();
 
   Result<std::filesystem::path> open();  // Says where to write the file.
   [[nodiscard]] std::filesystem::path scratch() const { return folder_ / "scratch"; }  // Is not published.

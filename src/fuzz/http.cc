@@ -15,7 +15,7 @@ std::vector<Bytes> requests_in(BytesView input, size_t piece) {
     // A buffer of its own, so that the sanitizer sees a read beyond what has arrived.
     const std::vector<char> unread(input.begin() + used, input.begin() + arrived);
     BytesView rest(unread.data(), unread.size());
-    if (const std::optional<Refusal> refusal = parser->feed(rest)) {
+    if (const std::optional<HttpRefusal> refusal = parser->feed(rest)) {
       simdjson::dom::parser json;
       VARDE_CHECK(parse_json(json, refusal->response().body));
       return requests;

@@ -59,7 +59,7 @@ HttpParser::HttpParser(HttpParser&& other) noexcept = default;
 HttpParser& HttpParser::operator=(HttpParser&& other) noexcept = default;
 HttpParser::~HttpParser() = default;
 
-std::optional<Refusal> HttpParser::feed(BytesView& input) {
+std::optional<HttpRefusal> HttpParser::feed(BytesView& input) {
   const bool had_head = has_head();
   error_code error;
   while (!input.empty() && !done() && !error && has_head() == had_head) {
@@ -68,14 +68,15 @@ std::optional<Refusal> HttpParser::feed(BytesView& input) {
   if (error == http::error::need_more && input.size() > kMaxHeadBytes) error = http::error::header_limit;
   if (!error || error == http::error::need_more) return std::nullopt;
   if (error == http::error::body_limit) {
-    return Refusal{413, "too-large", fmt::format("the body is over the limit of {} bytes", kMaxBodyBytes)};
+    return HttpRefusal{413, "too-large",
+                       fmt::format("the body is over the limit of {} bytes", kMaxBodyBytes)};
   }
   if (error == http::error::header_limit) {
-    return Refusal{431, "too-large",
-                   fmt::format("the URL and headers are over the limit of {} bytes or {} fields",
-                               kMaxHeadBytes, kMaxHeaderFields)};
+    return HttpRefusal{431, "too-large",
+                       fmt::format("the URL and headers are over the limit of {} bytes or {} fields",
+                                   kMaxHeadBytes, kMaxHeaderFields)};
   }
-  return Refusal{400, "invalid", fmt::format("this is not an HTTP/1.1 request: {}", error.message())};
+  return HttpRefusal{400, "invalid", fmt::format("this is not an HTTP/1.1 request: {}", error.message())};
 }
 
 bool HttpParser::has_head() const { return beast_->is_header_done(); }
@@ -95,7 +96,7 @@ std::string_view reason_for(int status) {
 
 }  // namespace
 
-HttpResponse Refusal::response() const {
+HttpResponse HttpRefusal::response() const {
   HttpResponse response{.status = status, .headers = {{"Content-Type", "application/problem+json"}}};
   if (status == 429 || status == 503) response.headers.emplace_back("Retry-After", "1");
   response.body = fmt::format(R"({{"title":"{}","status":{},"code":"{}","detail":"{}"}})", reason_for(status),

@@ -12,7 +12,7 @@ inline constexpr size_t kMaxHeaderFields = 200;
 inline constexpr size_t kMaxBodyBytes = 64 << 20;
 
 // Why the server itself turns a request away.
-struct Refusal {
+struct HttpRefusal {
   int status;
   std::string_view code;
   std::string detail;
@@ -30,7 +30,7 @@ class HttpParser {
 
   // Removes what it can use from the front of `input`. Offer the rest again, with more behind it. Pauses
   // once after the head, so that the caller can refuse the body.
-  std::optional<Refusal> feed(BytesView& input);
+  std::optional<HttpRefusal> feed(BytesView& input);
 
   [[nodiscard]] bool has_head() const;
   [[nodiscard]] bool done() const;

@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t kLargeBodyBytes = 64 << 10;
 constexpr Duration kLinger = 5s;
 
-Refusal overloaded(std::string_view what) {
+HttpRefusal overloaded(std::string_view what) {
   return {429, "overloaded", fmt::format("this node has too many {}; try again, or try another node", what)};
 }
 
@@ -137,8 +137,8 @@ Task<bool> HttpServer::exchange(Stream& stream, HttpParser& parser) {
   co_return co_await reply_in_parts(stream, std::move(response), with_body, keep_alive && chunked, chunked);
 }
 
-Task<std::optional<Refusal>> HttpServer::receive(Stream& stream, HttpParser& parser, BytesView input,
-                                                 Bytes& unread) {
+Task<std::optional<HttpRefusal>> HttpServer::receive(Stream& stream, HttpParser& parser, BytesView input,
+                                                     Bytes& unread) {
   const Instant began = Loop::now();
   Charge buffered(metrics_.buffered_bytes, 0);
   while (true) {
@@ -163,8 +163,8 @@ Task<std::optional<Refusal>> HttpServer::receive(Stream& stream, HttpParser& par
     }
     const Duration earned = Duration(1s) * received / limits_.slowest_bytes_per_second;
     const Stream::Input more = co_await stream.read(std::min(began + earned, Loop::now()) + limits_.patience);
-    if (more.status == Io::timed_out) co_return Refusal{408, "timeout", "the request arrived too slowly"};
-    if (more.status != Io::ok) co_return Refusal{400, "invalid", "the request was cut short"};
+    if (more.status == Io::timed_out) co_return HttpRefusal{408, "timeout", "the request arrived too slowly"};
+    if (more.status != Io::ok) co_return HttpRefusal{400, "invalid", "the request was cut short"};
     input = unread.empty() ? more.bytes : BytesView(unread.append(more.bytes));
   }
 }
@@ -187,7 +187,7 @@ Task<HttpResponse> HttpServer::answer(HttpRequest request) {
     response = co_await handler_(std::move(request));
   } catch (const std::exception& error) {
     spdlog::error("a request failed with an exception: {}", error.what());
-    response = Refusal{500, "internal", "the request failed inside the node; see its log"}.response();
+    response = HttpRefusal{500, "internal", "the request failed inside the node; see its log"}.response();
   }
   (read ? metrics_.reads : metrics_.writes).record(Loop::now() - began);
   if (response.status >= 500 && failures_.allow())

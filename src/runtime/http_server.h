@@ -58,7 +58,8 @@ class HttpServer {
   [[nodiscard]] int64_t connections_of_node() const;
   Task<bool> exchange(Stream& stream, HttpParser& parser);  // False ends the connection.
   // `input` holds the request's first bytes. Leaves any that follow it in `unread`.
-  Task<std::optional<Refusal>> receive(Stream& stream, HttpParser& parser, BytesView input, Bytes& unread);
+  Task<std::optional<HttpRefusal>> receive(Stream& stream, HttpParser& parser, BytesView input,
+                                           Bytes& unread);
   Task<HttpResponse> answer(HttpRequest request);
   Task<bool> reply(Stream& stream, HttpResponse response, bool with_body, bool keep_alive);
   Task<bool> reply_in_parts(Stream& stream, HttpResponse response, bool with_body, bool keep_alive,

@@ -141,7 +141,7 @@ Task<HttpResponse> Node::answer(Running& running, HttpRequest request) {
   std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
   if (path.ends_with('/')) path.remove_suffix(1);
   if (request.method == "GET" && path == "/health") {
-    if (http_.stopping) co_return Refusal{503, "unavailable", "this node is stopping"}.response();
+    if (http_.stopping) co_return HttpRefusal{503, "unavailable", "this node is stopping"}.response();
     co_return with_blank_session(
         {.headers = {{"Content-Type", "application/json"}}, .body = R"({"status":"ok"})"});
   }

@@ -18,10 +18,10 @@ bool outside_dns(std::string_view authority) {
 
 }  // namespace
 
-std::optional<Refusal> OriginPolicy::check(const HttpRequest& request) const {
+std::optional<HttpRefusal> OriginPolicy::check(const HttpRequest& request) const {
   const std::string_view host = find_header(request.headers, "host");
   if (check_host && !outside_dns(host) && std::ranges::find(trusted, host, authority_of) == trusted.end()) {
-    return Refusal{
+    return HttpRefusal{
         403, "forbidden",
         "this node does not answer to that Host; use its address, or start it with --trust-origin"};
   }
@@ -30,8 +30,9 @@ std::optional<Refusal> OriginPolicy::check(const HttpRequest& request) const {
       std::ranges::find(trusted, origin) != trusted.end()) {
     return std::nullopt;
   }
-  return Refusal{403, "forbidden",
-                 "a page from another origin may not write here, unless the node has it as --trust-origin"};
+  return HttpRefusal{
+      403, "forbidden",
+      "a page from another origin may not write here, unless the node has it as --trust-origin"};
 }
 
 void OriginPolicy::restore_port(HttpRequest& request) const {

@@ -16,7 +16,7 @@ struct OriginPolicy {
   // Some proxies pass on the Host without its port, as nginx does with Debian's proxy_params. A trusted site
   // of that name has it.
   void restore_port(HttpRequest& request) const;
-  [[nodiscard]] std::optional<Refusal> check(const HttpRequest& request) const;
+  [[nodiscard]] std::optional<HttpRefusal> check(const HttpRequest& request) const;
   // Whether its Host is that of a trusted https site, for proxies that add no header to say so.
   [[nodiscard]] bool names_a_tls_proxy(const HttpRequest& request) const;
   // The CORS headers for the reply: none unless the request comes from a trusted page.
