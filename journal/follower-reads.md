@@ -5,6 +5,8 @@
 A place was served by one core until it had been split and copied, which is work for the very machine that has no time. On 120 machines, search p99 was
 1,204 ms when the busy towns changed. Two replicas of three held the data and did nothing with it.
 
+Followers now serve only much searched shards, and the thresholds below have changed: see [scatter.md](scatter.md#on-120-machines).
+
 ## The first verdict, and why it was wrong
 
 We had tried follower reads and rejected them (`23a9872`, with `VARDE_TRIAL=follower-reads`). They cost more CPU than forwarding in eight runs of nine, and the median search

@@ -54,7 +54,7 @@ No commit of features was lost, torn or out of order, and no search gave a wrong
 
 | Finding | Cause | State |
 | --- | --- | --- |
-| A node that had been cut off for a second acknowledged a `PATCH` of `noOverlap` or `historySeconds` that it never applied. Overlaps were then committed | It compared the request with its cached collection, and saw no change | Reproduced 6 times of 6 at `a7691ce` |
+| A node that had been cut off for a second acknowledged a `PATCH` of `noOverlap` or `historySeconds` that it never applied. Overlaps were then committed | It compared the request with its cached collection, and saw no change | Reproduced 6 times of 6 at `a7691ce`, and fixed in `b79a0d7` |
 | A 409 for several receipts listed clashes of different moments | Each receipt was read again at its own time | Fixed in `d6bc9ca` |
 | A search that was over a second old when its collection was deleted got 503, with no fault | The node had no time left to try again | Seen up to `dfa16d5`, and not since |
 | Killed tries of a staged commit made 452 shards of 89, at 400 features a shard. With over 1,100 shards and starved cores, its repeats got 503 or 504 for a minute after the last fault | Abandoned rows count towards a split until the recent window has passed | Open |

@@ -119,6 +119,79 @@ What this size found:
 Thirty minutes at this size cost 80 core-hours, and a useful run on 1,000 machines about 200. Failed starts and the first visit had spent the
 allowance for both, which was our mistake: the 976 machines should have waited until 120 passed.
 
+## The figures of those visits
+
+They are from coarse shards, with towns that changed every three minutes. [scatter.md](scatter.md) has what came after.
+
+### 120 machines
+
+One-core, 4 GiB virtual machines in three zones, with 9 to 14 four-core load generators and about 40,000 connections. Their network
+is a tunnel that runs on each machine's own core, and processors differ by up to a factor of two. One run of each, in this order, at `d9a5e6f`.
+
+The cluster was up 2 s after its nodes had started. 200 million lean features loaded in 67 s, into 1,601 shards, with 39 to 41 replicas a node.
+
+| Load | Completed a second | Search p50, p99 (ms) | Fix p50, p99 (ms) | Gates | Median CPU and memory, from outside |
+| --- | --: | --- | --- | --- | --- |
+| The day for 8 minutes, with 3,000 long edits open | 68,013 | 1.3, 5.4 | 3.6, 10.5 | Passed | 35 to 38%, 47% |
+| The day and the hot city for 165 s, with faults | 92,971 | 1.4, 32 | 3.9, 50 | Missed | Not read |
+| Twice the day for 40 s, on the 119 that were left | 136,017 | 1.5, 9.9 | 4.4, 20 | Passed, barely | Not read |
+| Three times the day for 50 s | 203,986 | 4.8, 348 | 13, 467 | Missed | 90%, 53% |
+
+No operation failed, and none of 104,000 checked answers and 23 million writes was wrong. Of 832 long edits that landed, none was refused
+needlessly, and none needed over two rebases. Each run but the second had 20 or 30 s of warm-up.
+
+- **The day.** Other towns became busy every three minutes. 8 of the 480 seconds were outside the gates, five of them after one such
+  change, with a p99 of up to 1.8 s. It has not been run for 30 minutes on separate machines.
+- **The failures.** The hot city, 5,000 fixes and 20,000 inserts a second under a city-wide workspace, took 15 s to spread. Then five machines lost
+  power in turn, one was destroyed, five were cut off, and two were cut off one way. Among them were the catalogue's leader, and
+  all six coordinators of `varde check`, which worked across 19 shards. Its history of 82,000 requests kept every promise.
+  A snapshot pinned before the day read the same afterwards, under 11 million old versions; [history.md](history.md) has a run with 500 million.
+  The slowest insert took 16 s, and some long edits hung on the destroyed machine until a minute after the run. The C++ client now leaves such a connection after 3 s.
+- **Three times the day** is the target, and is missed. The least affected generator saw a search p99 of 26 ms, and one that was itself saturated 3 s.
+
+These machines' speed varies from day to day. When their hosts were busy, the day took 85% of the median machine, and the tunnel twice
+as much as Varde. Older builds then completed it but missed the gates, with a settled search p99 of 15 to 400 ms.
+
+### 976 machines
+
+The same kind of machines, with 14 generators; one run at `7ddaccd`, on busy hosts. The provider reported missing network links on 20 machines.
+
+| Step | Result |
+| --- | --- |
+| Forming | Within 17 s |
+| Loading 200 million lean features | 82 s |
+| The day, for 170 s, the last 60 without a zone | **42,748 of 68,000 a second.** Search p50 8.7 s and p99 37 s; 4.25 million operations failed, most of them never started |
+| CPU from outside | 43% on the median machine, and 100% on the three replicas that the errors named. The catalogue's leader was not busy |
+| Losing a zone of 325 | 66 of 4,128 shards lacked a leader or a replica after 25 s, and none after 99 s |
+| Checked | 34,998 answers and 2.5 million writes, none wrong |
+
+The [likely cause](client-routes.md#going-round-a-leader) is fixed, but **the run has not been repeated**, and peak throughput a node was not measured.
+
+## 300 and 981 machines, cut in advance
+
+[The figures](../docs/scale.md) are in the manual. These are the lessons.
+
+**Cutting was the slow half of the load.** On 300 machines 62 of 124 s passed before the first feature. Each request carried 512 cuts from all over the map to one random node, which
+had to dial most of the others, and requests went one at a time. Now a request cuts one shard and goes to its leader, with one under way for every four nodes, and a plan may hold 5,000 moves
+instead of 2,000. We changed the three together. 981 machines then cut and spread in 45 s.
+
+**Loaders that disagree.** Once, 13 of 14 loaders waited a minute for cuts that never came, and the load took 199 s. Our explanation is that the one which asks had read a list of nodes that was still
+growing, and planned fewer. A loader now asks for what is missing itself after 15 s without progress.
+
+**Rebuilding was worse than the loss.** When 100 of 300 machines froze, search p99 was about 2 s for 4 s. Twenty seconds later 24,000 shards were copied in 20 s, 111 machines were saturated, and p99 reached 2.9 s.
+A serving host now copies four shards at a time. That was not run again at 300. In the same run 9 steps of one generator's long edits waited out their two minutes on frozen processes, whose kernels kept acknowledging. `varde check` could not
+judge its history, since its search of the whole map, over 24,000 shards, did not finish in time just after the zone came back.
+
+**On 981 machines the loss of a zone failed no operation,** but p99 was 1 to 5 s for 8 s, and again 2 to 4 s from half a minute later to the end of the run. The second spell settles at exactly the client's 2 s for connecting,
+so we suspect clients that try dead nodes again when their 30 s of avoiding them end. Just after the partition healed, the catalogue counted only 81 nodes as up. We gave the machines back without learning why, or for how long.
+
+**Three times the day failed there for reasons that a larger cluster does not cure.** 9,000 workspaces opened in 15 s, and the catalogue refused their pins. Generators could not connect, and the provider reported silent links to them. 154,749 of 204,000 a second completed.
+
+**Links still grow with the cluster.** The median node had 125 at 120 machines, 233 at 300 and 195 at 981, and the most was 1,216, counting both directions. Neighbouring shards are on unrelated hosts by design, so a host's links grow with its shards.
+Any node also coordinates for clients that have no route yet.
+
+**A mistake that cost 25 core-hours.** The program had gained a shared library, the servers exited at once, and the script waited five minutes for them. It now runs the program first.
+
 ## Open
 
 One node with four threads once left a shard without a leader for five minutes during a bulk load, with no fault
