@@ -125,7 +125,7 @@ std::shared_ptr<const QuerySet> Effects::searches_of(CollectionId collection) {
   return tools_.judge.need(known->second);
 }
 
-Impact::Impact(Tools tools, const Part& part, WorkspaceId space)
+Impact::Impact(Tools tools, const Part& part, WorkspaceId space, bool unreviewed)
     : tools_(tools), part_(part), effects_(tools, space) {
   if (!part.landing) return;
   for (const CollectionId collection : Overlay(tools.store, part.landing->space).collections()) {
@@ -133,6 +133,7 @@ Impact::Impact(Tools tools, const Part& part, WorkspaceId space)
     if (!reach) continue;
     walks_.emplace_back(image_layer(part.landing->space, collection), Walk(*reach));
     walks_.emplace_back(edit_layer(part.landing->space, collection), Walk(*reach));
+    if (unreviewed) walks_.emplace_back(edit_layer(space, collection), Walk(*reach));
   }
 }
 
@@ -159,8 +160,11 @@ std::optional<Effect> Impact::step() {
     const Layer layer = walks_.back().first;
     const auto visit = [&](const Version& row) {
       const FeatureId id = row.feature.id();
+      const WorkspaceId landing = part_.landing->space;
+      if (layer.space != landing && !Overlay(tools_.store, landing).has_row_of(layer.collection, id))
+        return true;
       consider(layer.collection, id,
-               feature_of(tools_.store.find(image_layer(layer.space, layer.collection), id)));
+               feature_of(tools_.store.find(image_layer(landing, layer.collection), id)));
       return worst_ != Effect::clash;
     };
     if (meter.spent() ||

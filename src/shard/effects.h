@@ -73,7 +73,8 @@ class Effects {
 class Impact {
  public:
   // Live rows that the part writes must have been folded.
-  Impact(Tools tools, const Part& part, WorkspaceId space);
+  // One that is `unreviewed` may have edits of features that have moved out of its reach since its base.
+  Impact(Tools tools, const Part& part, WorkspaceId space, bool unreviewed = false);
   std::optional<Effect> step();  // Nothing until it is known.
 
  private:

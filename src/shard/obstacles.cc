@@ -72,7 +72,8 @@ std::optional<Duration> Concurrency::time_held(const Part& part, Impacts& impact
                         std::pair(is_staging(own), seniority) < std::pair(is_staging(space), hold.taken);
     if (!enforced("holds") || space == own || until <= now || passes) continue;
     const std::optional<Effect> effect =
-        impacts.try_emplace(space, tools(judge), part, space).first->second.step();
+        impacts.try_emplace(space, tools(judge), part, space, /*unreviewed=*/!is_staging(space))
+            .first->second.step();
     if (!effect) return std::nullopt;
     if (effect == Effect::doubtful_merge || effect == (merges ? Effect::merge : Effect::clash))
       return Duration(raw(until) - raw(now));
