@@ -187,6 +187,9 @@ so we suspect clients that try dead nodes again when their 30 s of avoiding them
 
 **Three times the day failed there for reasons that a larger cluster does not cure.** 9,000 workspaces opened in 15 s, and the catalogue refused their pins. Generators could not connect, and the provider reported silent links to them. 154,749 of 204,000 a second completed.
 
+**Fine shards made searches of the whole map too slow.** On 120 machines too, `varde check` could not learn its last outcomes: a filter without a box visits 24,000 shards in waves of 64, which took over the 8 s that a request has.
+So no history has been judged on separate machines with this placement. Such a page should end early with a `next` link. Beside that check, and through two power cuts and a partition, one generator had no failed operation and a search p99 of 4.8 s.
+
 **Links still grow with the cluster.** The median node had 125 at 120 machines, 233 at 300 and 195 at 981, and the most was 1,216, counting both directions. Neighbouring shards are on unrelated hosts by design, so a host's links grow with its shards.
 Any node also coordinates for clients that have no route yet.
 
