@@ -135,6 +135,7 @@ def test_an_atomic_import_that_cannot_finish_names_its_workspace(cluster, live, 
     live.add(parcels, *numbered([0], v=0))
     before = open_workspaces(live)
     command = [VARDE, "import", "--url", cluster.url, "--collection", parcels, "-", "--atomic", "--upsert"]
+    command = ["env", "--default-signal=INT", *command]  # A shell's background jobs inherit it ignored.
     with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as running:
         running.stdin.writelines(json.dumps(one) + "\n" for one in numbered(range(6000), v=1, pad=PADDING))
         running.stdin.flush()
