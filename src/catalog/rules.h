@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/format.h"
+#include "base/shared_bytes.h"
 #include "base/types.h"
 
 namespace varde {
@@ -37,12 +39,24 @@ using Violations = std::vector<Violation>;
 
 inline constexpr size_t kMostViolations = 100;  // In one refusal.
 
+// What else of a collection can be changed.
+struct Terms {
+  SharedBytes description;
+  Duration history{};
+  bool needs_approval = false;
+  bool operator==(const Terms&) const = default;
+};
+
+inline constexpr Format kProposedTermsFormat = 3;
+
 // Rules that are to replace a collection's own, once its features have been checked. Writes heed both
 // meanwhile.
 struct Proposal {
   uint64_t id = 0;  // So that a check cannot vouch for a later proposal of the same rules.
   Rules rules;
   Violations violations;  // If there are any, it has failed and binds nobody.
+  std::optional<Terms> terms;  // They take effect together with the rules.
+  static constexpr std::tuple kAdded{Added{3, &Proposal::terms}};
   bool operator==(const Proposal&) const = default;
 
   [[nodiscard]] bool pending() const { return violations.empty(); }

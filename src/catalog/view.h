@@ -10,6 +10,7 @@
 #include "base/types.h"
 #include "catalog/definitions.h"
 #include "catalog/long_history.h"
+#include "catalog/requests.h"
 #include "catalog/rules.h"
 #include "env/env.h"
 #include "geo/grid.h"
@@ -37,6 +38,12 @@ struct Collection {
   static constexpr std::tuple kAdded{Added{2, &Collection::succession}};
   bool operator==(const Collection&) const = default;
 
+  [[nodiscard]] Terms terms() const { return {description, history, needs_approval}; }
+  void set(const Terms& terms) {
+    description = terms.description;
+    history = terms.history;
+    needs_approval = terms.needs_approval;
+  }
   [[nodiscard]] std::vector<const Rules*> binding_rules() const {
     std::vector<const Rules*> binding;
     if (rules) binding.push_back(&*rules);
@@ -135,7 +142,8 @@ struct CatalogView {
   Definitions definitions;
   std::vector<Tombstone> tombstones;  // The last few thousand, oldest first.
   LongHistory history;
-  static constexpr std::tuple kAdded{Added{2, &CatalogView::forming}};
+  KeyedRequests requests;
+  static constexpr std::tuple kAdded{Added{2, &CatalogView::forming}, Added{3, &CatalogView::requests}};
 
   [[nodiscard]] bool restoring() const { return restore && !restore->finished; }
   [[nodiscard]] const Collection* collection_with(CollectionId id) const {
@@ -145,6 +153,10 @@ struct CatalogView {
   [[nodiscard]] const Tombstone* last_tombstone(std::string_view name) const {
     const auto found = std::ranges::find(tombstones.rbegin(), tombstones.rend(), name, &Tombstone::name);
     return found == tombstones.rend() ? nullptr : &*found;
+  }
+  [[nodiscard]] const KeyedRequest* request_with(const RequestDigest& digest) const {
+    const auto found = requests.find(digest);
+    return found == requests.end() || found->second.at <= retries_horizon ? nullptr : &found->second;
   }
   // Every version of the collection that ended after this is kept.
   [[nodiscard]] Timestamp horizon_of(CollectionId collection) const {
