@@ -38,6 +38,10 @@ struct Call : Services {
   };
   boost::container::small_vector<Parameter, 6> parameters;
 
+  // Of a request to the catalogue that has a retry key: the record that this try would leave, and that of an
+  // earlier try, which has done the work. See keys.h.
+  std::optional<KeyedRequest> keyed, earlier;
+
   [[nodiscard]] std::optional<std::string_view> parameter(std::string_view name) const;
   [[nodiscard]] std::optional<std::string_view> header(std::string_view lower_case_name) const;
   [[nodiscard]] Result<uint32_t> limit(uint32_t otherwise) const;  // At most kMaxLimit.
@@ -51,6 +55,11 @@ struct Call : Services {
   [[nodiscard]] Result<std::string> retry_key() const;
   [[nodiscard]] Result<std::string> retry_key_with_body() const;
   [[nodiscard]] Instant deadline() const { return env.now() + kRequestTime; }
+  // For the one command by which the request changes the catalogue. The note is for its repeats.
+  [[nodiscard]] Errand errand(Instant until, Bytes note = {}) {
+    if (keyed) keyed->note = std::move(note);
+    return {until, keyed};
+  }
 
   // URLs as the client reaches them.
   [[nodiscard]] std::string origin() const;
