@@ -82,7 +82,7 @@ class Admin {
   // Starts or cancels draining, and returns at once. Errc::unprocessable if too few nodes would be left.
   virtual Task<Status> drain_node(NodeId node, bool drain, Instant deadline) = 0;
   // Bars a node and its certificate for good. Errc::conflict while it has replicas: drain it first, also if
-  // it is dead.
+  // it is dead. The same if some shard has not confirmed by the deadline that it is not moving there.
   virtual Task<Status> remove_node(NodeId node, Instant deadline) = 0;
   // Replaces those in this host's view. Errc::stale if they have changed since, which the view then shows.
   // Errc::unprocessable, naming the field, if a value is out of range.

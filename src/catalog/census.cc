@@ -85,8 +85,20 @@ bool Census::hear(HostId host, const Heartbeat& heartbeat, Instant now) {
       shard.settled_at = now + kSettlingTime;
     }
     shard.last = led;
+    if (!led.has_learners) shard.settled_in = heartbeat.edition;
   }
   return changed || !heartbeat.shards.empty() || in_distress(host);
+}
+
+Duration Census::patience_for(const HostRecord& host) const {
+  return (host.resting ? longest_rest() : heartbeat_period()) + kMissedHeartbeats * heartbeat_period() +
+         500ms;
+}
+
+bool Census::is_down(NodeId node) const {
+  const auto found = hosts_.find(host_id(node, 0));
+  return found != hosts_.end() &&
+         (found->second.hung_up || found->second.silence > patience_for(found->second));
 }
 
 bool Census::pass_time(const CatalogState& state, Duration elapsed, HostId leader) {
@@ -100,10 +112,8 @@ bool Census::pass_time(const CatalogState& state, Duration elapsed, HostId leade
   bool changed = false;
   relays_.clear();
   for (auto& [host, record] : hosts_) {
-    const Duration due = record.resting ? longest_rest() : heartbeat_period();
-    const Duration patience = due + kMissedHeartbeats * heartbeat_period() + 500ms;
     const Duration before = std::exchange(record.silence, record.silence + elapsed);
-    const bool was_up = std::exchange(record.up, record.up && record.silence <= patience);
+    const bool was_up = std::exchange(record.up, record.up && record.silence <= patience_for(record));
     changed |= was_up != record.up || (before < grace && record.silence >= grace);
     if (record.up && lane_of(host) == 0 && host != leader) relays_.push_back(host);
   }
@@ -112,7 +122,10 @@ bool Census::pass_time(const CatalogState& state, Duration elapsed, HostId leade
 }
 
 void Census::lose(HostId host) {
-  if (const auto found = hosts_.find(host); found != hosts_.end()) found->second.up = false;
+  const auto found = hosts_.find(host);
+  if (found == hosts_.end()) return;
+  found->second.up = false;
+  found->second.hung_up = true;
 }
 
 std::vector<HostId> Census::to_rouse() {

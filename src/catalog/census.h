@@ -17,7 +17,7 @@ class Census {
     void extend(Instant now);
   };
   struct HostRecord {
-    bool up = false;
+    bool up = false, hung_up = false;
     std::string trouble;
     // Counted only while the leader itself runs, so that its own pause does not make everyone look dead.
     Duration silence{};
@@ -31,6 +31,7 @@ class Census {
   };
   struct ShardRecord {
     LedShard last;
+    uint64_t settled_in = 0;  // The edition that its leader had when it last reported no learners.
     // A new leader has measured nothing yet. Until `settled_at`, the load is at least its predecessor's.
     double inherited_load = 0;
     Instant settled_at;
@@ -57,6 +58,8 @@ class Census {
   [[nodiscard]] Duration heartbeat_period() const;
   [[nodiscard]] Duration longest_rest() const;
   [[nodiscard]] bool all_up() const;
+  // It has missed heartbeats. A node that a new leader has merely not heard yet is neither up nor down.
+  [[nodiscard]] bool is_down(NodeId node) const;
   [[nodiscard]] const ClusterLoad& load() const { return load_; }
   [[nodiscard]] bool in_distress(HostId host) const;  // It is saturated, or far slower than most.
   // Whom `host` should fetch large updates from; kNoHost for the leader.
@@ -64,6 +67,7 @@ class Census {
 
  private:
   void sum_up();
+  [[nodiscard]] Duration patience_for(const HostRecord& host) const;
   [[nodiscard]] bool has_room_on_probation(Instant now) const;
   [[nodiscard]] bool lags(const HostReport& host) const;
 

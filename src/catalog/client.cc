@@ -52,7 +52,7 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
                             report_soon();
                           }}),
       hurried_(env_) {
-  if (Result<CatalogState> cached = file_.load()) act_on(editions_.install(*std::move(cached)));
+  loaded_ = load_cache();
   if (config.founding) accept({.image = image_of(*config.founding)});
   // After the cache, which may have older addresses.
   for (const NodeAddress& seed : config.seeds) env_.network().set_address(seed.id, seed.peer);
@@ -63,8 +63,15 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
   rpc_.serve<Relay>([this](HostId /*from*/, Relay request) { return relay(request.edition); });
 }
 
-void CatalogClient::start(std::function<std::vector<ShardReport>()> reports) {
+Status CatalogClient::load_cache() {
+  if (std::optional<CatalogState> cached = TRY(file_.load())) act_on(editions_.install(*std::move(cached)));
+  return Done{};
+}
+
+void CatalogClient::start(std::function<std::vector<ShardReport>()> reports,
+                          std::function<bool(GroupId)> regrouping) {
   reports_ = std::move(reports);
+  regrouping_ = std::move(regrouping);
   if (view().edition != 0) file_.save_within(0s);
   scope_.spawn(keep_beating());
 }
@@ -153,7 +160,7 @@ CatalogClient::Digests CatalogClient::add_reports(Heartbeat& heartbeat) {
     const Group* group = replicas_.find(id);
     if (!group) continue;
     report.info.replicas = group->members().voters;
-    LedShard led{std::move(report), !group->members().learners.empty()};
+    LedShard led{std::move(report), !group->members().learners.empty() || regrouping_(id)};
     Digest& digest = digests[id] = {
         .urgent = digest_of({{.info = led.report.info, .load = led.report.load}, led.has_learners}, 25),
         .whole = digest_of(led, 100)};
@@ -238,7 +245,7 @@ Task<> CatalogClient::beat(bool urgent) {
   rest_ = reply->rest;
   cluster_load_ = reply->load;
   reported_ = std::move(digests);
-  if (std::exchange(leader_term_, reply->term) != reply->term) {
+  if (std::exchange(roll_call_, reply->term) != reply->term) {
     reported_.clear();
     hurry_ = true;
   }

@@ -19,10 +19,12 @@ class CatalogClient final : public Catalog {
     std::optional<CatalogState> founding;
   };
 
-  // Loads the cached view. It calls `replicas` only after start().
+  // It calls `replicas` only after start().
   CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const CatalogServer& server, Config config);
+  // The cached view was loaded when this was made. Fails if it could not be read.
+  [[nodiscard]] const Status& loaded() const { return loaded_; }
   // Begins the heartbeats. `reports` describes the shards that this host leads.
-  void start(std::function<std::vector<ShardReport>()> reports);
+  void start(std::function<std::vector<ShardReport>()> reports, std::function<bool(GroupId)> regrouping);
   // Asks for no more replicas or leaderships.
   void retire();
   // Waits until there is a view, which a new host lacks. False at the deadline.
@@ -42,7 +44,7 @@ class CatalogClient final : public Catalog {
   [[nodiscard]] const CatalogView& view() const override { return state().view; }
   [[nodiscard]] std::optional<Pin> pin_of(Pin::Kind kind, uint64_t owner) const override;
   Task<Status> refresh(Instant deadline) override;
-  [[nodiscard]] bool has_answered() const override { return leader_term_ != 0; }
+  [[nodiscard]] bool has_answered() const override { return roll_call_ != 0; }
   [[nodiscard]] const Release& release() const override { return node_.release; }
   [[nodiscard]] bool leading() const override { return server_.leading(); }
   [[nodiscard]] ClusterLoad cluster_load() const override { return cluster_load_; }
@@ -72,6 +74,7 @@ class CatalogClient final : public Catalog {
   };
   using Digests = std::map<GroupId, Digest>;
 
+  Status load_cache();
   void accept(const CatalogUpdate& update);
   void act_on(const Editions::News& news);
   Task<bool> accept_in_full(const CatalogUpdate& update, Instant deadline);  // False at the deadline.
@@ -99,9 +102,11 @@ class CatalogClient final : public Catalog {
   Signal updated_;
   CatchUp catch_up_;
 
+  Status loaded_ = Done{};
   std::function<std::vector<ShardReport>()> reports_;
-  uint64_t leader_term_ = 0;
-  Digests reported_;  // To the leader of that term.
+  std::function<bool(GroupId)> regrouping_;  // As in Mover.
+  uint64_t roll_call_ = 0;
+  Digests reported_;  // In that roll call.
   Duration period_ = kShortestHeartbeatPeriod, rest_{};
   Instant rest_until_;   // Until then, a heartbeat that would say nothing is not sent.
   bool active_ = false;  // The last heartbeat had reports.

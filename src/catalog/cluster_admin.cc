@@ -5,6 +5,7 @@ namespace {
 
 // Someone who asks about a sick cluster wants an answer soon.
 constexpr Duration kStatusTime = 2s, kRollCallTime = 1s;
+constexpr Duration kRemovalPause = 100ms;
 
 }  // namespace
 
@@ -75,7 +76,16 @@ Task<Status> ClusterAdmin::drain_node(NodeId node, bool drain, Instant deadline)
 }
 
 Task<Status> ClusterAdmin::remove_node(NodeId node, Instant deadline) {
-  return catalog_.change(command::RemoveNode{node}, deadline);
+  for (;; co_await sleep(rpc_.env(), kRemovalPause)) {
+    const bool known = catalog_.state().nodes.contains(node);
+    const Status removed = co_await catalog_.change(command::RemoveNode{node}, deadline);
+    // The reply to an earlier try was lost.
+    if (known && catalog_.view().barred.nodes.contains(node)) co_return Done{};
+    if (!removed.is(Errc::conflict) || replicas_on(catalog_.state(), node) > 0 ||
+        rpc_.env().now() + kRollCallTime >= deadline)
+      co_return removed;
+    if (!is_draining(catalog_.state(), node)) CO_TRY(co_await drain_node(node, /*drain=*/true, deadline));
+  }
 }
 
 Task<Result<uint64_t>> ClusterAdmin::trust_disk(NodeId node, Instant deadline) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/departures.h"
+
 namespace varde::catalog {
 namespace {
 
@@ -47,12 +49,18 @@ Task<> Dispatcher::run(bool changed) {
   allowance_ = planned.left;
   for (auto& [index, move] : planned.moves) {
     const placement::Group& group = cluster->groups[index];
+    if (adds_a_leaver(state_, move, group.replicas)) continue;  // Drained while the plan was made.
     const Duration time =
         move.replicas == group.replicas
             ? kHandoverTime
             : kLeastCopyTime + static_cast<int64_t>(group.bytes / kSlowestCopyBytesPerSecond) * 1s;
     send(under_way_[group.id] = {std::move(move), now + time}, group.leader);
   }
+}
+
+std::vector<HostId> Dispatcher::catalog_target() const {
+  const auto found = under_way_.find(kCatalogGroup);
+  return found == under_way_.end() ? std::vector<HostId>() : found->second.move.replicas;
 }
 
 std::vector<placement::Host> Dispatcher::survey_hosts() const {
@@ -113,7 +121,9 @@ bool Dispatcher::is_over(const UnderWay& under_way, const placement::Group& grou
   const bool hopeless = std::ranges::any_of(move.replicas, [&](HostId host) {
     return !is_up(host) && (host == move.leader || !std::ranges::binary_search(group.replicas, host));
   });
-  return done || hopeless || rpc_.env().now() >= under_way.give_up_at;
+  // The catalogue's own move is seen through, since nothing else would show that it has begun.
+  const bool unwanted = move.group != kCatalogGroup && adds_a_leaver(state_, move, group.replicas);
+  return done || hopeless || unwanted || rpc_.env().now() >= under_way.give_up_at;
 }
 
 void Dispatcher::send(UnderWay& under_way, HostId leader) {

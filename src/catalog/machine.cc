@@ -187,6 +187,8 @@ Task<Result<Submit::Reply>> CatalogServer::answer(HostId /*from*/, Submit submit
     co_await sleep(rpc_.env(), 20ms);
   if (!leader_) co_return not_leading();
   if (!leader_->verdicts_.contains(submit.ticket)) {
+    if (Status vetted = leader_->steward_->vet(submit.command); !vetted)
+      co_return Submit::Reply{vetted.error(), leader_->editions_.since(submit.edition)};
     // Growing the cluster and releasing pins are how a full disk is cured.
     const bool urgent = !std::holds_alternative<command::AddPin>(submit.command) &&
                         !std::holds_alternative<command::CreateCollection>(submit.command);

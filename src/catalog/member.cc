@@ -44,6 +44,7 @@ ReplicaOptions Member::completed(ReplicaOptions options) const {
 
 Status Member::start(ShardKeeper shards) {
   shards_ = std::move(shards);
+  TRY(catalog_.loaded());
   TRY(replicas_->recover());
   if (founding_ && replicas_->disk_was_empty()) found(*founding_);
   founding_.reset();
@@ -55,7 +56,7 @@ Status Member::start(ShardKeeper shards) {
     const Group* group = replicas_->find(shard);
     return group ? group->trouble() : std::string();
   });
-  catalog_.start(shards_.reports);
+  catalog_.start(shards_.reports, [this](GroupId shard) { return mover_.regrouping(shard); });
   return Done{};
 }
 

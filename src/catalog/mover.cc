@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/departures.h"
+
 namespace varde::catalog {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr Duration kLongestStep = 1min;
 
 }  // namespace
 
-Mover::Mover(Rpc& rpc, Replicas& replicas, Catalog& catalog)
+Mover::Mover(Rpc& rpc, Replicas& replicas, CatalogClient& catalog)
     : rpc_(rpc), replicas_(replicas), catalog_(catalog) {
   rpc_.on<Move>([this](HostId /*from*/, Move move) { scope_.spawn(carry_out(std::move(move))); });
 }
@@ -22,7 +24,8 @@ Group* Mover::led_group(GroupId id) const {
 
 Task<> Mover::carry_out(Move move) {
   Group* group = led_group(move.group);
-  if (!group || move.replicas.empty() || std::exchange(under_way_[move.group], move) == move) co_return;
+  if (!group || adds_a_leaver(catalog_.state(), move, group->members().voters)) co_return;
+  if (move.replicas.empty() || std::exchange(under_way_[move.group], move) == move) co_return;
   const Error slow{Errc::unavailable};
   Status status = Done{};
   if (!std::ranges::is_permutation(group->members().voters, move.replicas) ||
@@ -30,7 +33,9 @@ Task<> Mover::carry_out(Move move) {
     // If this host is leaving, it hands over to the first that it can.
     std::vector<HostId> voters = move.replicas;
     std::ranges::partition(voters, [&](HostId host) { return host == move.leader; });
+    const auto mark = regrouping_.insert(move.group);
     status = co_await within(rpc_.env(), kLongestStep, group->reconfigure(std::move(voters)), slow);
+    regrouping_.erase(mark);
   }
   group = led_group(move.group);
   if (status && group && move.leader != rpc_.self()) {

@@ -1,15 +1,17 @@
 #pragma once
 
-#include "catalog/protocol.h"
-#include "replica/replicas.h"
+#include "catalog/client.h"
 
 namespace varde::catalog {
 
-// Carries out the catalogue's moves on the groups that this host leads. Any move is safe at any time, so a
-// late or repeated one costs only work.
+// Carries out the catalogue's moves on the groups that this host leads. A late or repeated move costs only
+// work, since none gives a shard to a node that is on its way out.
 class Mover {
  public:
-  Mover(Rpc& rpc, Replicas& replicas, Catalog& catalog);
+  Mover(Rpc& rpc, Replicas& replicas, CatalogClient& catalog);
+
+  // Whether the group's members are being changed, which they may not show yet.
+  [[nodiscard]] bool regrouping(GroupId id) const { return regrouping_.contains(id); }
 
  private:
   Task<> carry_out(Move move);
@@ -17,8 +19,9 @@ class Mover {
 
   Rpc& rpc_;
   Replicas& replicas_;
-  Catalog& catalog_;
+  CatalogClient& catalog_;
   std::map<GroupId, Move> under_way_;
+  std::multiset<GroupId> regrouping_;
   Scope scope_;
 };
 

@@ -15,7 +15,7 @@ struct PieceHead {
 };
 
 Status for_each_piece(const File& file, FunctionRef<void(BytesView)> visit) {
-  const Error damaged{Errc::io, "a file of the catalogue is damaged"};
+  const Error damaged{Errc::invalid, "a file of the catalogue is damaged"};
   uint64_t offset = 0;
   Bytes bytes;
   const auto take = [&](uint64_t size) -> Status {

@@ -9,7 +9,7 @@ namespace varde::catalog {
 // And syncs it. It lets go of each piece once that is written, since it may have been replaced meanwhile.
 Status write_pieces(File& file, Pieces pieces);
 bool holds_pieces(const File& file);  // Going by its first bytes.
-// Errc::io if the file is damaged.
+// Errc::invalid if the file is damaged, and Errc::io if it cannot be read.
 Status read_pieces(const File& file, Pieces& onto);
 Status verify_pieces(const File& file);
 

@@ -20,7 +20,7 @@ struct WhoLeads {
 
 struct LedShard {
   ShardReport report;
-  bool has_learners = false;
+  bool has_learners = false;  // Or its leader is about to change its members.
 };
 
 inline constexpr Duration kShortestHeartbeatPeriod = 500ms;
@@ -41,7 +41,7 @@ struct Heartbeat {
   static constexpr std::tuple kAdded{Added{2, &Heartbeat::clock}};
 
   struct Reply {
-    uint64_t term = 0;
+    uint64_t term = 0;  // Names a roll call. When it changes, the host reports every shard again.
     Duration period{};
     Duration rest{};  // After a heartbeat without shards, how long it may stay silent if nothing happens.
     bool calm_hosts = true;  // Format 1 read this.

@@ -178,9 +178,23 @@ Status check_dispensable(const CatalogState& state, const NodeInfo& node) {
               replica_count(state));
 }
 
+uint32_t replicas_among(const CatalogState& state, uint32_t nodes) {
+  const uint32_t possible = std::clamp(nodes, 1U, std::max(state.view.settings.replicas, 1U));
+  return possible % 2 == 1 || (possible == 2 && state.shared) ? possible : possible - 1;
+}
+
+// Its successor may have raised the number of replicas that are due, which a dead node does not supply. Three
+// survive as many more failures as five with one dead.
+bool is_dispensable_when_down(const CatalogState& state) {
+  const uint32_t others = active_nodes(state) - 1, kept = replicas_among(state, others);
+  const auto is_met = [&](const auto& cell) { return cell.second.shard.replicas.size() <= kept; };
+  return others > 0 && (kept >= 3 || (state.catalog_replicas.size() <= kept &&
+                                      std::ranges::all_of(state.shards.cells(), is_met)));
+}
+
 Made run(CatalogState& state, const DrainNode& drain) {
   NodeInfo& node = *TRY(find_node(state, drain.node));
-  if (drain.drain) TRY(check_dispensable(state, node));
+  if (drain.drain && !(drain.down && is_dispensable_when_down(state))) TRY(check_dispensable(state, node));
   node.state = drain.drain ? NodeInfo::State::draining : NodeInfo::State::active;
   return 0;
 }
@@ -203,10 +217,7 @@ void raise_format(CatalogState& state) {
 
 Made run(CatalogState& state, const RemoveNode& remove) {
   const NodeInfo& node = *TRY(find_node(state, remove.node));
-  const auto is_here = [&](HostId host) { return node_of(host) == remove.node; };
-  auto held = std::ranges::count_if(state.catalog_replicas, is_here);
-  for (const ShardInfo& shard : state.shards.shards()) held += std::ranges::count_if(shard.replicas, is_here);
-  if (held > 0)
+  if (const size_t held = replicas_on(state, remove.node); held > 0)
     return fail(Errc::conflict, "node {} still has {} replicas; drain it first", remove.node, held);
   TRY(check_dispensable(state, node));
   revoke_if_unused(state, state.nodes.extract(remove.node).mapped().certificate);
@@ -300,9 +311,18 @@ size_t count_items(const CatalogState& state) {
          state.leases.size() + state.view.accounts.size();
 }
 
-uint32_t replica_count(const CatalogState& state) {
-  const uint32_t possible = std::clamp(active_nodes(state), 1U, std::max(state.view.settings.replicas, 1U));
-  return possible % 2 == 1 || (possible == 2 && state.shared) ? possible : possible - 1;
+bool is_draining(const CatalogState& state, NodeId node) {
+  const auto found = state.nodes.find(node);
+  return found != state.nodes.end() && found->second.state == NodeInfo::State::draining;
 }
+
+size_t replicas_on(const CatalogState& state, NodeId node) {
+  const auto is_here = [&](HostId host) { return node_of(host) == node; };
+  auto held = std::ranges::count_if(state.catalog_replicas, is_here);
+  for (const ShardInfo& shard : state.shards.shards()) held += std::ranges::count_if(shard.replicas, is_here);
+  return static_cast<size_t>(held);
+}
+
+uint32_t replica_count(const CatalogState& state) { return replicas_among(state, active_nodes(state)); }
 
 }  // namespace varde::catalog

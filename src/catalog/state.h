@@ -40,6 +40,8 @@ struct AdmitNode {};
 struct DrainNode {
   NodeId node = 0;
   bool drain = true;
+  bool down = false;  // As the leader saw it.
+  static constexpr std::tuple kAdded{Added{3, &DrainNode::down}};
 };
 struct RemoveNode {
   NodeId node = 0;
@@ -162,6 +164,10 @@ Result<uint64_t> execute(CatalogState& state, const Command& command);
 
 // Shards, nodes, collections, pins and accounts.
 size_t count_items(const CatalogState& state);
+
+bool is_draining(const CatalogState& state, NodeId node);
+// Of the shards and the catalogue, as far as they have been reported.
+size_t replicas_on(const CatalogState& state, NodeId node);
 
 // How many replicas each group should have now.
 uint32_t replica_count(const CatalogState& state);

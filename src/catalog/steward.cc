@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/too_old.h"
+#include "catalog/departures.h"
 
 namespace varde::catalog {
 namespace {
@@ -67,7 +68,7 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
   }
   if (!new_nodes_.empty() || !new_shards_.empty()) observed_.notify();
 
-  Heartbeat::Reply reply{.term = group_.term(),
+  Heartbeat::Reply reply{.term = group_.term() + (roll_calls_ << 32),
                          .period = census_.heartbeat_period(),
                          .rest = census_.longest_rest(),
                          .load = census_.load()};
@@ -101,18 +102,53 @@ Result<Heartbeat::Reply> Steward::hear(HostId from, Heartbeat heartbeat) {
   return reply;
 }
 
-void Steward::applied(const Command& command) {
-  if (!std::holds_alternative<command::Tick>(command)) {
-    std::set<HostId> deputies;
-    for (const HostId host : census_.to_rouse()) {
-      if (const auto branch = branches_.find(host); branch != branches_.end()) {
-        deputies.insert(branch->second);
-      } else if (host != rpc_.self()) {
-        rpc_.send(host, Rouse{});
-      }
-    }
-    for (const HostId deputy : deputies) rpc_.send(deputy, RouseBranch{});
+Status Steward::vet(Command& command) {
+  if (auto* drain = std::get_if<command::DrainNode>(&command); drain != nullptr && drain->drain) {
+    drain->down = state_.view.format >= 3 && census_.is_down(drain->node);
+    return check_successors(state_, census_, drain->node);
   }
+  const auto* remove = std::get_if<command::RemoveNode>(&command);
+  return remove != nullptr ? check_removal(remove->node) : Done{};
+}
+
+Status Steward::check_removal(NodeId node) {
+  if (!state_.nodes.contains(node)) return fail(Errc::not_found, "there is no node {}", node);
+  if (const size_t held = replicas_on(state_, node); held > 0 || !is_draining(state_, node))
+    return fail(Errc::conflict, "node {} still has {} replicas; drain it first", node, held);
+  const Membership& members = group_.members();
+  if (is_on_node(members.voters, node) || is_on_node(members.learners, node) ||
+      is_on_node(dispatcher_.catalog_target(), node))
+    return fail(Errc::conflict, "the catalogue is moving to node {}, or from it", node);
+  const uint64_t edition = drained_in_.try_emplace(node, editions_.edition()).first->second;
+  const std::optional<GroupId> shard = shard_that_may_need(state_, census_, node, edition);
+  if (!shard) return Done{};
+  call_the_roll();
+  return fail(Errc::conflict, "the leader of shard {} has yet to confirm that it is not moving to node {}",
+              *shard, node);
+}
+
+void Steward::call_the_roll() {
+  if (env_.now() < next_roll_call_) return;
+  next_roll_call_ = env_.now() + 2 * census_.heartbeat_period();
+  ++roll_calls_;
+  rouse_hosts();
+}
+
+void Steward::rouse_hosts() {
+  std::set<HostId> deputies;
+  for (const HostId host : census_.to_rouse()) {
+    if (const auto branch = branches_.find(host); branch != branches_.end()) {
+      deputies.insert(branch->second);
+    } else if (host != rpc_.self()) {
+      rpc_.send(host, Rouse{});
+    }
+  }
+  for (const HostId deputy : deputies) rpc_.send(deputy, RouseBranch{});
+}
+
+void Steward::applied(const Command& command) {
+  if (!std::holds_alternative<command::Tick>(command)) rouse_hosts();
+  std::erase_if(drained_in_, [&](const auto& node) { return !is_draining(state_, node.first); });
   if (std::holds_alternative<command::Observe>(command) ||
       std::holds_alternative<command::DrainNode>(command) ||
       std::holds_alternative<command::ChangeSettings>(command)) {

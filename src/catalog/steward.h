@@ -16,11 +16,16 @@ class Steward {
   Result<Heartbeat::Reply> hear(HostId from, Heartbeat heartbeat);
   Branch::Reply hear(HostId from, Branch batch);
   void lost(HostId host) { census_.lose(host); }
+  // Checks a client's command against what only the leader knows, and completes it from that.
+  Status vet(Command& command);
   void applied(const Command& command);
   [[nodiscard]] ClusterStatus status() const;
 
  private:
   Result<Heartbeat::Reply> record(HostId from, Heartbeat& heartbeat);
+  Status check_removal(NodeId node);
+  void call_the_roll();
+  void rouse_hosts();
   Task<> log_observations();
   Task<> keep_time();
   Task<> place_replicas();
@@ -40,6 +45,10 @@ class Steward {
   // Heard, and not yet in the log.
   std::map<NodeId, NodeInfo> new_nodes_;
   std::map<GroupId, ShardInfo> new_shards_;
+  std::map<NodeId, uint64_t>
+      drained_in_;  // Of nodes to be removed: an edition since which they have drained.
+  uint64_t roll_calls_ = 0;
+  Instant next_roll_call_;
   bool replan_ = true, distress_ = false;
   Signal observed_, disturbed_, alarmed_;
   Scope scope_;

@@ -45,21 +45,29 @@ Status write_view(Disk& disk, const SharedBytes& outline, const std::string& des
 // Format 1 had an image and its checksum.
 Result<CatalogState> read_whole(const File& file) {
   Bytes bytes(file.size(), 0);
-  if (bytes.size() < sizeof(uint32_t)) return Error{Errc::io};
+  if (bytes.size() < sizeof(uint32_t)) return Error{Errc::invalid};
   TRY(file.read(0, bytes.data(), bytes.size()));
   const BytesView image = BytesView(bytes).substr(0, bytes.size() - sizeof(uint32_t));
-  if (crc32c(image) != load_fixed<uint32_t>(&bytes[image.size()])) return Error{Errc::io};
+  if (crc32c(image) != load_fixed<uint32_t>(&bytes[image.size()])) return Error{Errc::invalid};
   return state_of(image);
 }
 
 }  // namespace
 
-Result<CatalogState> ViewFile::load() {
+Result<std::optional<CatalogState>> ViewFile::load() {
+  Result<CatalogState> state = read();
+  if (state) return std::optional(*std::move(state));
+  if (state.is(Errc::not_found) || state.is(Errc::invalid)) return std::optional<CatalogState>();
+  return fail(Errc::io, "cannot read {}: {}", kName, state.error().detail);
+}
+
+Result<CatalogState> ViewFile::read() {
   const std::shared_ptr<File> file = TRY(env_.disk().open(kName));
-  if (!holds_pieces(*file)) return read_whole(*file);
   Pieces pieces;
-  TRY(read_pieces(*file, pieces));
-  if (pieces.size() != 2) return Error{Errc::io};
+  const Status in_pieces = read_pieces(*file, pieces);
+  if (in_pieces.is(Errc::invalid)) return read_whole(*file);
+  TRY(in_pieces);
+  if (pieces.size() != 2) return Error{Errc::invalid};
   const std::string name(pieces.back().view());
   pieces.pop_back();
   TRY(read_pieces(*TRY(env_.disk().open(name)), pieces));

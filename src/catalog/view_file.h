@@ -5,14 +5,15 @@
 namespace varde::catalog {
 
 // Keeps a host's cache of the catalogue on its disk, so that after a restart it serves searches and fixes
-// even while the catalogue is down. The file may lag, or be lost: it is only a cache.
+// even while the catalogue is down. The file may lag, or be lost: it is only a cache. But it names the nodes
+// that a lone voter must ask before it serves, so a host that cannot read it does not start.
 class ViewFile {
  public:
   ViewFile(Env& env, const CatalogState& state) : env_(env), state_(state), wanted_(env) {
     scope_.spawn(keep());
   }
 
-  Result<CatalogState> load();  // Fails if the file is absent or damaged.
+  Result<std::optional<CatalogState>> load();  // Nothing if the file is absent or damaged.
   void save_within(Duration delay);
 
  private:
@@ -22,6 +23,7 @@ class ViewFile {
     std::vector<SharedBytes::Identity> descriptions;
   };
 
+  Result<CatalogState> read();  // Errc::invalid if it is damaged.
   [[nodiscard]] bool lags_far() const;
   Task<> keep();
   Task<Status> save(Duration& rest);  // Adds the rest that its work has earned.

@@ -45,11 +45,12 @@ Status drain(const Options& options) {
 
 Status remove(const Options& options) {
   // A replica that was on its way to the node may arrive after the node has been seen empty.
-  while (true) {
+  for (std::string shown;;) {
     TRY(drain(options));
     const Result<Json> removed = options.remote.call("DELETE", options.node_path());
     if (removed) break;
     if (!removed.is(Errc::conflict)) return removed.error();
+    if (std::exchange(shown, removed.error().detail) != shown) fmt::print(stderr, "waiting: {}\n", shown);
     std::this_thread::sleep_for(500ms);
   }
   fmt::print("Node {} is removed, and stops by itself. Delete its data folder.\n", options.node);

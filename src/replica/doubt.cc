@@ -72,29 +72,8 @@ void Replica::hear_of(uint64_t version) {
   if (!core_.sound()) reconsider();
 }
 
-// Those who held this replica's tombstone may all have lost it.
-void Replica::consult_directory() {
-  const Membership& members = core_.log().members();
-  if (core_.blank() || (!machine_ && core_.leader() != kNoHost)) return;
-  const std::optional<Membership> listed = hub_.listed_after(id_, claim(), members.version);
-  if (!listed) return;
-  hear_of(listed->version);
-  if (core_.leader() == kNoHost) {
-    if (listed->version == kDissolved) return learn(*listed);
-    // The directory lists no learners, so only a member can say that this host is out.
-    for (const HostId host : listed->others(hub_.self)) hub_.rpc.send(host, Inquiry{id_, members_.version});
-  } else if (serving() && listed->version != kDissolved && core_.may_change_members() &&
-             std::ranges::any_of(members.voters, [&](HostId voter) { return hub_.peers.overruled(voter); })) {
-    // The operator has given up that membership with the disks that held it, but routes still follow it.
-    Membership renumbered = members;
-    renumbered.version = listed->version + 1;
-    core_.change_members(std::move(renumbered));
-    hub_.advance_soon(*this);
-  }
-}
-
 std::string Replica::describe_doubt(const std::string& down) const {
-  if (lone() && !core_.lost_data()) {
+  if (lone() && (!core_.lost_data() || (!hub_.solitude.cleared() && !outdated()))) {
     return fmt::format(
         "its disk may be from before the cluster grew: waiting for {}, or for an operator's override",
         hub_.solitude.waiting_for());

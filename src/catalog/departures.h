@@ -1,0 +1,25 @@
+// When a node may be drained or removed. The catalogue's leader decides that before it proposes the command,
+// since the shard map lags behind the groups, and a node that is barred never returns.
+//
+// A host that knows a node to be draining starts no move to it. So the node is free to go once the leader of
+// every shard, knowing that, has reported that the shard is not on the node and is not changing its members.
+#pragma once
+
+#include "catalog/census.h"
+
+namespace varde::catalog {
+
+// Whether the move would give a shard with these voters to a node that is draining or has been removed.
+bool adds_a_leaver(const CatalogState& state, const Move& move, const std::vector<HostId>& voters);
+
+// Errc::unprocessable if too few of the other nodes are up to take a living node's replicas.
+Status check_successors(const CatalogState& state, const Census& census, NodeId node);
+
+// The first shard that may be on the node or on its way there, for all that its leader has said since it had
+// `edition`, in which the node was draining.
+std::optional<GroupId> shard_that_may_need(const CatalogState& state, const Census& census, NodeId node,
+                                           uint64_t edition);
+
+bool is_on_node(const std::vector<HostId>& hosts, NodeId node);
+
+}  // namespace varde::catalog
