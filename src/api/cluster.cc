@@ -197,13 +197,13 @@ Reply admit_node(Call& call) {
 
 Reply drain_node(Call& call) {
   const NodeId node = CO_TRY(named_node(call));
-  CO_TRY(co_await call.admin.drain_node(node, call.request.method == "PUT", call.deadline()));
+  CO_TRY(co_await call.admin.drain_node(node, call.request.method == "PUT", call.errand(call.deadline())));
   co_return no_content();
 }
 
 Reply remove_node(Call& call) {
   const NodeId node = CO_TRY(named_node(call));
-  CO_TRY(co_await call.admin.remove_node(node, call.deadline()));
+  CO_TRY(co_await call.admin.remove_node(node, call.errand(call.deadline())));
   co_return no_content();
 }
 
@@ -225,7 +225,8 @@ Reply patch_settings(Call& call) {
     const Settings settings = CO_TRY(patched(call.catalog.view().settings, call.request.body));
     if (settings.undo_window != Settings().undo_window)
       CO_TRY(co_await call.database.await_format(kHistoryFormat, deadline));
-    const Status changed = co_await call.admin.change_settings(settings, deadline);
+    const Status changed =
+        co_await call.admin.change_settings(settings, call.errand(deadline, describe(settings).text()));
     if (changed.is(Errc::stale)) continue;
     CO_TRY(changed);
     co_return respond(200, describe(settings));

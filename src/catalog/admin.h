@@ -80,18 +80,18 @@ class Admin {
   // For a node that is about to start with an empty folder. It joins when its hosts first report.
   virtual Task<Result<Admission>> admit_node(Instant deadline) = 0;
   // Starts or cancels draining, and returns at once. Errc::unprocessable if too few nodes would be left.
-  virtual Task<Status> drain_node(NodeId node, bool drain, Instant deadline) = 0;
+  virtual Task<Status> drain_node(NodeId node, bool drain, Errand errand) = 0;
   // Bars a node and its certificate for good. Errc::conflict while it has replicas: drain it first, also if
   // it is dead. The same if some shard has not confirmed by the deadline that it is not moving there.
-  virtual Task<Status> remove_node(NodeId node, Instant deadline) = 0;
+  virtual Task<Status> remove_node(NodeId node, Errand errand) = 0;
   // Replaces those in this host's view. Errc::stale if they have changed since, which the view then shows.
   // Errc::unprocessable, naming the field, if a value is out of range.
-  virtual Task<Status> change_settings(Settings settings, Instant deadline) = 0;
+  virtual Task<Status> change_settings(Settings settings, Errand errand) = 0;
   // The operator's word that a node's disk was not rolled back, or that the loss is accepted: its replicas
   // that wait for dead peers take part again. Returns how many did. It does not need the catalogue.
   virtual Task<Result<uint64_t>> trust_disk(NodeId node, Instant deadline) = 0;
   // Creates or replaces an account. Without one, removes it.
-  virtual Task<Status> set_account(std::string name, std::optional<Account> account, Instant deadline) = 0;
+  virtual Task<Status> set_account(std::string name, std::optional<Account> account, Errand errand) = 0;
   // Makes `key` the first of a shard, so that an import can spread before its data arrives.
   virtual Task<Status> split_at(Key key, Instant deadline) = 0;
 };

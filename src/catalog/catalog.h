@@ -64,29 +64,30 @@ class Catalog {
   virtual void report(const HostReport& host) = 0;
 
   // On success of any of these, view() shows the change.
+  // Those with an errand fail, and do nothing, if its request has a record in view() from another try.
   // Errc::stale while the deletion of its predecessor awaits the fence.
-  virtual Task<Result<Collection>> create_collection(Collection collection, Instant deadline) = 0;
+  virtual Task<Result<Collection>> create_collection(Collection collection, Errand errand) = 0;
   // Errc::stale if its description has changed since `was`.
-  virtual Task<Status> describe_collection(const Collection& was, SharedBytes description,
-                                           Instant deadline) = 0;
+  virtual Task<Status> describe_collection(const Collection& was, SharedBytes description, Errand errand) = 0;
   // Also raises the revision of view().definitions. Errc::stale unless it is as `was`. Use ../db/fence.h.
-  virtual Task<Status> redefine_collection(Collection was, Collection wanted, Instant deadline) = 0;
+  virtual Task<Status> redefine_collection(Collection was, Collection wanted, Errand errand) = 0;
   // Errc::stale if it is gone already. The shards must then be fenced.
-  virtual Task<Status> delete_collection(CollectionId id, uint64_t request, Bytes dialect,
-                                         Instant deadline) = 0;
+  virtual Task<Status> delete_collection(CollectionId id, uint64_t request, Bytes dialect, Errand errand) = 0;
+  // Records a request that has changed nothing. Errc::stale if there is a collection named `absent`.
+  virtual Task<Status> remember(KeyedRequest request, std::string absent, Instant deadline) = 0;
   // Every shard had that revision's fence by `at`.
   virtual Task<Status> confirm_fence(uint64_t revision, Timestamp at, Instant deadline) = 0;
   // Errc::history_gone unless it is above the horizon or a pin at the same time contains its area. Adding
   // one again renews it. A review pin replaces its owner's older review pins, and a user's snapshot keeps the
   // first pin that it was given.
-  virtual Task<Status> add_pin(Pin pin, Instant deadline) = 0;
+  virtual Task<Status> add_pin(Pin pin, Errand errand) = 0;
   // Releases the owner's pins of that kind whose time is below `below`.
-  virtual Task<Status> release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Instant deadline) = 0;
+  virtual Task<Status> release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Errand errand) = 0;
   // All of them or none.
   virtual Task<Status> add_pins(std::vector<Pin> pins, Instant deadline) = 0;
   // Errc::history_gone if the owner has none.
   virtual Task<Status> renew_pins(Pin::Kind kind, uint64_t owner, std::optional<Duration> lifetime,
-                                  Instant deadline) = 0;
+                                  Errand errand) = 0;
   // Needs a cluster without collections. Installs the pins, raises the horizon to `at`, and moves every
   // host's clock on to `resumed`.
   virtual Task<Status> begin_restore(uint64_t backup, Timestamp at, Timestamp resumed, std::vector<Pin> pins,

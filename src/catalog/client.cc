@@ -288,48 +288,54 @@ Task<> CatalogClient::run_refreshes() {
   }
 }
 
-Task<Result<uint64_t>> CatalogClient::submit(Command command, Instant deadline) {
+Task<Result<uint64_t>> CatalogClient::submit(Command command, Errand errand) {
+  const Instant deadline = errand.deadline;
   // A host that has heard from nobody may have a clock so slow that its ticket would be refused.
   if (!has_answered()) CO_TRY(co_await refresh(deadline));
   const Ticket ticket{rpc_.clock().now(), env_.random().next()};
-  const Submit::Reply reply =
-      CO_TRY(co_await link_.call(Submit{ticket, std::move(command), view().edition}, deadline));
+  const Submit::Reply reply = CO_TRY(co_await link_.call(
+      Submit{ticket, std::move(command), view().edition, std::move(errand.request)}, deadline));
   if (!co_await accept_in_full(reply.update, deadline)) co_return still_behind();
   if (const auto* error = std::get_if<Error>(&reply.verdict)) co_return *error;
   co_return std::get<uint64_t>(reply.verdict);
 }
 
-Task<Status> CatalogClient::change(Command command, Instant deadline) {
-  CO_TRY(co_await submit(std::move(command), deadline));
+Task<Status> CatalogClient::change(Command command, Errand errand) {
+  CO_TRY(co_await submit(std::move(command), std::move(errand)));
   co_return Done{};
 }
 
-Task<Result<Collection>> CatalogClient::create_collection(Collection collection, Instant deadline) {
-  collection.id =
-      static_cast<CollectionId>(CO_TRY(co_await submit(command::CreateCollection{collection}, deadline)));
+Task<Result<Collection>> CatalogClient::create_collection(Collection collection, Errand errand) {
+  collection.id = static_cast<CollectionId>(
+      CO_TRY(co_await submit(command::CreateCollection{collection}, std::move(errand))));
   co_return collection;
 }
 
 Task<Status> CatalogClient::describe_collection(const Collection& was, SharedBytes description,
-                                                Instant deadline) {
-  return change(command::DescribeCollection{was.id, std::move(description), was.description}, deadline);
+                                                Errand errand) {
+  return change(command::DescribeCollection{was.id, std::move(description), was.description},
+                std::move(errand));
 }
 
-Task<Status> CatalogClient::redefine_collection(Collection was, Collection wanted, Instant deadline) {
-  return change(command::RedefineCollection{std::move(was), std::move(wanted)}, deadline);
+Task<Status> CatalogClient::redefine_collection(Collection was, Collection wanted, Errand errand) {
+  return change(command::RedefineCollection{std::move(was), std::move(wanted)}, std::move(errand));
 }
 
 Task<Status> CatalogClient::delete_collection(CollectionId id, uint64_t request, Bytes dialect,
-                                              Instant deadline) {
-  return change(command::DeleteCollection{id, request, std::move(dialect)}, deadline);
+                                              Errand errand) {
+  return change(command::DeleteCollection{id, request, std::move(dialect)}, std::move(errand));
+}
+
+Task<Status> CatalogClient::remember(KeyedRequest request, std::string absent, Instant deadline) {
+  return change(command::Remember{std::move(request), std::move(absent)}, deadline);
 }
 
 Task<Status> CatalogClient::confirm_fence(uint64_t revision, Timestamp at, Instant deadline) {
   return change(command::ConfirmFence{revision, at}, deadline);
 }
 
-Task<Status> CatalogClient::add_pin(Pin pin, Instant deadline) {
-  return change(command::AddPin{pin, /*only_first=*/pin.kind == Pin::Kind::snapshot}, deadline);
+Task<Status> CatalogClient::add_pin(Pin pin, Errand errand) {
+  return change(command::AddPin{pin, /*only_first=*/pin.kind == Pin::Kind::snapshot}, std::move(errand));
 }
 
 Task<Status> CatalogClient::add_pins(std::vector<Pin> pins, Instant deadline) {
@@ -337,8 +343,8 @@ Task<Status> CatalogClient::add_pins(std::vector<Pin> pins, Instant deadline) {
 }
 
 Task<Status> CatalogClient::renew_pins(Pin::Kind kind, uint64_t owner, std::optional<Duration> lifetime,
-                                       Instant deadline) {
-  return change(command::RenewPins{kind, owner, lifetime}, deadline);
+                                       Errand errand) {
+  return change(command::RenewPins{kind, owner, lifetime}, std::move(errand));
 }
 
 Task<Status> CatalogClient::begin_restore(uint64_t backup, Timestamp at, Timestamp resumed,
@@ -354,8 +360,8 @@ Task<Status> CatalogClient::finish_restore(uint64_t backup, std::vector<Collecti
                 deadline);
 }
 
-Task<Status> CatalogClient::release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Instant deadline) {
-  return change(command::ReleasePins{kind, owner, below}, deadline);
+Task<Status> CatalogClient::release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Errand errand) {
+  return change(command::ReleasePins{kind, owner, below}, std::move(errand));
 }
 
 }  // namespace varde::catalog

@@ -38,8 +38,8 @@ class CatalogClient final : public Catalog {
   }
   LeaderLink& link() { return link_; }
   // Applies the command once, however often it has to be sent. On success, state() shows it.
-  Task<Result<uint64_t>> submit(Command command, Instant deadline);
-  Task<Status> change(Command command, Instant deadline);  // For a command that makes no id.
+  Task<Result<uint64_t>> submit(Command command, Errand errand);
+  Task<Status> change(Command command, Errand errand);  // For a command that makes no id.
 
   [[nodiscard]] const CatalogView& view() const override { return state().view; }
   [[nodiscard]] std::optional<Pin> pin_of(Pin::Kind kind, uint64_t owner) const override;
@@ -52,16 +52,17 @@ class CatalogClient final : public Catalog {
   [[nodiscard]] size_t breadth() const override { return grain::breadth(state().nodes.size()); }
   void report_soon() override;
   void report(const HostReport& host) override;
-  Task<Result<Collection>> create_collection(Collection collection, Instant deadline) override;
-  Task<Status> describe_collection(const Collection& was, SharedBytes description, Instant deadline) override;
-  Task<Status> redefine_collection(Collection was, Collection wanted, Instant deadline) override;
-  Task<Status> delete_collection(CollectionId id, uint64_t request, Bytes dialect, Instant deadline) override;
+  Task<Result<Collection>> create_collection(Collection collection, Errand errand) override;
+  Task<Status> describe_collection(const Collection& was, SharedBytes description, Errand errand) override;
+  Task<Status> redefine_collection(Collection was, Collection wanted, Errand errand) override;
+  Task<Status> delete_collection(CollectionId id, uint64_t request, Bytes dialect, Errand errand) override;
+  Task<Status> remember(KeyedRequest request, std::string absent, Instant deadline) override;
   Task<Status> confirm_fence(uint64_t revision, Timestamp at, Instant deadline) override;
-  Task<Status> add_pin(Pin pin, Instant deadline) override;
-  Task<Status> release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Instant deadline) override;
+  Task<Status> add_pin(Pin pin, Errand errand) override;
+  Task<Status> release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Errand errand) override;
   Task<Status> add_pins(std::vector<Pin> pins, Instant deadline) override;
   Task<Status> renew_pins(Pin::Kind kind, uint64_t owner, std::optional<Duration> lifetime,
-                          Instant deadline) override;
+                          Errand errand) override;
   Task<Status> begin_restore(uint64_t backup, Timestamp at, Timestamp resumed, std::vector<Pin> pins,
                              Instant deadline) override;
   Task<Status> finish_restore(uint64_t backup, std::vector<Collection> collections,

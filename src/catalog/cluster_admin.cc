@@ -71,20 +71,21 @@ Task<Result<Admission>> ClusterAdmin::admit_node(Instant deadline) {
   co_return admission;
 }
 
-Task<Status> ClusterAdmin::drain_node(NodeId node, bool drain, Instant deadline) {
-  return catalog_.change(command::DrainNode{node, drain}, deadline);
+Task<Status> ClusterAdmin::drain_node(NodeId node, bool drain, Errand errand) {
+  return catalog_.change(command::DrainNode{node, drain}, std::move(errand));
 }
 
-Task<Status> ClusterAdmin::remove_node(NodeId node, Instant deadline) {
+Task<Status> ClusterAdmin::remove_node(NodeId node, Errand errand) {
   for (;; co_await sleep(rpc_.env(), kRemovalPause)) {
     const bool known = catalog_.state().nodes.contains(node);
-    const Status removed = co_await catalog_.change(command::RemoveNode{node}, deadline);
+    const Status removed = co_await catalog_.change(command::RemoveNode{node}, errand);
     // The reply to an earlier try was lost.
     if (known && catalog_.view().barred.nodes.contains(node)) co_return Done{};
     if (!removed.is(Errc::conflict) || replicas_on(catalog_.state(), node) > 0 ||
-        rpc_.env().now() + kRollCallTime >= deadline)
+        rpc_.env().now() + kRollCallTime >= errand.deadline)
       co_return removed;
-    if (!is_draining(catalog_.state(), node)) CO_TRY(co_await drain_node(node, /*drain=*/true, deadline));
+    if (!is_draining(catalog_.state(), node))
+      CO_TRY(co_await drain_node(node, /*drain=*/true, errand.deadline));
   }
 }
 
@@ -100,12 +101,12 @@ Task<Result<uint64_t>> ClusterAdmin::trust_disk(NodeId node, Instant deadline) {
 
 Task<Result<uint64_t>> ClusterAdmin::trust_own_disk() { co_return replicas_.trust_disk(); }
 
-Task<Status> ClusterAdmin::set_account(std::string name, std::optional<Account> account, Instant deadline) {
-  return catalog_.change(command::SetAccount{std::move(name), account}, deadline);
+Task<Status> ClusterAdmin::set_account(std::string name, std::optional<Account> account, Errand errand) {
+  return catalog_.change(command::SetAccount{std::move(name), account}, std::move(errand));
 }
 
-Task<Status> ClusterAdmin::change_settings(Settings settings, Instant deadline) {
-  return catalog_.change(command::ChangeSettings{settings, catalog_.view().settings}, deadline);
+Task<Status> ClusterAdmin::change_settings(Settings settings, Errand errand) {
+  return catalog_.change(command::ChangeSettings{settings, catalog_.view().settings}, std::move(errand));
 }
 
 }  // namespace varde::catalog

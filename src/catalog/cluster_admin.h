@@ -14,10 +14,10 @@ class ClusterAdmin final : public Admin {
   [[nodiscard]] std::vector<ShardInfo> known_shards() const override { return router_.map().shards(); }
   [[nodiscard]] std::optional<Lead> route_of(Key key, bool even_here) const override;
   Task<Result<Admission>> admit_node(Instant deadline) override;
-  Task<Status> drain_node(NodeId node, bool drain, Instant deadline) override;
-  Task<Status> remove_node(NodeId node, Instant deadline) override;
-  Task<Status> change_settings(Settings settings, Instant deadline) override;
-  Task<Status> set_account(std::string name, std::optional<Account> account, Instant deadline) override;
+  Task<Status> drain_node(NodeId node, bool drain, Errand errand) override;
+  Task<Status> remove_node(NodeId node, Errand errand) override;
+  Task<Status> change_settings(Settings settings, Errand errand) override;
+  Task<Status> set_account(std::string name, std::optional<Account> account, Errand errand) override;
   Task<Result<uint64_t>> trust_disk(NodeId node, Instant deadline) override;
   Task<Status> split_at(Key key, Instant deadline) override { return split_at_(key, deadline); }
 

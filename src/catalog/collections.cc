@@ -32,6 +32,17 @@ void add_to_runs(std::map<CollectionId, CollectionId>& runs, CollectionId id) {
   runs[continues ? std::prev(next)->first : id] = last;
 }
 
+// Tells the requests that asked for a proposal, if it ends otherwise than by coming to stand.
+void note_failure(KeyedRequests& requests, const Proposal& proposal, const Collection& after) {
+  const bool kept = after.proposal && after.proposal->id == proposal.id;
+  if (!proposal.pending() || (kept ? after.proposal->pending() : after.rules == proposal.rules)) return;
+  for (auto& [digest, request] : requests) {
+    if (request.proposal != proposal.id) continue;
+    request.refusal = Error{Errc::conflict, "another request ended the check of these rules"};
+    if (kept) request.violations = {after.proposal->violations.front()};
+  }
+}
+
 }  // namespace
 
 Result<uint64_t> run(CatalogState& state, const command::CreateCollection& create) {
@@ -61,6 +72,7 @@ Result<uint64_t> run(CatalogState& state, const command::DescribeCollection& des
   for (auto& [name, collection] : state.view.collections) {
     if (collection.id != describe.id) continue;
     if (collection.description != describe.replaces) return Error{Errc::stale};
+    if (collection.proposal && collection.proposal->terms) return Error{Errc::stale};  // They would undo it.
     collection.description = describe.description;
     return 0;
   }
@@ -73,6 +85,7 @@ Result<uint64_t> run(CatalogState& state, const command::RedefineCollection& red
   if (found == state.view.collections.end() || found->second != redefine.was) return Error{Errc::stale};
   TRY(revise(state.view.definitions, redefine.wanted));
   found->second = redefine.wanted;
+  if (redefine.was.proposal) note_failure(state.view.requests, *redefine.was.proposal, redefine.wanted);
   follow_history_of(state, redefine.wanted, state.view.horizon);
   return 0;
 }
@@ -106,6 +119,23 @@ Result<uint64_t> run(CatalogState& state, const command::ConfirmFence& confirm) 
   for (Tombstone& tombstone : state.view.tombstones) {
     if (tombstone.fenced == kNever && tombstone.revision <= confirm.revision) tombstone.fenced = confirm.at;
   }
+  return 0;
+}
+
+Result<uint64_t> run(CatalogState& state, const command::Remember& remember) {
+  CatalogView& view = state.view;
+  const KeyedRequest& request = remember.request;
+  if (view.request_with(request.digest) != nullptr) return settled_by_another_try();
+  if (view.collections.contains(remember.absent)) return Error{Errc::stale};
+  std::erase_if(view.requests, [&](const auto& one) { return one.second.at <= view.retries_horizon; });
+  const KeyedRequest* oldest = nullptr;
+  size_t alike = 0;
+  for (const auto& [digest, other] : view.requests) {
+    if (other.frequent != request.frequent) continue;
+    if (alike++ == 0 || other.at < oldest->at) oldest = &other;
+  }
+  if (alike >= kMostKeyedRequests) view.requests.erase(RequestDigest(oldest->digest));
+  view.requests[request.digest] = request;
   return 0;
 }
 

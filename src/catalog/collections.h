@@ -1,4 +1,4 @@
-// The catalogue's commands on collections. state.cc runs them.
+// The catalogue's commands on collections and keyed requests. state.cc runs them.
 #pragma once
 
 #include "catalog/state.h"
@@ -10,5 +10,6 @@ Result<uint64_t> run(CatalogState& state, const command::DescribeCollection& des
 Result<uint64_t> run(CatalogState& state, const command::RedefineCollection& redefine);
 Result<uint64_t> run(CatalogState& state, const command::DeleteCollection& remove);
 Result<uint64_t> run(CatalogState& state, const command::ConfirmFence& confirm);
+Result<uint64_t> run(CatalogState& state, const command::Remember& remember);
 
 }  // namespace varde::catalog

@@ -10,6 +10,8 @@ constexpr Duration kLongestRound = 10s;
 struct LogEntry {
   std::optional<Ticket> ticket;  // Absent for the leader's own commands, which are proposed once.
   Command command;
+  std::optional<KeyedRequest> request;
+  static constexpr std::tuple kAdded{Added{3, &LogEntry::request}};
 };
 
 // A ticket's verdict is kept until the horizon passes it, and from then on the ticket is refused. So a
@@ -53,13 +55,15 @@ class CatalogMachine final : public Machine {
   }
 
   void apply(BytesView bytes) override {
-    const auto [ticket, command] = decode_trusted<LogEntry>(bytes);
+    const auto [ticket, command, request] = decode_trusted<LogEntry>(bytes);
     const Timestamp& horizon = editions_.state().view.horizon;
     // A restart holds these entries in memory, beside the descriptions that they replace.
     applied_bytes_ += bytes.size();
     if (applied_bytes_ - bytes_at_checkpoint_ > kMostBytesToReplay) group_.request_checkpoint();
     if (ticket && (ticket->issued <= horizon || verdicts_.contains(*ticket))) return;
-    const Result<uint64_t> made = editions_.execute(command);
+    const bool settled = request && editions_.state().view.request_with(request->digest) != nullptr;
+    const Result<uint64_t> made = settled ? settled_by_another_try() : editions_.execute(command);
+    if (made && request) std::ignore = editions_.execute(command::Remember{*request});
     if (made && describes(command)) described_in_ = editions_.edition();
     if (ticket) verdicts_.emplace(*ticket, made ? Verdict(*made) : Verdict(made.error()));
     verdicts_.erase(verdicts_.begin(), verdicts_.upper_bound({horizon, UINT64_MAX}));
@@ -192,8 +196,8 @@ Task<Result<Submit::Reply>> CatalogServer::answer(HostId /*from*/, Submit submit
     // Growing the cluster and releasing pins are how a full disk is cured.
     const bool urgent = !std::holds_alternative<command::AddPin>(submit.command) &&
                         !std::holds_alternative<command::CreateCollection>(submit.command);
-    const Future<Status> applied =
-        leader_->group_.propose(encode(LogEntry{submit.ticket, std::move(submit.command)}), urgent);
+    const Future<Status> applied = leader_->group_.propose(
+        encode(LogEntry{submit.ticket, std::move(submit.command), submit.request}), urgent);
     CO_TRY(co_await within(rpc_.env(), kLongestRound, applied, lost_lead()));
     if (!leader_) co_return lost_lead();
   }

@@ -126,6 +126,8 @@ struct Submit {
   Ticket ticket;
   Command command;
   uint64_t edition = 0;
+  std::optional<KeyedRequest> request;
+  static constexpr std::tuple kAdded{Added{3, &Submit::request}};
 
   struct Reply {
     Verdict verdict;

@@ -308,7 +308,7 @@ Result<uint64_t> execute(CatalogState& state, const Command& command) {
 
 size_t count_items(const CatalogState& state) {
   return state.shards.cells().size() + state.nodes.size() + state.view.collections.size() +
-         state.leases.size() + state.view.accounts.size();
+         state.leases.size() + state.view.accounts.size() + state.view.requests.size();
 }
 
 bool is_draining(const CatalogState& state, NodeId node) {

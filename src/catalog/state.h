@@ -101,14 +101,18 @@ struct ConfirmFence {
   uint64_t revision = 0;
   Timestamp at{};
 };
+struct Remember {
+  KeyedRequest request;
+  std::string absent;  // Errc::stale if a collection has this name.
+};
 }  // namespace command
 
-using Command =
-    std::variant<command::CreateCollection, command::DescribeCollection, command::AddPin,
-                 command::ReleasePins, command::ChangeSettings, command::AdmitNode, command::DrainNode,
-                 command::RemoveNode, command::Observe, command::Tick, command::SetAccount, command::AddPins,
-                 command::RenewPins, command::BeginRestore, command::FinishRestore,
-                 command::RedefineCollection, command::DeleteCollection, command::ConfirmFence>;
+using Command = std::variant<command::CreateCollection, command::DescribeCollection, command::AddPin,
+                             command::ReleasePins, command::ChangeSettings, command::AdmitNode,
+                             command::DrainNode, command::RemoveNode, command::Observe, command::Tick,
+                             command::SetAccount, command::AddPins, command::RenewPins, command::BeginRestore,
+                             command::FinishRestore, command::RedefineCollection, command::DeleteCollection,
+                             command::ConfirmFence, command::Remember>;
 
 // Names one submission, however often it is sent.
 struct Ticket {

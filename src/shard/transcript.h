@@ -30,15 +30,16 @@ class QuietCatalog : public Catalog {
   MOCK_METHOD(bool, has_other_hosts, (), (const, override));
   MOCK_METHOD(void, report_soon, (), (override));
   MOCK_METHOD(void, report, (const HostReport&), (override));
-  MOCK_METHOD(Task<Result<Collection>>, create_collection, (Collection, Instant), (override));
-  MOCK_METHOD(Task<Status>, describe_collection, (const Collection&, SharedBytes, Instant), (override));
-  MOCK_METHOD(Task<Status>, redefine_collection, (Collection, Collection, Instant), (override));
-  MOCK_METHOD(Task<Status>, delete_collection, (CollectionId, uint64_t, Bytes, Instant), (override));
+  MOCK_METHOD(Task<Result<Collection>>, create_collection, (Collection, Errand), (override));
+  MOCK_METHOD(Task<Status>, describe_collection, (const Collection&, SharedBytes, Errand), (override));
+  MOCK_METHOD(Task<Status>, redefine_collection, (Collection, Collection, Errand), (override));
+  MOCK_METHOD(Task<Status>, delete_collection, (CollectionId, uint64_t, Bytes, Errand), (override));
+  MOCK_METHOD(Task<Status>, remember, (KeyedRequest, std::string, Instant), (override));
   MOCK_METHOD(Task<Status>, confirm_fence, (uint64_t, Timestamp, Instant), (override));
-  MOCK_METHOD(Task<Status>, add_pin, (Pin, Instant), (override));
-  MOCK_METHOD(Task<Status>, release_pins, (Pin::Kind, uint64_t, Timestamp, Instant), (override));
+  MOCK_METHOD(Task<Status>, add_pin, (Pin, Errand), (override));
+  MOCK_METHOD(Task<Status>, release_pins, (Pin::Kind, uint64_t, Timestamp, Errand), (override));
   MOCK_METHOD(Task<Status>, add_pins, (std::vector<Pin>, Instant), (override));
-  MOCK_METHOD(Task<Status>, renew_pins, (Pin::Kind, uint64_t, std::optional<Duration>, Instant), (override));
+  MOCK_METHOD(Task<Status>, renew_pins, (Pin::Kind, uint64_t, std::optional<Duration>, Errand), (override));
   MOCK_METHOD(Task<Status>, begin_restore, (uint64_t, Timestamp, Timestamp, std::vector<Pin>, Instant),
               (override));
   MOCK_METHOD(Task<Status>, finish_restore,
