@@ -130,6 +130,8 @@ Task<Result<std::optional<std::vector<Conflict>>>> changes_to_count(Reader& read
       return lookup.base ? std::optional(lookup.base->feature()) : std::nullopt;
     };
     for (size_t i = 0; i < count; ++i) {
+      CO_TRY(before.found[i].check_known());
+      CO_TRY(after.found[i].check_known());
       const std::optional<Feature> was = image_in(before.found[i]), is = image_in(after.found[i]);
       bool affected = false;
       CO_TRY(co_await reader.settle(judge, [&] { affected = judge.affects(read, was, is); }));

@@ -274,8 +274,10 @@ Task<Result<FetchRequest::Reply>> Reader::fetch(std::vector<FetchRequest::Wanted
       result.at = std::max(result.at, reply.at);
       for (size_t j = 0; j < batches[i].size(); ++j) {
         if (j < reply.found.size()) {
-          if (reply.found[j].row) bytes += reply.found[j].row->bytes.size();
-          result.found[batches[i][j]] = std::move(reply.found[j]);
+          FetchRequest::Found& found = result.found[batches[i][j]] = std::move(reply.found[j]);
+          // A leader that has yet to be upgraded may send one.
+          if (found.row && found.row->feature().is_stub()) found = {.unknown = true};
+          if (found.row) bytes += found.row->bytes.size();
         } else {
           still_missing.push_back(batches[i][j]);
         }

@@ -29,6 +29,7 @@ struct FeatureIdHash {
 };
 
 // A view of valid encoded bytes. They start with the FeatureId (16 bytes) and the GridBox (16 bytes).
+// Whatever follows the header, nothing is read out of bounds: a geometry that does not decode counts as null.
 class Feature {
  public:
   explicit Feature(BytesView bytes) : bytes_(bytes) {}

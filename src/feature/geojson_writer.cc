@@ -120,7 +120,7 @@ constinit thread_local AxisWriter x_writer('['), y_writer(','), z_writer(',');
 class FeatureWriter {
  public:
   FeatureWriter(Bytes& out, const layout::Sections& sections)
-      : out_(out), sections_(sections), reader_(sections.shape.geometry) {}
+      : out_(out), sections_(sections), reader_(packed::or_null(sections.shape.geometry)) {}
 
   void write() {
     put(R"({"type":"Feature","id":)");

@@ -41,7 +41,7 @@ Key steps_at_least(const Ruler& ruler, Feature feature, Key enough) {
 
 // Of a long path, it unpacks only the runs whose boxes are near enough.
 Key steps_to(const Ruler& ruler, Feature feature, Key enough) {
-  const BytesView bytes = layout::split(feature).shape.geometry;
+  const BytesView bytes = packed::or_null(layout::split(feature).shape.geometry);
   double limit = metres_up_to(enough);
   const auto box_of = [](const packed::Run& run) { return load_fixed<GridBox>(run.box); };
   if (constexpr size_t kSeveralRuns = 1000; bytes.size() > kSeveralRuns) {

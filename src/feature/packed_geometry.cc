@@ -98,6 +98,11 @@ void for_each_vertex(const Run& run, Scales scales, const Visit& visit) {
 }
 
 bool holds_its_numbers(const Run& run, Scales scales) {
+  if (scales.xy <= kMaxDecimals && scales.z != kRaw) {
+    uint32_t ends = 0;
+    for (const char byte : run.numbers) ends += static_cast<uint8_t>(byte) < 0x80 ? 1 : 0;
+    return ends >= run.vertices * (scales.z <= kMaxDecimals ? 3 : 2);
+  }
   Decoder decoder(run.numbers);
   for (size_t i = 0; i < run.vertices; ++i) {
     for (const Scale scale : {scales.xy, scales.xy, scales.z}) {
@@ -106,6 +111,25 @@ bool holds_its_numbers(const Run& run, Scales scales) {
     }
   }
   return decoder.ok();
+}
+
+bool is_sound(Reader& reader, const Node& node, int depth) {
+  using enum GeometryType;
+  const uint64_t most = node.type == null ? 0 : node.type < polygon ? 1 : UINT64_MAX;
+  if (node.type > collection || node.children > most || depth > kMaxGeometryDepth) return false;
+  const auto is_broken = [&](const Run& run) {
+    return run.vertices == 0 || !holds_its_numbers(run, reader.scales());
+  };
+  for (uint64_t i = 0; i < node.children && reader.ok(); ++i) {
+    if (has_parts(node.type)) {
+      const Node part = reader.node();
+      if (node.type != collection && part.type != part_type(node.type)) return false;
+      if (!is_sound(reader, part, depth + 1)) return false;
+    } else if (reader.path(is_broken)) {
+      return false;
+    }
+  }
+  return reader.ok();
 }
 
 // `room` bounds the memory that a few bytes can ask for.
@@ -206,6 +230,14 @@ std::optional<Key> birthplace(BytesView bytes) {
     return true;
   });
   return key;
+}
+
+BytesView or_null(BytesView bytes) {
+  static const Bytes null = pack({});
+  Reader reader(bytes);
+  const auto [xy, z] = reader.scales();
+  const bool known_scales = (xy <= kMaxDecimals || xy == kRaw) && (z <= kMaxDecimals || z >= kAbsent);
+  return known_scales && is_sound(reader, reader.node(), 1) ? bytes : BytesView(null);
 }
 
 bool is_one_path(BytesView bytes) {

@@ -116,7 +116,11 @@ Result<Geometry> unpack(BytesView bytes);
 // The key of the first vertex, if there is one. Takes any bytes.
 std::optional<Key> birthplace(BytesView bytes);
 
-// These take valid bytes of a geometry with a vertex.
+// The same bytes if every walk of them stays in bounds and ends, and otherwise those of a null geometry.
+// Whatever gives stored bytes to for_each_number(), or to the functions below, takes them from here.
+BytesView or_null(BytesView bytes);
+
+// These take valid bytes.
 bool is_one_path(BytesView bytes);
 bool intersects(BytesView bytes, const Box& box);
 

@@ -7,11 +7,12 @@ namespace varde {
 Geometry Feature::geometry() const {
   if ((layout::flags(*this) & layout::kNote) != 0) return {};
   Result<Geometry> geometry = packed::unpack(layout::split(*this).shape.geometry);
-  VARDE_CHECK(geometry);
-  return *std::move(geometry);
+  return geometry && check_shape(*geometry) ? *std::move(geometry) : Geometry();
 }
 
-Key Feature::birthplace() const { return packed::birthplace(layout::split(*this).shape.geometry).value(); }
+Key Feature::birthplace() const {
+  return packed::birthplace(layout::split(*this).shape.geometry).value_or(id().home);
+}
 
 bool Feature::intersects(const Box& box) const { return intersects(box, to_grid(box)); }
 
@@ -24,7 +25,7 @@ bool Feature::intersects(const Box& exact, const GridBox& grid) const {
   const bool within_x = grid.min_x < own.min_x && own.max_x < grid.max_x;
   const bool within_y = grid.min_y < own.min_y && own.max_y < grid.max_y;
   if (within_x && within_y) return true;
-  const BytesView geometry = layout::split(*this).shape.geometry;
+  const BytesView geometry = packed::or_null(layout::split(*this).shape.geometry);
   // An unbroken path between two opposite sides of the box cannot pass it by.
   const bool straddles = (within_x && grid.min_y < own.max_y && own.min_y < grid.max_y) ||
                          (within_y && grid.min_x < own.max_x && own.min_x < grid.max_x);

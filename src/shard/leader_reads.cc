@@ -183,7 +183,9 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
       continue;
     }
     FetchRequest::Found& found = reply.found.emplace_back();
-    if (version) {
+    if (version && version->feature.is_stub()) {
+      found.unknown = true;  // A merge has brought it home after the whole version was cleaned away.
+    } else if (version) {
       found.row = Row{Bytes(version->feature.bytes()), version->begin};
       bytes += found.row->bytes.size();
     } else {
