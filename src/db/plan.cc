@@ -5,6 +5,7 @@
 #include "db/authors.h"
 #include "db/cells.h"
 #include "env/meter.h"
+#include "shard/outline.h"
 
 namespace varde {
 namespace {
@@ -16,6 +17,17 @@ constexpr size_t kExtentBoxes = 16;
 // splits could spread it so far that it could never be written again.
 constexpr size_t kMostCopiedBytes = 8 << 20;
 constexpr Duration kCell = 300ns;
+constexpr size_t kRemovalBytes = 256;  // What it counts as to end a copy: about as much as a stub.
+// Each shard gets a copy of every premise that touches it. Beyond this, wide ones are joined into outlines.
+constexpr size_t kMostExactBytes = 64 << 20, kFewPremises = 8, kFewCells = 4;
+
+size_t bytes_of(const Premise& premise) { return sizeof premise + text_in({&premise, 1}); }
+
+Error reads_too_much() {
+  return fail(Errc::too_large,
+              "a commit's receipts may take {} MB at most, counting a copy for each shard that they cover",
+              kMostWrittenBytes >> 20);
+}
 
 RowWrite::Expect expectation_of(const Change& change) {
   using enum RowWrite::Expect;
@@ -49,13 +61,15 @@ class Divider {
       if (meter_.spent()) co_await meter_.refill();
       cells_of(area, {}, [&](KeyRange cell) { part_of(cell); });
     }
+    if (plan.premises.size() > kFewPremises && co_await copies_take_too_much(plan.premises))
+      plan.premises = co_await with_wide_ones_outlined(std::move(plan.premises));
     for (const Premise& premise : plan.premises) {
       if (meter_.spent()) co_await meter_.refill();
-      charge(200ns + per_kilobyte(1us, premise.query.filter.size()));
-      const Key end = premise.query.before ? premise.query.before->key + 1 : kEndKey;
-      cells_of(Predicate::area_of(premise.query), {0, end},
-               [&](KeyRange cell) { part_of(cell).premises.push_back(premise); });
+      const std::vector<KeyRange> cells = cells_under(premise);
+      if ((bytes_ += cells.size() * bytes_of(premise)) > kMostWrittenBytes) co_return reads_too_much();
+      for (const KeyRange cell : cells) part_of(cell).premises.push_back(premise);
     }
+    bytes_ = 0;
     if (!std::ranges::is_sorted(plan.changes, {}, &Change::row))
       std::ranges::sort(plan.changes, {}, &Change::row);
     for (Change& change : plan.changes) {
@@ -83,6 +97,55 @@ class Divider {
       visit(cell);
       return true;
     });
+  }
+
+  std::vector<KeyRange> cells_under(const Premise& premise, size_t most = SIZE_MAX) {
+    charge(200ns + per_kilobyte(1us, premise.query.filter.size()));
+    const Key end = premise.query.before ? premise.query.before->key + 1 : kEndKey;
+    std::vector<KeyRange> cells;
+    for_each_cell(*this, Predicate::area_of(premise.query), {0, end}, [&](Key /*key*/, KeyRange cell) {
+      charge(kCell);
+      cells.push_back(cell);
+      return cells.size() < most;
+    });
+    return cells;
+  }
+
+  Task<bool> copies_take_too_much(std::span<const Premise> premises) {
+    size_t bytes = 0;
+    for (const Premise& premise : premises) {
+      if (meter_.spent()) co_await meter_.refill();
+      if ((bytes += cells_under(premise).size() * bytes_of(premise)) > kMostExactBytes) co_return true;
+    }
+    co_return false;
+  }
+
+  // An outline covers more than was read, and from no later. Any change there has the planner compare
+  // answers.
+  Task<std::vector<Premise>> with_wide_ones_outlined(std::vector<Premise> premises) {
+    struct Outline {
+      std::vector<GridBox> extent;
+      Timestamp at = kForever;
+    };
+    std::map<CollectionId, Outline> outlines;
+    std::vector<Premise> kept;
+    for (Premise& premise : premises) {
+      if (meter_.spent()) co_await meter_.refill();
+      if (cells_under(premise, kFewCells + 1).size() <= kFewCells) {
+        kept.push_back(std::move(premise));
+        continue;
+      }
+      Outline& outline = outlines[premise.query.collection];
+      extend(outline.extent, Predicate::area_of(premise.query));
+      outline.at = std::min(outline.at, premise.at);
+    }
+    for (const auto& [collection, outline] : outlines) {
+      for (const GridBox& area : outline.extent) {
+        kept.push_back({{collection}, outline.at});
+        if (kWholeMap.contains(area)) kept.back().query.bbox = from_grid(area);
+      }
+    }
+    co_return kept;
   }
 
   Part& part_of(KeyRange cell) {
@@ -122,8 +185,9 @@ class Divider {
     }
     if (change.before) {
       for (const KeyRange cell : cells_with_copies(change.before->feature(), home)) {
-        if (!std::ranges::binary_search(cells, cell.begin, {}, &KeyRange::begin))
-          part_of(cell).writes.push_back(write);
+        if (std::ranges::binary_search(cells, cell.begin, {}, &KeyRange::begin)) continue;
+        if ((bytes_ += kRemovalBytes) > kMostWrittenBytes) return writes_too_much();
+        part_of(cell).writes.push_back(write);
       }
     }
     write.image = std::move(change.after);
@@ -176,6 +240,7 @@ void extend(std::vector<GridBox>& extent, const GridBox& box) {
 
 Task<Result<Parts>> divide(const Context& context, Plan plan, Timestamp first_tried, uint64_t revision) {
   if (rests_on_deleted(plan, context.catalog.view().definitions)) co_return collection_deleted();
+  for (const Premise& premise : plan.premises) plan.after = std::max(plan.after, premise.at);
   Divider divider(context, plan, first_tried, revision);
   co_return co_await divider.run(std::move(plan));
 }
