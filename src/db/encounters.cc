@@ -27,18 +27,19 @@ void Encounters::add(const SharedSuspect& written, const SharedSuspect& other) {
   if (ruling.obstacles.contains(theirs)) pairs_.push_back({written, other, Shape::Kind::lines, true});
 }
 
-Encounters::Clashes Encounters::judge(std::span<const Pair> pairs, const std::weak_ptr<Done>& wanted) {
+Encounters::Clashes Encounters::judge(std::span<const Pair> pairs) {
   std::unordered_map<const Suspect*, Shape> shapes;
   const auto shape_of = [&](const SharedSuspect& suspect) -> Shape& {
     return shapes.try_emplace(suspect.get(), suspect->feature()).first->second;
   };
   Clashes clashes;
   for (const Pair& pair : pairs) {
-    if (wanted.expired() || clashes.size() == kMostViolations) break;
+    if (clashes.size() == kMostViolations) break;
     Shape &written = shape_of(pair.written), &other = shape_of(pair.other);
     const Result<bool> entered = pair.written_intrudes ? other.is_entered_by(written, pair.intruder)
                                                        : written.is_entered_by(other, pair.intruder);
-    if (!entered || *entered) clashes.push_back({pair, entered ? "" : entered.error().detail});
+    if (!entered || *entered)
+      clashes.push_back({pair, entered ? std::nullopt : std::optional(entered.error())});
   }
   return clashes;
 }
@@ -46,14 +47,8 @@ Encounters::Clashes Encounters::judge(std::span<const Pair> pairs, const std::we
 void Encounters::start_batch() {
   Duration cost{};
   for (const Pair& pair : pairs_) cost += cost_to_judge(*pair.written, *pair.other);
-  if (!is_too_long(context_.env, cost)) {
-    charge(cost);
-    for (const Clash& clash : judge(std::exchange(pairs_, {}), wanted_)) note(clash);
-    return;
-  }
-  auto job = [pairs = std::exchange(pairs_, {}), wanted = std::weak_ptr(wanted_)]() -> Result<Clashes> {
-    return judge(pairs, wanted);
-  };
+  if (!is_too_long(context_.env, cost)) charge(cost);
+  auto job = [pairs = std::exchange(pairs_, {})]() -> Result<Clashes> { return judge(pairs); };
   batches_.push_back(start(context_.env, scope_, run_whole(context_.env, cost, std::move(job))));
 }
 
@@ -92,10 +87,13 @@ void Encounters::note(const Clash& clash) {
   const std::string_view verb = overlaps ? "overlaps" : written_intrudes ? "crosses" : "is crossed by";
   violation.detail =
       fmt::format("{}: its geometry {} {}", describe(violation.feature),
-                  clash.trouble.empty() ? verb : "cannot be compared with", describe(*violation.other));
+                  clash.trouble ? "cannot be compared with" : verb, describe(*violation.other));
   if (other->write) violation.detail += fmt::format(" in write {}", *other->write);
-  if (!clash.trouble.empty())
-    violation.detail += fmt::format(", as one of them is not valid ({})", clash.trouble);
+  if (const std::optional<Error>& trouble = clash.trouble) {
+    violation.detail +=
+        fmt::format(", as one of them is {} ({})",
+                    trouble->code == Errc::too_large ? "too intricate" : "not valid", trouble->detail);
+  }
   violations_.push_back(std::move(violation));
 }
 

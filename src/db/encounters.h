@@ -34,11 +34,11 @@ class Encounters {
   };
   struct Clash {
     Pair pair;
-    std::string trouble;  // Why GEOS could not tell, if so.
+    std::optional<Error> trouble;  // Why GEOS could not tell, if so.
   };
   using Clashes = std::vector<Clash>;
 
-  static Clashes judge(std::span<const Pair> pairs, const std::weak_ptr<Done>& wanted);
+  static Clashes judge(std::span<const Pair> pairs);
   void start_batch();
   Task<Status> await_all_but(size_t batches);
   void note(const Clash& clash);
@@ -49,7 +49,6 @@ class Encounters {
   boost::unordered_flat_set<FeatureKey, FeatureKeyHash> seen_;
   std::vector<Pair> pairs_;
   Violations violations_;
-  std::shared_ptr<Done> wanted_ = std::make_shared<Done>();  // Batches stop when it is gone.
   std::deque<Future<Result<Clashes>>> batches_;
   Scope scope_;
 };

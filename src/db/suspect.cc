@@ -10,6 +10,7 @@ using Faults = std::vector<std::pair<SharedSuspect, rules::Fault>>;
 Faults find_faults(std::span<const SharedSuspect> suspects) {
   Faults faults;
   for (const SharedSuspect& suspect : suspects) {
+    spend({});
     for (const rules::Schema& schema : suspect->ruling->schemas) {
       std::optional<rules::Fault> fault = schema.check(suspect->feature());
       if (!fault) continue;
@@ -57,15 +58,10 @@ Task<Status> check_each(const Context& context, std::vector<SharedSuspect> suspe
   for (const SharedSuspect& suspect : suspects) {
     for (const rules::Schema& schema : suspect->ruling->schemas) cost += schema.cost(suspect->feature());
   }
-  Faults faults;
-  if (is_too_long(context.env, cost)) {
-    auto job = [suspects = std::move(suspects)]() -> Result<Faults> { return find_faults(suspects); };
-    faults =
-        CO_TRY(co_await Reader(context, deadline).while_wanted(run_whole(context.env, cost, std::move(job))));
-  } else {
-    charge(cost);
-    faults = find_faults(suspects);
-  }
+  if (!is_too_long(context.env, cost)) charge(cost);
+  auto job = [suspects = std::move(suspects)]() -> Result<Faults> { return find_faults(suspects); };
+  Faults faults =
+      CO_TRY(co_await Reader(context, deadline).while_wanted(run_whole(context.env, cost, std::move(job))));
   for (auto& [suspect, fault] : faults) {
     if (violations.size() == kMostViolations) break;
     Violation::Culprit culprit = culprit_of(context.catalog.view(), *suspect);

@@ -5,7 +5,7 @@
 
 namespace varde {
 
-// Copies share the value. A job that nobody wants any more is not begun.
+// Copies share the value. A job that nobody wants any more is not begun, or ends at its next spend().
 template <class T>
 class Deferred {
   struct State {
@@ -15,7 +15,7 @@ class Deferred {
   };
 
  public:
-  // Runs `job` as run_whole() does.
+  // Runs `job` at once, or on another thread if its cost is too long for the loop.
   template <class Job>
   Deferred(Env& env, Duration cost, Job job) : state_(std::make_shared<State>(env)) {
     if (!is_too_long(env, cost)) {
@@ -27,7 +27,7 @@ class Deferred {
     env.offload(
         Work::costly,
         [wanted, result, job = std::move(job)]() mutable {
-          if (!wanted.expired()) result->emplace(job());
+          if (std::optional<T> value = while_held(wanted, job)) result->emplace(*std::move(value));
         },
         [wanted, result] {
           if (const auto state = wanted.lock()) {

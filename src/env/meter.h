@@ -2,6 +2,7 @@
 // single step that is too long for a slice runs on another thread.
 #pragma once
 
+#include "base/allowance.h"
 #include "base/effort.h"
 #include "env/async.h"
 
@@ -40,11 +41,22 @@ class Meter {
 // Whether a step that cannot be cut is too long for the loop.
 inline bool is_too_long(const Env& env, Duration cost) { return cost > 2 * env.slice(); }
 
-// Runs such a step where it belongs. `job` must own, or share ownership of, all that it touches.
+// What a step whose cost shows only as it goes may spend on the loop, before it starts again elsewhere.
+inline Duration allowance_on_the_loop(const Env& env) { return 4 * env.slice(); }
+
+// Runs such a step where it belongs. `job` must own, or share ownership of, all that it touches. If it calls
+// spend(), it may be begun twice, and it ends when its caller has stopped waiting.
 template <class Job, class T = std::invoke_result_t<Job&>>
 Task<T> run_whole(Env& env, Duration cost, Job job) {
-  if (!is_too_long(env, cost)) co_return job();
-  co_return co_await offload(env, Work::costly, std::move(job));
+  if (!is_too_long(env, cost)) {
+    if (std::optional<T> result = spending_at_most(allowance_on_the_loop(env), job))
+      co_return *std::move(result);
+  }
+  const auto waiting = std::make_shared<Done>();
+  auto aside = [wanted = std::weak_ptr(waiting), job = std::move(job)]() mutable {
+    return while_held(wanted, job);
+  };
+  co_return *co_await offload(env, Work::costly, std::move(aside));
 }
 
 }  // namespace varde

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "base/allowance.h"
 #include "geo/exact.h"
 
 namespace varde {
@@ -110,6 +111,7 @@ class Tracer {
   };
 
   [[nodiscard]] Point point_at(const Vertex& stored) const {
+    spend(10 * kGeometryStep);
     Point point{stored, chart_.show(stored)};
     if (point.shown && mercator_) point.shown->y = north_of(std::clamp(point.shown->y, -90.0, 90.0));
     return point;
@@ -144,6 +146,7 @@ class Tracer {
     constexpr int kMaxDepth = 40;
     Box reach = pieces.front().reach;
     for (const Piece& piece : pieces) reach = reach.merged(piece.reach);
+    spend(Duration(10ns) * edges.size());
     std::vector<Edge> near;
     std::ranges::copy_if(edges, std::back_inserter(near),
                          [&](const Edge& edge) { return segment_touches(edge.from, edge.to, reach); });
@@ -257,7 +260,11 @@ bool Area::may_touch(const GridBox& stored) const {
   const Geometry square =
       Geometry::rectangle(box.grown(std::max(box.max_x - box.min_x, box.max_y - box.min_y) / 16));
   const Result<Chart> chart = Chart::of(storage_);
-  const auto held = [&](const Vertex& corner) { return chart && chart->holds(corner); };
+  // Degrees go on past the antimeridian, where a square can surround the area a turn away from its anchors.
+  const Globe globe = Globe::of(storage_);
+  const auto held = [&](const Vertex& corner) {
+    return chart && chart->holds(corner) && !(globe.geographic && std::abs(corner.x) > globe.half_turn);
+  };
   return known->second = !std::ranges::all_of(square.paths.front(), held) || touches(square);
 }
 

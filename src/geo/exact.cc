@@ -4,6 +4,8 @@
 #include <cfloat>
 #include <cmath>
 
+#include "base/allowance.h"
+
 namespace varde {
 namespace {
 
@@ -16,6 +18,7 @@ using Wide = __float128;
 
 // Sums the determinant's six products as an expansion (Shewchuk 1997), whose largest term has its sign.
 int exact_orientation(const Vertex& a, const Vertex& b, const Vertex& c) {
+  spend(10 * kGeometryStep);
   std::array<Wide, 6> terms{Wide{a.x} * b.y,  -Wide{a.x} * c.y, Wide{b.x} * c.y,
                             -Wide{b.x} * a.y, Wide{c.x} * a.y,  -Wide{c.x} * b.y};
   for (size_t added = 1; added < terms.size(); ++added) {
@@ -64,6 +67,7 @@ std::vector<Segment> segments_near(const Geometry& geometry, const Box& box) {
 bool any_touch(std::span<Segment> a, std::span<Segment> b) {
   if (a.size() < b.size()) std::swap(a, b);
   if (b.empty()) return false;
+  spend(4 * kGeometryStep + Duration(20ns) * (a.size() + b.size()));
   if (a.size() == 1) return touch(a.front(), b.front());
   for (const std::span<Segment> half : {a.first(a.size() / 2), a.subspan(a.size() / 2)}) {
     Box box = half.front().box();
@@ -125,6 +129,7 @@ bool path_touches(std::span<const Vertex> path, const Box& box) {
 }
 
 bool crosses_oddly(std::span<const Vertex> path, const Vertex& point) {
+  spend(Duration(2ns) * path.size());
   bool odd = false;
   for (size_t i = 1; i < path.size(); ++i) {
     const bool ends_above = path[i].y > point.y;

@@ -98,8 +98,12 @@ std::optional<Fault> Schema::check(Feature feature) const {
         Fault::Kind::geometry_type, "geometry",
         fmt::format("the geometry must be a {}, not a {}", fmt::join(names, " or "), name_of(geometry.type))};
   }
-  if (const std::optional<std::string> flaw = flaw_of(geometry))
-    return Fault{Fault::Kind::validity, "geometry", "the geometry is not valid: " + *flaw};
+  const Result<std::optional<std::string>> flaw = flaw_of(geometry);
+  if (!flaw) {
+    return Fault{Fault::Kind::validity, "geometry",
+                 "the geometry is too intricate to validate: " + flaw.error().detail};
+  }
+  if (*flaw) return Fault{Fault::Kind::validity, "geometry", "the geometry is not valid: " + **flaw};
   return std::nullopt;
 }
 

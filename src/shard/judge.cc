@@ -59,6 +59,12 @@ bool Judge::attempt(const Store& store, FunctionRef<void()> step) {
 }
 
 Task<Status> Judge::wait() {
+  if (past_limit_) {
+    co_return fail(Errc::unprocessable,
+                   "the search's area and a feature are too intricate to compare: that takes more than the "
+                   "limit of {} million steps; simplify the area",
+                   kMostGeometrySteps / 1'000'000);
+  }
   const std::function<Task<>()> awaited = std::exchange(awaited_, nullptr);
   if (missed()) {
     CO_TRY(co_await patient_->fetch());
@@ -71,9 +77,41 @@ Task<Status> Judge::wait() {
   co_return Done{};
 }
 
+std::optional<bool> Judge::try_here(std::optional<Feature> before, std::optional<Feature> after,
+                                    FunctionRef<bool()> test) {
+  const FeatureId id = after ? after->id() : before ? before->id() : FeatureId();
+  if (intricate_.contains(id)) return std::nullopt;
+  const Duration earlier = spent_so_far();
+  const std::optional<bool> answer = spending_at_most(allowance_on_the_loop(env_), test);
+  charge(std::min(spent_so_far() - earlier, allowance_on_the_loop(env_)));
+  if (!answer) intricate_.insert(id);
+  return answer;
+}
+
+bool Judge::matches_within_limit(const Predicate& read, Feature feature) {
+  if (!is_too_long(env_, read.cost(feature))) {
+    if (const auto answer = try_here(std::nullopt, feature, [&] { return read.matches(feature); }))
+      return *answer;
+  }
+  static constexpr uint32_t kPastLimit = 1;
+  const auto question = [&]() -> Question {
+    return [read](auto /*was*/, auto is) {
+      const std::optional<bool> answer =
+          spending_at_most(kMostForGeometry, [&] { return read.matches(*is); });
+      return answer ? QuerySet::Members(*answer ? 1 : 0) : QuerySet::Members{kPastLimit};
+    };
+  };
+  const QuerySet::Members answer =
+      ask_aside({nullptr, hash64(encode(read.query()), kPastLimit)}, std::nullopt, feature, question);
+  past_limit_ |= !answer.empty() && answer.front() == kPastLimit;
+  return !answer.empty();
+}
+
 bool Judge::affects(const Predicate& read, std::optional<Feature> before, std::optional<Feature> after) {
-  if (!is_too_long(env_, cost_of_both(before, after, [&](Feature image) { return read.cost(image); })))
-    return read.affected_by(before, after);
+  if (!is_too_long(env_, cost_of_both(before, after, [&](Feature image) { return read.cost(image); }))) {
+    if (const auto answer = try_here(before, after, [&] { return read.affected_by(before, after); }))
+      return *answer;
+  }
   const auto question = [&]() -> Question {
     return [read](auto was, auto is) { return QuerySet::Members(read.affected_by(was, is) ? 1 : 0); };
   };
@@ -84,11 +122,16 @@ QuerySet::Members Judge::affected(const std::shared_ptr<const QuerySet>& reads,
                                   const QuerySet::Members& candidates, std::optional<Feature> before,
                                   std::optional<Feature> after, size_t most) {
   Duration cost{};
-  const auto rest = std::ranges::find_if(candidates, [&](uint32_t member) {
+  auto rest = std::ranges::find_if(candidates, [&](uint32_t member) {
     cost += cost_of_both(before, after, [&](Feature image) { return reads->cost(member, image); });
     return is_too_long(env_, cost);
   });
-  QuerySet::Members found = first_affected(*reads, {candidates.begin(), rest}, before, after, most);
+  QuerySet::Members found;
+  const auto test_the_first = [&] {
+    found = first_affected(*reads, {candidates.begin(), rest}, before, after, most);
+    return true;
+  };
+  if (!try_here(before, after, test_the_first)) rest = candidates.begin();
   if (rest == candidates.end() || found.size() == most) return found;
 
   const QuerySet::Members left(rest, candidates.end());

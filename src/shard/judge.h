@@ -5,6 +5,8 @@
 // its findings, wait(), and attempt it again. Answers that came meanwhile are remembered.
 #pragma once
 
+#include <set>
+
 #include "env/deferred.h"
 #include "feature/query_set.h"
 #include "store/patient_read.h"
@@ -22,14 +24,14 @@ class Judge {
   Meter& meter() { return meter_; }
 
   bool attempt(const Store& store, FunctionRef<void()> step);  // False if it missed something.
-  [[nodiscard]] bool missed() const { return awaited_ || (patient_ && patient_->missed()); }
+  [[nodiscard]] bool missed() const { return awaited_ || past_limit_ || (patient_ && patient_->missed()); }
   // For what was missed, or else for the next slice.
   Task<Status> wait();
 
   // The answers of these are void if missed() afterwards. An absent image is a missing feature.
+  // If a search's geometry is past the limit in allowance.h, wait() fails.
   bool matches(const Predicate& read, Feature feature) {
-    return is_too_long(env_, read.cost(feature)) ? affects(read, std::nullopt, feature)
-                                                 : read.matches(feature);
+    return read.is_plain() ? read.matches(feature) : matches_within_limit(read, feature);
   }
   bool affects(const Predicate& read, std::optional<Feature> before, std::optional<Feature> after);
   // The first `most` of the candidates whose answers the change alters.
@@ -46,6 +48,10 @@ class Judge {
   using Question = std::function<QuerySet::Members(std::optional<Feature>, std::optional<Feature>)>;
   using Asked = std::tuple<std::shared_ptr<const QuerySet>, uint64_t>;
 
+  bool matches_within_limit(const Predicate& read, Feature feature);
+  // Nothing if the test turns out to be too long for the loop.
+  std::optional<bool> try_here(std::optional<Feature> before, std::optional<Feature> after,
+                               FunctionRef<bool()> test);
   QuerySet::Members ask_aside(Asked asked, std::optional<Feature> before, std::optional<Feature> after,
                               FunctionRef<Question()> question);
 
@@ -53,6 +59,8 @@ class Judge {
   Meter meter_;
   std::optional<PatientRead> patient_;
   std::function<Task<>()> awaited_;
+  std::set<FeatureId> intricate_;  // Those that try_here() has given up on.
+  bool past_limit_ = false;
   std::map<Asked, Deferred<QuerySet::Members>> answers_;
 };
 

@@ -1,0 +1,38 @@
+"""A small box across the antimeridian, in a collection that is stored in other degrees than WGS 84."""
+
+import pytest
+from service import Service, point, update
+
+BOX = "179.98,51.99,-179.98,52.02"
+
+
+@pytest.fixture
+def wells(make_cluster):
+    live = Service(make_cluster(nodes=1).url)
+    name = live.collection(storageCrs="EPSG:4269")
+    places = [
+        (side * (179.99 + i / 2000), 52 + j / 2000) for side in (1, -1) for i in range(20) for j in range(20)
+    ]
+    return live, name, live.add(name, *(point(round(x, 6), round(y, 6)) for x, y in places))
+
+
+def test_searches_and_counts_find_both_sides(wells):
+    live, name, ids = wells
+    assert live.ids(name, bbox=BOX) == sorted(ids)
+    assert live.get(f"/collections/{name}/count", bbox=BOX)["count"] == len(ids)
+    assert live.ids(name, filter=f"S_INTERSECTS(geometry,BBOX({BOX}))") == sorted(ids)
+
+
+def test_receipts_workspaces_and_the_feed_see_changes_on_both_sides(wells):
+    live, name, ids = wells
+    page = live.search(name, bbox=BOX)
+    edit = live.workspace()
+    assert edit.ids(name, bbox=BOX) == sorted(ids)
+    live.commit(*(update(name, one, dry=True) for one in ids))
+
+    refusal = live.commit(update(name, ids[0], seen=True), reads=[page["receipt"]], status=409)
+    assert sorted(conflict["id"] for conflict in refusal["conflicts"]) == sorted(ids)
+    listed = [one["id"] for part in edit.pages("/conflicts", limit=1000) for one in part["conflicts"]]
+    assert sorted(listed) == sorted(ids)
+    feed = live.get("/changes", collections=name, bbox=BOX, since=page["snapshot"], limit=10000)
+    assert sorted(change["id"] for change in feed["commits"][0]["changes"]) == sorted(ids)
