@@ -33,17 +33,17 @@ Task<> Settler::finish(Errand errand, std::vector<Key> parts) {
     return router_.call(VoteRequest{parts[index], errand.first}, env_.now() + 1s);
   });
   const Result<Vote> outcome = anchored ? outcome_by(votes.front()) : decide(votes);
+  // Whoever asks from now on would not be told, and so starts an attempt of its own.
+  Recovery recovery = std::move(recoveries_.extract(errand).mapped());
   if (outcome) {
     // A committed vote is kept while a part that it names is prepared. So `forgotten` means aborted to an
     // asker that is still prepared, but says nothing about the rest, which that vote may not name.
-    if (anchored || outcome->kind == Vote::Kind::forgotten) parts = recoveries_.at(errand).askers;
+    if (anchored || outcome->kind == Vote::Kind::forgotten) parts = std::move(recovery.askers);
     const bool committed = outcome->kind == Vote::Kind::committed;
     co_await announce(router_, env_, txn, std::move(parts),
                       committed ? std::optional(outcome->window.earliest) : std::nullopt);
   }
-  const auto recovery = recoveries_.extract(errand);
-  for (const Future<Status>& done : recovery.mapped().waiters)
-    done.set(outcome ? Status(Done{}) : outcome.error());
+  for (const Future<Status>& done : recovery.waiters) done.set(outcome ? Status(Done{}) : outcome.error());
 }
 
 Future<Settler::Survey> Settler::survey(const std::set<Key>& keys) {

@@ -67,5 +67,22 @@ TEST_F(WideCommit, IsFinishedForItsCoordinatorByAFewOfItsParts) {
   EXPECT_LT(sent_[VoteRequest::kVerb], 2 * kNodes * kShards);
 }
 
+TEST_F(WideCommit, IsFinishedSoonThoughItsAnchorHasHeardTheOutcome) {
+  for (NodeId victim = 1; victim <= 2; ++victim) {
+    const std::string everything = stage_.search(3, {0, 0, 80, 44}).document.receipt;
+    const HttpRequest commit =
+        check::post("/transactions", check::transaction_body({everything}, {house_in(town(0))}));
+    sent_.clear();
+    Scope scope;
+    start(stage_.cluster.clients(), scope, stage_.cluster.send(victim - 1, commit, 1h));
+    ASSERT_TRUE(stage_.world.run_until([&] { return sent_[FinishRequest::kVerb] > 0; }));
+    stage_.world.run_for(20us);
+    stage_.cluster.node(victim).crash(Crash::process);
+    EXPECT_LT(stage_.time_until_writable(3, {0, 0, 80, 44}), 5s);
+    stage_.cluster.node(victim).start();
+    stage_.world.run_for(10s);
+  }
+}
+
 }  // namespace
 }  // namespace varde::sim
