@@ -19,6 +19,13 @@ Duration patience_of(const Pending& waiter, const Pending& blocker) {
   return younger && !waiter.alone() && !blocker.alone() ? kPatienceYounger : kVoteWait;
 }
 
+// A commit passes every hold that ranks after its own first. The order is total, so no two wait for each
+// other. An editor's hold is a promise, so it comes before those that commits take, whatever their ages.
+using Rank = std::tuple<bool, bool, Timestamp, WorkspaceId>;
+Rank rank_of(WorkspaceId space, bool merges, const Hold& hold) {
+  return {is_staging(space), merges, hold.taken, space};
+}
+
 // It says yes if finding out takes long, since a pending part is soon gone.
 bool may_affect(Tools tools, const Part& part, WorkspaceId space) {
   const Duration enough = effort.total + kLongestLook;
@@ -59,17 +66,17 @@ std::optional<Duration> Concurrency::time_held(const Part& part, Impacts& impact
   const WorkspaceId own = part.landing ? part.landing->space : kLiveMap;
   const auto& holds = ledger().holds;
   const Timestamp now = holds.empty() ? kNever : clock_.now();
-  const auto own_hold = holds.find({own, false});
-  const Timestamp seniority =
-      own_hold != holds.end() && own_hold->second.until > now ? own_hold->second.taken : kForever;
+  std::optional<Rank> seniority;
+  for (const bool merges : {true, false}) {
+    if (const auto hold = holds.find({own, merges}); hold != holds.end() && hold->second.until > now)
+      seniority = rank_of(own, merges, hold->second);
+  }
   for (const auto& [key, hold] : holds) {
     const auto [space, merges] = key;
     const Timestamp first_tried = part.first_tried;
     const Timestamp until =
         hold.taken > first_tried + kClockSlack ? std::min(hold.until, first_tried + kStarvation) : hold.until;
-    // A workspace's hold is a promise, so it outranks that of a huge transaction whatever their ages.
-    const bool passes = seniority != kForever &&
-                        std::pair(is_staging(own), seniority) < std::pair(is_staging(space), hold.taken);
+    const bool passes = seniority && *seniority < rank_of(space, merges, hold);
     if (!enforced("holds") || space == own || until <= now || passes) continue;
     const std::optional<Effect> effect =
         impacts.try_emplace(space, tools(judge), part, space, /*unreviewed=*/!is_staging(space))
