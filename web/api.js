@@ -14,12 +14,28 @@ export const same = (a, b) => JSON.stringify(a) === JSON.stringify(b);
 
 export const idText = (id) => id.rawJSON ?? String(id);
 
+// The last request that changes something, for as long as its outcome is unknown.
+let unsettled = null;
+
 // An error has a `status` and a `problem` only if Varde itself answered. A proxy's says nothing of what Varde did.
-export async function request(
-  method,
-  path,
-  { body, headers, signal, patience = PATIENCE_MILLISECONDS } = {},
-) {
+// Whatever changes something has a retry key: the caller's, or the same as before if it repeats the last.
+export async function request(method, path, options = {}) {
+  if (method === "GET") return send(method, path, options);
+  const text = JSON.stringify([method, path, options.body]);
+  const own = (unsettled = unsettled?.text === text ? unsettled : { text, key: newRetryKey() });
+  const settle = () => own === unsettled && (unsettled = null);
+  try {
+    const headers = { "Idempotency-Key": own.key, ...options.headers };
+    const reply = await send(method, path, { ...options, headers });
+    settle();
+    return reply;
+  } catch (error) {
+    if (!isPassing(error)) settle();
+    throw error;
+  }
+}
+
+async function send(method, path, { body, headers, signal, patience = PATIENCE_MILLISECONDS }) {
   let response, json;
   try {
     // A relative URL would inherit a password from the page's address, which fetch refuses.

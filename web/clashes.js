@@ -45,6 +45,15 @@ export class Clashes {
     say(count ? `Clashes: ${count}. Choose what to keep, then rebase.` : "No clashes.");
   }
 
+  // For a commit that was refused until the next rebase, perhaps with nothing to answer.
+  async offerRebase(reason) {
+    const root = this.layers.root;
+    await this.load();
+    if (this.#cards.length > 0 || root !== this.layers.root) return;
+    reveal("clash-panel");
+    say(reason, true);
+  }
+
   // To be called after a write.
   refresh = persistent("The clashes are not up to date", async () => {
     this.#turn++;

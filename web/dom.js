@@ -41,9 +41,10 @@ export const reporting =
     }
   };
 
-// The button is disabled meanwhile, so that a double click acts once.
+// A double click acts once, however quick or slow the action is.
 function handle(button, action) {
-  button.onclick = async () => {
+  button.onclick = async ({ detail: clicks }) => {
+    if (clicks > 1) return;
     button.disabled = true;
     await reporting(action)();
     button.disabled = false;

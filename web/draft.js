@@ -2,6 +2,7 @@
 //
 // Only what changed is sent, and only if nobody else has changed the feature since it was read. A write whose
 // outcome is unknown is repeated as it was before any other is sent, so a feature is never stored twice.
+// Only a deletion is not, if the user saves instead: both name the same version, so one of them at most applies.
 
 import { isPassing, itemPath, itemsPath, newRetryKey, parseJson, request, same } from "./api.js";
 import { positions, reshaped } from "./geometry.js";
@@ -37,6 +38,8 @@ export class Draft {
   #stored = null;
   // The write that may or may not have been applied.
   #unsettled = null;
+  // The deletion that may or may not have been, and that a save has taken back.
+  #regretted = null;
   #busy = false;
 
   // `root` is "" for the live map, or a workspace's path. A draft never leaves it.
@@ -70,7 +73,7 @@ export class Draft {
   }
 
   get isUnsettled() {
-    return Boolean(this.#unsettled);
+    return Boolean(this.#unsettled || this.#regretted);
   }
 
   get isUnsaved() {
@@ -105,18 +108,31 @@ export class Draft {
     const content = this.#content();
     const least = LEAST_VERTICES[this.#type] ?? 0;
     if (this.#vertices.length < least) throw new Error(`Click at least ${least} places first.`);
-    const deleting = this.#unsettled?.method === "DELETE";
-    if (this.#unsettled) await this.#settle();
-    if (deleting)
+    if (this.#unsettled?.method === "DELETE" && !this.#busy)
+      [this.#regretted, this.#unsettled] = [this.#unsettled, null];
+    try {
+      await this.#store(content);
+    } catch (error) {
+      if (!this.#regretted || ![404, 412].includes(error.status)) throw error;
+      // That version is gone, so the repeat can only tell what became of the deletion.
+      [this.#unsettled, this.#regretted] = [this.#regretted, null];
+      await this.#settle();
       throw new Error("The earlier Delete went through. Save again to store this as a new feature.");
+    }
+  }
+
+  async #store(content) {
+    if (this.#unsettled) await this.#settle();
     if (!this.#stored) return this.#send("POST", { type: "Feature", ...content }, content);
     const geometry = same(content.geometry, this.#stored.geometry) ? undefined : content.geometry;
     const properties = difference(this.#stored.properties, content.properties);
-    if (geometry || Object.keys(properties).length)
+    if (geometry || Object.keys(properties).length || this.#regretted)
       await this.#send("PATCH", { geometry, properties }, content);
   }
 
   async delete() {
+    if (this.#unsettled) await this.#settle();
+    [this.#unsettled, this.#regretted] = [this.#regretted, null];
     if (this.#unsettled) await this.#settle();
     if (this.#stored) await this.#send("DELETE");
   }
@@ -154,7 +170,7 @@ export class Draft {
     try {
       const { json, etag } = await request(write.method, write.path, write);
       this.#stored = write.content ? { id: json.id ?? this.id, etag, ...write.content } : null;
-      this.#unsettled = null;
+      this.#unsettled = this.#regretted = null;
     } catch (error) {
       // Being turned away at the door says nothing of an earlier try.
       if (isPassing(error) || (write.tries > 1 && [401, 403].includes(error.status))) {

@@ -86,7 +86,10 @@ const refreshReview = () =>
 onClick("show-changes", () => Promise.all([changes.open(), workspaces.list()]));
 editor.onWrite = () => Promise.all([layers.load(), clashes.refresh(), refreshReview(), past.refresh()]);
 editor.onHistory = finder.onHistory = (collection, id) => past.open(collection, id);
-clashes.onRebase = refreshReview;
+clashes.onRebase = () => {
+  if (!editor.isUnsaved) editor.askToClose(); // It shows the old base.
+  return refreshReview();
+};
 map.settlers.push(() => {
   remember();
   layers.load();

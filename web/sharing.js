@@ -9,6 +9,8 @@ const audience = (reviewers) => (reviewers.includes("*") ? "every account" : rev
 export class Sharing {
   // What the field was last filled with, so that a new listing does not wipe what is being typed.
   #filled;
+  // The workspace whose list was replaced by a refused approval, and so may not have been read.
+  #replaced;
 
   constructor(workspaces, changes) {
     Object.assign(this, { workspaces, changes });
@@ -41,12 +43,15 @@ export class Sharing {
 
   // The server approves exactly what the list on show holds, or nothing.
   async #approve() {
+    const { id } = this.workspaces;
+    if (this.#replaced === id && !confirm("The list has changed. Approve the changes that it shows now?"))
+      return;
+    this.#replaced = undefined;
     try {
-      await request("POST", `/workspaces/${this.workspaces.id}/approval`, {
-        body: { shown: this.changes.shown },
-      });
+      await request("POST", `/workspaces/${id}/approval`, { body: { shown: this.changes.shown } });
     } catch (error) {
       if (error.status !== 412) throw error;
+      this.#replaced = id;
       await this.changes.open();
       throw new Error("Not approved: the workspace has changed since. Look over the changes again.");
     }

@@ -135,7 +135,8 @@ export class Workspaces {
     try {
       await this.refusals.of(request("POST", `${this.layers.root}/commit`), this, "Not committed");
     } catch (error) {
-      if (error.status === 409 && id === this.#id) return this.clashes.load();
+      const needsRebase = error.status === 409 || error.problem?.code === "collection-deleted";
+      if (needsRebase && id === this.#id) return this.clashes.offerRebase(error.message);
       throw error;
     }
     this.#ended(id, "Committed.");
