@@ -164,6 +164,10 @@ def test_only_a_rebase_that_alters_the_changes_ends_the_approval(staff, parcels,
         rebase(edit, others=how)
     elif how == "rebase":
         rebase(edit)
+    else:
+        base, refusal = edit.get("")["base"], edit.post("/commit", status=409)
+        assert refusal["conflicts"] == [] and "rebase" in refusal["detail"] and edit.get("")["base"] == base
+        edit.post("/rebase", {"upTo": refusal["upTo"]})
     assert is_denied(edit) and staff.kari.ids(parcels) == [1, 2]
     approve(staff.ola, edit)
     edit.post("/commit")

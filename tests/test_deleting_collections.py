@@ -156,7 +156,7 @@ def test_a_workspace_keeps_its_other_edits(
     edit.commit(insert(roads, point(4, 4)), status=410)
     assert edit.get("/dependencies")["dependencies"] == []
     assert [change["id"] for change in edit.get("/changes")["changes"]] == river
-    assert edit.get("")["track"]["collections"] == [rivers]
+    assert edit.get("")["track"]["collections"] == [rivers, roads]
     new = []
     if rebases:
         edit.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"]})
@@ -220,7 +220,7 @@ def test_backups_have_what_there_was_when_they_began(make_cluster: Make, tmp_pat
     assert [restored.ids(name) for name in (kept, during)] == [made[kept], made[during]]
     restored.post("/collections", {"id": before}, 201)
     assert restored.ids(before) == []
-    assert restored.get("/workspaces")["workspaces"][0]["track"]["collections"] == []
+    assert restored.get("/workspaces")["workspaces"][0]["track"]["collections"] == [before]
 
     emptied = make_cluster(nodes=1)
     remove(Service(emptied.url), Service(emptied.url).collection())

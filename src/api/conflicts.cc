@@ -110,7 +110,11 @@ Reply refuse(Call& call, const Conflicts& conflicts, std::string detail) {
   members.emplace_back("conflicts",
                        CO_TRY(co_await describe(call, conflicts.list,
                                                 conflicts.up_to.empty() ? Features::none : Features::all)));
-  if (detail.empty()) {
+  if (count == 0 && !conflicts.up_to.empty() && detail.empty()) {
+    detail =
+        "nothing was written: someone has changed other fields of features that it changed. Nothing clashes, "
+        "but the result needs approval: rebase to upTo, and have the changes approved";
+  } else if (detail.empty()) {
     detail = fmt::format("nothing was written: {}{} feature{} that it depends on changed meanwhile",
                          conflicts.next.empty() ? "" : "more than ", count, count == 1 ? "" : "s");
   }

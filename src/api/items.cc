@@ -65,7 +65,8 @@ Result<Search> parse_search(const Call& call, const Dataset& dataset) {
                 .snapshot = TRY(timestamp_parameter(call, "snapshot")),
                 .cursor = std::string(call.parameter("cursor").value_or("")),
                 .track = TRY(call.flag("track", true)),
-                .ordered = call.wants_order()};
+                .ordered = call.wants_order(),
+                .storage = dataset.storage.epsg};
 }
 
 HttpResponse binary_page(const Call& call, Page page) {

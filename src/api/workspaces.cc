@@ -17,9 +17,18 @@ Result<Tracking> parse_tracking(const Call& call, JsonElement element) {
   const std::optional<Box> area = TRY(track.find<Box>("area"));
   Tracking tracking{.fields = TRY(track.find<std::vector<std::string>>("fields")),
                     .area = TRY(in_degrees(call, area, "area"))};
+  if (tracking.has_too_many_fields()) {
+    return fail(Errc::too_large,
+                R"("track" may name {} fields, of {} KB together; leave "fields" out for all)",
+                Tracking::kMostFields, Tracking::kMostFieldBytes >> 10);
+  }
   if (const auto names = TRY(track.find<std::vector<std::string>>("collections"))) {
     tracking.collections.emplace();
-    for (const std::string& name : *names) tracking.collections->push_back(TRY(find_dataset(call, name)).id);
+    for (const std::string& name : *names) {
+      if (tracking.names.insert(name).second)
+        tracking.collections->push_back(TRY(find_dataset(call, name)).id);
+    }
+    if (call.catalog.format() < 3) tracking.names.clear();
   }
   if (!area) return tracking;
   const Crs crs = TRY(crs_of_boxes(call));
@@ -65,6 +74,10 @@ Result<JsonText> describe(const Call& call, const Workspace& workspace, const Js
       if (!call.catalog.view().definitions.is_deleted(id))
         collections->push_back(TRY(find_collection(call, id)).name);
     }
+    for (const std::string& name : tracking.names) {
+      if (call.catalog.view().collections.contains(name) && std::ranges::count(*collections, name) == 0)
+        collections->push_back(name);
+    }
   }
   const JsonText track =
       JsonText::object({{"collections", collections}, {"fields", tracking.fields}, {"area", tracking.area}});
@@ -90,6 +103,8 @@ Result<JsonText> describe(const Call& call, const Dependency& dependency) {
   const auto name_of = [](const Frame& frame) {
     return JsonText(name_in_reply({.epsg = frame.epsg, .north_first = frame.north_first}));
   };
+  // A tracked area, which is the second box, is shown first.
+  const bool swaps = query.second_bbox && !foreign;
   // A client-chosen id is recorded only as a hash.
   const JsonText feature = query.id && !collection.client_ids ? format_id(*query.id) : JsonText();
   return JsonText::object(
@@ -99,9 +114,11 @@ Result<JsonText> describe(const Call& call, const Dependency& dependency) {
                                  : "search"},
        {"collection", collection.name},
        {"feature", feature},
-       {"bbox", foreign ? foreign->box : query.bbox},
+       {"bbox", foreign ? foreign->box
+                : swaps ? query.second_bbox
+                        : query.bbox},
        {"bboxCrs", foreign ? name_of(foreign->frame) : JsonText()},
-       {"alsoTouching", query.second_bbox},
+       {"alsoTouching", swaps ? query.bbox : query.second_bbox},
        {"near", near ? JsonText::array({near->longitude, near->latitude}) : JsonText()},
        {"withinMetres", near && near->before ? JsonText(metres_up_to(near->before->key)) : JsonText()},
        {"filter", unless_empty(query.filter)},
@@ -163,7 +180,9 @@ Reply list_workspaces(Call& call) {
 }
 
 Reply open_workspace(Call& call) {
-  co_await refresh_if_possible(call);  // For the collections that a tracked area applies to.
+  // The collections of this moment decide for good what it tracks, and where its history is kept.
+  if (const Status fresh = co_await call.catalog.refresh(call.env.now() + kCatalogPatience); !fresh)
+    co_return Error{Errc::unavailable, fresh.error().detail};
   Workspace wanted = CO_TRY(co_await look_up(call, [&call] { return parse_workspace(call); }));
   const std::string key = CO_TRY(call.retry_key_with_body());
   const PinScope scope = CO_TRY(co_await pin_scope(call, wanted.bbox));

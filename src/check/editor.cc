@@ -315,8 +315,9 @@ Task<> Editor::land() {
     }
     if (reply.status == 0 && reply.in_doubt) co_return doubts_.push_back({std::move(open_.edit), commit});
     if (reply.status == 0 || raced) co_return;
-    if (reply.status == 409 && recorder.options.calm && recorder.options.editors == 1 &&
-        reply.call.answered < held_until &&
+    const bool needs_new_approval = open_.edit.needs_approval && reply.document.conflicts.empty();
+    if (reply.status == 409 && !needs_new_approval && recorder.options.calm &&
+        recorder.options.editors == 1 && reply.call.answered < held_until &&
         !only_starved_writes_clash(reply.document, hold_call,
                                    std::get<Edit::Rebase>(open_.edit.steps.back()).base, recorder.history)) {
       user_.complain("hold", fmt::format("{} was held and rebased, and got {}", path(), reply.response.body));

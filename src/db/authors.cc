@@ -54,7 +54,7 @@ std::shared_ptr<const Signature> signature_of(const Context& context, const Plan
     std::ranges::copy_if(changed, std::back_inserter(signature.lasting),
                          [&](CollectionId id) { return histories.contains(id); });
   }
-  if (features == 1 && signature.lasting.empty()) return nullptr;
+  if (!plan.landing && features == 1 && signature.lasting.empty()) return nullptr;
   return std::make_shared<const Signature>(std::move(signature));
 }
 

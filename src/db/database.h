@@ -41,6 +41,7 @@ struct Search {
   bool compact = false;  // The caller would rather have compact rows.
   bool compact_from_afar =
       false;  // Or only if they are to come from another node, since they take half the bytes.
+  uint32_t storage = kWgs84;  // The collection's CRS.
 };
 
 struct Page {
@@ -92,6 +93,17 @@ struct Tracking {
   std::optional<std::vector<std::string>> fields;
   std::optional<Box> area;            // In longitude and latitude, as it was given.
   std::map<CollectionId, Box> areas;  // The same in the coordinates of each collection that then existed.
+  std::set<std::string> names;        // Of `collections`. Their successors are tracked too.
+  static constexpr std::tuple kAdded{Added{3, &Tracking::names}};
+
+  static constexpr size_t kMostFields = 4096, kMostFieldBytes = 128 << 10;
+  [[nodiscard]] bool has_too_many_fields() const {
+    if (!fields) return false;
+    if (fields->size() > kMostFields) return true;
+    size_t bytes = 0;
+    for (const std::string& field : *fields) bytes += field.size();
+    return bytes > kMostFieldBytes;
+  }
 };
 
 inline constexpr const char* kEveryAccount = "*";

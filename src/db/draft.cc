@@ -86,6 +86,9 @@ Task<Result<Draft>> Draft::read(Reader reader, const Session& session, Workspace
   draft.home_ = std::move(open ? *open : *committed);
   draft.record = decode_trusted<WorkspaceRecord>(draft.home_.feature().payload());
   if (!open) draft.record.about.commit = draft.revision();
+  // Earlier releases took any list. To track every field instead is safe.
+  if (Tracking& tracking = draft.record.about.tracking; tracking.has_too_many_fields())
+    tracking.fields.reset();
   if (!is_reviewer(draft.record.about, session)) CO_TRY(check_in_charge(draft.record.about, session));
   co_return draft;
 }
@@ -182,8 +185,13 @@ Task<Status> Draft::depend_on(Reader& reader, std::vector<Query> queries) {
       widen(query, asked);
       if (query == old) continue;
     }
-    if (query.before)
+    // Every match touches the second box too, so that may do.
+    const GridBox second = Predicate::area_of({.bbox = query.second_bbox});
+    if (query.second_bbox && box.contains(second)) {
+      box = second;
+    } else if (query.before) {
       box = box.clipped(bounds_of({row.id.home, std::max(row.id.home, query.before->key) + 1}));
+    }
     if (!query.id) keep_history_in(box);
     change({row, std::move(known), make_note(row.id, box, encode(query))});
   }
@@ -260,6 +268,9 @@ Task<Result<Plan>> Draft::finish(const Context& context, Committer& committer, I
 
 Plan Draft::touch() && { return {.after = at_, .changes = {{record_row(id()), home_, home_.bytes}}}; }
 
-Plan Draft::close() && { return {.after = at_, .changes = {{record_row(id()), std::move(home_)}}}; }
+Plan Draft::close() && {
+  writes_.push_back({record_row(id()), std::move(home_)});
+  return {.after = at_, .changes = std::move(writes_)};
+}
 
 }  // namespace varde

@@ -85,7 +85,7 @@ class Draft {
 
   // The plan, which is empty if nothing changed. First pins the base, if it or its area is new.
   Task<Result<Plan>> finish(const Context& context, Committer& committer, Instant deadline) &&;
-  // A plan that removes the home record.
+  // A plan that removes the home record, and what has been unwritten.
   Plan close() &&;
   // One that rewrites it as it is, and so voids every other plan that was made from it.
   Plan touch() &&;

@@ -86,10 +86,10 @@ Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
   co_return co_await check_each(context_, std::move(suspects), deadline, violations_);
 }
 
-Task<Status> Inspection::add_edits_of(const Draft& draft, Instant deadline) {
+Task<Status> Inspection::add_edits_of(const Draft& draft, std::span<const Item> merged, Instant deadline) {
   if (edits_added_ == draft.revision() && revision_ == context_.catalog.view().definitions.revision &&
       violations_.empty())
-    co_return Done{};
+    co_return co_await add(merged, deadline);
   restart();
   const auto& revised = context_.catalog.view().definitions.revised;
   if (std::ranges::none_of(revised, [&](const auto& collection) { return concerns(collection.first); }))
@@ -98,7 +98,9 @@ Task<Status> Inspection::add_edits_of(const Draft& draft, Instant deadline) {
   const auto take = [&](std::span<const EditMark> marks) -> Task<Status> {
     std::vector<FeatureKey> keys;
     for (const EditMark& mark : marks) {
-      if (concerns(mark.collection)) keys.push_back({mark.collection, mark.position.id});
+      const FeatureKey key{mark.collection, mark.position.id};
+      if (concerns(key.collection) && !std::ranges::binary_search(merged, key, {}, &Item::key))
+        keys.push_back(key);
     }
     const auto inspect = [&](size_t first, size_t count) -> Task<Result<bool>> {
       const Reader::Lookups lookups =
@@ -114,7 +116,7 @@ Task<Status> Inspection::add_edits_of(const Draft& draft, Instant deadline) {
   };
   CO_TRY(co_await for_each_edit(context_, draft, deadline, take));
   edits_added_ = draft.revision();
-  co_return Done{};
+  co_return co_await add(merged, deadline);
 }
 
 Task<Result<Violations>> Inspection::look_around(bool fresh, Instant deadline) {

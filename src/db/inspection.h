@@ -32,8 +32,9 @@ class Inspection {
   [[nodiscard]] uint64_t revision() const { return revision_; }  // The catalogue's, at the restart.
   // An item replaces an earlier one for the same feature. What breaks a rule is no error yet.
   Task<Status> add(std::span<const Item> items, Instant deadline);
-  // Restarts, and adds everything that a workspace has written, unless it has just that already.
-  Task<Status> add_edits_of(const Draft& draft, Instant deadline);
+  // Restarts, and adds everything that a workspace has written, unless it has just that already. The items
+  // of `merged`, which are in order, take the place of its own. For one revision they must only grow.
+  Task<Status> add_edits_of(const Draft& draft, std::span<const Item> merged, Instant deadline);
   [[nodiscard]] bool has_neighbours() const { return neighbourhood_ != nullptr; }
   // Once all are added and obey. If their neighbours allow them, the plan is made to rest on that.
   Task<Status> check_neighbours(Plan& plan, Instant deadline);

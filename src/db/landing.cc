@@ -15,6 +15,7 @@ constexpr size_t kCopiesOfConflicts = 5;  // The features, and their text with t
 
 constexpr Duration kLease = 5s, kShortestRenewal = 1s;
 
+constexpr Format kMergingFormat = 3;  // From then on, a landing may have writes to the live map.
 constexpr int kMostReviews = 4;
 constexpr int kMergesWithoutHold = 2;    // Each leaves less for the next, so the hold is short.
 constexpr Duration kTimePerRow = 100us;  // What a large workspace's commit may take beyond other requests.
@@ -48,6 +49,15 @@ Merged merge_of(const Lookup& mine, const Lookup& theirs) {
   return merge_changes(bytes_of(mine.base), bytes_of(mine.visible()), bytes_of(theirs.base));
 }
 
+Result<std::optional<Bytes>> merged_image(const Lookup& mine, const Lookup& theirs) {
+  std::optional<Bytes> image = merge_of(mine, theirs).feature;
+  if (image && image->size() > kMaxFeatureBytes) {
+    return fail(Errc::too_large, "with both sides' changes, a feature would take {} bytes; the limit is {}",
+                image->size(), kMaxFeatureBytes);
+  }
+  return image;
+}
+
 // Lays the draft's edit of a feature, if it has one, over the new base.
 Status carry_over(Draft& draft, const FeatureKey& key, const Lookup& mine, const Lookup& theirs,
                   bool give_up) {
@@ -58,11 +68,7 @@ Status carry_over(Draft& draft, const FeatureKey& key, const Lookup& mine, const
     draft.unwrite(key, mine);
     return Done{};
   }
-  std::optional<Bytes> image = merge_of(mine, theirs).feature;
-  if (image && image->size() > kMaxFeatureBytes) {
-    return fail(Errc::too_large, "with both sides' changes, a feature would take {} bytes; the limit is {}",
-                image->size(), kMaxFeatureBytes);
-  }
+  std::optional<Bytes> image = TRY(merged_image(mine, theirs));
   const auto fields =
       theirs.base ? decode_trusted<Edit>(mine.edit->feature().payload()).fields : FieldSet{.all = true};
   if (image && !theirs.base) draft.revive(key.collection, box_of(key.id.home));
@@ -318,9 +324,9 @@ Task<Status> Lander::heed_refusal() {
 
 // A try that the client gave up on may still be on its way, so a refusal is recorded before it is told. That
 // rewrites the workspace's record, so whatever another try has planned meanwhile must be planned again.
-Task<Result<Plan>> Lander::plan_refusal(Timestamp base) {
+Task<Result<Plan>> Lander::plan_refusal(Timestamp base, bool for_approval) {
   Conflicts listed = CO_TRY(co_await conflicts(kConflictsInRefusal, ""));
-  if (listed.list.empty()) {  // Undone since.
+  if (listed.list.empty() && !for_approval) {  // Undone since.
     CO_TRY(co_await Reader(context_, deadline_).pause());
     co_return co_await plan_landing();
   }
@@ -357,8 +363,57 @@ Result<Plan> Lander::plan_denial(Draft draft, Error reason) {
   return plan;
 }
 
-// Reviews until little is left. Edits that must be merged with newer fields take a rebase first. If busy
-// traffic outruns those, a hold stops just the writes that would need merging.
+// Reviews until little is left. If busy traffic outruns that, a hold stops just the writes that would need
+// merging.
+Task<Result<bool>> Lander::catch_up(const Draft& draft) {
+  if (std::exchange(revision_, draft.revision()) != draft.revision()) {
+    reviewed_ = draft.record.about.base;
+    to_merge_.clear();
+  }
+  // Only the base is pinned, and a wait for a hold can outlast a short recent window.
+  if (reviewed_ + context_.catalog.view().settings.recent_window / 2 < draft.at())
+    reviewed_ = draft.record.about.base;
+  Duration last_review = Duration::max();
+  for (int reviews = 1;; ++reviews) {
+    if (held_) CO_TRY(co_await hold_merges());
+    const Instant began = context_.env.now();
+    const Timestamp up_to = context_.clock.now();
+    const Findings findings = CO_TRY(co_await review(draft, reviewed_, up_to));
+    if (std::ranges::any_of(findings, &Finding::clash)) co_return false;
+    reviewed_ = up_to;
+    const Findings earlier = std::exchange(to_merge_, {});
+    std::ranges::set_union(earlier, findings, std::back_inserter(to_merge_));
+    if (!findings.empty() && ++merges_ == kMergesWithoutHold) {
+      held_ = draft.record.extent;
+      continue;
+    }
+    const Duration took = context_.env.now() - began;
+    if (leaves_little(took, std::exchange(last_review, took)) || reviews >= kMostReviews) co_return true;
+  }
+}
+
+Task<Result<std::vector<Lander::Merge>>> Lander::work_out_merges(const Draft& draft) {
+  std::vector<Merge> merges;
+  const auto add = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
+    if (!mine.base || !mine.image || !theirs.base) return Error{Errc::history_gone};
+    merges.push_back({key_of(finding), mine, *theirs.base, TRY(merged_image(mine, theirs)).value()});
+    return true;
+  };
+  CO_TRY(co_await compare(draft, reviewed_, to_merge_, add));
+  co_return merges;
+}
+
+Task<Status> Lander::inspect(const Draft& draft, std::span<const Merge> merges, Plan& plan) {
+  std::vector<Inspection::Item> merged;
+  merged.reserve(merges.size());
+  for (const Merge& merge : merges)
+    merged.push_back({merge.key, merge.theirs.feature(), Feature(merge.image)});
+  CO_TRY(co_await inspection_.add_edits_of(draft, merged, deadline_));
+  co_return co_await inspection_.check_neighbours(plan, deadline_);
+}
+
+// Its owner's clients still show the old base, so a refusal must leave that. The commit therefore takes each
+// merged feature out of the overlay, and writes it to the live map itself.
 Task<Result<Plan>> Lander::plan_landing() {
   merged_base_.reset();
   refused_.reset();
@@ -366,48 +421,53 @@ Task<Result<Plan>> Lander::plan_landing() {
   Draft draft = CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_)));
   if (draft.record.about.commit) co_return Plan{.after = *draft.record.about.commit};
   CO_TRY(co_await heed_refusal());
-  // Only the base is pinned, and a wait for a hold can outlast a short recent window.
-  const bool lapsing = reviewed_ + context_.catalog.view().settings.recent_window / 2 < draft.at();
-  if (std::exchange(revision_, draft.revision()) != draft.revision() || lapsing)
-    reviewed_ = draft.record.about.base;
   context_.clock.observe(draft.at());
 
   // A lack is told only after clashes, merges and broken rules, since mending those would end a new approval.
   const Status approved = co_await workspaces_.guard().check_landing(draft, deadline_);
   if (!approved.is(Errc::forbidden)) CO_TRY(approved);
 
-  Duration last_review = Duration::max();
-  for (int reviews = 1;; ++reviews) {
-    if (held_) CO_TRY(co_await hold_merges());
-    const Instant began = context_.env.now();
-    const Timestamp up_to = context_.clock.now();
-    const Findings findings = CO_TRY(co_await review(draft, reviewed_, up_to));
-    if (std::ranges::any_of(findings, &Finding::clash))
-      co_return co_await plan_refusal(draft.record.about.base);
-    if (!findings.empty()) {
-      if (++merges_ == kMergesWithoutHold) held_ = draft.record.extent;
-      CO_TRY(co_await move_base(draft, up_to, findings, {}));
-      merged_base_ = up_to;
-      co_return co_await std::move(draft).finish(context_, committer_, deadline_);
-    }
-    reviewed_ = up_to;
-    const Duration took = context_.env.now() - began;
-    if (leaves_little(took, std::exchange(last_review, took)) || reviews >= kMostReviews) break;
-  }
+  if (!CO_TRY(co_await catch_up(draft))) co_return co_await plan_refusal(draft.record.about.base);
+  std::vector<Merge> merges = CO_TRY(co_await work_out_merges(draft));
 
   Plan ruled{.landing = Landing{id_}};
   if (inspection_.is_needed()) {
-    CO_TRY(co_await inspection_.add_edits_of(draft, deadline_));
-    const Status obeys = co_await inspection_.check_neighbours(ruled, deadline_);
+    const Status obeys = co_await inspect(draft, merges, ruled);
     if (!inspection_.violations().empty()) co_return co_await plan_refusal_for_rules(std::move(draft));
     CO_TRY(obeys);
   }
+  const auto alters_the_changes = [](const Merge& merge) {
+    return merge.mine.base->bytes != merge.mine.image->bytes && merge.mine.base->bytes != merge.theirs.bytes;
+  };
+  if (std::ranges::any_of(merges, alters_the_changes)) {
+    draft.record.about.approver.clear();
+    const Status unguarded = co_await workspaces_.guard().check_landing(draft, deadline_);
+    if (unguarded.is(Errc::forbidden))
+      co_return co_await plan_refusal(draft.record.about.base, /*for_approval=*/true);
+    CO_TRY(unguarded);
+  }
   if (!approved) co_return plan_denial(std::move(draft), approved.error());
+
+  size_t bytes = 0;
+  for (const Merge& merge : merges) bytes += merge.theirs.bytes.size() + merge.image.size();
+  // Too many for one entry of a log take a rebase, now that only a new change can stop the commit.
+  if (!merges.empty() &&
+      (context_.catalog.format() < kMergingFormat || Staging::is_needed(context_, merges.size(), bytes))) {
+    merges = {};
+    CO_TRY(co_await move_base(draft, reviewed_, to_merge_, {}));
+    merged_base_ = reviewed_;
+    co_return co_await std::move(draft).finish(context_, committer_, deadline_);
+  }
+  for (const Merge& merge : merges) draft.unwrite(merge.key, merge.mine);
 
   const RowKey remains = committed_row(id_);
   const WorkspaceRecord record = draft.record;
   Plan plan = std::move(draft).close();
   plan.changes.push_back({remains, std::nullopt, record_note(remains, {.about = record.about})});
+  for (Merge& merge : merges) {
+    plan.changes.push_back(
+        {{live_layer(merge.key.collection), merge.key.id}, std::move(merge.theirs), std::move(merge.image)});
+  }
   plan.landing = Landing{id_, reviewed_};
   plan.premises = std::move(ruled.premises);
   plan.holder = ruled.holder;

@@ -26,6 +26,14 @@ class Lander {
   Task<Result<Outcome>> land(std::string retry_key);
 
  private:
+  // A feature that the workspace has patched, and whose other fields have changed since its base.
+  struct Merge {
+    FeatureKey key;
+    Lookup mine;
+    Row theirs;
+    Bytes image;
+  };
+
   Task<Result<Findings>> review(const Draft& draft, Timestamp since, Timestamp up_to) {
     return review_changes(context_, draft, since, up_to, deadline_);
   }
@@ -45,9 +53,12 @@ class Lander {
   Task<Status> hold_merges();
   [[nodiscard]] Change refusal_record(BytesView result) const;
   Task<Status> heed_refusal();
-  Task<Result<Plan>> plan_refusal(Timestamp base);
+  Task<Result<Plan>> plan_refusal(Timestamp base, bool for_approval = false);
   Task<Result<Plan>> plan_refusal_for_rules(Draft draft);
   Result<Plan> plan_denial(Draft draft, Error reason);
+  Task<Result<bool>> catch_up(const Draft& draft);  // False if something clashes.
+  Task<Result<std::vector<Merge>>> work_out_merges(const Draft& draft);
+  Task<Status> inspect(const Draft& draft, std::span<const Merge> merges, Plan& plan);
   Task<Result<Plan>> plan_landing();
 
   const Context& context_;
@@ -59,11 +70,12 @@ class Lander {
 
   // The progress of land().
   std::string retry_key_;
-  Timestamp revision_{}, reviewed_{};         // That revision has no findings up to that time.
+  Timestamp revision_{}, reviewed_{};         // That revision has no clashes up to that time,
+  Findings to_merge_;                         // and these other findings.
   std::optional<Timestamp> merged_base_;      // The last plan was a rebase that merges fields.
   std::optional<std::vector<GridBox>> held_;  // Where writes that would need merging are held back.
   Timestamp held_since_{};
-  int merges_ = 0;
+  int merges_ = 0;  // Reviews that found some.
   Inspection inspection_{context_, Inspection::Reach::neighbours};
   std::optional<Conflicts> refused_;  // The last planning ended in this, or in a plan to record it.
   std::optional<Error> denied_;       // Or in a plan to record this.

@@ -114,7 +114,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     if (!draft || !search.track || is_reviewer(draft->record.about, session)) break;
 
     const std::optional<Query> dependency =
-        tracked_part(draft->record.about.tracking, covered, answer, context.catalog.format());
+        tracked_part(context.catalog, draft->record.about.tracking, covered, search.storage, answer);
     if (!dependency) break;
     const auto record = [&](Draft& current) -> Task<Status> {
       again = current.record.about.base != view.overlay->base;

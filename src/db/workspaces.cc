@@ -27,6 +27,26 @@ bool encloses(const Box& outer, const Box& inner) {
   });
 }
 
+// Whether a search's own box in another CRS, if it has one, adds nothing to an area in degrees.
+bool gives_way(const std::optional<FramedBox>& own, const Box& degrees) {
+  if (!own) return true;
+  const auto [x0, y0, x1, y1] = own->box;
+  return own->frame.epsg == kWgs84 &&
+         encloses(own->frame.north_first ? Box{y0, x0, y1, x1} : own->box, degrees);
+}
+
+bool is_tracked(const CatalogView& view, const Tracking& tracking, CollectionId id) {
+  if (!tracking.collections || std::ranges::count(*tracking.collections, id) > 0) return true;
+  const Collection* collection = view.collection_with(id);
+  if (collection == nullptr) return true;
+  if (!tracking.names.empty()) return tracking.names.contains(collection->name);
+  // Without the names, any collection that is newer than a deleted one may be its successor.
+  return std::ranges::any_of(*tracking.collections, [&](CollectionId tracked) {
+    return tracked < id && view.definitions.is_deleted(tracked) &&
+           (!collection->succession || collection->succession->lineage <= tracked);
+  });
+}
+
 }  // namespace
 
 Workspaces::Workspaces(const Context& context, Committer& committer)
@@ -318,34 +338,45 @@ Task<Status> Workspaces::drop_dependencies(Session& session, WorkspaceId id, std
   co_return Done{};
 }
 
-std::optional<Query> tracked_part(const Tracking& tracking, Query query, const Answer& answer,
-                                  Format format) {
-  if (tracking.collections && std::ranges::count(*tracking.collections, query.collection) == 0)
-    return std::nullopt;
-  if (tracking.fields) {
-    if (!query.fields) query.fields = tracking.fields;
-    std::erase_if(*query.fields,
-                  [&](const std::string& field) { return std::ranges::count(*tracking.fields, field) == 0; });
+std::optional<Query> tracked_part(const Catalog& catalog, const Tracking& tracking, Query query,
+                                  uint32_t storage, const Answer& answer) {
+  if (!is_tracked(catalog.view(), tracking, query.collection)) return std::nullopt;
+  if (tracking.fields && query.fields) {
+    const std::set<std::string_view> tracked(tracking.fields->begin(), tracking.fields->end());
+    std::erase_if(*query.fields, [&](const std::string& field) { return !tracked.contains(field); });
   }
-  if (!tracking.areas.contains(query.collection)) return query;
+  if (!query.fields) query.fields = tracking.fields;
+  if (!tracking.area) return query;
 
-  const Box& area = tracking.areas.at(query.collection);
+  const FramedBox degrees{*tracking.area, {.storage = storage}};
+  charge(Predicate::cost_to_compile({.foreign_bbox = degrees}));
+  const Result<Area> exact = Area::of(degrees.box, degrees.frame);
+  if (!exact) return query;
+  const auto known = tracking.areas.find(query.collection);
+  const Box area = known == tracking.areas.end() ? exact->cover() : known->second;
   if (query.id) {
     bool outside = false;
     for_each_row(answer.rows, [&](Feature feature, Timestamp /*version*/) {
-      outside = feature.has_geometry() && std::ranges::none_of(boxes_of(area), [&](const Box& part) {
-                  return feature.intersects(part);
-                });
+      const auto touches = [&](const Box& part) { return feature.intersects(part); };
+      outside = feature.has_geometry() && std::ranges::none_of(boxes_of(area), touches);
     });
     return outside ? std::nullopt : std::optional(query);
   }
+
+  // What an older format cannot say makes it depend on more, which is safe.
+  const bool narrows_exactly = catalog.format() >= 2;
+  if (narrows_exactly && !exact->is_in_storage() && gives_way(query.foreign_bbox, degrees.box))
+    query.foreign_bbox = degrees;
   if (query.bbox && encloses(area, *query.bbox)) return query;
-  // A long feature can touch both boxes and miss their overlap, or the boxes need not overlap at all.
-  if (query.bbox && !encloses(*query.bbox, area)) query.second_bbox = query.bbox;
-  query.bbox = area;
-  if (format < 2) query.second_bbox.reset();  // It then depends on too much, which is safe.
-  // Positions belong to a search's own box, so a narrowed search counts as read to its end.
-  query.before.reset();
+  // Positions belong to a search's own box, so one that is partly read keeps that.
+  const bool covers_area = query.bbox
+                               ? encloses(*query.bbox, area)
+                               : Predicate::area_of(query).contains(Predicate::area_of({.bbox = area}));
+  if (covers_area && !query.before) {
+    query.bbox = area;
+  } else if (narrows_exactly) {
+    query.second_bbox = area;  // A long feature can touch both boxes and miss their overlap.
+  }
   return query;
 }
 

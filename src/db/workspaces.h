@@ -61,8 +61,9 @@ class Workspaces {
   Scope chores_;
 };
 
-// What a read leaves a workspace depending on under its policy, given what a read by id found and the
-// cluster's format.
-std::optional<Query> tracked_part(const Tracking& tracking, Query query, const Answer& answer, Format format);
+// What a read leaves a workspace depending on under its policy, given the collection's CRS and what a read by
+// id found.
+std::optional<Query> tracked_part(const Catalog& catalog, const Tracking& tracking, Query query,
+                                  uint32_t storage, const Answer& answer);
 
 }  // namespace varde

@@ -163,6 +163,12 @@ std::optional<Effect> Impact::step() {
       const WorkspaceId landing = part_.landing->space;
       if (layer.space != landing && !Overlay(tools_.store, landing).has_row_of(layer.collection, id))
         return true;
+      // A feature that it has merged is among its writes instead.
+      if (std::ranges::binary_search(part_.writes, RowKey{image_layer(landing, layer.collection), id}, {},
+                                     &RowWrite::row) ||
+          std::ranges::binary_search(part_.writes, RowKey{edit_layer(landing, layer.collection), id}, {},
+                                     &RowWrite::row))
+        return true;
       consider(layer.collection, id,
                feature_of(tools_.store.find(image_layer(landing, layer.collection), id)));
       return worst_ != Effect::clash;

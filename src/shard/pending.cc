@@ -38,8 +38,9 @@ Pending::Pending(const Store& store, TxnId txn, std::shared_ptr<const Part> shar
 
 bool Pending::writes_in(const Region& region) const {
   if (region.id) return writes_row({region.layer, *region.id});
-  if (part->landing && region.layer == live_layer(region.layer.collection))
-    return Overlay(store, part->landing->space).writes(region.layer.collection, region.area);
+  if (part->landing && region.layer == live_layer(region.layer.collection) &&
+      Overlay(store, part->landing->space).writes(region.layer.collection, region.area))
+    return true;
   return bounds && bounds->touches(region.area) &&
          std::ranges::any_of(touches, [&](const Touch& touch) { return touch.hits(region); });
 }
@@ -50,8 +51,9 @@ bool Pending::writes_near(const GridBox& area) const {
 
 bool Pending::writes_row(const RowKey& row) const {
   if (delivers_to(row.layer.space)) return true;
-  if (part->landing && row.layer == live_layer(row.layer.collection))
-    return Overlay(store, part->landing->space).has_row_of(row.layer.collection, row.id);
+  if (part->landing && row.layer == live_layer(row.layer.collection) &&
+      Overlay(store, part->landing->space).has_row_of(row.layer.collection, row.id))
+    return true;
   return std::ranges::binary_search(touches, row, {}, &Touch::row);
 }
 
@@ -76,6 +78,7 @@ bool Pending::shares_a_row_with(const Pending& other) const {
   if (size(*this) > size(other)) return other.shares_a_row_with(*this);
   bool shared = std::ranges::any_of(touches, [&](const Touch& touch) { return other.writes_row(touch.row); });
   if (!part->landing) return shared;
+  shared |= std::ranges::any_of(other.touches, [&](const Touch& touch) { return writes_row(touch.row); });
   const Overlay mine(store, part->landing->space), theirs(store, other.part->landing->space);
   for (const CollectionId collection : mine.collections()) {
     if (!theirs.writes(collection, kEverywhere)) continue;

@@ -51,7 +51,7 @@ void stamp_writes(Store& store, const Part& part, std::span<const RowWrite> writ
 
 void note_landing(Store& store, const Part& part, Timestamp at) {
   Signature signature = *part.signature;
-  std::set<CollectionId> written;
+  std::set<CollectionId> written(signature.collections.begin(), signature.collections.end());
   for (const auto& [layer, info] : Overlay(store, part.landing->space).layers()) {
     if (info.rows > 0 && (layer.kind == Layer::Kind::features || layer.kind == Layer::Kind::edits))
       written.insert(layer.collection);

@@ -12,7 +12,8 @@ bool writes_in(const Part& part, const Store& store, CollectionId collection,
                std::span<const GridBox> zones) {
   if (part.landing) {
     const Overlay overlay(store, part.landing->space);
-    return std::ranges::any_of(zones, [&](const GridBox& zone) { return overlay.writes(collection, zone); });
+    if (std::ranges::any_of(zones, [&](const GridBox& zone) { return overlay.writes(collection, zone); }))
+      return true;
   }
   return std::ranges::any_of(part.writes, [&](const RowWrite& write) {
     if (write.row.layer != live_layer(collection)) return false;

@@ -1,0 +1,78 @@
+"""A commit merges a colleague's fields in the same step as it lands, and several at once do not deadlock."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from service import Service, feature, line, move, point, update
+
+
+def square(x, y):
+    return {"type": "Polygon", "coordinates": [[[x, y], [x + 1, y], [x + 1, y + 1], [x, y + 1], [x, y]]]}
+
+
+def reshape(collection, id, geometry):
+    return {**update(collection, id), "patch": {"geometry": geometry}}
+
+
+@pytest.mark.parametrize("headers", [{}, {"Idempotency-Key": "first"}])
+def test_a_commit_that_a_rule_refuses_leaves_the_base(live, headers):
+    parcels = live.collection(enforce=True, noOverlap=True)
+    mine, _ = live.add(parcels, feature(square(0, 0), owners="Kari"), feature(square(2, 0)))
+    edit = live.workspace(track={"fields": []})
+    base = edit.get("")["base"]
+    edit.commit(reshape(parcels, mine, square(1.5, 0)))
+    live.commit(update(parcels, mine, owners="Kari, Ola"))
+    edit.post("/commit", status=422, headers=headers)
+    assert edit.get("")["base"] == base
+    edit.commit(reshape(parcels, mine, square(0.5, 0)), update(parcels, mine, owners="Kari, Per"))
+    (clash,) = edit.post("/commit", status=409)["conflicts"]
+    assert clash["contested"] == ["/properties/owners"]
+
+
+def test_rules_judge_the_merged_feature(live):
+    parcels = live.collection()
+    (id,) = live.add(parcels, point(1, 1, a=1))
+    edit = live.workspace()
+    edit.commit(update(parcels, id, a=2))
+    live.commit(update(parcels, id, owner="Kari"))
+    schema = {"properties": {"owner": {"type": "string"}}, "required": ["owner"]}
+    live.call("PATCH", f"/collections/{parcels}", 200, json={"schema": schema, "enforce": True})
+    edit.post("/commit")
+    assert live.item(parcels, id)["properties"] == {"a": 2, "owner": "Kari"}
+
+
+def test_a_merged_feature_lands_where_it_has_moved_and_can_be_reverted(live, roads):
+    live.add(roads, *(point(n / 10 - 100, 40) for n in range(2000)))  # For several shards.
+    (id,) = live.add(roads, point(-99, 41, lanes=1))
+    edit = live.workspace()
+    edit.commit(update(roads, id, lanes=2))
+    live.commit(move(roads, id, 99, 41))
+    commit = edit.post("/commit")["commit"]
+    assert [one["properties"] for one in live.features(roads, bbox="98,40.5,100,42")] == [{"lanes": 2}]
+    assert live.features(roads, bbox="-100,40.5,-98,42") == []
+    undo = live.post(f"/commits/{commit}/revert", {}, 201)["id"]
+    live.post(f"/workspaces/{undo}/commit")
+    found = live.item(roads, id)
+    assert (found["properties"], found["geometry"]["coordinates"]) == ({"lanes": 1}, [99, 41])
+
+
+def test_commits_that_race_fixes_and_each_other_all_land_and_never_move_their_bases(live, roads):
+    (id,) = live.add(roads, line((1, 1), (2, 2)))
+    rounds = 15
+
+    def editor(name):
+        for n in range(rounds):
+            edit = Service(live.url).workspace()
+            edit.commit(update(roads, id, **{name: n}))
+            base = edit.get("")["base"]
+            edit.post("/commit")
+            assert edit.get("")["base"] == base
+
+    with ThreadPoolExecutor() as pool:
+        editors = [pool.submit(editor, name) for name in "abcd"]
+        fixes = 0
+        while not all(one.done() for one in editors):
+            live.commit(update(roads, id, fixes=(fixes := fixes + 1)))
+        for one in editors:
+            one.result()
+    assert live.item(roads, id)["properties"] == {**dict.fromkeys("abcd", rounds - 1), "fixes": fixes}

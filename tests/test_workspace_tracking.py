@@ -1,0 +1,75 @@
+"""What `track` makes a workspace depend on."""
+
+import pytest
+from cluster import wait_until
+from service import Service, point, update
+
+UTM = "http://www.opengis.net/def/crs/EPSG/0/25833"
+
+
+def clashes(edit):
+    return [one["id"] for one in edit.get("/conflicts")["conflicts"]]
+
+
+@pytest.mark.parametrize("fields", [[f"f{n}" for n in range(4097)], ["f" * 200_000]], ids=["many", "long"])
+def test_a_list_of_fields_has_a_limit(live, fields):
+    assert (
+        "4096 fields" in live.post("/workspaces", {"name": "w", "track": {"fields": fields}}, 413)["detail"]
+    )
+
+
+def test_no_workspace_opens_by_a_catalogue_that_may_be_old(make_cluster):
+    cluster = make_cluster()
+    live = Service(cluster.url)
+    for node in cluster.nodes[1:]:
+        node.kill()
+    live.post("/workspaces", {"name": "w", "track": {"area": [5, 60, 6, 61]}}, 503)
+
+
+def test_a_tracked_collection_that_is_made_anew_is_still_tracked(live):
+    buildings = live.collection()
+    edit = live.workspace(track={"collections": [buildings]})
+    live.call("DELETE", f"/collections/{buildings}", 204)
+    live.collection(id=buildings)
+    other = live.collection()
+    edit.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"]})
+    assert edit.ids(buildings) == edit.ids(other) == []
+    live.add(other, point(1, 1))
+    assert clashes(edit) == [] and edit.get("")["track"]["collections"] == [buildings]
+    assert live.add(buildings, point(1, 1)) == clashes(edit)
+
+
+@pytest.mark.parametrize("storage", [{}, {"storageCrs": UTM}], ids=["degrees", "utm"])
+@pytest.mark.parametrize("newer", [False, True])
+def test_only_changes_in_the_tracked_area_clash(live, storage, newer):
+    name = None if newer else live.collection(**storage)
+    edit = live.workspace(track={"area": [5.2, 60.3, 5.4, 60.4]})
+    name = name or live.collection(**storage)
+    assert edit.ids(name, bbox="4,59,7,62") == []
+    live.add(name, point(5.21, 60.41), point(6.5, 61.5))
+    assert live.add(name, point(5.21, 60.39)) == clashes(edit)
+
+
+def test_an_area_adds_no_dependency_on_pages_that_were_not_read(live, roads):
+    live.add(roads, *(point(5.2 + n / 500, 60.3 + n / 500) for n in range(1, 40)))
+    edit = live.workspace(track={"area": [5.2, 60.3, 5.4, 60.4]})
+    read = [one["id"] for one in edit.search(roads, bbox="4,59,7,62", limit=3)["features"]]
+    last = live.features(roads, bbox="4,59,7,62", limit=1)[-1]["id"]
+    live.commit(update(roads, read[0], n=1), update(roads, last, n=1))
+    assert clashes(edit) == [read[0]]
+
+
+def test_an_old_base_is_read_inside_the_bbox_though_the_tracked_area_is_wider(make_cluster):
+    live = Service(make_cluster(nodes=1).url)
+    live.call("PATCH", "/cluster/settings", 200, json={"recentSeconds": 1})
+    roads = live.collection()
+    (id,) = live.add(roads, point(5.5, 60.5))
+    edit = live.workspace(bbox=[5, 60, 6, 61], track={"area": [5.4, 59, 9, 62]})
+    outside = {"bbox": "20,20,21,21", "track": "false"}
+    wait_until(
+        lambda: edit.call("GET", f"/collections/{roads}/items", None, params=outside).status_code == 410
+    )
+    assert edit.ids(roads, bbox="5.1,60.1,5.9,60.9") == [id]
+    assert edit.ids(roads, filter="S_INTERSECTS(geometry, BBOX(5.45, 60.4, 5.6, 60.6))") == [id]
+    live.add(roads, point(5.2, 60.5))
+    assert live.add(roads, point(5.8, 60.8)) == clashes(edit)
