@@ -50,7 +50,8 @@ Reply create_snapshot(Call& call) {
   const std::string key = CO_TRY(call.retry_key_with_body());
   if (bbox) co_await refresh_if_possible(call);
   const PinScope scope = CO_TRY(co_await pin_scope(call, bbox));
-  const Snapshot snapshot = CO_TRY(co_await call.database.pin_snapshot(call.session, scope, lifetime, key));
+  const Snapshot snapshot =
+      CO_TRY(co_await call.database.pin_snapshot(call.session, scope, lifetime, key, call.keyed));
   co_return created(call.origin() + "/snapshots/" + format_hex(snapshot.id),
                     describe(snapshot.id, snapshot.at, lifetime));
 }
@@ -76,7 +77,7 @@ Reply renew_snapshot(Call& call) {
 
 Reply delete_snapshot(Call& call) {
   const Pin pin = CO_TRY(co_await named_snapshot(call));
-  CO_TRY(co_await call.database.release_snapshot(pin.owner));
+  CO_TRY(co_await call.catalog.release_pins(pin.kind, pin.owner, kForever, call.deadline()));
   co_return no_content();
 }
 

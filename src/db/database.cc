@@ -190,7 +190,7 @@ Task<Status> Database::await_format(Format format, Instant deadline) {
 }
 
 Task<Result<Snapshot>> Database::pin_snapshot(Session& session, PinScope scope, Duration lifetime,
-                                              std::string retry_key) {
+                                              std::string retry_key, std::optional<KeyedRequest>& /*keyed*/) {
   const Context& context = parts_->context;
   const Instant deadline = context.deadline();
   Pin pin{.kind = Pin::Kind::snapshot, .owner = context.env.random().next(), .lifetime = lifetime};
@@ -212,14 +212,6 @@ Task<Result<Snapshot>> Database::pin_snapshot(Session& session, PinScope scope, 
   if (at == kNever) co_return Error{Errc::unavailable, "the pin was released as it was made"};
   advance(session, at);
   co_return Snapshot{pin.owner, at};
-}
-
-Task<Status> Database::release_snapshot(uint64_t id) {
-  Catalog& catalog = parts_->context.catalog;
-  const Instant deadline = parts_->context.deadline();
-  CO_TRY(harmless(co_await catalog.refresh(deadline)));
-  if (!catalog.pin_of(Pin::Kind::snapshot, id)) co_return Error{Errc::not_found, "there is no such snapshot"};
-  co_return co_await catalog.release_pins(Pin::Kind::snapshot, id, kForever, deadline);
 }
 
 Task<Result<Workspace>> Database::open_workspace(Session& session, Workspace workspace, PinScope scope,

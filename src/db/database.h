@@ -20,6 +20,7 @@ struct Session {
   bool admin = true;                      // May use other users' workspaces.
   std::function<bool()> gone;             // If set: whether the client has stopped waiting.
   std::shared_ptr<Reservation> reserved;  // For a large page. The caller keeps it until the reply has left.
+  std::optional<FeatureId> record;        // Of a keyed change to a workspace, to join its commit. See keys.h.
 };
 
 // Which replicas may answer a search of the live map. A follower's snapshot may be a little older.
@@ -199,6 +200,7 @@ struct CollectionSummary {
 };
 
 class Backups;
+class Keys;
 struct HistoryPage;  // These are in past.h.
 struct Revert;
 struct Reverted;
@@ -245,8 +247,7 @@ class Database {
 
   // Here and in open_workspace, `retry_key` is empty or stands for the whole request.
   Task<Result<Snapshot>> pin_snapshot(Session& session, PinScope scope, Duration lifetime,
-                                      std::string retry_key);
-  Task<Status> release_snapshot(uint64_t id);
+                                      std::string retry_key, std::optional<KeyedRequest>& keyed);
 
   // Takes name, bbox, tracking and reviewers from `workspace`.
   Task<Result<Workspace>> open_workspace(Session& session, Workspace workspace, PinScope scope,
@@ -269,6 +270,7 @@ class Database {
   Task<Result<Outcome>> land(Session& session, WorkspaceId id, std::string retry_key);
 
   [[nodiscard]] Backups& backups();
+  [[nodiscard]] Keys& keys();
 
  private:
   struct Parts;

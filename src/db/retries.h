@@ -39,12 +39,17 @@ inline Instant last_look_deadline(Env& env, Instant deadline) {
   return std::min<Instant>(env.now() + 1500ms, deadline + 500ms);
 }
 
+inline RowKey retry_row(FeatureId id) { return {{kLiveMap, Layer::Kind::retries}, id}; }
+
+inline Change make_retry_record(FeatureId id, BytesView result) {
+  return {retry_row(id), std::nullopt, make_note(id, box_of(id.home), result)};
+}
+
 // `request` is a hash that includes the key and the user. `result` is what a later try needs to give the same
 // answer.
 inline Change make_retry_record(std::array<uint64_t, 2> request, std::optional<Key> home, BytesView result) {
   const auto [place, tag] = request;
-  const FeatureId id{home.value_or(off_map_key(place)), tag};
-  return {{{kLiveMap, Layer::Kind::retries}, id}, std::nullopt, make_note(id, box_of(id.home), result)};
+  return make_retry_record(FeatureId{home.value_or(off_map_key(place)), tag}, result);
 }
 
 inline Change make_retry_record(BytesView request, std::optional<Key> home, BytesView result) {
@@ -58,6 +63,18 @@ inline Task<Result<std::optional<Row>>> find_retry_record(const Context& context
   auto reply = co_await Reader(context, deadline).fetch(std::move(wanted), {ReadTime::Mode::fresh});
   if (!reply) co_return Error{Errc::outcome_unknown, reply.error().detail};
   co_return std::move(reply->found.front().row);
+}
+
+// For a change to a workspace that has a retry key. Its record holds the workspace as it left it.
+inline void add_record(Plan& plan, const Session& session, const Workspace& about) {
+  if (session.record) plan.changes.push_back(make_retry_record(*session.record, encode(about)));
+}
+
+// Fails, to stop the planning, if another try has made that record.
+inline Task<Status> check_unsettled(const Context& context, const Session& session, Instant deadline) {
+  if (session.record && CO_TRY(co_await find_retry_record(context, retry_row(*session.record), deadline)))
+    co_return settled_by_another_try();
+  co_return Done{};
 }
 
 }  // namespace varde

@@ -44,7 +44,8 @@ class ShortTransaction {
     const auto commit = [&] {
       return transaction_.workspace == kLiveMap
                  ? commit_to_the_map(workspaces.guard())
-                 : workspaces.amend(session_, transaction_.workspace, deadline_, edit_draft, retry_record_);
+                 : workspaces.amend(session_, transaction_.workspace, deadline_, edit_draft,
+                                    retry_record_ ? std::vector{*retry_record_} : std::vector<Change>());
     };
     Inspection& inspection = rewriter_.inspection();
     Result<Timestamp> at = co_await commit();

@@ -196,11 +196,14 @@ Task<Result<Workspace>> Workspaces::revise_record(Session& session, WorkspaceId 
 Task<Status> Workspaces::discard(Session& session, WorkspaceId id) {
   const Instant deadline = context_.deadline();
   WorkspaceRecord record;
-  const auto plan = [&](auto /*refusal*/) -> Task<Result<Plan>> {
+  const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
+    if (refusal) CO_TRY(co_await check_unsettled(context_, session, deadline));
     Draft draft = CO_TRY(co_await Draft::read_open({context_, deadline}, session, id, present_for(session)));
     CO_TRY(check_in_charge(draft.record.about, session));
     record = draft.record;
-    co_return std::move(draft).close();
+    Plan closing = std::move(draft).close();
+    add_record(closing, session, record.about);
+    co_return closing;
   };
   advance(session, CO_TRY(co_await committer_.commit(plan, deadline)));
   if (record.hold_until > context_.clock.now()) {
@@ -257,7 +260,7 @@ Task<bool> Workspaces::stays_closed(WorkspaceId id) {
 }
 
 Task<Result<Timestamp>> Workspaces::amend(Session& session, WorkspaceId id, Instant deadline, Edit edit,
-                                          std::optional<Change> also) {
+                                          std::vector<Change> also) {
   return revise(
       session, id, deadline,
       [this, &session, edit = std::move(edit)](Draft& draft) -> Task<Status> {
@@ -274,7 +277,7 @@ Task<Result<Timestamp>> Workspaces::amend(Session& session, WorkspaceId id, Inst
 }
 
 Task<Result<Timestamp>> Workspaces::revise(Session& session, WorkspaceId id, Instant deadline, Edit edit,
-                                           std::optional<Change> also) {
+                                           std::vector<Change> also) {
   const bool queued = amending_.contains(id);
   while (!amending_.insert(id).second) {
     if (!co_await amended_.wait_until(deadline - 1s)) {
@@ -289,15 +292,18 @@ Task<Result<Timestamp>> Workspaces::revise(Session& session, WorkspaceId id, Ins
   std::optional<Plan> staged;
   Timestamp staged_on{};
   const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
+    if (refusal) CO_TRY(co_await check_unsettled(context_, session, deadline));
     Draft draft = CO_TRY(co_await Draft::read_open({context_, deadline}, session, id, present_for(session)));
     advance(session, draft.at());
     const Timestamp revision = draft.revision();
     if (staged && staged_on == revision && refusal != Vote::Kind::clashed) co_return *staged;
     staged.reset();
     CO_TRY(co_await edit(draft));
+    const Workspace about = draft.record.about;
     Plan plan = CO_TRY(co_await std::move(draft).finish(context_, committer_, deadline));
-    if (plan.staged && !also) std::tie(staged, staged_on) = std::pair(plan, revision);
-    if (also) plan.changes.push_back(*also);
+    add_record(plan, session, about);
+    if (plan.staged && also.empty()) std::tie(staged, staged_on) = std::pair(plan, revision);
+    plan.changes.insert(plan.changes.end(), also.begin(), also.end());
     co_return plan;
   };
   Result<Timestamp> at = co_await committer_.commit(plan, deadline, /*crowded=*/queued);

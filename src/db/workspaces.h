@@ -35,7 +35,7 @@ class Workspaces {
   // Commits what `edit` does to a draft, and starts again from a new draft if another change came first.
   // `also` joins the commit. Only for those in charge of the workspace.
   Task<Result<Timestamp>> amend(Session& session, WorkspaceId id, Instant deadline, Edit edit,
-                                std::optional<Change> also = {});
+                                std::vector<Change> also = {});
 
   // Best effort: a pin that is left behind is found later.
   Task<> release_pins(WorkspaceId id);
@@ -45,7 +45,7 @@ class Workspaces {
  private:
   // As amend(), for anyone who may look.
   Task<Result<Timestamp>> revise(Session& session, WorkspaceId id, Instant deadline, Edit edit,
-                                 std::optional<Change> also = {});
+                                 std::vector<Change> also = {});
   Task<Result<Workspace>> revise_record(Session& session, WorkspaceId id,
                                         std::function<Status(WorkspaceRecord&)> edit);
   Task<Result<Workspace>> create(Session& session, Workspace workspace, PinScope scope, std::string retry_key,
