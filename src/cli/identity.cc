@@ -146,7 +146,7 @@ Result<Identity> identify(const NodeOptions& options, const DataFolder& folder, 
   config.awaits_peers = names_others(options, config);
   // A thread's folder that is gone from beside the identity is a lost disk.
   config.replaces_a_disk |= bool(stored);
-  if (stored.is(Errc::not_found) || (stored.is(Errc::io) && listed)) {
+  if (stored.is(Errc::not_found) || (stored.is(Errc::invalid) && listed)) {
     stored = TRY(first_identity(options, folder, config));
     TRY(folder.set_identity(*stored));
   }

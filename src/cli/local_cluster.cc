@@ -61,7 +61,13 @@ Result<LocalCluster> LocalCluster::found(const fs::path& folder, size_t nodes, L
                                          const SettingsFlags& settings) {
   LocalCluster cluster(fs::weakly_canonical(fs::absolute(folder)));
   cluster.lock_ = TRY(cluster.lock());
-  if (fs::exists(cluster.folder_ / "cluster.json") || fs::exists(cluster.data_of(1))) {
+  // Whatever this removes below, it has made itself.
+  const auto is_a_nodes = [](const fs::directory_entry& entry) {
+    return entry.path().filename().native().starts_with("node-") && entry.is_directory() &&
+           !fs::is_empty(entry);
+  };
+  if (fs::exists(cluster.folder_ / "cluster.json") ||
+      std::any_of(fs::directory_iterator(cluster.folder_), {}, is_a_nodes)) {
     return fail(Errc::exists, "{} already holds a node's data", folder.native());
   }
   const std::string secret = new_secret();

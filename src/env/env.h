@@ -30,6 +30,8 @@ class File {
   virtual bool read_if_cached(uint64_t offset, char* into, size_t size) const = 0;
   virtual Status write(uint64_t offset, BytesView bytes) = 0;
   virtual Status truncate(uint64_t size) = 0;
+  // False only if no folder has it. One that is removed here may live on in a copy made by hard links.
+  [[nodiscard]] virtual bool has_a_name() const { return false; }
   virtual Status sync() = 0;  // After a failure, what was written since the last success is in doubt.
 };
 
@@ -38,11 +40,17 @@ class File {
 class Disk {
  public:
   virtual ~Disk() = default;
-  virtual Result<std::shared_ptr<File>> create(const std::string& name) = 0;  // Empties an existing file.
+  virtual Result<std::shared_ptr<File>> create(const std::string& name) = 0;  // Replaces an existing file.
   // create(), for a file that one thread writes from front to back and that no cache need keep. A write may
   // add zeros after its bytes, over whatever was there.
   virtual Result<std::shared_ptr<File>> create_log(const std::string& name) { return create(name); }
   virtual Result<std::shared_ptr<File>> open(const std::string& name) = 0;  // Errc::not_found if absent.
+  // A failure to look is an error, and never an absence.
+  Result<bool> has(const std::string& name) {
+    const Result<std::shared_ptr<File>> file = open(name);
+    if (file || file.is(Errc::not_found)) return bool(file);
+    return file.error();
+  }
   virtual Status rename(const std::string& from, const std::string& to) = 0;
   virtual Status remove(const std::string& name) = 0;
   virtual Result<std::vector<std::string>> list() = 0;  // Sorted.

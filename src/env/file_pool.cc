@@ -24,6 +24,7 @@ class NewFile final : public File {
   }
   Status write(uint64_t offset, BytesView bytes) override { return TRY(made())->write(offset, bytes); }
   Status truncate(uint64_t size) override { return TRY(made())->truncate(size); }
+  [[nodiscard]] bool has_a_name() const override { return made() && (*made())->has_a_name(); }
   Status sync() override { return TRY(made())->sync(); }
 
  private:
@@ -47,6 +48,8 @@ void empty_in_steps(File& file) {
 
 }  // namespace
 
+bool FilePool::is_data_file(const std::string& name) { return name.ends_with(kSuffix); }
+
 Result<FileHandle> FilePool::create() {
   const uint64_t id = env_.random().next();
   return adopt(id, std::make_shared<NewFile>(env_.disk(), name_of(id)));
@@ -61,7 +64,7 @@ Status FilePool::sweep() {
   for (const std::string& name : TRY(env_.disk().list())) {
     uint64_t id = 0;
     std::from_chars(name.data(), name.data() + name.size(), id, 16);
-    if (name.ends_with(kSuffix) && !open_.contains(id)) TRY(env_.disk().remove(name));
+    if (is_data_file(name) && !open_.contains(id)) TRY(env_.disk().remove(name));
   }
   return Done{};
 }
@@ -75,7 +78,7 @@ FileHandle FilePool::adopt(uint64_t id, std::shared_ptr<File> file) {
     env_.offload(
         Work::background,
         [&disk = env_.disk(), name = name_of(last.id), file = std::move(last.file)]() mutable {
-          if (disk.remove(name) && file.use_count() == 1) empty_in_steps(*file);
+          if (disk.remove(name) && file.use_count() == 1 && !file->has_a_name()) empty_in_steps(*file);
           file.reset();
         },
         [] {});

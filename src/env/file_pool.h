@@ -31,6 +31,8 @@ class FilePool {
  public:
   explicit FilePool(Env& env) : env_(env) {}
 
+  static bool is_data_file(const std::string& name);
+
   // The caller writes it, and syncs it and the disk, before any checkpoint names it.
   Result<FileHandle> create();
   Result<FileHandle> open(uint64_t id);

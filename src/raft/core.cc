@@ -133,6 +133,23 @@ void Core::install(EntryId base, const Membership& members) {
   reply_soon();
 }
 
+bool Core::rewind(Log longer) {
+  const Index base = longer.start().index;
+  VARDE_CHECK(stateless_ && base <= commit_);
+  if (base < log_.start().index) {
+    if (!longer.holds(log_.start())) return false;
+    longer.drop_after(log_.start().index);
+    for (Index next = log_.start().index + 1; next <= log_.last().index; next = next + 1) {
+      const EntryView entry = log_.at(next);
+      longer.append(entry.term, entry.kind, Bytes(entry.data));
+    }
+    log_ = std::move(longer);
+  }
+  applied_ = base;
+  if (leading()) resign();  // Each term has one machine that leads it.
+  return true;
+}
+
 void Core::set_applied(Index applied) {
   VARDE_CHECK(applied <= commit_);
   applied_ = applied;

@@ -87,6 +87,9 @@ class Core {
   void observe(Term term);
   // Replaces the state up to a committed entry, which is not before log().start().
   void install(EntryId base, const Membership& members);
+  // Takes back entries that were compacted, so that they are applied again. False unless `longer` reaches
+  // log().start().
+  bool rewind(Log longer);
   void know_committed(Index index) { commit_ = std::max(commit_, std::min(index, log_.last().index)); }
   // Entries that are applied, and that every member holds, are dropped.
   void set_applied(Index applied);

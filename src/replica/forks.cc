@@ -58,11 +58,19 @@ void Replica::inherit(Replica& parent, const std::function<std::unique_ptr<Machi
 }
 
 void Replica::release_parent() {
-  if (!parent_token_ || (machine_ && !base_.checkpoint) || !has_committed()) return;
+  if (!parent_token_ || !base_.checkpoint || !has_committed()) return;
   parent_token_.reset();
   if (core_.leading()) core_.announce();  // The followers' parents wait for the same news.
   replay_due_ = std::max(replay_due_, raft::kGenesis.index + 1);
   hub_.budget.review_soon();
+}
+
+void Replica::ask_to_be_forked_again() {
+  if (machine_ || base_.checkpoint) return;
+  for (const auto& [id, parent] : hub_.replicas()) {
+    if (parent->dependants_ == parent_token_)
+      parent->report_damage(fmt::format("shard {} must be made from it again", id_));
+  }
 }
 
 void Replica::remember_fork(raft::Index index, GroupId child) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/rules.h"
+#include "replica/reload.h"
 #include "replica/scrub.h"
 
 namespace varde::replica {
@@ -63,7 +64,32 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
   });
 }
 
+// Nothing is written or removed until everything that decides what is kept has been read.
 Status Hub::recover() {
+  const Status recovered = read_and_resume();
+  if (recovered) return recovered;
+  files.keep_all();
+  return fail(recovered.error().code, "lane-{} cannot start: {}", lane_of(self), recovered.error().detail);
+}
+
+// Opens the files that any record names. False if one that a replica needs is missing.
+Result<bool> Hub::open_files(const Recovery& recovery, const std::set<uint64_t>& named) {
+  std::set<uint64_t> missing;
+  for (const uint64_t id : named) {
+    if (Result<FileHandle> file = files.open(id); file.is(Errc::not_found)) {
+      missing.insert(id);
+    } else {
+      recovered_files_.push_back(TRY(std::move(file)));
+    }
+  }
+  return std::ranges::none_of(recovery.groups, [&](const auto& each) {
+    const std::optional<BaseRecord>& base = each.second.base;
+    return base && base->checkpoint &&
+           std::ranges::any_of(base->checkpoint->files, [&](uint64_t id) { return missing.contains(id); });
+  });
+}
+
+Status Hub::read_and_resume() {
   TRY(solitude.check_mark());
   Recovery recovery;
   std::set<uint64_t> named;
@@ -77,6 +103,10 @@ Status Hub::recover() {
     return fail(Errc::invalid, "the disk belongs to lane {} of node {}, not to lane {} of node {}",
                 lane_of(last.host), node_of(last.host), lane_of(self), node_of(self));
   }
+  const bool refilling = TRY(env.disk().has(kRefillingMark));
+  const bool has_all_files = TRY(open_files(recovery, named));
+
+  wal.resume();
   if (found.lossy) spdlog::error("part of the log is corrupt: every replica here needs its peers to go on");
   disk_was_empty_ = found.last == 0 && !found.lossy;
   bool known_loss = found.lossy || (disk_was_empty_ && options.replaces_a_disk);
@@ -84,7 +114,7 @@ Status Hub::recover() {
     known_loss |= std::exchange(stored.ballot.ballot.lossy, false);
     if (!stored.base && stored.ballot.ballot.vote != kNoHost) keep_blank_ballot(id, stored.ballot.ballot);
   }
-  if (env.disk().open(kRefillingMark)) {
+  if (refilling) {
     known_loss = true;
     wal.when_durable([this] { std::ignore = env.disk().remove(kRefillingMark); });
   }
@@ -100,17 +130,11 @@ Status Hub::recover() {
     if (found.lossy) replica.rewrite_if_unchanged();
     advance_soon(replica);
   }
-  // The files of a replica whose records were lost are left for a person to look at.
-  if (!found.lossy) {
-    // The last batch may have come from the page cache. Until it is durable, a power cut can bring back a
-    // checkpoint that it replaced.
-    std::vector<FileHandle> kept;
-    for (const uint64_t id : named) {
-      if (Result<FileHandle> file = files.open(id)) kept.push_back(*std::move(file));
-    }
-    wal.when_durable([kept = std::move(kept)] {});
-    std::ignore = files.sweep();
-  }
+  // The last batch may have come from the page cache. Until it is durable, a power cut can bring back a
+  // checkpoint that it replaced.
+  wal.when_durable([this] { recovered_files_.clear(); });
+  // Until a loss has been repaired or accepted, a file that no record names may be the last of a shard.
+  if (has_all_files && !has_unrepaired_loss()) std::ignore = files.sweep();
   for (const auto& [id, replica] : replicas_) replica->restore();
   for (const auto& [id, replica] : replicas_) replica->replay_forks();
   reconsider_doubts();
@@ -119,7 +143,16 @@ Status Hub::recover() {
   budget.review_soon();
   timer_.start(0ns, [this] { tick(); });
   tasks_.spawn(scrub(*this));
+  tasks_.spawn(reload_damaged(*this));
   return Done{};
+}
+
+bool Hub::has_unrepaired_loss() const {
+  if (lives.renewed() || replicas_.empty()) return lives.current().disk != DiskId{};
+  return std::ranges::any_of(replicas_, [&](const auto& each) {
+    const raft::Core& core = each.second->core();
+    return core.log().members().votes(self) && core.lost_data();
+  });
 }
 
 BatchNumber Hub::rewrite_own_records(BatchNumber keep_from) {

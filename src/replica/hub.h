@@ -74,6 +74,10 @@ class Hub {
     raft::Awaited awaited;
   };
 
+  Status read_and_resume();
+  Result<bool> open_files(const Recovery& recovery, const std::set<uint64_t>& named);
+  [[nodiscard]] bool has_unrepaired_loss() const;
+
   void receive(HostId from, const RaftMessage& message);
   void receive(HostId from, const Following& following);
   void receive(HostId from, const Inquiry& inquiry);
@@ -93,6 +97,7 @@ class Hub {
   void tick();
   void survey();
 
+  std::vector<FileHandle> recovered_files_;
   std::map<GroupId, raft::Ballot> blank_ballots_;
   std::set<GroupId> sound_when_abandoned_;
   std::map<GroupId, Membership> tombstones_;

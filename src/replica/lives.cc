@@ -48,7 +48,13 @@ void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_
   // A life numbers its batches only once, so the same life and as many batches are the same log.
   const uint64_t last = current_.life.nonce;
   const bool same_life = last != 0 && (last == note_.life || last == note_.earlier_life);
-  const bool whole = !known_loss && same_life && found.last >= note_.durable;
+  if (same_life && found.last < note_.durable) {
+    spdlog::error(
+        "the log ends {} batches before the last that was synced: commits are missing from this disk",
+        note_.durable - found.last);
+    known_loss = true;
+  }
+  const bool whole = !known_loss && same_life;
   current_.life = {current_.life.ordinal + 1, env_.random().next() | 1};
   if (whole) {
     note_.life = current_.life.nonce;
@@ -85,6 +91,7 @@ void Lives::announce_change() {
 
 void Lives::renew_disk() {
   if (std::exchange(renewed_, true)) return;
+  if (enforced("note-only-for-sound")) current_.unbroken_since = current_.life.ordinal;
   current_.disk = DiskId{static_cast<uint32_t>(env_.random().next()) | 1};
   announce_change();
 }

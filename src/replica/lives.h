@@ -28,6 +28,7 @@ class Lives {
   // The disk has proved to be old. It takes a new name, which no membership has. Once in a life is enough.
   void renew_disk();
 
+  [[nodiscard]] bool renewed() const { return renewed_; }
   [[nodiscard]] const LifeRecord& current() const { return current_; }
   // Whether the note has shown the disk to be whole at every restart since the life of that ordinal.
   [[nodiscard]] bool unbroken_since(uint64_t ordinal) const { return ordinal >= current_.unbroken_since; }

@@ -55,6 +55,7 @@ Replica::Replica(Hub& hub, Recovery::Stored& stored, BatchNumber oldest)
     if (Result<FileHandle> handle = hub.files.open(file)) {
       base_.checkpoint->files.push_back(*std::move(handle));
     } else {
+      base_.lacks_files = true;
       report_damage(handle.error().detail);
     }
   }

@@ -23,6 +23,7 @@ class Replica final : public Group {
     raft::EntryId at;
     Membership members;
     std::optional<Checkpoint> checkpoint;
+    bool lacks_files = false;  // Its record names files that were missing at the start.
   };
 
   Replica(Hub& hub, GroupId id, const raft::Ballot& ballot = {});  // Blank.
@@ -71,6 +72,10 @@ class Replica final : public Group {
   void found(const Membership& members, Checkpoint initial);
   // Makes the machine from the stored checkpoint.
   void restore();
+  [[nodiscard]] bool may_reload() const { return is<Repairing>() && !machine_ && !base_.lacks_files; }
+  // Takes a damaged replica back to its base, as recovery leaves it. `stored` is its log as the disk has it.
+  bool rewind(raft::Log stored);
+  void ask_to_be_forked_again();  // If it has been rewound to a base that only its parent can make.
   // Applies the forks that earlier lives applied, so that their children have state again.
   void replay_forks();
   void know_committed(raft::EntryId entry, raft::Term tellers_term);

@@ -77,6 +77,7 @@ Task<> Replicas::retire() {
     }
     if (busy) co_await sleep(hub_->env, kRetirePoll);
   }
+  hub_->wal.seal();
 }
 
 size_t Replicas::trust_disk() {

@@ -53,7 +53,8 @@ class Replicas {
   ~Replicas();
 
   // Reads the disk, makes the machines and sweeps the file pool. Call it once, before anything below.
-  // Fails if the disk holds another host's data or an unknown format, or cannot be read.
+  // Fails if the disk holds another host's data or an unknown format, lacks a file of the log, or cannot be
+  // read. It has then changed nothing.
   Status recover();
   // Whether recover() found no trace of an earlier life.
   [[nodiscard]] bool disk_was_empty() const;

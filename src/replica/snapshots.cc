@@ -211,6 +211,8 @@ Task<Result<FileHandle>> Snapshots::copy(HostId source, ReadSnapshot request, Op
   if (hub_.env.disk().free_bytes() < info.size + hub_.options.reserve_bytes) {
     co_return fail(Errc::disk_full, "no room for a snapshot");
   }
+  // Data files beside an empty log would look like a log that was lost.
+  if (hub_.wal.durable() == 0) co_return fail(Errc::unavailable, "the log has yet to be written");
   const FileHandle handle = CO_TRY(hub_.files.create());
   for (; request.offset < info.size; request.offset += kChunkBytes) {
     Result<ReadSnapshot::Reply> chunk = co_await hub_.rpc.call(source, request, kCallTimeout);

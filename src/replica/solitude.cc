@@ -24,7 +24,7 @@ Solitude::Solitude(Hub& hub) : hub_(hub), nonce_(hub.env.random().next()) {
 }
 
 Status Solitude::check_mark() const {
-  if (!hub_.env.disk().open(kDivergedMark)) return Done{};
+  if (!TRY(hub_.env.disk().has(kDivergedMark))) return Done{};
   return fail(Errc::invalid, "node {} has diverged from its cluster. {}", node_of(hub_.self), kAdvice);
 }
 
@@ -77,7 +77,13 @@ void Solitude::ask() {
   if (!enforced("lone-voter-asks")) finish();
 }
 
+void Solitude::write_mark() {
+  Disk& disk = hub_.env.disk();
+  marked_ = disk.create(kDivergedMark) && disk.sync();
+}
+
 void Solitude::tick() {
+  if (!divergence_.empty() && !marked_) write_mark();
   if (phase_ != Phase::asking) return;
   const RollCall call = roll_call();
   if (call.groups.empty()) {
@@ -175,8 +181,7 @@ void Solitude::diverge(std::string why) {
   divergence_ = why.ends_with(kAdvice) ? std::move(why) : fmt::format("{}. {}", why, kAdvice);
   spdlog::error("{}", divergence_);
   begin_screening();
-  Disk& disk = hub_.env.disk();
-  if (disk.create(kDivergedMark)) std::ignore = disk.sync();
+  write_mark();
   for (uint8_t lane = 0; lane < hub_.options.lanes; ++lane) {
     if (lane != lane_of(hub_.self)) hub_.rpc.send(host_id(node_of(hub_.self), lane), Diverged{divergence_});
   }

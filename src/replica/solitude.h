@@ -47,13 +47,14 @@ class Solitude {
   void finish();
   void know_disk_is_old();
   void diverge(std::string why);
+  void write_mark();
 
   Hub& hub_;
   const uint64_t nonce_;
   Phase phase_ = Phase::unasked;
   Instant listen_until_;
   std::set<HostId> met_, answered_, reported_;
-  bool met_newcomer_ = false, old_disk_ = false;
+  bool met_newcomer_ = false, old_disk_ = false, marked_ = false;
   std::string divergence_;
 };
 

@@ -79,6 +79,16 @@ void Replica::restore() {
   if (!machine_) core_.lose_state();
 }
 
+bool Replica::rewind(raft::Log stored) {
+  if (!may_reload() || stored.start() != base_.at || !core_.rewind(std::move(stored))) return false;
+  applied_ = base_.at.index;
+  members_ = base_.members;
+  batches_ = {{applied_ + 1, oldest_batch_}};
+  fate_ = Staying{};
+  hub_.advance_soon(*this);
+  return true;
+}
+
 void Replica::found(const Membership& members, Checkpoint initial) {
   core_.trust();
   adopt({raft::kGenesis, members, std::move(initial)});
@@ -107,7 +117,8 @@ void Replica::request_checkpoint() {
 void Replica::start_checkpoint() {
   if (!machine_ || !is<Staying>() || checkpointing_.writing()) return;
   checkpointing_.want();
-  if (has_dependants() || hub_.env.now() < checkpoint_not_before_) return;
+  // Data files beside an empty log would look like a log that was lost.
+  if (has_dependants() || hub_.env.now() < checkpoint_not_before_ || hub_.wal.durable() == 0) return;
   checkpointing_.begin();
   machine_tasks_->spawn(checkpoint());
 }

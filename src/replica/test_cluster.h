@@ -155,12 +155,16 @@ class Cluster {
   Rpc& rpc(NodeId node) { return programs_.at(node)->rpc; }
   [[nodiscard]] bool up(NodeId node) const { return programs_.contains(node); }
 
-  void start(NodeId node) {
+  Status try_to_start(NodeId node) {
     if (!env(node).up()) env(node).restart();
     ReplicaOptions options = options_;
     options.replaces_a_disk = replaced_.erase(node) > 0;
     programs_[node] = std::make_unique<Program>(env(node), oracle, options);
-    const Status recovered = replicas(node).recover();
+    return replicas(node).recover();
+  }
+
+  void start(NodeId node) {
+    const Status recovered = try_to_start(node);
     EXPECT_TRUE(recovered) << recovered.error().detail;
   }
 

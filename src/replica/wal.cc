@@ -2,8 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <charconv>
+
 #include "base/codec.h"
 #include "base/rules.h"
+#include "env/file_pool.h"
+#include "replica/log_reader.h"
 
 namespace varde::replica {
 namespace {
@@ -12,13 +16,17 @@ constexpr uint64_t kZeroBytes = 256 << 10;
 constexpr uint64_t kLargeBatchBytes = 256 << 10;
 constexpr size_t kSmallBatchBytes = 256 << 10;
 constexpr Duration kRetryDelay = 200ms;
-constexpr int kReadAttempts = 3;
+constexpr uint64_t kBlockBytes = 4096;  // Disks spoil this much at once.
+// An empty file, named for the newest segment that has held a batch. Nothing else would miss that segment.
+constexpr std::string_view kNewestMark = "newest-log-";
 
-Result<Bytes> read_file(Disk& disk, const std::string& name) {
-  const std::shared_ptr<File> file = TRY(disk.open(name));
-  Bytes bytes(file->size(), '\0');
-  TRY(file->read(0, bytes.data(), bytes.size()));
-  return bytes;
+std::string mark_for(uint64_t segment) { return fmt::format("{}{}", kNewestMark, segment); }
+
+uint64_t marked_segment(const std::string& name) {
+  uint64_t number = 0;
+  if (name.starts_with(kNewestMark))
+    std::from_chars(name.data() + kNewestMark.size(), name.data() + name.size(), number);
+  return number;
 }
 
 }  // namespace
@@ -31,46 +39,53 @@ Wal::Wal(Env& env, uint64_t segment_bytes, Env::Callback on_progress, Env::Callb
       retry_(env) {}
 
 Result<Wal::Found> Wal::recover(FunctionRef<void(Record)> visit) {
-  Found found;
-  BatchNumber last_missing = 0;
-  Pending last;
-  for (const std::string& file_name : TRY(env_.disk().list())) {
+  LogReader reader;
+  uint64_t marked = 0;
+  const std::vector<std::string> names = TRY(env_.disk().list());
+  for (const std::string& file_name : names) {
+    if (const uint64_t number = marked_segment(file_name); number != 0) {
+      marked = std::max(marked, number);
+      litter_.push_back(file_name);
+    }
     const std::optional<SegmentName> name = SegmentName::parse(file_name);
     if (!name) continue;
-    Result<Bytes> bytes = read_file(env_.disk(), file_name);
-    for (int attempt = 1; !bytes && attempt < kReadAttempts; ++attempt)
-      bytes = read_file(env_.disk(), file_name);
-    if (!bytes) {
-      spdlog::error("cannot read {}: {}", file_name, bytes.error().detail);
-      last_missing = found.last + 1;
-      bytes = Bytes();
+    if (const uint64_t bytes = TRY(reader.read(env_.disk(), *name, visit)); bytes > 0) {
+      segments_.push_back({*name, reader.last().number, bytes});
+      disk_bytes_ += bytes;
+    } else {
+      litter_.push_back(file_name);
     }
-    for (const Batch& batch : TRY(intact_batches(*bytes, name->salt))) {
-      if (batch.number == found.last && batch.records == BytesView(last.framed).substr(kBatchHeaderBytes))
-        continue;
-      if (batch.number > found.last + 1) last_missing = batch.number - 1;
-      found = {batch.oldest, batch.number};
-      last.framed.replace(kBatchHeaderBytes, Bytes::npos, batch.records);
-      for (Decoder decoder(batch.records); !decoder.rest().empty();) {
-        auto record = decoder.read<Record>();
-        if (!decoder.ok()) return fail(Errc::invalid, "{} holds a record of an unknown format", file_name);
-        visit(std::move(record));
-      }
-    }
-    segments_.push_back({*name, found.last, bytes->size()});
-    disk_bytes_ += bytes->size();
   }
-  found.lossy = last_missing >= found.oldest;
-  open_.number = found.last + 1;
-  open_.oldest = last.oldest = found.oldest;
-  if (found.last > 0) {
+  const bool has_data = std::ranges::any_of(names, FilePool::is_data_file);
+  if (reader.lacks_a_file() ||
+      (segments_.empty() ? has_data || marked > 0 : segments_.back().name.number < marked)) {
+    return Error{
+        Errc::io,
+        "it has lost .log files, which hold commits, or they have been emptied: put them back or, if "
+        "other nodes hold its shards, empty the node's folder and join again"};
+  }
+  const Batch last = reader.last();
+  open_.number = last.number + 1;
+  open_.oldest = last.oldest;
+  if (last.number > 0) {
     // Only the last batch can have been read from a cache that never reached the disk.
-    last.number = found.last;
-    durable_ = found.last - 1;
-    writing_ = std::make_shared<Pending>(std::move(last));
-    write();
+    durable_ = last.number - 1;
+    writing_ = std::make_shared<Pending>(Pending{last.number, last.oldest});
+    writing_->framed += last.records;
   }
-  return found;
+  return Found{last.oldest, last.number, reader.lossy() || (last.number == 0 && (has_data || marked > 0))};
+}
+
+void Wal::resume() {
+  if (writing_) write();
+}
+
+std::vector<SegmentName> Wal::segments_from(BatchNumber oldest) const {
+  std::vector<SegmentName> names;
+  for (const Segment& segment : segments_) {
+    if (segment.last >= oldest) names.push_back(segment.name);
+  }
+  return names;
 }
 
 void Wal::append(const Record& record) { encode_to(open_.framed, record); }
@@ -87,7 +102,7 @@ void Wal::seal() {
 
 void Wal::submit() {
   if (writing_ || !(forced_ || hurried_ || open_.framed.size() >= kLargeBatchBytes)) return;
-  sealed_ = open_.framed.size() == kBatchHeaderBytes;
+  sealed_ = open_.is_seal();
   forced_ = hurried_ = false;
   spare_.assign(kBatchHeaderBytes, '\0');
   writing_ =
@@ -102,6 +117,13 @@ void Wal::write() {
     const SegmentName name{segments_.empty() ? 1 : segments_.back().name.number + 1, env_.random().next()};
     segments_.push_back({name, writing_->number});
     tail_ = std::make_shared<Tail>(Tail{name});
+  }
+  // A seal proves nothing if one bad block takes it together with the batches before it.
+  if (const uint64_t block = std::min(kBlockBytes, segment_bytes_ / 64); writing_->is_seal() && block > 0) {
+    const uint64_t gap = (block - tail_->end % block) % block;
+    tail_->end += gap;
+    segments_.back().bytes += gap;
+    disk_bytes_ += gap;
   }
   env_.offload(
       Work::log,
@@ -126,6 +148,9 @@ Status Wal::Tail::write(Disk& disk, BytesView batch, uint64_t zeros) {
     allocated = new_end + zeros;
   }
   if (enforced("fsync-before-ack")) TRY(file->sync());
+  // A mark that lags is harmless.
+  if (end == 0 && !disk.rename(mark_for(name.number - 1), mark_for(name.number)))
+    std::ignore = disk.create(mark_for(name.number));
   end = new_end;
   return Done{};
 }
@@ -145,27 +170,26 @@ void Wal::finish() {
   VARDE_CHECK(batch->number == durable_ + 1);
   if (batch->framed.size() < kSmallBatchBytes) last_small_write_ = env_.now() - write_began_;
   durable_ = segments_.back().last = batch->number;
-  on_durable_();
+  if (!batch->is_seal()) on_durable_();
   segments_.back().bytes += batch->framed.size();
   disk_bytes_ += batch->framed.size();
   if (tail_->end >= segment_bytes_) tail_.reset();
   if (batch->framed.capacity() <= segment_bytes_ / 2) spare_ = std::move(batch->framed);
-  remove_released(batch->oldest);
+  tidy_up(batch->oldest);
   for (const Env::Callback& callback : std::exchange(batch->callbacks, {})) callback();
   on_progress_();
 }
 
-void Wal::remove_released(BatchNumber oldest) {
-  std::vector<std::string> names;
+void Wal::tidy_up(BatchNumber oldest) {
   for (; segments_.size() > 1 && segments_.front().last < oldest; segments_.pop_front()) {
     disk_bytes_ -= segments_.front().bytes;
-    names.push_back(segments_.front().name.file_name());
+    litter_.push_back(segments_.front().name.file_name());
   }
-  if (names.empty()) return;
+  if (litter_.empty()) return;
   // One that stays is harmless, and goes after the next restart.
   env_.offload(
       Work::background,
-      [&disk = env_.disk(), names = std::move(names)] {
+      [&disk = env_.disk(), names = std::exchange(litter_, {})] {
         for (const std::string& name : names) std::ignore = disk.remove(name);
       },
       [] {});

@@ -14,15 +14,19 @@ namespace varde::replica {
 // succeeds, so a failed sync is never reported and never retried on the same pages.
 class Wal {
  public:
-  // `on_durable` runs before anyone else hears of a batch, and `on_progress` after each, successful or not.
+  // `on_durable` runs before anyone else hears of a batch that has records, and `on_progress` after each
+  // batch, successful or not.
   Wal(Env& env, uint64_t segment_bytes, Env::Callback on_progress, Env::Callback on_durable = [] {});
 
   struct Found {
     BatchNumber oldest = 1, last = 0;
     bool lossy = false;  // Batches are missing that had been synced, since later ones exist.
   };
-  // Visits every intact record, in order. Call it once, first.
+  // Visits every intact record, in order, and changes nothing on the disk. Call it once, first. Fails if a
+  // file cannot be read, or if one that is needed is gone or empty.
   Result<Found> recover(FunctionRef<void(Record)> visit);
+  void resume();  // Call it before anything is appended.
+  [[nodiscard]] std::vector<SegmentName> segments_from(BatchNumber oldest) const;
 
   void append(const Record& record);
   // Runs `callback` once everything appended so far, and everything recovered, is durable.
@@ -60,7 +64,8 @@ class Wal {
     Bytes framed = Bytes(kBatchHeaderBytes, '\0');
     std::vector<Env::Callback> callbacks;
 
-    [[nodiscard]] bool empty() const { return framed.size() == kBatchHeaderBytes && callbacks.empty(); }
+    [[nodiscard]] bool is_seal() const { return framed.size() == kBatchHeaderBytes; }
+    [[nodiscard]] bool empty() const { return is_seal() && callbacks.empty(); }
   };
   // The log thread owns this while a batch is on its way.
   struct Tail {
@@ -74,13 +79,14 @@ class Wal {
 
   void write();
   void finish();
-  void remove_released(BatchNumber oldest);
+  void tidy_up(BatchNumber oldest);
 
   Env& env_;
   uint64_t segment_bytes_;
   Env::Callback on_progress_, on_durable_;
   std::deque<Segment> segments_;
-  std::shared_ptr<Tail> tail_;  // Of the last segment. Null when the next batch needs a new one.
+  std::vector<std::string> litter_;  // To be removed after the next batch.
+  std::shared_ptr<Tail> tail_;       // Of the last segment. Null when the next batch needs a new one.
   Pending open_;
   std::shared_ptr<Pending> writing_;
   Bytes spare_;  // The buffer of the last batch, so that the next need not grow one.

@@ -20,7 +20,10 @@ class WalTest : public testing::Test {
     env_.restart();
     wal_.emplace(env_, 1 << 20, [this] { wal_->submit(); });
     groups_.clear();
-    return *wal_->recover([&](Record record) { groups_.push_back(std::get<TombstoneRecord>(record).group); });
+    const Wal::Found found =
+        *wal_->recover([&](Record record) { groups_.push_back(std::get<TombstoneRecord>(record).group); });
+    wal_->resume();
+    return found;
   }
 
   bool write(GroupId group) {

@@ -21,6 +21,7 @@ constexpr size_t kHeadBytes = 4 + kMagic.size() + 4;
 Result<Fd> lock_folder(const std::filesystem::path& path, Duration patience) {
   TRY(open_disk(path));
   Fd fd(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!fd) return system_failure("open", path.native());
   for (Duration waited{}; flock(fd.get(), LOCK_EX | LOCK_NB) != 0; waited += 10ms) {
     if (errno != EWOULDBLOCK) return system_failure("lock", path.native());
     if (waited >= patience) return fail(Errc::exists, "another process is using {}", path.native());
@@ -32,20 +33,10 @@ Result<Fd> lock_folder(const std::filesystem::path& path, Duration patience) {
 Result<DataFolder> DataFolder::lock(const std::filesystem::path& path) {
   DataFolder folder(path, TRY(lock_folder(path, 2s)));  // A killed process takes a moment to let go.
   for (uint8_t lane = 0; std::filesystem::exists(folder.lane(lane)); ++lane) {
-    std::set<std::string> endings;
     for (const auto& file : std::filesystem::directory_iterator(folder.lane(lane))) {
-      endings.insert(file.path().extension());
-      // Recovery would take a file that it may not read for a damaged one, and go on without it.
       if (access(file.path().c_str(), R_OK | W_OK) != 0 && errno == EACCES)
         return fail(Errc::forbidden, "this user may not use {}; was a node run here as another? Use chown -R",
                     file.path().native());
-    }
-    // Recovery would delete the data files, since no record names them.
-    if (endings.contains(".data") && !endings.contains(".log")) {
-      return fail(Errc::io,
-                  "{} has lost its .log files, which hold commits: put them back or, if other nodes hold its "
-                  "shards, empty the folder and join again",
-                  folder.lane(lane).native());
     }
   }
   return folder;
@@ -64,7 +55,7 @@ Result<std::pair<uint32_t, Identity>> DataFolder::format_and_identity() const {
   const BytesView bytes = file;
   if (bytes.size() < kHeadBytes || load_fixed<uint32_t>(bytes.data()) != crc32c(bytes.substr(4)) ||
       !bytes.substr(4).starts_with(kMagic)) {
-    return fail(Errc::io, "{} is damaged", path);
+    return fail(Errc::invalid, "{} is damaged", path);
   }
   const auto format = load_fixed<uint32_t>(&bytes[kHeadBytes - 4]);
   if (format < kFirstFormat || format > kFormat) {

@@ -20,7 +20,8 @@ class DataFolder {
  public:
   static Result<DataFolder> lock(const std::filesystem::path& path);
 
-  // Errc::not_found if there is none, Errc::io if it is damaged, Errc::unprocessable for a newer format.
+  // Errc::not_found if there is none, Errc::invalid if it is damaged, Errc::unprocessable for a newer format,
+  // and Errc::io if it cannot be read.
   [[nodiscard]] Result<Identity> identity() const;
   Status set_identity(const Identity& identity) const;
   // Call it before writing any data. From then on, programs that know only older formats refuse the folder.

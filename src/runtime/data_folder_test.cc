@@ -47,7 +47,7 @@ TEST_F(FolderTest, TellsDamageFromAnUnknownFormat) {
   Bytes file = *read_whole_file(path_ / "identity");
   ++file[4 + std::strlen("varde-data")];
   ASSERT_TRUE(replace_file(path_ / "identity", file));
-  EXPECT_TRUE(folder.identity().is(Errc::io));
+  EXPECT_TRUE(folder.identity().is(Errc::invalid));
 
   const uint32_t checksum = crc32c(BytesView(file).substr(4));
   std::memcpy(file.data(), &checksum, 4);

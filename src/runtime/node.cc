@@ -63,6 +63,7 @@ class Node {
 
   NodeSetup setup_;
   Fd signals_ = catch_stop_signals();
+  Fd accepting_;  // The HTTP socket again.
   Loop loop_;
   Workers background_{"background", std::max<unsigned>(2, setup_.lane_folders.size()), Priority::background};
   std::deque<Running> lanes_;
@@ -82,6 +83,8 @@ Status Node::start() {
         "needs an empty data folder and, with TLS, a new certificate from `varde certs`");
     if (!http_.stopping) kill(getpid(), SIGQUIT);
   };
+  accepting_ = Fd(fcntl(setup_.http_socket.get(), F_DUPFD_CLOEXEC, 0));
+  if (!accepting_) return system_failure("listen for", "clients");
   for (const auto& folder : setup_.lane_folders) {
     auto lane = std::make_unique<Lane>(TRY(open_disk(folder)), background_, setup_.peers, lanes_.size());
     setup_.peers.lanes.push_back(&lane->network());
@@ -115,8 +118,8 @@ void Node::run() {
     if (tasks_.size() < kMaxGreetings)
       tasks_.spawn(PeerNetwork::admit(loop_, setup_.peers, std::move(socket)));
   }));
-  http_port_->spawn(accept_all(loop_, Fd(fcntl(setup_.http_socket.get(), F_DUPFD_CLOEXEC, 0)),
-                               [this](Fd socket) { give_to_a_lane(std::move(socket)); }));
+  http_port_->spawn(
+      accept_all(loop_, std::move(accepting_), [this](Fd socket) { give_to_a_lane(std::move(socket)); }));
   tasks_.spawn(stop_on_signal());
   spdlog::info("serving");
   loop_.run();

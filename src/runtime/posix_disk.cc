@@ -76,6 +76,11 @@ class PosixFile final : public File {
     return Done{};
   }
 
+  [[nodiscard]] bool has_a_name() const override {
+    struct stat status{};
+    return fstat(fd_.get(), &status) != 0 || status.st_nlink > 0;
+  }
+
   Status sync() override {
     if (in_doubt_) return *in_doubt_;
     if (fdatasync(fd_.get()) != 0) return system_failure("sync", path_);
@@ -102,15 +107,21 @@ Result<std::shared_ptr<PosixFile>> open_file(const fs::path& path, int flags) {
   return std::make_shared<PosixFile>(std::move(fd), path, status.st_size);
 }
 
+// An existing file is not emptied, since a copy of the folder may share it by a hard link.
+Result<std::shared_ptr<PosixFile>> create_file(const fs::path& path) {
+  if (unlink(path.c_str()) != 0 && errno != ENOENT) return system_failure("create", path.native());
+  return open_file(path, O_RDWR | O_CREAT | O_EXCL);
+}
+
 class PosixDisk final : public Disk {
  public:
   PosixDisk(Fd fd, fs::path folder) : fd_(std::move(fd)), folder_(std::move(folder)) {}
 
   Result<std::shared_ptr<File>> create(const std::string& name) override {
-    return TRY(open_file(folder_ / name, O_RDWR | O_CREAT | O_TRUNC));
+    return TRY(create_file(folder_ / name));
   }
   Result<std::shared_ptr<File>> create_log(const std::string& name) override {
-    auto file = TRY(open_file(folder_ / name, O_RDWR | O_CREAT | O_TRUNC));
+    auto file = TRY(create_file(folder_ / name));
     file->write_directly();
     return file;
   }

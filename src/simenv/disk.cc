@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "env/file_pool.h"
+
 namespace varde::sim {
 
 void SimDisk::Contents::resize(uint64_t bytes) {
@@ -24,7 +26,7 @@ class SimDisk::Inode final : public File {
  public:
   Inode(SimDisk& disk, const Contents& contents) : disk_(disk), cached_(contents), durable_(contents) {}
 
-  bool holds_features = true;
+  bool holds_features = true, is_data = false;
 
   void count(uint64_t bytes) const { (holds_features ? disk_.moved_.features : disk_.moved_.other) += bytes; }
   [[nodiscard]] uint64_t size() const override { return cached_.size; }
@@ -32,6 +34,8 @@ class SimDisk::Inode final : public File {
 
   Status read(uint64_t offset, char* into, size_t size) const override {
     if (offset > cached_.size || size > cached_.size - offset) return Error{Errc::io, "read past the end"};
+    TRY(disk_.spend_read());
+    if (is_data && disk_.faults.data_unreadable) return Error{Errc::io, "read failed"};
     count(size);
     for (size_t done = 0, part = 0; done < size; done += part) {
       const size_t within = (offset + done) % kPageSize;
@@ -138,6 +142,13 @@ void SimDisk::FolderChange::apply(Folder& folder) const {
   if (inode) folder[link] = inode;
 }
 
+Status SimDisk::spend_read() {
+  std::optional<uint64_t>& left = faults.reads_before_failure;
+  if (!left || (*left)-- > 0) return Done{};
+  left.reset();
+  return Error{Errc::io, "read failed"};
+}
+
 Status SimDisk::spend_change() {
   if (changes_left_ == 0) return Error{Errc::io, "the process has died"};
   if (changes_left_) --*changes_left_;
@@ -158,12 +169,15 @@ Result<std::shared_ptr<File>> SimDisk::create(const std::string& name) {
   } else {
     TRY(change_folder({.link = name, .inode = std::make_shared<Inode>(*this, Contents{})}));
   }
+  cached_[name]->is_data = FilePool::is_data_file(name);
   return cached_[name];
 }
 
 Result<std::shared_ptr<File>> SimDisk::open(const std::string& name) {
+  TRY(spend_read());
   const auto found = cached_.find(name);
   if (found == cached_.end()) return fail(Errc::not_found, "no file {}", name);
+  found->second->is_data = FilePool::is_data_file(name);
   return found->second;
 }
 
@@ -178,6 +192,7 @@ Status SimDisk::remove(const std::string& name) {
 }
 
 Result<std::vector<std::string>> SimDisk::list() {
+  TRY(spend_read());
   std::vector<std::string> names;
   for (const auto& [name, inode] : cached_) names.push_back(name);
   return names;

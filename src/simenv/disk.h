@@ -11,7 +11,9 @@ namespace varde::sim {
 struct DiskFaults {
   uint64_t capacity = 1ULL << 40;  // Growing past it is Errc::disk_full.
   double sync_failure = 0;         // The chance that a sync fails, and forgets what it should have saved.
-  double cache_miss = 0.25;        // The chance that a read has to wait for the disk.
+  std::optional<uint64_t> reads_before_failure;  // After so many, one open, read or listing fails.
+  bool data_unreadable = false;                  // Reads of data files fail.
+  double cache_miss = 0.25;                      // The chance that a read has to wait for the disk.
 };
 
 class SimDisk final : public Disk {
@@ -66,6 +68,7 @@ class SimDisk final : public Disk {
     void apply(Folder& folder) const;
   };
 
+  Status spend_read();
   Status spend_change();
   Status change_folder(FolderChange change);
 
