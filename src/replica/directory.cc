@@ -3,6 +3,14 @@
 
 namespace varde::replica {
 
+std::set<uint64_t> Replica::overrides() const {
+  std::set<uint64_t> lives;
+  for (const HostId voter : core_.log().members().voters) {
+    if (hub_.peers.overruled(voter)) lives.insert(hub_.peers.life_of(voter));
+  }
+  return lives;
+}
+
 // Those who held this replica's tombstone may all have lost it.
 void Replica::consult_directory() {
   const Membership& members = core_.log().members();
@@ -15,7 +23,7 @@ void Replica::consult_directory() {
     // The directory lists no learners, so only a member can say that this host is out.
     for (const HostId host : listed->others(hub_.self)) hub_.rpc.send(host, Inquiry{id_, members_.version});
   } else if (serving() && listed->version != kDissolved && core_.may_change_members() &&
-             std::ranges::any_of(members.voters, [&](HostId voter) { return hub_.peers.overruled(voter); })) {
+             !overrides().empty()) {
     // The operator has given up that membership with the disks that held it, but routes still follow it.
     Membership renumbered = members;
     renumbered.version = listed->version + 1;

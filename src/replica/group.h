@@ -1,6 +1,8 @@
 // The contract between replication and what it replicates.
 #pragma once
 
+#include <set>
+
 #include "env/async.h"
 #include "env/file_pool.h"
 #include "replica/directory.h"
@@ -59,6 +61,10 @@ class Group {
   // Why this replica cannot serve, for a person; empty if nothing is wrong.
   [[nodiscard]] virtual std::string trouble() const = 0;
 
+  // Names each life of a voter in which an operator has ended its doubts. The log may then lack entries that
+  // were once committed.
+  [[nodiscard]] virtual std::set<uint64_t> overrides() const { return {}; }
+
   // Commands are applied in the order proposed. The future is set just after this one is applied here.
   // If it is refused (Errc::moved, overloaded or disk_full) the future is already set on return, and the
   // command is in no log. Otherwise the only failure is Errc::outcome_unknown, together with follow().
@@ -98,7 +104,7 @@ class Group {
   virtual void fork(GroupId child, const std::function<std::unique_ptr<Machine>(Group&)>& make) = 0;
   // A child may yet have to be made from this group's log. Until that is over, it must keep its keys.
   [[nodiscard]] virtual bool has_dependants() const = 0;
-  // Leader only. The group's work is over for good: all its replicas are deleted.
+  // The group's work is over for good: all its replicas are deleted.
   virtual void dissolve() = 0;
   // The machine met Damaged outside a call from replication.
   virtual void report_damage(const std::string& what) = 0;

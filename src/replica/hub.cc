@@ -244,9 +244,11 @@ void Hub::receive(HostId from, const RaftMessage& message) {
     if (replica == nullptr) advance();  // It may be a child whose fork is waiting to be applied.
     replica = find(message.group);
   }
-  // A replica in doubt may have forgotten that the group has left this candidate behind.
+  // A replica in doubt may have forgotten that the group has left this candidate behind. But the candidate
+  // that an operator has chosen may be all that is left.
   if (std::holds_alternative<raft::RequestVote>(body) && (replica == nullptr || !replica->core().sound()) &&
-      enforced("outdated-candidate") && listed_after(message.group, message.claim, message.members_version)) {
+      enforced("outdated-candidate") && listed_after(message.group, message.claim, message.members_version) &&
+      !peers.overruled(from)) {
     return;
   }
   (replica != nullptr ? *replica : find_or_add(message.group)).receive(from, message.message);

@@ -173,9 +173,7 @@ bool Replica::abdicate() {
   return true;
 }
 
-void Replica::dissolve() {
-  if (serving()) learn({.version = kDissolved});
-}
+void Replica::dissolve() { learn({.version = kDissolved}); }
 
 void Replica::learn(const Membership& roster) {
   if (is<Leaving>() || roster.version < core_.log().members().version) return;

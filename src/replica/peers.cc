@@ -116,6 +116,16 @@ bool Peers::knows_run(HostId peer) const {
   return ping != nullptr && ping->your_run == lives_.current().run;
 }
 
+// At once, so that whoever wins an election by it knows.
+void Peers::set_overruled() {
+  overruled_ = true;
+  ping_all();
+}
+
+uint64_t Peers::life_of(HostId host) const {
+  return (host == rpc_.self() ? lives_.current().life : last_ping(host)->self.life).nonce;
+}
+
 bool Peers::overruled(HostId host) const {
   const Ping* ping = last_ping(host);
   return host == rpc_.self() ? overruled_ : ping != nullptr && ping->overruled;

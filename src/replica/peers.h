@@ -27,16 +27,17 @@ class Peers {
   void heard(HostId from);
   void set_durable(BatchNumber durable);
   void set_fitness(Fitness fitness);
-  void set_overruled() { overruled_ = true; }
+  void set_overruled();
   void ping(HostId peer);
   void ping_all();
 
   // False if `peer` shares a group with this host and has fallen silent or closed its connection.
   [[nodiscard]] bool alive(HostId peer) const;
   [[nodiscard]] Fitness fitness(HostId peer) const;
-  [[nodiscard]] bool overruled(HostId host) const;   // As in Ping. Also of this host.
-  [[nodiscard]] bool has_spoken(HostId peer) const;  // It has told this life what it knows of earlier ones.
-  [[nodiscard]] bool knows_run(HostId peer) const;   // It has this host's present run on its disk.
+  [[nodiscard]] uint64_t life_of(HostId host) const;  // The nonce of this host's, or of one that has pinged.
+  [[nodiscard]] bool overruled(HostId host) const;    // As in Ping. Also of this host.
+  [[nodiscard]] bool has_spoken(HostId peer) const;   // It has told this life what it knows of earlier ones.
+  [[nodiscard]] bool knows_run(HostId peer) const;    // It has this host's present run on its disk.
   [[nodiscard]] uint64_t silences() const { return silences_; }  // How often a peer has fallen silent.
 
  private:

@@ -35,6 +35,7 @@ class Replica final : public Group {
   [[nodiscard]] HostId leader() const override { return core_.leader(); }
   [[nodiscard]] const Membership& members() const override { return members_; }
   [[nodiscard]] std::string trouble() const override;
+  [[nodiscard]] std::set<uint64_t> overrides() const override;
   Future<Status> propose(Bytes command, bool urgent) override;
   Future<Status> propose_lazily(Bytes command) override;
   Future<Status> propose_fork(Bytes command) override;
