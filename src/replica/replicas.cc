@@ -47,7 +47,12 @@ std::vector<GroupId> Replicas::waiting() const {
     const Membership& members = replica->members();
     const bool unrecorded =
         members.votes(hub_->self) && members.disk_of(hub_->self) != hub_->lives.current().disk;
-    if (!replica->core().sound() || replica->core().blank() || unrecorded) groups.push_back(id);
+    const raft::Core& core = replica->core();
+    const bool cut_off =
+        members.votes(hub_->self) && core.leader() == kNoHost &&
+        !std::ranges::all_of(members.voters, [&](HostId voter) { return hub_->peers.alive(voter); });
+    if (!core.sound() || replica->machine() == nullptr || core.wants_snapshot() || unrecorded || cut_off)
+      groups.push_back(id);
   }
   return groups;
 }

@@ -75,7 +75,8 @@ class Replicas {
   void meet_newcomer();
   // The peer serves this host's cluster, though they may share no group.
   void note_company(HostId peer);
-  // The groups, in order, whose replicas here are blank or in doubt, or whose vote is still another disk's.
+  // The groups, in order, whose replicas here lack a state, are in doubt, are cut off without a leader, or
+  // whose vote is still another disk's.
   [[nodiscard]] std::vector<GroupId> waiting() const;
   [[nodiscard]] ReplicaStats stats() const;
   Vitals& vitals();

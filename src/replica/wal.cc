@@ -59,10 +59,10 @@ Result<Wal::Found> Wal::recover(FunctionRef<void(Record)> visit) {
   const bool has_data = std::ranges::any_of(names, FilePool::is_data_file);
   if (reader.lacks_a_file() ||
       (segments_.empty() ? has_data || marked > 0 : segments_.back().name.number < marked)) {
-    return Error{
-        Errc::io,
-        "it has lost .log files, which hold commits, or they have been emptied: put them back or, if "
-        "other nodes hold its shards, empty the node's folder and join again"};
+    return Error{Errc::io,
+                 "it has lost its .log files, or some of them or their contents. They hold commits: put them "
+                 "back or, if "
+                 "other nodes hold its shards, empty the node's folder and join again"};
   }
   const Batch last = reader.last();
   open_.number = last.number + 1;
