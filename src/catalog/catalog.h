@@ -58,7 +58,8 @@ class Catalog {
   [[nodiscard]] virtual bool leading() const = 0;
   [[nodiscard]] virtual ClusterLoad cluster_load() const = 0;
   [[nodiscard]] virtual bool has_other_hosts() const = 0;
-  [[nodiscard]] virtual size_t breadth() const = 0;  // As in grain.h.
+  [[nodiscard]] virtual std::vector<HostId> hosts() const = 0;  // Of every node.
+  [[nodiscard]] virtual size_t breadth() const = 0;             // As in grain.h.
   // A shard led here has split, merged or changed leader: report soon rather than at the next heartbeat.
   virtual void report_soon() = 0;
   virtual void report(const HostReport& host) = 0;

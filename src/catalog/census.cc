@@ -76,8 +76,8 @@ bool Census::hear(HostId host, const Heartbeat& heartbeat, Instant now) {
     const auto [entry, is_new] = shards_.try_emplace(led.report.info.id);
     ShardRecord& shard = entry->second;
     const ShardInfo &known = shard.last.report.info, &heard = led.report.info;
-    if (std::tie(heard.members_version, heard.term, heard.epoch) <
-        std::tie(known.members_version, known.term, known.epoch)) {
+    if (std::tie(heard.epoch, heard.members_version, heard.term) <
+        std::tie(known.epoch, known.members_version, known.term)) {
       continue;
     }
     if (!is_new && heard.leader != known.leader) {

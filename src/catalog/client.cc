@@ -258,6 +258,32 @@ Task<> CatalogClient::beat(bool urgent) {
   for (const HostId host : state().catalog_replicas) replicas_.note_company(host);
 }
 
+std::vector<HostId> CatalogClient::hosts() const {
+  std::vector<HostId> hosts;
+  for (const auto& [id, node] : state().nodes) {
+    for (uint8_t lane = 0; lane < node.lanes; ++lane) hosts.push_back(host_id(id, lane));
+  }
+  return hosts;
+}
+
+// A newer cache may name further nodes.
+Task<const CatalogState*> CatalogClient::gather_caches() {
+  if (const Editions* replica = server_.applied()) accept(replica->since(view().edition));
+  for (bool settled = false; !settled;) {
+    const std::vector<HostId> asked = hosts();
+    std::vector<Task<bool>> taking;
+    taking.reserve(asked.size());
+    for (const HostId host : asked) taking.push_back(take_cache_of(host));
+    settled = std::ranges::all_of(co_await all(env_, std::move(taking)), std::identity()) && hosts() == asked;
+  }
+  co_return &state();
+}
+
+Task<bool> CatalogClient::take_cache_of(HostId host) {
+  const Result<CatalogUpdate> update = co_await rpc_.call(host, Relay{view().edition}, kRelayTime);
+  co_return !update || co_await accept_in_full(*update, env_.now() + kHeartbeatTime);
+}
+
 Task<> CatalogClient::fetch_from(HostAddress relay) {
   link_.learn_address(relay);
   const Result<CatalogUpdate> update = co_await rpc_.call(relay.host, Relay{view().edition}, kRelayTime);

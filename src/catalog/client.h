@@ -36,6 +36,7 @@ class CatalogClient final : public Catalog {
   [[nodiscard]] bool too_old() const {
     return !rpc_.why_too_old().empty() && (!has_answered() || !trouble_.empty());
   }
+  Task<const CatalogState*> gather_caches();  // As in CatalogServer.
   LeaderLink& link() { return link_; }
   // Applies the command once, however often it has to be sent. On success, state() shows it.
   Task<Result<uint64_t>> submit(Command command, Errand errand);
@@ -49,6 +50,7 @@ class CatalogClient final : public Catalog {
   [[nodiscard]] bool leading() const override { return server_.leading(); }
   [[nodiscard]] ClusterLoad cluster_load() const override { return cluster_load_; }
   [[nodiscard]] bool has_other_hosts() const override { return state().nodes.size() > 1 || node_.lanes > 1; }
+  [[nodiscard]] std::vector<HostId> hosts() const override;
   [[nodiscard]] size_t breadth() const override { return grain::breadth(state().nodes.size()); }
   void report_soon() override;
   void report(const HostReport& host) override;
@@ -86,6 +88,7 @@ class CatalogClient final : public Catalog {
   std::vector<GroupId> waiting();
   // Adds the reports that the leader lacks, and returns the digests of all.
   Digests add_reports(Heartbeat& heartbeat);
+  Task<bool> take_cache_of(HostId host);  // False if it had a newer one that has not arrived.
   Task<> fetch_from(HostAddress relay);
   Task<Result<CatalogUpdate>> relay(uint64_t edition);
   Task<> run_refreshes();

@@ -36,6 +36,10 @@ void note(Editions::News& news, const Command& command) {
 
 Result<uint64_t> Editions::execute(const Command& command) {
   const uint64_t made = TRY(catalog::execute(state_, command));
+  if (std::holds_alternative<command::Resume>(command)) {
+    forget_commands();
+    return made;
+  }
   journal_bytes_ += memory_of(journal_.emplace_back(command));
   const size_t room = kLeastJournalBytes + kJournalBytesPerItem * count_items(state_) +
                       kJournalBytesPerCollection * state_.view.collections.size();
@@ -68,9 +72,13 @@ Editions::News Editions::install(CatalogState state) {
       news.nodes.push_back(node);
   }
   state_ = std::move(state);
+  forget_commands();
+  return news;
+}
+
+void Editions::forget_commands() {
   journal_.clear();
   journal_bytes_ = 0;
-  return news;
 }
 
 CatalogUpdate Editions::since(uint64_t edition) const {

@@ -54,6 +54,7 @@ class Editions {
   [[nodiscard]] bool is_small_since(uint64_t edition) const;
 
  private:
+  void forget_commands();
   [[nodiscard]] bool commands_fit(uint64_t edition, size_t bytes) const;
 
   HostId holder_;

@@ -1,6 +1,7 @@
 #include "catalog/machine.h"
 
 #include "catalog/piece_file.h"
+#include "catalog/resumption.h"
 
 namespace varde::catalog {
 namespace {
@@ -27,7 +28,8 @@ bool describes(const Command& command) {
   return std::holds_alternative<command::CreateCollection>(command) ||
          std::holds_alternative<command::DescribeCollection>(command) ||
          std::holds_alternative<command::RedefineCollection>(command) ||
-         std::holds_alternative<command::FinishRestore>(command);
+         std::holds_alternative<command::FinishRestore>(command) ||
+         std::holds_alternative<command::Resume>(command);
 }
 
 Checkpoint checkpoint_of(const CatalogState& state, const Verdicts& verdicts) {
@@ -71,14 +73,14 @@ class CatalogMachine final : public Machine {
   }
 
   void lead() override {
-    server_.leader_ = this;
-    steward_.emplace(server_.rpc_, group_, editions_, [this](Command command) {
-      return group_.propose(encode(LogEntry{.command = std::move(command)}), /*urgent=*/true);
-    });
+    std::set<uint64_t> overrides = group_.overrides();
+    if (std::ranges::includes(editions_.state().overrides, overrides)) return take_office();
+    resuming_.emplace().spawn(resume(std::move(overrides)));
   }
 
   void follow() override {
     if (server_.leader_ == this) server_.leader_ = nullptr;
+    resuming_.reset();
     steward_.reset();
   }
 
@@ -94,6 +96,24 @@ class CatalogMachine final : public Machine {
 
  private:
   friend class CatalogServer;
+
+  Future<Status> propose(Command command) {
+    return group_.propose(encode(LogEntry{.command = std::move(command)}), /*urgent=*/true);
+  }
+
+  void take_office() {
+    server_.leader_ = this;
+    steward_.emplace(server_.rpc_, group_, editions_,
+                     [this](Command command) { return propose(std::move(command)); });
+  }
+
+  Task<> resume(std::set<uint64_t> overrides) {
+    const CatalogState* cache = co_await server_.gather_caches_();
+    if (const std::optional<command::Resume> plan = plan_resumption(overrides, editions_.state(), *cache)) {
+      while (!co_await propose(*plan)) co_await sleep(server_.rpc_.env(), 100ms);
+    }
+    take_office();
+  }
 
   Task<Result<Checkpoint>> checkpoint_in_files() {
     Checkpoint checkpoint{.state = encode(std::pair(Bytes(), verdicts_))};
@@ -131,10 +151,12 @@ class CatalogMachine final : public Machine {
   uint64_t descriptions_edition_ = 0, described_in_ = 0;
   // Of entries: all, those before the last checkpoint began, and those before the last that is written.
   uint64_t applied_bytes_ = 0, bytes_at_checkpoint_ = 0, saved_bytes_ = 0;
+  std::optional<Scope> resuming_;
   Scope scope_;
 };
 
-CatalogServer::CatalogServer(Rpc& rpc, FilePool& files) : rpc_(rpc), files_(files) {
+CatalogServer::CatalogServer(Rpc& rpc, FilePool& files, GatherCaches gather_caches)
+    : rpc_(rpc), files_(files), gather_caches_(std::move(gather_caches)) {
   serve<Heartbeat>();
   serve<Heartbeats>();
   serve<Refresh>();

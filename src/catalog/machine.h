@@ -11,7 +11,9 @@ class CatalogMachine;
 // Serves the requests for the catalogue's leader, whenever this host's replica is that.
 class CatalogServer {
  public:
-  CatalogServer(Rpc& rpc, FilePool& files);
+  // Brings this host's cache up to the newest of any host that answers, and returns it.
+  using GatherCaches = std::function<Task<const CatalogState*>()>;
+  CatalogServer(Rpc& rpc, FilePool& files, GatherCaches gather_caches);
 
   static Checkpoint first_checkpoint(const CatalogState& state);
   // The server outlives the machine.
@@ -33,6 +35,7 @@ class CatalogServer {
 
   Rpc& rpc_;
   FilePool& files_;
+  GatherCaches gather_caches_;
   const CatalogMachine* machine_ = nullptr;
   CatalogMachine* leader_ = nullptr;  // May change across any suspension.
 };

@@ -23,7 +23,7 @@ Member::Member(Rpc& rpc, FilePool& files, Config config)
       founding_(first_state(config)),
       router_(rpc),
       known_(node_of(rpc.self()), router_, config.seeds),
-      server_(rpc, files),
+      server_(rpc, files, [this] { return catalog_.gather_caches(); }),
       replicas_(std::in_place, rpc, files, completed(config.replicas),
                 [this](Group& group, const Checkpoint* checkpoint) { return open(group, checkpoint); }),
       catalog_(rpc, router_, *replicas_, server_,

@@ -4,6 +4,7 @@
 
 #include "catalog/collections.h"
 #include "catalog/history_horizons.h"
+#include "catalog/resumption.h"
 
 namespace varde::catalog {
 namespace {

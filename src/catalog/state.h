@@ -105,6 +105,11 @@ struct Remember {
   KeyedRequest request;
   std::string absent;  // Errc::stale if a collection has this name.
 };
+// After an operator's override: see resumption.h.
+struct Resume {
+  std::set<uint64_t> overrides;
+  std::vector<SharedBytes> newest;  // The pieces of an image to go on from, or none.
+};
 }  // namespace command
 
 using Command = std::variant<command::CreateCollection, command::DescribeCollection, command::AddPin,
@@ -112,7 +117,7 @@ using Command = std::variant<command::CreateCollection, command::DescribeCollect
                              command::DrainNode, command::RemoveNode, command::Observe, command::Tick,
                              command::SetAccount, command::AddPins, command::RenewPins, command::BeginRestore,
                              command::FinishRestore, command::RedefineCollection, command::DeleteCollection,
-                             command::ConfirmFence, command::Remember>;
+                             command::ConfirmFence, command::Remember, command::Resume>;
 
 // Names one submission, however often it is sent.
 struct Ticket {
@@ -157,8 +162,10 @@ struct CatalogState {
   // Behind view.history: for each collection there, how long it keeps history and what trails by that.
   std::map<CollectionId, std::pair<Duration, TrailingTime>> histories;
   TrailingTime undo;
-  Duration upgraded{};  // The age at which a cluster that had data reached kHistoryFormat.
-  static constexpr std::tuple kAdded{Added{2, &CatalogState::catalog_version}};
+  Duration upgraded{};           // The age at which a cluster that had data reached kHistoryFormat.
+  std::set<uint64_t> overrides;  // Those that it has been resumed after.
+  static constexpr std::tuple kAdded{Added{2, &CatalogState::catalog_version},
+                                     Added{3, &CatalogState::overrides}};
 };
 
 CatalogState founding_state(const std::vector<NodeId>& founders, Settings settings, Bytes secret);

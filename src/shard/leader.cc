@@ -15,7 +15,7 @@ Leader::Leader(ShardContext context, Group& group, ShardState& state)
       tenure_(env_, clock_, catalog_, group, state),
       concurrency_(state, clock_, tenure_.waiters(), env_.now()),
       demand_(env_.now()),
-      reshaper_({env_, context.router, catalog_, group, state, tenure_, concurrency_, demand_}),
+      reshaper_({rpc_, context.router, catalog_, group, state, tenure_, concurrency_, demand_}),
       popularity_(context.router.popularity()) {}
 
 void Leader::applied(const Command& command) {

@@ -67,6 +67,7 @@ class Leader {
   auto serve(const Request& request) {
     return reshaper_.serve(request);
   }
+  [[nodiscard]] bool superseded() const { return reshaper_.superseded(); }
   Task<> prepare_handover() { return reshaper_.prepare_handover(); }
 
   void applied(const Command& command);

@@ -37,7 +37,12 @@ void Leader::drop_deleted_collections() {
   next_look_for_deleted_ = env_.now() + kPeriod;
   // A backup that lists the collection had its pins before the deletion, so this view has them.
   const auto is_of_backup = [](const auto& pin) { return pin.second.kind == Pin::Kind::backup; };
-  if (state_.deleted_layers().empty() || std::ranges::any_of(view.pins, is_of_backup)) return;
+  // The catalogue may have lost a deletion to an operator's override, and its next fence then undoes it.
+  const auto is_deleted = [&](Layer layer) { return view.definitions.is_deleted(layer.collection); };
+  const std::vector<Layer> layers = state_.deleted_layers();
+  if (layers.empty() || !std::ranges::all_of(layers, is_deleted) ||
+      std::ranges::any_of(view.pins, is_of_backup))
+    return;
   group_.propose(tenure_.entry_for(command::DropCollections{fence.revision}), /*urgent=*/true);
 }
 

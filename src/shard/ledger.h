@@ -131,6 +131,8 @@ struct Split {
   Key at = 0;
   GroupId child = 0;
   uint64_t copy_bytes = 0;
+  bool keeps_epoch = false;  // Neither part is to outrank the shards that the map has for its keys.
+  static constexpr std::tuple kAdded{Added{3, &Split::keeps_epoch}};
 };
 struct Freeze {};
 // Refuses an Absorb for good, after which the frozen shard may thaw.
@@ -166,13 +168,19 @@ struct DropCollections {
   uint64_t revision = 0;  // Nothing happens if the fence has moved on.
 };
 
+// Outranks successors that were lost with their disks, and takes on the keys up to `end`: see succession.h.
+struct Reclaim {
+  uint64_t epoch = 0;
+  Key end = 0;
+};
+
 }  // namespace command
 
 using Command =
     std::variant<command::Accept, command::Refuse, command::Finish, command::Forget, command::RaiseCeiling,
                  command::LowerCeiling, command::DropWorkspaces, command::Split, command::Freeze,
                  command::Absorb, command::SetHold, command::Restore, command::Decline, command::Thaw,
-                 command::Fence, command::DropCollections>;
+                 command::Fence, command::DropCollections, command::Reclaim>;
 
 // An entry starts with the cluster's format as its leader knew it. Replicas learn of a new format at
 // different times, so only this number may decide by which format's rules a command is applied.

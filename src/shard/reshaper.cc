@@ -42,7 +42,8 @@ uint64_t features_in(const StoreStats& stats) { return stats.features + stats.dr
 }  // namespace
 
 Reshaper::Reshaper(Context context)
-    : env_(context.env),
+    : rpc_(context.rpc),
+      env_(context.rpc.env()),
       router_(context.router),
       catalog_(context.catalog),
       group_(context.group),
@@ -53,14 +54,54 @@ Reshaper::Reshaper(Context context)
       merge_backoff_(merge_delay(catalog_)),
       next_merge_(env_.now() + merge_backoff_) {
   if (ledger().frozen) tenure_.spawn(hand_to_neighbour());
+  look_for_successors();
 }
 
 void Reshaper::applied(const Command& command) {
   if (std::holds_alternative<command::Freeze>(command)) tenure_.spawn(hand_to_neighbour());
+  if (superseded_) look_for_successors();
+}
+
+void Reshaper::look_for_successors() {
+  superseded_ = catalog_.format() >= kSuccessionFormat && !ledger().frozen &&
+                !successors_of({group_.id(), ledger().keys, ledger().epoch}, router_.map()).empty();
+}
+
+Task<> Reshaper::answer_successors() {
+  answering_ = true;
+  const ShardInfo shard = describe_shard(group_, ledger());
+  // A leader that has been deposed has successors too.
+  std::optional<Command> answer;
+  if (co_await tenure_.await(group_.confirm()))
+    answer = co_await answer_to_successors(rpc_, router_, catalog_, shard);
+  if (answer && tenure_.serving() && !ledger().frozen && ledger().epoch == shard.epoch &&
+      ledger().keys == shard.keys) {
+    const auto* reclaim = std::get_if<command::Reclaim>(&*answer);
+    if (reclaim == nullptr) {
+      command::Split split = split_command(std::get<command::Split>(*answer).at);
+      split.keeps_epoch = true;
+      answer = split;
+    }
+    if (reclaim != nullptr && reclaim->end == shard.keys.end) {
+      // Its prepared parts cannot drain, since they may wait for a shard that has yet to do the same.
+      std::ignore = co_await group_.propose(tenure_.entry_for(*answer), /*urgent=*/true);
+    } else {
+      std::ignore = co_await reshape({*answer}, kHotDrainPatience);
+    }
+  }
+  answering_ = false;
+}
+
+Task<Result<ShardInfo>> Reshaper::serve(const OwnerRequest& request) {
+  CO_TRY(co_await tenure_.await(group_.confirm()));
+  CO_TRY(tenure_.owns(request.key));
+  co_return describe_shard(group_, ledger());
 }
 
 void Reshaper::consider() {
-  if (!tenure_.serving()) return;
+  if (!tenure_.serving() || answering_) return;
+  look_for_successors();
+  if (superseded_) return tenure_.spawn(answer_successors());
   const Settings& settings = catalog_.view().settings;
   const StoreStats stats = state_.store().stats();
   const uint64_t features = features_in(stats);

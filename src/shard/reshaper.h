@@ -9,6 +9,7 @@
 #include "catalog/router.h"
 #include "shard/concurrency.h"
 #include "shard/demand.h"
+#include "shard/succession.h"
 #include "shard/tenure.h"
 
 namespace varde {
@@ -16,9 +17,9 @@ namespace varde {
 class Reshaper {
  public:
   struct Context {
-    Env& env;
+    Rpc& rpc;
     Router& router;
-    const Catalog& catalog;
+    Catalog& catalog;
     Group& group;
     const ShardState& state;
     Tenure& tenure;
@@ -28,10 +29,13 @@ class Reshaper {
   explicit Reshaper(Context context);
 
   void consider();  // Begins a split or a merge if one is due.
+  // The map has successors for it, and it must serve nothing: see succession.h.
+  [[nodiscard]] bool superseded() const { return superseded_; }
   void applied(const Command& command);
   Task<> prepare_handover();
 
   Task<Status> serve(const SplitRequest& request);
+  Task<Result<ShardInfo>> serve(const OwnerRequest& request);
   Task<Result<bool>> serve(const MergeOffer& offer);
   Task<Result<ShardInfo>> serve(const AbsorbRequest& request);
 
@@ -42,19 +46,23 @@ class Reshaper {
   Task<Status> request_reshape(Command command);
   Task<> split(std::vector<Key> cuts, bool hot);
   command::Split split_command(Key at);
+  void look_for_successors();
+  Task<> answer_successors();
   Task<> offer_merge();
   Task<> hand_to_neighbour();
   Task<> resume_unless_relieved();
 
+  Rpc& rpc_;
   Env& env_;
   Router& router_;
-  const Catalog& catalog_;
+  Catalog& catalog_;
   Group& group_;
   const ShardState& state_;
   Tenure& tenure_;
   const Concurrency& concurrency_;
   Demand& demand_;
 
+  bool superseded_ = false, answering_ = false;
   Duration merge_backoff_;
   Instant next_split_, next_merge_;
   Instant handover_ends_;

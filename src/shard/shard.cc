@@ -34,7 +34,7 @@ std::optional<Task<Status>> Shard::try_apply(BytesView command) {
 }
 
 void Shard::apply(const Command& command) {
-  const std::pair shape(ledger().epoch, ledger().frozen);
+  const std::tuple shape(ledger().epoch, ledger().frozen, ledger().keys);
   std::visit(
       [&]<class Kind>(const Kind& held) {
         if constexpr (std::is_same_v<Kind, command::Split>) {
@@ -54,7 +54,7 @@ void Shard::apply(const Command& command) {
       command);
   shards_.note_fence(ledger().fence);
   if (leader_) leader_->applied(command);
-  if (shape != std::pair(ledger().epoch, ledger().frozen)) shards_.changed(*this);
+  if (shape != std::tuple(ledger().epoch, ledger().frozen, ledger().keys)) shards_.changed(*this);
   if (state_.folding()) shards_.fold_soon();
 }
 
@@ -80,7 +80,17 @@ Task<> Shard::prepare_handover() {
   if (const std::shared_ptr<Leader> leader = leader_) co_await leader->prepare_handover();
 }
 
+// Those who held its tombstone may all have lost it.
+Task<> Shard::go_if_replaced() {
+  if (co_await is_replaced(context_.env, context_.router, info())) group_.dissolve();
+}
+
 void Shard::tick(Timestamp long_ago) {
+  if ((leader_ ? leader_->superseded() : group_.leader() == kNoHost) && going_.size() == 0 &&
+      context_.catalog.format() >= kSuccessionFormat) {
+    const ShardInfo& owner = context_.router.map().at(ledger().keys.begin).shard;
+    if (owner.id != id_ && owner.epoch > ledger().epoch) going_.spawn(go_if_replaced());
+  }
   try {
     state_.store().maintain([&] { return retention_for(context_.catalog.view(), shards_.pins_, state_); });
     if (state_.store().wants_checkpoint()) group_.request_checkpoint();

@@ -45,6 +45,7 @@ class Shard : public Machine {
     return decode_command(entry, context_.catalog.release().format);
   }
   void apply(const Command& command);
+  Task<> go_if_replaced();
 
   Shards& shards_;
   ShardContext context_;
@@ -55,7 +56,7 @@ class Shard : public Machine {
   std::shared_ptr<Follower> follower_;
   PatientRead patient_{context_.env, SIZE_MAX};
   bool damaged_ = false;
-  Scope scope_;
+  Scope scope_, going_;
 };
 
 }  // namespace varde

@@ -33,6 +33,12 @@ bool reads_deleted(const ChangesRequest& request, const Definitions& fence) {
   });
 }
 
+template <class Request>
+bool settles_a_commit(const Request& request) {
+  if constexpr (std::is_same_v<Request, VoteRequest>) return !request.part;
+  return std::is_same_v<Request, FinishRequest>;
+}
+
 }  // namespace
 
 Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, StoreContext stores)
@@ -45,11 +51,14 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Store
       rest_of_round_(rpc.env()) {
   [&]<class... Requests>(std::type_identity<std::variant<Requests...>>) {
     (router.serve<Requests>([this](const Requests& request) { return dispatch(request); }), ...);
-  }(std::type_identity<std::variant<
-        GrantRequest, FetchRequest, StampRequest, VoteRequest, TurnRequest, ClearanceRequest, FinishRequest,
-        OldestPreparedRequest, ReviewRequest, DependenciesRequest, HoldRequest, FenceRequest, ZoneHoldRequest,
-        SummaryRequest, SurveyRequest, ChangesRequest, AuthorsRequest, VersionsRequest, CommitRequest,
-        ArchiveRequest, RestoreRequest, SplitRequest, MergeOffer, AbsorbRequest, EditsRequest>>{});
+  }(std::type_identity<
+      std::variant<GrantRequest, FetchRequest, StampRequest, VoteRequest, TurnRequest, ClearanceRequest,
+                   FinishRequest, OldestPreparedRequest, ReviewRequest, DependenciesRequest, HoldRequest,
+                   FenceRequest, ZoneHoldRequest, SummaryRequest, SurveyRequest, ChangesRequest,
+                   AuthorsRequest, VersionsRequest, CommitRequest, ArchiveRequest, RestoreRequest,
+                   SplitRequest, MergeOffer, AbsorbRequest, EditsRequest, OwnerRequest>>{});
+  rpc.serve<HoldingsRequest>(
+      [this](HostId /*from*/, HoldingsRequest request) { return holdings(request.keys); });
   router.serve<SearchRequest>([this](const SearchRequest& request) { return search(request); });
   rpc.on<Granted>([this](HostId /*from*/, Granted granted) {
     if (Shard* shard = replica_of(granted.grant.group)) shard->follower()->receive(std::move(granted.grant));
@@ -98,6 +107,14 @@ std::vector<ShardInfo> Shards::known_of(Key key) {
   return known;
 }
 
+Task<Result<HoldingsRequest::Reply>> Shards::holdings(KeyRange keys) {
+  std::vector<ShardInfo> held;
+  for (const Shard* shard : replicas_) {
+    if (overlap(shard->ledger().keys, keys)) held.push_back(shard->info());
+  }
+  co_return held;
+}
+
 void Shards::changed(Shard& shard) {
   extents_.clear();
   spdlog::debug("shard {}: keys {:x} to {:x}, epoch {}{}", shard.info().id, shard.ledger().keys.begin,
@@ -138,7 +155,8 @@ template <class Request>
 Task<Result<typename Request::Reply>> Shards::dispatch(const Request& request) {
   auto found = serving_.upper_bound(request.key);
   const bool led = found != serving_.begin() && (--found)->second->ledger().keys.contains(request.key);
-  return serve(led ? found->second->leader() : nullptr, request);
+  const bool serves = led && (!found->second->leader()->superseded() || settles_a_commit(request));
+  return serve(serves ? found->second->leader() : nullptr, request);
 }
 
 Task<Result<SearchReply>> Shards::search(const SearchRequest& request) {

@@ -35,6 +35,7 @@ class Shards {
   void remove(Shard& shard);
   [[nodiscard]] Shard* replica_of(GroupId group) const;
   std::vector<ShardInfo> known_of(Key key);
+  Task<Result<HoldingsRequest::Reply>> holdings(KeyRange keys);
   void changed(Shard& shard);
   void stop_serving(Shard& shard);
   void fold_soon();

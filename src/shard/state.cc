@@ -320,6 +320,13 @@ void ShardState::apply(const command::DropCollections& drop) {
   for (const Layer layer : deleted_layers()) store_->forget(layer);
 }
 
+void ShardState::apply(const command::Reclaim& reclaim) {
+  VARDE_CHECK(!ledger_.frozen && ledger_.epoch < reclaim.epoch && ledger_.keys.end <= reclaim.end);
+  ledger_.epoch = reclaim.epoch;
+  if (std::exchange(ledger_.keys.end, reclaim.end) != reclaim.end) ledger_.declined_epoch = 0;
+  audit(ledger_);
+}
+
 std::vector<Layer> ShardState::deleted_layers() const {
   std::vector<Layer> deleted;
   for (const auto& [layer, info] : store_->layers()) {
@@ -333,7 +340,7 @@ ShardState ShardState::split(const command::Split& split) {
   VARDE_CHECK(ledger_.prepared.empty() && !ledger_.frozen && ledger_.keys.begin < at &&
               at < ledger_.keys.end);
   auto votes = std::exchange(ledger_.votes, {});
-  ++ledger_.epoch;
+  if (!split.keeps_epoch) ++ledger_.epoch;
   Ledger upper = ledger_;
   upper.keys.begin = ledger_.keys.end = at;
   ledger_.declined_epoch = 0;

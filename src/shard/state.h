@@ -37,6 +37,7 @@ class ShardState {
   void apply(const command::Restore& restore);
   void apply(const command::Fence& fence);
   void apply(const command::DropCollections& drop);
+  void apply(const command::Reclaim& reclaim);
   ShardState split(const command::Split& split);  // Returns the upper part.
 
   [[nodiscard]] std::vector<Layer> deleted_layers() const;

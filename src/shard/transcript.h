@@ -28,6 +28,7 @@ class QuietCatalog : public Catalog {
   MOCK_METHOD(bool, has_answered, (), (const, override));
   MOCK_METHOD(bool, leading, (), (const, override));
   MOCK_METHOD(bool, has_other_hosts, (), (const, override));
+  MOCK_METHOD(std::vector<HostId>, hosts, (), (const, override));
   MOCK_METHOD(void, report_soon, (), (override));
   MOCK_METHOD(void, report, (const HostReport&), (override));
   MOCK_METHOD(Task<Result<Collection>>, create_collection, (Collection, Errand), (override));
