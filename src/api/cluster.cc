@@ -159,22 +159,30 @@ Reply get_cluster(Call& call) {
   std::vector<std::pair<Pin, Timestamp>> pins;
   pins.reserve(view.pins.size());
   for (const auto& [at, pin] : view.pins) pins.emplace_back(pin, call.database.wall_time_of(at));
-  JsonText rest = JsonText::object({{"name", cluster_name(view.secret)},
-                                    {"format", status.format},
-                                    {"nodes", nodes},
-                                    {"shards", shards},
-                                    {"catalogue", catalogue},
-                                    {"replicasDue", status.replicas_due},
-                                    {"moves", status.moves},
-                                    {"settings", describe(view.settings)},
-                                    {"horizon", view.horizon}});
+  JsonText rest = JsonText::object(
+      {{"name", cluster_name(view.secret)},
+       {"format", status.format},
+       {"nodes", nodes},
+       {"shards", shards},
+       {"catalogue", catalogue},
+       {"replicasDue", status.replicas_due},
+       {"moves", status.moves},
+       {"settings", describe(view.settings)},
+       {"horizon", view.horizon},
+       {"readableFrom", std::max(view.horizon, view.restore ? view.restore->resumed : kNever)}});
   co_return respond_with_each(std::move(rest), "pins", std::move(pins),
                               [plane](const auto& pin) { return describe(pin.first, pin.second, plane); });
 }
 
 Reply get_cluster_nodes(Call& call) {
-  const JsonText removed = JsonText::array_of(call.catalog.view().barred.nodes, [](NodeId id) { return id; });
-  co_return respond(200, JsonText::object({{"nodes", known_nodes(call)}, {"removed", removed}}));
+  Members members;
+  if (CO_TRY(call.flag("confirm", false))) {
+    const std::vector<NodeId> missed = CO_TRY(co_await call.admin.announce(call.deadline()));
+    members.push_back({"unconfirmed", JsonText::array_of(missed, std::identity())});
+  }
+  const JsonText removed = JsonText::array_of(call.catalog.view().barred.nodes, std::identity());
+  members.insert(members.begin(), {{"nodes", known_nodes(call)}, {"removed", removed}});
+  co_return respond(200, JsonText::object(members));
 }
 
 Reply get_cluster_routes(Call& call) {
@@ -209,6 +217,14 @@ Reply remove_node(Call& call) {
 
 Reply trust_disk(Call& call) {
   const NodeId node = CO_TRY(named_node(call));
+  JsonParser parser;
+  const JsonObject body = CO_TRY(JsonObject::parse(parser, call.request.body, {"acceptLoss"}));
+  if (!CO_TRY(body.find<bool>("acceptLoss")).value_or(false)) {
+    co_return Error{
+        Errc::invalid,
+        "if this disk is older than it should be, acknowledged commits will be lost. Bring back the "
+        R"(other nodes if you can; otherwise repeat this with the body {"acceptLoss": true})"};
+  }
   const uint64_t resumed = CO_TRY(co_await call.admin.trust_disk(node, call.deadline()));
   co_return respond(200, JsonText::object({{"replicas", resumed}}));
 }

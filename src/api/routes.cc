@@ -77,7 +77,7 @@ const std::vector<Route>& routes() {
       {"POST", "/commit", workspace, commit_workspace, "Commit the workspace", {"crs"}, "", 200, "Commit"},
 
       {"GET", "/cluster", live, get_cluster, "Nodes, shards and pins"},
-      {"GET", "/cluster/nodes", live, get_cluster_nodes, "Nodes, from this node's cache"},
+      {"GET", "/cluster/nodes", live, get_cluster_nodes, "Nodes, from this node's cache", {"confirm"}},
       {"GET", "/cluster/routes", live, get_cluster_routes, "Nodes and shard leaders, from this node's cache"},
       {"GET", "/cluster/settings", live, get_settings, "The cluster's settings", {}, "", 200, "Settings"},
       {"PATCH", "/cluster/settings", live, patch_settings, "Change settings", {}, "Settings", 200, "Settings"},
@@ -86,7 +86,7 @@ const std::vector<Route>& routes() {
       {"PUT", kDrain, live, drain_node, "Start moving a node's replicas away", {}, "", 204},
       {"DELETE", kDrain, live, drain_node, "Stop draining a node", {}, "", 204},
       {"POST", "/cluster/nodes/{nodeId}/trust-disk", live, trust_disk,
-       "Let a node's replicas resume without their dead peers, at the risk of losing commits"},
+       "Let a node's replicas resume without their dead peers, at the risk of losing commits", {}, "Override"},
       {"DELETE", "/cluster/nodes/{nodeId}", live, remove_node, "Forget a drained node", {}, "", 204},
       {"POST", "/cluster/backups", live, begin_backup, "For varde backup: pin the present", {}, "", 201},
       {"PUT", "/cluster/backups/{backupId}", live, renew_backup, "Renew a backup's pins", {}, "", 204},

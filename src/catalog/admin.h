@@ -92,6 +92,8 @@ class Admin {
   virtual Task<Result<uint64_t>> trust_disk(NodeId node, Instant deadline) = 0;
   // Creates or replaces an account. Without one, removes it.
   virtual Task<Status> set_account(std::string name, std::optional<Account> account, Errand errand) = 0;
+  // Brings every node's cache up to the catalogue's present state. Returns the nodes that it did not reach.
+  virtual Task<Result<std::vector<NodeId>>> announce(Instant deadline) = 0;
   // Makes `key` the first of a shard, so that an import can spread before its data arrives.
   virtual Task<Status> split_at(Key key, Instant deadline) = 0;
 };

@@ -197,8 +197,10 @@ ClusterStatus describe_cluster(const CatalogState& state, const ShardMap& map, c
     shard.info = std::move(info);
     // Only leaders report, so the map keeps the last one when no other can be elected.
     const auto waits = [&](HostId host) { return census.waits(host, shard.info.id); };
-    if (waits(shard.info.leader) ||
-        2 * std::ranges::count_if(shard.info.replicas, waits) > std::ssize(shard.info.replicas))
+    const auto is_out = [&](HostId host) { return waits(host) || census.is_down(node_of(host)); };
+    const std::vector<HostId>& voters = shard.info.replicas;
+    if (waits(shard.info.leader) || (std::ranges::any_of(voters, waits) &&
+                                     2 * std::ranges::count_if(voters, is_out) > std::ssize(voters)))
       shard.info.leader = kNoHost;
     for (const HostId host : shard.info.replicas) {
       const auto node = nodes.find(node_of(host));

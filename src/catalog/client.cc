@@ -52,15 +52,26 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
                             report_soon();
                           }}),
       hurried_(env_) {
+  // Seeds are from the day that the node joined, so the cache overrides them.
+  for (const NodeAddress& seed : config.seeds) env_.network().set_address(seed.id, seed.peer);
   loaded_ = load_cache();
   if (config.founding) accept({.image = image_of(*config.founding)});
-  // After the cache, which may have older addresses.
-  for (const NodeAddress& seed : config.seeds) env_.network().set_address(seed.id, seed.peer);
   rpc_.on<Rouse>([this](HostId from, Rouse /*rouse*/) {
     rest_until_ = {};
     link_.hear_from_leader(from);
   });
   rpc_.serve<Relay>([this](HostId /*from*/, Relay request) { return relay(request.edition); });
+  rpc_.serve<WhatWaits>([this](HostId /*from*/, WhatWaits request) { return answer(request); });
+  rpc_.serve<Announce>([this](HostId /*from*/, Announce request) { return answer(request); });
+}
+
+Task<Result<std::vector<GroupId>>> CatalogClient::answer(WhatWaits /*request*/) { co_return waiting(); }
+
+Task<Status> CatalogClient::answer(Announce announce) {
+  if (announce.backlog.edition > view().edition &&
+      !co_await accept_in_full({.backlog = announce.backlog}, env_.now() + kRelayTime))
+    co_return still_behind();
+  co_return Done{};
 }
 
 Status CatalogClient::load_cache() {
@@ -198,6 +209,7 @@ std::vector<GroupId> CatalogClient::waiting() {
 
 // While the leader does not answer. The catalogue's replicas need each other's addresses to resume, and a
 // host with an old or empty disk must hear of later memberships before it helps to revive an earlier one.
+// One that is cut off from the leader alone must still hear that a token has been revoked.
 Task<> CatalogClient::learn_elsewhere() {
   const auto take = [this](const CatalogUpdate& update) {
     if (!update.empty()) accept(update);
@@ -209,7 +221,7 @@ Task<> CatalogClient::learn_elsewhere() {
   for (uint64_t turn = env_.random().below(UINT16_MAX);; ++turn) {
     co_await sleep(env_, kOverdueTime);
     if (const Editions* replica = server_.applied()) take(replica->since(view().edition));
-    if (!has_answered() && enforced("outdated-candidate")) asking.spawn(ask(link_.node_at(turn)));
+    if (enforced("outdated-candidate")) asking.spawn(ask(link_.node_at(turn)));
   }
 }
 

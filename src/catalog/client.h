@@ -86,6 +86,8 @@ class CatalogClient final : public Catalog {
   Task<> beat(bool urgent);
   Task<> learn_elsewhere();
   std::vector<GroupId> waiting();
+  Task<Result<std::vector<GroupId>>> answer(WhatWaits request);
+  Task<Status> answer(Announce announce);
   // Adds the reports that the leader lacks, and returns the digests of all.
   Digests add_reports(Heartbeat& heartbeat);
   Task<bool> take_cache_of(HostId host);  // False if it had a newer one that has not arrived.

@@ -15,17 +15,54 @@ ClusterAdmin::ClusterAdmin(Rpc& rpc, CatalogClient& catalog, const Router& route
   rpc_.serve<TrustDisk>([this](HostId /*from*/, TrustDisk /*trust*/) { return trust_own_disk(); });
 }
 
+template <class Request>
+Task<std::vector<Result<typename Request::Reply>>> ClusterAdmin::ask_each(const std::vector<HostId>& hosts,
+                                                                          Request request, Duration timeout) {
+  std::vector<Task<Result<typename Request::Reply>>> calls;
+  calls.reserve(hosts.size());
+  for (const HostId host : hosts) calls.push_back(rpc_.call(host, request, timeout));
+  return all(rpc_.env(), std::move(calls));
+}
+
+// What the hosts' heartbeats would have told the catalogue, without the figures.
+Task<Census> ClusterAdmin::call_the_roll() {
+  const std::vector<HostId> hosts = catalog_.hosts();
+  std::vector<Result<std::vector<GroupId>>> waiting;
+  if (catalog_.format() >= kRollCallFormat) {
+    waiting = co_await ask_each(hosts, WhatWaits{}, kRollCallTime);
+  } else {
+    for (const Result<HostAddress>& answer : co_await ask_each(hosts, WhoLeads{}, kRollCallTime))
+      waiting.push_back(answer ? Result<std::vector<GroupId>>(std::vector<GroupId>()) : answer.error());
+  }
+  Census census;
+  for (size_t i = 0; i < hosts.size(); ++i) {
+    census.hear(hosts[i], {.edition = 1, .waiting = waiting[i] ? *waiting[i] : std::vector<GroupId>()},
+                rpc_.env().now());
+    if (!waiting[i]) census.lose(hosts[i]);
+  }
+  co_return census;
+}
+
+Task<Result<std::vector<NodeId>>> ClusterAdmin::announce(Instant deadline) {
+  CO_TRY(co_await catalog_.refresh(deadline));
+  if (catalog_.format() < kRollCallFormat)
+    co_return Error{Errc::unprocessable, "the nodes cannot be asked until all have been upgraded"};
+  const std::vector<HostId> hosts = catalog_.hosts();
+  const auto answers =
+      co_await ask_each(hosts, Announce{{rpc_.self(), catalog_.view().edition}}, kStatusTime);
+  std::set<NodeId> missed;
+  for (size_t i = 0; i < hosts.size(); ++i) {
+    if (!answers[i]) missed.insert(node_of(hosts[i]));
+  }
+  co_return std::vector(missed.begin(), missed.end());
+}
+
 Task<ClusterStatus> ClusterAdmin::status(Instant deadline) {
   Result<ClusterStatus> told =
       co_await catalog_.link().call(GetStatus{}, std::min(deadline, rpc_.env().now() + kStatusTime));
   if (told) co_return *std::move(told);
-  ClusterStatus cached = describe_cluster(catalog_.state(), router_.map(), Census());
-  std::vector<Task<Result<HostAddress>>> roll_call;
-  roll_call.reserve(cached.nodes.size());
-  for (const NodeStatus& node : cached.nodes)
-    roll_call.push_back(rpc_.call(host_id(node.info.id, 0), WhoLeads{}, kRollCallTime));
-  const auto answers = co_await all(rpc_.env(), std::move(roll_call));
-  for (size_t i = 0; i < answers.size(); ++i) cached.nodes[i].up = bool(answers[i]);
+  const Census census = co_await call_the_roll();
+  ClusterStatus cached = describe_cluster(catalog_.state(), router_.map(), census);
   cached.catalog_trouble = told.error().detail;
   co_return cached;
 }

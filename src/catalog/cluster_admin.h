@@ -19,9 +19,14 @@ class ClusterAdmin final : public Admin {
   Task<Status> change_settings(Settings settings, Errand errand) override;
   Task<Status> set_account(std::string name, std::optional<Account> account, Errand errand) override;
   Task<Result<uint64_t>> trust_disk(NodeId node, Instant deadline) override;
+  Task<Result<std::vector<NodeId>>> announce(Instant deadline) override;
   Task<Status> split_at(Key key, Instant deadline) override { return split_at_(key, deadline); }
 
  private:
+  Task<Census> call_the_roll();
+  template <class Request>
+  Task<std::vector<Result<typename Request::Reply>>> ask_each(const std::vector<HostId>& hosts,
+                                                              Request request, Duration timeout);
   Task<Result<uint64_t>> trust_own_disk();
 
   Rpc& rpc_;

@@ -27,10 +27,12 @@ void LeaderLink::hear_from_leader(HostId leader) {
 void LeaderLink::learn_address(const HostAddress& address) {
   const NodeId node = node_of(address.host);
   const auto known = state_.nodes.find(node);
-  const bool is_news = known == state_.nodes.end() || known->second.peer_address != address.peer;
-  if (is_news && !address.peer.empty() && !seeds_.contains(node)) {
-    rpc_.env().network().set_address(node, address.peer);
-  }
+  // A seed is newer than hearsay only until there is a cache.
+  if (address.peer.empty() || (known == state_.nodes.end() && seeds_.contains(node))) return;
+  const bool is_cached = known != state_.nodes.end() && known->second.peer_address == address.peer;
+  if (is_cached && overridden_.erase(node) == 0) return;
+  if (!is_cached) overridden_.insert(node);
+  rpc_.env().network().set_address(node, address.peer);
 }
 
 HostId LeaderLink::best_guess() const {

@@ -50,6 +50,7 @@ class LeaderLink {
   Replicas& replicas_;
   const CatalogState& state_;
   std::map<NodeId, std::string> seeds_;
+  std::set<NodeId> overridden_;  // Those last dialled by hearsay, which may be older than the cache.
   std::function<bool()> leading_;
   HostId leader_ = kNoHost;
   uint64_t turn_ = 0;

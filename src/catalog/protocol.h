@@ -87,7 +87,7 @@ struct RouseBranch {
 };
 
 // From the catalogue's leader to a resting host, when there is news: its next heartbeat is not to be skipped.
-// Also to the first node while it is silent, which so learns where the catalogue is.
+// Also to a host that is silent, which so learns where the catalogue is.
 struct Rouse {
   static constexpr Verb kVerb = 45;
 };
@@ -144,6 +144,21 @@ struct GetStatus {
 struct TrustDisk {
   static constexpr Verb kVerb = 41;
   using Reply = uint64_t;
+};
+
+inline constexpr Format kRollCallFormat = 3;  // Of the next two.
+
+// To any host: Heartbeat::waiting, for a status while the catalogue is down.
+struct WhatWaits {
+  static constexpr Verb kVerb = 42;
+  using Reply = std::vector<GroupId>;
+};
+
+// To any host, which answers once its cache has that edition.
+struct Announce {
+  static constexpr Verb kVerb = 43;
+  using Reply = Done;
+  Backlog backlog;
 };
 
 // From the catalogue's leader to a group's. One way, and repeated until heartbeats show that it is done.

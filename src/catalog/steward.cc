@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kWatchPeriod = 500ms;
 constexpr Duration kLongestTick = 10s;
+constexpr Duration kSilenceBeforeCalls = 2s;
+constexpr size_t kCallsAtOnce = 4;
 constexpr size_t kShardsPerCommand = 4096;
 constexpr size_t kMostDirectHosts = 128;  // So few cost the leader little, and deputies would only add delay.
 
@@ -214,6 +216,18 @@ void Steward::call_founder() {
   }
 }
 
+// A node that was away may know only addresses that the others have left since.
+void Steward::call_the_silent() {
+  const auto& hosts = census_.hosts();
+  auto next = hosts.upper_bound(last_called_);
+  for (size_t seen = 0, called = 0; seen < hosts.size() && called < kCallsAtOnce; ++seen, ++next) {
+    if (next == hosts.end()) next = hosts.begin();
+    if (next->second.up || next->second.silence < kSilenceBeforeCalls) continue;
+    rpc_.send(last_called_ = next->first, Rouse{});
+    ++called;
+  }
+}
+
 Task<> Steward::place_replicas() {
   for (Instant watched_at = env_.now();;) {
     const Instant due = env_.now() + batching_time(state_) * (dispatcher_.moves() > 0 ? 1 : 3);
@@ -227,6 +241,7 @@ Task<> Steward::place_replicas() {
       replan_ |= census_.pass_time(state_, std::min(elapsed, 4 * kWatchPeriod), rpc_.self());
       census_.prune(state_.shards);
       call_founder();
+      call_the_silent();
     }
     co_await dispatcher_.run(std::exchange(replan_, false));
   }

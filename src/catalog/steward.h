@@ -30,6 +30,7 @@ class Steward {
   Task<> keep_time();
   Task<> place_replicas();
   void call_founder();
+  void call_the_silent();
   void look_again();
 
   Rpc& rpc_;
@@ -49,6 +50,7 @@ class Steward {
       drained_in_;  // Of nodes to be removed: an edition since which they have drained.
   uint64_t roll_calls_ = 0;
   Instant next_roll_call_;
+  HostId last_called_ = kNoHost;
   bool replan_ = true, distress_ = false;
   Signal observed_, disturbed_, alarmed_;
   Scope scope_;

@@ -63,7 +63,8 @@ Status trust_disk(const Options& options) {
                  "if this disk is older than it should be, acknowledged commits will be lost. Bring back the "
                  "other nodes if you can; otherwise repeat this with --accept-loss"};
   }
-  const Json reply = TRY(options.remote.call("POST", options.node_path() + "/trust-disk"));
+  const Json reply =
+      TRY(options.remote.call("POST", options.node_path() + "/trust-disk", R"({"acceptLoss":true})"));
   fmt::print("{} replicas of node {} were waiting, and now go on.\n", uint64_t(reply["replicas"]),
              options.node);
   return Done{};
@@ -75,16 +76,32 @@ Status settings(const Options& options) {
              : options.remote.show("PATCH", "/cluster/settings", options.settings.json());
 }
 
+// The change has been made whatever this finds, so it only warns.
+void warn_of_uninformed_nodes(const Options& options) {
+  const Result<Json> reply = options.remote.call("GET", "/cluster/nodes?confirm=true");
+  if (!reply)
+    return fmt::print(stderr, "It is not known which nodes have heard: {}.\n", reply.error().detail);
+  for (const auto node : (*reply)["unconfirmed"]) {
+    fmt::print(
+        stderr,
+        "Node {} has not confirmed. If it runs, it accepts the old token until it reaches another node.\n",
+        uint64_t(node));
+  }
+}
+
 Status add_account(const Options& options) {
   TRY(api::check_account_name(options.account));
   const Bytes body = fmt::format(R"({{"role":{}}})", json::quote(options.role));
   fmt::print("{}\n",
              std::string_view(TRY(options.remote.call("PUT", options.account_path(), body))["token"]));
+  warn_of_uninformed_nodes(options);
   return Done{};
 }
 
 Status revoke_account(const Options& options) {
-  return options.remote.show("DELETE", options.account_path());
+  TRY(options.remote.call("DELETE", options.account_path()));
+  warn_of_uninformed_nodes(options);
+  return Done{};
 }
 
 Status list_accounts(const Options& options) {

@@ -138,6 +138,15 @@ void print_history(const Json& cluster) {
   }
 }
 
+size_t count_up(const std::vector<uint64_t>& nodes, const std::set<uint64_t>& up) {
+  return std::ranges::count_if(nodes, [&](uint64_t node) { return up.contains(node); });
+}
+
+// A group that moves between the threads of a node lists it twice.
+size_t count_nodes(const std::vector<uint64_t>& replicas) {
+  return std::set(replicas.begin(), replicas.end()).size();
+}
+
 void diagnose_nodes(const Json& cluster, std::set<uint64_t>& up, std::vector<std::string>& problems) {
   const bool can_spare_one = catalogue_trouble(cluster).empty() &&
                              Array(cluster["nodes"]).size() > Array(cluster["catalogue"]["replicas"]).size();
@@ -165,34 +174,59 @@ void diagnose_nodes(const Json& cluster, std::set<uint64_t>& up, std::vector<std
   }
 }
 
+// For a group with a majority of its nodes up, and no leader.
+std::string why_no_leader(const Json& cluster, const std::vector<uint64_t>& replicas) {
+  std::vector<uint64_t> down, waiting;
+  for (const Element node : cluster["nodes"]) {
+    if (std::ranges::count(replicas, uint64_t(node["id"])) == 0) continue;
+    if (!bool(node["up"])) down.push_back(node["id"]);
+    if (uint64_t(node["waiting"]) > 0) waiting.push_back(node["id"]);
+  }
+  if (down.empty() || waiting.empty()) return std::string(kWhyNoLeader);
+  return fmt::format(
+      "Node {0} has restarted and cannot prove that its disk is current, so it waits for node {1}. Start "
+      "node "
+      "{1}, with --join and --replace {1} if its disk is gone. Or, if node {0}'s disk is not an older copy, "
+      "run "
+      "`varde admin trust-disk {0} --accept-loss`.",
+      waiting.front(), down.front());
+}
+
+void diagnose_catalogue(const Json& cluster, const std::set<uint64_t>& up,
+                        std::vector<std::string>& problems) {
+  const std::vector<uint64_t> replicas = ids_in(cluster["catalogue"]["replicas"]);
+  const uint64_t due = cluster["replicasDue"];
+  if (!catalogue_trouble(cluster).empty()) {
+    problems.push_back(
+        fmt::format("The catalogue does not answer, so shards cannot be listed afresh, and new collections, "
+                    "workspaces and repairs wait. {}",
+                    2 * count_up(replicas, up) > replicas.size()
+                        ? fmt::format("A majority of its nodes is up. {}", why_no_leader(cluster, replicas))
+                        : fmt::format("Start a majority of nodes {}.", some_of(replicas))));
+  } else if (count_up(replicas, up) == replicas.size() && count_nodes(replicas) < due) {
+    problems.push_back(
+        fmt::format("The catalogue has yet to get {} replicas. Stop no node until it has.", due));
+  }
+}
+
 std::vector<std::string> diagnose(const Json& cluster) {
   std::vector<std::string> problems;
   std::set<uint64_t> up;
   diagnose_nodes(cluster, up, problems);
-  const auto count_up = [&](const std::vector<uint64_t>& nodes) -> size_t {
-    return std::ranges::count_if(nodes, [&](uint64_t node) { return up.contains(node); });
-  };
-  if (!catalogue_trouble(cluster).empty()) {
-    const std::vector<uint64_t> replicas = ids_in(cluster["catalogue"]["replicas"]);
-    problems.push_back(
-        fmt::format("The catalogue does not answer, so shards cannot be listed afresh, and new collections, "
-                    "workspaces and repairs wait. {}",
-                    2 * count_up(replicas) > replicas.size()
-                        ? fmt::format("A majority of its nodes is up. {}", kWhyNoLeader)
-                        : fmt::format("Start a majority of nodes {}.", some_of(replicas))));
-  }
-  std::vector<uint64_t> stranded, leaderless, weakened, growing;
+  diagnose_catalogue(cluster, up, problems);
+  std::vector<uint64_t> stranded, weakened, growing;
+  std::map<std::string, std::vector<uint64_t>> leaderless;  // By the reason.
   const uint64_t due = cluster["replicasDue"];
   for (const Element shard : cluster["shards"]) {
     const std::vector<uint64_t> replicas = ids_in(shard["replicas"]);
-    const size_t alive = count_up(replicas);
+    const size_t alive = count_up(replicas, up);
     if (2 * alive <= replicas.size()) {
       stranded.push_back(shard["id"]);
     } else if (shard["leader"].is_null() || !up.contains(shard["leader"])) {
-      leaderless.push_back(shard["id"]);
+      leaderless[why_no_leader(cluster, replicas)].push_back(shard["id"]);
     } else if (alive < replicas.size()) {
       weakened.push_back(shard["id"]);
-    } else if (replicas.size() < due) {
+    } else if (count_nodes(replicas) < due) {
       growing.push_back(shard["id"]);
     }
   }
@@ -203,20 +237,30 @@ std::vector<std::string> diagnose(const Json& cluster) {
   note(stranded,
        "have no majority, and refuse requests. Start the nodes that are down, with --replace if a disk is "
        "gone.");
-  note(leaderless, fmt::format("have a majority but no leader. {}", kWhyNoLeader));
+  for (const auto& [why, shards] : leaderless) note(shards, "have a majority but no leader. " + why);
   note(weakened, "lack a replica. It is rebuilt by itself if there is a spare node.");
   note(growing, fmt::format("have yet to get {} replicas. Stop no node until they have.", due));
   return problems;
+}
+
+// The catalogue does not hear of a shard that has no sound replica left. This request asks every shard.
+Status ask_every_shard(const Remote& remote, const Json& cluster) {
+  const std::string_view readable = text_or_empty(cluster["readableFrom"]);
+  const Result<Json> probe = remote.call(
+      "GET", fmt::format("/commits/{}", readable.empty() ? std::string_view(cluster["horizon"]) : readable));
+  return probe || probe.is(Errc::not_found) ? Status(Done{}) : probe.error();
 }
 
 Status report(const Options& options) {
   const Json cluster = TRY(options.remote.call("GET", "/cluster"));
   std::vector<std::string> problems = diagnose(cluster);
   if (problems.empty()) {
-    // The catalogue does not hear of a shard that has no sound replica left. This request asks every shard.
-    const Result<Json> probe = options.remote.call("GET", "/commits/" + std::string(cluster["horizon"]));
-    if (probe.is(Errc::unavailable))
-      problems.push_back(fmt::format("Requests for the map get 503: {}.", probe.error().detail));
+    if (const Status asked = ask_every_shard(options.remote, cluster); !asked) {
+      problems.push_back(fmt::format(
+          "{}: {}.",
+          asked.is(Errc::unavailable) ? "Requests for the map get 503" : "Not every shard has answered",
+          asked.error().detail));
+    }
   }
   if (options.json) {
     fmt::print("{}\n", simdjson::minify(cluster.root()));

@@ -89,8 +89,8 @@ Task<> Nemesis::trust_the_survivors() {
     co_await cluster_.sleep(2s);
     for (NodeId id = 1; id <= cluster_.nodes(); ++id) {
       if (!cluster_.node(id).up()) continue;
-      std::ignore =
-          co_await cluster_.send(id - 1, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id)), 1s);
+      std::ignore = co_await cluster_.send(
+          id - 1, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"), 1s);
     }
   }
 }

@@ -152,7 +152,8 @@ TEST_F(NarrowDisksOfSix, RoutesFollowASurvivorWhoseTermIsOlderThanTheirs) {
   }
   for (const NodeId id : apart->replicas) node(id).start();
   world_.run_for(3s);
-  for (const NodeId id : lost) stage_.ask(id, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id)));
+  for (const NodeId id : lost)
+    stage_.ask(id, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"));
   world_.run_for(5s);
   for (NodeId id = 1; id <= 6; ++id) EXPECT_EQ(search(id, area).read.answer.size(), 1);
 }

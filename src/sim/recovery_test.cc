@@ -1,0 +1,164 @@
+// Coming back from the loss of a majority of disks, as docs/operations.md describes it, and from lost touch.
+#include <gmock/gmock.h>
+
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class Recovery : public testing::Test {
+ protected:
+  explicit Recovery(ClusterOptions options) : stage_(options) {}
+
+  SimNode& node(NodeId id) { return stage_.cluster.node(id); }
+  void drain(NodeId id, const char* method = "PUT") {
+    ASSERT_EQ(stage_.ask(4, {method, fmt::format("/cluster/nodes/{}/drain", id)}).status, 204);
+    world_.run_for(10s);
+  }
+  void build_in_every_town() {
+    for (int32_t index = 0; index < kTowns; ++index)
+      ASSERT_EQ(stage_.commit(4, {house_in(town(index))}).status, 200);
+    world_.run_for(2s);
+  }
+  void lose_disks(const std::vector<NodeId>& lost) {
+    for (const NodeId id : lost) {
+      node(id).crash(Crash::power);
+      node(id).replace_disks();
+    }
+  }
+  void start_and_overrule(const std::vector<NodeId>& nodes) {
+    for (const NodeId id : nodes) node(id).start();
+    world_.run_for(10s);
+    for (int round = 0; round < 4; ++round) {
+      for (const NodeId id : nodes) {
+        const std::string path = fmt::format("/cluster/nodes/{}/trust-disk", id);
+        EXPECT_EQ(stage_.ask(id, check::post(path, R"({"acceptLoss":true})")).status, 200);
+      }
+      world_.run_for(3s);
+    }
+    world_.run_for(10s);
+  }
+  void expect_houses(size_t count) {
+    for (NodeId id = 1; id <= stage_.cluster.nodes(); ++id) {
+      const Answered found = stage_.search(id, kValley);
+      ASSERT_EQ(found.status, 200) << found.body;
+      EXPECT_EQ(found.document.features.size(), count) << "at node " << id;
+    }
+  }
+  int create(NodeId at, std::string_view name) {
+    return stage_.ask(at, check::post("/collections", fmt::format(R"({{"id":"{}"}})", name))).status;
+  }
+  int add_point(NodeId at, std::string_view name) {
+    constexpr auto kPoint =
+        R"({"type":"Feature","geometry":{"type":"Point","coordinates":[1,1]},"properties":{}})";
+    return stage_.ask(at, check::post(fmt::format("/collections/{}/items", name), kPoint)).status;
+  }
+  std::string count(NodeId at, std::string_view name) {
+    return stage_.ask(at, check::get(fmt::format("/collections/{}/count", name))).body;
+  }
+
+  Stage stage_;
+  World& world_ = stage_.world;
+};
+
+// Nodes 1 to 3 hold everything, and node 4 only remembers.
+class RecoveryOfThree : public Recovery {
+ protected:
+  RecoveryOfThree() : Recovery({.nodes = 4, .settings = {.repair_after = 24h}}) {
+    drain(4);
+    build_in_every_town();
+  }
+  void await_merges() {
+    const size_t shards = stage_.cluster.shards(4).size();
+    world_.run_for(10min);
+    ASSERT_LT(stage_.cluster.shards(4).size(), shards);
+  }
+};
+
+TEST_F(RecoveryOfThree, AnOverrideMustAcceptTheLoss) {
+  for (const char* body : {"", "{}", R"({"acceptLoss":false})"}) {
+    const Answered refused = stage_.ask(1, check::post("/cluster/nodes/1/trust-disk", body));
+    EXPECT_EQ(refused.status, 400);
+    EXPECT_THAT(refused.body, HasSubstr("acceptLoss"));
+  }
+}
+
+TEST_F(RecoveryOfThree, TheCatalogueKeepsWhatOnlyACacheHas) {
+  node(1).crash(Crash::process);
+  ASSERT_EQ(create(4, "lakes"), 201);
+  world_.run_for(2s);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  ASSERT_EQ(create(1, "rivers"), 201);
+  ASSERT_EQ(add_point(1, "rivers"), 201);
+  stage_.cluster.add_node();
+  world_.run_for(5s);
+  for (NodeId id = 1; id <= 5; ++id) {
+    EXPECT_THAT(count(id, "lakes"), HasSubstr(R"("count":0)")) << id;
+    EXPECT_THAT(count(id, "rivers"), HasSubstr(R"("count":1)")) << id;
+  }
+}
+
+TEST_F(RecoveryOfThree, ACacheThatWasAwayGivesUpTheLostCommands) {
+  node(1).crash(Crash::process);
+  ASSERT_EQ(create(4, "lakes"), 201);
+  world_.run_for(2s);
+  node(4).crash(Crash::process);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  ASSERT_EQ(create(1, "rivers"), 201);
+  ASSERT_EQ(add_point(1, "rivers"), 201);
+  node(4).start();
+  EXPECT_GE(add_point(4, "lakes"), 400);
+  world_.run_for(5s);
+  for (NodeId id = 1; id <= 4; ++id) {
+    EXPECT_THAT(count(id, "lakes"), HasSubstr("not_found")) << id;
+    EXPECT_THAT(count(id, "rivers"), HasSubstr(R"("count":1)")) << id;
+  }
+}
+
+TEST_F(RecoveryOfThree, ASurvivorThatMissedSplitsServesAllItsKeys) {
+  node(1).crash(Crash::process);
+  for (const int32_t x : {0, 32})
+    ASSERT_EQ(stage_.ask(4, split_request({key_at({x + 3, 3}), key_at({x + 8, 0})})).status, 204);
+  world_.run_for(2s);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  expect_houses(kTowns);
+  build_in_every_town();
+  expect_houses(size_t{2} * kTowns);
+}
+
+TEST_F(RecoveryOfThree, ASurvivorThatMissedMergesKeepsItsShards) {
+  node(1).crash(Crash::process);
+  await_merges();
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  expect_houses(kTowns);
+  build_in_every_town();
+  expect_houses(size_t{2} * kTowns);
+}
+
+// The tombstones that would have told it went with the disks, which were replaced one at a time.
+TEST_F(RecoveryOfThree, ALeftoverReplicaGoesOnceItsHeirVouchesForItsKeys) {
+  const auto replicas = [&](NodeId id) {
+    const std::string metrics = stage_.cluster.call(id, check::get("/metrics"))->body;
+    return std::stoi(metrics.substr(metrics.find("\nvarde_replicas ") + 16));
+  };
+  node(1).crash(Crash::process);
+  await_merges();
+  for (const NodeId from : {2, 3}) world_.cut(1, from), world_.cut(from, 1);
+  node(1).start();
+  world_.run_for(20s);
+  EXPECT_GT(replicas(1), replicas(2));
+  world_.heal();
+  world_.run_for(20s);
+  EXPECT_EQ(replicas(1), replicas(2));
+  expect_houses(kTowns);
+}
+
+}  // namespace
+}  // namespace varde::sim
