@@ -17,7 +17,6 @@ Result<uint64_t> named_backup(const Call& call) {
 Result<Manifest> read_manifest(const Call& call) {
   Manifest manifest = TRY(binary::read<Manifest>(call.request.body));
   if (manifest.id != TRY(named_backup(call))) return Error{Errc::invalid, "the manifest is another backup's"};
-  TRY(check_manifest(manifest));
   return manifest;
 }
 
@@ -49,6 +48,7 @@ Reply read_backup_page(Call& call) {
 
 Reply begin_restore(Call& call) {
   Manifest manifest = CO_TRY(read_manifest(call));
+  CO_TRY(check_manifest(manifest));
   CO_TRY(co_await call.database.backups().begin_restore(std::move(manifest)));
   co_return no_content();
 }
@@ -60,8 +60,24 @@ Reply restore_page(Call& call) {
   co_return no_content();
 }
 
+Reply restore_collections(Call& call) {
+  const uint64_t id = CO_TRY(named_backup(call));
+  auto collections = CO_TRY(binary::read<std::vector<Collection>>(call.request.body));
+  for (const Collection& collection : collections) CO_TRY(check_collection(collection));
+  CO_TRY(co_await call.database.backups().restore_collections(id, std::move(collections)));
+  co_return no_content();
+}
+
 Reply finish_restore(Call& call) {
   Manifest manifest = CO_TRY(read_manifest(call));
+  CO_TRY(co_await call.catalog.refresh(call.deadline()));
+  const CatalogView& view = call.catalog.view();
+  std::vector<const Collection*> ahead;
+  for (const auto& [name, collection] : view.collections) {
+    if (std::ranges::count(manifest.collections, name, &Collection::name) == 0) ahead.push_back(&collection);
+  }
+  // Otherwise nothing will come of the manifest, and the collections may have changed since.
+  if (view.restoring()) CO_TRY(check_manifest(manifest, std::move(ahead)));
   CO_TRY(co_await call.database.backups().finish_restore(std::move(manifest)));
   co_return no_content();
 }

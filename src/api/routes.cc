@@ -94,6 +94,7 @@ const std::vector<Route>& routes() {
       {"POST", "/cluster/backups/{backupId}/pages", live, read_backup_page, "Read a page of a backup"},
       {"PUT", "/cluster/restores/{backupId}", live, begin_restore, "For varde restore: begin", {}, "", 204},
       {"POST", "/cluster/restores/{backupId}/pages", live, restore_page, "Restore a page", {}, "", 204},
+      {"POST", "/cluster/restores/{backupId}/collections", live, restore_collections, "Restore collections", {}, "", 204},
       {"POST", "/cluster/restores/{backupId}/finish", live, finish_restore, "End a restore", {}, "", 204},
       {"GET", "/metrics", live, get_metrics, "Figures for Prometheus", {"cluster"}},
 

@@ -107,6 +107,7 @@ Reply end_backup(Call& call);
 Reply read_backup_page(Call& call);
 Reply begin_restore(Call& call);
 Reply restore_page(Call& call);
+Reply restore_collections(Call& call);
 Reply finish_restore(Call& call);
 
 // cluster.cc and metrics.cc

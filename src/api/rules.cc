@@ -165,18 +165,13 @@ Task<Result<Violations>> change_rules(Call& call, const JsonObject& body, Collec
   co_return collection.proposal->violations;
 }
 
-bool has_sound_rules(const Collection& collection, std::span<const Collection> all,
-                     const Definitions& definitions) {
+bool has_sound_rules(const Collection& collection) {
   const auto is_sound = [&](const Rules& rules) {
     return is_minified_object(rules.properties) && is_minified_object(rules.keywords) &&
            rules::Schema::compile(rules.properties, rules.keywords);
   };
-  const auto is_known = [&](CollectionId id) {
-    return definitions.revised.contains(id) && std::ranges::count(all, id, &Collection::id) > 0;
-  };
   const auto binds = [&](const Rules* rules) {
-    return is_known(collection.id) && is_sound(*rules) && rules->not_crossed_by.size() <= kMostCrossers &&
-           std::ranges::all_of(rules->not_crossed_by, is_known);
+    return is_sound(*rules) && rules->not_crossed_by.size() <= kMostCrossers;
   };
   return std::ranges::all_of(collection.binding_rules(), binds) &&
          (!collection.proposal || are_sound(collection.proposal->violations));

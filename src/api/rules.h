@@ -27,7 +27,6 @@ inline bool is_being_checked(const Collection& collection) {
 }
 
 // For a backup from outside.
-bool has_sound_rules(const Collection& collection, std::span<const Collection> all,
-                     const Definitions& definitions);
+bool has_sound_rules(const Collection& collection);
 
 }  // namespace varde::api

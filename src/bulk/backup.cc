@@ -17,7 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kRenewEvery = 1min;
-constexpr size_t kCutsAtOnce = 512;
+constexpr size_t kCutsAtOnce = 512, kCollectionBytesAtOnce = 8 << 20;
 
 // One thread's blocking way to the cluster. Everything that it sends may be repeated.
 class Line {
@@ -42,8 +42,8 @@ class Line {
 // Copies ranges of homes into one part.
 class Copier {
  public:
-  Copier(const BackupOptions& options, const Manifest& manifest, PartWriter& part, Progress& progress)
-      : line_(for_bulk_work(options.cluster)),
+  Copier(const ClientOptions& cluster, const Manifest& manifest, PartWriter& part, Progress& progress)
+      : line_(cluster),
         path_(fmt::format("/cluster/backups/{:016x}", manifest.id)),
         blank_(first_request(manifest)),
         part_(part),
@@ -83,13 +83,13 @@ class Copier {
   Instant renewed_ = Instant::clock::now();
 };
 
-Status copy_all(const BackupOptions& options, BackupIndex& index) {
+Status copy_all(const BackupOptions& options, const ClientOptions& cluster, BackupIndex& index) {
   Progress progress("copied");
   std::atomic<size_t> next = 0;
   index.parts.resize(options.threads);
   TRY(run_in_threads(options.threads, [&](unsigned thread) -> Status {
     PartWriter part = TRY(PartWriter::create(options.folder, thread));
-    Copier copier(options, index.manifest, part, progress);
+    Copier copier(cluster, index.manifest, part, progress);
     for (size_t cut = next++; cut < index.cuts.size(); cut = next++) {
       const Status copied =
           copier.copy({index.cuts[cut], cut + 1 < index.cuts.size() ? index.cuts[cut + 1] : kEndKey});
@@ -116,6 +116,23 @@ Status split_like_the_source(Line& line, std::span<const Key> cuts) {
   return Done{};
 }
 
+// Sends ahead the collections that would make the last request too large.
+Status finish_restore(Line& line, const std::string& path, Manifest manifest) {
+  std::vector<Collection> batch;
+  size_t bytes = 0;
+  for (Collection& collection : manifest.collections) {
+    if (bytes > kCollectionBytesAtOnce) {
+      TRY(line.call("POST", path + "/collections", binary::write(std::exchange(batch, {}))));
+      bytes = 0;
+    }
+    bytes += encode(collection).size();
+    batch.push_back(std::move(collection));
+  }
+  manifest.collections = std::move(batch);
+  TRY(line.call("POST", path + "/finish", binary::write(manifest)));
+  return Done{};
+}
+
 }  // namespace
 
 Status take_backup(const BackupOptions& options) {
@@ -124,14 +141,15 @@ Status take_backup(const BackupOptions& options) {
   }
   Line line(options.cluster);
   std::set<Key> cuts{0};
-  for (const ClusterMap::Shard& shard : TRY(line.map()).shards) cuts.insert(shard.keys.begin);
+  const ClusterMap map = TRY(line.map());
+  for (const ClusterMap::Shard& shard : map.shards) cuts.insert(shard.keys.begin);
   std::error_code error;
   if (fs::create_directories(options.folder, error)) fs::permissions(options.folder, fs::perms::owner_all);
   if (error) return fail(Errc::io, "cannot create {}: {}", options.folder, error.message());
 
   BackupIndex index{TRY(binary::read<Manifest>(TRY(line.call("POST", "/cluster/backups")))),
                     {cuts.begin(), cuts.end()}};
-  const Status copied = copy_all(options, index);
+  const Status copied = copy_all(options, for_bulk_work(with_every_node(options.cluster, map)), index);
   // If this fails, the pins expire by themselves.
   std::ignore = line.call("DELETE", fmt::format("/cluster/backups/{:016x}", index.manifest.id));
   TRY(copied);
@@ -148,13 +166,21 @@ Status restore_backup(const BackupOptions& options) {
   fmt::print("{}", TRY(audit_backup(options.folder, index)));
   const std::string path = fmt::format("/cluster/restores/{:016x}", index.manifest.id);
   std::ignore = std::fflush(stdout);
-  TRY(Line(options.cluster).call("PUT", path, binary::write(index.manifest)));
-  Line line(for_bulk_work(options.cluster));
+  Line first(options.cluster);
+  const ClientOptions cluster = for_bulk_work(with_every_node(options.cluster, TRY(first.map())));
+  const Manifest& manifest = index.manifest;
+  TRY(first.call("PUT", path,
+                 binary::write(Manifest{.id = manifest.id,
+                                        .at = manifest.at,
+                                        .pins = manifest.pins,
+                                        .lead = manifest.lead,
+                                        .format = manifest.format})));
+  Line line(cluster);
   TRY(split_like_the_source(line, index.cuts));
 
   Progress progress("restored");
   TRY(run_in_threads(index.parts.size(), [&](unsigned part) {
-    Line own(for_bulk_work(options.cluster));
+    Line own(cluster);
     return for_each_page(options.folder, index, part, [&](BytesView page) -> Status {
       const auto versions = TRY(decode<std::vector<LayerVersion>>(page));
       if (versions.empty()) return Done{};
@@ -164,7 +190,7 @@ Status restore_backup(const BackupOptions& options) {
       return Done{};
     });
   }));
-  TRY(line.call("POST", path + "/finish", binary::write(index.manifest)));
+  TRY(finish_restore(line, path, manifest));
   progress.finish();
   return Done{};
 }

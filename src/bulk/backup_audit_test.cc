@@ -47,6 +47,18 @@ TEST_F(Forgery, WhatAClusterCouldHaveWrittenPasses) {
   EXPECT_THAT(verdict(), HasSubstr("A sound backup"));
 }
 
+TEST_F(Forgery, AFeatureThatOnlyItsIdTookPastTheLimitPasses) {
+  const auto of_size = [](size_t text) {
+    return make_feature(Geometry::point({1, 2}), fmt::format(R"({{"a":"{}"}})", std::string(text, 'x')));
+  };
+  const Bytes bare = *of_size(kMaxFeatureBytes - 100);
+  row = with_id(Feature(bare), Feature(bare).id(), '"' + std::string(400, 'i') + '"');
+  ASSERT_GT(row.size(), kMaxFeatureBytes);
+  EXPECT_THAT(verdict(), HasSubstr("roads: 1 features"));
+  row = with_id(Feature(bare), Feature(bare).id(), std::string(400, 'i'));
+  EXPECT_THAT(verdict(), HasSubstr("is malformed"));
+}
+
 TEST_F(Forgery, ANoteMustHoldWhatItsLayerPromises) {
   using enum Layer::Kind;
   for (const auto& [kind, payload] : std::vector<std::pair<Layer::Kind, Bytes>>{

@@ -13,8 +13,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kHeading = "Varde backup, format ";  // Then the number, to the end of the line.
-constexpr size_t kMaxBlockBytes = 64 << 20;                     // No more can be sent to a node.
+constexpr std::string_view kHeading = "Varde backup, format ";   // Then the number, to the end of the line.
+constexpr size_t kMaxBlockBytes = 64 << 20;                      // No more can be sent to a node.
+constexpr size_t kIndexBlockBytes = kMaxBlockBytes - (1 << 20);  // Also if compression makes it grow.
+constexpr size_t kMaxIndexBytes = 2ULL << 30;  // Well beyond the limits on collections, pins and accounts.
 
 std::string part_path(const fs::path& folder, size_t part) { return folder / fmt::format("part-{}", part); }
 
@@ -85,7 +87,9 @@ Result<PartSummary> PartWriter::finish() {
 Status write_index(const fs::path& folder, const BackupIndex& index) {
   const Stream stream = TRY(open_stream(folder / "index", "wbx"));
   TRY(write_stream(stream, fmt::format("{}{}\n", kHeading, index.manifest.format)));
-  TRY(write_block(stream, encode(index)));
+  const Bytes content = encode(index);
+  for (size_t at = 0; at < content.size(); at += kIndexBlockBytes)
+    TRY(write_block(stream, BytesView(content).substr(at, kIndexBlockBytes)));
   TRY(sync(stream));
   TRY(sync(TRY(open_stream(folder / ".", "r"))));
   return sync(TRY(open_stream(folder / "..", "r")));
@@ -99,7 +103,11 @@ Result<BackupIndex> read_index(const fs::path& folder) {
   const std::optional<Format> format = read_heading(stream);
   if (!format) return fail(Errc::invalid, "{} is not in a format that this version of Varde reads", path);
   if (*format > kFormat) return Error{Errc::invalid, needs_newer(path, *format)};
-  Result<BackupIndex> index = decode<BackupIndex>(TRY(read_block(stream, path)));
+  Bytes content;
+  do {
+    content += TRY(read_block(stream, path));
+  } while (content.size() < kMaxIndexBytes && std::ungetc(std::fgetc(stream.get()), stream.get()) != EOF);
+  Result<BackupIndex> index = decode<BackupIndex>(content);
   if (index && index->parts.size() <= kMostParts && std::ranges::count(index->cuts, kEndKey) == 0)
     return index;
   return fail(Errc::invalid, "{} is malformed", path);

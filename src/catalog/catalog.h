@@ -6,6 +6,10 @@
 
 namespace varde {
 
+namespace catalog::command {
+struct FinishRestore;
+}  // namespace catalog::command
+
 // The program that a node runs.
 struct Release {
   std::string version;  // Empty until the node has reported.
@@ -94,9 +98,7 @@ class Catalog {
   virtual Task<Status> begin_restore(uint64_t backup, Timestamp at, Timestamp resumed, std::vector<Pin> pins,
                                      Instant deadline) = 0;
   // An account whose name is taken is left out.
-  virtual Task<Status> finish_restore(uint64_t backup, std::vector<Collection> collections,
-                                      std::map<std::string, Account> accounts, Definitions definitions,
-                                      LongHistory history, Instant deadline) = 0;
+  virtual Task<Status> finish_restore(catalog::command::FinishRestore finish, Instant deadline) = 0;
 };
 
 }  // namespace varde

@@ -117,6 +117,7 @@ void CatalogClient::act_on(const Editions::News& news) {
   // The horizon will pass through these times, which after a restart of every node no clock may have reached.
   rpc_.clock().observe(std::max(view().horizon, state().recent.newest()));
   if (view().restore) rpc_.clock().observe(view().restore->resumed);
+  rpc_.clock().keep_ahead(view().lead_of_restore());
   rpc_.learn_format(view().format);
   for (const NodeInfo& node : news.nodes) {
     if (!node.peer_address.empty()) env_.network().set_address(node.id, node.peer_address);
@@ -390,12 +391,8 @@ Task<Status> CatalogClient::begin_restore(uint64_t backup, Timestamp at, Timesta
   return change(command::BeginRestore{backup, at, std::move(pins), resumed}, deadline);
 }
 
-Task<Status> CatalogClient::finish_restore(uint64_t backup, std::vector<Collection> collections,
-                                           std::map<std::string, Account> accounts, Definitions definitions,
-                                           LongHistory history, Instant deadline) {
-  return change(command::FinishRestore{backup, std::move(collections), std::move(accounts),
-                                       std::move(definitions), std::move(history)},
-                deadline);
+Task<Status> CatalogClient::finish_restore(command::FinishRestore finish, Instant deadline) {
+  return change(std::move(finish), deadline);
 }
 
 Task<Status> CatalogClient::release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Errand errand) {

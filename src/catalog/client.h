@@ -67,9 +67,7 @@ class CatalogClient final : public Catalog {
                           Errand errand) override;
   Task<Status> begin_restore(uint64_t backup, Timestamp at, Timestamp resumed, std::vector<Pin> pins,
                              Instant deadline) override;
-  Task<Status> finish_restore(uint64_t backup, std::vector<Collection> collections,
-                              std::map<std::string, Account> accounts, Definitions definitions,
-                              LongHistory history, Instant deadline) override;
+  Task<Status> finish_restore(command::FinishRestore finish, Instant deadline) override;
 
  private:
   struct Digest {

@@ -108,11 +108,15 @@ Made run(CatalogState& state, const FinishRestore& finish) {
   if (!view.restore || view.restore->backup != finish.backup) {
     return Error{Errc::conflict, "that backup is not being restored"};
   }
-  if (std::exchange(view.restore->finished, true)) return 0;
+  if (view.restore->finished) return 0;
   for (const Collection& collection : finish.collections) {
     view.collections[collection.name] = collection;
     state.last_collection = std::max(state.last_collection, collection.id);
   }
+  if (finish.more) return 0;
+  view.restore->finished = true;
+  view.restore->earlier = finish.gaps;
+  view.tombstones = finish.tombstones;
   view.accounts.insert(finish.accounts.begin(), finish.accounts.end());
   view.definitions = finish.definitions;
   for (const auto& [first, last] : finish.definitions.deleted)

@@ -87,7 +87,11 @@ struct FinishRestore {
   std::map<std::string, Account> accounts;
   Definitions definitions;
   LongHistory history;
-  static constexpr std::tuple kAdded{Added{2, &FinishRestore::definitions}};
+  std::vector<Tombstone> tombstones;
+  std::vector<Gap> gaps;
+  bool more = false;  // It only adds the collections, and another command follows.
+  static constexpr std::tuple kAdded{Added{2, &FinishRestore::definitions},
+                                     Added{3, &FinishRestore::tombstones}};
 };
 struct RedefineCollection {
   Collection was, wanted;  // With the same id and name.

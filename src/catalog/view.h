@@ -111,6 +111,12 @@ struct Account {
   std::array<uint64_t, 2> digest{};  // Of its token.
 };
 
+// The times strictly between these belong to a history that a restore has left behind.
+struct Gap {
+  Timestamp at{}, resumed{};
+  [[nodiscard]] bool contains(Timestamp time) const { return at < time && time < resumed; }
+};
+
 struct Restore {
   uint64_t backup = 0;
   Timestamp at{};
@@ -118,9 +124,15 @@ struct Restore {
   bool finished = false;
   // Where cluster time went on. The cluster that was backed up may have given out the times between.
   Timestamp resumed{};
-  static constexpr std::tuple kAdded{Added{2, &Restore::resumed}};
+  std::vector<Gap> earlier;  // Of the restores that the backup's own cluster came from.
+  static constexpr std::tuple kAdded{Added{2, &Restore::resumed}, Added{3, &Restore::earlier}};
 
-  [[nodiscard]] bool lost(Timestamp time) const { return at < time && time < resumed; }
+  [[nodiscard]] bool lost(Timestamp time) const {
+    return Gap{at, resumed}.contains(time) ||
+           std::ranges::any_of(earlier, [&](const Gap& gap) { return gap.contains(time); });
+  }
+  // For a time that is known to be another cluster's.
+  [[nodiscard]] bool may_lack(Timestamp foreign) const { return foreign > at || lost(foreign); }
 };
 
 struct CatalogView {
@@ -146,6 +158,12 @@ struct CatalogView {
   static constexpr std::tuple kAdded{Added{2, &CatalogView::forming}, Added{3, &CatalogView::requests}};
 
   [[nodiscard]] bool restoring() const { return restore && !restore->finished; }
+  // How far ahead of the wall clock the restore put cluster time. A stop must not use that up.
+  [[nodiscard]] Duration lead_of_restore() const {
+    if (!restore || !restore->finished || restore->resumed == kNever) return 0s;
+    const auto era = std::ranges::lower_bound(history.eras, restore->resumed, {}, &Era::from);
+    return era == history.eras.end() ? 0s : era->lead;
+  }
   [[nodiscard]] const Collection* collection_with(CollectionId id) const {
     const auto found = std::ranges::find(collections, id, [](const auto& named) { return named.second.id; });
     return found == collections.end() ? nullptr : &found->second;

@@ -8,6 +8,7 @@
 #include "base/finally.h"
 #include "base/numbers.h"
 #include "client/alarm.h"
+#include "client/pulse.h"
 
 namespace varde {
 namespace {
@@ -69,6 +70,13 @@ Result<ClusterMap> ClusterMap::parse(BytesView json) try {
 const ClusterMap::Shard* ClusterMap::shard_at(Key key) const {
   const auto above = std::ranges::upper_bound(shards, key, {}, [](const Shard& s) { return s.keys.begin; });
   return above == shards.begin() ? nullptr : &*std::prev(above);
+}
+
+ClientOptions with_every_node(ClientOptions options, const ClusterMap& map) {
+  for (const ClusterMap::Node& node : map.nodes) {
+    if (!node.url.empty()) options.urls.push_back(node.url);
+  }
+  return options;
 }
 
 // Says now and then what a request is waiting for.
@@ -231,6 +239,8 @@ Async<Result<HttpResponse>> Client::exchange(Turn turn, const HttpRequest& reque
   };
   Alarm lease(io_);
   if (is_write(request)) lease.set(kLongestLease, give_back);
+  std::optional<Pulse> pulse;
+  if (routes_.peer_count() > 1) pulse.emplace(io_, http_, options_.http, *trip.place.peer);
   Result<HttpResponse> reply = co_await http_.send(trip.place.peer->url, extended ? *extended : request,
                                                    options.timeout, trip.place.thread, leash);
   const Routes::Lesson lesson = routes_.end(trip, reply, /*withdrawn=*/leash && leash->pulled(), now());

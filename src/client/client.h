@@ -39,6 +39,9 @@ struct ClusterMap {
   [[nodiscard]] const Shard* shard_at(Key key) const;
 };
 
+// For further clients, so that none depends on the node that the user named.
+ClientOptions with_every_node(ClientOptions options, const ClusterMap& map);
+
 struct CallOptions {
   std::optional<Key> near;          // Send it to the leader of the shard that owns this key.
   bool repeatable = false;          // GETs, and requests with an Idempotency-Key, always are.

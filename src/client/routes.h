@@ -30,7 +30,7 @@ class Routes {
     Instant avoid_until;
     size_t unanswered = 0;
     Instant owes_since;  // Its last reply, or the first request after that.
-    Instant bypassed_at;
+    Instant bypassed_at, probed_at;
     std::map<uint8_t, Promptness> threads;  // At searches.
 
     // A machine without power or network closes no connection, and shows only this way.

@@ -1,5 +1,6 @@
 #include "db/backups.h"
 
+#include "catalog/state.h"
 #include "db/cells.h"
 #include "db/draft.h"
 
@@ -84,6 +85,13 @@ Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline) {
   manifest.edition = view.edition;
   manifest.format = view.format;
   manifest.history = view.history;
+  if (view.format >= kLineageFormat) {
+    manifest.tombstones = view.tombstones;
+    if (view.restore) {
+      manifest.gaps = view.restore->earlier;
+      manifest.gaps.push_back({view.restore->at, view.restore->resumed});
+    }
+  }
   manifest.lead = context_.lead_at(manifest.at);
   for (const auto& [name, collection] : view.collections) manifest.collections.push_back(collection);
   manifest.accounts.insert(view.accounts.begin(), view.accounts.end());
@@ -111,7 +119,9 @@ Task<Status> Backups::begin_restore(Manifest manifest) {
   if (const CatalogView& view = context_.catalog.view();
       view.collections.empty() && view.definitions.deleted.empty())
     context_.clock.observe(manifest.at);
-  const Timestamp resumed = context_.clock.now() + context_.env.random().between(kShortestLeap, kLongestLeap);
+  // However old the backup is, its cluster may be that far ahead still.
+  const Timestamp source_now = std::max(context_.clock.now(), context_.env.wall_clock() + manifest.lead);
+  const Timestamp resumed = source_now + context_.env.random().between(kShortestLeap, kLongestLeap);
   co_return co_await context_.catalog.begin_restore(manifest.id, manifest.at, resumed,
                                                     std::move(manifest.pins), context_.deadline());
 }
@@ -145,11 +155,20 @@ Task<Status> Backups::restore(uint64_t backup, BytesView page) {
   co_return Done{};
 }
 
+Task<Status> Backups::restore_collections(uint64_t backup, std::vector<Collection> collections) {
+  const Instant deadline = context_.deadline();
+  CO_TRY(co_await await_format(context_, kLineageFormat, deadline));
+  catalog::command::FinishRestore some{.backup = backup, .collections = std::move(collections), .more = true};
+  co_return co_await context_.catalog.finish_restore(std::move(some), deadline);
+}
+
 Task<Status> Backups::finish_restore(Manifest manifest) {
   const Instant deadline = context_.deadline();
   CO_TRY(co_await context_.catalog.refresh(deadline));
-  // Also a shard that received nothing must know which history it lacks, and commit above the leap.
-  if (const std::optional<Restore> restore = context_.catalog.view().restore; restore && !restore->finished) {
+  // Also a shard that received nothing must know which history it lacks, commit above the leap, and take no
+  // more pages.
+  if (const std::optional<Restore> restore = context_.catalog.view().restore;
+      restore && !restore->finished && restore->backup == manifest.id) {
     const RestoreRequest nothing{0, encode(std::vector<LayerVersion>{}), restore->at, restore->edition};
     CO_TRY(co_await sweep(context_, {kEverywhere}, nothing, deadline));
   }
@@ -157,9 +176,14 @@ Task<Status> Backups::finish_restore(Manifest manifest) {
   if (const std::optional<Restore>& restore = context_.catalog.view().restore;
       restore && context_.catalog.format() >= kHistoryFormat)
     manifest.history.begin({restore->resumed, context_.lead_at(kLatest)});
-  co_return co_await context_.catalog.finish_restore(
-      manifest.id, std::move(manifest.collections), std::move(manifest.accounts),
-      std::move(manifest.definitions), std::move(manifest.history), deadline);
+  catalog::command::FinishRestore finish{manifest.id,
+                                         std::move(manifest.collections),
+                                         std::move(manifest.accounts),
+                                         std::move(manifest.definitions),
+                                         std::move(manifest.history),
+                                         std::move(manifest.tombstones),
+                                         std::move(manifest.gaps)};
+  co_return co_await context_.catalog.finish_restore(std::move(finish), deadline);
 }
 
 }  // namespace varde

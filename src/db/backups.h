@@ -18,6 +18,8 @@ class Backups {
   // Into a cluster without collections. Each step may be repeated, and pages may come in any order.
   Task<Status> begin_restore(Manifest manifest);
   Task<Status> restore(uint64_t backup, BytesView page);
+  // For those that do not fit in one request beside the rest of the manifest.
+  Task<Status> restore_collections(uint64_t backup, std::vector<Collection> collections);
   Task<Status> finish_restore(Manifest manifest);
 
  private:

@@ -114,7 +114,7 @@ Result<std::optional<Timestamp>> Database::parse_session(std::string_view text) 
 
 Status Database::check_not_lost(std::string_view session) const {
   const std::optional<Restore>& restore = parts_->context.catalog.view().restore;
-  if (!restore || !restore->lost(time_of_session(session).value_or(kNever))) return Done{};
+  if (!restore || !restore->may_lack(time_of_session(session).value_or(kNever))) return Done{};
   return fail(
       Errc::history_gone,
       "this cluster was restored to {}, and may lack what this session saw or wrote since: go on with "

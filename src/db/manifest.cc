@@ -39,7 +39,20 @@ bool sound(const std::optional<T>& value) {
   return !value || sound(*value);
 }
 
-bool is_feature(BytesView bytes) { return Feature::validate(bytes) && is_point(Feature(bytes).id().home); }
+// Versions before 0.3.0 let a client's id take a feature past the limit on size.
+bool is_valid_without_its_id(Feature feature) {
+  const Result<Bytes> named = make_feature({}, "null", feature.client_id());
+  const Bytes bare = with_id(feature, feature.id(), {});
+  return named && Feature::validate(bare) &&
+         with_id(Feature(bare), feature.id(), Feature(*named).client_id()) == feature.bytes();
+}
+
+bool is_feature(BytesView bytes) {
+  const Feature feature(bytes);
+  const bool valid =
+      bytes.size() > kMaxFeatureBytes ? is_valid_without_its_id(feature) : bool(Feature::validate(bytes));
+  return valid && is_point(feature.id().home);
+}
 
 bool sound(const Workspace& workspace) {
   const Tracking& tracking = workspace.tracking;
@@ -89,7 +102,7 @@ bool is_remembered(const LayerVersion& version) {
   const Feature note(version.feature);
   if (version.layer == kAuthorsLayer) return sound(std::string(note.payload()));
   if (version.layer == committed_row(note.id().tag).layer) return is_record(note, version.begin);
-  if (const auto refusal = decode<Refusal>(note.payload()))
+  if (const auto refusal = Refusal::from(note.payload()))
     return (version.layer.collection == 0 || version.layer == kRefusedLandingsLayer) && sound(*refusal);
   if (version.layer == kRefusedLandingsLayer) return bool(decode<Timestamp>(note.payload()));
   const auto opened = decode<Workspace>(note.payload());
@@ -151,8 +164,9 @@ bool are_sound(const Violations& violations) {
 }
 
 Status check_times(const Manifest& manifest) {
+  const auto is_past = [&](const Gap& gap) { return gap.at < manifest.at && gap.resumed <= manifest.at; };
   if (manifest.lead < 0s || manifest.lead > kLongestLead || manifest.at < kNever + manifest.lead ||
-      !sound(manifest.history, manifest.at))
+      !sound(manifest.history, manifest.at) || !std::ranges::all_of(manifest.gaps, is_past))
     return Error{Errc::invalid, "the backup's time is malformed"};
   const auto possible = [&](const Pin& pin) {
     return pin.kind <= Pin::Kind::workspace && pin.at <= manifest.at && sound(pin.area) && pin.lifetime >= 0s;

@@ -6,6 +6,8 @@
 
 namespace varde {
 
+inline constexpr Format kLineageFormat = 3;  // Backups list deleted collections and earlier restores.
+
 struct Manifest {
   uint64_t id = 0;       // Owns the backup's pins while it is being taken,
   uint64_t edition = 0;  // from this edition of the catalogue on.
@@ -17,7 +19,9 @@ struct Manifest {
   Format format = kFirstFormat;  // The cluster's. No version in the backup has a later one.
   Definitions definitions;
   LongHistory history;
-  static constexpr std::tuple kAdded{Added{2, &Manifest::lead}};
+  std::vector<Tombstone> tombstones;
+  std::vector<Gap> gaps;
+  static constexpr std::tuple kAdded{Added{2, &Manifest::lead}, Added{3, &Manifest::tombstones}};
 
   [[nodiscard]] Timestamp taken() const { return at - lead; }
 };

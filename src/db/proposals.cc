@@ -159,7 +159,7 @@ Task<> Proposals::adopt_orphans() {
   for (std::set<uint64_t> unclaimed;;) {
     co_await sleep(context_.env, kRenewal + 1s);
     const std::set<uint64_t> earlier = std::exchange(unclaimed, {});
-    if (!context_.catalog.leading()) continue;
+    if (!context_.catalog.leading() || context_.catalog.view().restoring()) continue;
     std::vector<std::pair<CollectionId, uint64_t>> orphans;
     for (const auto& [name, collection] : context_.catalog.view().collections) {
       const std::optional<Proposal>& proposal = collection.proposal;

@@ -15,6 +15,12 @@ struct Refusal {
   uint64_t no_seed = 0;  // Makes it longer than any seed.
   Error error;
   std::optional<Conflicts> conflicts;
+
+  // Other records may happen to decode as one, but none of them starts with a zero.
+  static std::optional<Refusal> from(BytesView record) {
+    Result<Refusal> refusal = decode<Refusal>(record);
+    return refusal && refusal->no_seed == 0 ? std::optional(*std::move(refusal)) : std::nullopt;
+  }
 };
 
 // The records of workspace commits that were refused. Each holds the time of its listing of conflicts,

@@ -13,7 +13,7 @@ class ClusterClock {
 
   Timestamp now() {
     const Instant instant = env_.now();
-    last_ = std::max(last_ + std::max(instant - read_at_, 1ns), env_.wall_clock());
+    last_ = std::max(last_ + std::max(instant - read_at_, 1ns), env_.wall_clock() + lead_);
     read_at_ = instant;
     return last_;
   }
@@ -22,10 +22,14 @@ class ClusterClock {
     if (seen > last_ && seen > now()) last_ = seen;
   }
 
+  // From now on it stays at least so far ahead of the wall clock.
+  void keep_ahead(Duration lead) { lead_ = lead; }
+
  private:
   Env& env_;
   Timestamp last_;
   Instant read_at_;
+  Duration lead_{};
 };
 
 }  // namespace varde

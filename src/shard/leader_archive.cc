@@ -28,6 +28,8 @@ Task<Result<ArchiveRequest::Reply>> Leader::serve(const ArchiveRequest& request)
 }
 
 Task<Result<RestoreRequest::Reply>> Leader::serve(const RestoreRequest& request) {
+  // Every page has come, so this is a late try. Its versions may have been deleted and cleaned away since.
+  if (ledger().restoring == Restoring::ended) co_return RestoreRequest::Reply{ledger().keys.end};
   const uint64_t epoch = ledger().epoch;
   concurrency_.lock_all(request.at);
   const Restoring progress =

@@ -12,6 +12,7 @@
 #include <deque>
 #include <sstream>
 
+#include "catalog/state.h"
 #include "shard/leader.h"
 #include "store/test_host.h"
 
@@ -43,10 +44,7 @@ class QuietCatalog : public Catalog {
   MOCK_METHOD(Task<Status>, renew_pins, (Pin::Kind, uint64_t, std::optional<Duration>, Errand), (override));
   MOCK_METHOD(Task<Status>, begin_restore, (uint64_t, Timestamp, Timestamp, std::vector<Pin>, Instant),
               (override));
-  MOCK_METHOD(Task<Status>, finish_restore,
-              (uint64_t, std::vector<Collection>, (std::map<std::string, Account>), Definitions, LongHistory,
-               Instant),
-              (override));
+  MOCK_METHOD(Task<Status>, finish_restore, (catalog::command::FinishRestore, Instant), (override));
 
  private:
   CatalogView view_;

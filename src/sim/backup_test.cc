@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "api/binary.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -18,6 +19,40 @@ TEST(Backup, IsRestoredToAClusterWhoseClockIsBehind) {
   restore_and_inspect(*backup, 1, {}, history);
   ASSERT_EQ(history.restores.size(), 1) << history.complaints.at(0).detail;
   EXPECT_THAT(history.restores[0].reads.at(0).answer, testing::SizeIs(1));
+}
+
+TEST(Backup, APageThatAFrozenNodeSendsLateBringsNoDeletedFeatureBack) {
+  Stage source;
+  const Answered stored = source.commit(1, {house_in(town(0))});
+  const Backup backup = *source.cluster.run(take_backup(source.cluster)).value();
+
+  World world(2);
+  Cluster cluster(world, {.settings = {.recent_window = 2s}});
+  world.run_for(3s);
+  const std::string path = fmt::format("/cluster/restores/{:016x}", backup.manifest.id);
+  const auto send_pages = [&](NodeId node) {
+    for (const BytesView page : backup.pages)
+      std::ignore = cluster.call(node, {"POST", path + "/pages", {}, binary::write(page)});
+  };
+  ASSERT_EQ(cluster.call(1, {"PUT", path, {}, binary::write(backup.manifest)})->status, 204);
+  world.run_for(2s);
+  const NodeId late = cluster.shards(1).front().leader % 3 + 1, other = late % 3 + 1;
+  world.isolate(late);
+  world.run_for(5s);
+  send_pages(other);
+  ASSERT_EQ(cluster.call(other, {"POST", path + "/finish", {}, binary::write(backup.manifest)})->status, 204);
+  const std::string items = "/collections/" + backup.manifest.collections.at(0).name + "/items";
+  const std::string house = items + "/" + stored.document.ids.at(0);
+  ASSERT_EQ(cluster.call(other, {"DELETE", house})->status, 204);
+  world.run_for(60s);
+
+  // It hears nothing, but is heard.
+  world.heal();
+  for (NodeId node = 1; node <= 3; ++node) {
+    if (node != late) world.cut(node, late);
+  }
+  send_pages(late);
+  EXPECT_EQ(cluster.call(other, check::get(house))->status, 404);
 }
 
 }  // namespace
