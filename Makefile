@@ -6,7 +6,7 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" '/MemTotal/ { gb = int($$2 / 1e6) + 1; 
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 export JOBS
 
-.PHONY: build tuned demo fuzz formats mutations test test-qgis test-guests lint sanitize dist deb clean compare
+.PHONY: build tuned demo fuzz formats mutations test test-upgrade test-qgis test-guests lint sanitize dist deb clean compare
 .NOTPARALLEL:
 
 build: build/build.ninja
@@ -29,8 +29,14 @@ test: build
 	@scripts/install-packages test
 	@ninja -C build -j $(JOBS)
 	ctest --test-dir build -j $(JOBS) --output-on-failure
-	/usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile --ignore tests/test_faults.py
+	/usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile --ignore tests/test_faults.py --ignore tests/test_upgrade.py
 	/usr/bin/python3 -m pytest -n $(TEST_JOBS) tests/test_faults.py
+
+# Builds the last release from the repository's history, and upgrades a cluster of it under load.
+test-upgrade: build
+	@scripts/install-packages test
+	@scripts/build-release
+	/usr/bin/python3 -m pytest tests/test_upgrade.py
 
 # Debian 12's QGIS cannot edit, so this takes conda-forge's: about 3 GB.
 test-qgis: export QGIS_PREFIX_PATH ?= $(CURDIR)/.cache/qgis

@@ -3,7 +3,8 @@
 import time
 from datetime import UTC, datetime
 
-from cluster import varde
+import pytest
+from cluster import free_ports, lone_node, varde, wait_until
 from service import Service, insert, point
 from test_restored_clients import key, restore
 
@@ -76,3 +77,22 @@ def test_a_stop_does_not_use_up_the_leap(make_cluster, tmp_path):
     assert int(commit, 16) / 1e9 >= started + lead - 1
     during = datetime.fromtimestamp(started - 3, UTC).isoformat()
     assert restored.ids(wells, snapshot=during) == []
+
+
+@pytest.mark.parametrize("path", ["/snapshots", "/workspaces"])
+def test_a_cluster_with_pins_of_its_own_takes_no_restore(make_cluster, tmp_path, path):
+    target = make_cluster(nodes=1)
+    made = Service(target.url).post(path, {"name": "early"} if path == "/workspaces" else {}, 201)
+    folder = backed_up(Service(make_cluster(nodes=1).url), tmp_path / "backup")
+    assert "release this one's pins" in varde("restore", "--url", target.url, folder, check=False).stderr
+    Service(target.url).call("DELETE", f"{path}/{made['id']}", 204)
+    wait_until(lambda: varde("restore", "--url", target.url, folder, check=False).returncode == 0)
+
+
+def test_a_forming_cluster_takes_no_restore(make_cluster, tmp_path):
+    folder = backed_up(Service(make_cluster(nodes=1).url), tmp_path / "backup")
+    port = free_ports(4)
+    varde("init", "--data", tmp_path / "data")
+    with lone_node(tmp_path / "data", port, f"--join=http://127.0.0.1:{port + 2}"):
+        refused = varde("restore", "--url", f"http://127.0.0.1:{port}", folder, check=False)
+    assert "the cluster is forming" in refused.stderr

@@ -195,11 +195,17 @@ void correct_route(const Call& call, HttpResponse& response) {
 
 Task<HttpResponse> Api::handle(HttpRequest request) {
   Call call{services_, request, {.gone = std::move(request.gone)}};
+  const uint64_t cluster = cluster_digest(call.catalog.view());
+  if (const auto meant = call.header("varde-cluster"); meant && parse_hex(*meant) != cluster) {
+    if (cluster == 0) co_return problem({Errc::unavailable, "this node has yet to hear from its cluster"});
+    co_return problem(421, "other-cluster", "this node belongs to another cluster than the request names");
+  }
   Result<HttpResponse> result = co_await dispatch(call);
   HttpResponse response = result ? *std::move(result) : problem(result.error());
   // A refusal may rest on the newest commits, so no follower may show the client a map without them.
   if (response.status >= 400 && response.status < 429) services_.database.catch_up(call.session);
   response.headers.emplace_back("Varde-Session", services_.database.format_session(call.session));
+  if (cluster != 0) response.headers.emplace_back("Varde-Cluster", format_hex(cluster));
   correct_route(call, response);
   response.reserved = std::move(call.session.reserved);
   compress_if_asked(request, response);

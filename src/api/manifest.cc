@@ -54,6 +54,14 @@ bool are_sound(const Definitions& definitions, const std::set<CollectionId>& liv
              });
 }
 
+bool has_sound_terms(Collection collection) {
+  const auto are_sound = [&] { return is_described(collection) && collection.history >= 0s; };
+  if (!are_sound()) return false;
+  if (!collection.proposal || !collection.proposal->terms) return true;
+  collection.set(*collection.proposal->terms);
+  return are_sound();
+}
+
 bool is_dialect(BytesView dialect) {
   const auto decoded = decode<std::pair<bool, Crs>>(dialect);
   return decoded && is_known(decoded->second);
@@ -75,8 +83,8 @@ Error malformed(const Collection& collection) {
 
 Status check_collection(const Collection& collection) {
   if (simdjson::validate_utf8(collection.name) && check_collection_name(collection.name) &&
-      collection.id != 0 && collection.id <= kLastCollection && is_described(collection) &&
-      collection.history >= 0s && has_sound_rules(collection))
+      collection.id != 0 && collection.id <= kLastCollection && has_sound_terms(collection) &&
+      has_sound_rules(collection))
     return Done{};
   return malformed(collection);
 }
@@ -102,6 +110,7 @@ Status check_manifest(const Manifest& manifest, std::vector<const Collection*> a
     if (!check_account_name(name) || account.role > Account::Role::admin)
       return Error{Errc::invalid, "an account of the backup is malformed"};
   }
+  if (!are_sound(manifest.requests)) return Error{Errc::invalid, "a retry key of the backup is malformed"};
   return check_times(manifest);
 }
 

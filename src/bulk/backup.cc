@@ -173,7 +173,7 @@ Status restore_backup(const BackupOptions& options) {
                  binary::write(Manifest{.id = manifest.id,
                                         .at = manifest.at,
                                         .pins = manifest.pins,
-                                        .lead = manifest.lead,
+                                        .lead = Duration(raw(manifest.at) - raw(manifest.taken())),
                                         .format = manifest.format})));
   Line line(cluster);
   TRY(split_like_the_source(line, index.cuts));

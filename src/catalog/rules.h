@@ -54,7 +54,7 @@ inline constexpr Format kProposedTermsFormat = 3;
 struct Proposal {
   uint64_t id = 0;  // So that a check cannot vouch for a later proposal of the same rules.
   Rules rules;
-  Violations violations;  // If there are any, it has failed and binds nobody.
+  Violations violations;       // If there are any, it has failed and binds nobody.
   std::optional<Terms> terms;  // They take effect together with the rules.
   static constexpr std::tuple kAdded{Added{3, &Proposal::terms}};
   bool operator==(const Proposal&) const = default;

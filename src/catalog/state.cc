@@ -1,6 +1,7 @@
 #include "catalog/state.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "catalog/collections.h"
 #include "catalog/history_horizons.h"
@@ -97,6 +98,13 @@ Made run(CatalogState& state, const BeginRestore& begin) {
     return Error{Errc::exists,
                  "a restore needs a new cluster, and this one has data or part of another backup"};
   }
+  // A pin would be taken for proof that the backup has the versions of its time.
+  const auto is_a_users = [](const Pin& pin) {
+    return pin.kind == Pin::Kind::snapshot || pin.kind == Pin::Kind::workspace;
+  };
+  if (view.format >= 3 && std::ranges::any_of(view.pins | std::views::values, is_a_users))
+    return Error{Errc::exists,
+                 "a restore needs a new cluster: release this one's pins and discard its workspaces"};
   for (const Pin& pin : begin.pins) insert_pin(state, pin);
   view.horizon = std::max(view.horizon, begin.at);
   view.restore = {begin.backup, begin.at, view.edition + 1, /*finished=*/false, begin.resumed};
@@ -117,6 +125,7 @@ Made run(CatalogState& state, const FinishRestore& finish) {
   view.restore->finished = true;
   view.restore->earlier = finish.gaps;
   view.tombstones = finish.tombstones;
+  view.requests.insert(finish.requests.begin(), finish.requests.end());
   view.accounts.insert(finish.accounts.begin(), finish.accounts.end());
   view.definitions = finish.definitions;
   for (const auto& [first, last] : finish.definitions.deleted)

@@ -89,6 +89,7 @@ struct FinishRestore {
   LongHistory history;
   std::vector<Tombstone> tombstones;
   std::vector<Gap> gaps;
+  KeyedRequests requests;
   bool more = false;  // It only adds the collections, and another command follows.
   static constexpr std::tuple kAdded{Added{2, &FinishRestore::definitions},
                                      Added{3, &FinishRestore::tombstones}};

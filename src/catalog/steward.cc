@@ -27,8 +27,6 @@ bool describes(const NodeInfo& known, const NodeInfo& heard) {
 
 }  // namespace
 
-uint64_t cluster_digest(const CatalogView& view) { return view.edition == 0 ? 0 : hash128(view.secret)[0]; }
-
 Steward::Steward(Rpc& rpc, Group& group, const Editions& editions, Propose propose)
     : rpc_(rpc),
       env_(rpc.env()),

@@ -56,7 +56,4 @@ class Steward {
   Scope scope_;
 };
 
-// Tells clusters apart without giving the secret away.
-uint64_t cluster_digest(const CatalogView& view);
-
 }  // namespace varde::catalog

@@ -6,6 +6,7 @@
 #include <map>
 #include <vector>
 
+#include "base/hash.h"
 #include "base/shared_bytes.h"
 #include "base/types.h"
 #include "catalog/definitions.h"
@@ -182,5 +183,10 @@ struct CatalogView {
     return longer == history.horizons.end() ? horizon : longer->second;
   }
 };
+
+// Tells clusters apart, also one from those restored from it. Zero until the host has heard from its own.
+inline uint64_t cluster_digest(const CatalogView& view) {
+  return view.edition == 0 ? 0 : hash128(view.secret)[0];
+}
 
 }  // namespace varde

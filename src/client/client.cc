@@ -17,7 +17,7 @@ constexpr Duration kSlowReply = 80ms, kLongestLease = 200ms;
 constexpr size_t kLeastAllowance = 2;
 constexpr Duration kFirstBackoff = 4ms, kLongestBackoff = 250ms;
 constexpr Duration kBackoffWhenOverloaded = 100ms, kLongestWhenOverloaded = 2s;
-constexpr std::string_view kSessionHeader = "varde-session";
+constexpr std::string_view kSessionHeader = "varde-session", kClusterHeader = "varde-cluster";
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -76,6 +76,7 @@ ClientOptions with_every_node(ClientOptions options, const ClusterMap& map) {
   for (const ClusterMap::Node& node : map.nodes) {
     if (!node.url.empty()) options.urls.push_back(node.url);
   }
+  options.cluster = map.cluster;
   return options;
 }
 
@@ -123,6 +124,7 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
   std::string& token = options.token != nullptr ? *options.token : token_;
   if (options_.session && !token.empty()) request.headers.emplace_back(kSessionHeader, token);
   if (!options_.route) options.near.reset();
+  if (!options_.cluster.empty()) request.headers.emplace_back(kClusterHeader, options_.cluster);
   if (options.near) request.headers.emplace_back("varde-near", format_hex(*options.near));
 
   const Instant give_up = now() + options_.patience;
@@ -230,8 +232,11 @@ Async<Result<HttpResponse>> Client::exchange(Turn turn, const HttpRequest& reque
                                              const CallOptions& options, HttpClient::Leash* leash) {
   Routes::Trip& trip = turn.trip;
   std::optional<HttpRequest> extended;
-  if (const Headers more = routes_.begin(trip, now()); !more.empty())
-    std::ranges::copy(more, std::back_inserter(extended.emplace(request).headers));
+  Headers more = routes_.begin(trip, now());
+  // The name may have come since the request was made.
+  if (!options_.cluster.empty() && find_header(request.headers, kClusterHeader).empty())
+    more.emplace_back(kClusterHeader, options_.cluster);
+  if (!more.empty()) std::ranges::copy(more, std::back_inserter(extended.emplace(request).headers));
   // A write may wait seconds for a long edit's hold, at no cost to the node. Others must not wait with it.
   bool holds_turn = true;
   const auto give_back = [&] {
@@ -243,6 +248,10 @@ Async<Result<HttpResponse>> Client::exchange(Turn turn, const HttpRequest& reque
   if (routes_.peer_count() > 1) pulse.emplace(io_, http_, options_.http, *trip.place.peer);
   Result<HttpResponse> reply = co_await http_.send(trip.place.peer->url, extended ? *extended : request,
                                                    options.timeout, trip.place.thread, leash);
+  if (reply) trip.place.peer->foreign = reply->status == 421;
+  if (reply && reply->status == 421)
+    reply = fail(Errc::unavailable, "{} leads to another cluster", trip.place.peer->url);
+  if (reply && options_.cluster.empty()) options_.cluster = find_header(reply->headers, kClusterHeader);
   const Routes::Lesson lesson = routes_.end(trip, reply, /*withdrawn=*/leash && leash->pulled(), now());
   turn.allowance.adjust(/*prompt=*/reply && reply->status != 429 && now() - trip.sent < kSlowReply);
   give_back();
@@ -269,6 +278,7 @@ Async<Status> Client::refresh() {
     const Result<HttpResponse> reply = co_await try_once(request, {.timeout = 5s}, wait);
     if (reply && reply->status == 200) {
       map_ = CO_TRY(ClusterMap::parse(reply->body));
+      map_.cluster = options_.cluster;
       std::map<NodeId, Routes::Peer*> peers;
       for (const ClusterMap::Node& node : map_.nodes) {
         if (!node.url.empty()) peers[node.id] = &routes_.peer_at(node.url);

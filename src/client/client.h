@@ -19,6 +19,9 @@ struct ClientOptions {
   // Is told what a request waits for, each time that it has taken `long_wait` more.
   std::function<void(const std::string&)> on_long_wait;
   Duration long_wait = 10s;
+  // As replies name it, and the first does if this is empty. A learnt address may lead to another, as when
+  // the user's goes through a tunnel, so every request names it too.
+  std::string cluster;
 };
 
 // As GET /cluster/routes gives it.
@@ -34,6 +37,7 @@ struct ClusterMap {
   };
   std::vector<Node> nodes;
   std::vector<Shard> shards;  // In key order.
+  std::string cluster;
 
   static Result<ClusterMap> parse(BytesView json);
   [[nodiscard]] const Shard* shard_at(Key key) const;

@@ -136,7 +136,7 @@ std::optional<Routes::Hedge> Routes::hedge_for(const Trip& first, Instant now) c
 }
 
 Routes::Peer& Routes::choose(std::optional<Key> near, Instant now) {
-  if (Peer* leader = leader_of(near); leader && leader->avoid_until <= now) {
+  if (Peer* leader = leader_of(near); leader && !leader->foreign && leader->avoid_until <= now) {
     if (!leader->silent(now) || now - leader->bypassed_at < 200ms) return *leader;
     leader->bypassed_at = now;
   }
@@ -144,7 +144,8 @@ Routes::Peer& Routes::choose(std::optional<Key> near, Instant now) {
     Peer& peer = *peers_[random_.below(peers_.size())];
     if (peer.sound(now)) return peer;
   }
-  return **std::ranges::min_element(peers_, {}, &Peer::avoid_until);
+  return **std::ranges::min_element(
+      peers_, {}, [](const Peer* peer) { return std::pair(peer->foreign, peer->avoid_until); });
 }
 
 }  // namespace varde

@@ -28,6 +28,7 @@ class Routes {
   struct Peer {
     std::string url;
     Instant avoid_until;
+    bool foreign = false;  // Its address leads to another cluster.
     size_t unanswered = 0;
     Instant owes_since;  // Its last reply, or the first request after that.
     Instant bypassed_at, probed_at;
@@ -35,7 +36,7 @@ class Routes {
 
     // A machine without power or network closes no connection, and shows only this way.
     [[nodiscard]] bool silent(Instant now) const { return unanswered > 0 && now - owes_since > 400ms; }
-    [[nodiscard]] bool sound(Instant now) const { return avoid_until <= now && !silent(now); }
+    [[nodiscard]] bool sound(Instant now) const { return !foreign && avoid_until <= now && !silent(now); }
   };
 
   // Where a range of keys is served. Requests for one of a node's threads keep to connections of their own.

@@ -87,12 +87,14 @@ Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline) {
   manifest.history = view.history;
   if (view.format >= kLineageFormat) {
     manifest.tombstones = view.tombstones;
+    manifest.requests = view.requests;
     if (view.restore) {
       manifest.gaps = view.restore->earlier;
       manifest.gaps.push_back({view.restore->at, view.restore->resumed});
     }
   }
-  manifest.lead = context_.lead_at(manifest.at);
+  manifest.lead =
+      std::max(context_.lead_at(manifest.at), Duration(raw(manifest.at) - raw(context_.env.wall_clock())));
   for (const auto& [name, collection] : view.collections) manifest.collections.push_back(collection);
   manifest.accounts.insert(view.accounts.begin(), view.accounts.end());
   co_return std::move(manifest);
@@ -103,8 +105,10 @@ Task<Result<ArchiveRequest::Reply>> Backups::read(ArchiveRequest request) {
 }
 
 Task<Status> Backups::begin_restore(Manifest manifest) {
-  if (manifest.format > context_.catalog.format())
-    CO_TRY(co_await context_.catalog.refresh(context_.deadline()));
+  CO_TRY(co_await context_.catalog.refresh(context_.deadline()));
+  if (context_.catalog.view().forming)
+    co_return Error{Errc::unavailable,
+                    "the cluster is forming, and takes a restore once a second node has joined"};
   if (manifest.format > context_.catalog.format()) {
     co_return fail(
         Errc::unavailable,
@@ -182,7 +186,8 @@ Task<Status> Backups::finish_restore(Manifest manifest) {
                                          std::move(manifest.definitions),
                                          std::move(manifest.history),
                                          std::move(manifest.tombstones),
-                                         std::move(manifest.gaps)};
+                                         std::move(manifest.gaps),
+                                         std::move(manifest.requests)};
   co_return co_await context_.catalog.finish_restore(std::move(finish), deadline);
 }
 

@@ -87,15 +87,16 @@ bool is_dependency(Layer layer, Feature note) {
          Predicate::compile(*query);
 }
 
+bool sound(const Error& error) { return error.code <= Errc::deleted && sound(error.detail); }
+
 bool sound(const Refusal& refusal) {
   const auto plain = [](const Conflict& conflict) {
     return !conflict.base && !conflict.mine && !conflict.theirs &&
            conflict.change <= Conflict::Change::deleted && sound(conflict.client_id);
   };
   const Conflicts conflicts = refusal.conflicts.value_or(Conflicts{});
-  return refusal.error.code <= Errc::forbidden && sound(refusal.error.detail) &&
-         std::ranges::all_of(conflicts.list, plain) && std::ranges::all_of(conflicts.suspects, plain) &&
-         are_sound(conflicts.violations);
+  return sound(refusal.error) && std::ranges::all_of(conflicts.list, plain) &&
+         std::ranges::all_of(conflicts.suspects, plain) && are_sound(conflicts.violations);
 }
 
 bool is_remembered(const LayerVersion& version) {
@@ -161,6 +162,14 @@ bool are_sound(const Violations& violations) {
     return violation.rule <= Violation::Rule::not_crossed_by && names(violation.feature) &&
            (!violation.other || names(*violation.other)) && sound(violation.field) && sound(violation.detail);
   });
+}
+
+bool are_sound(const KeyedRequests& requests) {
+  return requests.size() <= 2 * kMostKeyedRequests && std::ranges::all_of(requests, [](const auto& one) {
+           const KeyedRequest& request = one.second;
+           return one.first == request.digest && sound(request.note) && are_sound(request.violations) &&
+                  (!request.refusal || sound(*request.refusal));
+         });
 }
 
 Status check_times(const Manifest& manifest) {

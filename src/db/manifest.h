@@ -15,21 +15,24 @@ struct Manifest {
   std::vector<Collection> collections;
   std::vector<Pin> pins;  // Users' snapshots, and the bases of the workspaces that were open.
   std::map<std::string, Account> accounts;
-  Duration lead{};               // How far earlier restores had put `at` ahead of the wall clock.
+  Duration lead{};               // How far leaps had put `at` ahead of the wall clock.
   Format format = kFirstFormat;  // The cluster's. No version in the backup has a later one.
   Definitions definitions;
   LongHistory history;
   std::vector<Tombstone> tombstones;
   std::vector<Gap> gaps;
+  KeyedRequests requests;
   static constexpr std::tuple kAdded{Added{2, &Manifest::lead}, Added{3, &Manifest::tombstones}};
 
-  [[nodiscard]] Timestamp taken() const { return at - lead; }
+  // Before 0.3.0, `lead` counted only the leaps of restores.
+  [[nodiscard]] Timestamp taken() const { return std::min(at - lead, history.date_of(at)); }
 };
 
 // A backup comes from outside, and its checksums may be forged. These accept only what a cluster could have
 // written, so that the code which later reads it may trust it. Collections and accounts are api/'s to check.
 Status check_times(const Manifest& manifest);  // Its own and its pins'.
 bool are_sound(const Violations& violations);
+bool are_sound(const KeyedRequests& requests);
 Result<std::vector<LayerVersion>> checked_versions(BytesView page, Timestamp at);
 
 }  // namespace varde

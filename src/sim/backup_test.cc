@@ -21,6 +21,33 @@ TEST(Backup, IsRestoredToAClusterWhoseClockIsBehind) {
   EXPECT_THAT(history.restores[0].reads.at(0).answer, testing::SizeIs(1));
 }
 
+TEST(Backup, IsRestoredAlthoughAClockWasOnceYearsAhead) {
+  Stage stage;
+  stage.for_each_env([](SimEnv& env) { env.wall_clock_error = 2 * 365 * 24h; });
+  ASSERT_EQ(stage.commit(1, {river()}).status, 200);
+  stage.for_each_env([](SimEnv& env) { env.wall_clock_error = 0s; });
+  stage.world.run_for(5s);
+  const Backup backup = *stage.cluster.run(take_backup(stage.cluster)).value();
+
+  check::History history;
+  restore_and_inspect(backup, 1, {}, history);
+  EXPECT_EQ(history.restores.size(), 1) << history.complaints.at(0).detail;
+}
+
+TEST(Backup, ARestoreLeapsOverTheTimesThatItsSourceHasReachedSince) {
+  Stage source;
+  Manifest manifest = source.cluster.run(take_backup(source.cluster)).value()->manifest;
+  manifest.lead = 30 * 24h;  // So it is a month old, and its cluster a month ahead.
+
+  World world(2);
+  Cluster cluster(world, {});
+  world.run_for(3s);
+  const std::string path = fmt::format("/cluster/restores/{:016x}", manifest.id);
+  ASSERT_EQ(cluster.call(1, {"PUT", path, {}, binary::write(manifest)})->status, 204);
+  ASSERT_EQ(cluster.call(1, {"POST", path + "/finish", {}, binary::write(manifest)})->status, 204);
+  EXPECT_GT(cluster.run(take_backup(cluster)).value()->manifest.at, manifest.at + manifest.lead);
+}
+
 TEST(Backup, APageThatAFrozenNodeSendsLateBringsNoDeletedFeatureBack) {
   Stage source;
   const Answered stored = source.commit(1, {house_in(town(0))});
