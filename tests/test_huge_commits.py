@@ -6,6 +6,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from cluster import wait_until
 from service import Service, delete, insert, line, move, point, update
 
 MANY = 9000
@@ -107,3 +108,16 @@ def test_a_few_writes_to_large_features_are_huge_too(live, roads):
     live.commit(*(update(roads, id_, n=n) for n, id_ in enumerate(ids)), delete(roads, ids[0]))
     found = {f["id"]: f["properties"] for f in live.features(roads)}
     assert found == {id_: {"text": "x" * 1_000_000, "n": n} for n, id_ in enumerate(ids) if n > 0}
+
+
+def test_refused_ones_do_not_shatter_the_map(make_cluster):
+    cluster = make_cluster(nodes=1, shard_features=400)
+    live = Service(cluster.url)
+    roads, notes = live.collection(), live.collection(ids="client")
+    draw = random.Random(1).uniform
+    writes = [insert(roads, point(draw(5, 25), draw(58, 70))) for _ in range(40_000)]
+    for _ in range(8):
+        live.commit(*writes, delete(notes, "absent"), status=404)
+    live.commit(*writes)
+    wait_until(lambda: all(shard["features"] <= 400 for shard in cluster.status()["shards"]), 120)
+    assert len(cluster.status()["shards"]) <= 4 * len(writes) / 400  # Each may be a quarter full.

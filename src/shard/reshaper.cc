@@ -39,6 +39,21 @@ Key off_map_stride(const Catalog& catalog) {
 // A workspace's features count before they land, so that its shards split while that is cheap.
 uint64_t features_in(const StoreStats& stats) { return stats.features + stats.drafted; }
 
+// A huge commit that is refused or cut off leaves its staged rows for a while, and each repeat stages them
+// anew. So only the largest lot counts. If several do land, the shard splits then.
+uint64_t features_to_hold(const Store& store) {
+  std::map<WorkspaceId, uint64_t> staged;
+  for (const auto& [layer, info] : store.layers()) {
+    if (is_staging(layer.space) && layer.kind == Layer::Kind::features) staged[layer.space] += info.rows;
+  }
+  uint64_t all = 0, largest = 0;
+  for (const auto& [space, rows] : staged) {
+    all += rows;
+    largest = std::max(largest, rows);
+  }
+  return features_in(store.stats()) - all + largest;
+}
+
 }  // namespace
 
 Reshaper::Reshaper(Context context)
@@ -104,14 +119,15 @@ void Reshaper::consider() {
   if (superseded_) return tenure_.spawn(answer_successors());
   const Settings& settings = catalog_.view().settings;
   const StoreStats stats = state_.store().stats();
-  const uint64_t features = features_in(stats);
+  const uint64_t features =
+      features_in(stats) > settings.shard_features ? features_to_hold(state_.store()) : features_in(stats);
   const uint64_t rows = stats.rows * env_.thinning();
   const bool large = features > settings.shard_features || stats.live_bytes > settings.shard_bytes;
   // Pieces make work of their own. So where places are spread already, a shard must be more than a host's
   // share.
   const bool stands_out = catalog_.breadth() == 1 || demand_.load() > catalog_.cluster_load().mean;
   const bool hot = stands_out && demand_.pieces(rows) > 1 && rows > kSmallestHotShard;
-  const bool small = features <= largest_merged(env_, catalog_) / 4 &&
+  const bool small = features_in(stats) <= largest_merged(env_, catalog_) / 4 &&
                      stats.live_bytes + stats.history_bytes <= largest_merge(demand_) / env_.thinning() &&
                      demand_.load() < kColdLoad;
   const Key begin = ledger().keys.begin;
