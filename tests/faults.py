@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import signal
 import subprocess
 import time
@@ -48,7 +49,7 @@ def checked(nodes: Sequence[Served], folder: Path, *options: str) -> Iterator[li
             client.kill()
     verdict = varde("check", *files, *more).stdout
     print(verdict)
-    assert " 0 commits" not in verdict
+    assert re.search(r"\b[1-9]\d* commits", verdict)
 
 
 class Troublemaker(Generic[N]):

@@ -5,6 +5,7 @@ import pty
 import random
 import subprocess
 import sys
+import uuid
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -176,7 +177,14 @@ def bytes_in_shards(cluster: Cluster) -> int:
 def load(view: Service, collection: str, features: list[Json]) -> None:
     """A node with so little memory may ask for patience."""
     body = {"writes": [insert(collection, one) for one in features]}
-    wait_until(lambda: view.call("POST", "/transactions", None, json=body).status_code == 200)
+    key = {"Idempotency-Key": str(uuid.uuid4())}
+
+    def is_stored() -> bool:
+        reply = view.call("POST", "/transactions", None, json=body, headers=key)
+        assert reply.status_code in (200, 429), reply.text
+        return reply.ok
+
+    wait_until(is_stored)
 
 
 def test_the_space_comes_back_despite_pins_and_workspaces(make_cluster: Make) -> None:

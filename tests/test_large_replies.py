@@ -127,3 +127,8 @@ def test_a_large_catalogue_is_listed_and_survives_a_restart(make_cluster):
         service.collection(id=f"from{node.id}")
         listed = service.get("/collections")["collections"]
         assert {each["id"]: each["description"] for each in listed if "description" in each} == wanted
+
+
+def test_features_larger_than_the_memory_for_replies_take_turns(make_cluster):
+    live = Service(make_cluster(nodes=3, memory="64MB", threads=1, shard_features=700).url)
+    test_large_features_take_turns(live)
