@@ -16,6 +16,7 @@ import requests
 from cluster import wait_until
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.expected_conditions import alert_is_present
 from service import Json
 from service import Service as Map
@@ -131,6 +132,12 @@ class Page:
         self.point_at(*position).click().perform()
         self.wait_for("#message", "Drag a vertex")
 
+    def drag(self, position: Position, right: int, down: int) -> None:
+        self.point_at(*position).click_and_hold().move_by_offset(right, down).release().perform()
+
+    def alt_click(self, position: Position) -> None:
+        self.point_at(*position).key_down(Keys.ALT).click().key_up(Keys.ALT).perform()
+
     def type(self, properties: str) -> None:
         self.find("#properties").clear()
         self.find("#properties").send_keys(properties)
@@ -171,7 +178,8 @@ class Fault(NamedTuple):
     method: str
     path: str  # A regular expression.
     # Never pass the request on; pass it on and hang up; or pass it on and answer as a failing proxy does.
-    how: Literal["refuse", "lose", "garble"]
+    # "stall" refuses it once the proxy's `release` is set.
+    how: Literal["refuse", "lose", "garble", "stall"]
 
 
 class Proxy(ThreadingHTTPServer):
@@ -182,6 +190,7 @@ class Proxy(ThreadingHTTPServer):
     def __init__(self, node: str) -> None:
         super().__init__(("127.0.0.1", 0), Relay)
         self.node = node
+        self.release = threading.Event()
         self.url = f"http://127.0.0.1:{self.server_port}"
 
 
@@ -194,8 +203,12 @@ class Relay(BaseHTTPRequestHandler):
         if fault and fault.method == self.command and re.search(fault.path, self.path.split("?")[0]):
             self.server.hits += 1
             how = fault.how
-        if how == "refuse":
-            return self.send_error(503)
+        if how == "stall":
+            self.server.release.wait()
+        if how in ("refuse", "stall"):
+            with suppress(ConnectionError):
+                self.send_error(503)
+            return
         url = self.server.node + self.path
         reply = requests.request(
             self.command, url, data=body, headers=dict(self.headers), timeout=60, stream=True
@@ -210,7 +223,6 @@ class Relay(BaseHTTPRequestHandler):
             with suppress(ConnectionError):  # The page drops requests that it no longer needs.
                 self.end_headers()
                 self.wfile.write(content)
-        return None
 
     do_GET = do_POST = do_PATCH = do_DELETE = relay
 
@@ -225,4 +237,5 @@ def faulty_proxy(node: str) -> Iterator[Proxy]:
         try:
             yield proxy
         finally:
+            proxy.release.set()
             proxy.shutdown()

@@ -145,8 +145,10 @@ def test_approving_on_a_tls_cluster(office, page):
     sign_in("kari", workspace)
     page.wait_for("#shared", "every account")
     page.click("#commit", then="approv")
-    sign_in("per", workspace)
-    approve(then="needs the role editor")
+    reader = client("per", workspace)
+    *_, last = reader.pages("/changes")
+    refusal = reader.post("/approval", {"shown": last["shown"]}, 403)
+    assert "needs the role editor" in refusal["detail"]
 
     sign_in("ola", workspace)
     page.wait_for("#change-count", "maybe more")

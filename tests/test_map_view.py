@@ -133,10 +133,6 @@ def test_the_nearest_of_many_namesakes_is_found(own_map, page):
     assert page.shows(*HERE) and page.width() < 0.01
 
 
-def drag(page, position, right, down):
-    page.point_at(*position).click_and_hold().move_by_offset(right, down).release().perform()
-
-
 def test_reshaping_changes_only_the_vertex_that_is_dragged(own_map, page):
     ring = [[9.5150000001234, 47.135, 400], [9.525, 47.1350000009876, 500], [9.5212345678901, 47.145, 450.25]]
     (road,) = own_map.add("roads", line(*ring, ring[0]))
@@ -153,21 +149,21 @@ def test_reshaping_changes_only_the_vertex_that_is_dragged(own_map, page):
     page.point_at(9.52, 47.135).click().perform()
     page.wait_for("#message", "Drag a vertex")
     assert not page.resists_unloading()
-    drag(page, YONDER, 40, 40)
+    page.drag(YONDER, 40, 40)
     assert page.resists_unloading()
     page.click("#undo")
     assert not page.resists_unloading()
 
-    drag(page, (9.52, 47.135), 0, 50)
+    page.drag((9.52, 47.135), 0, 50)
     first, added, *rest = saved()
     assert [first, *rest] == [*ring, ring[0]]
     assert added[1] < 47.1345 and added[2] == pytest.approx(450, abs=1)
 
-    drag(page, HERE, -40, 0)
+    page.drag(HERE, -40, 0)
     first, *middle, last = saved()
     assert first == last and first[0] < 9.514 and first[2] == 400 and middle == [added, *ring[1:]]
 
-    page.point_at(*added[:2]).key_down("\ue00a").click().key_up("\ue00a").perform()  # With Alt.
+    page.alt_click(added[:2])
     wait_until(page.resists_unloading)
     assert saved() == [first, *ring[1:], first]
 
@@ -177,7 +173,7 @@ def test_a_drawing_can_be_corrected(own_map, page):
     page.draw("Polygon", HERE, YONDER, YONDER, (9.52, 47.142))
     page.click("#undo")
     page.click("#save", then="at least 3")
-    drag(page, YONDER, 0, -100)
+    page.drag(YONDER, 0, -100)
     page.point_at(*THERE).click().perform()
     page.save("{}")
     ((first, moved, third, last),) = own_map.features("paths")[0]["geometry"]["coordinates"]

@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { byId } from "./dom.js";
 
-// {name, admin}. There is no name on a cluster without accounts.
+// {name, admin, reader}. There is no name on a cluster without accounts.
 export const account = {};
 
 export async function learnAccount(signal) {

@@ -1,18 +1,28 @@
 // Requests to the node that served the page.
 
-const PATIENCE_MILLISECONDS = 60000;
+import { parseReply } from "./json.js";
 
-// Integers beyond 2^53 stay as their digits, where the browser can do that.
-export function parseJson(text) {
-  if (!JSON.rawJSON || !/[\s:,[]-?\d{16,}/.test(text)) return JSON.parse(text);
-  return JSON.parse(text, (_, value, { source }) =>
-    /^-?\d+$/.test(source) && !Number.isSafeInteger(value) ? JSON.rawJSON(source) : value,
-  );
-}
+const PATIENCE_MILLISECONDS = 60000;
+// A browser opens six connections to a node. Slow reads must leave room for saves and the cluster's state.
+const MOST_READS = 4;
 
 export const same = (a, b) => JSON.stringify(a) === JSON.stringify(b);
 
 export const idText = (id) => id.rawJSON ?? String(id);
+
+let reading = 0;
+const waitingReads = [];
+
+async function read(path, options) {
+  if (reading < MOST_READS) reading++;
+  else await new Promise((resume) => waitingReads.push(resume));
+  try {
+    return await send("GET", path, options);
+  } finally {
+    if (waitingReads.length) waitingReads.shift()();
+    else reading--;
+  }
+}
 
 // The last request that changes something, for as long as its outcome is unknown.
 let unsettled = null;
@@ -20,7 +30,7 @@ let unsettled = null;
 // An error has a `status` and a `problem` only if Varde itself answered. A proxy's says nothing of what Varde did.
 // Whatever changes something has a retry key: the caller's, or the same as before if it repeats the last.
 export async function request(method, path, options = {}) {
-  if (method === "GET") return send(method, path, options);
+  if (method === "GET") return options.isUrgent ? send(method, path, options) : read(path, options);
   const text = JSON.stringify([method, path, options.body]);
   const own = (unsettled = unsettled?.text === text ? unsettled : { text, key: newRetryKey() });
   const settle = () => own === unsettled && (unsettled = null);
@@ -46,7 +56,7 @@ async function send(method, path, { body, headers, signal, patience = PATIENCE_M
       headers: { "Content-Type": "application/json", ...headers },
       body: JSON.stringify(body),
     });
-    json = parseJson((await response.text()) || "{}");
+    json = parseReply((await response.text()) || "{}");
   } catch {
     signal?.throwIfAborted();
   }

@@ -47,7 +47,9 @@ export function showCluster(map) {
   };
   const poll = async () => {
     try {
-      const cluster = await get("/cluster", { patience: PATIENCE_MILLISECONDS });
+      const cluster = await get("/cluster", { patience: PATIENCE_MILLISECONDS, isUrgent: true });
+      // A new leader of the catalogue may not have heard yet from the node that has just answered.
+      for (const node of cluster.nodes) node.up ||= node.url === location.origin;
       shards = cluster.shards.map((shard) =>
         cluster.catalogue.trouble ? { ...shard, leader: null } : shard,
       );

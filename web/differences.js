@@ -4,8 +4,13 @@ import { element } from "./dom.js";
 
 const ABSENT = "—";
 
+// Other spaces than the plain one, and characters without a shape, would make different texts look alike.
+const visible = (text) =>
+  text.replace(/[^\S ]|\p{Cf}/gu, (one) => `\\u${one.codePointAt(0).toString(16).padStart(4, "0")}`);
+
 function valueText(feature, name) {
-  return Object.hasOwn(feature?.properties ?? {}, name) ? JSON.stringify(feature.properties[name]) : ABSENT;
+  if (!Object.hasOwn(feature?.properties ?? {}, name)) return ABSENT;
+  return visible(JSON.stringify(feature.properties[name]));
 }
 
 // Each way in which the versions are not all alike, as {title, pointer, values}. `pointer` is its JSON Pointer
@@ -19,6 +24,6 @@ export function differences(versions, shapeName) {
     row(element("i", {}, "shape"), "/geometry", (feature) =>
       feature?.geometry ? shapeName(feature) : ABSENT,
     ),
-    ...[...names].map((name) => row(name, pointerTo(name), (feature) => valueText(feature, name))),
+    ...[...names].map((name) => row(visible(name), pointerTo(name), (feature) => valueText(feature, name))),
   ].filter(({ values }) => new Set(values).size > 1);
 }

@@ -1,11 +1,13 @@
 // One feature while it is drawn or changed, and saving it. Nothing here knows how it is shown.
 //
-// Only what changed is sent, and only if nobody else has changed the feature since it was read. A write whose
-// outcome is unknown is repeated as it was before any other is sent, so a feature is never stored twice.
-// Only a deletion is not, if the user saves instead: both name the same version, so one of them at most applies.
+// Only what changed is sent, and only if nobody else has changed the feature since it was read. Writes whose
+// outcome is unknown all name the same version, so at most one applies, and a new one may overtake them. They
+// are repeated only once that version is gone, to learn what became of them. A new feature has no version to
+// name, so its first write is repeated as it was before any other is sent, and it is never stored twice.
 
-import { isPassing, itemPath, itemsPath, newRetryKey, parseJson, request, same } from "./api.js";
-import { positions, reshaped } from "./geometry.js";
+import { isPassing, itemPath, itemsPath, newRetryKey, request, same } from "./api.js";
+import { positions } from "./geometry.js";
+import { parseTyped, refuseRounded } from "./json.js";
 
 const LEAST_VERTICES = { Point: 1, LineString: 2, Polygon: 3 };
 
@@ -36,10 +38,8 @@ export class Draft {
   #earlier = [];
   // What the server has, as {id, etag, geometry, properties}.
   #stored = null;
-  // The write that may or may not have been applied.
-  #unsettled = null;
-  // The deletion that may or may not have been, and that a save has taken back.
-  #regretted = null;
+  // The writes that may or may not have been applied.
+  #unsettled = [];
   #busy = false;
 
   // `root` is "" for the live map, or a workspace's path. A draft never leaves it.
@@ -69,11 +69,11 @@ export class Draft {
 
   // The collection may be changed only while the feature is sure to be in none.
   get isPlaced() {
-    return Boolean(this.#stored || this.#unsettled);
+    return Boolean(this.#stored) || this.isUnsettled;
   }
 
   get isUnsettled() {
-    return Boolean(this.#unsettled || this.#regretted);
+    return this.#unsettled.length > 0;
   }
 
   get isUnsaved() {
@@ -95,46 +95,27 @@ export class Draft {
     if (!same(position, vertices.at(-1))) this.#step(sketch(this.#type, [...vertices, position]));
   }
 
-  // `dragged` is the geometry with one vertex moved, added or removed.
-  reshape(dragged) {
-    this.#step(reshaped(this.geometry, dragged));
+  reshape(geometry) {
+    if (!same(geometry, this.geometry)) this.#step(geometry);
   }
 
   undo() {
     if (this.canUndo) this.geometry = this.#earlier.pop();
   }
 
+  // False if there was nothing to store.
   async save() {
     const content = this.#content();
     const least = LEAST_VERTICES[this.#type] ?? 0;
     if (this.#vertices.length < least) throw new Error(`Click at least ${least} places first.`);
-    if (this.#unsettled?.method === "DELETE" && !this.#busy)
-      [this.#regretted, this.#unsettled] = [this.#unsettled, null];
-    try {
-      await this.#store(content);
-    } catch (error) {
-      if (!this.#regretted || ![404, 412].includes(error.status)) throw error;
-      // That version is gone, so the repeat can only tell what became of the deletion.
-      [this.#unsettled, this.#regretted] = [this.#regretted, null];
-      await this.#settle();
-      throw new Error("The earlier Delete went through. Save again to store this as a new feature.");
-    }
-  }
-
-  async #store(content) {
-    if (this.#unsettled) await this.#settle();
-    if (!this.#stored) return this.#send("POST", { type: "Feature", ...content }, content);
-    const geometry = same(content.geometry, this.#stored.geometry) ? undefined : content.geometry;
-    const properties = difference(this.#stored.properties, content.properties);
-    if (geometry || Object.keys(properties).length || this.#regretted)
-      await this.#send("PATCH", { geometry, properties }, content);
+    if (!this.isUnsettled && !this.#writeFor(content)) return false;
+    await this.#become(content);
+    return true;
   }
 
   async delete() {
-    if (this.#unsettled) await this.#settle();
-    [this.#unsettled, this.#regretted] = [this.#regretted, null];
-    if (this.#unsettled) await this.#settle();
-    if (this.#stored) await this.#send("DELETE");
+    await this.#become(null);
+    return true;
   }
 
   #step(geometry) {
@@ -148,38 +129,96 @@ export class Draft {
   }
 
   #content() {
-    const properties = parseJson(this.text);
+    const properties = parseTyped(this.text);
     if (!isObject(properties)) throw new Error('Properties are a JSON object, such as {"lanes": 2}.');
     return { geometry: structuredClone(this.geometry), properties };
   }
 
-  // `content` is what the feature holds afterwards.
-  #send(method, body, content) {
-    const [root, stored] = [this.#root, this.#stored];
-    const path = stored ? itemPath(root, this.collection, stored.id) : itemsPath(root, this.collection);
-    const headers = { "Idempotency-Key": newRetryKey(), ...(stored && { "If-Match": stored.etag }) };
-    this.#unsettled = { method, path, headers, body, content, tries: 0 };
-    return this.#settle();
-  }
-
-  async #settle() {
-    const write = this.#unsettled;
+  // `content` is what the feature is to hold, or null to delete it.
+  async #become(content) {
     if (this.#busy) throw new Error("The last change is still on its way.");
     this.#busy = true;
-    write.tries++;
     try {
-      const { json, etag } = await request(write.method, write.path, write);
-      this.#stored = write.content ? { id: json.id ?? this.id, etag, ...write.content } : null;
-      this.#unsettled = this.#regretted = null;
-    } catch (error) {
-      // Being turned away at the door says nothing of an earlier try.
-      if (isPassing(error) || (write.tries > 1 && [401, 403].includes(error.status))) {
-        throw new Error(`Not confirmed. Try again: it will be applied only once. ${error.message}`);
-      }
-      this.#unsettled = null;
-      throw error;
+      if (!this.#stored) await this.#settle();
+      await this.#write(content);
     } finally {
       this.#busy = false;
     }
+  }
+
+  async #write(content) {
+    const write = this.#writeFor(content);
+    if (!write) return;
+    try {
+      await this.#send(write);
+    } catch (error) {
+      if (!this.#stored || ![404, 412].includes(error.status)) throw error;
+      if (!(await this.#settle())) throw error.status === 412 ? await this.#staleness() : error;
+      if (content && !this.#stored)
+        throw new Error("The earlier Delete went through. Save again to store this as a new feature.");
+      await this.#write(content);
+    }
+  }
+
+  // Undefined if none is needed.
+  #writeFor(content) {
+    const stored = this.#stored;
+    if (!content && !stored) return undefined;
+    let [method, body] = content ? ["POST", { type: "Feature", ...content }] : ["DELETE"];
+    if (content && stored) {
+      const geometry = same(content.geometry, stored.geometry) ? undefined : content.geometry;
+      const properties = difference(stored.properties, content.properties);
+      // Even an empty patch makes a new version, which shuts out a write that is still on its way.
+      if (!geometry && !Object.keys(properties).length && !this.isUnsettled) return undefined;
+      [method, body] = ["PATCH", { geometry, properties }];
+    }
+    refuseRounded([stored?.id, body]);
+    const [root, collection] = [this.#root, this.collection];
+    const path = stored ? itemPath(root, collection, stored.id) : itemsPath(root, collection);
+    const headers = { "Idempotency-Key": newRetryKey(), ...(stored && { "If-Match": stored.etag }) };
+    const earlier = this.#unsettled.find((one) => same(one.body, body));
+    return earlier ?? { method, path, headers, body, content };
+  }
+
+  // Repeats the unsettled writes. True if one of them is applied.
+  async #settle() {
+    while (this.isUnsettled) {
+      try {
+        await this.#send(this.#unsettled[0]);
+        return true;
+      } catch (error) {
+        if (!error.status) throw error;
+      }
+    }
+    return false;
+  }
+
+  // Its error has a status only if the write is sure not to be applied.
+  async #send(write) {
+    const isRepeat = this.#unsettled.includes(write);
+    if (!isRepeat) this.#unsettled.push(write);
+    try {
+      const { json, etag } = await request(write.method, write.path, write);
+      this.#stored = write.content && { id: json.id ?? this.id, etag, ...write.content };
+      this.#unsettled = [];
+    } catch (error) {
+      // Being turned away at the door says nothing of an earlier try.
+      if (isPassing(error) || (isRepeat && [401, 403].includes(error.status))) {
+        throw new Error(`Not confirmed. Try again: it will be applied only once. ${error.message}`);
+      }
+      this.#unsettled = this.#unsettled.filter((one) => one !== write);
+      throw error;
+    }
+  }
+
+  async #staleness() {
+    const what = await Draft.read(this.#root, this.collection, this.id).then(
+      () => "changed",
+      (error) => (error.status === 404 ? "deleted" : "changed or deleted"),
+    );
+    const remedy = what === "deleted" ? "draw it anew" : "open it again";
+    const advice = `Copy what you typed, close it, and ${remedy}.`;
+    const error = new Error(`this feature was ${what} after you opened it. ${advice}`);
+    return Object.assign(error, { status: 412 });
   }
 }

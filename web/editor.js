@@ -6,6 +6,8 @@ import { Draft } from "./draft.js";
 import { rounded } from "./geometry.js";
 import { Handles } from "./handles.js";
 
+const WAIT = "Wait until the workspace has opened.";
+
 export class Editor {
   // Called when a feature has been written.
   onWrite = () => {};
@@ -13,6 +15,8 @@ export class Editor {
   onHistory = () => {};
 
   #draft = null;
+  // The workspaces that are being opened. A draft that began now would belong to the map that is being left.
+  #awaited = 0;
   #handles;
   #isReadOnly = false;
   // Counts what has made a selection that is still loading out of date.
@@ -20,8 +24,8 @@ export class Editor {
 
   constructor(map, layers, refusals) {
     Object.assign(this, { layers, refusals });
-    this.#handles = new Handles(map, (dragged) => {
-      if (dragged) this.#draft?.reshape(dragged);
+    this.#handles = new Handles(map, (geometry) => {
+      this.#draft?.reshape(geometry);
       this.#show();
     });
     const click = reporting(({ coordinate, pixel }) =>
@@ -32,7 +36,7 @@ export class Editor {
     for (const button of document.querySelectorAll("[data-draw]"))
       button.onclick = () => this.#draw(button.dataset.draw);
     byId("target").onchange = () => this.#retarget();
-    onClick("save", () => this.#write((draft) => draft.save(), "Saved."));
+    onClick("save", () => this.#write((draft) => draft.save(), "Saved.", "Not saved"));
     onClick("delete", () => this.#delete());
     onClick("show-history", () => this.onHistory(this.#draft.collection, this.#draft.id));
     byId("undo").onclick = () => {
@@ -66,6 +70,17 @@ export class Editor {
     return true;
   }
 
+  // Opens no feature until `opening` has settled.
+  async waitFor(opening) {
+    this.#awaited++;
+    byId("waiting").hidden = false;
+    try {
+      return await opening;
+    } finally {
+      byId("waiting").hidden = --this.#awaited === 0;
+    }
+  }
+
   // The draft, with the text that the panel holds now.
   #typed() {
     if (this.#draft) this.#draft.text = byId("properties").value;
@@ -94,6 +109,7 @@ export class Editor {
   }
 
   #draw(type) {
+    if (this.#awaited) return say(WAIT, true);
     const collection = byId("target").value;
     if (!collection) return say("Choose a collection to draw in first.", true);
     if (!this.askToClose()) return;
@@ -111,6 +127,7 @@ export class Editor {
   }
 
   async #select(pixel) {
+    if (this.#awaited) return say(WAIT, true);
     if (this.isUnsaved) return say("Save or close this feature first.");
     this.#open(null);
     const [found, turn] = [this.layers.pick(pixel), this.#turn];
@@ -123,16 +140,25 @@ export class Editor {
   // On the live map, the history is the way back.
   async #delete() {
     const [{ collection, id }, root] = [this.#draft, this.layers.root];
-    await this.#write((draft) => draft.delete(), "Deleted.");
+    await this.#write((draft) => draft.delete(), "Deleted.", "Not deleted");
     if (!root) await this.onHistory(collection, id);
   }
 
-  async #write(action, done) {
+  async #write(action, done, undone) {
     const draft = this.#typed();
     say("Sending…");
     const writing = action(draft);
     this.#show();
-    await this.refusals.of(writing, draft, "Not saved").finally(() => this.#show());
+    const isWritten = await this.refusals
+      .of(writing, draft, undone)
+      .catch((error) => {
+        throw error.status ? new Error(`${undone}: ${error.message.replace(/^write 0: /, "")}`) : error;
+      })
+      .finally(() => this.#show());
+    if (!isWritten) {
+      this.#open(null);
+      return say("Nothing was changed, so there was nothing to save.");
+    }
     const changedMeanwhile = draft === this.#draft && draft.isPlaced && this.isUnsaved;
     if (draft === this.#draft && !changedMeanwhile) this.#open(null);
     await this.onWrite();

@@ -2,7 +2,7 @@
 
 import { positionText, readPositions } from "./coordinates.js";
 import { byId, element, reporting, swatch } from "./dom.js";
-import { positions } from "./geometry.js";
+import { positions, rounded } from "./geometry.js";
 import { styleOf } from "./map.js";
 import { findByName } from "./names.js";
 import * as ol from "./ol.js";
@@ -50,12 +50,13 @@ export class Finder {
     if (points) return this.#show(points).at(0).click();
     this.#show([], "Searching…");
     const { root, shown } = this.layers;
+    const centre = rounded(ol.getCenter(this.map.bbox));
     const search = (bbox) =>
       findByName(
         root,
         shown.map(({ id }) => id),
         text,
-        { bbox, signal },
+        { near: centre, bbox, signal },
       );
     let places = [];
     try {
@@ -102,6 +103,7 @@ export class Finder {
       if (place) {
         place.geometry.geometries.push(geometry);
         ol.extend(place.box, box);
+        place.distance = Math.min(place.distance, match.distance);
       } else
         places.push({
           ...match,
@@ -110,7 +112,7 @@ export class Finder {
           geometry: { type: "GeometryCollection", geometries: [geometry] },
         });
     }
-    return places.sort((a, b) => b.isExact - a.isExact || this.#distance(a) - this.#distance(b));
+    return places.sort((a, b) => b.isExact - a.isExact || a.distance - b.distance);
   }
 
   #distance({ geometry }) {

@@ -1,18 +1,18 @@
-// Taking GeoJSON geometries apart.
+// Taking GeoJSON geometries apart, and reshaping them.
 
 import { getDistance } from "./ol.js";
 
-// The points, lines and polygons within a geometry, each as {type, paths}.
-function primitives(geometry) {
+// The lines and rings within a geometry, and each point as a line of one vertex.
+function pathsOf(geometry) {
   if (!geometry) return [];
-  if (geometry.geometries) return geometry.geometries.flatMap(primitives);
+  if (geometry.geometries) return geometry.geometries.flatMap(pathsOf);
   const type = geometry.type.replace("Multi", "");
   const parts = type === geometry.type ? [geometry.coordinates] : geometry.coordinates;
-  const pathsOf = (part) => ({ Point: [[part]], LineString: [part], Polygon: part })[type];
-  return parts.filter((part) => part.length > 0).map((part) => ({ type, paths: pathsOf(part) }));
+  const within = (part) => ({ Point: [[part]], LineString: [part], Polygon: part })[type];
+  return parts.filter((part) => part.length > 0).flatMap(within);
 }
 
-export const positions = (geometry) => primitives(geometry).flatMap(({ paths }) => paths.flat());
+export const positions = (geometry) => pathsOf(geometry).flat();
 
 // To seven decimals, about a centimetre, and on the map.
 export const rounded = ([longitude, latitude]) =>
@@ -20,27 +20,42 @@ export const rounded = ([longitude, latitude]) =>
 
 const coincide = (a, b) => a[0] === b[0] && a[1] === b[1];
 
-// What to store when a drag has turned `before` into `dragged`. Vertices at one place move together, which keeps
-// closed lines closed. Heights stay, a new vertex takes the height of its edge, and no other vertex changes.
-export function reshaped(before, dragged) {
-  const [old, fresh] = [positions(before), positions(dragged)];
-  if (fresh.length < old.length) return dragged;
-  const at = fresh.findIndex((position, i) => !old[i] || !coincide(position, old[i]));
-  if (at < 0) return before;
-  const to = rounded(fresh[at]);
-  if (fresh.length === old.length) {
-    const moved = structuredClone(before);
-    for (const position of positions(moved)) if (coincide(position, old[at])) position.splice(0, 2, ...to);
-    return moved;
-  }
-  const grabbed = [...fresh[at]];
-  fresh.forEach((position, i) => {
-    if (!coincide(position, grabbed)) return;
-    position.splice(0, 2, ...to);
-    if (position.length < 3) return;
-    const [from, onto] = [fresh[i - 1], fresh[i + 1]];
-    const [behind, ahead] = [getDistance(from, position), getDistance(position, onto)];
-    position[2] = from[2] + ((onto[2] - from[2]) * behind) / (behind + ahead || 1);
-  });
-  return dragged;
+export const edges = (geometry) =>
+  pathsOf(geometry).flatMap((path) => path.slice(1).map((end, i) => [path[i], end]));
+
+// Whatever lies at one place is changed together, so closed lines stay closed and parts stay joined.
+// No other vertex changes.
+function reshaped(geometry, changePath) {
+  const copy = structuredClone(geometry);
+  pathsOf(copy).forEach(changePath);
+  return copy;
 }
+
+// It keeps its height.
+export const withMoved = (geometry, vertex, to) =>
+  reshaped(geometry, (path) => {
+    for (const position of path) if (coincide(position, vertex)) position.splice(0, 2, ...to);
+  });
+
+// It takes the height of its edge.
+export const withVertex = (geometry, [a, b], to) =>
+  reshaped(geometry, (path) => {
+    for (let i = path.length - 1; i > 0; i--) {
+      const [from, onto] = [path[i - 1], path[i]];
+      if (!(coincide(from, a) && coincide(onto, b)) && !(coincide(from, b) && coincide(onto, a))) continue;
+      const [behind, ahead] = [getDistance(from, to), getDistance(to, onto)];
+      const height = from[2] + ((onto[2] - from[2]) * behind) / (behind + ahead || 1);
+      path.splice(i, 0, Number.isNaN(height) ? [...to] : [...to, height]);
+    }
+  });
+
+// A line or a ring that cannot spare it stays as it is.
+export const withoutVertex = (geometry, vertex) =>
+  reshaped(geometry, (path) => {
+    const isClosed = path.length > 3 && coincide(path[0], path.at(-1));
+    const kept = path.filter((position) => !coincide(position, vertex));
+    if (isClosed && kept.length && coincide(path[0], vertex)) kept.push([...kept[0]]);
+    if (kept.length < (isClosed ? 4 : 2)) return;
+    path.length = 0;
+    for (const position of kept) path.push(position);
+  });

@@ -1,45 +1,90 @@
 // A geometry with a handle on each vertex. Dragging an edge adds a vertex, and a click with Alt removes one.
 
-import { positions } from "./geometry.js";
-import { readGeometry, styleOf, writeGeometry } from "./map.js";
+import { edges, positions, rounded, withMoved, withoutVertex, withVertex } from "./geometry.js";
+import { styleOf } from "./map.js";
 import * as ol from "./ol.js";
 
+const REACH_PIXELS = 10;
 const COLOUR = "#1d5fd1";
 const OUTLINE = styleOf({ colour: COLOUR, width: 2.5 });
 const VERTICES = styleOf({ colour: COLOUR, width: 1.5, radius: 4, fill: "white", zIndex: 1 });
-VERTICES.setGeometry((feature) => {
-  const geometry = feature.getGeometry();
-  return geometry && readGeometry({ type: "MultiPoint", coordinates: positions(writeGeometry(geometry)) });
-});
+const GRIP = styleOf({ colour: "white", width: 1.5, radius: 6, fill: COLOUR });
 
 export class Handles {
-  #features = new ol.Collection();
+  #map;
   #paint;
+  #paintGrip;
+  // Null if there is nothing that may be changed.
+  #geometry = null;
+  // What is being pressed, as {vertex} or {edge}, with the `dragged` geometry once the pointer has moved.
+  #held;
 
-  // `onChange` gets the new geometry, or null if the one that was shown should be shown again.
+  // `onChange` gets the new geometry. OpenLayers' own Modify is not used: it removes the wrong vertex where
+  // the parts of a collection meet, opens closed lines, and often misses an exactly level or upright edge.
   constructor(map, onChange) {
-    this.#paint = map.overlay();
-    const style = styleOf({ colour: "white", width: 1.5, radius: 6, fill: COLOUR });
-    const modify = new ol.Modify({
-      features: this.#features,
-      style,
-      insertVertexCondition: (event) => !event.originalEvent.altKey,
-      deleteCondition: (event) => event.originalEvent.altKey && event.type === "click",
+    this.#map = map;
+    [this.#paint, this.#paintGrip] = [map.overlay(), map.overlay()];
+    const pointer = new ol.Pointer({
+      handleMoveEvent: ({ pixel }) => this.#showGrip(this.#gripAt(pixel)?.position),
+      handleDownEvent: ({ pixel, originalEvent }) =>
+        Boolean((this.#held = originalEvent.button === 0 && this.#gripAt(pixel))),
+      handleDragEvent: ({ coordinate }) => this.#held && this.#drag(rounded(coordinate)),
+      handleUpEvent: ({ originalEvent }) => {
+        const { vertex, dragged } = this.#held || {};
+        this.#held = undefined;
+        if (dragged) onChange(dragged);
+        else if (vertex && originalEvent.altKey) onChange(withoutVertex(this.#geometry, vertex));
+        return false;
+      },
     });
-    let start;
-    modify.on("modifystart", (event) => (start = event.mapBrowserEvent));
-    // OpenLayers adds a vertex as soon as an edge is pressed, but a mere click must change nothing.
-    modify.on("modifyend", ({ features, mapBrowserEvent: end }) => {
-      const isClick =
-        start.type === "pointerdown" && Math.hypot(...[0, 1].map((i) => end.pixel[i] - start.pixel[i])) <= 3;
-      onChange(isClick ? null : writeGeometry(features.item(0).getGeometry()));
-    });
-    map.addInteraction(modify);
+    map.addInteraction(pointer);
   }
 
   show(geometry, isReadOnly) {
-    this.#features.clear();
-    const features = this.#paint(geometry ? [[geometry, isReadOnly ? OUTLINE : [OUTLINE, VERTICES]]] : []);
-    if (!isReadOnly) this.#features.extend(features);
+    const editable = (!isReadOnly && geometry) || null;
+    if (editable !== this.#geometry) this.#held = undefined;
+    this.#geometry = editable;
+    this.#showGrip();
+    this.#draw(geometry);
+  }
+
+  #draw(geometry) {
+    const vertices = this.#geometry && { type: "MultiPoint", coordinates: positions(geometry) };
+    this.#paint([
+      [geometry, OUTLINE],
+      [vertices, VERTICES],
+    ]);
+  }
+
+  #showGrip(coordinates) {
+    this.#paintGrip(coordinates ? [[{ type: "Point", coordinates }, GRIP]] : []);
+  }
+
+  #drag(to) {
+    const { vertex, edge } = this.#held;
+    const reshape = vertex ? withMoved : withVertex;
+    this.#draw((this.#held.dragged = reshape(this.#geometry, vertex ?? edge, to)));
+    this.#showGrip(to);
+  }
+
+  // The nearest vertex within reach, or else the nearest edge.
+  #gripAt(pixel) {
+    if (!this.#geometry) return undefined;
+    const map = this.#map;
+    const corners = [-REACH_PIXELS, REACH_PIXELS].map((step) => map.toPosition(pixel.map((at) => at + step)));
+    const around = ol.boundingExtent(corners);
+    const nearest = (grips) =>
+      grips
+        .map((grip) => ({ ...grip, distance: Math.hypot(grip.at[0] - pixel[0], grip.at[1] - pixel[1]) }))
+        .filter(({ distance }) => distance <= REACH_PIXELS)
+        .sort((a, b) => a.distance - b.distance)[0];
+    const onVertices = positions(this.#geometry)
+      .filter((vertex) => ol.containsCoordinate(around, vertex))
+      .map((vertex) => ({ vertex, at: map.toPixel(vertex) }));
+    const onEdges = edges(this.#geometry)
+      .filter((edge) => ol.intersects(around, ol.boundingExtent(edge)))
+      .map((edge) => ({ edge, at: ol.closestOnSegment(pixel, edge.map(map.toPixel, map)) }));
+    const grip = nearest(onVertices) ?? nearest(onEdges);
+    return grip && { ...grip, position: grip.vertex ?? map.toPosition(grip.at) };
   }
 }

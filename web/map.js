@@ -10,8 +10,6 @@ const format = new ol.GeoJSON();
 export const readGeometry = (geometry) =>
   positions(geometry).length ? format.readGeometry(geometry) : undefined;
 
-export const writeGeometry = (geometry) => format.writeGeometryObject(geometry);
-
 // `colour` is #rrggbb.
 export function styleOf({ colour, width = 1, dash, fill = `${colour}40`, radius = 3 + width / 2, zIndex }) {
   const paint = {
@@ -99,7 +97,7 @@ export class MapView {
   }
 
   // Adds a layer above the collections and the earlier overlays. Returns a function that replaces what it
-  // shows by a list of [geometry, style], and returns their features.
+  // shows by a list of [geometry, style].
   overlay() {
     const source = new ol.VectorSource({ wrapX: false });
     this.#map.addLayer(new ol.VectorLayer({ source, zIndex: ++this.#overlays }));
@@ -111,7 +109,6 @@ export class MapView {
       });
       source.clear(true);
       source.addFeatures(features);
-      return features;
     };
   }
 }

@@ -22,21 +22,22 @@ async function textFields(root, collection, signal) {
     .sort((a, b) => a.length - b.length);
 }
 
-// Returns {matches, isPartial}, where a match is {collection, id, geometry, name, isExact}. Fields that look
-// like names are searched first, and other text only if they hold nothing.
-export async function findByName(root, collections, text, { bbox, signal }) {
+// Returns {matches, isPartial}, where a match is {collection, id, geometry, distance, name, isExact}. They
+// are the nearest to `near`. Fields that look like names are searched first, and other text only if they
+// hold nothing.
+export async function findByName(root, collections, text, { near, bbox, signal }) {
   const fieldsOf = await Promise.all(collections.map((id) => textFields(root, id, signal)));
   const search = async (collection, fields, condition) => {
     const filter = fields.map((field) => `CASEI(${quoted(field, '"')}) ${condition}`).join(" OR ");
-    const query = `limit=${MOST_MATCHES}&track=false&filter=${encodeURIComponent(filter)}`;
+    const query = `near=${near}&limit=${MOST_MATCHES}&track=false&filter=${encodeURIComponent(filter)}`;
     const page = await get(`${itemsPath(root, collection)}?${query}${bbox ? `&bbox=${bbox}` : ""}`, {
       signal,
     });
-    const matches = page.features.map(({ id, geometry, properties }) => {
+    const matches = page.features.map(({ id, geometry, distance, properties }) => {
       const values = fields.map((field) => String(properties[field] ?? ""));
       const exact = values.find((value) => fold(value) === fold(text));
       const name = exact ?? values.find((value) => fold(value).includes(fold(text))) ?? text;
-      return { collection, id, geometry, name, isExact: exact !== undefined };
+      return { collection, id, geometry, distance, name, isExact: exact !== undefined };
     });
     return { matches, isPartial: hasMore(page) };
   };

@@ -28,7 +28,7 @@ export class Sharing {
 
   show() {
     const { id, owner, reviewers, approvedBy } = this.workspaces.current ?? {};
-    const canApprove = owner && owner !== account.name && !approvedBy && this.changes.shown;
+    const canApprove = owner && owner !== account.name && !account.reader && !approvedBy && this.changes.shown;
     byId("approve").hidden = !canApprove;
     byId("approval").hidden = !approvedBy;
     byId("approved").textContent = `Approved by ${approvedBy}`;

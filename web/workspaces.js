@@ -112,8 +112,10 @@ export class Workspaces {
     if (!this.#askToLeave()) return false;
     if (!this.#retryKeys.has(path)) this.#retryKeys.set(path, newRetryKey());
     const headers = { "Idempotency-Key": this.#retryKeys.get(path) };
-    const { json } = await request("POST", path, { body, headers }).catch((error) => {
+    const { json } = await this.editor.waitFor(request("POST", path, { body, headers })).catch((error) => {
       if (!isPassing(error)) this.#retryKeys.delete(path);
+      const place = this.#id ? "in the same workspace" : "on the live map";
+      error.message = `You are still ${place}: ${error.message}`;
       throw error;
     });
     this.#retryKeys.delete(path);
@@ -135,6 +137,7 @@ export class Workspaces {
     try {
       await this.refusals.of(request("POST", `${this.layers.root}/commit`), this, "Not committed");
     } catch (error) {
+      this.list(); // An approval may have ended.
       const needsRebase = error.status === 409 || error.problem?.code === "collection-deleted";
       if (needsRebase && id === this.#id) return this.clashes.offerRebase(error.message);
       throw error;

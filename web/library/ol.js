@@ -2,9 +2,9 @@
 
 import "ol/ol.css";
 
-export { default as Collection } from "ol/Collection.js";
 export { default as ScaleLine } from "ol/control/ScaleLine.js";
 export { default as Zoom } from "ol/control/Zoom.js";
+export { closestOnSegment } from "ol/coordinate.js";
 export {
   boundingExtent,
   buffer,
@@ -18,7 +18,7 @@ export {
 export { default as Feature } from "ol/Feature.js";
 export { default as GeoJSON } from "ol/format/GeoJSON.js";
 export { defaults as defaultInteractions } from "ol/interaction/defaults.js";
-export { default as Modify } from "ol/interaction/Modify.js";
+export { default as Pointer } from "ol/interaction/Pointer.js";
 export { default as VectorLayer } from "ol/layer/Vector.js";
 export { default as VectorImageLayer } from "ol/layer/VectorImage.js";
 export { default as OpenLayersMap } from "ol/Map.js";
