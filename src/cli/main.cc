@@ -1,4 +1,5 @@
 #include "cli/commands.h"
+#include "cli/option_values.h"
 #include "cli/process.h"
 
 // jemalloc's settings.
@@ -39,6 +40,7 @@ int main(int argc, char** argv) try {
   varde::add_account_command(app);
   varde::add_certs_command(app);
   varde::add_check_command(app);
+  varde::read_values_strictly(app);
   app.failure_message([](const CLI::App* failed, const CLI::Error& error) {
     const bool lacks_command = std::string_view(error.what()) == CLI::RequiredError::Subcommand(1).what();
     return lacks_command ? failed->help() : CLI::FailureMessage::simple(failed, error);
