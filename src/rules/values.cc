@@ -24,6 +24,16 @@ long double number_in(BytesView value) {
   return parse_number<double>(value).value_or(0);
 }
 
+// As RFC 3339 has it, but the zone may be left out.
+bool is_date_time(BytesView value) {
+  static const RE2 kTime(
+      R"([Tt]([01]\d|2[0-3]):[0-5]\d:([0-5]\d|60)(\.\d+)?([Zz]|[+-]([01]\d|2[0-3]):[0-5]\d)?)");
+  constexpr size_t kDateChars = 10;
+  const std::string text = json::unquote(value);
+  return text.size() > kDateChars && kind_of(json::quote(text.substr(0, kDateChars))) == ValueKind::date &&
+         RE2::FullMatch(text.substr(kDateChars), kTime);
+}
+
 std::string_view type_of(BytesView value) {
   if (is_number(value)) return "number";
   if (value.front() == '"') return "string";
@@ -205,7 +215,7 @@ std::string Constraint::complain_of_scalar(BytesView value) const {
 std::string Constraint::complain_of_text(BytesView value) const {
   if (format_ == "date" && kind_of(value) != ValueKind::date)
     return fmt::format("must be a date such as 2024-02-29, not {}", shown(value));
-  if (format_ == "date-time" && kind_of(value) != ValueKind::date_time)
+  if (format_ == "date-time" && !is_date_time(value))
     return fmt::format("must be a time such as 2024-02-29T12:00:00Z, not {}", shown(value));
   if (!pattern_ && length_.least == 0 && length_.most >= value.size()) return {};
   const std::string text = json::unquote(value);
