@@ -20,6 +20,11 @@ Result<Role> parse_role(BytesView text) {
   return static_cast<Role>(found - kRoles.begin());
 }
 
+std::string hex_digest(std::string_view text) {
+  const auto bits = hash128(text);
+  return fmt::format("{:016x}{:016x}", bits[0], bits[1]);
+}
+
 }  // namespace
 
 Reply list_accounts(Call& call) {
@@ -39,15 +44,28 @@ Reply issue_token(Call& call) {
   CO_TRY(check_account_name(call.id));
   const Role role = CO_TRY(parse_role(call.request.body));
   // Ids give the host's random numbers away. The entropy is what makes this unguessable.
-  const auto bits = hash128(fmt::format("{} {}", call.access->entropy, call.env.random().next()));
-  const std::string token = fmt::format("{}.{:016x}{:016x}", call.id, bits[0], bits[1]);
-  CO_TRY(co_await call.admin.set_account(call.id, Account{role, hash128(token)}, call.deadline()));
+  const std::string salt =
+      call.earlier ? call.earlier->note.substr(0, call.earlier->note.find(' '))
+                   : hex_digest(fmt::format("{} {}", call.access->entropy, call.env.random().next()));
+  // A repeat gives the same token. The catalogue has only the salt, and the rest is its sender's secret.
+  const std::string token =
+      call.id + '.' +
+      hex_digest(
+          fmt::format("{} {} {}", salt, call.header("authorization").value_or(""), CO_TRY(call.retry_key())));
+  const Bytes note = salt + ' ' + hex_digest(token);
+  if (!call.earlier) {
+    CO_TRY(co_await call.admin.set_account(call.id, Account{role, hash128(token)},
+                                           call.errand(call.deadline(), note)));
+  } else if (call.earlier->note != note) {
+    co_return Error{Errc::conflict,
+                    "this token has been issued, and is shown again only for the same Authorization"};
+  }
   co_return respond(200, JsonText::object({{"name", call.id}, {"role", name_of(role)}, {"token", token}}));
 }
 
 Reply revoke_account(Call& call) {
   CO_TRY(check_account_name(call.id));
-  CO_TRY(co_await call.admin.set_account(call.id, std::nullopt, call.deadline()));
+  CO_TRY(co_await call.admin.set_account(call.id, std::nullopt, call.errand(call.deadline())));
   co_return no_content();
 }
 

@@ -4,9 +4,11 @@
 
 #include "api/access.h"
 #include "api/compression.h"
+#include "api/keys.h"
 #include "api/preconditions.h"
 #include "api/routes.h"
 #include "catalog/admin.h"
+#include "db/tokens.h"
 
 namespace varde {
 namespace {
@@ -135,10 +137,30 @@ Reply reconsider(Call& call, const Route& route, Result<HttpResponse> response, 
   co_return std::move(response);
 }
 
+// A session that a restore has robbed of commits is told once, and then goes on with a token of this cluster.
+Status tell_of_restore(Call& call) {
+  if (call.foreign_session.empty()) return Done{};
+  Status whole = call.database.check_not_lost(call.foreign_session);
+  if (!whole) call.foreign_session = {};
+  return whole;
+}
+
+// Until it has been told, it keeps the token that shows its loss. So it does while a restore may yet come.
+std::string session_in_reply(const Call& call) {
+  if (!call.foreign_session.empty()) {
+    const CatalogView& view = call.catalog.view();
+    const bool is_new = !view.restore && view.collections.empty() && view.definitions.deleted.empty();
+    if (is_new || view.restoring() || !call.database.check_not_lost(call.foreign_session))
+      return std::string(call.foreign_session);
+  }
+  return call.database.format_session(call.session);
+}
+
 Reply dispatch(Call& call) {
   if (!is_text(call.request)) co_return Error{Errc::invalid, "the URL or a header is not UTF-8"};
   if (const auto token = call.header("varde-session"); token && !token->empty()) {
     call.session.token = CO_TRY(call.database.parse_session(*token));
+    if (!call.session.token && time_of_session(*token) != kNever) call.foreign_session = *token;
   }
   std::string_view query = call.request.target;
   std::string_view path = take_until(query, '?');
@@ -159,14 +181,16 @@ Reply dispatch(Call& call) {
       co_await refresh_if_possible(call);
       if (const char* why = why_closed(call.catalog.view())) co_return Error{Errc::unavailable, why};
     }
+    if (method != "GET") CO_TRY(call.retry_key());
     // Not a write, which may be the repeat of a commit that the backup has.
-    if (!call.session.token && method == "GET" && concerns_the_map(call, route))
-      CO_TRY(call.database.check_not_lost(call.header("varde-session").value_or("")));
+    const bool may_tell = method == "GET" && concerns_the_map(call, route);
+    if (may_tell) CO_TRY(tell_of_restore(call));
     const uint64_t revision = call.catalog.view().definitions.revision;
     const Instant deadline = call.deadline();
-    Result<HttpResponse> response = co_await route.handler(call);
+    Result<HttpResponse> response = co_await run_once(call, route);
     if (!response && may_be_outdated(call, route, response))
       response = co_await reconsider(call, route, std::move(response), revision, deadline);
+    if (may_tell) CO_TRY(tell_of_restore(call));  // This host may only now have heard of it.
     // A read has no outcome to be unsure of.
     if (method == "GET" && (response.is(Errc::outcome_unknown) || response.is(Errc::io))) {
       co_return Error{Errc::unavailable, response.error().detail};
@@ -204,7 +228,7 @@ Task<HttpResponse> Api::handle(HttpRequest request) {
   HttpResponse response = result ? *std::move(result) : problem(result.error());
   // A refusal may rest on the newest commits, so no follower may show the client a map without them.
   if (response.status >= 400 && response.status < 429) services_.database.catch_up(call.session);
-  response.headers.emplace_back("Varde-Session", services_.database.format_session(call.session));
+  response.headers.emplace_back("Varde-Session", session_in_reply(call));
   if (cluster != 0) response.headers.emplace_back("Varde-Cluster", format_hex(cluster));
   correct_route(call, response);
   response.reserved = std::move(call.session.reserved);

@@ -7,10 +7,7 @@
 namespace varde::api {
 
 // What the body asks for, if anything. Fails if the caller or the cluster cannot have that.
-Task<Result<std::optional<bool>>> wanted_approval(Call& call, const JsonObject& body,
-                                                  const Collection& collection, Instant deadline);
-
-// Returns once every shard heeds it. Errc::stale if the collection has changed meanwhile.
-Task<Status> set_approval(Call& call, Collection& collection, bool required, Instant deadline);
+Task<Result<std::optional<bool>>> wanted_approval(Call& call, const JsonObject& body, bool is_required,
+                                                  Instant deadline);
 
 }  // namespace varde::api

@@ -41,6 +41,7 @@ struct Call : Services {
   // Of a request to the catalogue that has a retry key: the record that this try would leave, and that of an
   // earlier try, which has done the work. See keys.h.
   std::optional<KeyedRequest> keyed, earlier;
+  std::string_view foreign_session;  // Its Varde-Session, if another cluster signed that.
 
   [[nodiscard]] std::optional<std::string_view> parameter(std::string_view name) const;
   [[nodiscard]] std::optional<std::string_view> header(std::string_view lower_case_name) const;

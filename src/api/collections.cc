@@ -35,25 +35,31 @@ Bytes constraining_keywords(JsonElement schema) {
     if (member.key != R"("properties")" && !rules::is_annotation(json::unquote(member.key)))
       keywords.add(member);
   }
-  Bytes object = keywords.finish();
-  return object == "{}" ? Bytes() : object;
+  return keywords.finish();
+}
+
+Result<Bytes> checked_encoding(const Description& description) {
+  Bytes encoded = description.encoded();
+  if (encoded.size() <= kMaxDescriptionBytes) return encoded;
+  return fail(Errc::too_large, "title, description and schema may take {} bytes in all",
+              kMaxDescriptionBytes);
+}
+
+Result<Description> retitled(Description description, const JsonObject& body) {
+  description.title = TRY(body.find<std::string_view>("title")).value_or(description.title);
+  description.about = TRY(body.find<std::string_view>("description")).value_or(description.about);
+  return description;
 }
 
 Result<Bytes> amended(const Call& call, Description description, const JsonObject& body) {
-  description.title = TRY(body.find<std::string_view>("title")).value_or(description.title);
-  description.about = TRY(body.find<std::string_view>("description")).value_or(description.about);
+  description = TRY(retitled(description, body));
   std::string properties, keywords;
   if (const auto schema = TRY(body.find<JsonElement>("schema"))) {
     description.properties = properties = TRY(declared_properties(*schema));
     if (call.catalog.format() >= kFenceFormat) keywords = constraining_keywords(*schema);
     description.keywords = keywords;
   }
-  Bytes encoded = description.encoded();
-  if (encoded.size() > kMaxDescriptionBytes) {
-    return fail(Errc::too_large, "title, description and schema may take {} bytes in all",
-                kMaxDescriptionBytes);
-  }
-  return encoded;
+  return checked_encoding(description);
 }
 
 // `amended` drops keywords until the upgrade has ended, so rules must be made from what it gives after this.
@@ -145,6 +151,82 @@ Task<Result<Collection>> named_collection(Call& call) {
   co_return co_await look_up(call, [&call] { return find_collection(call, call.collection); });
 }
 
+// What the body leaves out stays as it is. A schema that is enforced, or proposed, is kept with the rules.
+Task<Result<Terms>> amended(Call& call, const JsonObject& body, Terms terms,
+                            std::optional<Description> schema, Instant deadline) {
+  const Duration history = CO_TRY(history_in(body, terms.history));
+  if (history < terms.history && !call.session.admin)
+    co_return Error{Errc::forbidden, "only an admin may shorten a collection's history"};
+  const std::optional<bool> approval =
+      CO_TRY(co_await wanted_approval(call, body, terms.needs_approval, deadline));
+  Description description = CO_TRY(retitled(Description::of(terms.description.view()), body));
+  if (schema)
+    std::tie(description.properties, description.keywords) = std::pair(schema->properties, schema->keywords);
+  co_return Terms{CO_TRY(checked_encoding(description)), history, approval.value_or(terms.needs_approval)};
+}
+
+// Every decision is made on `was`, and one command carries them all out, or fails with Errc::stale.
+Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection& was, Instant deadline) {
+  CO_TRY(co_await check_can_enforce(call, body, deadline));
+  const Bytes described = CO_TRY(amended(call, Description::of(was), body));
+  const Description description = Description::of(BytesView(described));
+  Collection wanted = was;
+  const Asked asked = CO_TRY(co_await change_rules(call, body, wanted, description, deadline));
+  const auto schema = wanted.binding_rules().empty() ? std::optional(description) : std::nullopt;
+  // What comes with new rules waits for them. What comes later must not be undone when they stand.
+  if (is_being_checked(wanted) && (asked.proposal != 0 || wanted.proposal->terms)) {
+    std::optional<Terms>& terms = wanted.proposal->terms;
+    terms = CO_TRY(co_await amended(call, body, terms.value_or(was.terms()), schema, deadline));
+  }
+  const Terms terms = CO_TRY(co_await amended(call, body, was.terms(), schema, deadline));
+  if (asked.proposal == 0) wanted.set(terms);
+  if (wanted.proposal && wanted.proposal->terms == wanted.terms()) wanted.proposal->terms.reset();
+  if (wanted.proposal && wanted.proposal->terms)
+    CO_TRY(co_await call.database.await_format(kProposedTermsFormat, deadline));
+
+  if (call.keyed) call.keyed->proposal = asked.proposal;
+  Errand errand = call.errand(deadline, format_hex(was.id));
+  Collection redescribed = was;
+  redescribed.description = wanted.description;
+  // Describing revises nothing, so no writer has to plan again. But it would not notice new rules.
+  const bool only_describes =
+      wanted == redescribed && !(was.proposal && was.proposal->terms) &&
+      (call.catalog.format() < kFenceFormat || !CO_TRY(body.find<JsonElement>("schema"))) &&
+      asked.proposal == 0;
+  if (only_describes) {
+    CO_TRY(co_await call.catalog.describe_collection(was, wanted.description, std::move(errand)));
+  } else {
+    CO_TRY(co_await call.database.check_can_fence(deadline));
+    CO_TRY(co_await call.catalog.redefine_collection(was, wanted, std::move(errand)));
+  }
+  co_return asked;
+}
+
+// The collection that an earlier try made.
+Result<Collection> made_by(const Call& call, const Collection& wanted) {
+  Result<Collection> earlier = find_collection(call, wanted.name);
+  if (earlier && earlier->request == wanted.request) return earlier;
+  return Error{Errc::deleted, "the collection that this Idempotency-Key made has been deleted"};
+}
+
+Task<Result<Collection>> make(Call& call, const JsonObject& body, Collection& wanted, Instant deadline) {
+  if (wanted.history > 0s) CO_TRY(co_await call.database.await_format(kHistoryFormat, deadline));
+  wanted.needs_approval = CO_TRY(co_await wanted_approval(call, body, false, deadline)) == true;
+  CO_TRY(co_await check_can_enforce(call, body, deadline));
+  wanted.description = CO_TRY(amended(call, Description::of(wanted), body));  // The upgrade may have ended.
+  CO_TRY(co_await add_rules(call, body, wanted));
+  Result<Collection> made = co_await call.catalog.create_collection(wanted, call.errand(deadline));
+  while (made.is(Errc::stale)) {
+    if (!co_await call.database.fence(deadline) || call.env.now() >= deadline)
+      co_return Error{Errc::unavailable,
+                      "the deletion of the last collection of that name has yet to reach every shard"};
+    made = co_await call.catalog.create_collection(wanted, call.errand(deadline));
+  }
+  if (made || wanted.request == 0) co_return made;
+  const Result<Collection> earlier = made_by(call, wanted);
+  co_return earlier ? earlier : made;
+}
+
 }  // namespace
 
 Reply list_collections(Call& call) {
@@ -174,27 +256,13 @@ Reply create_collection(Call& call) {
                                 "noOverlap", "notCrossedBy", "historySeconds", "requireApproval"}));
   if (call.catalog.format() < kFenceFormat) co_await refresh_if_possible(call);
   Collection wanted = CO_TRY(parse_collection(call, body));
-  if (wanted.history > 0s) CO_TRY(co_await call.database.await_format(kHistoryFormat, call.deadline()));
-  wanted.needs_approval = CO_TRY(co_await wanted_approval(call, body, wanted, call.deadline())) == true;
-  CO_TRY(co_await check_can_enforce(call, body, call.deadline()));
-  wanted.description = CO_TRY(amended(call, Description::of(wanted), body));  // The upgrade may have ended.
-  CO_TRY(co_await add_rules(call, body, wanted));
   if (const std::string key = CO_TRY(call.retry_key_with_body()); !key.empty())
     wanted.request = hash128(key + call.session.user)[0];
   const Instant deadline = call.deadline();
-  Result<Collection> made = co_await call.catalog.create_collection(wanted, deadline);
-  while (made.is(Errc::stale)) {
-    if (!co_await call.database.fence(deadline) || call.env.now() >= deadline)
-      co_return Error{Errc::unavailable,
-                      "the deletion of the last collection of that name has yet to reach every shard"};
-    made = co_await call.catalog.create_collection(wanted, deadline);
-  }
-  if (!made) {
-    const Result<Collection> earlier = find_collection(call, wanted.name);
-    if (wanted.request == 0 || !earlier || earlier->request != wanted.request) co_return made.error();
-    made = earlier;
-  }
-  const Collection settled = CO_TRY(co_await await_rules(call, *made, deadline));
+  const Collection made =
+      CO_TRY(call.earlier ? made_by(call, wanted) : co_await make(call, body, wanted, deadline));
+  const Collection settled = CO_TRY(co_await await_rules(call, made, deadline));
+  wanted.needs_approval = CO_TRY(body.find<bool>("requireApproval")) == true;
   wanted.rules = settled.rules;
   wanted.proposal = settled.proposal;
   const std::string url = call.collection_url(wanted.name);
@@ -213,49 +281,32 @@ Reply get_collection(Call& call) {
 Reply patch_collection(Call& call) {
   const Instant deadline = call.deadline();
   JsonParser parser;
+  const Result<JsonObject> body = JsonObject::parse(parser, call.request.body,
+                                                    {"title", "description", "schema", "enforce", "noOverlap",
+                                                     "notCrossedBy", "historySeconds", "requireApproval"});
+  std::optional<CollectionId> id;
+  if (call.earlier) id = static_cast<CollectionId>(parse_hex(call.earlier->note).value_or(0));
   for (;;) {
     // What looks like no change is not sent to the catalogue, so a cached collection will not do.
     if (const Status refreshed = co_await call.catalog.refresh(deadline); !refreshed)
       co_return Error{Errc::unavailable, refreshed.error().detail};
-    Collection collection = CO_TRY(find_collection(call, call.collection));
-    const JsonObject body =
-        CO_TRY(JsonObject::parse(parser, call.request.body,
-                                 {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy",
-                                  "historySeconds", "requireApproval"}));
-    const Duration history = CO_TRY(history_in(body, collection.history));
-    if (history < collection.history && !call.session.admin)
-      co_return Error{Errc::forbidden, "only an admin may shorten a collection's history"};
-    const Collection found = collection;
-    const std::optional<bool> approval = CO_TRY(co_await wanted_approval(call, body, collection, deadline));
-    CO_TRY(co_await check_can_enforce(call, body, deadline));
-    const Result<Violations> against = co_await change_rules(
-        call, body, collection, CO_TRY(amended(call, Description::of(collection), body)), deadline);
+    const Collection was = CO_TRY(id ? find_collection(call, *id) : find_collection(call, call.collection));
+    id = was.id;
+    CO_TRY(body);
+    const Result<Asked> asked = call.earlier ? Asked{.proposal = call.earlier->proposal}
+                                             : co_await change(call, *body, was, deadline);
+    if (asked.is(Errc::stale)) continue;
+    const Result<Violations> against = co_await await_verdict(call, was.id, CO_TRY(asked), deadline);
     if (against.is(Errc::stale)) continue;
     if (!CO_TRY(against).empty()) co_return refuse_violations(*against);
-    if (history != collection.history) {
-      const Collection was = collection;
-      collection.history = history;
-      const Status kept = co_await call.database.redefine(was, collection, deadline);
-      if (kept.is(Errc::stale)) continue;
-      CO_TRY(kept);
-    } else if (CO_TRY(body.find<JsonElement>("historySeconds"))) {
-      CO_TRY(co_await call.database.fence(deadline));  // It may be a repeat.
-    }
-    if (approval) {
-      const Status set = co_await set_approval(call, collection, *approval, deadline);
-      if (set.is(Errc::stale)) continue;
-      CO_TRY(set);
-    }
-    const Bytes description = CO_TRY(amended(call, Description::of(collection), body));
-    const Status changed = co_await call.catalog.describe_collection(collection, description, deadline);
-    if (changed.is(Errc::stale)) continue;
-    if (!changed && collection != found)
-      co_return fail(Errc::outcome_unknown, "only part of it has been done, so repeat it: {}",
-                     changed.error().detail);
-    CO_TRY(changed);
-    collection.description = description;
-    const int status = is_being_checked(collection) ? 202 : 200;
-    co_return respond(status, describe(co_await summarise(call, std::move(collection))));
+
+    Collection collection = CO_TRY(find_collection(call, was.id));
+    const bool waits = is_being_checked(collection) && collection.proposal->id == asked->proposal;
+    // Even without a change, since it may be the repeat of a request that died before it had told the shards.
+    if (!waits &&
+        (CO_TRY(body->find<JsonElement>("historySeconds")) || CO_TRY(body->find<bool>("requireApproval"))))
+      CO_TRY(co_await call.database.fence(deadline));
+    co_return respond(waits ? 202 : 200, describe(co_await summarise(call, std::move(collection))));
   }
 }
 

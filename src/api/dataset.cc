@@ -1,5 +1,7 @@
 #include "api/dataset.h"
 
+#include "api/query.h"
+
 namespace varde::api {
 namespace {
 
@@ -26,6 +28,7 @@ Description Description::of(const Collection& collection) {
   if (collection.rules) {
     description.properties = collection.rules->properties;
     description.keywords = collection.rules->keywords;
+    if (description.keywords.empty()) description.keywords = kNoKeywords;
   }
   return description;
 }
@@ -153,8 +156,7 @@ Result<Dataset> find_dataset(const Call& call, std::string_view name) {
   const Collection& collection = *TRY(cached(call, name));
   for (const std::string_view parameter : {"snapshot", "since"}) {
     if (!collection.succession) break;
-    if (parse_timestamp(call.parameter(parameter).value_or("")).value_or(kForever) <
-        collection.succession->since)
+    if (TRY(timestamp_parameter(call, parameter)).value_or(kForever) < collection.succession->since)
       return fail(Errc::deleted, "'{}' has been deleted and made anew since that time: search again", name);
   }
   return Dataset::of(collection);

@@ -13,7 +13,8 @@ struct Description {
   Crs storage;
   std::string_view title, about;
   std::string_view properties;  // The `properties` object of a JSON Schema, or empty if none was declared.
-  std::string_view keywords;    // An object of its other keywords that constrain, or empty.
+  std::string_view keywords;  // An object of its other keywords that constrain. Empty if they were not kept.
+  static constexpr std::string_view kNoKeywords = "{}";
   static constexpr std::tuple kAdded{Added{2, &Description::keywords}};
 
   static bool readable(const Collection& collection);

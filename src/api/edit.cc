@@ -1,5 +1,7 @@
 #include "api/edit.h"
 
+#include "api/keys.h"
+
 namespace varde::api {
 namespace {
 
@@ -94,11 +96,14 @@ Task<Result<Edit>> Edit::of(Call& call, FunctionRef<Task<Status>(Edit&)> read) {
   constexpr size_t kSmallBody = 4 << 20, kMemoryPerByte = 6;
   Edit edit(call);
   edit.transaction = {.workspace = call.workspace, .retry_key = CO_TRY(call.retry_key())};
+  edit.transaction.conditions.tracked = CO_TRY(call.flag("track", true));
   if (const size_t bytes = call.request.body.size(); bytes > kSmallBody) {
     edit.reserved_ =
         CO_TRY(co_await call.database.reserve(kMemoryPerByte * bytes, call.env.now() + kRequestTime / 2));
   }
-  CO_TRY(co_await read(edit));
+  Status was_read = co_await read(edit);
+  if (!edit.transaction.retry_key.empty()) was_read = co_await edit.settle(std::move(was_read));
+  CO_TRY(was_read);
   for (size_t which = 0; which < edit.predecessors_; ++which) {
     Edit earlier(call);
     earlier.transaction = {.workspace = call.workspace, .retry_key = edit.transaction.retry_key};
@@ -110,9 +115,35 @@ Task<Result<Edit>> Edit::of(Call& call, FunctionRef<Task<Status>(Edit&)> read) {
   co_return std::move(edit);
 }
 
+Task<Status> Edit::settle(Status read) {
+  Call& call = *call_;
+  CO_TRY(co_await check_not_refused(call));
+  if (read && converts_) transaction.retry.as_sent = co_await digest_of(call);
+  if (read || !missing_ || read.is(Errc::unavailable)) co_return read;
+  const Error refusal = read.is(Errc::not_found) ? read.error() : missing_->second;
+  const Status remembered = co_await remember_missing(call, missing_->first, refusal);
+  if (remembered.is(Errc::stale))
+    co_return Error{Errc::unavailable, "its collection has only just been made"};
+  co_return remembered ? refusal : remembered.error();
+}
+
+// An earlier try may have been committed before the deletion, also to other collections. To find its record,
+// the request must be read as it was then.
+Result<Dataset> Edit::deleted_dataset(std::string_view collection, Error missing) {
+  missing_ = {std::string(collection), missing};
+  const Tombstone* tombstone = call_->catalog.view().last_tombstone(collection);
+  if (tombstone == nullptr || transaction.retry_key.empty()) return missing;
+  if (!transaction.retry.refusal) transaction.retry.refusal = std::move(missing);
+  Dataset dataset{.id = tombstone->lineage};
+  std::tie(dataset.client_ids, dataset.storage) = TRY((decode<std::pair<bool, Crs>>(tombstone->dialect)));
+  return dataset;
+}
+
 Task<Status> Edit::aim_at(std::string_view collection) {
   Call& call = *call_;
-  Dataset dataset = CO_TRY(co_await look_up(call, [&] { return find_dataset(call, collection); }));
+  Result<Dataset> found = co_await look_up(call, [&] { return find_dataset(call, collection); });
+  if (found.is(Errc::not_found)) found = deleted_dataset(collection, found.error());
+  Dataset dataset = CO_TRY(std::move(found));
   if (const std::optional<Succession> succession = dataset.succession) {
     if (transaction.successors.lineages.emplace(dataset.id, succession->lineage).second) {
       transaction.successors.since = std::max(transaction.successors.since, succession->since);
@@ -148,6 +179,7 @@ Task<Status> Edit::add(Stated& stated) {
 
 Status Edit::append(Result<Write>&& write, Bytes&& client_id) {
   if (!write) return write.error();
+  converts_ |= write->converted.geometry != nullptr;
   if (!client_id.empty()) {
     client_ids.resize(transaction.size());
     client_ids.push_back(std::move(client_id));

@@ -41,6 +41,9 @@ class Edit {
  private:
   explicit Edit(Call& call) : call_(&call), deadline_(call.deadline()) {}
 
+  // Gives the error with which `read` ended, unless the request has had another result.
+  Task<Status> settle(Status read);
+  Result<Dataset> deleted_dataset(std::string_view collection, Error missing);
   Status append(Result<Write>&& write, Bytes&& client_id);
 
   Call* call_;
@@ -49,6 +52,8 @@ class Edit {
   std::optional<std::pair<std::string, Target>> last_target_;
   size_t predecessors_ = 0;  // The most that a collection has in other dialects.
   std::optional<size_t> as_predecessor_;
+  std::optional<std::pair<std::string, Error>> missing_;  // The last collection that was not found.
+  bool converts_ = false;
 };
 
 }  // namespace varde::api

@@ -71,8 +71,13 @@ Task<Result<std::optional<Rules>>> wanted_rules(Call& call, const JsonObject& bo
   }
   Rules rules = latest.value_or(Rules{});
   if (!latest || CO_TRY(body.find<JsonElement>("schema"))) {
+    if (!description.properties.empty() && description.keywords.empty())
+      co_return Error{
+          Errc::unprocessable,
+          R"(an earlier version stored this schema, and may have dropped keywords such as "required": )"
+          R"(send "schema" again with "enforce")"};
     rules.properties = description.properties;
-    rules.keywords = description.keywords;
+    rules.keywords = description.keywords == Description::kNoKeywords ? "" : description.keywords;
     CO_TRY(rules::Schema::compile(rules.properties, rules.keywords));
   }
   rules.no_overlap = no_overlap.value_or(rules.no_overlap);
@@ -134,35 +139,57 @@ Task<Result<Collection>> await_rules(Call& call, Collection collection, Instant 
   co_return find_collection(call, collection.id);
 }
 
-Task<Result<Violations>> change_rules(Call& call, const JsonObject& body, Collection& collection,
-                                      Bytes description, Instant deadline) {
-  const std::optional<Rules> rules =
-      CO_TRY(co_await wanted_rules(call, body, collection, Description::of(BytesView(description))));
+Task<Result<Asked>> change_rules(Call& call, const JsonObject& body, Collection& collection,
+                                 Description description, Instant deadline) {
   const bool is_asked = CO_TRY(body.find<bool>("enforce")) || CO_TRY(body.find<bool>("noOverlap")) ||
                         CO_TRY(body.find<JsonElement>("notCrossedBy")) ||
                         CO_TRY(body.find<JsonElement>("schema"));
-  if (!is_asked) co_return Violations();
-  if (rules != latest_rules(collection) || (collection.proposal && !is_being_checked(collection))) {
-    const auto loosens = [&](const Rules* known) { return may_loosen(rules, *known); };
-    if (!call.session.admin && std::ranges::any_of(collection.binding_rules(), loosens))
-      co_return Error{Errc::forbidden, "only an admin may end a rule, or change a schema that is enforced"};
-    Collection wanted = collection;
-    wanted.proposal.reset();
-    if (!rules) {
-      wanted.rules.reset();
-      wanted.description = description;
-    } else if (rules != collection.rules) {
-      wanted.proposal = proposal_of(call, *rules);
-    }
-    CO_TRY(co_await call.database.check_can_fence(deadline));
-    CO_TRY(co_await call.catalog.redefine_collection(collection, wanted, deadline));
-    collection = std::move(wanted);
+  if (!is_asked) co_return Asked{};
+  const std::optional<Rules> rules = CO_TRY(co_await wanted_rules(call, body, collection, description));
+  if (is_being_checked(collection) && rules == collection.proposal->rules)
+    co_return Asked{collection.proposal->id, rules};
+  const auto loosens = [&](const Rules* known) { return may_loosen(rules, *known); };
+  if (!call.session.admin && std::ranges::any_of(collection.binding_rules(), loosens))
+    co_return Error{Errc::forbidden, "only an admin may end a rule, or change a schema that is enforced"};
+  if (!rules || rules == collection.rules) {
+    collection.rules = rules;
+    collection.proposal.reset();
+    co_return Asked{};
   }
-  collection = CO_TRY(co_await await_rules(call, collection, deadline));
-  if (latest_rules(collection) == rules) co_return Violations();
-  if (!collection.proposal || collection.proposal->rules != rules) co_return Error{Errc::stale};
-  co_await withdraw(call, collection, deadline);
-  co_return collection.proposal->violations;
+  // A refusal of these rules must not take the others with it.
+  if (is_being_checked(collection)) {
+    if (!is_being_checked(CO_TRY(co_await await_rules(call, collection, deadline))))
+      co_return Error{Errc::stale};
+    co_return Error{Errc::unavailable,
+                    "other rules of this collection are being checked: ask again when that has ended"};
+  }
+  collection.proposal = proposal_of(call, *rules);
+  co_return Asked{collection.proposal->id, rules, /*is_first=*/true};
+}
+
+Task<Result<Violations>> await_verdict(Call& call, CollectionId id, Asked asked, Instant deadline) {
+  if (asked.proposal == 0) co_return Violations();
+  co_await call.database.settle_proposal(id, asked.proposal, deadline - kTimeToAnswer);
+  const Collection collection = CO_TRY(find_collection(call, id));
+  if (collection.proposal && collection.proposal->id == asked.proposal) {
+    // Whoever asked first may be watching for the refusal, so no other takes it away.
+    if (asked.is_first && !is_being_checked(collection)) co_await withdraw(call, collection, deadline);
+    co_return collection.proposal->violations;
+  }
+  const KeyedRequest* record = call.keyed ? call.catalog.view().request_with(call.keyed->digest) : nullptr;
+  if (record == nullptr)
+    co_return collection.rules == asked.rules ? Result<Violations>(Violations()) : Error{Errc::stale};
+  if (record->refusal && record->violations.empty()) co_return *record->refusal;
+  co_return record->violations;
+}
+
+Result<HttpResponse> refusal_in(const CatalogView& view, const KeyedRequest& record) {
+  if (record.violations.empty()) return *record.refusal;
+  for (const auto& [name, collection] : view.collections) {
+    if (collection.proposal && collection.proposal->id == record.proposal)
+      return refuse_violations(collection.proposal->violations);
+  }
+  return refuse_violations(record.violations);
 }
 
 bool has_sound_rules(const Collection& collection) {

@@ -48,7 +48,8 @@ Reply create_snapshot(Call& call) {
   const auto bbox = CO_TRY(in_degrees(call, CO_TRY(body.find<Box>("bbox")), "bbox"));
   const Duration lifetime = CO_TRY(body.find<Duration>("seconds")).value_or(kDefaultLifetime);
   const std::string key = CO_TRY(call.retry_key_with_body());
-  if (bbox) co_await refresh_if_possible(call);
+  // The collections fix the area for good.
+  if (bbox) CO_TRY(co_await call.catalog.refresh(call.env.now() + kCatalogPatience));
   const PinScope scope = CO_TRY(co_await pin_scope(call, bbox));
   const Snapshot snapshot =
       CO_TRY(co_await call.database.pin_snapshot(call.session, scope, lifetime, key, call.keyed));
@@ -69,15 +70,17 @@ Reply renew_snapshot(Call& call) {
   const Instant deadline = call.deadline();
   const Pin pin = CO_TRY(co_await named_snapshot(call));
   if (lifetime) CO_TRY(co_await call.database.await_format(2, deadline));
-  const Status renewed = co_await call.catalog.renew_pins(pin.kind, pin.owner, lifetime, deadline);
+  const Bytes reply = describe(pin.owner, pin.at, lifetime.value_or(pin.lifetime)).text();
+  const Status renewed =
+      co_await call.catalog.renew_pins(pin.kind, pin.owner, lifetime, call.errand(deadline, reply));
   if (renewed.is(Errc::history_gone)) co_return no_such_snapshot(call);
   CO_TRY(renewed);
-  co_return respond(200, describe(pin.owner, pin.at, lifetime.value_or(pin.lifetime)));
+  co_return respond(200, kJson, reply);
 }
 
 Reply delete_snapshot(Call& call) {
   const Pin pin = CO_TRY(co_await named_snapshot(call));
-  CO_TRY(co_await call.catalog.release_pins(pin.kind, pin.owner, kForever, call.deadline()));
+  CO_TRY(co_await call.catalog.release_pins(pin.kind, pin.owner, kForever, call.errand(call.deadline())));
   co_return no_content();
 }
 

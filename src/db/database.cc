@@ -7,6 +7,7 @@
 #include "db/feature_history.h"
 #include "db/feed.h"
 #include "db/fence.h"
+#include "db/keys.h"
 #include "db/landing.h"
 #include "db/own_changes.h"
 #include "db/proposals.h"
@@ -23,6 +24,7 @@ struct Database::Parts {
   Backups backups{context};
   Committer committer{context};
   Workspaces workspaces{context, committer};
+  Keys keys{context, committer, workspaces};
   Proposals proposals{context};
   std::map<CollectionId, std::pair<Instant, CollectionSummary>> summaries;  // With their expiry.
 
@@ -45,6 +47,8 @@ Database::Database(Rpc& rpc, Router& router, Catalog& catalog, size_t reply_byte
 Database::~Database() = default;
 
 Backups& Database::backups() { return parts_->backups; }
+
+Keys& Database::keys() { return parts_->keys; }
 
 Task<Status> Database::redefine(Collection was, Collection wanted, Instant deadline) {
   return redefine_collection(parts_->context, std::move(was), std::move(wanted), deadline);
@@ -190,7 +194,7 @@ Task<Status> Database::await_format(Format format, Instant deadline) {
 }
 
 Task<Result<Snapshot>> Database::pin_snapshot(Session& session, PinScope scope, Duration lifetime,
-                                              std::string retry_key, std::optional<KeyedRequest>& /*keyed*/) {
+                                              std::string retry_key, std::optional<KeyedRequest>& keyed) {
   const Context& context = parts_->context;
   const Instant deadline = context.deadline();
   Pin pin{.kind = Pin::Kind::snapshot, .owner = context.env.random().next(), .lifetime = lifetime};
@@ -198,18 +202,26 @@ Task<Result<Snapshot>> Database::pin_snapshot(Session& session, PinScope scope, 
     pin.owner = hash128(retry_key + session.user)[0];
     CO_TRY(co_await context.catalog.refresh(deadline));
   }
+  // An earlier try has made it, and it may have been released since.
+  if (const KeyedRequest* record = keyed ? context.catalog.view().request_with(keyed->digest) : nullptr) {
+    const Timestamp at = parse_timestamp(record->note).value_or(kNever);
+    advance(session, at);
+    co_return Snapshot{pin.owner, at};
+  }
   if (retry_key.empty() || !context.catalog.pin_of(pin.kind, pin.owner)) {
     if (scope.box) pin.area = to_grid(*scope.box);
     context.clock.observe(session.token.value_or(kNever));
     pin.at =
         CO_TRY(co_await Reader(context, deadline).settled_time(scope.projected ? std::nullopt : pin.area));
-    const Status added = co_await context.catalog.add_pin(pin, deadline);
+    if (keyed) keyed->note = format_timestamp(pin.at);
+    const Status added = co_await context.catalog.add_pin(pin, {deadline, keyed});
     if (added.is(Errc::history_gone)) co_return too_slow_to_commit();
     CO_TRY(added);
   }
   // Of overlapping tries, the catalogue has kept the first to arrive.
   const Timestamp at = context.catalog.pin_of(pin.kind, pin.owner).value_or(Pin{.at = kNever}).at;
   if (at == kNever) co_return Error{Errc::unavailable, "the pin was released as it was made"};
+  if (keyed) keyed->note = format_timestamp(at);
   advance(session, at);
   co_return Snapshot{pin.owner, at};
 }

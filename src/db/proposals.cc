@@ -101,10 +101,12 @@ class Audit {
   bool all_valid_ = true;
 };
 
-// Either way, less binds the writers than before, so no shard has to hear of it first.
 Collection concluded(Collection collection, const Violations& violations) {
   collection.proposal->violations = violations;
-  if (violations.empty()) collection.rules = std::exchange(collection.proposal, {})->rules;
+  const std::optional<Terms> terms = std::exchange(collection.proposal->terms, {});
+  if (!violations.empty()) return collection;
+  collection.rules = std::exchange(collection.proposal, {})->rules;
+  if (terms) collection.set(*terms);
   return collection;
 }
 
@@ -138,8 +140,11 @@ Task<> Proposals::check(CollectionId collection, uint64_t proposal) {
     } else if (!audit->is_done()) {
       stepped = co_await audit->step();
     } else {
+      // Either way, fewer rules bind the writers than before, so only new terms need a fence.
+      const bool has_terms = proposer()->proposal->terms.has_value();
       stepped = co_await context_.catalog.redefine_collection(
           *proposer(), concluded(*proposer(), audit->violations), context_.deadline());
+      if (stepped && has_terms) std::ignore = co_await fence_shards(context_, context_.deadline());
     }
     if (!stepped) co_await sleep(context_.env, kPause);
   }

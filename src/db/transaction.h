@@ -62,6 +62,17 @@ struct Transaction {
     std::map<CollectionId, CollectionId> lineages;
     Timestamp since{};  // The latest of theirs.
   } successors;
+  struct Retry {
+    static constexpr bool kLeftOutOfEncoding = true;
+    // A digest of the request, if a geometry was converted. Nodes need not convert alike to the last bit.
+    std::optional<std::array<uint64_t, 2>> as_sent;
+    std::optional<Error> refusal;  // Its result, unless an earlier try has had another.
+  } retry;
+  // In a workspace: whether `if_match` holds until its commit. A retry is recognised without it.
+  struct Conditions {
+    static constexpr bool kLeftOutOfEncoding = true;
+    bool tracked = true;
+  } conditions;
 
   void add(Write&& write);
   [[nodiscard]] size_t size() const { return writes.size() + more.size(); }

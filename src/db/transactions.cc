@@ -31,8 +31,18 @@ class ShortTransaction {
     const uint64_t seed = context_.env.random().next();
     outcome_.ids = co_await rewriter_.identify(seed);
     if (!transaction_.retry_key.empty() && enforced("retry-keys")) {
-      retry_record_ = make_retry_record(co_await fingerprint(context_.env, transaction_, session_.user),
-                                        first_home(transaction_), encode(seed));
+      retry_records_.push_back(
+          make_retry_record(co_await fingerprint(context_.env, transaction_, session_.user),
+                            first_home(transaction_), encode(seed)));
+      // The first is the only one that 0.2.0 knows.
+      if (const auto& digest = transaction_.retry.as_sent)
+        retry_records_.push_back(
+            make_retry_record(encode(*digest), first_home_as_sent(transaction_), encode(seed)));
+    }
+    if (transaction_.retry.refusal) {
+      error_ = transaction_.retry.refusal;
+      const Status settled = co_await settle_failure();
+      co_return settled || done_before_ ? conclude() : settled.error();
     }
     if (const Status verified = co_await verify_receipts(); !verified) {
       // A restore keeps the records of retry keys, but not the secret that signed their receipts.
@@ -44,8 +54,7 @@ class ShortTransaction {
     const auto commit = [&] {
       return transaction_.workspace == kLiveMap
                  ? commit_to_the_map(workspaces.guard())
-                 : workspaces.amend(session_, transaction_.workspace, deadline_, edit_draft,
-                                    retry_record_ ? std::vector{*retry_record_} : std::vector<Change>());
+                 : workspaces.amend(session_, transaction_.workspace, deadline_, edit_draft, retry_records_);
     };
     Inspection& inspection = rewriter_.inspection();
     Result<Timestamp> at = co_await commit();
@@ -106,9 +115,10 @@ class ShortTransaction {
 
   // Fails, to stop the planning, if an earlier try has settled the request or cannot be ruled out.
   Task<Status> find_earlier_try(Instant deadline) {
-    if (!retry_record_) co_return Done{};
-    const std::optional<Row> record =
-        CO_TRY(co_await find_retry_record(context_, retry_record_->row, deadline));
+    std::optional<Row> record;
+    for (const Change& own : retry_records_) {
+      if (!record) record = CO_TRY(co_await find_retry_record(context_, own.row, deadline));
+    }
     if (!record) co_return Done{};
     const BytesView result = record->feature().payload();
     if (record->version <= transaction_.successors.since) {
@@ -130,15 +140,15 @@ class ShortTransaction {
   // The failure may be the work of an earlier try, and one that the client gave up on may still be on its
   // way. So a refusal takes the retry record's place before it is told, and no other try can commit.
   Task<Status> settle_failure() {
-    if (!retry_record_ || error_->code == Errc::outcome_unknown) co_return Done{};
+    if (retry_records_.empty() || error_->code == Errc::outcome_unknown) co_return Done{};
     const Instant deadline = last_look_deadline(context_.env, deadline_);
     if (!invites_a_retry(*error_) && enforced("final-refusals")) {
-      const RowKey row = retry_record_->row;
-      const Bytes note =
-          make_note(row.id, box_of(row.id.home), encode(Refusal{0, *error_, outcome_.refused}));
+      const Bytes result = encode(Refusal{0, *error_, outcome_.refused});
+      Plan plan{.after = transaction_.successors.since};
+      for (const Change& own : retry_records_) plan.changes.push_back(make_retry_record(own.row.id, result));
       const auto refuse = [&](std::optional<Vote::Kind> refusal) -> Task<Result<Plan>> {
         if (refusal == Vote::Kind::mismatched) CO_TRY(co_await find_earlier_try(deadline));
-        co_return Plan{.after = transaction_.successors.since, .changes = {{row, std::nullopt, note}}};
+        co_return plan;
       };
       const Result<Timestamp> recorded = co_await committer_.commit(refuse, deadline);
       if (recorded || done_before_) co_return Done{};
@@ -158,7 +168,7 @@ class ShortTransaction {
   // Fails, and starts the staging, if they turn out to be too large for one commit.
   Task<Status> add_changes(Plan& plan, ReadTime time) {
     plan.changes.clear();
-    plan.changes.reserve(transaction_.size() + 1);
+    plan.changes.reserve(transaction_.size() + retry_records_.size());
     size_t bytes = 0;
     const auto add = [&](std::vector<Rewrite> rewrites) -> Task<Status> {
       for (Rewrite& feature : rewrites)
@@ -217,7 +227,7 @@ class ShortTransaction {
     }
     // No shard could compile so much in time. Any change there then has this node compare the answers.
     if (text_in(plan.premises) > kMostPremiseText) plan.premises = outlines_of(plan.premises);
-    if (retry_record_) plan.changes.push_back(*retry_record_);
+    plan.changes.insert(plan.changes.end(), retry_records_.begin(), retry_records_.end());
     if (plan.changes.empty() && plan.premises.empty() && !plan.staged) plan.after = context_.clock.now();
     co_return plan;
   }
@@ -246,6 +256,8 @@ class ShortTransaction {
     staged_edition_ = draft.record.edition;
     const auto write = [&](std::vector<Rewrite> rewrites) -> Task<Status> {
       for (Rewrite& feature : rewrites) {
+        // Then any change to the feature clashes, as after a replacement.
+        if (feature.conditional && transaction_.conditions.tracked) feature.fields = {.all = true};
         draft.write(feature.key, feature.was, feature.was.base, std::move(feature.image), feature.fields,
                     feature.new_id);
       }
@@ -267,7 +279,7 @@ class ShortTransaction {
   std::optional<Draft> staged_draft_;   // For a workspace,
   uint64_t staged_edition_ = 0;         // and what that showed before.
   std::vector<Receipt> receipts_;
-  std::optional<Change> retry_record_;
+  std::vector<Change> retry_records_;
   Outcome outcome_;
   std::optional<Error> error_;
   bool done_before_ = false;

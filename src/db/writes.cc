@@ -11,6 +11,7 @@ namespace {
 // Nothing tells a feature's size beforehand, so each look-up goes by the one before.
 constexpr size_t kFirstLookUp = 64, kLargestLookUp = 2048, kBytesPerLookUp = 2 << 20;
 constexpr size_t kRewritesAtOnce = 256, kBytesAtOnce = 256 << 10;
+constexpr size_t kPiece = 64 << 10;  // Of what is hashed.
 
 std::optional<Key> home_of(const Write& write) {
   if (write.id) return write.id->home;
@@ -63,6 +64,7 @@ Status apply(const Write& write, size_t index, const ShownVertices* shown, Rewri
     return apply(settled, index, shown, state);
   }
   TRY(check(write, state, index));
+  state.conditional |= write.if_match && !write.if_match->empty();
   if (write.op == Write::Op::update) {
     state.image = TRY(apply_patch(Feature(*state.image), write.patch));
     state.fields.add(write.patch.fields());
@@ -75,6 +77,11 @@ Status apply(const Write& write, size_t index, const ShownVertices* shown, Rewri
     // An id keeps its JSON type, which a URL cannot state.
     const BytesView client_id = Feature(state.image ? *state.image : write.feature).client_id();
     state.image = with_id(Feature(write.feature), state.key.id, client_id);
+    // Its id, or another coordinate system, may have made it larger than it was sent.
+    if (state.image->size() > kMaxFeatureBytes) {
+      return fail(Errc::too_large, "write {}: as it is stored, the feature takes {} bytes; the limit is {}",
+                  index, state.image->size(), kMaxFeatureBytes);
+    }
   }
   return Done{};
 }
@@ -100,18 +107,25 @@ std::optional<Key> first_home(const Transaction& transaction) {
   return transaction.writes.empty() ? std::nullopt : home_of(transaction.writes.front());
 }
 
+std::optional<Key> first_home_as_sent(const Transaction& transaction) {
+  const bool converted = !transaction.writes.empty() && !transaction.writes.front().id &&
+                         transaction.writes.front().converted.geometry;
+  return converted ? std::nullopt : first_home(transaction);
+}
+
+Task<> hash_in_slices(Meter& meter, Hasher& hasher, BytesView bytes) {
+  for (; !bytes.empty(); bytes.remove_prefix(std::min(kPiece, bytes.size()))) {
+    co_await meter.pace();
+    charge(per_kilobyte(1us, std::min(kPiece, bytes.size())));
+    hasher.add(bytes.substr(0, kPiece));
+  }
+}
+
 Task<std::array<uint64_t, 2>> fingerprint(Env& env, const Transaction& transaction, std::string_view user) {
-  constexpr size_t kPiece = 64 << 10;
   codec::enrol<Transaction>();
   Meter meter(env);
   Hasher hasher;
-  const auto absorb = [&](BytesView bytes) -> Task<> {
-    for (; !bytes.empty(); bytes.remove_prefix(std::min(kPiece, bytes.size()))) {
-      co_await meter.pace();
-      charge(per_kilobyte(1us, std::min(kPiece, bytes.size())));
-      hasher.add(bytes.substr(0, kPiece));
-    }
-  };
+  const auto absorb = [&](BytesView bytes) { return hash_in_slices(meter, hasher, bytes); };
   Bytes text = encode(std::pair(transaction.workspace, transaction.receipts.size()));
   for (const std::string& receipt : transaction.receipts) {
     encode_to(text, receipt);

@@ -1,6 +1,7 @@
 // From a client's writes to the features that they leave, a few features at a time.
 #pragma once
 
+#include "base/hash.h"
 #include "db/inspection.h"
 #include "env/meter.h"
 
@@ -8,6 +9,11 @@ namespace varde {
 
 // Where the first write is at home, as far as the request alone can tell.
 std::optional<Key> first_home(const Transaction& transaction);
+
+// Likewise, but only if every node is sure to agree.
+std::optional<Key> first_home_as_sent(const Transaction& transaction);
+
+Task<> hash_in_slices(Meter& meter, Hasher& hasher, BytesView bytes);
 
 // Tells requests apart: it is hash128() of the transaction's encoding, as if it had packed no write, and
 // `user`.
@@ -20,7 +26,8 @@ struct Rewrite {
   bool new_id = false;
   std::optional<Bytes> image;
   FieldSet fields;
-  uint32_t write = 0;  // The last one to it.
+  uint32_t write = 0;        // The last one to it.
+  bool conditional = false;  // One of them names the version that it rests on.
 };
 
 class Rewriter {

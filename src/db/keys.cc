@@ -1,0 +1,41 @@
+#include "db/keys.h"
+
+#include "db/retries.h"
+#include "db/workspaces.h"
+
+namespace varde {
+
+FeatureId Keys::record_of(WorkspaceId workspace, const RequestDigest& request) {
+  return {record_row(workspace).id.home, request[0] ^ request[1]};
+}
+
+Task<Result<std::optional<Keys::Settled>>> Keys::find(Session& session, Instant deadline) {
+  const std::optional<Row> record =
+      CO_TRY(harmless(co_await find_retry_record(context_, retry_row(*session.record), deadline)));
+  if (!record) co_return std::nullopt;
+  advance(session, record->version);
+  const BytesView result = record->feature().payload();
+  // A workspace's id, which comes first, is never zero.
+  if (const auto refusal = decode<Refusal>(result); refusal && refusal->no_seed == 0)
+    co_return std::optional<Settled>(refusal->error);
+  co_return std::optional<Settled>(CO_TRY(decode<Workspace>(result)));
+}
+
+Task<Result<std::optional<Keys::Settled>>> Keys::refuse(Session& session, Error why, Instant deadline) {
+  const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
+    if (refusal) CO_TRY(co_await check_unsettled(context_, session, deadline));
+    co_return Plan{.changes = {make_retry_record(*session.record, encode(Refusal{.error = why}))}};
+  };
+  const Result<Timestamp> recorded = co_await committer_.commit(plan, deadline);
+  if (recorded) co_return std::nullopt;
+  std::optional<Settled> first = CO_TRY(co_await find(session, deadline));
+  if (!first) co_return harmless(recorded.error());
+  co_return std::move(first);
+}
+
+Task<Result<Workspace>> Keys::refuse_opening(Session& session, const std::string& retry_key, Error why,
+                                             Instant deadline) {
+  return workspaces_.refuse_opening(session, retry_key, std::move(why), deadline);
+}
+
+}  // namespace varde

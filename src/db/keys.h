@@ -1,0 +1,37 @@
+// The retry records of requests about a workspace, as opposed to writes in it. A change makes its record in
+// its own commit: see add_record() in retries.h. A refusal takes that record's place before it is told.
+#pragma once
+
+#include "db/database.h"
+
+namespace varde {
+
+class Committer;
+class Workspaces;
+struct Context;
+
+class Keys {
+ public:
+  // The workspace as the request left it, or why it was refused.
+  using Settled = std::variant<Workspace, Error>;
+
+  Keys(const Context& context, Committer& committer, Workspaces& workspaces)
+      : context_(context), committer_(committer), workspaces_(workspaces) {}
+
+  // For Session::record. It lies beside the workspace's own record, and so costs no further shard.
+  static FeatureId record_of(WorkspaceId workspace, const RequestDigest& request);
+  // What a try has made of the session's request, if one has.
+  Task<Result<std::optional<Settled>>> find(Session& session, Instant deadline);
+  // Makes `why` the result of every try. Gives nothing if it has, or else the result that came first.
+  Task<Result<std::optional<Settled>>> refuse(Session& session, Error why, Instant deadline);
+  // As in workspaces.h.
+  Task<Result<Workspace>> refuse_opening(Session& session, const std::string& retry_key, Error why,
+                                         Instant deadline);
+
+ private:
+  const Context& context_;
+  Committer& committer_;
+  Workspaces& workspaces_;
+};
+
+}  // namespace varde
