@@ -97,20 +97,34 @@ void print_rules(simdjson::dom::element rules) {
     fmt::print("Polygons must not be crossed by '{}'.\n", lines);
 }
 
-Result<Json> change_rules(const Options& options, Bytes body) {
-  const HttpResponse reply = TRY(http_call(
-      options.remote.url, json_request("PATCH", options.path(), std::move(body)), options.remote.http));
-  Result<Json> answer = Json::parse(reply.body);
-  if (answer && (*answer)["violations"].is_array()) return print_violations((*answer)["violations"]);
-  if (reply.status >= 400) return error_of(reply);
-  if (reply.status == 202) fmt::print(stderr, "Checking the features. That goes on if you interrupt this.\n");
-  while (answer && text_or_empty((*answer)["proposedRules"]["state"]) == "checking") {
+std::string rules_in(simdjson::simdjson_result<simdjson::dom::element> proposed) {
+  if (!proposed["notCrossedBy"].is_array()) return {};
+  return simdjson::minify(proposed["noOverlap"].value()) + simdjson::minify(proposed["notCrossedBy"].value());
+}
+
+// Fails if it sees them refused.
+Status await_check(const Options& options, const std::string& asked) {
+  for (;;) {
     std::this_thread::sleep_for(500ms);
-    answer = options.remote.call("GET", options.path());
+    const Json collection = TRY(options.remote.call("GET", options.path()));
+    const auto proposed = collection["proposedRules"];
+    if (rules_in(proposed) != asked) return Done{};
+    if (proposed["violations"].is_array()) return print_violations(proposed["violations"]);
   }
-  if (answer && (*answer)["proposedRules"].is_object())
-    return print_violations((*answer)["proposedRules"]["violations"]);
-  return answer;
+}
+
+// Only a repeat of the request can tell that the rules stand: a description may be old, or another's.
+Result<Json> change_rules(const Options& options, Bytes body) {
+  HttpRequest request = json_request("PATCH", options.path(), std::move(body));
+  for (bool first = true;; first = false) {
+    const HttpResponse reply = TRY(options.remote.send(request));
+    Result<Json> answer = Json::parse(reply.body);
+    if (answer && (*answer)["violations"].is_array()) return print_violations((*answer)["violations"]);
+    if (reply.status >= 400) return error_of(reply);
+    if (!answer || reply.status != 202) return answer;
+    if (first) fmt::print(stderr, "Checking the features. That goes on if you interrupt this.\n");
+    TRY(await_check(options, rules_in((*answer)["proposedRules"])));
+  }
 }
 
 Status rules(const Options& options) {

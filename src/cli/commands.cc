@@ -12,7 +12,18 @@ CLI::Validator as_bytes() { return CLI::AsSizeValue(false).description("[KB|MB|G
 
 CLI::Validator as_seconds() {
   const std::map<std::string, uint32_t> units{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
-  return CLI::AsNumberWithUnit(units).description("[s|m|h|d]");
+  const auto to_seconds = [convert = CLI::AsNumberWithUnit(units)](std::string& text) -> std::string {
+    // CLI11 would take "6M", which means months to many, for minutes, and a unit alone for one of it.
+    if (text.find_first_of("0123456789") == std::string::npos || text.find('M') != std::string::npos)
+      return "expected a number and one of the units s, m (minutes), h and d";
+    return convert(text);
+  };
+  return {to_seconds, "[s|m|h|d]"};
+}
+
+CLI::Validator not_empty() {
+  return {[](const std::string& text) { return text.empty() ? "expected a value, but it is empty" : ""; },
+          ""};
 }
 
 }  // namespace varde

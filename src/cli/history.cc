@@ -11,8 +11,6 @@ namespace {
 
 using simdjson::dom::element;
 
-constexpr Duration kLongestRevert = 30min;
-
 struct Options {
   Remote remote;
   std::string collection, id, commit, pick, name;
@@ -79,9 +77,8 @@ Status revert(const Options& options) {
       fmt::format("/commits/{}/revert{}", api::percent_encode(options.commit),
                   options.pick.empty() ? "" : "?pick=" + api::percent_encode(options.pick));
   const Bytes body = options.name.empty() ? "{}" : fmt::format(R"({{"name":{}}})", json::quote(options.name));
-  HttpOptions http = options.remote.http;
-  http.timeout = kLongestRevert;
-  const HttpResponse reply = TRY(http_call(options.remote.url, json_request("POST", target, body), http));
+  HttpRequest request = json_request("POST", target, body);
+  const HttpResponse reply = TRY(options.remote.send(request));
   const Result<Json> answer = Json::parse(reply.body);
   if (answer && (*answer)["commits"].is_array()) return list_candidates((*answer)["commits"]);
   if (reply.status >= 400) return error_of(reply);

@@ -2,7 +2,16 @@
 
 #include <fmt/chrono.h>
 
+#include <thread>
+
 namespace varde {
+namespace {
+
+// A large commit or revert takes its time. A node that stops answering its health check is left sooner.
+constexpr Duration kLongestChange = 1h;
+constexpr Duration kTimeToFindOut = 30s, kPause = 500ms;
+
+}  // namespace
 
 Result<Json> Json::parse(BytesView text) {
   Json json;
@@ -41,9 +50,26 @@ void Remote::add_options(CLI::App& command) {
       ->capture_default_str();
 }
 
+Result<HttpResponse> Remote::send(HttpRequest& request) const {
+  if (request.method == "GET") return http_call(url, request, http);
+  boost::asio::io_context io(1);
+  Client client(io, {.urls = {url}, .route = false, .session = false, .patience = 0s, .http = http});
+  if (find_header(request.headers, "idempotency-key").empty())
+    request.headers.emplace_back("idempotency-key", client.new_retry_key());
+  const auto try_once = [&] { return block_on(io, client.send(request, {.timeout = kLongestChange})); };
+  Result<HttpResponse> reply = try_once();
+  if (!reply.is(Errc::outcome_unknown)) return reply;
+  const Error doubt = reply.error();
+  for (const Instant until = std::chrono::steady_clock::now() + kTimeToFindOut;
+       !reply && !reply.is(Errc::invalid) && std::chrono::steady_clock::now() < until; reply = try_once())
+    std::this_thread::sleep_for(kPause);
+  if (reply && was_let_in(*reply)) return reply;
+  return fail(Errc::outcome_unknown, "it is unknown whether this has been done: {}", doubt.detail);
+}
+
 Result<Json> Remote::call(std::string method, std::string target, Bytes body) const {
-  const HttpResponse reply =
-      TRY(http_call(url, json_request(std::move(method), std::move(target), std::move(body)), http));
+  HttpRequest request = json_request(std::move(method), std::move(target), std::move(body));
+  const HttpResponse reply = TRY(send(request));
   if (reply.status >= 400) return error_of(reply);
   return Json::parse(reply.body.empty() ? "null" : BytesView(reply.body));
 }

@@ -31,6 +31,9 @@ struct Remote {
   HttpOptions http;
 
   void add_options(CLI::App& command);
+  // With a retry key unless it is a GET, and again for a while if a try is left in doubt. Every status but
+  // 429, 503 and 504 is a success here. The key stays in the request, for a repeat.
+  [[nodiscard]] Result<HttpResponse> send(HttpRequest& request) const;
   // A status of 400 or above is an error.
   [[nodiscard]] Result<Json> call(std::string method, std::string target, Bytes body = {}) const;
   Status show(std::string method, std::string target, Bytes body = {}) const;  // Prints the reply, if any.

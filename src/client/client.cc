@@ -31,15 +31,23 @@ Key parse_key(std::string_view hex) { return parse_hex(hex).value_or(0); }
 bool is_write(const HttpRequest& request) { return request.method != "GET"; }
 
 bool calls_for_retry(const HttpResponse& reply) {
-  return reply.status == 429 || reply.status == 503 || reply.status == 504;
+  return reply.status == 408 || reply.status == 429 || reply.status == 503 || reply.status == 504;
+}
+
+// Tokens start with their timestamp, so the larger is the newer. But one that a restore has voided may be the
+// larger, and comes back in every reply until a 410 replaces it.
+void keep_session(std::string& token, std::string_view sent, const HttpResponse& reply) {
+  const std::string_view given = find_header(reply.headers, kSessionHeader);
+  const bool replaces = reply.status == 410 && token == sent && !given.empty();
+  if (replaces || (given != sent && given > token)) token = given;
 }
 
 Errc code_of(int status) {
   static const std::map<int, Errc> kCodes{
-      {401, Errc::unauthenticated}, {403, Errc::forbidden},      {404, Errc::not_found},
-      {409, Errc::conflict},        {410, Errc::history_gone},   {412, Errc::stale},
-      {413, Errc::too_large},       {422, Errc::unprocessable},  {429, Errc::overloaded},
-      {503, Errc::unavailable},     {504, Errc::outcome_unknown}};
+      {401, Errc::unauthenticated}, {403, Errc::forbidden},   {404, Errc::not_found},
+      {408, Errc::unavailable},     {409, Errc::conflict},    {410, Errc::history_gone},
+      {412, Errc::stale},           {413, Errc::too_large},   {422, Errc::unprocessable},
+      {429, Errc::overloaded},      {503, Errc::unavailable}, {504, Errc::outcome_unknown}};
   const auto found = kCodes.find(status);
   if (found != kCodes.end()) return found->second;
   return status < 500 ? Errc::invalid : Errc::io;
@@ -122,6 +130,7 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
   const bool repeatable = options.repeatable || request.method == "GET" ||
                           !find_header(request.headers, "idempotency-key").empty();
   std::string& token = options.token != nullptr ? *options.token : token_;
+  const std::string sent = token;
   if (options_.session && !token.empty()) request.headers.emplace_back(kSessionHeader, token);
   if (!options_.route) options.near.reset();
   if (!options_.cluster.empty()) request.headers.emplace_back(kClusterHeader, options_.cluster);
@@ -133,14 +142,14 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
   for (Duration backoff = kFirstBackoff;; backoff *= 2) {
     Result<HttpResponse> reply = co_await try_once(request, options, wait);
     if (reply && !calls_for_retry(*reply)) {
-      // Tokens start with their timestamp, so the larger is the newer.
-      if (const auto newer = find_header(reply->headers, kSessionHeader); newer > token) token = newer;
+      keep_session(token, sent, *reply);
+      if (maybe_done && is_write(request) && !was_let_in(*reply))
+        co_return Error{Errc::outcome_unknown, error_of(*reply).detail};
       co_return reply;
     }
     Error error = reply ? error_of(*reply) : reply.error();
-    if (error.code == Errc::invalid) co_return error;
     maybe_done |= error.code == Errc::outcome_unknown;
-    if ((maybe_done && !repeatable) || now() >= give_up) {
+    if (error.code == Errc::invalid || (maybe_done && !repeatable) || now() >= give_up) {
       if (maybe_done) error.code = Errc::outcome_unknown;
       co_return error;
     }
@@ -302,6 +311,12 @@ Error error_of(const HttpResponse& response) {
     return fail(code_of(response.status), "the server answered with status {}", response.status);
   }
   return {code_of(response.status), std::string(detail)};
+}
+
+bool was_let_in(const HttpResponse& response) {
+  // A refusal without a session is a proxy's.
+  return response.status < 400 ||
+         (response.status != 401 && !find_header(response.headers, kSessionHeader).empty());
 }
 
 HttpRequest json_request(std::string method, std::string target, Bytes body) {

@@ -58,7 +58,7 @@ class Client {
  public:
   Client(boost::asio::io_context& io, ClientOptions options);
 
-  // The first reply that is not 429, 503 or (if the request is repeatable) 504. When patience runs out,
+  // The first reply that is not 408, 429, 503 or (if the request is repeatable) 504. When patience runs out,
   // the last error: Errc::outcome_unknown if any try may have had an effect.
   Async<Result<HttpResponse>> send(HttpRequest request, CallOptions options = {});
   // As send(), but a status of 400 or above becomes an error, and a success gives just the body.
@@ -105,6 +105,8 @@ class Client {
 
 // The error that a reply of 400 or above stands for, with its problem document's detail.
 Error error_of(const HttpResponse& response);
+// Otherwise the reply says nothing of an earlier try.
+bool was_let_in(const HttpResponse& response);
 HttpRequest json_request(std::string method, std::string target, Bytes body = {});
 
 }  // namespace varde

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import os
 import time
-import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, Literal
@@ -124,7 +123,9 @@ class Client(Definitions, History, Map):
         changes: list[Change] = []
         while True:
             page = self._transport.send("GET", "/changes", query=query).checked()
-            changes += (Change.parse(commit, one) for commit in page["commits"] for one in commit["changes"])
+            changes += (
+                Change.parse(commit, one, net) for commit in page["commits"] for one in commit["changes"]
+            )
             query["cursor"] = next_cursor(page)
             if query["cursor"] is None:
                 return Changes(changes, page["upTo"])
@@ -167,6 +168,4 @@ class Client(Definitions, History, Map):
 
     def _create(self, path: str, body: Json, query: Json | None = None) -> Json:
         given = {name: value for name, value in body.items() if value is not None}
-        return self._transport.send(
-            "POST", path, given, query=query, headers={"Idempotency-Key": uuid.uuid4().hex}
-        ).checked()
+        return self._transport.send("POST", path, given, query=query).checked()

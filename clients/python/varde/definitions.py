@@ -3,12 +3,11 @@
 from __future__ import annotations
 
 import time
-import uuid
 from collections.abc import Sequence
 from urllib.parse import quote
 
 from .errors import error_of
-from .transport import Transport
+from .transport import Transport, Tries
 from .values import Json
 
 
@@ -23,9 +22,7 @@ class Definitions:
 
     def delete_collection(self, name: str) -> None:
         """For good, with all its features and their history. With accounts it takes an admin."""
-        self._transport.send(
-            "DELETE", _path_of(name), headers={"Idempotency-Key": uuid.uuid4().hex}
-        ).checked()
+        self._transport.send("DELETE", _path_of(name)).checked()
 
     def require_approval(self, collection: str, required: bool = True) -> None:
         """It then changes only through workspaces that a second editor has approved."""
@@ -61,12 +58,15 @@ class Definitions:
             "noOverlap": no_overlap,
             "notCrossedBy": None if crossers is None else list(crossers),
         }
-        described = self._transport.send("PATCH", _path_of(collection), body).checked()
-        while described.get("proposedRules", {}).get("state") == "checking":
-            time.sleep(0.5)
-            described = self._transport.send("GET", _path_of(collection)).checked()
-        if "proposedRules" in described:
-            violations = described["proposedRules"]["violations"]
-            raise error_of(
-                422, {"code": "unprocessable", "detail": violations[0]["detail"], "violations": violations}
-            )
+        path, tries = _path_of(collection), Tries()
+        # Only a repeat of the request can tell that the rules stand: a description may be old, or another's.
+        while (reply := self._transport.send("PATCH", path, body, tries=tries)).status == 202:
+            asked = proposed = reply.json["proposedRules"]
+            while proposed == asked:
+                time.sleep(0.5)
+                proposed = self._transport.send("GET", path).checked().get("proposedRules", {})
+            violations = proposed.pop("violations", None)
+            if proposed == asked | {"state": "refused"}:
+                problem = {"code": "unprocessable", "detail": violations[0]["detail"]}
+                raise error_of(422, problem | {"violations": violations})
+        reply.checked()

@@ -59,5 +59,13 @@ def error_of(status: int, problem: Json) -> VardeError:
         broken = RuleBroken(code, detail)
         broken.violations = problem["violations"]
         return broken
-    kinds = {404: NotFound, 410: HistoryGone, 412: Stale, 429: Unavailable, 503: Unavailable}
+    kinds = {
+        404: NotFound,
+        408: Unavailable,
+        421: Unavailable,
+        410: HistoryGone,
+        412: Stale,
+        429: Unavailable,
+        503: Unavailable,
+    }
     return kinds.get(status, OutcomeUnknown if status >= 500 else VardeError)(code, detail)

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import uuid
 from dataclasses import dataclass
 from datetime import datetime
 from urllib.parse import quote
@@ -34,7 +33,7 @@ class Version:
 
     @staticmethod
     def parse(json: Json) -> Version:
-        feature = Feature.parse(json["feature"]) if json["feature"] else None
+        feature = Feature.written_by(json["commit"], json["feature"]) if json["feature"] else None
         return Version(
             json["commit"], _parse_time(json["time"]), feature, json.get("author"), json.get("approver")
         )
@@ -89,7 +88,6 @@ class History:
             f"/commits/{quote(commit, safe='')}/revert",
             {"name": name},
             query={"pick": pick},
-            headers={"Idempotency-Key": uuid.uuid4().hex},
             patience=_REVERT_PATIENCE_SECONDS,
         )
         if reply.status == 409:

@@ -2,15 +2,14 @@
 
 from __future__ import annotations
 
-import uuid
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, cast
 from urllib.parse import quote
 
-from .errors import Conflict, OutcomeUnknown
+from .errors import Conflict, OutcomeUnknown, VardeError
 from .pages import MEDIA_TYPE, VERSION, Page, read_page
 from .routing import key_of
-from .transport import Transport, back_off, next_cursor
+from .transport import Transport, Tries, back_off, encoded, next_cursor
 from .values import (
     BBox,
     Commit,
@@ -27,6 +26,7 @@ from .values import (
 
 _PAGE = 10_000
 _CRS_PARAMETERS = ("crs", "bbox-crs", "filter-crs")
+_ANY = "any version"  # Not None, which is the `etag` of a feature that has none.
 
 
 def _key_of_first_vertex(geometry: Json | None) -> int | None:
@@ -125,7 +125,8 @@ class _Reader:
             query["limit"] = page_size if limit is None else min(limit, page_size)
             read = self._page(collection, query, key)
             page = Features(read.features, read.snapshot, read.receipt, self._crs)
-            self._note_read(page.receipt, receipt, key)
+            if track or not self._root:
+                self._note_read(page.receipt, receipt, key)
             receipt, query["cursor"] = page.receipt, read.cursor
             limit = None if limit is None else limit - len(page)
             yield page
@@ -149,7 +150,8 @@ class _Reader:
         json = self._transport.send("GET", path, query=query, near=key).checked()
         count = Count(json["count"])
         count.snapshot, count.receipt = json["snapshot"], json["receipt"]
-        self._note_read(count.receipt, None, key)
+        if track or not self._root:
+            self._note_read(count.receipt, None, key)
         return count
 
     def get(self, collection: str, id: FeatureId) -> Feature | None:
@@ -200,9 +202,10 @@ class Transaction(_Reader):
     def __init__(self, transport: Transport, root: str, crs: str | None) -> None:
         super().__init__(transport, root, crs)
         self._receipts: list[str] = []
-        self._writes: list[Json] = []
+        self._writes: list[str] = []  # As JSON, since the caller may change what it has passed.
         self._near: int | None = None
-        self._retry_key = uuid.uuid4().hex
+        self._tries = Tries()
+        self._sent: str | None = None  # A repeat is recognised by its key and its body.
 
     @property
     def receipts(self) -> list[str]:
@@ -241,9 +244,12 @@ class Transaction(_Reader):
         geometry: Geometry | None,
         properties: Mapping[str, Any],
         *,
-        if_match: str | None = None,
+        if_match: str | None = _ANY,
     ) -> None:
-        """Here and below, commit() raises Stale unless the feature's `etag` is still `if_match`."""
+        """Here and below, commit() raises Stale unless the feature's `etag` is still `if_match`.
+
+        A feature without an ETag cannot be checked, so `if_match=None` raises ValueError.
+        """
         self._write("replace", collection, if_match, id=id, feature=self._feature(id, geometry, properties))
 
     def update(
@@ -253,7 +259,7 @@ class Transaction(_Reader):
         properties: Mapping[str, Any] | None = None,
         *,
         geometry: Geometry | None = None,
-        if_match: str | None = None,
+        if_match: str | None = _ANY,
     ) -> None:
         """Merges `properties`, where None removes one, and replaces the geometry if one is given."""
         patch = {"properties": dict(properties or {}), "geometry": as_geojson(geometry)}
@@ -261,23 +267,29 @@ class Transaction(_Reader):
             "update", collection, if_match, id=id, patch={name: part for name, part in patch.items() if part}
         )
 
-    def delete(self, collection: str, id: FeatureId, *, if_match: str | None = None) -> None:
+    def delete(self, collection: str, id: FeatureId, *, if_match: str | None = _ANY) -> None:
         self._write("delete", collection, if_match, id=id)
 
     def commit(self) -> Commit:
         """Raises Conflict. After OutcomeUnknown, call it again: it applies at most once."""
-        headers = {"Idempotency-Key": self._retry_key}
-        if self._wire_crs:
-            headers["Content-Crs"] = self._wire_crs
-        body = {"reads": self._receipts, "writes": self._writes}
+        headers = {"Content-Crs": self._wire_crs} if self._wire_crs else {}
+        if self._sent is None:
+            self._sent = f'{{"reads":{encoded(self._receipts)},"writes":[{",".join(self._writes)}]}}'
         try:
-            reply = self._transport.send(
-                "POST", f"{self._root}/transactions", body, headers=headers, near=self._near
-            )
+            json = self._transport.send(
+                "POST",
+                f"{self._root}/transactions",
+                self._sent,
+                headers=headers,
+                near=self._near,
+                tries=self._tries,
+            ).checked()
         except OutcomeUnknown as error:
             error.retry = self.commit
             raise
-        json = reply.checked()
+        except VardeError:
+            self._sent = None
+            raise
         return Commit(json["commit"], json["ids"])
 
     def _feature(
@@ -287,10 +299,15 @@ class Transaction(_Reader):
         self._near = self._near or _key_of_first_vertex(shape)
         return {"type": "Feature", "id": id, "geometry": shape, "properties": dict(properties or {})}
 
-    def _write(self, op: str, collection: str, if_match: str | None = None, **members: object) -> None:
-        if if_match is not None:
+    def _write(self, op: str, collection: str, if_match: str | None = _ANY, **members: object) -> None:
+        if if_match is None:
+            raise ValueError("if_match is None: get() the feature for its ETag, or leave if_match out")
+        if self._tries.in_doubt:
+            raise ValueError("this transaction may have been committed: call commit() again to find out")
+        if if_match != _ANY:
             members["ifMatch"] = if_match
-        self._writes.append({"op": op, "collection": collection, **members})
+        self._writes.append(encoded(dict(members, op=op, collection=collection)))
+        self._sent = None
 
     def _note_read(self, receipt: str, replaces: str | None, near: int | None) -> None:
         if replaces is not None:

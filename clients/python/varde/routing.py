@@ -66,6 +66,9 @@ class Routes:
             *leaders[high:],
         ]
 
+    def is_seed(self, url: str) -> bool:
+        return url in self._seeds
+
     def _allows(self, url: str) -> bool:
         """A client that began with TLS never leaves it."""
         return url.startswith("https:" if self._secure else "http")

@@ -2,14 +2,16 @@
 
 import http.client
 import json
+import os
 import random
 import selectors
 import ssl
 import threading
 import time
+import uuid
 from collections.abc import Mapping, Sequence
 from contextlib import closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from email.message import Message
 from urllib.parse import parse_qs, urlencode, urlsplit
 
@@ -20,6 +22,8 @@ from .values import Json
 _CONNECT_SECONDS = 2.0
 _REPLY_SECONDS = 12.0  # A node answers within 10.
 _SILENCE_SECONDS = 1.0
+_PIECE_BYTES = 64 << 10
+_SLOWEST_BYTES_PER_SECOND = 16 << 10  # As a node allows. What has been sent may still be in a buffer.
 _NODES_SECONDS = 300.0
 _FEW_NODES_SECONDS = 1.0  # A cluster that is forming or growing soon has more to fail over to.
 
@@ -31,10 +35,27 @@ class Reply:
     json: Json
     body: bytes
 
+    @property
+    def was_let_in(self) -> bool:
+        """Otherwise it says nothing of an earlier try. A refusal without a code is a proxy's."""
+        return self.status < 300 or (self.status != 401 and "code" in self.json)
+
     def checked(self) -> Json:
         if self.status >= 300:
             raise error_of(self.status, self.json)
         return self.json
+
+
+@dataclass
+class Tries:
+    """Of one request that changes something. The cluster lets only one of them have an effect."""
+
+    key: str = field(default_factory=lambda: uuid.uuid4().hex)
+    in_doubt: bool = False  # One was never answered, and no later one has told what became of it.
+
+
+def encoded(value: object) -> str:
+    return json.dumps(value, allow_nan=False, separators=(",", ":"))
 
 
 def next_cursor(page: Json) -> str | None:
@@ -58,8 +79,13 @@ class Transport:
     ) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError(f"expected the http:// or https:// address of a node, not {urls!r}")
+        if any("/workspaces/" in urlsplit(url).path for url in urls):
+            raise ValueError(
+                "expected the address of a node: for a workspace, use Client(node).workspace(id)"
+            )
         self.session = ""
         self.routes = Routes(urls)
+        self._cluster = ""  # As the given nodes name it. A learnt address may lead to another.
         self._route = route
         self._nodes_due = 0.0
         self._headers = {"Content-Type": "application/json", **headers}
@@ -69,8 +95,12 @@ class Transport:
         self._patience = patience
         self._lock = threading.Lock()
         self._idle: dict[str, list[http.client.HTTPConnection]] = {}
+        self._process = os.getpid()
 
     def close(self) -> None:
+        if self._process != os.getpid():
+            self._lock = threading.Lock()  # A thread of the parent may have held it.
+            self._process = os.getpid()
         with self._lock:
             idle, self._idle = self._idle, {}
         for connections in idle.values():
@@ -81,42 +111,54 @@ class Transport:
         self,
         method: str,
         path: str,
-        body: Json | None = None,
+        body: Json | str | None = None,
         *,
         query: Mapping[str, object] | None = None,
         headers: Mapping[str, str] | None = None,
         near: int | None = None,
-        repeatable: bool = True,
+        tries: Tries | None = None,
         patience: float | None = None,
     ) -> Reply:
-        """The first reply that settles the request. One that is not repeatable is sent again only when it
-        is known to have had no effect."""
+        """The first reply that settles the request. Pass the same `tries` to repeat an earlier call."""
+        if self._process != os.getpid():
+            self.close()  # After a fork the connections are the parent's, and so are the replies on them.
         given = {name: value for name, value in (query or {}).items() if value is not None}
         target = f"{path}?{urlencode(given)}" if given else path
-        payload = None if body is None else json.dumps(body, allow_nan=False, separators=(",", ":")).encode()
+        payload = b"" if body is None else (body if isinstance(body, str) else encoded(body)).encode()
         deadline = time.monotonic() + (self._patience if patience is None else patience)
         headers = dict(headers or {})
         if self._route and near is not None:
             headers["Varde-Near"] = f"{near:016x}"
-        in_doubt = False
+        if method != "GET":
+            tries = tries or Tries()
+            headers["Idempotency-Key"] = tries.key
         attempt = 0
         while True:
             self._refresh_nodes()
             url = self.routes.choose(near)
             thread = self.routes.thread_of(near, url)
             aimed = {**headers, "Varde-Thread": thread} if thread else headers
+            was_in_doubt = tries is not None and tries.in_doubt
+            if tries:
+                tries.in_doubt = True  # It stays so if this is interrupted.
             try:
-                reply = self._try(url, method, target, payload, aimed, repeatable)
-            except (Unavailable, OutcomeUnknown) as error:
-                in_doubt |= isinstance(error, OutcomeUnknown) and method != "GET"
-                if (in_doubt and not repeatable) or time.monotonic() >= deadline:
-                    if in_doubt:
+                reply = self._try(url, method, target, payload, aimed)
+            except VardeError as error:
+                in_doubt = was_in_doubt or isinstance(error, OutcomeUnknown)
+                if tries:
+                    tries.in_doubt = in_doubt
+                passes = isinstance(error, Unavailable | OutcomeUnknown)
+                if not passes or time.monotonic() >= deadline:
+                    if tries and in_doubt:
                         raise OutcomeUnknown("outcome-unknown", error.detail) from error
+                    if not passes:
+                        raise
                     raise Unavailable("unavailable", error.detail) from error
             else:
-                # A request that was not let in says nothing of an earlier try.
-                if in_doubt and reply.status in (401, 403):
+                if was_in_doubt and not reply.was_let_in:
                     raise OutcomeUnknown("outcome-unknown", error_of(reply.status, reply.json).detail)
+                if tries:
+                    tries.in_doubt = False
                 return reply
             back_off(attempt)
             attempt += 1
@@ -125,7 +167,7 @@ class Transport:
         if not self._route or time.monotonic() < self._nodes_due:
             return
         with suppress(VardeError):
-            reply = self._try(self.routes.choose(None), "GET", "/cluster/nodes", None, {}, True)
+            reply = self._try(self.routes.choose(None), "GET", "/cluster/nodes", b"", {})
             self._nodes_due = time.monotonic() + _NODES_SECONDS
             if self.routes.learn_nodes(reply.checked()) < 3:
                 self._nodes_due = time.monotonic() + _FEW_NODES_SECONDS
@@ -135,19 +177,21 @@ class Transport:
         url: str,
         method: str,
         target: str,
-        payload: bytes | None,
+        payload: bytes,
         headers: Mapping[str, str],
-        reuse: bool,
     ) -> Reply:
         """Raises Unavailable if the node did nothing, and OutcomeUnknown if it may have."""
-        connection = self._connect(url, reuse)
-        session = {"Varde-Session": self.session} if self.session else {}
+        connection = self._connect(url)
+        sent = self.session
+        session = {"Varde-Session": sent} if sent else {}
+        headers = {**self._headers, **session, **headers, "Content-Length": str(len(payload))}
+        if self._cluster and not self.routes.is_seed(url):
+            headers["Varde-Cluster"] = self._cluster
         try:
-            connection.request(
-                method, urlsplit(url).path + target, payload, {**self._headers, **session, **headers}
-            )
-            if reuse:
-                self._await_reply(url, connection)
+            # In pieces, so that the socket's timeout bounds a stall and not the whole upload.
+            pieces = (payload[at : at + _PIECE_BYTES] for at in range(0, len(payload), _PIECE_BYTES))
+            connection.request(method, urlsplit(url).path + target, pieces, headers)
+            self._await_reply(url, connection, _REPLY_SECONDS + len(payload) / _SLOWEST_BYTES_PER_SECOND)
             response = connection.getresponse()
             text = response.read()
         except (OSError, http.client.HTTPException) as error:
@@ -157,24 +201,32 @@ class Transport:
         is_json = "json" in response.headers.get_content_type() and text
         reply = Reply(response.status, response.headers, json.loads(text) if is_json else {}, text)
         with self._lock:
-            # Tokens start with their timestamp, so the greatest is the newest.
-            self.session = max(self.session, response.headers.get("Varde-Session", ""))
+            self._keep_session(sent, reply)
             idle = self._idle.setdefault(url, [])
-            if reuse and not response.will_close:
+            if not response.will_close:
                 idle.append(connection)
             else:
                 connection.close()
+        if self.routes.is_seed(url):
+            self._cluster = response.headers.get("Varde-Cluster", self._cluster)
         if correction := response.headers.get("Varde-Route"):
             self.routes.learn_leader(correction, response.headers.get("Varde-Thread", ""))
-        if reply.status == 429 or reply.status >= 500:
+        if reply.status in (408, 421, 429) or reply.status >= 500:
             self.routes.failed(url)
             raise error_of(reply.status, reply.json)
         self.routes.answered(url)
         return reply
 
-    def _await_reply(self, url: str, connection: http.client.HTTPConnection) -> None:
+    def _keep_session(self, sent: str, reply: Reply) -> None:
+        token = reply.headers.get("Varde-Session", "")
+        if reply.json.get("code") == "history-gone" and token and self.session == sent:
+            self.session = token  # After a restore, the old one may be the greater.
+        elif token != sent:
+            self.session = max(self.session, token)  # Tokens start with their timestamp.
+
+    def _await_reply(self, url: str, connection: http.client.HTTPConnection, seconds: float) -> None:
         """A machine without power closes no connection. A busy one still answers a health check."""
-        deadline = time.monotonic() + _REPLY_SECONDS
+        deadline = time.monotonic() + seconds
         with selectors.DefaultSelector() as selector:
             selector.register(connection.sock, selectors.EVENT_READ)
             while not selector.select(_SILENCE_SECONDS):
@@ -198,10 +250,9 @@ class Transport:
             return http.client.HTTPSConnection(address, timeout=timeout, context=self._tls)
         return http.client.HTTPConnection(address, timeout=timeout)
 
-    def _connect(self, url: str, reuse: bool) -> http.client.HTTPConnection:
-        """A kept connection may have been closed, which would leave a request needlessly in doubt."""
+    def _connect(self, url: str) -> http.client.HTTPConnection:
         with self._lock:
-            if reuse and self._idle.get(url):
+            if self._idle.get(url):
                 return self._idle[url].pop()
         connection = self._new_connection(url, _CONNECT_SECONDS)
         try:

@@ -59,7 +59,7 @@ class Feature:
     id: FeatureId
     geometry: Json | None
     properties: Json
-    etag: str | None = field(default=None, compare=False)  # From a search or get(), for `if_match`.
+    etag: str | None = field(default=None, compare=False)  # For `if_match`. A difference has none.
     distance: float | None = field(default=None, compare=False)  # In metres, from a search with `near`.
 
     @staticmethod
@@ -67,6 +67,10 @@ class Feature:
         return Feature(
             json["id"], json["geometry"], json["properties"] or {}, json.get("etag"), json.get("distance")
         )
+
+    @staticmethod
+    def written_by(commit: str, json: Json) -> Feature:
+        return Feature.parse({"etag": f'"{commit}"'} | json)
 
     @staticmethod
     def from_row(id: FeatureId, geometry: bytes, properties: Json, etag: str) -> Feature:
@@ -112,16 +116,21 @@ class Features(list[Feature]):
         self.crs = crs
 
     def to_geopandas(self) -> GeoDataFrame:
-        """Indexed by id. A column of integers with gaps holds objects, since floats would round them."""
+        """Indexed by id. Integers with gaps, or too long for a float beside fractions, are kept as objects.
+
+        A property named "geometry" becomes the column "geometry_".
+        """
         import geopandas
         import numpy
         import pandas
 
         def column(name: str) -> object:
             values = [row.get(name) for row in rows]
-            if not {int, type(None)} <= set(map(type, values)):
-                return values
-            return numpy.fromiter(values, object, len(values))
+            types = set(map(type, values))
+            longest = max(abs(value) for value in values if type(value) is int) if int in types else 0
+            if {int, type(None)} <= types or longest >= (2**63 if types == {int} else 2**53):
+                return numpy.fromiter(values, object, len(values))
+            return values
 
         # A geometry that has been asked for may have been changed since.
         wkb = packed.as_wkb(
@@ -133,6 +142,11 @@ class Features(list[Feature]):
         shapes = geopandas.array.from_wkb(wkb, crs=_crs_named(self.crs or "OGC:CRS84"))
         rows = [feature.properties for feature in self]
         columns = {name: column(name) for name in dict.fromkeys(chain.from_iterable(rows))}
+        if "geometry" in columns:
+            name = "geometry_"
+            while name in columns:
+                name += "_"
+            columns[name] = columns.pop("geometry")
         ids = pandas.Index([feature.id for feature in self], name="id")
         return geopandas.GeoDataFrame(columns | {"geometry": shapes}, index=ids)
 
@@ -162,8 +176,10 @@ class Change:
     feature: Feature | None  # For "put".
 
     @staticmethod
-    def parse(commit: Json, json: Json) -> Change:
-        feature = Feature.parse(json["feature"]) if "feature" in json else None
+    def parse(commit: Json, json: Json, net: bool = False) -> Change:
+        feature = None
+        if given := json.get("feature"):  # A net change does not tell which commit wrote it.
+            feature = Feature.parse(given) if net else Feature.written_by(commit["commit"], given)
         return Change(
             commit["commit"], commit["authors"], json["collection"], json["id"], json["change"], feature
         )

@@ -1,6 +1,5 @@
 """Long edits."""
 
-import uuid
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -8,7 +7,7 @@ from typing import Literal, TypeVar
 
 from .errors import Conflict, NotFound, OutcomeUnknown, Unavailable, VardeError
 from .map import Map
-from .transport import Transport, next_cursor
+from .transport import Transport, Tries, next_cursor
 from .values import Clash, Feature, FeatureId, Json, Keep, Review
 
 Resolver = Keep | Callable[[Clash], Keep]
@@ -48,6 +47,8 @@ class Workspace(Map):
         self.id: str = description["id"]
         self.name: str = description["name"]
         self.owner: str | None = description.get("owner")
+        self._commit = Tries()
+        self._landed = False
         super().__init__(transport, f"/workspaces/{self.id}", crs)
 
     @property
@@ -95,7 +96,7 @@ class Workspace(Map):
                 for clash in review.clashes
             ]
         query = {"crs": self._wire_crs}
-        reply = self._transport.send("POST", f"{self._root}/rebase", body, query=query, repeatable=False)
+        reply = self._transport.send("POST", f"{self._root}/rebase", body, query=query)
         return str(reply.checked()["base"])
 
     def hold(self) -> float:
@@ -107,14 +108,18 @@ class Workspace(Map):
 
     def commit(self) -> str:
         """Returns the commit's timestamp, also when repeated. Conflict leaves the workspace intact."""
-        key = {"Idempotency-Key": uuid.uuid4().hex}  # So that no unanswered try lands after a refusal.
+        if (
+            not self._commit.in_doubt
+        ):  # Or its key must stay, so that no unanswered try lands after a refusal.
+            self._commit = Tries()
         reply = self._transport.send(
             "POST",
             f"{self._root}/commit",
             query={"crs": self._wire_crs},
-            headers=key,
+            tries=self._commit,
             patience=_COMMIT_PATIENCE_SECONDS,
         )
+        self._landed |= reply.status == 200
         return str(reply.checked()["commit"])
 
     def land(self, resolve: Resolver, *, rebases: int = 10) -> str:
@@ -147,8 +152,12 @@ class Workspace(Map):
             raise
 
     def discard(self) -> None:
-        with suppress(NotFound):
+        """Raises NotFound if it has been committed, unless commit() or land() has told so."""
+        try:
             self._transport.send("DELETE", self._root).checked()
+        except NotFound:
+            if not self._landed and self._transport.send("GET", self._root).json.get("state") == "committed":
+                raise
 
     def _listing(self, name: str, parse: Callable[[Json], _Item]) -> tuple[list[_Item], Json]:
         items: list[_Item] = []

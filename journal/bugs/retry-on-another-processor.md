@@ -1,0 +1,15 @@
+# A keyed write applied twice where nodes convert coordinates differently
+
+**Found by** an independent tester (a model), in core.
+
+**Showed as** a second feature, when an insert in degrees into a projected collection was repeated at a node whose libm rounds otherwise.
+
+**Cause.** The retry record's id was a hash of the converted geometry, and its place came from the converted first vertex.
+
+**Fix.** A keyed transaction that converts any geometry writes and looks for a second record, named by the request as it was sent. If its first write is
+such an insert, that record lies off the map. The first record stays, since 0.2.0 knows only that.
+
+**Test.** `test_nodes_that_convert_differently_know_each_others_writes` in `tests/test_repeats.py`. It can fail only on a processor with FMA.
+
+**Cost.** One more row for such a write, and one more shard in its commit if it begins with an insert. Left: the repeat derives a server-made id from its own
+conversion, so if two nodes put the first vertex into different grid cells, it applies nothing but names another id.

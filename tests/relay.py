@@ -1,0 +1,65 @@
+"""A proxy in front of one node, which loses replies or answers by itself when a test says so."""
+
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import requests
+
+LOSE = 0
+
+
+class Relay(ThreadingHTTPServer):
+    """For each request but a GET, `script` gives LOSE or a status in turn. After that `otherwise` does."""
+
+    def __init__(self, node: str) -> None:
+        super().__init__(("127.0.0.1", 0), _Handler)
+        self.node = node
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.script: list[int] = []
+        self.otherwise: int | None = None
+        self.sent: list[requests.PreparedRequest] = []
+
+
+class _Handler(BaseHTTPRequestHandler):
+    server: Relay
+
+    def relay(self) -> None:
+        server = self.server
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        step = None
+        if self.command != "GET":
+            step = server.script.pop(0) if server.script else server.otherwise
+        if step:
+            self.send_error(step)
+            return
+        reply = requests.request(
+            self.command, server.node + self.path, data=body, headers=dict(self.headers), timeout=60
+        )
+        if self.command != "GET":
+            server.sent.append(reply.request)
+        if step == LOSE:
+            return
+        self.send_response(reply.status_code)
+        for name, value in reply.headers.items():
+            if name.lower() not in ("transfer-encoding", "content-length", "content-encoding", "connection"):
+                self.send_header(name, value)
+        self.send_header("Content-Length", str(len(reply.content)))
+        self.end_headers()
+        self.wfile.write(reply.content)
+
+    do_GET = do_POST = do_PUT = do_PATCH = do_DELETE = relay
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+
+@contextmanager
+def relay_to(node: str) -> Iterator[Relay]:
+    with Relay(node) as relay:
+        threading.Thread(target=relay.serve_forever, args=(0.02,), daemon=True).start()
+        try:
+            yield relay
+        finally:
+            relay.shutdown()

@@ -1,0 +1,132 @@
+"""The Python client writes what it was given, where it was told to, and says truly what became of it."""
+
+import multiprocessing
+import sys
+
+import pytest
+import requests
+from cluster import ROOT
+from relay import LOSE, relay_to
+
+sys.path.insert(0, str(ROOT / "clients/python"))
+
+import varde
+
+PLACE = {"type": "Point", "coordinates": [9.5, 47.1]}
+
+
+@pytest.fixture
+def db(live):
+    return varde.Client(live.url)
+
+
+@pytest.fixture
+def relay(live):
+    with relay_to(live.url) as started:
+        yield started
+
+
+@pytest.fixture
+def hasty(relay):
+    return varde.Client(relay.url, route=False, patience=0)
+
+
+@pytest.mark.parametrize("status", [401, 403, 408, 413, 503])
+def test_a_commit_stays_in_doubt_until_the_cluster_has_answered(relay, hasty, db, roads, status):
+    tx = hasty.begin()
+    tx.insert(roads, PLACE)
+    relay.script = [LOSE, status]
+    for _ in range(2):
+        with pytest.raises(varde.OutcomeUnknown):
+            tx.commit()
+    tx.count(roads)
+    with pytest.raises(ValueError, match="may have been committed"):
+        tx.insert(roads, PLACE)
+    assert tx.commit().ids == [found.id for found in db.search(roads)]
+
+
+def test_a_workspaces_commit_stays_in_doubt(relay, hasty, db, roads, monkeypatch):
+    monkeypatch.setattr("varde.workspace._COMMIT_PATIENCE_SECONDS", 0)
+    edit = hasty.open_workspace("doubt")
+    edit.transact(lambda tx: tx.insert(roads, PLACE))
+    relay.script = [LOSE, 503]
+    for _ in range(2):
+        with pytest.raises(varde.OutcomeUnknown):
+            edit.commit()
+    edit.commit()
+    assert db.count(roads) == 1
+
+
+def test_a_late_try_undoes_no_later_call(relay, hasty, live, roads):
+    hasty.keep_history(roads, 60)
+    (late,) = relay.sent
+    hasty.keep_history(roads, 86400)
+    assert requests.Session().send(late).ok
+    assert live.get(f"/collections/{roads}")["historySeconds"] == 86400
+
+
+def test_the_address_of_a_workspace_is_refused(db):
+    with pytest.raises(ValueError, match="workspace"):
+        varde.Client(db.open_workspace("private").url)
+
+
+def test_a_child_process_has_connections_of_its_own(db, roads):
+    ids = db.transact(lambda tx: [tx.insert(roads, PLACE) for _ in range(4)]).ids
+
+    def read(wanted):
+        assert all(db.get(roads, wanted).id == wanted for _ in range(100))
+
+    for wanted in ids:
+        read(wanted)
+    children = [multiprocessing.get_context("fork").Process(target=read, args=(one,)) for one in ids]
+    for child in children:
+        child.start()
+    for child in children:
+        child.join()
+    assert [child.exitcode for child in children] == [0] * 4
+
+
+def test_a_write_is_taken_as_it_is_at_the_call(db, roads):
+    tx, shape, tags = db.begin(), {"type": "Point", "coordinates": [0, 0]}, []
+    for number in range(3):
+        shape["coordinates"][0] = number
+        tags.append(number)
+        tx.insert(roads, shape, {"tags": tags})
+    tx.commit()
+    stored = sorted((one.geometry["coordinates"][0], one.properties["tags"]) for one in db.search(roads))
+    assert stored == [(0, [0]), (1, [0, 1]), (2, [0, 1, 2])]
+
+
+def test_if_match_never_writes_blindly(db, roads):
+    db.keep_history(roads, 1000)
+    since = db.search(roads).snapshot
+    (road,) = db.transact(lambda tx: tx.insert(roads, PLACE)).ids
+    etag = db.get(roads, road).etag
+    assert db.changes(roads, since)[0].feature.etag == db.history(roads, road)[0].feature.etag == etag
+    with pytest.raises(ValueError, match="if_match"):
+        db.begin().delete(roads, road, if_match=db.changes(roads, since, net=True)[0].feature.etag)
+
+
+def test_a_frame_has_every_property_as_it_is(db, roads):
+    pytest.importorskip("geopandas")
+    rows = [{"geometry": "round", "n": 2**62 + 1}, {"geometry": "flat", "n": 0.5}]
+    db.transact(lambda tx: [tx.insert(roads, PLACE, row) for row in rows])
+    frame = db.search(roads).to_geopandas()
+    assert dict(zip(frame["geometry_"], frame["n"], strict=True)) == {"round": 2**62 + 1, "flat": 0.5}
+    assert set(frame.geometry.geom_type) == {"Point"}
+
+
+def test_discarding_what_another_has_committed_is_not_silent(db, roads):
+    edit = db.open_workspace("landed")
+    db.workspace(edit.id).commit()
+    with pytest.raises(varde.NotFound, match="committed"):
+        edit.discard()
+    edit.commit()
+    edit.discard()
+
+
+def test_a_transaction_in_a_workspace_can_look_without_depending(db, roads):
+    edit = db.open_workspace("look")
+    edit.transact(lambda tx: (tx.search(roads, track=False), tx.count(roads, track=False)))
+    db.transact(lambda tx: tx.insert(roads, PLACE))
+    assert edit.conflicts().clashes == []
