@@ -77,11 +77,11 @@ def test_a_resumed_import_stores_nothing_twice(cluster, tmp_path):
     lines = [point(n / 1e3, 2, properties={"n": n, **padding}) for n in range(10_000)]
     path = write_lines(tmp_path / "in.ndjson", [*lines, "broken"])
     stopped = load(cluster, "resumed", path, "--max-refused", 0, "--threads", 1, check=False)
-    [(name, chunk)] = set(re.findall(r"--resume (\w+)-(\d+)", stopped.stderr))
+    [value] = set(re.findall(r"--resume (\S+)", stopped.stderr))
     assert 0 < len(exported(cluster, "resumed")) < len(lines)
     write_lines(path, lines)
-    load(cluster, "resumed", path, "--resume", f"{name}-{chunk}")
-    load(cluster, "resumed", path, "--resume", f"{name}-0")
+    load(cluster, "resumed", path, "--resume", value)
+    load(cluster, "resumed", path, "--resume", value)
     assert sorted(feature["properties"]["n"] for feature in exported(cluster, "resumed")) == list(
         range(10_000)
     )
@@ -101,7 +101,7 @@ def test_an_interrupted_import_says_how_to_resume(cluster, tmp_path):
 
 def test_another_files_resume_point_is_not_taken_for_success(cluster):
     done = load(cluster, "skipped", "-", "--resume=abc-5", input=json.dumps(point(1, 1)), check=False)
-    assert done.returncode == 1 and "a longer file" in done.stderr
+    assert done.returncode == 1 and "not a value that an import printed" in done.stderr
 
 
 def test_ids_are_not_dropped_unasked(cluster, tmp_path):

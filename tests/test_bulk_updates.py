@@ -103,8 +103,9 @@ def test_an_import_into_a_workspace_shows_only_its_real_changes_and_waits_for_th
 def test_a_resumed_import_into_a_workspace_stores_nothing_twice(live, roads, load):
     edit = live.workspace()
     features = [point(n / 1e3, 1, v=n) for n in range(20_000)]
-    for _ in range(2):
-        load(roads, features, "--workspace", edit.get("")["id"], "--resume=abc-0")
+    options = ["--workspace", edit.get("")["id"]]
+    [value] = re.findall(r"--resume (\S+)", load(roads, features, *options).stderr)
+    load(roads, features, *options, "--resume", value)
     assert sorted(values(edit, roads).values()) == list(range(20_000))
 
 

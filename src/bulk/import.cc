@@ -8,11 +8,11 @@
 #include <charconv>
 #include <csignal>
 #include <filesystem>
-#include <random>
-#include <set>
 
+#include "base/hash.h"
 #include "bulk/converter.h"
 #include "bulk/loader.h"
+#include "bulk/logbook.h"
 #include "bulk/own_workspace.h"
 #include "bulk/prepare.h"
 #include "bulk/procession.h"
@@ -25,25 +25,8 @@
 namespace varde {
 namespace {
 
-constexpr size_t kChunkBytes = 16 << 20;
+constexpr size_t kChunkBytes = 16 << 20, kLongInputBytes = 1 << 20;
 constexpr const char* kConvertAdvice = "import does not convert coordinates, but ogr2ogr -t_srs does";
-
-// Every chunk below `first_chunk` is stored, and the name makes sending later ones again harmless.
-struct ResumePoint {
-  uint64_t name = 0, first_chunk = 0;
-};
-
-Result<ResumePoint> parse_resume_point(std::string_view text) {
-  std::random_device entropy;
-  ResumePoint point{.name = uint64_t{entropy()} << 32 | entropy()};
-  if (text.empty()) return point;
-  const char* end = text.data() + text.size();
-  const char* dash = std::from_chars(text.data(), end, point.name, 16).ptr;
-  if (end - dash < 2 || *dash != '-' || std::from_chars(dash + 1, end, point.first_chunk).ptr != end) {
-    return fail(Errc::invalid, "'{}' is not a value that an import printed for --resume", text);
-  }
-  return point;
-}
 
 uint64_t size_of(std::FILE* file) {
   struct stat status{};
@@ -153,23 +136,26 @@ void print_when_interrupted(const std::string& advice) {
     std::ignore = std::signal(number, SIG_DFL);
     std::ignore = std::raise(number);
   };
-  for (const int number : {SIGINT, SIGTERM}) {
+  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGQUIT}) {
     if (std::signal(number, print_and_end) == SIG_IGN) std::ignore = std::signal(number, SIG_IGN);
   }
 }
 
 class Import {
  public:
-  Import(const Reading& options, std::FILE* file, ResumePoint start)
-      : options_(options), file_(file), file_bytes_(size_of(file)), reader_(file), start_(start) {}
+  Import(const Reading& options, std::FILE* file)
+      : options_(options),
+        file_(file),
+        file_bytes_(size_of(file)),
+        reader_(file, /*piped=*/file_bytes_ == 0) {}
 
   Status run() {
     first_chunk_ = TRY(reader_.next(kChunkBytes));
     if (reader_.crs_name().empty() && !reader_.by_line() && first_chunk_->text.size() >= kChunkBytes)
       crs_at_end_ = TRY(crs_named_at_end(file_, options_.path));
     TRY(prepare_cluster());
-    const bool may_be_large = file_bytes_ == 0 && first_chunk_->text.size() >= kChunkBytes;
-    if (options_.own == nullptr && (may_be_large || file_bytes_ > 16 * kChunkBytes))
+    // No handler hears of a kill or a power cut.
+    if (options_.own == nullptr && first_chunk_->text.size() >= kLongInputBytes)
       progress_.note(how_to_resume());
     print_when_interrupted(
         options_.own == nullptr
@@ -179,6 +165,7 @@ class Import {
       Status status = load_chunks();
       if (!status) {
         stopped_ = true;
+        admission_.call_off();
         procession_.call_off();
       }
       return status;
@@ -191,8 +178,7 @@ class Import {
       if (resumable_) progress_.note(how_to_resume());
       return loaded;
     }
-    if (chunks_read_ < start_.first_chunk)
-      return Error{Errc::invalid, "the value of --resume is from a longer file, so nothing was stored"};
+    TRY(logbook_->end_input(chunks_read_));
     if (refused_ > 0)
       return fail(Errc::unprocessable, "{} of the records could not be stored", refused_.load());
     return Done{};
@@ -212,8 +198,8 @@ class Import {
 
   Status prepare_cluster() {
     boost::asio::io_context io(1);
-    Client client(io, telling_of_waits(options_.cluster));
-    TRY(block_on(io, client.refresh()));
+    cluster_ = TRY(reach_cluster(options_.cluster));
+    Client client(io, cluster_);
     const FirstLook look(*first_chunk_, options_);
     if (!look.has_ids && !look.without_id.empty())
       return unknown_id_property(look.without_id, options_.id_property);
@@ -231,6 +217,8 @@ class Import {
                   "the coordinates are not longitude and latitude, and the file gives no EPSG code; name one "
                   "with --crs");
     }
+    TRY(logbook_.emplace(cluster_).open(
+        options_.resume, fmt::format("{} {} {}", options_.collection, workspace_, options_.upsert)));
     collection_ = TRY(block_on(io, ensure_collection(client, wanted)));
     if (wanted.crs != collection_.crs) {
       return fail(Errc::unprocessable, "the collection is stored in {} but the file is in {}; {}",
@@ -246,7 +234,7 @@ class Import {
         block_on(io, spread_shards(client, {sample_keys(file_), features, file_bytes_ / 2}, true));
     if (!spread) progress_.note("shards will split as the data arrives: " + spread.error().detail);
     if (options_.own == nullptr) return Done{};
-    TRY(options_.own->open("import into " + options_.collection));
+    TRY(options_.own->open(cluster_, "import into " + options_.collection));
     workspace_ = options_.own->id();
     return Done{};
   }
@@ -264,50 +252,63 @@ class Import {
 
   Status load_chunks() {
     double share_read = 0;
-    Loader loader(options_.cluster, options_.collection, std::bind_front(&Import::refuse, this),
-                  [&](uint64_t count) { progress_.add(count, share_read); }, {workspace_, options_.upsert});
+    bool whole = true;  // Whether the cluster took all of the chunk's features.
+    const auto on_refusal = [&](uint64_t number, const Error& reason) {
+      whole = false;
+      return refuse(number, reason);
+    };
+    Loader loader(cluster_, options_.collection, on_refusal,
+                  [&](uint64_t count) { progress_.add(count, share_read); },
+                  {workspace_, options_.upsert, logbook_->earlier_runs()});
     while (!stopped_) {
       const NumberedChunk taken = TRY(take_chunk());
       if (taken.chunk.records.empty()) break;
-      const std::string name = fmt::format("import-{:x}-{}", start_.name, taken.index);
+      const std::string name = fmt::format("{}-{}", logbook_->name(), taken.index);
       share_read = taken.share_read;
+      std::vector<LoadRecord> records = TRY(parse(taken.chunk));
+      uint64_t content = 0;
+      for (const LoadRecord& record : records) content = hash64(record.feature, content);
+      if (!admission_.advance(taken.index, 0, kEndKey)) break;
+      const bool stored_before = TRY(logbook_->begin_chunk(taken.index, content));
+      admission_.leave(taken.index);
+      if (stored_before) {
+        progress_.add(records.size(), share_read);
+        procession_.leave(taken.index);
+        continue;
+      }
       // A workspace takes one change at a time. Of two upserts of a feature, the later must win.
       const auto await_turn = [&](Key first, Key last) {
         if (workspace_.empty() && !options_.upsert) return true;
         return procession_.advance(taken.index, first, workspace_.empty() ? last : kEndKey);
       };
-      if (!TRY(loader.store_in_turn(name, TRY(parse(taken.chunk)), await_turn))) break;
+      whole = true;
+      if (!TRY(loader.store_in_turn(name, std::move(records), await_turn))) break;
       procession_.leave(taken.index);
-      const std::scoped_lock lock(mutex_);
-      unfinished_.erase(taken.index);
+      if (whole) TRY(logbook_->finish_chunk(taken.index, loader.session()));
     }
     return Done{};
   }
 
   Result<NumberedChunk> take_chunk() {
     const std::scoped_lock lock(mutex_);
-    while (!stopped_) {
-      Result<RecordChunk> chunk = first_chunk_ ? *std::exchange(first_chunk_, {}) : reader_.next(kChunkBytes);
-      if (options_.crs.empty() ? short_crs_name(declared_crs()) != collection_.crs : !check_given_crs()) {
-        chunk =
-            fail(Errc::unprocessable,
-                 "only after its features does the file say that they are in {0}. Those counted as "
-                 "imported are stored in the wrong CRS, and the rest are not stored. Import it into a new "
-                 "collection with --crs {0}",
-                 short_crs_name(declared_crs()));
-        resumable_ = false;
-      }
-      if (!chunk) stopped_ = true;
-      if (!chunk) return chunk.error();
-      if (chunk->records.empty()) break;
-      const uint64_t index = chunks_read_++;
-      if (index < start_.first_chunk) continue;
-      unfinished_.insert(index);
-      procession_.join(index);
-      const double share = file_bytes_ > 0 ? static_cast<double>(reader_.bytes_read()) / file_bytes_ : 0;
-      return NumberedChunk{index, *std::move(chunk), share};
+    if (stopped_) return NumberedChunk{};
+    Result<RecordChunk> chunk = first_chunk_ ? *std::exchange(first_chunk_, {}) : reader_.next(kChunkBytes);
+    if (options_.crs.empty() ? short_crs_name(declared_crs()) != collection_.crs : !check_given_crs()) {
+      chunk = fail(Errc::unprocessable,
+                   "only after its features does the file say that they are in {0}. Those counted as "
+                   "imported are stored in the wrong CRS, and the rest are not stored. Import it into a new "
+                   "collection with --crs {0}",
+                   short_crs_name(declared_crs()));
+      resumable_ = false;
     }
-    return NumberedChunk{};
+    if (!chunk) stopped_ = true;
+    if (!chunk) return chunk.error();
+    if (chunk->records.empty()) return NumberedChunk{};
+    const uint64_t index = chunks_read_++;
+    admission_.join(index);
+    procession_.join(index);
+    const double share = file_bytes_ > 0 ? static_cast<double>(reader_.bytes_read()) / file_bytes_ : 0;
+    return NumberedChunk{index, *std::move(chunk), share};
   }
 
   Result<std::vector<LoadRecord>> parse(const RecordChunk& chunk) {
@@ -356,11 +357,8 @@ class Import {
   }
 
   [[nodiscard]] std::string how_to_resume() const {
-    const uint64_t first =
-        unfinished_.empty() ? std::max(chunks_read_, start_.first_chunk) : *unfinished_.begin();
-    return fmt::format(
-        "to finish this import if it stops, run it again on the unchanged file with --resume {:x}-{}",
-        start_.name, first);
+    return "to finish this import if it stops, run it again on the unchanged file with --resume " +
+           logbook_->resume_value();
   }
 
   const Reading& options_;
@@ -368,23 +366,22 @@ class Import {
   uint64_t file_bytes_;
   CollectionShape collection_;
   std::string workspace_ = options_.workspace;
-  Procession procession_;
+  ClientOptions cluster_;
+  std::optional<Logbook> logbook_;
+  Procession admission_, procession_;  // To the logbook, and to the cluster.
   Progress progress_{"imported"};
   std::atomic<uint64_t> refused_ = 0;
   std::atomic<bool> stopped_ = false;
 
   std::mutex mutex_;  // Guards the rest.
   RecordReader reader_;
-  ResumePoint start_;
   std::optional<RecordChunk> first_chunk_;
   std::string crs_at_end_;
   bool resumable_ = true;
   uint64_t chunks_read_ = 0;
-  std::set<uint64_t> unfinished_;
 };
 
 Status read_and_store(Reading options) {
-  const ResumePoint start = TRY(parse_resume_point(options.resume));
   if (options.ids == ImportOptions::Ids::server && !options.id_property.empty())
     return fail(Errc::invalid, "--ids server would drop the values of --id-property; pass only one of them");
   if (options.ids == ImportOptions::Ids::server && options.upsert)
@@ -396,7 +393,7 @@ Status read_and_store(Reading options) {
       std::filesystem::file_size(options.path, ignored) == 0)
     return fail(Errc::invalid, "{} is empty, and so is no GeoJSON document", options.path);
   if (!Converter::is_needed_for(options.path) && !std::filesystem::is_directory(options.path, ignored))
-    return Import(options, file.get(), start).run();
+    return Import(options, file.get()).run();
 
   Bytes head(2, '\0');
   if (pread(fileno(file.get()), head.data(), head.size(), 0) > 0) TRY(check_first_bytes(head));
@@ -407,7 +404,7 @@ Status read_and_store(Reading options) {
   // An empty input would be valid, and create the collection.
   if (std::ungetc(std::getc(converter.output()), converter.output()) == EOF) return converter.finish();
   options.converted = true;
-  Status imported = Import(options, converter.output(), start).run();
+  Status imported = Import(options, converter.output()).run();
   // If the converter failed, the import saw only that its input ended early.
   if (std::feof(converter.output()) != 0) TRY(converter.finish());
   return imported;
@@ -417,7 +414,7 @@ Status read_and_store(Reading options) {
 
 Status import_features(const ImportOptions& options) {
   if (!options.atomic) return read_and_store({options});
-  OwnWorkspace own(options.cluster);
+  OwnWorkspace own;
   Status stored = read_and_store({options, &own});
   if (!stored) {
     own.discard();

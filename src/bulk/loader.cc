@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "api/binary.h"
 #include "bulk/progress.h"
 
 namespace varde {
@@ -47,13 +46,25 @@ binary::Write write_of(const LoadRecord& record, std::string_view collection, co
           .feature = record.feature};
 }
 
-bool blames_the_records(const Error& error) {
-  if (error.code == Errc::not_found) return error.detail.starts_with("write ");
-  return error.code == Errc::invalid || error.code == Errc::unprocessable || error.code == Errc::conflict ||
-         error.code == Errc::too_large;
+bool is_own(const HttpResponse& reply) { return !find_header(reply.headers, "varde-session").empty(); }
+
+// Only the cluster's own refusal rules out every other try with that key, earlier or later.
+bool blames_the_records(const HttpResponse& reply) {
+  if (!is_own(reply)) return false;
+  if (reply.status == 404) return error_of(reply).detail.starts_with("write ");
+  return reply.status == 400 || reply.status == 409 || reply.status == 413 || reply.status == 422;
 }
 
 }  // namespace
+
+HttpRequest transaction_request(const std::string& workspace, std::string retry_key,
+                                const binary::Transaction& transaction) {
+  const std::string media_type(binary::kMediaType);
+  return {"POST",
+          (workspace.empty() ? "" : "/workspaces/" + workspace) + "/transactions",
+          {{"content-type", media_type}, {"accept", media_type}, {"idempotency-key", std::move(retry_key)}},
+          binary::write(transaction)};
+}
 
 ClientOptions telling_of_waits(ClientOptions options) {
   options.on_long_wait = [](const std::string& line) { print_note(line); };
@@ -64,6 +75,13 @@ ClientOptions for_bulk_work(ClientOptions options) {
   options.patience = 5min;
   options.http.timeout = 60s;
   return telling_of_waits(std::move(options));
+}
+
+Result<ClientOptions> reach_cluster(const ClientOptions& given) {
+  boost::asio::io_context io(1);
+  Client client(io, telling_of_waits(given));
+  TRY(block_on(io, client.refresh()));
+  return for_bulk_work(with_every_node(given, client.map()));
 }
 
 Loader::Loader(ClientOptions cluster, std::string collection, OnRefusal on_refusal, OnStored on_stored,
@@ -81,7 +99,8 @@ Status Loader::store(std::string_view chunk_name, std::vector<LoadRecord> record
 
 Result<bool> Loader::store_in_turn(std::string_view chunk_name, std::vector<LoadRecord> records,
                                    AwaitTurn await_turn) {
-  if (client_.map().nodes.empty()) TRY(block_on(io_, client_.refresh()));
+  // The map only saves hops, and the requests wait for a cluster that does not answer.
+  if (client_.map().nodes.empty()) std::ignore = block_on(io_, client_.refresh());
   sort_by_key(records, mode_);
   // Batches ignore the shard map, so that a repeated chunk makes the same requests.
   for (std::span<const LoadRecord> rest = records; !rest.empty();) {
@@ -93,26 +112,31 @@ Result<bool> Loader::store_in_turn(std::string_view chunk_name, std::vector<Load
   return true;
 }
 
-// A refused batch is halved until the records at fault stand alone.
+// A refused batch is halved until the records at fault stand alone. A key is used only once the one before it
+// has been refused for good, so however many runs there are, at most one request stores a record.
 Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> batch) {
   binary::Transaction transaction;
   for (const LoadRecord& record : batch) transaction.writes.push_back(write_of(record, collection_, mode_));
-  const std::string media_type(binary::kMediaType);
-  HttpRequest request{"POST",
-                      (mode_.workspace.empty() ? "" : "/workspaces/" + mode_.workspace) + "/transactions",
-                      {{"content-type", media_type}, {"accept", media_type}, {"idempotency-key", retry_key}},
-                      binary::write(transaction)};
   const size_t half = batch.size() / 2;
-  const Result<Bytes> reply =
-      co_await client_.fetch(std::move(request), {.near = key_of_record(batch[half], mode_)});
-  if (reply) {
+  HttpResponse reply;
+  for (size_t run = 0;; ++run) {
+    const std::string key = run == 0 ? retry_key : fmt::format("{}r{}", retry_key, run);
+    reply = CO_TRY(co_await client_.send(transaction_request(mode_.workspace, key, transaction),
+                                         {.near = key_of_record(batch[half], mode_), .token = &session_}));
+    const bool may_have_ended = reply.status == 403 ? is_own(reply) : half == 0 && blames_the_records(reply);
+    if (!may_have_ended || run == mode_.earlier_runs) break;
+  }
+  if (reply.status == 200) {
     on_stored_(batch.size());
     co_return Done{};
   }
-  if (!blames_the_records(reply.error())) co_return reply.error();
+  Error reason = error_of(reply);
+  if (!blames_the_records(reply)) {
+    if (reply.status == 413) reason.detail += "; a proxy must let requests of 20 MB through";
+    co_return reason;
+  }
   if (batch.size() == 1) {
     // The cluster's reason starts with the write's place in the request, which means nothing in the file.
-    Error reason = reply.error();
     if (reason.detail.starts_with("write")) reason.detail.erase(0, reason.detail.find(": ") + 2);
     co_return on_refusal_(batch.front().number, reason);
   }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <span>
 
+#include "api/binary.h"
 #include "base/function_ref.h"
 #include "client/client.h"
 
@@ -18,6 +19,7 @@ struct LoadMode {
   std::string workspace;  // Empty for the live map.
   // A feature replaces the one that has its client id, if any. One with a FeatureId replaces that.
   bool upsert = false;
+  size_t earlier_runs = 0;  // That sent the same chunks. What they were refused is tried afresh.
 };
 
 // One per thread. Its calls block.
@@ -40,20 +42,27 @@ class Loader {
   using AwaitTurn = FunctionRef<bool(Key first, Key last)>;
   Result<bool> store_in_turn(std::string_view chunk_name, std::vector<LoadRecord> records,
                              AwaitTurn await_turn);
+  [[nodiscard]] const std::string& session() const { return session_; }  // Has seen all that it stored.
 
  private:
   Async<Status> send(std::string retry_key, std::span<const LoadRecord> batch);
 
   boost::asio::io_context io_{1};
   Client client_;
+  std::string session_;
   std::string collection_;
   OnRefusal on_refusal_;
   OnStored on_stored_;
   LoadMode mode_;
 };
 
+HttpRequest transaction_request(const std::string& workspace, std::string retry_key,
+                                const binary::Transaction& transaction);
+
 ClientOptions telling_of_waits(ClientOptions options);  // On standard error.
 ClientOptions for_bulk_work(ClientOptions options);     // That, and more patience.
+// Those for bulk work, knowing every node. Fails at once if none of the given ones answers.
+Result<ClientOptions> reach_cluster(const ClientOptions& given);
 
 // Runs `work` on that many threads, each given its index, and returns the first error.
 Status run_in_threads(unsigned count, const std::function<Status(unsigned)>& work);

@@ -2,19 +2,16 @@
 
 #include <simdjson.h>
 
-#include "bulk/loader.h"
 #include "bulk/progress.h"
 #include "feature/json.h"
 
 namespace varde {
 
-OwnWorkspace::OwnWorkspace(const ClientOptions& cluster) : client_(io_, for_bulk_work(cluster)) {}
-
 // Returns one member of the reply.
 Result<std::string> OwnWorkspace::post(std::string target, Bytes body, std::string_view member) {
   HttpRequest request = json_request("POST", std::move(target), std::move(body));
-  request.headers.emplace_back("idempotency-key", client_.new_retry_key());
-  const Bytes reply = TRY(block_on(io_, client_.fetch(std::move(request))));
+  request.headers.emplace_back("idempotency-key", client_->new_retry_key());
+  const Bytes reply = TRY(block_on(io_, client_->fetch(std::move(request))));
   simdjson::dom::parser parser;
   std::string_view text;
   if (parser.parse(reply)[member].get(text) != simdjson::SUCCESS)
@@ -22,8 +19,8 @@ Result<std::string> OwnWorkspace::post(std::string target, Bytes body, std::stri
   return std::string(text);
 }
 
-Status OwnWorkspace::open(std::string_view name) {
-  TRY(block_on(io_, client_.refresh()));
+Status OwnWorkspace::open(const ClientOptions& cluster, std::string_view name) {
+  client_.emplace(io_, cluster);
   id_ = TRY(post("/workspaces", fmt::format(R"({{"name":{}}})", json::quote(name)), "id"));
   return Done{};
 }
@@ -43,7 +40,7 @@ Status OwnWorkspace::commit() {
 void OwnWorkspace::discard() {
   if (id_.empty()) return;
   const Result<Bytes> done =
-      block_on(io_, client_.fetch({"DELETE", "/workspaces/" + id_}, {.repeatable = true}));
+      block_on(io_, client_->fetch({"DELETE", "/workspaces/" + id_}, {.repeatable = true}));
   print_note(done || done.is(Errc::not_found)
                  ? "nothing was put on the map"
                  : "nothing was put on the map; to free the space, run: varde workspace discard " + id_);

@@ -7,9 +7,7 @@ namespace varde {
 
 class OwnWorkspace {
  public:
-  explicit OwnWorkspace(const ClientOptions& cluster);
-
-  Status open(std::string_view name);
+  Status open(const ClientOptions& cluster, std::string_view name);
   [[nodiscard]] const std::string& id() const { return id_; }  // Empty until it is open.
   // If it cannot land, it stays, and the error says how to go on.
   Status commit();
@@ -19,7 +17,7 @@ class OwnWorkspace {
   Result<std::string> post(std::string target, Bytes body, std::string_view member);
 
   boost::asio::io_context io_{1};
-  Client client_;
+  std::optional<Client> client_;
   std::string id_;
 };
 

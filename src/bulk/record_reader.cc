@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "api/url.h"
 #include "bulk/prepare.h"
 #include "bulk/stream.h"
 
@@ -62,6 +63,15 @@ bool is_geometry(BytesView document) {
   return root["coordinates"].is_array() || root["geometries"].is_array();
 }
 
+bool is_blank(BytesView text) { return text.find_first_not_of(kBlank) == BytesView::npos; }
+
+bool is_feature(BytesView line) {
+  line.remove_prefix(std::min(line.find_first_not_of(kBlank), line.size()));
+  simdjson::dom::parser parser;
+  std::string_view type;
+  return parser.parse(line.data(), line.size())["type"].get(type) == simdjson::SUCCESS && type == "Feature";
+}
+
 }  // namespace
 
 std::vector<std::string> crs_names_in(BytesView feature) {
@@ -99,7 +109,8 @@ bool RecordReader::fill() {
   return read > 0;
 }
 
-// The input is read by line if its first line is a whole Feature, so that a broken line loses only itself.
+// The input is read by line if its first line or the next ones are whole Features, so that a broken line
+// loses only itself.
 Status RecordReader::start() {
   fill();
   TRY(check_first_bytes(unread()));
@@ -107,11 +118,13 @@ Status RecordReader::start() {
   const size_t first = std::min(unread().find_first_not_of(kBlank), unread().size());
   while (unread().find('\n', first) == BytesView::npos && unread().size() < kMaxSniffedBytes && fill()) {
   }
-  const BytesView line = unread().substr(first, unread().find('\n', first) - first);
-  simdjson::dom::parser parser;
-  std::string_view type;
-  by_line_ =
-      parser.parse(line.data(), line.size())["type"].get(type) == simdjson::SUCCESS && type == "Feature";
+  BytesView lines = unread().substr(first);
+  const BytesView line = api::take_until(lines, '\n');
+  // A document's first line is followed by features that end in commas, or by the last one and a bracket.
+  const bool second_and_third = is_feature(api::take_until(lines, '\n')) &&
+                                (is_blank(lines) || is_feature(api::take_until(lines, '\n')));
+  by_line_ = is_feature(line) ||
+             (second_and_third && line.find(R"("features")") == BytesView::npos && !line.starts_with('['));
   return Done{};
 }
 
@@ -125,9 +138,14 @@ Result<BytesView> RecordReader::next_line() {
       end = fill() ? unread().find('\n', searched) : searched;
     }
     const BytesView line = unread().substr(0, end);
+    const bool is_last = end == unread().size();
     position_ = std::min(position_ + end + 1, buffer_.size());
-    if (const size_t first = line.find_first_not_of(kBlank); first != BytesView::npos)
-      return line.substr(first);
+    const size_t first = line.find_first_not_of(kBlank);
+    if (first == BytesView::npos) continue;
+    if (is_last && piped_ && line[first] == '{' && !ValueScanner().end_in(line.substr(first)))
+      return fail(Errc::invalid,
+                  "the input breaks off in line {}; if its source does too, import that as a file", number_);
+    return line.substr(first);
   }
   return BytesView();
 }

@@ -29,7 +29,8 @@ std::vector<std::string> crs_names_in(BytesView feature);
 // Feature, an array of them or a geometry. The same input always gives the same chunks.
 class RecordReader {
  public:
-  explicit RecordReader(std::FILE* input) : input_(input) {}
+  // Input that is `piped` may break off, so there a last line that is cut short is an error.
+  explicit RecordReader(std::FILE* input, bool piped = false) : input_(input), piped_(piped) {}
 
   // Records of about that many bytes in all, and none at the end of the input.
   Result<RecordChunk> next(size_t chunk_bytes);
@@ -55,6 +56,7 @@ class RecordReader {
   [[nodiscard]] Error malformed(std::string_view what) const;
 
   std::FILE* input_;
+  bool piped_;
   Bytes buffer_;
   size_t position_ = 0;
   uint64_t bytes_read_ = 0, number_ = 0;
