@@ -74,8 +74,7 @@ Status write_features(const ExportOptions& options, const Stream& output,
                       const std::function<Status(const CollectionShape&)>& complete) {
   uint64_t count = 0;
   boost::asio::io_context io(1);
-  Client client(io, telling_of_waits(options.cluster));
-  TRY(block_on(io, client.refresh()));
+  Client client(io, TRY(reach_cluster(options.cluster)));
   const CollectionShape collection = TRY(block_on(io, describe_collection(client, options.collection)));
   Progress progress("exported");
   const Predicate everything = *Predicate::compile({});
@@ -111,7 +110,9 @@ Status write_features(const ExportOptions& options, const Stream& output,
 Status write_geojson_file(const ExportOptions& options, const fs::path& path) {
   HiddenFolder staging(path);
   const Stream output = TRY(open_stream(TRY(staging.open()), "w"));
-  return write_features(options, output, [&](const CollectionShape&) { return staging.publish(); });
+  return write_features(options, output, [&](const CollectionShape&) {
+    return staging.publish(HiddenFolder::Existing::replace);
+  });
 }
 
 Status write_converted_file(ExportOptions options) {
@@ -126,7 +127,7 @@ Status write_converted_file(ExportOptions options) {
   return write_features(options, lines, [&](const CollectionShape& collection) -> Status {
     TRY(TRY(Converter::start({"write", staging.scratch(), staged, options.collection, collection.crs}))
             .finish());
-    return staging.publish();
+    return staging.publish(HiddenFolder::Existing::keep);
   });
 }
 

@@ -1,9 +1,13 @@
 #include "bulk/staging.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <csignal>
+#include <map>
+#include <set>
 
 #include "bulk/stream.h"
 #include "runtime/posix.h"
@@ -19,13 +23,52 @@ Status sync_path(const fs::path& path) {
   return Done{};
 }
 
-// A Shapefile and a CSV file of one name share their .prj file.
-Status check_replaceable(const fs::path& made, const fs::path& place) {
-  if (place.extension() != ".prj" || !fs::exists(place) ||
-      TRY(read_stream(TRY(open_stream(made, "r")))) == TRY(read_stream(TRY(open_stream(place, "r")))))
-    return Done{};
-  return fail(Errc::exists, "{} exists and names another CRS; remove it or choose another name",
-              place.string());
+// A Shapefile and a table of one name share their .prj file.
+Result<bool> is_shared(const fs::path& made, const fs::path& place) {
+  if (place.extension() != ".prj" && place.extension() != ".csvt" && place.extension() != ".cpg")
+    return false;
+  return TRY(read_stream(TRY(open_stream(made, "r")))) == TRY(read_stream(TRY(open_stream(place, "r"))));
+}
+
+// Indexes, journals and schemas that readers would take for the new file's own.
+std::vector<std::string> leftovers_of(const fs::path& file) {
+  static const std::map<std::string, std::vector<std::string>> kEndings{
+      {".shp", {".qix", ".sbn", ".sbx", ".qpj", ".idm", ".ind", ".QIX", ".SBN", ".SBX"}},
+      {".tab", {".ind", ".IND"}},
+      {".gml", {".gfs", ".resolved.gml"}}};
+  std::vector<std::string> names;
+  for (const char* journal : {"-wal", "-shm", "-journal"}) names.push_back(file.string() + journal);
+  const auto found = kEndings.find(boost::to_lower_copy(file.extension().string()));
+  if (found == kEndings.end()) return names;
+  for (const std::string& ending : found->second) names.push_back(file.stem().string() + ending);
+  return names;
+}
+
+bool is_taken(const fs::path& place) {
+  std::error_code ignored;
+  return fs::exists(fs::symlink_status(place, ignored));
+}
+
+// Those of the files that are not yet there.
+Result<std::vector<fs::path>> check_places(const std::vector<fs::path>& names, const fs::path& made,
+                                           const fs::path& home) {
+  std::vector<fs::path> missing;
+  std::set<std::string> in_the_way;
+  for (const fs::path& name : names) {
+    if (!is_taken(home / name)) {
+      missing.push_back(name);
+    } else if (!TRY(is_shared(made / name, home / name))) {
+      in_the_way.insert(name);
+    }
+    for (const std::string& leftover : leftovers_of(name)) {
+      if (is_taken(home / leftover)) in_the_way.insert(leftover);
+    }
+  }
+  if (in_the_way.empty()) return missing;
+  return fail(
+      Errc::exists,
+      "{} already has {}, which the export would replace or be read with; remove that or choose another name",
+      home.string(), fmt::join(in_the_way, ", "));
 }
 
 }  // namespace
@@ -63,14 +106,14 @@ Result<fs::path> HiddenFolder::open() {
   return folder_ / "made" / target_.filename();
 }
 
-Status HiddenFolder::publish() {
+Status HiddenFolder::publish(Existing existing) {
   const fs::path made = folder_ / "made", home = target_.parent_path();
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(made)) TRY(sync_path(entry));
   std::vector<fs::path> names;
   for (const fs::directory_entry& entry : fs::directory_iterator(made))
     names.push_back(entry.path().filename());
   std::ranges::partition(names, [&](const fs::path& name) { return name != target_.filename(); });
-  for (const fs::path& name : names) TRY(check_replaceable(made / name, home / name));
+  if (existing == Existing::keep) names = TRY(check_places(names, made, home));
 
   const std::scoped_lock lock(mutex_);
   for (auto name = names.begin(); name != names.end(); ++name) {

@@ -18,8 +18,9 @@ class HiddenFolder {
 
   Result<std::filesystem::path> open();  // Says where to write the file.
   [[nodiscard]] std::filesystem::path scratch() const { return folder_ / "scratch"; }  // Is not published.
+  enum class Existing : uint8_t { replace, keep };  // To keep them is to fail if any is in the way.
   // Syncs all that was written and moves it into place, the file itself last.
-  Status publish();
+  Status publish(Existing existing);
 
  private:
   void discard();

@@ -13,6 +13,7 @@ class Field:
     name: str  # In the file.
     key: str | None  # Among the properties. The id's field has none.
     column: Column
+    as_text: bool = False  # Whether the format lacks its type.
 
     @cached_property
     def kind(self) -> Kind:

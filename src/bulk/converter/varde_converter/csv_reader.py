@@ -124,7 +124,8 @@ def read_csv(path: str, given: int | None) -> Contents:
 
     top = list(islice(lines(), TOP_ROWS))
     separator, start = _layout(top)
-    padded = f"{separator} " in top[start - 1]
+    # A space within a quoted name is no padding.
+    padded = f"{separator} " in re.sub(r'"[^"]*"', '""', top[start - 1])
 
     def rows() -> Iterator[Row]:
         found = _rows(islice(lines(), start - 1, None), separator, padded)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from osgeo import osr
 
-from .columns import note_renamed, plan_fields
+from .columns import Field, note_renamed, plan_fields
 from .crs import prj_text
 from .geometry import to_wkt
 from .library import Json, note, to_json
@@ -30,7 +30,7 @@ def _cell(value: Json, kind: Kind) -> Json:
     return to_json(value) if kind is Kind.JSON else int(value) if kind is Kind.BOOLEAN else value
 
 
-def write_csv(survey: Survey, path: Path, system: osr.SpatialReference) -> None:
+def write_csv(survey: Survey, path: Path, system: osr.SpatialReference) -> list[Field]:
     fields = plan_fields(survey, reserved=["wkt"], clean=str.strip)
     note_renamed(fields)
     empty_text = False
@@ -46,3 +46,4 @@ def write_csv(survey: Survey, path: Path, system: osr.SpatialReference) -> None:
         note("a table cannot tell empty text from null, so it will be read back as null")
     path.with_suffix(".csvt").write_text(",".join(["WKT", *(TYPES[field.kind] for field in fields)]) + "\n")
     path.with_suffix(".prj").write_text(prj_text(system), encoding="utf-8")
+    return fields

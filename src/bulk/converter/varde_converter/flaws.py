@@ -3,7 +3,7 @@
 from osgeo import gdal, ogr
 
 from .fields import fields_of
-from .library import Refusal, beside, excerpt
+from .library import Refusal, excerpt
 
 # SQLite lets any column hold any value. These are the kinds that GDAL would cut to fit.
 _MISFITS = {
@@ -11,22 +11,6 @@ _MISFITS = {
     ogr.OFTInteger64: "'real','text','blob'",
     ogr.OFTReal: "'text','blob'",
 }
-
-
-def check_shapefile(path: str, layer: ogr.Layer, given: int | None) -> None:
-    if not path.lower().endswith(".shp"):
-        return
-    table, index = beside(path, ".dbf"), beside(path, ".shx")
-    if not table:
-        raise Refusal("the Shapefile's .dbf file, which holds its fields, is missing")
-    file = gdal.VSIFOpenL(table, "rb")
-    rows = int.from_bytes(gdal.VSIFReadL(1, 8, file)[4:], "little")
-    gdal.VSIFCloseL(file)
-    shapes = (gdal.VSIStatL(index).size - 100) // 8
-    if rows != shapes:
-        raise Refusal(f"the Shapefile has {shapes} shapes but {rows} rows in its .dbf file, so it is damaged")
-    if not given and beside(path, ".prj") and layer.GetSpatialRef() is None:
-        raise Refusal("the Shapefile's .prj file cannot be read; name its CRS with --crs")
 
 
 def _quoted(name: str) -> str:

@@ -8,8 +8,9 @@ from osgeo import _ogr, gdal, ogr, osr
 
 from . import geometry
 from .fields import fields_of, getter
-from .flaws import check_geopackage, check_shapefile
+from .flaws import check_geopackage
 from .library import ID_FIELD, NAMES_ITEM, Json, Refusal, check, errors, excerpt, from_json
+from .shapefile_parts import check_shapefile
 
 DAMAGED = "GDAL could not read the file: it is damaged, or not what its name's ending says"
 # Their headers say how many features there are, and a cut between two gives no error.

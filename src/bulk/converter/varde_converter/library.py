@@ -1,10 +1,11 @@
 """GDAL's errors and warnings. It goes on past what it cannot read or write, so only these tell."""
 
+import io
 import json
 import os
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, redirect_stderr
 from functools import cache
 from typing import Any
 
@@ -48,6 +49,13 @@ def excerpt(text: str) -> str:
 def note(text: str) -> None:
     """Prints each text once."""
     print(text, file=sys.stderr)
+
+
+@contextmanager
+def quietly() -> Iterator[None]:
+    """Without notes."""
+    with redirect_stderr(io.StringIO()):
+        yield
 
 
 def check(trouble: str) -> None:

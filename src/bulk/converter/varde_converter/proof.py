@@ -1,45 +1,94 @@
-"""Reads an exported file back, because GDAL leaves out what a format cannot hold, often without a word."""
+"""Reads an exported file back, because GDAL leaves out what a format or the disk cannot hold, often without
+a word."""
 
+from collections.abc import Iterator
 from pathlib import Path
 
 from osgeo import osr
 
+from . import crs, shapefile
 from .columns import Field, as_text
 from .layers import layer_names, open_dataset
-from .library import Json, Refusal, from_json, note, to_json
+from .library import Json, Refusal, from_json, note, quietly, to_json
 from .reader import contents_of
-from .sources import Source
-from .survey import Survey
+from .sources import TEXT_TABLES, Source, ending_of
+from .survey import Kind, Survey
 
 
-def check_count(path: Path, count: int) -> None:
+def _source(path: Path, count: int) -> Source | None:
+    if ending_of(path.name) in TEXT_TABLES:
+        return Source(str(path), path.stem)
     dataset = open_dataset(str(path))
-    found = sum(dataset.GetLayer(index).GetFeatureCount() for index in range(dataset.GetLayerCount()))
-    if found < count:
+    counts = {name: dataset.GetLayerByName(name).GetFeatureCount() for name in layer_names(dataset)}
+    if sum(counts.values()) < count:
         raise Refusal(
-            f"{path.name} would hold only {found} of the {count} features; "
+            f"it would hold only {sum(counts.values())} of the {count} features; "
             "GeoPackage and GeoJSON can hold them all"
         )
+    return Source(str(path), max(counts, key=counts.__getitem__)) if counts else None
 
 
-def compare(path: Path, survey: Survey, fields: list[Field], system: osr.SpatialReference) -> None:
-    """Names whatever does not come back as it was written."""
-    if not survey.count:
-        return
-    contents = contents_of(Source(str(path), layer_names(open_dataset(str(path)))[0]))
-    if contents.crs is None or not contents.crs.IsSame(system, ["IGNORE_DATA_AXIS_TO_SRS_AXIS_MAPPING=YES"]):
-        note(f"{path.name} does not say that the features are in {system.GetName()}")
+def _pairs(survey: Survey, records: Iterator[Json | Refusal], in_order: bool) -> Iterator[tuple[Json, Json]]:
+    """Each feature, with what came back."""
+    places = {} if in_order else survey.places()
+    with survey.open() as file:
+        for _ in range(survey.count):
+            back = next(records, Refusal("it ends early"))
+            if isinstance(back, Refusal):
+                raise back
+            if not in_order:
+                if (place := places.pop(str(back.get("id")), None)) is None:
+                    raise Refusal("it has a feature that was not written")
+                file.seek(place)
+            yield survey.parse(file.readline()), back
+
+
+def _same(field: Field, value: Json, found: Json) -> bool:
+    """For Python, True is 1 and 1 is 1.0."""
+    if field.kind is Kind.JSON and field.as_text and value is not None:
+        value = as_text(value)  # The writer has said so.
+    return bool(found == value) and (type(found) is type(value) or field.kind is Kind.REAL)
+
+
+def _changes(path: Path, survey: Survey, fields: list[Field], code: int, driver: str) -> list[str]:
+    source = _source(path, survey.count)
+    if source is None or not survey.count:
+        return []
+    contents = contents_of(source)
     changed: dict[str, Json] = {}  # With the first feature that shows it.
-    for feature in survey.features():
-        back = next(contents.records, None)
-        if not isinstance(back, dict):
-            raise Refusal(f"the feature {feature['id']} cannot be read back from {path.name}")
-        if from_json(to_json(back["geometry"])) != feature["geometry"]:
+    for feature, back in _pairs(survey, contents.records, in_order=driver != "FlatGeobuf"):
+        shape, found = feature["geometry"], from_json(to_json(back["geometry"]))
+        if found != shape and not (driver == "ESRI Shapefile" and shapefile.same_shape(shape, found)):
             changed.setdefault("the geometry", feature["id"])
         for field in fields:
-            value = field.value_in(feature)
-            found = back.get("id") if field.key is None else back["properties"].get(field.name)
-            if found != value and found != as_text(value):
+            value, properties = field.value_in(feature), back["properties"]
+            found = back.get("id") if field.key is None else properties.get(field.name)
+            if field.key is not None and driver == "GPKG":  # It knows the properties' own names.
+                found = properties.get(field.key)
+            if not _same(field, value, found):
                 changed.setdefault(f"the field {to_json(field.name)}", feature["id"])
-    for part, example in changed.items():
-        note(f"{path.name} does not keep {part} exactly, as in the feature {example}")
+    lines = [f"does not keep {part} exactly, as in the feature {one}" for part, one in changed.items()]
+    if not _names(contents.crs, code):
+        lines.append(f"does not say that the features are in EPSG:{code}")
+    return lines
+
+
+def _names(declared: osr.SpatialReference | None, code: int) -> bool:
+    try:
+        return crs.resolve(declared, None) == code
+    except Refusal:
+        return False
+
+
+def compare(path: Path, survey: Survey, fields: list[Field], code: int, driver: str) -> None:
+    """Names whatever does not come back as it was written, and fails if the file is not whole."""
+    try:
+        with quietly():
+            lines = _changes(path, survey, fields, code, driver)
+    except Refusal as refusal:
+        cause = str(refusal).replace(str(path), path.name)
+        raise Refusal(
+            f"could not write all of {path.name}, to a full disk or in this format: {cause}"
+        ) from None
+    for line in lines:
+        note(f"{path.name} {line}")

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from decimal import Decimal
+from itertools import pairwise
 
 from osgeo import ogr
 
@@ -24,6 +25,29 @@ def shape_type(survey: Survey) -> str:
             f"a Shapefile holds points, lines or polygons, but this collection has {found}; {OTHERS}"
         )
     return kinds.pop() if kinds else "Point"
+
+
+def _turned(ring: Json, clockwise: bool) -> Json:
+    x, y = ring[0][:2]  # Far from the origin, the products would lose a small ring's area.
+    area = sum((p[0] - x) * (q[1] - y) - (q[0] - x) * (p[1] - y) for p, q in pairwise(ring))
+    return ring[::-1] if area and (area < 0) != clockwise else ring
+
+
+def _parts(shape: Json) -> Json:
+    return shape["coordinates"] if shape["type"].startswith("Multi") else [shape["coordinates"]]
+
+
+def wound(shape: Json) -> Json:
+    """Only its direction tells an outline, which runs clockwise, from a hole."""
+    if not shape["type"].endswith("Polygon"):
+        return shape
+    parts = [[_turned(ring, not at) for at, ring in enumerate(part)] for part in _parts(shape)]
+    return {"type": "MultiPolygon", "coordinates": parts}
+
+
+def same_shape(written: Json, found: Json) -> bool:
+    """But for the direction of rings, and for whether a single part counts as several."""
+    return bool(written and found and _parts(wound(written)) == _parts(wound(found)))
 
 
 @dataclass

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
 from enum import Enum, auto
+from typing import IO
 
 from .geometry import has_heights
 from .library import Json
@@ -87,11 +88,25 @@ class Survey:
                 self.shapes.add(shape["type"])
             self.heights.append(bool(shape) and has_heights(shape))
 
+    def open(self) -> IO[bytes]:
+        return open(self._lines, "rb")
+
+    @staticmethod
+    def parse(line: bytes) -> Json:
+        feature = json.loads(line.decode())
+        if feature["properties"] is None:
+            feature["properties"] = {}
+        return feature
+
     def features(self) -> Iterator[Json]:
-        decode = json.JSONDecoder().raw_decode
-        with open(self._lines, encoding="utf-8", newline="\n") as file:
+        with self.open() as file:
+            yield from map(self.parse, file)
+
+    def places(self) -> dict[str, int]:
+        """Where each feature's line starts, by its id."""
+        places, start = {}, 0
+        with self.open() as file:
             for line in file:
-                feature = decode(line)[0]
-                if feature["properties"] is None:
-                    feature["properties"] = {}
-                yield feature
+                places[str(self.parse(line)["id"])] = start
+                start += len(line)
+        return places

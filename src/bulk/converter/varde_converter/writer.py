@@ -12,7 +12,7 @@ from . import crs, geometry, shapefile
 from .columns import Field, as_text, free_name, note_renamed, plan_fields, renamed
 from .csv_writer import SEPARATORS, write_csv
 from .library import NAMES_ITEM, Json, Refusal, check, errors, note, to_json
-from .proof import check_count, compare
+from .proof import compare
 from .survey import Column, Kind, Survey
 
 Setter = Callable[[Any, int, Json], object]
@@ -44,18 +44,18 @@ AS_TEXT: tuple[int, int, Setter] = (ogr.OFTString, ogr.OFSTNone, lambda f, i, v:
 class Format:
     driver: str
     lacks: frozenset[Kind] = frozenset({Kind.DATE, Kind.MOMENT, Kind.JSON})  # These are written as text.
-    known: bool = False  # Whether its limits are all met here. Otherwise the file is read back to find them.
+    pads_heights: bool = False  # Whether a feature without heights gets zeros beside one that has them.
 
 
 FIRST_SHEET_DATE = "1900-03-01"  # Programs disagree on what the number of an earlier day means.
-GEOPACKAGE = Format("GPKG", frozenset(), known=True)
-SHAPEFILE = Format("ESRI Shapefile", frozenset({Kind.MOMENT, Kind.JSON}), known=True)
+GEOPACKAGE = Format("GPKG", frozenset())
+SHAPEFILE = Format("ESRI Shapefile", frozenset({Kind.MOMENT, Kind.JSON}), pads_heights=True)
 FORMATS = {
     ".gpkg": GEOPACKAGE,
     ".shp": SHAPEFILE,
     ".shz": SHAPEFILE,
     ".shp.zip": SHAPEFILE,
-    ".fgb": Format("FlatGeobuf", frozenset({Kind.DATE, Kind.JSON}), known=True),
+    ".fgb": Format("FlatGeobuf", frozenset({Kind.DATE, Kind.JSON}), pads_heights=True),
     ".xlsx": Format("XLSX", frozenset({Kind.MOMENT, Kind.JSON})),
     ".ods": Format("ODS", frozenset({Kind.MOMENT, Kind.JSON})),
 }
@@ -69,7 +69,7 @@ def _format_of(path: Path) -> Format:
         about = driver.GetMetadata()
         endings = about.get("DMD_EXTENSIONS", "").split()
         if about.get("DCAP_VECTOR") and about.get("DCAP_CREATE") and path.suffix[1:].lower() in endings:
-            return Format(driver.ShortName)
+            return SHAPEFILE if driver.ShortName == SHAPEFILE.driver else Format(driver.ShortName)
     raise Refusal(f"GDAL writes no format that ends in {path.suffix}; try .gpkg, .fgb, .shp.zip or .csv")
 
 
@@ -83,7 +83,9 @@ class Writer:
             )
         else:
             self.fields = plan_fields(survey, ["wkt"] if self.is_sheet else [])
-        self.types = [AS_TEXT if self._lacks_type(field) else TYPES[field.kind] for field in self.fields]
+        for field in self.fields:
+            field.as_text = self._lacks_type(field)
+        self.types = [AS_TEXT if field.as_text else TYPES[field.kind] for field in self.fields]
 
     def _lacks_type(self, field: Field) -> bool:
         too_early = self.is_sheet and field.kind is Kind.DATE and field.column.earliest < FIRST_SHEET_DATE
@@ -145,8 +147,7 @@ class Writer:
             raise Refusal(f"{trouble}: the format does not take these fields")
         setters = {field.key: (first + i, self.types[i][2]) for i, field in enumerate(self.fields)}
         id_at, set_id = setters[None]
-        # In these, a feature without heights would otherwise get heights of zero.
-        raised = self.form is not GEOPACKAGE and self.form.known and any(self.survey.heights)
+        raised = self.form.pads_heights and any(self.survey.heights)
         for feature, heights in zip(self.survey.features(), self.survey.heights, strict=True):
             row = ogr.Feature(definition)
             set_id(row, id_at, feature["id"])
@@ -157,6 +158,8 @@ class Writer:
             if (shape := feature["geometry"]) and self.is_sheet:
                 _set_text(row, len(self.fields), geometry.to_wkt(shape))
             elif shape:
+                if self.form is SHAPEFILE:
+                    shape = shapefile.wound(shape)
                 wkb = geometry.to_wkb(shape, raised or bool(heights))
                 row.SetGeometryDirectly(ogr.CreateGeometryFromWkb(wkb))
             if layer.CreateFeature(row) != 0 or errors:
@@ -165,15 +168,17 @@ class Writer:
 
 
 def write(lines: str, target: str, name: str, crs_name: str) -> None:
-    path, system = Path(target), crs.system(crs.code_in(crs_name) or crs.WGS84)
+    path, code = Path(target), crs.code_in(crs_name) or crs.WGS84
+    system = crs.system(code)
     if path.suffix.lower() in SEPARATORS:
-        write_csv(Survey(lines), path, system)
+        survey = Survey(lines)
+        compare(path, survey, write_csv(survey, path, system), code, "CSV")
         return
     form = _format_of(path)
     gdal.SetConfigOption("OGR_SHAPE_ALLOW_NON_FINITE_COORDINATES", "YES")
+    # GDAL would make every ring an outline, unless all the heights are equal.
+    gdal.SetConfigOption("SHAPE_REWIND_ON_WRITE", "NO")
     gdal.SetConfigOption("OGR_SQLITE_SYNCHRONOUS", "OFF")  # The caller syncs the finished file.
     writer = Writer(Survey(lines, shapefile.SizedColumn if form is SHAPEFILE else Column), form)
     writer.write(path, name, system)
-    check_count(path, writer.survey.count)
-    if not form.known:
-        compare(path, writer.survey, writer.fields, system)
+    compare(path, writer.survey, writer.fields, code, form.driver)

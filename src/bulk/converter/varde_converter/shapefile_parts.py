@@ -1,0 +1,81 @@
+"""Whether the files of a Shapefile are whole and agree. GDAL gives nulls for what they lack, and no error."""
+
+import struct
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import PurePath
+
+from osgeo import gdal, ogr
+
+from .library import Refusal, beside
+
+_HEADER, _ENTRY = 100, struct.Struct(">2I")  # Of the .shp and .shx files, which count in words of two bytes.
+
+
+class _Part:
+    def __init__(self, path: str) -> None:
+        self.size: int = gdal.VSIStatL(path).size
+        self.file = gdal.VSIFOpenL(path, "rb")
+        if self.file is None:
+            raise Refusal(f"{path} cannot be opened")
+
+    def read(self, at: int, count: int) -> bytes:
+        gdal.VSIFSeekL(self.file, at, 0)
+        return bytes(gdal.VSIFReadL(1, count, self.file) or b"").ljust(count, b"\0")
+
+
+@contextmanager
+def _opened(path: str, ending: str) -> Iterator[_Part]:
+    if not (name := beside(path, ending)):
+        raise Refusal(f"the Shapefile's {ending} file is missing")
+    part = _Part(name)
+    try:
+        yield part
+    finally:
+        gdal.VSIFCloseL(part.file)
+
+
+def _damaged(flaw: str) -> Refusal:
+    return Refusal(f"the Shapefile {flaw}, so it is damaged")
+
+
+def _count_rows(table: _Part) -> int:
+    rows, start, width = struct.unpack_from("<IHH", table.read(0, 12), 4)
+    if start < 32 or not width or table.size < start + rows * width:
+        raise _damaged("has a .dbf file that is cut short or lacks its header")
+    for row in range(rows):
+        if not any(table.read(start + row * width, width)):
+            raise _damaged(f"has only zeros in row {row + 1} of its .dbf file")
+    return int(rows)
+
+
+def _count_shapes(shapes: _Part, index: _Part) -> int:
+    count = (index.size - _HEADER) // _ENTRY.size
+    for number, (start, length) in enumerate(_ENTRY.iter_unpack(index.read(_HEADER, count * _ENTRY.size)), 1):
+        end = 2 * (start + length) + _ENTRY.size
+        if length and (end > shapes.size or not any(shapes.read(2 * start, _ENTRY.size))):
+            raise _damaged(f"lacks shape {number} in its .shp file")
+        if not length and not start:
+            raise _damaged(f"lacks shape {number} in its .shx file")
+    return count
+
+
+def _main_file(path: str, layer: str) -> str:
+    if not path.lower().endswith((".shz", ".zip")):
+        return path
+    names: list[str] = gdal.ReadDir(f"/vsizip/{{{path}}}") or []
+    return f"/vsizip/{{{path}}}/" + next(name for name in names if PurePath(name).stem == layer)
+
+
+def check_shapefile(path: str, layer: ogr.Layer, given: int | None) -> None:
+    path = _main_file(path, layer.GetName())
+    with _opened(path, ".dbf") as table:
+        rows = _count_rows(table)
+    if path.lower().endswith(".dbf") and not beside(path, ".shp"):
+        return
+    with _opened(path, ".shp") as shapes, _opened(path, ".shx") as index:
+        count = _count_shapes(shapes, index)
+    if rows != count:
+        raise _damaged(f"has {count} shapes but {rows} rows in its .dbf file")
+    if not given and beside(path, ".prj") and layer.GetSpatialRef() is None:
+        raise Refusal("the Shapefile's .prj file cannot be read; name its CRS with --crs")
