@@ -162,6 +162,9 @@ def test_a_workspace_keeps_its_other_edits(
     if rebases:
         edit.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"]})
         new = edit.add(roads, point(4, 4))
+    for _ in range(2):
+        assert roads in edit.post("/commit", status=410)["detail"] and live.ids(rivers) == []
+    edit.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"]})
     edit.post("/commit")
     assert (live.ids(roads), live.ids(rivers)) == (new, river)
 

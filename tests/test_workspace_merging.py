@@ -76,3 +76,14 @@ def test_commits_that_race_fixes_and_each_other_all_land_and_never_move_their_ba
         for one in editors:
             one.result()
     assert live.item(roads, id)["properties"] == {**dict.fromkeys("abcd", rounds - 1), "fixes": fixes}
+
+
+def test_a_keyed_commit_that_was_too_large_stays_refused(live, roads):
+    (id,) = live.add(roads, point(1, 1))
+    edit, key = live.workspace(), {"Idempotency-Key": "large"}
+    edit.commit(update(roads, id, mine="m" * 9_000_000))
+    live.commit(update(roads, id, theirs="t" * 9_000_000))
+    edit.post("/commit", status=413, headers=key)
+    live.commit(update(roads, id, theirs=None))
+    edit.post("/commit", status=413, headers=key)
+    edit.post("/commit")

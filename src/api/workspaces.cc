@@ -161,12 +161,16 @@ Result<Rebase> parse_rebase(const Call& call) {
     rebase.others = TRY(parse_keep(*others));
   const auto answers = TRY(body.find<JsonArray>("resolve"));
   if (!answers) return rebase;
+  std::map<std::pair<CollectionId, FeatureId>, Rebase::Keep> given;
   for (const JsonElement element : *answers) {
     const JsonObject answer = TRY(JsonObject::of(element, "an answer", {"collection", "id", "keep"}));
     const Dataset dataset = TRY(find_dataset(call, TRY(answer.require<std::string_view>("collection"))));
     const std::string name = name_of_client_id(TRY(answer.require<JsonId>("id")).json);
     rebase.answers.push_back({dataset.id, dataset.feature_id(name),
                               TRY(parse_keep(TRY(answer.require<std::string_view>("keep"))))});
+    const auto& [collection, id, keep] = rebase.answers.back();
+    if (given.try_emplace({collection, id}, keep).first->second != keep)
+      return fail(Errc::invalid, "the feature '{}' has two different answers", name);
   }
   return rebase;
 }
@@ -273,11 +277,17 @@ Reply rebase_workspace(Call& call) {
   const Outcome outcome =
       CO_TRY(co_await call.database.rebase(call.session, call.workspace, std::move(rebase)));
   if (!outcome.refused) co_return respond(200, JsonText::object({{"base", outcome.at}}));
+  if (outcome.refused->list.empty()) {
+    co_return co_await refuse(call, *outcome.refused,
+                              "nothing was written: those clashes have been answered already, or were not "
+                              "listed. Look at what the workspace has now");
+  }
   co_return co_await refuse(
       call, *outcome.refused,
       R"(nothing was written: these clashes need an answer. "merge" does not answer one )"
       R"(in which something is contested, "theirs" does not answer for a feature written )"
-      "after the listing, and nothing answers a clash that was not listed");
+      R"(after the listing, nor "mine" for one in which more is contested since, and nothing )"
+      "answers a clash that was not listed");
 }
 
 Reply take_hold(Call& call) {

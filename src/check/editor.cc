@@ -24,6 +24,16 @@ bool only_starved_writes_clash(const Document& refusal, const Call& hold, Timest
   });
 }
 
+constexpr Duration kHoldLease = 5s;
+
+// Without faults, only another editor's hold keeps a commit waiting for nearly a lease.
+bool waited_without_cause(const Recorder& recorder, const std::string& workspace, const Call& commit) {
+  return recorder.options.calm && commit.answered - commit.sent > kHoldLease - 500ms &&
+         std::ranges::none_of(recorder.holds, [&](const auto& hold) {
+           return hold.first != workspace && hold.second > commit.sent;
+         });
+}
+
 // As a client does that sends back all that it has read, with only some parts changed.
 void keep_some_parts(Random& random, const Edit& edit, Write& replacement) {
   for (const Edit::Step& step : std::views::reverse(edit.steps)) {
@@ -281,7 +291,9 @@ Task<> Editor::land() {
     Duration held_until = kLongAgo;
     Call hold_call;
     if (random.chance(tries == 0 ? 0.2 : 0.6)) {
+      recorder.holds[open_.edit.id] = Duration::max();
       const Reply hold = co_await user_.ask(post(path("/hold")), {200, 409, 422});
+      recorder.holds[open_.edit.id] = hold.call.answered + kHoldLease;
       if (hold.status == 200 && !hold.in_doubt) {
         hold_call = hold.call;
         held_until = hold.last_sent + std::chrono::duration_cast<Duration>(hold.document.seconds * 1s);
@@ -300,6 +312,8 @@ Task<> Editor::land() {
     if (raced) co_await recorder.gateway.sleep(random.between(0ns, 10ms));
     const HttpRequest commit = with_retry_key(post(path("/commit")), random.next());
     const Reply reply = co_await user_.ask(commit, answers_to_commit(open_.edit));
+    if (reply.status != 0 && waited_without_cause(recorder, open_.edit.id, reply.call))
+      user_.complain("hold", path("/commit") + " stood still, although no other editor had a hold");
     while (colleague.size() > 0) co_await recorder.gateway.sleep(1ms);
     if (open_.edit.steps.size() > steps_before_race) co_await note_base_before(steps_before_race);
     open_.edit.commit_call = reply.call;

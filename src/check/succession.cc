@@ -93,7 +93,10 @@ class Succession final : public SideShow {
     }
     if (mark.in_workspace) {
       co_await user.think(random.chance(0.3) ? 10 : 0.1);
-      co_await settle(user, post(root + "/commit"), {200});
+      if ((co_await settle(user, post(root + "/commit"), {200, 410})).status != 200) {
+        co_await user.ask({"DELETE", root}, {204, 404});
+        co_return;
+      }
     }
     mark.acknowledged = gateway.now();
     mark.bound = std::min(mark.bound, gateway.now());

@@ -35,6 +35,7 @@ struct Recorder {
   bool stopping = false;
   Duration last_doubt{};  // When a try last went unanswered.
   std::string reviewer_token;
+  std::map<std::string, Duration> holds;  // When each workspace's last hold ends at the latest.
 };
 
 struct Reply {

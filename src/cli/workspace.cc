@@ -161,8 +161,8 @@ Status conflicts(const Options& options) {
     ++count;
   }));
   fmt::print(stderr, "Clashes: {}.\n", count);
-  if (count > 0)
-    fmt::print(stderr, "Answer them with: varde workspace rebase {} --up-to={} ...\n", options.id, up_to);
+  fmt::print(stderr, "{} with: varde workspace rebase {} --up-to={}{}\n",
+             count > 0 ? "Answer them" : "Catch up", options.id, up_to, count > 0 ? " ..." : "");
   return Done{};
 }
 

@@ -5,12 +5,23 @@
 
 namespace varde {
 
+void note_unknown_authors(WorkspaceRecord& record, const CatalogView& view) {
+  if (view.format >= 2 && record.content() > 0 && !record.written_is_whole &&
+      (record.newest_collection == 0 || record.about.base <= view.history.stamped_from))
+    record.co_authors.insert(kEveryAccount);
+}
+
 Status approve(WorkspaceRecord& record, const Session& session, const Shown& shown) {
   if (session.user.empty())
     return Error{Errc::unprocessable,
                  "approval needs accounts, which this node lacks, because it runs without --tls"};
   if (session.user == record.about.owner || record.co_authors.contains(session.user))
     return Error{Errc::forbidden, "nobody can approve a workspace that they own or have written in"};
+  if (session.admin && record.co_authors.contains(kEveryAccount)) {
+    return Error{Errc::forbidden,
+                 "the workspace is from before Varde recorded which admins write in one, so it takes a "
+                 "reviewer who is not an admin"};
+  }
   if (shown.workspace != record.about.id || shown.user != session.user)
     return Error{Errc::invalid, R"("shown" is from another workspace's listing, or another account's)"};
   if (shown.content != record.content())
@@ -21,8 +32,11 @@ Status approve(WorkspaceRecord& record, const Session& session, const Shown& sho
 
 Status withdraw_approval(WorkspaceRecord& record, const Session& session) {
   std::string& approver = record.about.approver;
-  if (!approver.empty() && approver != session.user && !check_in_charge(record.about, session))
-    return fail(Errc::forbidden, "the approval was given by {}", approver);
+  if (approver != session.user || approver.empty()) {
+    if (!is_reviewer(record.about, session)) TRY(check_in_charge(record.about, session));
+    if (!approver.empty() && !check_in_charge(record.about, session))
+      return fail(Errc::forbidden, "the approval was given by {}", approver);
+  }
   approver.clear();
   return Done{};
 }

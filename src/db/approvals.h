@@ -19,6 +19,9 @@ struct Shown {
   std::string user;
 };
 
+// Format 1 did not record which admins wrote in a workspace, so any may have. For before each change.
+void note_unknown_authors(WorkspaceRecord& record, const CatalogView& view);
+
 Status approve(WorkspaceRecord& record, const Session& session, const Shown& shown);
 Status withdraw_approval(WorkspaceRecord& record, const Session& session);
 

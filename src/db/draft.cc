@@ -140,7 +140,7 @@ void Draft::write_on_older(const FeatureKey& key, const Lookup& was, std::option
 void Draft::put(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
                 std::optional<Bytes> image, const Edit& edit, bool new_id) {
   ++record.edition;
-  newest_written_ = std::max(newest_written_, key.collection);
+  written_.insert(key.collection);
   if (!base && !image) return unwrite(key, was);
   if (base) keep_history_of(key.id, base);
   const GridBox box = base ? base->feature().box() : box_of(key.id.home);
@@ -170,7 +170,9 @@ Task<Status> Draft::depend_on(Reader& reader, std::vector<Query> queries) {
   std::vector<FetchRequest::Wanted> wanted;
   for (const auto& [row, query] : notes) {
     wanted.push_back({row});
-    if (query.id) wanted.push_back({{live_layer(query.collection), *query.id}, record.about.base});
+    if (!query.id) continue;
+    wanted.push_back({{live_layer(query.collection), *query.id}, record.about.base});
+    wanted.push_back({{edit_layer(id(), query.collection), *query.id}});
   }
   FetchRequest::Reply reply = CO_TRY(co_await reader.fetch(std::move(wanted), view().time));
 
@@ -178,7 +180,11 @@ Task<Status> Draft::depend_on(Reader& reader, std::vector<Query> queries) {
   for (auto& [row, query] : notes) {
     std::optional<Row> known = std::move(found++->row);
     GridBox box = Predicate::area_of(query);
-    if (query.id) keep_history_of(*query.id, found++->row);
+    if (query.id) {
+      const std::optional<Row>& base = found++->row;
+      // An edit keeps what history it needs, and one without a base needs none.
+      if (!found++->row) keep_history_of(*query.id, base);
+    }
     if (known) {
       const auto old = decode_trusted<Query>(known->feature().payload());
       const Query asked = std::exchange(query, old);
@@ -196,6 +202,25 @@ Task<Status> Draft::depend_on(Reader& reader, std::vector<Query> queries) {
     change({row, std::move(known), make_note(row.id, box, encode(query))});
   }
   co_return Done{};
+}
+
+void Draft::note_losses(const Catalog& catalog) {
+  const CatalogView& view = catalog.view();
+  if (catalog.format() < 3) return;
+  for (const auto& [id, name] : std::exchange(record.written, {})) {
+    if (view.definitions.is_deleted(id)) {
+      record.lost[name] = false;
+    } else {
+      record.written[id] = name;
+    }
+  }
+  if (record.written_is_whole || record.content() == 0) return;
+  // Its earlier writes may have been to any collection that is not newer than its newest.
+  for (const Tombstone& deleted : view.tombstones) {
+    if ((deleted.fenced == kNever || deleted.fenced > record.about.base) &&
+        (record.newest_collection == 0 || deleted.lineage <= record.newest_collection))
+      record.lost.try_emplace(deleted.name, false);
+  }
 }
 
 void Draft::keep_history_of(FeatureId id, const std::optional<Row>& base) {
@@ -231,7 +256,7 @@ Task<Status> Draft::unload(const Context& context, Committer& committer, Instant
 
 void Draft::resume(const Draft& earlier) {
   staging_ = earlier.staging_;
-  newest_written_ = earlier.newest_written_;
+  written_ = earlier.written_;
   record.edition = earlier.record.edition;
   record.rows = std::max(record.rows, earlier.record.rows) + 1;
   for (const GridBox& box : earlier.record.extent) extend(record.extent, box);
@@ -252,8 +277,14 @@ Task<Result<Plan>> Draft::finish(const Context& context, Committer& committer, I
     CO_TRY(harmless(pinned));
   }
   if (record.content() != old.content()) record.about.approver.clear();
-  if (context.catalog.format() >= 2)
-    record.newest_collection = std::max(record.newest_collection, newest_written_);
+  for (const CollectionId id : written_) {
+    if (context.catalog.format() >= 2) record.newest_collection = std::max(record.newest_collection, id);
+    if (context.catalog.format() < 3 || record.written.contains(id)) continue;
+    // Without it, the plan will be refused.
+    if (const Collection* collection = context.catalog.view().collection_with(id))
+      record.written[id] = collection->name;
+    record.written_is_whole |= old.content() == 0;
+  }
   Bytes note = record_note(record_row(id()), record);
   if (revision() == kNever) {
     changes_.push_back({record_row(id()), std::nullopt, std::move(note), true});
@@ -266,7 +297,9 @@ Task<Result<Plan>> Draft::finish(const Context& context, Committer& committer, I
   co_return plan;
 }
 
-Plan Draft::touch() && { return {.after = at_, .changes = {{record_row(id()), home_, home_.bytes}}}; }
+Plan Draft::touch() && {
+  return {.after = at_, .changes = {{record_row(id()), home_, record_note(record_row(id()), record)}}};
+}
 
 Plan Draft::close() && {
   writes_.push_back({record_row(id()), std::move(home_)});

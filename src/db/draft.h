@@ -19,11 +19,17 @@ struct WorkspaceRecord {
   uint64_t edition = 0;           // Rises when what it shows changes, but not when it only records a read.
   uint64_t rows = 0;              // Ever written.
   Timestamp hold_taken{}, hold_until{};
-  uint64_t idle_editions = 0;          // Those of rebases that left its changes as they were.
-  std::set<std::string> co_authors;    // Admins who have altered its changes.
-  CollectionId newest_collection = 0;  // Of those that it has written to since format 2.
-  bool older_edits = false;            // It is a revert, and some edits have Edit::older.
-  static constexpr std::tuple kAdded{Added{2, &WorkspaceRecord::idle_editions}};
+  uint64_t idle_editions = 0;                   // Those of rebases that left its changes as they were.
+  std::set<std::string> co_authors;             // Admins who have altered its changes.
+  CollectionId newest_collection = 0;           // Of those that it has written to since format 2.
+  bool older_edits = false;                     // It is a revert, and some edits have Edit::older.
+  uint64_t last_rebase = 0;                     // A digest of its listing and answers.
+  std::map<CollectionId, std::string> written;  // The collections that it has written to since format 3,
+  bool written_is_whole = false;                // and whether it had no earlier writes.
+  // Collections that were deleted with its edits, and whether a commit has been refused for that.
+  std::map<std::string, bool> lost;
+  static constexpr std::tuple kAdded{Added{2, &WorkspaceRecord::idle_editions},
+                                     Added{3, &WorkspaceRecord::last_rebase}};
 
   // While this stays the same, so does the listing of its changes.
   [[nodiscard]] uint64_t content() const { return edition - idle_editions; }
@@ -74,6 +80,8 @@ class Draft {
   // Records reads, unless they are known already.
   Task<Status> depend_on(Reader& reader, std::vector<Query> queries);
   void erase(RowKey row, Row was) { change({row, std::move(was)}); }
+  // Adds to the record's lost collections. The base must not pass a deletion without this.
+  void note_losses(const Catalog& catalog);
   // Changes to this feature must be found even after it is gone.
   void keep_history_of(FeatureId id, const std::optional<Row>& base);
 
@@ -87,7 +95,7 @@ class Draft {
   Task<Result<Plan>> finish(const Context& context, Committer& committer, Instant deadline) &&;
   // A plan that removes the home record, and what has been unwritten.
   Plan close() &&;
-  // One that rewrites it as it is, and so voids every other plan that was made from it.
+  // One that rewrites only that, and so voids every other plan that was made from it.
   Plan touch() &&;
 
   WorkspaceRecord record;
@@ -103,7 +111,7 @@ class Draft {
   std::vector<Change> changes_;  // Of notes and records.
   std::vector<Change> writes_;   // Of images and edits, until they are staged.
   size_t written_bytes_ = 0;
-  CollectionId newest_written_ = 0;
+  std::set<CollectionId> written_;
   std::shared_ptr<Staging> staging_;
 };
 

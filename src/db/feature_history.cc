@@ -17,8 +17,9 @@ struct HistoryCursor {
 };
 
 // For versions without a lasting stamp. A note does not tell its features, so it must be the only one there.
-Task<Status> add_noted_authors(const Context& context, std::vector<PastVersion>& versions, FeatureId id,
-                               Instant deadline) {
+// That of a deletion lies where the version before it was, which may be on the next page.
+Task<Status> add_noted_authors(const Context& context, std::vector<PastVersion>& versions,
+                               VersionsRequest request, Instant deadline) {
   std::set<Timestamp> commits;
   std::vector<GridBox> areas;
   for (const PastVersion& version : versions) {
@@ -26,7 +27,15 @@ Task<Status> add_noted_authors(const Context& context, std::vector<PastVersion>&
       commits.insert(version.commit);
     if (version.feature) extend(areas, Feature(*version.feature).box());
   }
-  if (areas.empty()) areas.push_back(box_of(id.home));
+  if (!versions.empty() && !versions.back().feature && commits.contains(versions.back().commit)) {
+    request.before = versions.back().commit;
+    request.limit = 1;
+    const VersionsRequest::Reply older = CO_TRY(harmless(co_await context.router.call(request, deadline)));
+    for (const PastVersion& version : older.versions) {
+      if (version.feature) extend(areas, Feature(*version.feature).box());
+    }
+  }
+  if (areas.empty()) areas.push_back(box_of(request.id.home));
   Authors noted = CO_TRY(co_await find_authors(context, std::move(areas), std::move(commits), deadline));
   for (PastVersion& version : versions) {
     const People& people = noted[version.commit];
@@ -55,7 +64,7 @@ Task<Result<HistoryPage>> read_history(const Context& context, Session& session,
   advance(session, reply.at);
   HistoryPage page{std::move(reply.versions), reply.since};
   if (reply.more) page.next = sign(context, HistoryCursor{collection, id, page.versions.back().commit});
-  if (!session.user.empty()) CO_TRY(co_await add_noted_authors(context, page.versions, id, deadline));
+  if (!session.user.empty()) CO_TRY(co_await add_noted_authors(context, page.versions, request, deadline));
   co_return std::move(page);
 }
 

@@ -1,5 +1,10 @@
 #include "db/landing.h"
 
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "base/hash.h"
 #include "base/rules.h"
 #include "db/cells.h"
 #include "db/receipts.h"
@@ -24,14 +29,11 @@ std::optional<Bytes> bytes_of(const std::optional<Row>& row) {
   return row ? std::optional(row->bytes) : std::nullopt;
 }
 
-Conflict conflict_of(const FeatureKey& key, const Lookup& mine, const Lookup& theirs) {
+Conflict conflict_of(const FeatureKey& key, const Lander::Own& mine, const Lookup& theirs) {
   const Lookup base{.base = mine.base, .unknown = mine.unknown};
-  Conflict conflict{key.collection,
-                    key.id,
-                    {},
-                    change_between(base, theirs),
-                    bytes_of(mine.base),
-                    bytes_of(mine.visible()),
+  Conflict conflict{key.collection,       key.id,
+                    mine.client_id,       change_between(base, theirs),
+                    bytes_of(mine.base),  bytes_of(mine.visible()),
                     bytes_of(theirs.base)};
   for (const auto* image : {&conflict.mine, &conflict.base, &conflict.theirs}) {
     if (*image) conflict.client_id = Feature(**image).client_id();
@@ -39,10 +41,34 @@ Conflict conflict_of(const FeatureKey& key, const Lookup& mine, const Lookup& th
   return conflict;
 }
 
-void use_older_base(Lookup& mine) {
-  if (!mine.edit) return;
+Lander::Own own_version(Lookup found) {
+  Lander::Own mine{std::move(found)};
+  if (mine.base) mine.client_id = mine.base->feature().client_id();
+  if (!mine.edit) return mine;
   std::optional<Edit::Older> older = decode_trusted<Edit>(mine.edit->feature().payload()).older;
   if (older) mine.base = older->feature ? std::optional(Row{*std::move(older->feature)}) : std::nullopt;
+  return mine;
+}
+
+using Answers = std::map<FeatureKey, Rebase::Keep>;
+
+Answers answers_of(const Rebase& rebase) {
+  Answers answers;
+  for (const Rebase::Answer& one : rebase.answers) answers[{one.collection, one.id}] = one.keep;
+  return answers;
+}
+
+bool has_answers(const Rebase& rebase) { return !rebase.answers.empty() || rebase.others; }
+
+uint64_t digest_of(const Rebase& rebase) {
+  Bytes text = rebase.up_to;
+  put_varint(text, rebase.others ? 1 + static_cast<uint64_t>(*rebase.others) : 0);
+  for (const auto& [key, keep] : answers_of(rebase)) {
+    for (const uint64_t number :
+         {uint64_t{key.collection}, key.id.home, key.id.tag, static_cast<uint64_t>(keep)})
+      put_varint(text, number);
+  }
+  return hash64(text);
 }
 
 Merged merge_of(const Lookup& mine, const Lookup& theirs) {
@@ -88,8 +114,8 @@ Task<Status> Lander::compare(const Draft& draft, Timestamp up_to, std::span<cons
     Reader::Lookups mine = CO_TRY(co_await reader.look_up(batch, own));
     const Reader::Lookups theirs = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(up_to)}));
     for (size_t i = 0; i < count; ++i) {
-      use_older_base(mine.found[i]);
-      if (!CO_TRY(visit(findings[first + i], mine.found[i], theirs.found[i]))) co_return false;
+      if (!CO_TRY(visit(findings[first + i], own_version(std::move(mine.found[i])), theirs.found[i])))
+        co_return false;
     }
     co_return true;
   };
@@ -101,7 +127,7 @@ Task<Result<Conflicts>> Lander::describe(const Draft& draft, Timestamp up_to,
   PageRoom room(context_, session_, kCopiesOfConflicts);
   const auto fill = [&](size_t& bytes) -> Task<Result<Conflicts>> {
     Conflicts page{.up_to = sign(context_, Listing{id_, up_to})};
-    const auto list = [&](const Finding& clash, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
+    const auto list = [&](const Finding& clash, const Own& mine, const Lookup& theirs) -> Result<bool> {
       const Conflict& conflict = page.list.emplace_back(conflict_of(key_of(clash), mine, theirs));
       for (const auto* image : {&conflict.mine, &conflict.base, &conflict.theirs})
         bytes += *image ? (*image)->size() : 0;
@@ -161,6 +187,7 @@ Task<Status> Lander::pin_review(Draft draft, Timestamp up_to, const Findings& fi
 
 Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& findings,
                                const std::set<FeatureKey>& given_up) {
+  draft.note_losses(context_.catalog);
   const uint64_t content = draft.record.content();
   // Every edit that rests on an older version is among the findings.
   bool idle = !std::exchange(draft.record.older_edits, false) && context_.catalog.format() >= 2;
@@ -182,11 +209,37 @@ Task<> Lander::release_old_bases(Timestamp base) {
       co_await context_.catalog.release_pins(Pin::Kind::workspace, id_, base, context_.env.now() + 1s);
 }
 
+// Whether "mine" would now drop more of their changes than those that the listing showed as contested. Where
+// it showed none, "merge" was the plain answer, so "mine" says that a write has settled the clash.
+Task<Result<bool>> Lander::contests_more(const Draft& then, const Draft& now, Timestamp up_to,
+                                         const Findings& clashes) {
+  std::map<FeatureKey, std::set<std::string>> shown;
+  const auto note = [&](const Finding& clash, const Own& own, const Lookup& live) -> Result<bool> {
+    for (std::string& place : merge_of(own, live).contested) shown[key_of(clash)].insert(std::move(place));
+    return true;
+  };
+  CO_TRY(co_await compare(then, up_to, clashes, note));
+  bool more = false;
+  const auto check = [&](const Finding& clash, const Own& own, const Lookup& live) -> Result<bool> {
+    const auto places = shown.find(key_of(clash));
+    if (places == shown.end()) return true;
+    for (const std::string& place : merge_of(own, live).contested) more |= !places->second.contains(place);
+    return !more;
+  };
+  CO_TRY(co_await compare(now, up_to, clashes, check));
+  co_return more;
+}
+
+Task<Status> Lander::refuse_with_new_listing(std::optional<Conflicts>& refused) {
+  refused = CO_TRY(co_await conflicts(kConflictsInRefusal, ""));
+  co_return Error{Errc::conflict};
+}
+
+// An answer is to a clash as the listing showed it. It is applied so, or the rebase is refused.
 Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
                             std::optional<Conflicts>& refused) {
   using enum Rebase::Keep;
-  std::map<FeatureKey, Rebase::Keep> answers;
-  for (const Rebase::Answer& one : rebase.answers) answers[{one.collection, one.id}] = one.keep;
+  const Answers answers = answers_of(rebase);
   const auto answer_to = [&](const Finding& clash) {
     const auto found = answers.find(key_of(clash));
     return found == answers.end() ? rebase.others : found->second;
@@ -194,51 +247,67 @@ Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
 
   const Timestamp base = draft.record.about.base;
   const Findings findings = CO_TRY(co_await review(draft, base, up_to));
-  const bool changed_since = draft.revision() > up_to && enforced("rebase-only-seen");
   Findings listed = findings;
-  if (changed_since && std::ranges::any_of(findings, &Finding::clash)) {
-    const Draft then =
-        CO_TRY(co_await Draft::read_open({context_, deadline_}, session_, id_, ReadTime::exactly(up_to)));
-    if (then.record.rows != draft.record.rows || then.record.about.base != base)
-      listed = CO_TRY(co_await review(then, then.record.about.base, up_to));
+  std::optional<Draft> then;  // If it has changed since.
+  if (draft.revision() > up_to && enforced("rebase-only-seen") &&
+      (has_answers(rebase) || std::ranges::any_of(findings, &Finding::clash))) {
+    then = CO_TRY(co_await Draft::read_open({context_, deadline_}, session_, id_, ReadTime::exactly(up_to)));
+    if (then->record.about.base != base) co_return co_await refuse_with_new_listing(refused);
+    if (then->record.rows != draft.record.rows) listed = CO_TRY(co_await review(*then, base, up_to));
   }
+  const auto was_listed = [&](const FeatureKey& key) {
+    return std::ranges::binary_search(listed, Finding{key.collection, key.id, true});
+  };
 
-  bool unseen = false;
-  Findings unanswered, conditional;
+  // An answer that names no clash is a slip, and `others` may then do the opposite of what it meant.
+  bool unseen = !std::ranges::all_of(std::views::keys(answers), was_listed);
+  Findings unanswered, conditional, rewritten;
   std::set<FeatureKey> given_up;
   for (const Finding& finding : findings) {
-    if (!finding.clash) continue;
-    unseen |= !std::ranges::binary_search(listed, finding);
+    if (!was_listed(key_of(finding))) {
+      unseen |= finding.clash;
+      continue;
+    }
     const std::optional<Rebase::Keep> keep = answer_to(finding);
-    if (!keep) unanswered.push_back(finding);
+    if (!keep && finding.clash) unanswered.push_back(finding);
     if (keep == theirs) given_up.insert(key_of(finding));
-    if (keep == merge || (keep == theirs && changed_since)) conditional.push_back(finding);
+    if (keep == merge || (keep && then)) conditional.push_back(finding);
   }
-  const auto check = [&](const Finding& clash, const Lookup& own, const Lookup& live) -> Result<bool> {
-    if (answer_to(clash) == theirs) unseen |= own.edit && own.edit->version > up_to;
+  const auto check = [&](const Finding& clash, const Own& own, const Lookup& live) -> Result<bool> {
+    const bool is_new = own.edit && own.edit->version > up_to;
+    if (answer_to(clash) == theirs) unseen |= is_new;
+    if (answer_to(clash) == mine && is_new) rewritten.push_back(clash);
     if (answer_to(clash) == merge && !merge_of(own, live).contested.empty()) unanswered.push_back(clash);
     return !unseen;
   };
   if (!unseen) CO_TRY(co_await compare(draft, up_to, conditional, check));
-  if (!unseen && unanswered.empty()) co_return co_await move_base(draft, up_to, findings, given_up);
+  if (!unseen && !rewritten.empty()) unseen = CO_TRY(co_await contests_more(*then, draft, up_to, rewritten));
+  if (unseen) co_return co_await refuse_with_new_listing(refused);
+  if (unanswered.empty()) co_return co_await move_base(draft, up_to, findings, given_up);
 
   std::ranges::sort(unanswered);
-  if (unseen) {
-    refused = CO_TRY(co_await conflicts(kConflictsInRefusal, ""));
-  } else {
-    refused = CO_TRY(co_await describe(draft, up_to, unanswered, kConflictsInRefusal));
-  }
+  refused = CO_TRY(co_await describe(draft, up_to, unanswered, kConflictsInRefusal));
   co_return Error{Errc::conflict};
 }
 
 Task<Result<Outcome>> Lander::rebase(Rebase rebase) {
   const Listing listing = CO_TRY(verify<Listing>(context_, rebase.up_to));
   if (listing.workspace != id_) co_return Error{Errc::invalid, "that upTo belongs to another workspace"};
+  const uint64_t digest = digest_of(rebase);
   Outcome outcome;
   const auto edit = [&](Draft& draft) -> Task<Status> {
-    outcome.at = std::max(draft.record.about.base, listing.up_to);
-    if (outcome.at == draft.record.about.base) co_return Done{};
-    co_return co_await answer(draft, listing.up_to, rebase, outcome.refused);
+    WorkspaceRecord& record = draft.record;
+    const bool remembers = context_.catalog.format() >= 3;
+    outcome = {std::max(record.about.base, listing.up_to)};
+    if (outcome.at == record.about.base) {
+      // Unless this is a repeat, another rebase has answered those clashes, perhaps otherwise.
+      if (!remembers || !has_answers(rebase) || record.last_rebase == digest) co_return Done{};
+      co_return co_await refuse_with_new_listing(outcome.refused);
+    }
+    CO_TRY(co_await answer(draft, listing.up_to, rebase, outcome.refused));
+    if (remembers) record.last_rebase = digest;
+    std::erase_if(record.lost, [](const auto& collection) { return collection.second; });
+    co_return Done{};
   };
   const Result<Timestamp> done = co_await workspaces_.amend(session_, id_, deadline_, edit);
   if (!done && !outcome.refused) co_return done.error();
@@ -354,7 +423,7 @@ Task<Result<Plan>> Lander::plan_refusal_for_rules(Draft draft) {
   co_return plan;
 }
 
-// This too is recorded, since an approval may be given while another try is on its way.
+// This too is recorded, since its cause may end while another try is on its way.
 Result<Plan> Lander::plan_denial(Draft draft, Error reason) {
   if (retry_key_.empty()) return reason;
   Plan plan = std::move(draft).touch();
@@ -363,8 +432,21 @@ Result<Plan> Lander::plan_denial(Draft draft, Error reason) {
   return plan;
 }
 
+// The rest of the edit may make no sense without that part. So its owner is told, and accepts by a rebase.
+Plan Lander::plan_refusal_for_losses(Draft draft) {
+  for (auto& [name, told] : draft.record.lost) told = true;
+  const Error reason = fail(Errc::deleted,
+                            "nothing was written: '{}' has been deleted, and with it whatever the workspace "
+                            "wrote there. Look over its changes, and rebase if the rest should land",
+                            fmt::join(std::views::keys(draft.record.lost), "', '"));
+  Plan plan = std::move(draft).touch();
+  if (!retry_key_.empty()) plan.changes.push_back(refusal_record(encode(Refusal{.error = reason})));
+  denied_ = reason;
+  return plan;
+}
+
 // Reviews until little is left. If busy traffic outruns that, a hold stops just the writes that would need
-// merging.
+// merging, and those to large features that a shard cannot judge.
 Task<Result<bool>> Lander::catch_up(const Draft& draft) {
   if (std::exchange(revision_, draft.revision()) != draft.revision()) {
     reviewed_ = draft.record.about.base;
@@ -383,7 +465,8 @@ Task<Result<bool>> Lander::catch_up(const Draft& draft) {
     reviewed_ = up_to;
     const Findings earlier = std::exchange(to_merge_, {});
     std::ranges::set_union(earlier, findings, std::back_inserter(to_merge_));
-    if (!findings.empty() && ++merges_ == kMergesWithoutHold) {
+    const bool outrun = std::exchange(outrun_, false) || !findings.empty();
+    if (outrun && ++merges_ == kMergesWithoutHold) {
       held_ = draft.record.extent;
       continue;
     }
@@ -422,18 +505,24 @@ Task<Result<Plan>> Lander::plan_landing() {
   if (draft.record.about.commit) co_return Plan{.after = *draft.record.about.commit};
   CO_TRY(co_await heed_refusal());
   context_.clock.observe(draft.at());
+  draft.note_losses(context_.catalog);
+  if (!draft.record.lost.empty()) co_return plan_refusal_for_losses(std::move(draft));
 
   // A lack is told only after clashes, merges and broken rules, since mending those would end a new approval.
   const Status approved = co_await workspaces_.guard().check_landing(draft, deadline_);
   if (!approved.is(Errc::forbidden)) CO_TRY(approved);
 
   if (!CO_TRY(co_await catch_up(draft))) co_return co_await plan_refusal(draft.record.about.base);
-  std::vector<Merge> merges = CO_TRY(co_await work_out_merges(draft));
+  Result<std::vector<Merge>> merged = co_await work_out_merges(draft);
+  if (merged.is(Errc::too_large)) co_return plan_denial(std::move(draft), merged.error());
+  std::vector<Merge> merges = CO_TRY(std::move(merged));
 
   Plan ruled{.landing = Landing{id_}};
   if (inspection_.is_needed()) {
     const Status obeys = co_await inspect(draft, merges, ruled);
     if (!inspection_.violations().empty()) co_return co_await plan_refusal_for_rules(std::move(draft));
+    if (obeys.is(Errc::too_large) || obeys.is(Errc::unprocessable))
+      co_return plan_denial(std::move(draft), obeys.error());
     CO_TRY(obeys);
   }
   const auto alters_the_changes = [](const Merge& merge) {
@@ -484,7 +573,10 @@ Task<Result<Outcome>> Lander::land(std::string retry_key) {
       CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_))).record;
   CO_TRY(check_in_charge(record.about, session_));
   deadline_ += kTimePerRow * record.rows;
-  const Committer::Planner planner = [this](auto /*refusal*/) { return plan_landing(); };
+  const Committer::Planner planner = [this](auto refusal) {
+    outrun_ = refusal == Vote::Kind::clashed;
+    return plan_landing();
+  };
   const auto commit = [&]() -> Task<Result<Timestamp>> {
     Result<Timestamp> at = co_await committer_.commit(planner, deadline_, /*crowded=*/merges_ > 0);
     // An earlier try may meanwhile have moved the base and released the pin at the old one, and then landed.

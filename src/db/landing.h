@@ -10,6 +10,11 @@ namespace varde {
 
 class Lander {
  public:
+  // A feature as the workspace has it. Its base is the version that the edit rests on.
+  struct Own : Lookup {
+    Bytes client_id;  // As the workspace's base has it.
+  };
+
   Lander(const Context& context, Committer& committer, Workspaces& workspaces, Session& session,
          WorkspaceId id)
       : context_(context),
@@ -38,7 +43,7 @@ class Lander {
     return review_changes(context_, draft, since, up_to, deadline_);
   }
   // Calls visit(finding, as the draft has it, as the live map has it at `up_to`) until that returns false.
-  using Visit = FunctionRef<Result<bool>(const Finding&, const Lookup&, const Lookup&)>;
+  using Visit = FunctionRef<Result<bool>(const Finding&, const Own&, const Lookup&)>;
   Task<Status> compare(const Draft& draft, Timestamp up_to, std::span<const Finding> findings, Visit visit);
   Task<Result<Conflicts>> list(Listing listing, uint32_t limit, bool pin);
   Task<Result<Conflicts>> describe(const Draft& draft, Timestamp up_to, std::span<const Finding> clashes,
@@ -49,12 +54,16 @@ class Lander {
                          const std::set<FeatureKey>& given_up);
   // Applies the answers, or else sets `refused` and fails.
   Task<Status> answer(Draft& draft, Timestamp up_to, const Rebase& rebase, std::optional<Conflicts>& refused);
+  Task<Result<bool>> contests_more(const Draft& then, const Draft& now, Timestamp up_to,
+                                   const Findings& clashes);
+  Task<Status> refuse_with_new_listing(std::optional<Conflicts>& refused);
   Task<> release_old_bases(Timestamp base);
   Task<Status> hold_merges();
   [[nodiscard]] Change refusal_record(BytesView result) const;
   Task<Status> heed_refusal();
   Task<Result<Plan>> plan_refusal(Timestamp base, bool for_approval = false);
   Task<Result<Plan>> plan_refusal_for_rules(Draft draft);
+  Plan plan_refusal_for_losses(Draft draft);
   Result<Plan> plan_denial(Draft draft, Error reason);
   Task<Result<bool>> catch_up(const Draft& draft);  // False if something clashes.
   Task<Result<std::vector<Merge>>> work_out_merges(const Draft& draft);
@@ -75,7 +84,8 @@ class Lander {
   std::optional<Timestamp> merged_base_;      // The last plan was a rebase that merges fields.
   std::optional<std::vector<GridBox>> held_;  // Where writes that would need merging are held back.
   Timestamp held_since_{};
-  int merges_ = 0;  // Reviews that found some.
+  bool outrun_ = false;  // The votes found a change since the last review.
+  int merges_ = 0;       // Times that reviews or votes found such writes.
   Inspection inspection_{context_, Inspection::Reach::neighbours};
   std::optional<Conflicts> refused_;  // The last planning ended in this, or in a plan to record it.
   std::optional<Error> denied_;       // Or in a plan to record this.

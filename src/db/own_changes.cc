@@ -3,6 +3,7 @@
 #include "db/approvals.h"
 #include "db/tokens.h"
 #include "shard/edits.h"
+#include "shard/effects.h"
 
 namespace varde {
 namespace {
@@ -66,7 +67,7 @@ class Lister {
     size_t unchanged = 0, unchanged_bytes = 0;
     const auto add = [&](const FeatureKey& key, Lookup lookup) {
       if (!lookup.base && !lookup.image) return;
-      if (lookup.base && lookup.image && lookup.base->bytes == lookup.image->bytes) {
+      if (lookup.base && lookup.image && is_unchanged(lookup.base->feature(), lookup.image->feature())) {
         ++unchanged;
         unchanged_bytes += lookup.base->bytes.size();
         return;

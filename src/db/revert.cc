@@ -5,6 +5,7 @@
 #include "db/cells.h"
 #include "db/retries.h"
 #include "db/searches.h"
+#include "shard/effects.h"
 
 namespace varde {
 namespace {
@@ -142,7 +143,7 @@ class Reverter {
 
   void write_back(Draft& draft, PastChange change, const Lookup& present) {
     const auto holds = [&](const std::optional<Bytes>& feature) {
-      return present.base ? feature == present.base->bytes : !feature;
+      return present.base ? feature && is_unchanged(Feature(*feature), present.base->feature()) : !feature;
     };
     charge(500ns + per_kilobyte(300ns, present.base ? present.base->bytes.size() : 0));
     if (holds(change.before)) return;

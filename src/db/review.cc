@@ -4,7 +4,7 @@
 
 #include "base/rules.h"
 #include "db/cells.h"
-#include "shard/overlay.h"
+#include "shard/effects.h"
 
 namespace varde {
 namespace {
@@ -36,12 +36,12 @@ Task<Status> settle_doubts(Reader& reader, const Definitions& definitions,
     const Reader::Lookups after = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(up_to)}));
     Judge judge(reader.env());
     for (size_t i = 0; i < count; ++i) {
+      const std::optional<Feature> was = base_of(before.found[i]), is = base_of(after.found[i]);
+      if (was && is && is_unchanged(*was, *is)) continue;
       for (const Query& query : doubts.at(batch[i])) {
         const Predicate read = CO_TRY(co_await reader.compile(query));
         bool affected = false;
-        CO_TRY(co_await reader.settle(judge, [&] {
-          affected = judge.affects(read, base_of(before.found[i]), base_of(after.found[i]));
-        }));
+        CO_TRY(co_await reader.settle(judge, [&] { affected = judge.affects(read, was, is); }));
         if (affected) clashes[batch[i]] = true;
       }
     }

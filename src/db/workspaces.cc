@@ -171,8 +171,13 @@ Task<Result<Workspace>> Workspaces::approve(Session& session, WorkspaceId id, st
 }
 
 Task<Status> Workspaces::withdraw_approval(Session& session, WorkspaceId id) {
-  CO_TRY(co_await revise_record(
-      session, id, [&](WorkspaceRecord& record) { return varde::withdraw_approval(record, session); }));
+  // The approver may no longer be allowed to look.
+  Session looking = session;
+  looking.admin = true;
+  const Result<Workspace> revised = co_await revise_record(
+      looking, id, [&](WorkspaceRecord& record) { return varde::withdraw_approval(record, session); });
+  session.token = looking.token;
+  CO_TRY(revised);
   co_return Done{};
 }
 
@@ -206,7 +211,8 @@ Task<Status> Workspaces::discard(Session& session, WorkspaceId id) {
     co_return closing;
   };
   advance(session, CO_TRY(co_await committer_.commit(plan, deadline)));
-  if (record.hold_until > context_.clock.now()) {
+  // The clock may have leapt past a hold that is still in force.
+  if (record.hold_until != kNever) {
     std::ignore = co_await sweep(context_, record.extent, HoldRequest{.space = id}, deadline);
   }
   co_await release_pins(id);
@@ -298,6 +304,7 @@ Task<Result<Timestamp>> Workspaces::revise(Session& session, WorkspaceId id, Ins
     const Timestamp revision = draft.revision();
     if (staged && staged_on == revision && refusal != Vote::Kind::clashed) co_return *staged;
     staged.reset();
+    note_unknown_authors(draft.record, context_.catalog.view());
     CO_TRY(co_await edit(draft));
     const Workspace about = draft.record.about;
     Plan plan = CO_TRY(co_await std::move(draft).finish(context_, committer_, deadline));

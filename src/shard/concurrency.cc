@@ -49,6 +49,7 @@ void Concurrency::applied(const Command& command) {
 void Concurrency::expire(Instant now) {
   locks_.expire(clock_.now() - kLockLifetime);
   turns_.expire(now);
+  std::erase_if(leases_, [&](const auto& lease) { return lease.second.until <= now; });
   if (!zone_holds_.empty()) zone_holds_.expire(clock_.now());
   dependencies_.expire(now);
 }
@@ -159,7 +160,11 @@ bool Concurrency::drained() const { return std::ranges::all_of(pending_, &Pendin
 void Concurrency::conclude(TxnId txn, std::optional<Timestamp> commit) {
   const auto pending = std::ranges::find(pending_, txn, &Pending::txn);
   if (pending == pending_.end()) return;
-  if (pending->part->landing) waiters_.wake(kRelease);
+  if (const std::optional<Landing>& landing = pending->part->landing) {
+    if (commit)
+      std::erase_if(leases_, [&](const auto& lease) { return lease.first.first == landing->space; });
+    waiters_.wake(kRelease);
+  }
   if (commit && zone_holds_.release(pending->part->holder)) waiters_.wake(kRelease);
   if (commit) {
     VARDE_CHECK(pending->window.contains(*commit));  // Or a reader that did not wait for it has missed it.

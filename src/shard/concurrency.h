@@ -63,10 +63,19 @@ class Concurrency {
   std::optional<Duration> time_held(const Part& part, Impacts& impacts, Judge& judge);
   static Obstacle hold_for(const Part& part, Duration time_held);
   [[nodiscard]] std::optional<RowKey> contended_row(const Part& part) const;
+  void hold(const HoldRequest& request, Instant now);  // Before it is logged.
   void hold(const ZoneHoldRequest& request);
   Turns& turns() { return turns_; }
 
  private:
+  // A hold that was taken at this leader. It lasts its lease even if cluster time leaps past its end.
+  struct Lease {
+    Timestamp taken{};
+    Instant until;
+  };
+  using Leases = std::map<std::pair<WorkspaceId, bool>, Lease>;  // As Ledger::holds.
+
+  [[nodiscard]] Leases holds_in_force(Instant now) const;
   [[nodiscard]] const Ledger& ledger() const { return state_.ledger(); }
   void add(Pending part, Window window, Instant now);
   void conclude(TxnId txn, std::optional<Timestamp> commit);
@@ -80,6 +89,7 @@ class Concurrency {
   std::vector<Validation*> validations_;  // Those that take several steps.
   Dependencies dependencies_;
   Turns turns_{waiters_};
+  Leases leases_;
   ZoneHolds zone_holds_;
   uint64_t serial_ = 0;
 };

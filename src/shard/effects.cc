@@ -9,6 +9,15 @@ constexpr Duration kIdleLifetime = 10s;
 
 }  // namespace
 
+bool is_unchanged(Feature before, Feature after) {
+  if (before.bytes().size() != after.bytes().size()) return false;
+  if (before.bytes() == after.bytes()) return true;
+  if (before.is_stub() || after.is_stub() || before.client_id() != after.client_id()) return false;
+  charge(per_kilobyte(2us, before.bytes().size()));
+  const FieldSet changed = changed_fields(before, after);
+  return !changed.geometry && changed.properties.empty();
+}
+
 std::optional<Deferred<QuerySet>> Dependencies::of(const Store& store, Layer layer, Timestamp at,
                                                    Judge& judge) {
   const auto info = store.layers().find(layer);
@@ -68,8 +77,14 @@ std::vector<Query> Effects::reads_of(CollectionId collection, Feature image) {
 Effect Effects::of(CollectionId collection, FeatureId id, std::optional<Feature> before,
                    std::optional<Feature> after, bool at_home) {
   if (!before && !after) return Effect::none;
+  const Effect effect = of_change(collection, id, before, after, at_home);
   // A staged write may rest on the version, and not only on what that holds.
-  if (before && after && before->bytes() == after->bytes() && !is_staging(space_)) return Effect::none;
+  if (effect == Effect::none || !before || !after || is_staging(space_)) return effect;
+  return is_unchanged(*before, *after) ? Effect::none : effect;
+}
+
+Effect Effects::of_change(CollectionId collection, FeatureId id, std::optional<Feature> before,
+                          std::optional<Feature> after, bool at_home) {
   if (enforced("workspace-reads") && alters(collection, before, after)) return Effect::clash;
   if (!at_home || !enforced("workspace-writes")) return Effect::none;
   const std::optional<Version> edit = tools_.store.find(edit_layer(space_, collection), id, at_);
@@ -141,6 +156,8 @@ void Impact::consider(CollectionId collection, FeatureId id, std::optional<Featu
   const auto before = feature_of(tools_.store.find(live_layer(collection), id));
   Effect effect = effects_.of(collection, id, before, after, part_.keys.contains(id.home));
   if (effect == Effect::merge && effects_.merge_is_doubtful(collection, *before, *after, part_.keys))
+    effect = Effect::doubtful_merge;
+  if (effect == Effect::clash && before && after && before->is_stub() && after->is_stub())
     effect = Effect::doubtful_merge;
   if (!tools_.judge.missed()) worst_ = std::max(worst_, effect);
 }

@@ -10,9 +10,13 @@ namespace varde {
 enum class Effect : uint8_t {
   none,
   merge,
-  doubtful_merge,  // It may alter a search that saw the workspace's own version.
+  doubtful_merge,  // It may alter a search that saw the workspace's own version, or only stubs tell of it.
   clash,
 };
+
+// Whether two versions of a feature differ at most in the order of their fields, which a field that is
+// cleared and set again changes.
+bool is_unchanged(Feature before, Feature after);
 
 // The searches that workspaces depend on, indexed once for all the reviews and votes that need them.
 // Its owner calls note() for each commit, and forget() when rows arrive in any other way.
@@ -57,6 +61,8 @@ class Effects {
   bool merge_is_doubtful(CollectionId collection, Feature before, Feature after, KeyRange keys);
 
  private:
+  Effect of_change(CollectionId collection, FeatureId id, std::optional<Feature> before,
+                   std::optional<Feature> after, bool at_home);
   using Found = FunctionRef<void(const Query&)>;
   // Whether the change alters a read. With `found`, it visits all that it alters.
   bool alters(CollectionId collection, std::optional<Feature> before, std::optional<Feature> after,

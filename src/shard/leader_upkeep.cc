@@ -39,7 +39,7 @@ void Leader::tick(Timestamp long_ago) {
 
 Task<> Leader::recover(TxnId txn) {
   concurrency_.find(txn)->recovering = true;
-  const Status outcome = co_await settler_.recover(txn, *ledger().prepared.at(txn));
+  const Status outcome = co_await settler_.recover(txn, *ledger().prepared.at(txn), catalog_.format());
   if (Pending* pending = concurrency_.find(txn)) {
     pending->recovering = false;
     if (!outcome) pending->trouble = outcome.error().detail;

@@ -181,6 +181,7 @@ Task<Result<HoldRequest::Reply>> Leader::serve(const HoldRequest& request) {
   while (request.lease > 0ns && env_.now() < until &&
          !concurrency_.tools(judge).dependencies.prepare(state_.store(), request.space, judge))
     CO_TRY(co_await next_slice(request.key, judge));
+  concurrency_.hold(request, env_.now());
   CO_TRY(co_await tenure_.replicate(command::SetHold{
       {request.key, request.space, request.taken, request.merges, request.lease}, clock_.now()}));
   if (ledger().epoch != epoch || ledger().frozen) co_return Error{Errc::moved, "it split or merged"};

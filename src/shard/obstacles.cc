@@ -22,9 +22,11 @@ Duration patience_of(const Pending& waiter, const Pending& blocker) {
 // A commit passes every hold that ranks after its own first. The order is total, so no two wait for each
 // other. An editor's hold is a promise, so it comes before those that commits take, whatever their ages.
 using Rank = std::tuple<bool, bool, Timestamp, WorkspaceId>;
-Rank rank_of(WorkspaceId space, bool merges, const Hold& hold) {
-  return {is_staging(space), merges, hold.taken, space};
+Rank rank_of(WorkspaceId space, bool merges, Timestamp taken) {
+  return {is_staging(space), merges, taken, space};
 }
+
+Duration time_until(Timestamp end, Timestamp now) { return Duration(raw(std::max(end, now)) - raw(now)); }
 
 // It says yes if finding out takes long, since a pending part is soon gone.
 bool may_affect(Tools tools, const Part& part, WorkspaceId space) {
@@ -64,28 +66,43 @@ std::optional<Duration> Concurrency::time_held(const Part& part, Impacts& impact
       return held;
   }
   const WorkspaceId own = part.landing ? part.landing->space : kLiveMap;
-  const auto& holds = ledger().holds;
-  const Timestamp now = holds.empty() ? kNever : clock_.now();
+  if (ledger().holds.empty() && leases_.empty()) return 0ns;
+  const Instant now = judge.env().now();
+  const Leases holds = holds_in_force(now);
   std::optional<Rank> seniority;
   for (const bool merges : {true, false}) {
-    if (const auto hold = holds.find({own, merges}); hold != holds.end() && hold->second.until > now)
-      seniority = rank_of(own, merges, hold->second);
+    if (const auto hold = holds.find({own, merges}); hold != holds.end())
+      seniority = rank_of(own, merges, hold->second.taken);
   }
   for (const auto& [key, hold] : holds) {
     const auto [space, merges] = key;
-    const Timestamp first_tried = part.first_tried;
-    const Timestamp until =
-        hold.taken > first_tried + kClockSlack ? std::min(hold.until, first_tried + kStarvation) : hold.until;
-    const bool passes = seniority && *seniority < rank_of(space, merges, hold);
-    if (!enforced("holds") || space == own || until <= now || passes) continue;
+    Duration left = hold.until - now;
+    if (hold.taken > part.first_tried + kClockSlack)
+      left = std::min(left, time_until(part.first_tried + kStarvation, clock_.now()));
+    const bool passes = seniority && *seniority < rank_of(space, merges, hold.taken);
+    if (!enforced("holds") || space == own || left == 0ns || passes) continue;
     const std::optional<Effect> effect =
         impacts.try_emplace(space, tools(judge), part, space, /*unreviewed=*/!is_staging(space))
             .first->second.step();
     if (!effect) return std::nullopt;
-    if (effect == Effect::doubtful_merge || effect == (merges ? Effect::merge : Effect::clash))
-      return Duration(raw(until) - raw(now));
+    if (effect == Effect::doubtful_merge || effect == (merges ? Effect::merge : Effect::clash)) return left;
   }
   return 0ns;
+}
+
+Concurrency::Leases Concurrency::holds_in_force(Instant now) const {
+  Leases holds = leases_;
+  for (const auto& [key, hold] : ledger().holds) {
+    const Lease logged{hold.taken, now + time_until(hold.until, clock_.now())};
+    Lease& lease = holds.try_emplace(key, logged).first->second;
+    if (logged.until > lease.until) lease = logged;
+  }
+  std::erase_if(holds, [&](const auto& hold) { return hold.second.until <= now; });
+  return holds;
+}
+
+void Concurrency::hold(const HoldRequest& request, Instant now) {
+  leases_[{request.space, request.merges}] = {request.taken, now + request.lease};
 }
 
 void Concurrency::hold(const ZoneHoldRequest& request) {

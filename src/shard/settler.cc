@@ -7,6 +7,9 @@
 namespace varde {
 namespace {
 
+constexpr Duration kInquiryTime = 1s, kRelayTime = 500ms;
+constexpr Format kRelayFormat = 3;
+
 // An anchor that is still prepared will finish the transaction by itself.
 Result<Vote> outcome_by(const Result<Vote>& anchor) {
   if (!anchor || anchor->kind != Vote::Kind::accepted) return anchor;
@@ -16,22 +19,43 @@ Result<Vote> outcome_by(const Result<Vote>& anchor) {
 
 }  // namespace
 
-Future<Status> Settler::recover(TxnId txn, const Part& part) {
+Settler::Settler(Env& env, Router& router) : env_(env), router_(router) {
+  router.serve<RelayedInquiry>([this](const RelayedInquiry& request) {
+    return router_.call(VoteRequest{request.key, request.txn}, env_.now() + kRelayTime);
+  });
+}
+
+Future<Status> Settler::recover(TxnId txn, const Part& part, Format format) {
   const auto [recovery, is_new] = recoveries_.try_emplace({txn, part.anchored});
   recovery->second.askers.push_back(part.keys.begin);
   Future<Status> done = recovery->second.waiters.emplace_back(env_);
   if (!is_new) return done;
   std::vector<Key> parts = part.others;
   if (!part.anchored) parts.push_back(part.keys.begin);
-  scope_->spawn(finish(recovery->first, std::move(parts)));
+  scope_->spawn(finish(recovery->first, std::move(parts), format >= kRelayFormat));
   return done;
 }
 
-Task<> Settler::finish(Errand errand, std::vector<Key> parts) {
+// A leader that has its majority is reached by some of its followers.
+Task<Result<Vote>> Settler::inquire(Key key, TxnId txn, bool may_relay) {
+  Result<Vote> vote = co_await router_.call(VoteRequest{key, txn}, env_.now() + kInquiryTime);
+  if (vote || !may_relay) co_return vote;
+  std::vector<Task<Result<Vote>>> relays;
+  const ShardInfo& shard = router_.map().at(key).shard;
+  for (const HostId host : shard.replicas) {
+    if (host != shard.leader)
+      relays.push_back(router_.call_at(host, RelayedInquiry{key, txn}, env_.now() + kInquiryTime));
+  }
+  for (Result<Vote>& relayed : co_await all(env_, std::move(relays))) {
+    if (relayed) co_return std::move(relayed);
+  }
+  co_return vote;
+}
+
+Task<> Settler::finish(Errand errand, std::vector<Key> parts, bool may_relay) {
   const auto [txn, anchored] = errand;
-  const std::vector<Result<Vote>> votes = co_await fan_out(env_, parts.size(), [&](size_t index) {
-    return router_.call(VoteRequest{parts[index], errand.first}, env_.now() + 1s);
-  });
+  const std::vector<Result<Vote>> votes = co_await fan_out(
+      env_, parts.size(), [&](size_t index) { return inquire(parts[index], errand.first, may_relay); });
   const Result<Vote> outcome = anchored ? outcome_by(votes.front()) : decide(votes);
   // Whoever asks from now on would not be told, and so starts an attempt of its own.
   Recovery recovery = std::move(recoveries_.extract(errand).mapped());

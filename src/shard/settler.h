@@ -7,16 +7,24 @@
 
 namespace varde {
 
+// Has any host make an inquiry for one that cannot reach the part's leader, as when only their link is cut.
+struct RelayedInquiry {
+  static constexpr Verb kVerb = 111;
+  using Reply = Vote;
+  Key key = 0;
+  TxnId txn;
+};
+
 class Settler {
  public:
   // When the oldest transaction that is prepared at each key began. A key that did not answer is absent.
   using Survey = std::shared_ptr<const std::map<Key, Timestamp>>;
 
-  Settler(Env& env, Router& router) : env_(env), router_(router) {}
+  Settler(Env& env, Router& router);
   void stop() { scope_.reset(); }
 
   // Finishes a transaction for its coordinator, or joins the attempt that is under way.
-  Future<Status> recover(TxnId txn, const Part& part);
+  Future<Status> recover(TxnId txn, const Part& part, Format format);
   // Every answer is to a question that was asked after this call.
   Future<Survey> survey(const std::set<Key>& keys);
 
@@ -27,7 +35,8 @@ class Settler {
     std::vector<Future<Status>> waiters;
   };
 
-  Task<> finish(Errand errand, std::vector<Key> parts);
+  Task<Result<Vote>> inquire(Key key, TxnId txn, bool may_relay);
+  Task<> finish(Errand errand, std::vector<Key> parts, bool may_relay);
   Task<> run_surveys();
 
   Env& env_;

@@ -1,0 +1,11 @@
+# A hold ended early when the clock leapt, or shards merged
+
+- **Found by:** an independent tester (a model), in the part record.
+- **How it showed:** On eight nodes, the crash of an unrelated one let a clashing fix through after 1 s of 5. So did a merge with a shard that had the
+  workspace's expired hold.
+- **Cause:** Holds ended by cluster time, which leaps with any new leader. A merge kept the lower shard's entry.
+- **Fix:** The leader that takes a hold also times it by its own steady clock. From format 3, a merge keeps the entry that ends later.
+- **Test:** `Hold.OutlastsALeapOfTheClock` and `Hold.OutlastsAMergeWithAShardThatHasAnOlderOne`.
+- **Cost:** A field in the command that merges shards.
+- **What failed:** A new leader of the held shard itself has only the logged end, so its own leap still ends the hold. The holder is then refused, and
+  loses nothing.

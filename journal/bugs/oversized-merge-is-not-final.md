@@ -1,0 +1,8 @@
+# A keyed commit that got 413 could land when repeated
+
+- **Found by:** an independent tester (a model), in the part record.
+- **How it showed:** A merge past the size limit was refused, and the same key later got 200.
+- **Cause:** Only clashes, broken rules and a missing approval were recorded under the key.
+- **Fix:** A refusal for size, or for a check past its limit, is recorded likewise.
+- **Test:** `test_a_keyed_commit_that_was_too_large_stays_refused`.
+- **Cost:** None.

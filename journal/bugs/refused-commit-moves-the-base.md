@@ -1,0 +1,14 @@
+# A refused workspace commit moved the base, and a colleague's fix was then overwritten
+
+- **Found by:** an independent tester (a model), in the part clients.
+- **How it showed:** A commit that had to merge a colleague's field got 422. QGIS still showed the old base, and its next save overwrote that field
+  with no clash.
+- **Cause:** A commit merged by rebasing, durably, before it checked rules and approval, and before it knew that it would land.
+- **Fix:** The merges are worked out in memory, and rules judge the merged features. The landing itself then removes them from the overlay and writes
+  them to the live map, so it all happens or none does. Leaders of format 2 do not expect such writes, so this begins at format 3. A merge that would
+  alter approved changes is refused with a 409 that lists no clash, which every client answers with a rebase.
+- **Test:** `tests/test_workspace_merging.py`, and `test_only_a_rebase_that_alters_the_changes_ends_the_approval`.
+- **Cost:** Each attempt reads the merged features again. Where approval is required, a merge takes an explicit rebase.
+- **What failed:** Merges that do not fit one log entry (over 8,192 features, or 4 MB in several) still take a rebase, as all do at format 2. It comes
+  after every check, so only a clash that arrives in that moment, or a timeout, leaves the base moved. A landing has one overlay, so staged rows
+  cannot join it.
