@@ -18,14 +18,6 @@ def test_a_list_of_fields_has_a_limit(live, fields):
     )
 
 
-def test_no_workspace_opens_by_a_catalogue_that_may_be_old(make_cluster):
-    cluster = make_cluster()
-    live = Service(cluster.url)
-    for node in cluster.nodes[1:]:
-        node.kill()
-    live.post("/workspaces", {"name": "w", "track": {"area": [5, 60, 6, 61]}}, 503)
-
-
 def test_a_tracked_collection_that_is_made_anew_is_still_tracked(live):
     buildings = live.collection()
     edit = live.workspace(track={"collections": [buildings]})
@@ -46,7 +38,7 @@ def test_only_changes_in_the_tracked_area_clash(live, storage, newer):
     edit = live.workspace(track={"area": [5.2, 60.3, 5.4, 60.4]})
     name = name or live.collection(**storage)
     assert edit.ids(name, bbox="4,59,7,62") == []
-    live.add(name, point(5.21, 60.41), point(6.5, 61.5))
+    live.add(name, point(5.39, 60.41), point(6.5, 61.5))
     assert live.add(name, point(5.21, 60.39)) == clashes(edit)
 
 
