@@ -132,3 +132,12 @@ def test_a_deletion_has_its_author_on_a_page_of_its_own(staff):
     staff.ola.commit(delete(roads, 1))
     (deletion,) = staff.kari.get(f"/collections/{roads}/items/1/history", limit=1)["versions"]
     assert deletion["author"] == "ola"
+
+
+@pytest.mark.parametrize(("query", "status"), [("", 409), ("?track=false", 200)])
+def test_a_condition_holds_until_the_commit(live, roads, road, query, status):
+    edit, path = live.workspace(), f"/collections/{roads}/items/{road}"
+    etag = edit.call("GET", f"{path}?track=false", 200).headers["ETag"]
+    edit.call("PATCH", path + query, 204, json={"properties": {"lanes": 3}}, headers={"If-Match": etag})
+    live.commit(update(roads, road, surface="gravel"))
+    edit.post("/commit", status=status)

@@ -5,7 +5,7 @@
   workspace's expired hold.
 - **Cause:** Holds ended by cluster time, which leaps with any new leader. A merge kept the lower shard's entry.
 - **Fix:** The leader that takes a hold also times it by its own steady clock. From format 3, a merge keeps the entry that ends later.
-- **Test:** `Hold.OutlastsALeapOfTheClock` and `Hold.OutlastsAMergeWithAShardThatHasAnOlderOne`.
+- **Test:** `Hold.OutlastsALeapOfTheClock` and `Holds.OutlastAMergeWithAShardThatHasAnOlderOne`.
 - **Cost:** A field in the command that merges shards.
 - **What failed:** A new leader of the held shard itself has only the logged end, so its own leap still ends the hold. The holder is then refused, and
   loses nothing.

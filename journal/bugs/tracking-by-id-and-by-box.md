@@ -6,7 +6,7 @@
 - **Cause:** Opening turned names into ids and the area into one box for each collection of that moment, by a catalogue that might be old. A recorded
   search took the area as its box, and forgot its page. A read by id always kept history at the id's home.
 - **Fix:** The names are kept (format 3); without them, every collection that could be a successor is tracked. The area is converted and tested at
-  each search, which keeps its own box and page. A feature that the workspace has written needs no further history. Opening fails with 503 if the
+  each search, which keeps its own box and page. A feature that the workspace has written needs no further history. With a box or named collections, opening fails with 503 if the
   catalogue does not answer.
 - **Test:** `tests/test_workspace_tracking.py`, and `test_a_new_road_that_begins_outside_the_bbox_is_read_by_id`.
 - **Cost:** A search in a workspace with an area converts that area once.
