@@ -131,7 +131,7 @@ Reply reconsider(Call& call, const Route& route, Result<HttpResponse> response, 
       co_return fail(Errc::unavailable, "a collection has just been deleted, and {}",
                      refreshed.error().detail);
     if (used == revision) break;
-    response = co_await within(call.env, deadline - call.env.now(), route.handler(call),
+    response = co_await within(call.env, deadline - call.env.now(), run_once(call, route),
                                Error{Errc::outcome_unknown, "its collection was replaced, and time ran out"});
   }
   co_return std::move(response);
