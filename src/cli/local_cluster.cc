@@ -35,6 +35,16 @@ std::string last_line(const fs::path& log) {
   return last;
 }
 
+// A node says so once it holds its ports. Until then, whoever answers there is another.
+bool says_that_it_serves(const fs::path& log, uint64_t from) {
+  std::ifstream file(log);
+  file.seekg(static_cast<std::streamoff>(from));
+  for (std::string line; std::getline(file, line);) {
+    if (line.ends_with(" info serving")) return true;
+  }
+  return false;
+}
+
 // Tries until it succeeds, or fails for good (Errc::io), or time runs out.
 Status poll(Duration patience, const std::function<Status()>& attempt) {
   const Instant deadline = Loop::now() + patience;
@@ -187,8 +197,9 @@ Status LocalCluster::spawn(Node& node, const std::vector<std::string>& founding)
   }
   if (node.pid != 0) arguments.push_back(fmt::format("--replace={}", node.id));  // If its folder is gone.
   arguments.insert(arguments.end(), founding.begin(), founding.end());
+  const uint64_t logged = fs::exists(log_of(node)) ? fs::file_size(log_of(node)) : 0;
   node.pid = TRY(spawn_detached(arguments, log_of(node)));
-  children_.insert(node.pid);
+  children_[node.pid] = logged;
   Status listed = save();
   if (!listed) kill(node.pid, SIGKILL);  // No later command could find it.
   return listed;
@@ -201,6 +212,8 @@ Status LocalCluster::await_answer(Node& node) {
                   last_line(log_of(node)));
     }
     if (!children_.contains(node.pid) && !running(node)) TRY(spawn(node));
+    if (children_.contains(node.pid) && !says_that_it_serves(log_of(node), children_.at(node.pid)))
+      return fail(Errc::unavailable, "node {} is still starting. See {}", node.id, log_of(node).native());
     const Result<Json> health = remote(node).call("GET", "/health");
     if (!health)
       return fail(Errc::unavailable, "node {} does not answer: {}", node.id, health.error().detail);
@@ -251,6 +264,9 @@ Status LocalCluster::up() {
 Status LocalCluster::forget_removed_nodes() {
   return poll(kAnswerPatience, [&]() -> Status {
     for (const Node& asked : nodes_) {
+      const auto child = children_.find(asked.pid);
+      if (!running(asked) || (child != children_.end() && !says_that_it_serves(log_of(asked), child->second)))
+        continue;
       const Result<Json> known = remote(asked).call("GET", "/cluster/nodes");
       if (!known) continue;
       std::set<uint64_t> removed;

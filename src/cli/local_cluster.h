@@ -64,7 +64,7 @@ class LocalCluster {
   std::string name_;
   LocalOptions options_;
   std::vector<Node> nodes_;
-  std::set<pid_t> children_;
+  std::map<pid_t, uint64_t> children_;  // Where each one's lines begin in its log.
 };
 
 }  // namespace varde
