@@ -26,6 +26,7 @@ Link::Link(Loop& loop, Metrics& metrics, Owner& owner, Hello hello)
 void Link::dial(Task<Result<Connection>> connecting) { tasks_.spawn(run_dialled(std::move(connecting))); }
 
 void Link::accept(Connection connection, const Hello& theirs) {
+  address = theirs.address;
   owner_.greeted(theirs);
   stream_.emplace(loop_, std::move(connection));
   open_ = true;
@@ -46,6 +47,7 @@ Task<> Link::run_dialled(Task<Result<Connection>> connecting) {
   const Result<Hello> hello = co_await read_hello(*stream_, hello_.cluster, deadline);
   if (!hello) co_return end(hello.is(Errc::io) ? Io::failed : Io::closed);
   if (hello->from != peer()) co_return end(Io::closed);
+  address = hello->address;
   owner_.greeted(*hello);
   if (hello->barred) co_return end(Io::closed);
   co_await read_frames();
@@ -59,6 +61,7 @@ Task<> Link::read_frames() {
     const bool room = burst < kBurstBytes && Loop::now() - loop_.turn_began() < kBurstTime;
     burst = input.bytes.size() >= kLargeRead && room ? burst + input.bytes.size() : 0;
     used_ = true;
+    heard_at_ = loop_.turn_began();
     metrics_.received_bytes.add(std::ssize(input.bytes));
     BytesView rest = partial.empty() ? input.bytes : BytesView(partial.append(input.bytes));
     if (!deliver_frames(rest)) {

@@ -27,12 +27,16 @@ class Link {
   [[nodiscard]] HostId peer() const { return hello_.to; }
   [[nodiscard]] bool usable() const { return !leaving_ && !ended_; }
   [[nodiscard]] Duration backlog_age() const;
+  [[nodiscard]] Duration silence() const { return loop_.turn_began() - heard_at_; }
+
+  std::string address;  // Where the process at its other end listens.
 
   void queue(Bytes message);  // Drops it if too much is waiting.
   void flush();
   // Call it now and then. A link that has carried nothing since the last call says goodbye.
   void close_if_idle();
   void close_if_barred();
+  void abandon() { end(Io::timed_out); }
 
  private:
   Task<> run_dialled(Task<Result<Connection>> connecting);
@@ -50,6 +54,7 @@ class Link {
   std::optional<Stream> stream_;
   std::vector<Bytes> queue_;  // Small messages are packed together, and large ones are not copied.
   size_t unsent_bytes_ = 0;
+  Instant heard_at_ = Loop::now();
   std::optional<Instant> writing_since_;
   bool open_ = false, used_ = true, leaving_ = false, peer_left_ = false, ended_ = false;
   Scope tasks_;

@@ -1,5 +1,6 @@
 #include "runtime/peer_network.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "runtime/socket.h"
@@ -15,6 +16,7 @@ constexpr size_t kMostMoved = 8, kMostTurnedAway = 64;
 constexpr Duration kRedialPause = 25ms;
 // After a partition a new connection works at once, while an old one may back off for minutes.
 constexpr Duration kUnacknowledged = 4s;
+constexpr Duration kSilenceBeforeMoving = 1s;
 constexpr Duration kGreetingTime = 10s;
 
 void log_refusal(const std::string& why) {
@@ -124,8 +126,12 @@ Link& PeerNetwork::add_link(HostId to, bool express) {
 }
 
 Link& PeerNetwork::dialled(Link*& slot, HostId to, bool express) {
+  // The kernel of a hung process goes on acknowledging, so nothing else would end a link to it.
+  if (slot && slot->silence() > kSilenceBeforeMoving && slot->address != addresses_[node_of(to)])
+    slot->abandon();
   if (slot && slot->usable()) return *slot;
   Link& link = add_link(to, express);
+  link.address = addresses_[node_of(to)];
   slot = &link;
   link.dial(connect(to));
   return link;
@@ -181,7 +187,7 @@ void PeerNetwork::adopt(const Hello& hello, Connection connection) {
   Link& link = add_link(hello.from, hello.express);
   Peer& peer = peers_[hello.from];
   Link*& slot = hello.express ? peer.express : peer.main;
-  if (!slot || !slot->usable()) slot = &link;
+  if (!slot || !slot->usable() || slot->address != hello.address) slot = &link;
   link.accept(std::move(connection), hello);
 }
 
@@ -210,6 +216,27 @@ void PeerNetwork::ended(Link& link, Io status) {
 void PeerNetwork::close_idle_links() {
   for (const auto& [key, link] : links_) link->close_if_idle();
   idle_timer_.start(context_.idle, [this] { close_idle_links(); });
+}
+
+std::optional<Hello> await_a_call(const Fd& bound, const std::optional<Tls>& tls, Duration patience) {
+  Loop loop;
+  std::optional<Hello> caller;
+  const Instant deadline = Loop::now() + patience;
+  const auto greet = [&](Fd socket) -> Task<> {
+    auto session = tls ? tls->for_peer(socket.get(), true) : nullptr;
+    Stream stream(loop, {std::move(socket), std::move(session)});
+    if (co_await stream.handshake(deadline) != Io::ok) co_return;
+    const Result<Hello> hello = co_await read_hello(stream, "", deadline);
+    if (!hello) co_return;
+    caller = *hello;
+    loop.stop();
+  };
+  Scope tasks;
+  tasks.spawn(accept_all(loop, Fd(fcntl(bound.get(), F_DUPFD_CLOEXEC, 0)),
+                         [&](Fd socket) { tasks.spawn(greet(std::move(socket))); }));
+  loop.start_timer(patience, [&] { loop.stop(); });
+  if (!caller) loop.run();
+  return caller;
 }
 
 }  // namespace varde

@@ -81,4 +81,7 @@ class PeerNetwork final : public Network, Link::Owner {
   Scope tasks_;
 };
 
+// Listens at a peer port that no node serves yet, and returns the hello of the first node that calls there.
+std::optional<Hello> await_a_call(const Fd& bound, const std::optional<Tls>& tls, Duration patience);
+
 }  // namespace varde

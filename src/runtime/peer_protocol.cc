@@ -39,7 +39,7 @@ Task<Result<Hello>> read_hello(Stream& stream, std::string cluster, Instant dead
   CO_TRY(co_await read_part(stream, bytes, size, deadline));
   Result<Hello> hello = decode<Hello>(bytes);
   if (!hello) co_return Error{Errc::forbidden, "its hello is malformed"};
-  if (hello->cluster != cluster) {
+  if (!cluster.empty() && hello->cluster != cluster) {
     co_return fail(Errc::forbidden, "node {} belongs to another cluster", node_of(hello->from));
   }
   co_return hello;

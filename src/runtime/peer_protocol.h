@@ -25,6 +25,7 @@ struct Hello {
 
 // The magic and the version lead in every version of the protocol.
 Bytes encode_hello(const Hello& hello);
+// An empty `cluster` stands for any.
 // Errc::unavailable if the connection ended first, Errc::io on silence, and Errc::forbidden for a stranger.
 Task<Result<Hello>> read_hello(Stream& stream, std::string cluster, Instant deadline);
 
