@@ -32,6 +32,14 @@ def clusters(root: Path) -> Iterator[Callable[..., Cluster]]:
     assert not crashes
 
 
+@pytest.fixture(autouse=True)
+def state_home(tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch) -> Path:
+    """What nodes keep outside their data folders. An image of a whole machine takes it back too."""
+    folder = tmp_path_factory.mktemp("state")
+    monkeypatch.setenv("XDG_STATE_HOME", str(folder))
+    return folder
+
+
 @pytest.fixture
 def make_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
     """make_cluster(nodes=3, shard_features=50): a cluster for this test alone."""

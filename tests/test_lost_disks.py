@@ -134,8 +134,9 @@ def test_an_image_from_the_days_alone_waits_for_the_others(machines, evidence):
     wait_until(lambda: names(machines.urls[0]) == {"alone", "grown"})
 
 
-def test_a_node_that_went_on_alone_stops_and_its_writes_can_be_exported(machines, tmp_path):
+def test_a_node_that_went_on_alone_stops_and_its_writes_can_be_exported(machines, tmp_path, state_home):
     machines.grow_and_restore_the_first_image(reboot=True)
+    shutil.rmtree(state_home)
     machines.start(0)
     wait_until(lambda: put(machines.urls[0], "diverged") == 201)
     for index in (1, 2):

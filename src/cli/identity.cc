@@ -14,6 +14,7 @@ namespace varde {
 namespace {
 
 constexpr Duration kJoinPatience = 2min;
+constexpr Duration kListeningTime = 2s;  // A cluster that misses a node calls it several times in this span.
 
 uint8_t lanes_wanted(const NodeOptions& options) {
   return options.threads != 0 ? options.threads : std::min(machine_cores(), 64U);
@@ -86,9 +87,18 @@ Result<Identity> join(const NodeOptions& options) {
 }
 
 // A second `varde init`, on another machine or on a new disk, must not put an empty map beside the real one.
-Result<bool> may_found(const NodeOptions& options, const DataFolder& folder) {
+Result<bool> may_found(const NodeOptions& options, const DataFolder& folder, const NodeSetup& setup) {
   if (options.replace != 0) return false;
-  if (!folder.marked_for_founding()) return options.found;
+  if (!folder.marked_for_founding()) {
+    if (!options.found) return false;
+    const std::optional<Hello> caller = await_a_call(setup.peer_socket, setup.peers.tls, kListeningTime);
+    if (!caller) return true;
+    return fail(
+        Errc::exists,
+        "{} is empty, but node {} of a cluster calls this address from {}. To take the place of its node "
+        "{}, give --join in place of --found. To start a second cluster, run `varde init`",
+        options.data.native(), node_of(caller->from), caller->address, node_of(caller->to));
+  }
   const HttpOptions http = TRY(credentials(options));
   for (const std::string& url : options.join) {
     if (!Remote{url, http}.call("GET", "/health")) continue;
@@ -113,7 +123,8 @@ bool names_others(const NodeOptions& options, const HostConfig& config) {
 }
 
 // Also decides whether this start founds the cluster: only one that finds the folder empty can.
-Result<Identity> first_identity(const NodeOptions& options, const DataFolder& folder, HostConfig& config) {
+Result<Identity> first_identity(const NodeOptions& options, const DataFolder& folder, const NodeSetup& setup,
+                                HostConfig& config) {
   if (options.id != 0) {
     Identity identity{options.cluster, options.id, lanes_wanted(options)};
     for (const auto& [id, peer] : options.seeds) identity.seeds.push_back({id, peer});
@@ -121,20 +132,34 @@ Result<Identity> first_identity(const NodeOptions& options, const DataFolder& fo
       config.founding = {options.founders, options.settings.over_defaults(), options.secret};
     return identity;
   }
-  if (!TRY(may_found(options, folder))) {
+  if (!TRY(may_found(options, folder, setup))) {
     if (!options.join.empty()) return join(options);
     return fail(Errc::invalid,
                 "{} holds no data: give --join URL to join a cluster, or run `varde init` to start a new one",
                 options.data.native());
   }
   config.founding = {{1}, options.settings.over_defaults(), new_secret()};
+  TRY(folder.begin_founding(config.founding->secret));
   return Identity{
       cluster_name(config.founding->secret), 1, lanes_wanted(options), {{1, config.peer_address}}};
 }
 
+// A founding that never reached the log is made again. Nobody can have been told of it.
+Status settle_founding(const NodeOptions& options, const DataFolder& folder, const Identity& identity,
+                       HostConfig& config) {
+  const std::string secret = TRY(folder.founding_secret());
+  if (secret.empty() || cluster_name(secret) != identity.cluster || folder.has_synced_a_log())
+    return folder.forget_founding();
+  config.founding = {{1}, options.settings.over_defaults(), secret};
+  config.replaces_a_disk = false;
+  config.records.on_first_sync = [&folder] { std::ignore = folder.forget_founding(); };
+  return Done{};
+}
+
 }  // namespace
 
-Result<Identity> identify(const NodeOptions& options, const DataFolder& folder, HostConfig& config) {
+Result<Identity> identify(const NodeOptions& options, const DataFolder& folder, const NodeSetup& setup,
+                          HostConfig& config) {
   Result<Identity> stored = folder.identity();
   const bool listed = options.id != 0;
   if (stored.is(Errc::not_found) && !listed && std::filesystem::exists(folder.lane(0))) {
@@ -147,7 +172,7 @@ Result<Identity> identify(const NodeOptions& options, const DataFolder& folder, 
   // A thread's folder that is gone from beside the identity is a lost disk.
   config.replaces_a_disk |= bool(stored);
   if (stored.is(Errc::not_found) || (stored.is(Errc::invalid) && listed)) {
-    stored = TRY(first_identity(options, folder, config));
+    stored = TRY(first_identity(options, folder, setup, config));
     TRY(folder.set_identity(*stored));
   }
   Identity identity = TRY(stored);
@@ -160,6 +185,7 @@ Result<Identity> identify(const NodeOptions& options, const DataFolder& folder, 
                 options.data.native(), identity.lanes);
   }
   TRY(folder.raise_format());
+  TRY(settle_founding(options, folder, identity, config));
   return identity;
 }
 

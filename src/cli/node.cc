@@ -8,8 +8,10 @@
 #include <csignal>
 #include <regex>
 
+#include "base/hash.h"
 #include "cli/certificates.h"
 #include "cli/commands.h"
+#include "cli/growth_mark.h"
 #include "cli/identity.h"
 #include "cli/listening.h"
 #include "cli/process.h"
@@ -113,7 +115,14 @@ Status run(const NodeOptions& options) {
   }
   const DataFolder folder = TRY(DataFolder::lock(options.data));
   TRY(claim_addresses(options, setup, config));
-  const Identity identity = TRY(identify(options, folder, config));
+  const Identity identity = TRY(identify(options, folder, setup, config));
+  config.records.cluster = hash64(identity.cluster);
+  // Any other node's first disk already knows of others.
+  if (identity.seeds.size() == 1 && identity.seeds.front().id == identity.node) {
+    const GrowthMark mark(identity);
+    config.records.has_grown = TRY(mark.is_set());
+    if (!config.records.has_grown && !config.awaits_peers) config.records.on_company = [mark] { mark.set(); };
+  }
 
   const uint64_t memory = options.memory != 0 ? options.memory : machine_memory() / 4;
   config.release.version = VARDE_VERSION;
@@ -128,6 +137,7 @@ Status run(const NodeOptions& options) {
   setup.open = [&](Env& env, uint8_t lane) {
     HostConfig own = config;
     own.id = host_id(identity.node, lane);
+    if (lane != 0) own.records.on_company = own.records.on_first_sync = nullptr;
     return open_host(env, std::move(own));
   };
   spdlog::info("varde {}: node {} of cluster {}{}, at {} (peers {}), threads {}, memory {} MB", VARDE_VERSION,
@@ -160,7 +170,7 @@ void add_node_command(CLI::App& app) {
   node.add_option("--replace", options->replace,
                   "Join with the id of this node, whose disk is gone for good");
   node.add_flag("--found", options->found,
-                "Whenever the folder is empty, start a new cluster; for lasting ones see `varde init`")
+                "If the folder is empty and no cluster calls, start one; for lasting ones see `varde init`")
       ->excludes(join);
   node.add_option("--zone", options->zone, "Replicas of a shard keep to different zones");
   node.add_option("--threads", options->threads,

@@ -13,7 +13,8 @@ std::string name_of(uint64_t id) { return fmt::format("{:016x}{}", id, kSuffix);
 // Made on disk by the thread that first uses it. Making a file waits for the folder's syncs and removals.
 class NewFile final : public File {
  public:
-  NewFile(Disk& disk, std::string name) : disk_(disk), name_(std::move(name)) {}
+  NewFile(Disk& disk, std::string name, uint64_t to_leave)
+      : disk_(disk), name_(std::move(name)), to_leave_(to_leave) {}
 
   [[nodiscard]] uint64_t size() const override { return made() ? (*made())->size() : 0; }
   Status read(uint64_t offset, char* into, size_t size) const override {
@@ -22,7 +23,11 @@ class NewFile final : public File {
   bool read_if_cached(uint64_t offset, char* into, size_t size) const override {
     return made() && (*made())->read_if_cached(offset, into, size);
   }
-  Status write(uint64_t offset, BytesView bytes) override { return TRY(made())->write(offset, bytes); }
+  Status write(uint64_t offset, BytesView bytes) override {
+    if (to_leave_ > 0 && disk_.free_bytes() < to_leave_ + bytes.size())
+      return Error{Errc::disk_full, "the rest of the disk is kept for the log"};
+    return TRY(made())->write(offset, bytes);
+  }
   Status truncate(uint64_t size) override { return TRY(made())->truncate(size); }
   [[nodiscard]] bool has_a_name() const override { return made() && (*made())->has_a_name(); }
   Status sync() override { return TRY(made())->sync(); }
@@ -35,6 +40,7 @@ class NewFile final : public File {
 
   Disk& disk_;
   std::string name_;
+  uint64_t to_leave_;
   mutable std::once_flag once_;
   mutable std::optional<Result<std::shared_ptr<File>>> file_;
 };
@@ -50,9 +56,9 @@ void empty_in_steps(File& file) {
 
 bool FilePool::is_data_file(const std::string& name) { return name.ends_with(kSuffix); }
 
-Result<FileHandle> FilePool::create() {
+Result<FileHandle> FilePool::create(std::optional<uint64_t> to_leave) {
   const uint64_t id = env_.random().next();
-  return adopt(id, std::make_shared<NewFile>(env_.disk(), name_of(id)));
+  return adopt(id, std::make_shared<NewFile>(env_.disk(), name_of(id), to_leave.value_or(to_leave_)));
 }
 
 Result<FileHandle> FilePool::open(uint64_t id) {

@@ -34,7 +34,9 @@ class FilePool {
   static bool is_data_file(const std::string& name);
 
   // The caller writes it, and syncs it and the disk, before any checkpoint names it.
-  Result<FileHandle> create();
+  // A write to it fails if it would leave less of the disk free than `to_leave`, or than leave_free() says.
+  Result<FileHandle> create(std::optional<uint64_t> to_leave = {});
+  void leave_free(uint64_t bytes) { to_leave_ = bytes; }
   Result<FileHandle> open(uint64_t id);
   // After recovery: removes the data files to which there is no handle.
   Status sweep();
@@ -45,6 +47,7 @@ class FilePool {
   FileHandle adopt(uint64_t id, std::shared_ptr<File> file);
 
   Env& env_;
+  uint64_t to_leave_ = 0;
   std::map<uint64_t, std::weak_ptr<const DataFile>> open_;
   std::shared_ptr<bool> keep_ = std::make_shared<bool>(false);
 };

@@ -19,6 +19,7 @@ catalog::Member::Config member_config(const HostConfig& config) {
   replicas.verify_file = verify_file;
   replicas.replaces_a_disk = config.replaces_a_disk;
   replicas.awaits_peers = config.awaits_peers;
+  replicas.node = config.records;
   replicas.lanes = config.lanes;
   return {.node = {node_of(config.id), config.url, config.peer_address, config.zone, config.lanes,
                    NodeInfo::State::active, config.certificate, config.release},

@@ -163,6 +163,26 @@ void Core::trust() {
   wait_to_campaign();
 }
 
+void Core::distrust() {
+  if (leading()) resign();
+  if (leader() == kNoHost) become_follower();
+  effects_.write_ballot = true;
+  rename_doubt();
+}
+
+void Core::rename_doubt() {
+  doubt_ = Doubt{random_.next() | 1};
+  if (auto* follower = std::get_if<Follower>(&role_)) follower->barrier.reset();
+  reply_soon();
+}
+
+void Core::set_clearance(Clearance clearance) {
+  // Until now a twin may have acknowledged entries in its name, so an earlier barrier is too early.
+  const bool cleared = clearance.may_end && !clearance_.may_end;
+  if (cleared && !sound() && leader() != kNoHost) rename_doubt();
+  clearance_ = clearance;
+}
+
 void Core::set_disk(DiskId disk) {
   if (std::exchange(disk_, disk) == disk) return;
   if (leading()) as_leader().disks_changed = true;
@@ -194,6 +214,7 @@ void Core::become_follower() {
 void Core::follow(HostId leader) {
   if (this->leader() == leader) return;
   role_ = Follower{.leader = leader};
+  spurned_ = false;
   campaigns_ = 0;
 }
 
@@ -207,8 +228,8 @@ void Core::handle(HostId from, const Append& append) {
     behind_ |= append.oldest;
     return send(from, Rejected{append.prev.index, log_.last_within(append.prev).value_or(EntryId{}), doubt_});
   }
-  behind_ = false;
-  if (congested_ && !append.entries.empty()) return;
+  behind_ = cramped_ && append.commit > log_.last().index;
+  if ((congested_ || cramped_) && !append.entries.empty()) return;
   accept(append);
 }
 

@@ -99,12 +99,15 @@ class Core {
   void lose_state() { stateless_ = true; }
   // Ends doubt on the caller's word.
   void trust();
+  void distrust();  // Begins a new doubt.
   void use_up_freshness(Index through) { ballot_.fresh_after = std::max(ballot_.fresh_after, through); }
-  void set_clearance(Clearance clearance) { clearance_ = clearance; }
+  void set_clearance(Clearance clearance);
   void set_disk(DiskId disk);
   // A reluctant replica lets others campaign first. A congested one drops the entries sent to it.
   void set_reluctant(bool reluctant) { reluctant_ = reluctant; }
   void set_congested(bool congested) { congested_ = congested; }
+  // A cramped one has no room for entries, and wants a snapshot instead, which may be smaller than its state.
+  void set_cramped(bool cramped) { cramped_ = cramped; }
 
   void campaign();
   // Leads the term of kGenesis without an election. The caller guarantees that nobody else ever does.
@@ -116,6 +119,8 @@ class Core {
   [[nodiscard]] Index commit() const { return commit_; }
   [[nodiscard]] bool leading() const { return std::holds_alternative<Leader>(role_); }
   [[nodiscard]] HostId leader() const;
+  // It has no leader, and the last answer to its campaigns was a refusal, as by a voter that has one.
+  [[nodiscard]] bool spurned() const { return spurned_ && leader() == kNoHost; }
   [[nodiscard]] bool sound() const { return doubt_ == kSound; }
   // Its vote was given to another disk than this one.
   [[nodiscard]] bool lost_data() const { return log_.members().disk_of(self_) != disk_; }
@@ -190,7 +195,7 @@ class Core {
     uint64_t round = 0, confirmed = 0, round_at_tick = 0;
     bool round_wanted = false;
     bool disks_changed = true;  // The membership may name a disk that a voter no longer has.
-    uint32_t ticks_in_doubt = 0;
+    uint32_t ticks_in_doubt = 0, ticks_without_help = 0;
   };
 
   // core.cc
@@ -203,6 +208,7 @@ class Core {
   void handle(HostId from, const Resigned& resigned);
   bool agrees(EntryId entry);
   void accept(const Append& append);
+  void rename_doubt();
   void end_doubt(Index fresh_after);
   void reply_soon();
   void flush(Follower& follower);
@@ -236,6 +242,7 @@ class Core {
   void note_doubt(Progress& follower, Doubt doubt);
   [[nodiscard]] bool admitted(const Progress& follower) const;
   [[nodiscard]] bool settled(const Progress& follower) const;
+  [[nodiscard]] bool lacks_help() const;
   [[nodiscard]] bool has_quorum(bool count_doubtful) const;
   template <class Value>
   Value reached_by_majority(Value own, Value Progress::* field) const;
@@ -265,7 +272,8 @@ class Core {
   uint64_t generation_ = 0;  // Rises when entries are replaced, which voids the receipts for them.
   bool wants_receipt_ = true;
   uint32_t ticks_to_campaign_ = 0, campaigns_ = 0;
-  bool stateless_, behind_ = false, diverged_ = false, reluctant_ = false, congested_ = false;
+  bool stateless_, behind_ = false, diverged_ = false, reluctant_ = false, congested_ = false,
+                   cramped_ = false, spurned_ = false;
   Effects effects_;
 };
 

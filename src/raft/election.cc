@@ -109,7 +109,9 @@ void Core::handle(HostId from, const RequestVote& request) {
 
 void Core::handle(HostId from, const Vote& vote) {
   auto* candidate = std::get_if<Candidate>(&role_);
-  if (candidate == nullptr || vote.round != candidate->round || !vote.granted) return;
+  if (candidate == nullptr || vote.round != candidate->round) return;
+  spurned_ = !vote.granted;
+  if (!vote.granted) return;
   if (!candidate->trial && vote.doubt != kSound) {
     // The other votes cover a doubt only if they were asked for after it began.
     const auto before = candidate->trial_votes.find(from);

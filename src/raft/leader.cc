@@ -14,7 +14,7 @@ constexpr uint64_t kBulkBytes = 512 << 10;
 constexpr uint32_t kLavishTicks = 4;
 constexpr uint32_t kRetryTicks = 2;  // Doubles while a follower makes no progress.
 constexpr uint32_t kMostDoublings = 3;
-constexpr uint32_t kDoubtTicks = 6;
+constexpr uint32_t kDoubtTicks = 6, kHelplessTicks = 40;
 
 }  // namespace
 
@@ -272,6 +272,18 @@ bool Core::has_quorum(bool count_doubtful) const {
   });
 }
 
+// A voter waits for its barrier, and those who would commit that take no entries.
+bool Core::lacks_help() const {
+  const auto waits = [&](const Progress& each) {
+    return log_.members().votes(each.host) && reachable_(each.host) && !each.probing && !admitted(each);
+  };
+  return std::ranges::any_of(as_leader().followers, waits) && !log_.members().is_majority([&](HostId voter) {
+    if (voter == self_) return true;
+    const Progress& follower = progress_of_member(voter);
+    return reachable_(voter) && admitted(follower) && !follower.probing;
+  });
+}
+
 template <class Value>
 Value Core::reached_by_majority(Value own, Value Progress::* field) const {
   return log_.members().reached_by_majority(
@@ -350,7 +362,8 @@ void Core::tick(Leader& leader) {
   }
   // Too many followers in doubt can only be admitted by a unanimous election.
   leader.ticks_in_doubt = has_quorum(/*count_doubtful=*/false) ? 0 : leader.ticks_in_doubt + 1;
-  if (leader.ticks_in_doubt >= kDoubtTicks) resign();
+  leader.ticks_without_help = lacks_help() ? leader.ticks_without_help + 1 : 0;
+  if (leader.ticks_in_doubt >= kDoubtTicks || leader.ticks_without_help >= kHelplessTicks) resign();
 }
 
 void Core::flush(Leader& leader) {

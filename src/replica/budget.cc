@@ -11,7 +11,8 @@ constexpr uint32_t kStuckTicks = 6;
 
 }  // namespace
 
-Budget::Budget(Hub& hub) : hub_(hub), timer_(hub.env) {}
+// Of the reserve, data files leave an eighth to the log, and entries leave a sixteenth to other records.
+Budget::Budget(Hub& hub) : hub_(hub), timer_(hub.env) { hub.files.leave_free(hub.options.reserve_bytes / 8); }
 
 void Budget::count(uint64_t unflushed_bytes, uint64_t log_bytes) {
   const uint64_t memory = hub_.options.memory_bytes;
@@ -24,6 +25,7 @@ void Budget::count(uint64_t unflushed_bytes, uint64_t log_bytes) {
 }
 
 void Budget::log_written() {
+  if (free_bytes_ < 2 * hub_.options.reserve_bytes) free_bytes_ = hub_.env.disk().free_bytes();
   if (hub_.wal.disk_bytes() > reviewed_disk_bytes_ + hub_.options.log_bytes / 16) review_soon();
   reviewed_disk_bytes_ = std::min(reviewed_disk_bytes_, hub_.wal.disk_bytes());
   if (!hub_.wal.failure()) stuck_ticks_ = 0;
@@ -78,6 +80,11 @@ bool Budget::pressed() const {
 bool Budget::congested() const {
   const uint64_t memory = hub_.options.memory_bytes;
   return unflushed_bytes_ > memory + memory / 2 || hub_.wal.backlog_bytes() > memory / 2;
+}
+
+bool Budget::cramped() const {
+  return free_bytes_ < hub_.options.reserve_bytes &&
+         free_bytes_ < hub_.options.reserve_bytes / 16 + hub_.wal.backlog_bytes();
 }
 
 void Budget::review() {

@@ -24,6 +24,8 @@ class Budget {
   [[nodiscard]] Status admit(bool bulky) const;  // A proposal that is not urgent.
   [[nodiscard]] bool pressed() const;            // Checkpoints have fallen behind.
   [[nodiscard]] bool congested() const;          // Followers take no entries.
+  // Nor do they here: what is left of the disk is for the records that let the host delete something.
+  [[nodiscard]] bool cramped() const;
   [[nodiscard]] std::optional<Error> disk_trouble() const;
   [[nodiscard]] bool disk_unfit() const;
   [[nodiscard]] uint64_t log_memory_bytes() const { return log_bytes_; }

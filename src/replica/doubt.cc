@@ -3,6 +3,12 @@
 #include "replica/hub.h"
 
 namespace varde::replica {
+namespace {
+
+// For a barrier or an election. A voter that answers pings may yet be unable to help with either.
+constexpr Duration kPatienceBeforeTheNote = 1s;
+
+}  // namespace
 
 bool Replica::lone() const {
   const Membership& members = core_.log().members();
@@ -32,14 +38,24 @@ void Replica::weigh_doubt() {
   core_.set_disk(hub_.lives.current().disk);
   if (core_.sound()) return;
   if (note_suffices()) return static_cast<void>(trust());
+  revived_ |= !core_.blank() && !note_covers();
   if (lone()) hub_.solitude.ask();
-  core_.set_clearance(
-      {.may_end = lone() ? hub_.solitude.cleared() : run_is_known(), .may_stand = !outdated()});
+  core_.set_clearance({.may_end = lone() ? hub_.solitude.cleared() : run_is_known(),
+                       .may_stand = !outdated() && (lone() || !must_listen())});
+}
+
+bool Replica::note_covers() const {
+  return !core_.blank() && sound_in_ != 0 && hub_.lives.unbroken_since(sound_in_);
+}
+
+// All its voters may have come back from old images, and know none of the nodes that the group has gone to.
+bool Replica::must_listen() const {
+  return !note_covers() && hub_.solitude.listening() && enforced("outdated-candidate");
 }
 
 // A barrier or a unanimous election is preferred, since it needs nothing of this machine.
 bool Replica::note_suffices() const {
-  if (core_.blank() || sound_in_ == 0 || !hub_.lives.unbroken_since(sound_in_)) return false;
+  if (!note_covers()) return false;
   if (lone()) return true;
   const Membership& members = core_.log().members();
   const Peers& peers = hub_.peers;
@@ -47,7 +63,8 @@ bool Replica::note_suffices() const {
   const auto absent = [&](HostId voter) {
     return !peers.alive(voter) || peers.fitness(voter) == Fitness::bad_disk;
   };
-  return std::ranges::any_of(members.voters, absent) && members.is_majority(spoke) &&
+  const bool overdue = hub_.env.now() > doubted_at_ + kPatienceBeforeTheNote && !outdated();
+  return (overdue || std::ranges::any_of(members.voters, absent)) && members.is_majority(spoke) &&
          std::ranges::all_of(members.voters, [&](HostId voter) { return spoke(voter) || absent(voter); });
 }
 
@@ -61,6 +78,36 @@ bool Replica::trust() {
   core_.trust();
   hub_.advance_soon(*this);
   return true;
+}
+
+void Replica::distrust() {
+  sound_in_ = 0;
+  if (lone()) return;  // No peer could end its doubt.
+  core_.distrust();
+  doubted_at_ = hub_.env.now();
+  hub_.advance_soon(*this);
+}
+
+// A fellow voter may be one whose later memberships an operator has given up.
+void Replica::hear_of_rival(HostId teller, uint64_t version) {
+  if (version == kDissolved || core_.log().members().has(teller)) return;
+  rival_version_ = std::max(rival_version_, version);
+  hub_.advance_soon(*this);
+}
+
+// No majority follows a leader that lacks a committed membership, unless it is a majority of old disks.
+void Replica::check_for_a_rival(Leading& leading) {
+  if (!revived_ || !serving() || rival_version_ <= core_.log().members().version) return;
+  if (!overrides().empty()) {
+    rival_version_ = 0;
+  } else if (!leading.rival_round) {
+    leading.rival_round = core_.confirm();
+  } else if (core_.confirmed() >= *leading.rival_round) {
+    hub_.solitude.diverge(
+        fmt::format("node {} and others were started from old copies of their disks, and revived a shard "
+                    "that had left them",
+                    node_of(hub_.self)));
+  }
 }
 
 void Replica::hear_of(uint64_t version) {

@@ -37,7 +37,8 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
                    peers.ping_all();
                    reconsider_doubts();
                  },
-             .recorded = [this](HostId peer) { peers.ping(peer); }}),
+             .recorded = [this](HostId peer) { recorded(peer); },
+             .superseded = [this] { doubt_again(); }}),
       peers(rpc, lives, vitals,
             {.changed =
                  [this](HostId peer) {
@@ -103,6 +104,8 @@ Status Hub::read_and_resume() {
     return fail(Errc::invalid, "the disk belongs to lane {} of node {}, not to lane {} of node {}",
                 lane_of(last.host), node_of(last.host), lane_of(self), node_of(self));
   }
+  if (last.cluster != 0 && last.cluster != options.node.cluster)
+    return Error{Errc::invalid, "its folder is from another cluster than the node's `identity` file"};
   const bool refilling = TRY(env.disk().has(kRefillingMark));
   const bool has_all_files = TRY(open_files(recovery, named));
 
@@ -118,7 +121,9 @@ Status Hub::read_and_resume() {
     known_loss = true;
     wal.when_durable([this] { std::ignore = env.disk().remove(kRefillingMark); });
   }
-  lives.start(recovery, found, known_loss);
+  lives.start(recovery, found, known_loss, options.node.cluster);
+  if (options.node.on_first_sync)
+    wal.when_durable([this] { env.offload(Work::log, options.node.on_first_sync, [] {}); });
   tombstones_ = std::move(recovery.tombstones);
   rewrite_own_records(UINT64_MAX);
 
@@ -138,8 +143,7 @@ Status Hub::read_and_resume() {
   for (const auto& [id, replica] : replicas_) replica->restore();
   for (const auto& [id, replica] : replicas_) replica->replay_forks();
   reconsider_doubts();
-  if (std::ranges::any_of(replicas_, [](const auto& each) { return each.second->lone(); }))
-    solitude.begin_screening();
+  solitude.start();
   budget.review_soon();
   timer_.start(0ns, [this] { tick(); });
   tasks_.spawn(scrub(*this));
@@ -172,6 +176,17 @@ Future<Status> Hub::verify(const FileHandle& handle) {
 void Hub::reconsider_doubts() {
   for (const auto& [id, replica] : replicas_) replica->reconsider();
   schedule_flush();
+}
+
+void Hub::recorded(HostId peer) {
+  peers.ping(peer);
+  if (options.node.on_company && lives.knows_another_node() && !std::exchange(told_of_company_, true))
+    env.offload(Work::background, options.node.on_company, [] {});
+}
+
+void Hub::doubt_again() {
+  sound_when_abandoned_.clear();
+  for (const auto& [id, replica] : replicas_) replica->distrust();
 }
 
 void Hub::retire() {
@@ -230,6 +245,7 @@ std::optional<Membership> Hub::listed_after(GroupId group, std::optional<Claim> 
 
 void Hub::receive(HostId from, const RaftMessage& message) {
   peers.heard(from);
+  if (message.run != 0 && lives.is_superseded(from, message.run)) return;
   Replica* replica = find(message.group);
   const auto& body = message.message.body;
   if (replica == nullptr || replica->core().blank()) {

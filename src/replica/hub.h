@@ -83,6 +83,8 @@ class Hub {
   void receive(HostId from, const Inquiry& inquiry);
   [[nodiscard]] std::span<const GroupId> groups_with(HostId peer) const;
   void tell_following(HostId peer);
+  void recorded(HostId peer);
+  void doubt_again();
   void log_written();
   void update_fitness();
 
@@ -102,7 +104,7 @@ class Hub {
   std::set<GroupId> sound_when_abandoned_;
   std::map<GroupId, Membership> tombstones_;
   BatchNumber own_batch_ = 0;
-  bool disk_was_empty_ = true, retiring_ = false;
+  bool disk_was_empty_ = true, retiring_ = false, told_of_company_ = false;
   Fitness fitness_ = Fitness::fit;
 
   std::deque<GroupId> to_advance_;

@@ -8,6 +8,8 @@
 namespace varde::replica {
 namespace {
 
+constexpr size_t kMostUnproven = 32;
+
 // A process may be killed while it writes the note.
 template <class Note>
 struct Checked {
@@ -38,8 +40,14 @@ void Lives::store_note() {
     std::memcpy(memory.data(), &checked, sizeof checked);
 }
 
-void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_loss) {
+void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_loss, uint64_t cluster) {
   current_ = recovery.life.value_or(current_);
+  current_.cluster = cluster;
+  if (std::ranges::all_of(recovery.groups, [&](const auto& each) {
+        return !each.second.base || unbroken_since(each.second.ballot.sound_in);
+      })) {
+    current_.unproven.clear();
+  }
   recovered_ = {current_.life, current_.run, found.last};
   for (const auto& [peer, run] : recovery.peers) peers_[peer] = {run, run};
   first_batch_ = wal_.open_batch();
@@ -54,6 +62,11 @@ void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_
         note_.durable - found.last);
     known_loss = true;
   }
+  if (last != 0 && note_.life != 0 && !same_life) {
+    spdlog::warn(
+        "this machine has run this node from another copy of its folder. If that was newer, and no "
+        "other replica is, commits are lost");
+  }
   const bool whole = !known_loss && same_life;
   current_.life = {current_.life.ordinal + 1, env_.random().next() | 1};
   if (whole) {
@@ -61,12 +74,15 @@ void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_
     note_.earlier_life = last;
     store_note();
   } else {
-    begin_run(current_.run.number);
+    begin_run(current_.run.number, found.last);
   }
   if (known_loss) renew_disk();
 }
 
-void Lives::begin_run(uint64_t after) {
+void Lives::begin_run(uint64_t after, BatchNumber reached) {
+  std::vector<RunEnd>& unproven = current_.unproven;
+  if (unproven.size() == kMostUnproven) unproven.clear();
+  unproven.push_back({current_.run, reached});
   current_.run = {after + 1, env_.random().next()};
   if (enforced("note-only-for-sound")) current_.unbroken_since = current_.life.ordinal;
 }
@@ -92,6 +108,7 @@ void Lives::announce_change() {
 void Lives::renew_disk() {
   if (std::exchange(renewed_, true)) return;
   if (enforced("note-only-for-sound")) current_.unbroken_since = current_.life.ordinal;
+  current_.unproven.clear();
   current_.disk = DiskId{static_cast<uint32_t>(env_.random().next()) | 1};
   announce_change();
 }
@@ -99,6 +116,28 @@ void Lives::renew_disk() {
 Run Lives::run_of(HostId peer) const {
   const auto found = peers_.find(peer);
   return found == peers_.end() ? Run{} : found->second.durable;
+}
+
+bool Lives::is_superseded(HostId peer, uint64_t run) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && run < found->second.heard.number && enforced("newest-run");
+}
+
+bool Lives::knows_another_node() const {
+  return std::ranges::any_of(peers_, [&](const auto& each) {
+    return node_of(each.first) != node_of(current_.host) && each.second.durable != Run{};
+  });
+}
+
+// A peer that has been away may remember a loss that has long been repaired. That was before the runs that
+// are unproven.
+bool Lives::lacks(const LifeSeen& seen) const {
+  const std::vector<RunEnd>& unproven = current_.unproven;
+  const auto own = std::ranges::find(unproven, seen.run, &RunEnd::run);
+  if (seen.run.number >= recovered_.run.number && seen.durable > recovered_.durable) return true;
+  if (own != unproven.end()) return seen.durable > own->batch;
+  return seen.run != recovered_.run && !unproven.empty() && seen.run.number >= unproven.front().run.number &&
+         seen.durable > unproven.front().batch;
 }
 
 void Lives::record(HostId peer, Run run) {
@@ -123,13 +162,12 @@ void Lives::hear(HostId from, const Ping& ping) {
   if (ping.your_run.number >= current_.run.number && ping.your_run != current_.run &&
       enforced("newest-run")) {
     spdlog::info("node {} has met this host with another disk, or another copy of this one", node_of(from));
-    begin_run(ping.your_run.number);
+    begin_run(ping.your_run.number, wal_.open_batch());
+    listener_.superseded();
     announce_change();
   }
-  // A peer that has been away may remember a loss that has long been repaired. That was in an earlier run.
-  const std::optional<LifeSeen>& seen = ping.your_last_life;
-  if (!renewed_ && seen && seen->life != current_.life && seen->run.number >= recovered_.run.number &&
-      seen->durable > recovered_.durable) {
+  for (const std::optional<LifeSeen>& seen : {ping.your_last_life, ping.your_earlier_life}) {
+    if (renewed_ || !seen || seen->life == current_.life || !lacks(*seen)) continue;
     spdlog::warn("node {} remembers more of this host than its disk does", node_of(from));
     renew_disk();
   }

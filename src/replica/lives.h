@@ -15,12 +15,13 @@ class Lives {
   struct Listener {
     std::function<void()> changed;         // The disk or the run has a new name.
     std::function<void(HostId)> recorded;  // run_of() that peer has changed.
+    std::function<void()> superseded;      // Another copy of this disk may have run in the meantime.
   };
 
   Lives(Env& env, HostId self, Wal& wal, Listener listener);
 
   // `known_loss`: the disk is known to lack something that this host once had.
-  void start(const Recovery& recovery, const Wal::Found& found, bool known_loss);
+  void start(const Recovery& recovery, const Wal::Found& found, bool known_loss, uint64_t cluster);
   void write_records();
   void note(BatchNumber durable);  // Before anybody is told of that batch.
   void hear(HostId from, const Ping& ping);
@@ -34,6 +35,9 @@ class Lives {
   [[nodiscard]] bool unbroken_since(uint64_t ordinal) const { return ordinal >= current_.unbroken_since; }
   // The peer's newest run that is on this disk.
   [[nodiscard]] Run run_of(HostId peer) const;
+  // A later run of the peer has been heard of, so this one may be of an older copy of its disk.
+  [[nodiscard]] bool is_superseded(HostId peer, uint64_t run) const;
+  [[nodiscard]] bool knows_another_node() const;  // By this disk.
   // Since the machine was booted, some life of this host has been in a cluster with another node.
   [[nodiscard]] bool has_had_company() const { return note_.company != 0; }
 
@@ -50,7 +54,8 @@ class Lives {
 
   void load_note();
   void store_note();
-  void begin_run(uint64_t after);
+  void begin_run(uint64_t after, BatchNumber reached);
+  [[nodiscard]] bool lacks(const LifeSeen& seen) const;
   void record(HostId peer, Run run);
   void announce_change();
 

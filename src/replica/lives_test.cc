@@ -174,6 +174,56 @@ TEST(Disks, ATermIsNotLedAgainAfterARollbackThoughItsOnlyOtherVoterWasBlank) {
   EXPECT_GT(cluster.replicas(1).find(kChild)->term(), term);
 }
 
+void restart_old_disks_twice(bool third_hears_the_first_start) {
+  Cluster cluster;
+  for (const NodeId node : {1, 2, 3}) cluster.rpc(node).learn_format(kFormat);
+  ASSERT_TRUE(cluster.write());
+  cluster.world.run_for(1s);
+  const std::array images{cluster.disk(1).image(), cluster.disk(2).image()};
+  for (int i = 0; i < 10; ++i) ASSERT_TRUE(cluster.write());
+  cluster.world.run_for(1s);
+  cluster.world.isolate(3);
+  ASSERT_TRUE(cluster.write());
+  for (const NodeId node : {1, 2}) {
+    cluster.crash(node, Crash::power);
+    cluster.disk(node).restore(images.at(node - 1));
+  }
+  if (third_hears_the_first_start) {
+    cluster.world.heal();
+    for (const NodeId node : {1, 2}) cluster.world.cut(3, node);
+  }
+  for (const NodeId node : {1, 2}) cluster.start(node);
+  cluster.world.run_for(1s);
+  for (const NodeId node : {1, 2}) {
+    cluster.crash(node);
+    cluster.start(node);
+  }
+  cluster.world.heal();
+  EXPECT_EQ(cluster.await_leader(kGroup, 30s), 0);
+  EXPECT_THAT(cluster.replicas(1).find(kGroup)->trouble(), HasSubstr("has lost data"));
+}
+
+TEST(Disks, ThatAreOldAreStillFoundOutAfterASecondRestart) {
+  for (const bool heard : {false, true}) restart_old_disks_twice(heard);
+}
+
+// Node 1 is told of a later run of node 3, as by a twin that has since gone elsewhere.
+TEST(Disks, TheOlderTwinCountsForNothingUntilItHasCaughtUpAgain) {
+  Cluster cluster;
+  for (const NodeId node : {1, 2, 3}) cluster.rpc(node).learn_format(kFormat);
+  ASSERT_TRUE(cluster.write());
+  cluster.world.run_for(1s);
+  cluster.world.isolate(2);
+  cluster.rpc(3).send(host(1),
+                      Ping{.self = {.life = {9, 9}, .run = {9, 9}}, .watching = true, .hears_you = true});
+  cluster.world.run_for(1ms);
+  EXPECT_FALSE(cluster.write());
+  cluster.world.heal();
+  cluster.world.run_for(5s);
+  ASSERT_TRUE(cluster.write());
+  EXPECT_TRUE(cluster.catches_up(3));
+}
+
 // Returns an image of node 1 from when it was the only voter, and leaves it down.
 sim::SimDisk::Image grow_from_one(Cluster& cluster) {
   EXPECT_TRUE(cluster.write());

@@ -131,6 +131,11 @@ bool Peers::overruled(HostId host) const {
   return host == rpc_.self() ? overruled_ : ping != nullptr && ping->overruled;
 }
 
+bool Peers::is_superseded(HostId peer) const {
+  const Ping* ping = last_ping(peer);
+  return ping != nullptr && lives_.is_superseded(peer, ping->self.run.number);
+}
+
 Fitness Peers::fitness(HostId peer) const {
   const Ping* ping = last_ping(peer);
   return ping != nullptr ? ping->fitness : Fitness::fit;
@@ -141,7 +146,14 @@ void Peers::receive(HostId from, const Ping& ping) {
   Peer& peer = peers_[from];
   const bool same_life = peer.ping && peer.ping->self.life == ping.self.life;
   if (same_life && ping.sent_at < peer.ping->sent_at) return;
-  if (peer.ping && !same_life) peer.last_life = peer.ping->self;
+  if (peer.ping && !same_life) {
+    if (has_spoken(from)) {
+      peer.earlier_life.reset();
+    } else if (!peer.earlier_life) {
+      peer.earlier_life = peer.last_life;
+    }
+    peer.last_life = peer.ping->self;
+  }
   const bool was_audible = peer.audible();
   const bool changed = !same_life || peer.ping->fitness != ping.fitness ||
                        peer.ping->your_nonce != ping.your_nonce || peer.ping->your_run != ping.your_run;
@@ -177,7 +189,8 @@ void Peers::send_ping(HostId to, const Peer& peer) {
                      .your_last_life = peer.last_life,
                      .brisk = peer.brisk,
                      .echo = peer.ping ? std::optional(peer.ping->sent_at + (env_.now() - peer.pinged_at))
-                                       : std::nullopt});
+                                       : std::nullopt,
+                     .your_earlier_life = rpc_.cluster_format() >= 3 ? peer.earlier_life : std::nullopt});
 }
 
 void Peers::ping(HostId peer) {

@@ -38,6 +38,7 @@ class Peers {
   [[nodiscard]] bool overruled(HostId host) const;    // As in Ping. Also of this host.
   [[nodiscard]] bool has_spoken(HostId peer) const;   // It has told this life what it knows of earlier ones.
   [[nodiscard]] bool knows_run(HostId peer) const;    // It has this host's present run on its disk.
+  [[nodiscard]] bool is_superseded(HostId peer) const;           // By its last ping, as in Lives.
   [[nodiscard]] uint64_t silences() const { return silences_; }  // How often a peer has fallen silent.
 
  private:
@@ -48,7 +49,7 @@ class Peers {
     bool brisk = false;  // This host pings it twice in this tick.
     Instant heard_at, pinged_at;
     std::optional<Ping> ping;  // The latest.
-    std::optional<LifeSeen> last_life;
+    std::optional<LifeSeen> last_life, earlier_life;
 
     void hear(Instant now);
     [[nodiscard]] bool audible() const { return !closed && !silent; }

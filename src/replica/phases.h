@@ -31,6 +31,7 @@ struct Leading {
   std::deque<std::pair<raft::Index, Future<Status>>> proposals;
   std::deque<std::pair<uint64_t, Future<Status>>> confirms;
   raft::Index fork_proposed{};
+  std::optional<uint64_t> rival_round;  // Of confirmation, begun after it heard of a later membership.
   std::optional<Move> move;
   std::optional<Handover> handover;
 };

@@ -14,6 +14,8 @@ struct RaftMessage {
   uint64_t members_version = 0;  // Tells a deleted replica whether it has been added again.
   raft::Message message;
   std::optional<Claim> claim;  // With a request for a vote.
+  uint64_t run = 0;            // The number of the sender's. Zero if it does not say.
+  static constexpr std::tuple kAdded{Added{3, &RaftMessage::run}};
 };
 
 // How far one life of a host had come.
@@ -40,7 +42,9 @@ struct Ping {
   bool brisk = false;  // The next ping follows within half a tick.
   // The `sent_at` of the receiver's last ping, plus the time since that arrived.
   std::optional<Duration> echo;
-  static constexpr std::tuple kAdded{Added{2, &Ping::brisk}};
+  // One before `your_last_life`, if no life since has heard from the sender.
+  std::optional<LifeSeen> your_earlier_life;
+  static constexpr std::tuple kAdded{Added{2, &Ping::brisk}, Added{3, &Ping::your_earlier_life}};
 };
 
 // The groups in which the sender follows the receiver. Sent when Ping::leads disagrees.
@@ -68,7 +72,7 @@ struct Forks {
   std::map<raft::Index, GroupId> children;  // By the committed entry that forked each.
 };
 
-// A host asks whether the groups in which it votes alone have gone on without it.
+// A host asks whether groups that it may have revived from an old disk have gone on without it.
 struct RollCall {
   static constexpr Verb kVerb = 10;
   struct Lone {

@@ -20,13 +20,23 @@ struct Run {
   bool operator==(const Run&) const = default;
 };
 
+// How far the disk had come in a run.
+struct RunEnd {
+  Run run;
+  uint64_t batch = 0;
+};
+
 struct LifeRecord {
   HostId host = kNoHost;
   Life life;
   uint64_t unbroken_since = 0;  // The ordinal of the run's first life.
   Run run;
   DiskId disk{};
-  static constexpr std::tuple kAdded{Added{2, &LifeRecord::run}};
+  uint64_t cluster = 0;  // A digest of its name. Zero if unknown.
+  // The runs before this one, back to the last in which every replica was sound. A peer may yet show that
+  // the disk lacks a part of one.
+  std::vector<RunEnd> unproven;
+  static constexpr std::tuple kAdded{Added{2, &LifeRecord::run}, Added{3, &LifeRecord::cluster}};
 };
 
 // The newest run of a peer that this host has met.

@@ -30,6 +30,7 @@ Replica::Replica(Hub& hub, GroupId id, const raft::Ballot& ballot)
       id_(id),
       core_(make_core(hub, ballot, {})),
       heard_at_(hub.env.now()),
+      doubted_at_(heard_at_),
       is_new_here_(hub.tombstone(id) == nullptr) {}
 
 Replica::Replica(Hub& hub, Recovery::Stored& stored, BatchNumber oldest)
@@ -38,6 +39,7 @@ Replica::Replica(Hub& hub, Recovery::Stored& stored, BatchNumber oldest)
       core_(make_core(hub, stored.ballot.ballot, stored.take_log())),
       applied_(stored.base->at.index),
       members_(stored.base->members),
+      doubted_at_(hub.env.now()),
       base_{stored.base->at, members_},
       sound_in_(stored.ballot.sound_in),
       replay_to_(stored.ballot.replay_to),
@@ -163,7 +165,8 @@ std::optional<Witness> Replica::witness() const {
 
 bool Replica::confirmed_by(const Witness& witness) const {
   const auto agrees = [&](HostId voter) { return voter == hub_.self || voter == witness.host; };
-  const bool enough = witness.group == id_ && witness.term == term() && members().is_majority(agrees);
+  const bool enough = witness.group == id_ && witness.term == term() && members().is_majority(agrees) &&
+                      !hub_.peers.is_superseded(witness.host);
   return serving() && (enough || !enforced("witness"));
 }
 
@@ -185,6 +188,7 @@ void Replica::report_damage(const std::string& what) {
 void Replica::brief_core() {
   // Relief may take a checkpoint of the parent, which waits for the child's first commit.
   core_.set_congested(hub_.budget.congested() && has_committed());
+  core_.set_cramped(hub_.budget.cramped());
   core_.set_reluctant(hub_.fitness() != Fitness::fit);
   weigh_doubt();
 }
@@ -195,7 +199,7 @@ void Replica::receive(HostId from, const raft::Message& message) {
   if (core_.blank()) heard_at_ = hub_.env.now();
   // A vote in doubt says whether data is known to be lost, and the candidate may be the one who knows.
   const bool premature = !core_.sound() && std::holds_alternative<raft::RequestVote>(message.body) &&
-                         !hub_.peers.has_spoken(from);
+                         (!hub_.peers.has_spoken(from) || (must_listen() && !hub_.peers.overruled(from)));
   brief_core();
   if (!premature) core_.step(from, message);
   hub_.advance_soon(*this);
@@ -269,6 +273,7 @@ bool Replica::advance(uint64_t& budget) {
     for (; !confirms.empty() && confirms.front().first <= core_.confirmed(); confirms.pop_front()) {
       confirms.front().second.set(Done{});
     }
+    check_for_a_rival(*leading);
     if (leading->move) steer_move(*leading);
     if (leading->handover) steer_handover(*leading);
   }
@@ -368,10 +373,10 @@ void Replica::check_invariants() const {
   VARDE_CHECK(tenure() == nullptr || tenure()->term <= core_.term());
 }
 
-void Replica::send(HostId to, uint64_t members_version, raft::Message message) {
+void Replica::send(HostId to, uint64_t members_version, uint64_t run, raft::Message message) {
   const bool campaigns = std::holds_alternative<raft::RequestVote>(message.body);
-  hub_.rpc.send(to,
-                RaftMessage{id_, members_version, std::move(message), campaigns ? claim() : std::nullopt});
+  hub_.rpc.send(to, RaftMessage{id_, members_version, std::move(message), campaigns ? claim() : std::nullopt,
+                                hub_.rpc.cluster_format() >= 3 ? run : 0});
 }
 
 void Replica::flush() {
@@ -387,13 +392,13 @@ void Replica::flush() {
   }
   if (effects.preferred) hub_.prefer(*effects.preferred);
   if (effects.sync_now) hub_.wal.hurry();
-  const uint64_t version = core_.log().members().version;
-  for (raft::Envelope& envelope : effects.send) send(envelope.to, version, std::move(envelope.message));
+  const uint64_t version = core_.log().members().version, run = hub_.lives.current().run.number;
+  for (raft::Envelope& envelope : effects.send) send(envelope.to, version, run, std::move(envelope.message));
   if (effects.receipt || !effects.send_when_durable.empty()) {
-    hub_.wal.when_durable([this, lifetime = std::weak_ptr(lifetime_), version, receipt = effects.receipt,
+    hub_.wal.when_durable([this, lifetime = std::weak_ptr(lifetime_), version, run, receipt = effects.receipt,
                            envelopes = std::move(effects.send_when_durable)] {
       if (lifetime.expired()) return;
-      for (const auto& [to, message] : envelopes) send(to, version, message);
+      for (const auto& [to, message] : envelopes) send(to, version, run, message);
       if (receipt) core_.persisted(*receipt);
       check_invariants();
       hub_.advance_soon(*this);

@@ -83,7 +83,10 @@ class Replica final : public Group {
 
   [[nodiscard]] bool lone() const;  // It votes, and no other node does.
   [[nodiscard]] std::optional<Claim> claim() const;
-  bool trust();                    // False if it was not in doubt.
+  bool trust();     // False if it was not in doubt.
+  void distrust();  // What it has promised may since have been promised otherwise.
+  [[nodiscard]] bool revived() const { return revived_; }
+  void hear_of_rival(HostId teller, uint64_t version);
   void reconsider();               // Something that its doubt depends on has changed.
   void hear_of(uint64_t version);  // Of a committed membership.
   void consult_directory();
@@ -153,11 +156,14 @@ class Replica final : public Group {
   void drop_machine();
   void count_unflushed();
   void account();
-  void send(HostId to, uint64_t members_version, raft::Message message);
+  void send(HostId to, uint64_t members_version, uint64_t run, raft::Message message);
 
   // doubt.cc
   void weigh_doubt();
+  [[nodiscard]] bool note_covers() const;
   [[nodiscard]] bool note_suffices() const;
+  [[nodiscard]] bool must_listen() const;
+  void check_for_a_rival(Leading& leading);
   [[nodiscard]] bool run_is_known() const;
   [[nodiscard]] bool outdated() const;
   [[nodiscard]] std::string describe_doubt(const std::string& down) const;
@@ -190,7 +196,9 @@ class Replica final : public Group {
   bool awaiting_disk_ = false;  // To apply the next entry.
   Membership members_;          // As of applied_.
   Standing standing_;
-  Instant heard_at_;
+  Instant heard_at_, doubted_at_;
+  bool revived_ = false;         // It was in doubt in this life with no note to speak for it.
+  uint64_t rival_version_ = 0;   // Of a committed membership that a node outside this one has shown.
   uint64_t newest_roster_ = 0;   // That it has followed since it last inquired.
   uint64_t newest_version_ = 0;  // Of a committed membership that it has heard of.
   Phase phase_;

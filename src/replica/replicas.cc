@@ -48,9 +48,9 @@ std::vector<GroupId> Replicas::waiting() const {
     const bool unrecorded =
         members.votes(hub_->self) && members.disk_of(hub_->self) != hub_->lives.current().disk;
     const raft::Core& core = replica->core();
-    const bool cut_off =
-        members.votes(hub_->self) && core.leader() == kNoHost &&
-        !std::ranges::all_of(members.voters, [&](HostId voter) { return hub_->peers.alive(voter); });
+    const bool cut_off = core.spurned() && !std::ranges::all_of(members.voters, [&](HostId voter) {
+                           return hub_->peers.alive(voter);
+                         });
     if (!core.sound() || replica->machine() == nullptr || core.wants_snapshot() || unrecorded || cut_off)
       groups.push_back(id);
   }

@@ -13,6 +13,14 @@ namespace replica {
 class Hub;
 }
 
+// What a node keeps beside its hosts' disks. The calls may block, and are made off the loop.
+struct NodeRecords {
+  uint64_t cluster = 0;                 // A digest of its name.
+  bool has_grown = false;               // Some earlier life has called on_company.
+  std::function<void()> on_company;     // Once this host's disk has a record of another node.
+  std::function<void()> on_first_sync;  // Once what it wrote in its first turn is durable.
+};
+
 struct ReplicaOptions {
   // For the machines' unflushed state and the log entries that are kept in memory, together.
   uint64_t memory_bytes = 256 << 20;
@@ -28,6 +36,7 @@ struct ReplicaOptions {
   bool replaces_a_disk = false;
   // The node was told that there are others, but not who they are. A lone voter in doubt waits for one.
   bool awaits_peers = false;
+  NodeRecords node;
   uint8_t lanes = 1;  // How many hosts the node runs.
   const Directory* directory = nullptr;
   // Checks every checksum in a data file, on any thread, so that snapshots do not spread damage.

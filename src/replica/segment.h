@@ -18,6 +18,9 @@ struct SegmentName {
   [[nodiscard]] std::string file_name() const;
 };
 
+// An empty file, named for the newest segment that has held a batch. Nothing else would miss that segment.
+inline constexpr std::string_view kNewestMark = "newest-log-";
+
 struct Batch {
   BatchNumber number = 0;
   BatchNumber oldest = 0;  // With this batch durable, none before `oldest` is needed.

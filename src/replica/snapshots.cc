@@ -174,6 +174,16 @@ HostId Snapshots::choose_source(GroupId group) const {
   return others.empty() ? kNoHost : others[hub_.env.random().below(others.size())];
 }
 
+// As after a collection has been deleted. It may then use the reserve.
+bool Snapshots::frees_room(GroupId group, const OpenSnapshot::Reply& offer) const {
+  const Replica* replica = hub_.find(group);
+  if (replica == nullptr || !replica->base().checkpoint) return false;
+  uint64_t held = replica->unflushed_bytes(), offered = 0;
+  for (const FileHandle& each : replica->base().checkpoint->files) held += each->file->size();
+  for (const OpenSnapshot::FileInfo& each : offer.files) offered += each.size;
+  return offered <= held / 2;
+}
+
 Task<Status> Snapshots::pull(GroupId group, HostId source, uint64_t transfer) {
   const Replica& needy = *hub_.find(group);
   const Membership* tombstone = hub_.tombstone(group);
@@ -184,12 +194,13 @@ Task<Status> Snapshots::pull(GroupId group, HostId source, uint64_t transfer) {
                              needy.applied() + (needy.machine() != nullptr ? 1 : 0),
                              tombstone != nullptr ? tombstone->version + 1 : 0};
   OpenSnapshot::Reply offer = CO_TRY(co_await hub_.rpc.call(source, request, kCallTimeout));
+  const uint64_t reserve = hub_.options.reserve_bytes / (frees_room(group, offer) ? 32 : 1);
   Checkpoint checkpoint{std::move(offer.state)};
   std::vector<FileHandle> earlier = incoming_.at(group).files;
   for (const OpenSnapshot::FileInfo& info : offer.files) {
     FileHandle file = copies_[{source, info.id}].lock();
     if (!file) {
-      file = CO_TRY(co_await copy(source, {transfer, checkpoint.files.size()}, info));
+      file = CO_TRY(co_await copy(source, {transfer, checkpoint.files.size()}, info, reserve));
       copies_[{source, info.id}] = file;
       incoming_.at(group).files.push_back(file);
     }
@@ -207,13 +218,14 @@ Task<Status> Snapshots::pull(GroupId group, HostId source, uint64_t transfer) {
   co_return Done{};
 }
 
-Task<Result<FileHandle>> Snapshots::copy(HostId source, ReadSnapshot request, OpenSnapshot::FileInfo info) {
-  if (hub_.env.disk().free_bytes() < info.size + hub_.options.reserve_bytes) {
+Task<Result<FileHandle>> Snapshots::copy(HostId source, ReadSnapshot request, OpenSnapshot::FileInfo info,
+                                         uint64_t reserve) {
+  if (hub_.env.disk().free_bytes() < info.size + reserve) {
     co_return fail(Errc::disk_full, "no room for a snapshot");
   }
   // Data files beside an empty log would look like a log that was lost.
   if (hub_.wal.durable() == 0) co_return fail(Errc::unavailable, "the log has yet to be written");
-  const FileHandle handle = CO_TRY(hub_.files.create());
+  const FileHandle handle = CO_TRY(hub_.files.create(reserve / 2));
   for (; request.offset < info.size; request.offset += kChunkBytes) {
     Result<ReadSnapshot::Reply> chunk = co_await hub_.rpc.call(source, request, kCallTimeout);
     for (int attempt = 1; chunk.is(Errc::outcome_unknown) && attempt < kChunkAttempts; ++attempt) {

@@ -43,7 +43,9 @@ class Snapshots {
   [[nodiscard]] uint64_t bytes_per_second(GroupId group) const;
   Task<> work();
   Task<Status> pull(GroupId group, HostId source, uint64_t transfer);
-  Task<Result<FileHandle>> copy(HostId source, ReadSnapshot request, OpenSnapshot::FileInfo info);
+  Task<Result<FileHandle>> copy(HostId source, ReadSnapshot request, OpenSnapshot::FileInfo info,
+                                uint64_t reserve);
+  [[nodiscard]] bool frees_room(GroupId group, const OpenSnapshot::Reply& offer) const;
   [[nodiscard]] HostId choose_source(GroupId group) const;
 
   Hub& hub_;

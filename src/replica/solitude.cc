@@ -8,7 +8,7 @@
 namespace varde::replica {
 namespace {
 
-// For a host that knows of no other node. A cluster that misses it calls several times in this span.
+// A cluster that misses a host calls several times in this span.
 constexpr Duration kListeningTime = 2s;
 constexpr const char* kDivergedMark = "diverged";
 constexpr std::string_view kAdvice =
@@ -30,6 +30,44 @@ Status Solitude::check_mark() const {
 
 bool Solitude::is_outsider(HostId host) const { return node_of(host) != node_of(hub_.self); }
 
+void Solitude::start() {
+  started_at_ = hub_.env.now();
+  // A cluster that has shrunk to one node again has nobody to wait for.
+  has_shrunk_ =
+      hub_.lives.knows_another_node() && std::ranges::none_of(hub_.replicas(), [&](const auto& each) {
+        return std::ranges::any_of(each.second->core().log().members().others(hub_.self),
+                                   [&](HostId host) { return is_outsider(host); });
+      });
+  if (std::ranges::any_of(hub_.replicas(), [](const auto& each) { return each.second->lone(); })) {
+    begin_screening();
+  } else if (std::ranges::any_of(hub_.replicas(), [](const auto& each) { return each.second->revived(); })) {
+    hub_.rpc.screen([this](HostId from, Verb /*verb*/) {
+      note_caller(from);
+      return true;
+    });
+  }
+}
+
+void Solitude::note_caller(HostId from) {
+  if (is_outsider(from) && !told_.contains(from)) callers_.insert(from);
+}
+
+void Solitude::ask_the_callers() {
+  for (const HostId host : std::exchange(callers_, {})) {
+    RollCall call{nonce_ + 1};
+    for (const auto& [id, replica] : hub_.replicas()) {
+      const Membership& members = replica->core().log().members();
+      if (replica->revived() && !members.has(host))
+        call.groups.push_back({id, members.version, replica->claim()});
+    }
+    if (call.groups.empty()) {
+      told_.insert(host);
+    } else {
+      hub_.rpc.send(host, call);
+    }
+  }
+}
+
 void Solitude::begin_screening() {
   hub_.rpc.screen([this](HostId from, Verb verb) { return admits(from, verb); });
 }
@@ -39,6 +77,7 @@ bool Solitude::admits(HostId from, Verb verb) {
     if (is_outsider(from) && verb != Diverged::kVerb) hub_.rpc.send(from, Diverged{divergence_});
     return false;
   }
+  note_caller(from);
   if (old_disk_ || !is_outsider(from) || answered_.contains(from) || verb == RollAnswer::kVerb) return true;
   const RollCall call = roll_call();
   if (call.groups.empty()) {
@@ -84,6 +123,11 @@ void Solitude::write_mark() {
 
 void Solitude::tick() {
   if (!divergence_.empty() && !marked_) write_mark();
+  ask_the_callers();
+  if (listening_ && hub_.env.now() >= started_at_ + kListeningTime) {
+    listening_ = false;
+    hub_.reconsider_doubts();
+  }
   if (phase_ != Phase::asking) return;
   const RollCall call = roll_call();
   if (call.groups.empty()) {
@@ -101,7 +145,8 @@ void Solitude::meet_newcomer() {
 
 bool Solitude::needs_company() const {
   return lane_of(hub_.self) == 0 &&
-         (hub_.lives.has_had_company() || (hub_.options.awaits_peers && !met_newcomer_));
+         (hub_.lives.has_had_company() || (hub_.options.node.has_grown && !has_shrunk_) ||
+          (hub_.options.awaits_peers && !met_newcomer_));
 }
 
 void Solitude::consider() {
@@ -144,6 +189,15 @@ void Solitude::receive(HostId from, const RollCall& call) {
 }
 
 void Solitude::receive(HostId from, const RollAnswer& answer) {
+  if (answer.nonce == nonce_ + 1) {
+    told_.insert(from);
+    for (const auto& [group, version] : answer.newer) {
+      Replica* replica = hub_.find(group);
+      if (replica == nullptr || replica->lone()) continue;
+      replica->hear_of_rival(from, version);
+      if (version != kDissolved) replica->hear_of(version);
+    }
+  }
   if (answer.nonce != nonce_) return;
   if (answer.old_disk && !is_outsider(from)) know_disk_is_old();
   for (const auto& [group, version] : answer.newer) {

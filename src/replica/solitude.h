@@ -10,23 +10,26 @@ class Hub;
 class Replica;
 
 // Decides whether a host's lone voters may go on after a restart. They have no peer in their group to ask,
-// but the disk may be an image from before the group grew. README.md has the argument.
+// but the disk may be an image from before the group grew. It also looks out for nodes that other groups may
+// have gone to. README.md has the argument.
 class Solitude {
  public:
   explicit Solitude(Hub& hub);
 
   // Fails if an earlier life diverged. Call it before anything else is read.
   [[nodiscard]] Status check_mark() const;
-  // The host has recovered lone voters. It now takes no message from another node before that has had its
-  // say.
-  void begin_screening();
-  void ask();  // A lone voter is in doubt.
+  void start();  // After recovery.
+  void ask();    // A lone voter is in doubt.
   void tick();
   void meet_newcomer();
   void overrule() { finish(); }
   // The replica is its group's only voter, and yet a later membership has been committed.
   void refute(const Replica& replica);
 
+  void diverge(std::string why);
+
+  // The host has only just started, and a cluster that misses it may not yet have called.
+  [[nodiscard]] bool listening() const { return listening_; }
   [[nodiscard]] bool cleared() const { return phase_ == Phase::cleared; }
   [[nodiscard]] std::string waiting_for() const;
   // Empty unless the host has gone on alone from an old disk. It then takes no further part in anything.
@@ -35,6 +38,10 @@ class Solitude {
  private:
   enum class Phase : uint8_t { unasked, asking, cleared };
 
+  // From now on the host takes no message from another node before that has had its say.
+  void begin_screening();
+  void note_caller(HostId from);
+  void ask_the_callers();
   bool admits(HostId from, Verb verb);
   void receive(HostId from, const RollCall& call);
   void receive(HostId from, const RollAnswer& answer);
@@ -46,13 +53,14 @@ class Solitude {
   void consider();
   void finish();
   void know_disk_is_old();
-  void diverge(std::string why);
   void write_mark();
 
   Hub& hub_;
-  const uint64_t nonce_;
+  const uint64_t nonce_;  // Of the roll call for lone voters. That for revived groups has the next number.
   Phase phase_ = Phase::unasked;
-  Instant listen_until_;
+  Instant started_at_, listen_until_;
+  bool listening_ = true, has_shrunk_ = false;
+  std::set<HostId> callers_, told_;  // Of the revived groups: to be asked in the next tick, and done.
   std::set<HostId> met_, answered_, reported_;
   bool met_newcomer_ = false, old_disk_ = false, marked_ = false;
   std::string divergence_;

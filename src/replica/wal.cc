@@ -17,8 +17,6 @@ constexpr uint64_t kLargeBatchBytes = 256 << 10;
 constexpr size_t kSmallBatchBytes = 256 << 10;
 constexpr Duration kRetryDelay = 200ms;
 constexpr uint64_t kBlockBytes = 4096;  // Disks spoil this much at once.
-// An empty file, named for the newest segment that has held a batch. Nothing else would miss that segment.
-constexpr std::string_view kNewestMark = "newest-log-";
 
 std::string mark_for(uint64_t segment) { return fmt::format("{}{}", kNewestMark, segment); }
 

@@ -35,6 +35,7 @@ class Rpc : Network::Receiver {
   // The cluster uses this format or a later one. The news travels with every message, so it is never behind
   // data of that format, and a host that does not know the format drops the message unread.
   void learn_format(Format format);
+  [[nodiscard]] Format cluster_format() const { return cluster_format_; }
   // Empty unless this host has heard of a format that it does not know.
   [[nodiscard]] const std::string& why_too_old() const { return why_too_old_; }
 

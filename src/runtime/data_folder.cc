@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "replica/segment.h"
 #include "runtime/posix_disk.h"
 
 namespace varde {
@@ -71,9 +72,30 @@ Status DataFolder::set_identity(const Identity& identity) const {
   encode_to(rest, identity);
   Bytes checksum;
   put_fixed(checksum, crc32c(rest));
-  TRY(replace_file(path_ / "identity", checksum + rest));
-  std::filesystem::remove(founding_mark());
-  return Done{};
+  return replace_file(path_ / "identity", checksum + rest);
+}
+
+Status DataFolder::begin_founding(const std::string& secret) const {
+  return replace_file(founding_mark(), secret);
+}
+
+Result<std::string> DataFolder::founding_secret() const {
+  Result<Bytes> secret = read_whole_file(founding_mark());
+  return secret.is(Errc::not_found) ? Bytes() : std::move(secret);
+}
+
+Status DataFolder::forget_founding() const {
+  const auto disk = TRY(open_disk(path_));
+  const Status removed = disk->remove(founding_mark().filename());
+  if (removed) return disk->sync();
+  return removed.is(Errc::not_found) ? Done{} : removed;
+}
+
+bool DataFolder::has_synced_a_log() const {
+  return std::filesystem::exists(lane(0)) &&
+         std::any_of(std::filesystem::directory_iterator(lane(0)), {}, [](const auto& file) {
+           return file.path().filename().native().starts_with(replica::kNewestMark);
+         });
 }
 
 Status DataFolder::mark_for_founding() const {

@@ -30,6 +30,11 @@ class DataFolder {
   // The permission to found a cluster lies on the disk itself, so that a node on a new disk does not have it.
   Status mark_for_founding() const;
   [[nodiscard]] bool marked_for_founding() const { return std::filesystem::exists(founding_mark()); }
+  // The mark holds the cluster's secret until the founding is durable, so that a later start can finish it.
+  Status begin_founding(const std::string& secret) const;
+  [[nodiscard]] Result<std::string> founding_secret() const;  // Empty if there is none.
+  Status forget_founding() const;
+  [[nodiscard]] bool has_synced_a_log() const;
   [[nodiscard]] std::filesystem::path lane(uint8_t lane) const;
 
  private:

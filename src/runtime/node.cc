@@ -79,8 +79,10 @@ Status Node::start() {
   setup_.peers.expelled = [this] {
     if (expelled_.exchange(true)) return;
     spdlog::error(
-        "this node has been removed from its cluster, or its certificate has been revoked. To join again it "
-        "needs an empty data folder and, with TLS, a new certificate from `varde certs`");
+        "this node has been removed from its cluster, or its certificate has been revoked. If it is still a "
+        "member, keep its data and give it a new certificate from `varde certs`. To join again after a "
+        "removal "
+        "it also needs an empty data folder");
     if (!http_.stopping) kill(getpid(), SIGQUIT);
   };
   accepting_ = Fd(fcntl(setup_.http_socket.get(), F_DUPFD_CLOEXEC, 0));

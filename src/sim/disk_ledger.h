@@ -11,7 +11,7 @@ class DiskLedger {
  public:
   struct Loss {
     // For a disk that holds an earlier state: what tolerance() was then. The groups of that time must not get
-    // back a majority either, since nobody could tell them from the real ones.
+    // back a majority either, since behind a partition nobody could tell them from the real ones.
     std::optional<uint32_t> past_tolerance;
     bool hidden = false;  // It may lie unnoticed, so only another disk or image repairs it.
   };
@@ -25,6 +25,9 @@ class DiskLedger {
   [[nodiscard]] uint32_t tolerance_on(NodeId node) const;
   [[nodiscard]] bool hides_damage(NodeId node) const;
   [[nodiscard]] bool all_know_of_the_growth() const { return informed_.size() == cluster_.nodes(); }
+  [[nodiscard]] bool all_sound() const { return bad_.empty(); }
+  [[nodiscard]] const std::set<NodeId>& drained() const { return drained_; }
+  void record(NodeId node, Loss loss) { bad_[node] = {loss, cluster_.now()}; }
   // Records the loss, unless it would be one too many.
   [[nodiscard]] bool admit(NodeId node, Loss loss);
 

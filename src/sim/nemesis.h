@@ -101,6 +101,7 @@ class Nemesis {
   bool corrupt(SimNode& node);
   bool replace(SimNode& node);
   bool roll_back(SimNode& node);
+  bool roll_back_the_drained();
   void restore(SimNode& node, const Image& image, bool whole_machine);
   void return_alone(SimNode& node, const Image& image);
   void reboot(SimNode& node);

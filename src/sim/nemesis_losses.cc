@@ -78,8 +78,31 @@ bool Nemesis::replace(SimNode& node) {
   return true;
 }
 
+// However many they are, the drained nodes all boot from early images. They must not revive the groups that
+// they once held, provided that the present members can call them.
+bool Nemesis::roll_back_the_drained() {
+  if (ledger_->drained().size() < 2 || !ledger_->all_sound() || cluster_.node(1).shunned ||
+      random_.chance(0.3))
+    return false;
+  heal();
+  world_.run_for(kMeetingTime);
+  for (const NodeId id : std::set(ledger_->drained())) {
+    const auto image = std::ranges::find_if(images_[id], [](const Image& each) {
+      return each.tolerance > 0 && !each.machine.disks.empty() && each.machine.notes.empty();
+    });
+    if (image == images_[id].end()) continue;
+    spdlog::info("the drained node {} goes back to {:.6f}", id, image->taken / 1.0s);
+    ledger_->record(id, {.past_tolerance = image->tolerance});
+    restore(cluster_.node(id), *image, /*whole_machine=*/true);
+  }
+  heal();
+  world_.run_for(kMeetingTime);
+  return true;
+}
+
 bool Nemesis::roll_back(SimNode& node) {
   keep_images();
+  if (roll_back_the_drained()) return true;
   std::vector<Image>& images = images_[node.id()];
   const bool young = random_.chance(0.3);
   const size_t age =
@@ -108,14 +131,14 @@ void Nemesis::restore(SimNode& node, const Image& image, bool whole_machine) {
 }
 
 // The founder gets an image from its days alone. It must keep from serving that whenever anything tells it of
-// the others: its options, its note, or their calls (src/replica/README.md).
+// the others: its options, its mark, its note, or their calls (src/replica/README.md).
 void Nemesis::return_alone(SimNode& node, const Image& image) {
-  enum class Clue : uint8_t { names, expectation, note, calls, none };
-  const Clue clue = image.machine.notes.empty() ? static_cast<Clue>(random_.below(5)) : Clue::none;
+  enum class Clue : uint8_t { names, expectation, mark, note, calls, none };
+  const Clue clue = image.machine.notes.empty() ? static_cast<Clue>(random_.below(6)) : Clue::none;
   spdlog::info("node {} was alone then, and has clue {}", node.id(), fmt::underlying(clue));
   const bool needs_calm = clue == Clue::note || clue == Clue::calls;
   // A node that has never heard of the growth would be a false witness, and the founder's first follower.
-  founder_trusts_strangers_ = clue == Clue::expectation || clue == Clue::none;
+  founder_trusts_strangers_ = clue == Clue::expectation || clue == Clue::mark || clue == Clue::none;
   if (needs_calm || (founder_trusts_strangers_ && !ledger_->all_know_of_the_growth())) {
     heal();
     world_.run_for(kMeetingTime);
@@ -125,6 +148,7 @@ void Nemesis::return_alone(SimNode& node, const Image& image) {
   restore(node, image, /*whole_machine=*/clue != Clue::note);
   if (clue == Clue::names) cluster_.introduce(node.id());
   if (clue == Clue::expectation) node.brief({image.machine.briefing.seeds, /*awaits_peers=*/true});
+  if (clue == Clue::mark) node.brief({.seeds = image.machine.briefing.seeds, .has_grown = true});
   if (clue == Clue::note || (clue == Clue::none && random_.chance(0.7))) {
     world_.isolate(node.id());
     node.shunned = clue == Clue::none;

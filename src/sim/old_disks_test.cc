@@ -158,6 +158,53 @@ TEST_F(NarrowDisksOfSix, RoutesFollowASurvivorWhoseTermIsOlderThanTheirs) {
   for (NodeId id = 1; id <= 6; ++id) EXPECT_EQ(search(id, area).read.answer.size(), 1);
 }
 
+// Every group moves from the first three nodes to three that their images know nothing of.
+class NarrowDisksOfFormerMembers : public NarrowDisks {
+ protected:
+  NarrowDisksOfFormerMembers() {
+    world_.run_for(2s);
+    std::map<NodeId, SimNode::Image> images;
+    for (const NodeId id : kFormer) images[id] = node(id).image();
+    for (int added = 0; added < 3; ++added) stage_.cluster.add_node();
+    world_.run_for(5s);
+    for (const NodeId id : kFormer)
+      EXPECT_EQ(stage_.ask(4, {"PUT", fmt::format("/cluster/nodes/{}/drain", id)}).status / 100, 2);
+    world_.run_for(60s);
+    build_house(4);
+    for (const NodeId id : kFormer) {
+      node(id).crash(Crash::power);
+      node(id).restore(images[id]);
+    }
+    world_.run_for(1s);
+  }
+
+  static constexpr std::array<NodeId, 3> kFormer{1, 2, 3};
+};
+
+TEST_F(NarrowDisksOfFormerMembers, AreCalledBeforeTheyElectEachOther) {
+  for (const NodeId id : kFormer) node(id).start();
+  for (int round = 0; round < 10; ++round) {
+    for (const NodeId id : kFormer) try_search(id, town(0));
+    world_.run_for(500ms);
+  }
+  for (const NodeId id : kFormer) EXPECT_EQ(search(id, town(0)).read.answer.size(), 1);
+}
+
+TEST_F(NarrowDisksOfFormerMembers, ThatWentOnBehindAPartitionStopOnceTheyAreCalled) {
+  for (const NodeId id : kFormer) {
+    for (NodeId other = 4; other <= 6; ++other) world_.cut(other, id);
+    node(id).shunned = true;
+    node(id).start();
+  }
+  world_.run_for(10s);
+  world_.heal();
+  world_.run_for(10s);
+  EXPECT_TRUE(std::ranges::any_of(kFormer, [&](NodeId id) { return node(id).diverged(); }));
+  for (const NodeId id : kFormer) node(id).shunned = false;
+  for (const NodeId id : kFormer) try_search(id, town(0));
+  for (NodeId id = 4; id <= 6; ++id) EXPECT_EQ(search(id, town(0)).read.answer.size(), 1);
+}
+
 class NarrowDisksOfOne : public NarrowDisks {
  protected:
   NarrowDisksOfOne() : NarrowDisks(1) {}

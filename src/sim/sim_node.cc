@@ -46,9 +46,15 @@ void SimNode::restart() {
 }
 
 SimNode::Image SimNode::image() const {
-  Image image{.briefing = {config_.seeds, config_.awaits_peers}};
+  Image image{.briefing = {config_.seeds, config_.awaits_peers, config_.records.has_grown}};
   for (const Lane& lane : lanes_) image.disks.push_back(lane.env.disk().image());
   return image;
+}
+
+uint64_t SimNode::replicas() const {
+  uint64_t count = 0;
+  for (const Lane& lane : lanes_) count += lane.host->stats().replicas;
+  return count;
 }
 
 bool SimNode::diverged() {
@@ -83,6 +89,7 @@ void SimNode::replace_disks() {
 void SimNode::brief(Briefing briefing) {
   config_.seeds = std::move(briefing.seeds);
   config_.awaits_peers = briefing.awaits_peers;
+  config_.records.has_grown = briefing.has_grown;
 }
 
 void SimNode::crash(Crash how) {

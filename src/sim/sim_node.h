@@ -15,6 +15,7 @@ inline constexpr Duration kClientLatency = 50us;
 struct Briefing {
   std::vector<NodeAddress> seeds;
   bool awaits_peers = false;
+  bool has_grown = false;  // By a mark outside its data folder.
 };
 
 class SimNode {
@@ -38,6 +39,7 @@ class SimNode {
   void retire();  // A planned stop, which takes a while.
   void pause(bool paused);
   [[nodiscard]] Image image() const;
+  [[nodiscard]] uint64_t replicas() const;
   [[nodiscard]] bool diverged();  // It has marked a disk as one that went on alone.
 
   // These are for while it is down.

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "runtime/data_folder.h"
+
+namespace varde {
+
+// Says that a founder, which was told of no other node, has met one. It lies outside the data folder and
+// outlasts a reboot, so that a folder restored from the founder's days alone does not serve by itself.
+class GrowthMark {
+ public:
+  explicit GrowthMark(const Identity& identity);
+
+  [[nodiscard]] Result<bool> is_set() const;
+  void set() const;  // Blocks. Warns if it cannot.
+
+ private:
+  std::filesystem::path path_;  // Empty if this user has no place for it.
+};
+
+}  // namespace varde

@@ -1,0 +1,43 @@
+// A third replica that is short of disk stops neither its group nor its own recovery.
+#include <gmock/gmock.h>
+
+#include "replica/test_cluster.h"
+
+namespace varde::replica::test {
+namespace {
+
+using sim::Crash;
+
+TEST(FullDisk, OfAThirdDoesNotKeepASecondFromRejoining) {
+  for (const Crash how : {Crash::process, Crash::power}) {
+    Cluster cluster;
+    ASSERT_TRUE(cluster.write());
+    cluster.crash(3);
+    for (int i = 0; i < 200; ++i) ASSERT_TRUE(cluster.write(kGroup, 2000));
+    cluster.disk(3).faults.capacity = cluster.disk(3).used_bytes() + 50'000;
+    cluster.start(3);
+    cluster.world.run_for(3s);
+    ASSERT_TRUE(cluster.write());
+    cluster.crash(2, how);
+    cluster.start(2);
+    cluster.world.run_for(8s);
+    EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+    EXPECT_EQ(cluster.replicas(3).stats().snapshots_installed, 0);
+  }
+}
+
+TEST(FullDisk, OfAFollowerKeepsRoomToDeleteTheReplica) {
+  // A sixteenth of the reserve must be more than one message.
+  Cluster cluster(3, 3, 1, {.memory_bytes = 256 << 20, .reserve_bytes = 20 << 20});
+  ASSERT_TRUE(cluster.write());
+  cluster.disk(3).faults.capacity = 22 << 20;
+  for (int i = 0; i < 600; ++i) ASSERT_TRUE(cluster.write(kGroup, 40'000));
+  cluster.world.run_for(2s);
+  EXPECT_THAT(cluster.replicas(3).trouble(), testing::Not(testing::HasSubstr("cannot write")));
+  EXPECT_GT(cluster.disk(3).free_bytes(), 0);
+  ASSERT_TRUE(cluster.finish(cluster.replicas(1).find(kGroup)->reconfigure({host(1), host(2)})));
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.replicas(3).find(kGroup) == nullptr; }, 10s));
+}
+
+}  // namespace
+}  // namespace varde::replica::test
