@@ -159,7 +159,7 @@ def test_an_old_receipt_names_only_real_clashes(make_cluster):
         update(roads, many[1], name="unread"),
     )
     new, arrived = live.add(roads, point(1, 1), point(9, 9))
-    old = f"/collections/{roads}/items?snapshot={grown['snapshot']}"
+    old = f"/collections/{roads}/count?snapshot={grown['snapshot']}"
     wait_until(lambda: live.call("GET", old, None).status_code == 410, 60)
 
     def refusal(page):

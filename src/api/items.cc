@@ -212,6 +212,10 @@ Reply search_items(Call& call) {
   search.compact = call.wants_compact() && presentation.as_stored();
   search.compact_from_afar = !call.wants_binary() && presentation.as_stored() && !is_sample_for_gdal(call);
   Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
+  // These take an empty page for the end, and would show a part of the answer as all of it.
+  if (page.count == 0 && !page.next.empty() && (is_from_gdal(call) || is_from_qgis(call)))
+    co_return Error{Errc::unavailable,
+                    "the search has more shards to look in than it has time for: give it a bbox"};
   if (is_sample_for_gdal(call)) CO_TRY(co_await widen_sample_for_gdal(call, dataset.id, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
   if (call.wants_binary()) co_return binary_page(call, std::move(page));

@@ -8,6 +8,7 @@ constexpr Duration kFirstResend = 500ms;
 constexpr Duration kLongestPause = 50ms;
 constexpr Duration kTroubleLifetime = 1s;
 constexpr Duration kLongestInquiryGap = 1s;
+constexpr Duration kTooShortToTell = 1s;
 constexpr uint32_t kFreeRedirects = 3;
 constexpr size_t kMaxInquiries = 4096;
 
@@ -23,6 +24,11 @@ Router::Router(Rpc& rpc) : rpc_(rpc), env_(rpc.env()), changed_(env_) {
     if (suspects_.erase(from) != 0) changed_.notify();
     for (const ShardInfo& shard : located.shards) learn(shard);
     const auto inquiry = inquiries_.find(located.troubled);
+    const auto leads = [&](const ShardInfo& shard) {
+      return shard.id == located.troubled && shard.leader == from;
+    };
+    if (inquiry != inquiries_.end() && std::ranges::any_of(located.shards, leads))
+      inquiry->second.leader_heard_at = env_.now();
     if (inquiry != inquiries_.end() && !located.trouble.empty()) {
       inquiry->second.trouble = fmt::format("node {} says: {}", node_of(from), located.trouble);
       inquiry->second.trouble_heard_at = env_.now();
@@ -145,6 +151,13 @@ Error Router::out_of_time(const Errand& errand) {
   if (shard.epoch == 0) return {code, "this node has not yet heard from the catalogue"};
   if (cause.empty()) cause = inquiries_[shard.id].trouble;
   if (cause.empty()) cause = errand.excuse;
+  // Nothing speaks against the majority if the call had little time, or its leader is still at work on it.
+  const std::optional<Instant> heard = inquiries_[shard.id].leader_heard_at;
+  const bool at_work =
+      errand.tries <= 1 && (errand.asked == rpc_.self() || (heard && env_.now() < *heard + kTroubleLifetime));
+  if (cause.empty() && leader_for(errand.key) != kNoHost &&
+      (at_work || errand.deadline < errand.began + kTooShortToTell))
+    return fail(code, "the request ran out of time while it waited for shard {}", shard.id);
   std::string nodes;
   for (const HostId host : shard.replicas) nodes += fmt::format(" {}", node_of(host));
   return fail(code, "shard {} has no leader that answers; it needs a majority of nodes{}{}{}", shard.id,

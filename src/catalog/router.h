@@ -54,7 +54,7 @@ class Router {
   template <class Request>
   Task<Result<typename Request::Reply>> call(Request request, Instant deadline) {
     using Reply = typename Request::Reply;
-    Errand errand{request.key, deadline};
+    Errand errand{request.key, env_.now(), deadline};
     do {
       errand.asked = leader_for(errand.key);
       if (errand.asked == kNoHost) continue;
@@ -74,7 +74,7 @@ class Router {
   template <class Request>
   Task<Result<typename Request::Reply>> call_at(HostId host, Request request, Instant deadline) {
     if (host == rpc_.self()) co_return co_await ask_here(request, deadline);
-    Errand errand{request.key, deadline, host};
+    Errand errand{request.key, env_.now(), deadline, host};
     co_return co_await ask(request, errand, /*of_leader=*/false);
   }
 
@@ -118,6 +118,7 @@ class Router {
     Instant at;
     std::string trouble;
     Instant trouble_heard_at;
+    std::optional<Instant> leader_heard_at;
   };
   // Another host's latest inquiry: which shard it waited for, and who led that then.
   struct Asker {
@@ -128,7 +129,7 @@ class Router {
   // One call's progress.
   struct Errand {
     Key key = 0;
-    Instant deadline;
+    Instant began, deadline;
     HostId asked = kNoHost;
     uint32_t tries = 0;
     bool in_doubt = false;  // Some try may have been acted on.

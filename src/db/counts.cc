@@ -96,11 +96,9 @@ class Counter {
 }  // namespace
 
 Task<Result<Answer>> count_matches(Reader& reader, const Predicate& read, View view) {
-  const Context& context = reader.context();
-  context.clock.observe(view.time.at);
-  if (view.time.mode == ReadTime::Mode::fresh)
-    view.time = ReadTime::exactly(CO_TRY(co_await reader.fresh_time({read.area()})));
-  if (view.time.mode != ReadTime::Mode::exact) view.time = ReadTime::exactly(context.clock.now());
+  reader.context().clock.observe(view.time.at);
+  view.from = ReadFrom::leader;
+  view.time = ReadTime::exactly(CO_TRY(co_await reader.common_time(read.area(), view)));
   Counter counter(reader, read, view);
   co_return co_await reader.while_wanted(counter.run());
 }

@@ -24,7 +24,29 @@ struct FeedCursor {
   uint64_t feed_hash = 0;
   Timestamp until{};
   ChangeMark from;
+  std::optional<Timestamp> pinned;  // When its times were last pinned.
+  static constexpr std::tuple kAdded{Added{3, &FeedCursor::pinned}};
 };
+
+// A net feed compares two moments, which pins can keep. Any other needs all the commits between.
+Task<> renew_pins(const Context& context, const Feed& feed, const Reads& reads, FeedCursor& cursor) {
+  if (!feed.net || !needs_pinning(context, cursor.pinned.value_or(feed.since))) co_return;
+  const Timestamp now = context.clock.now();
+  GridBox area = reads.begin()->second->area();
+  for (const auto& [collection, read] : reads) area = area.merged(read->area());
+  std::vector<Task<Status>> pins;
+  for (const Timestamp at : {feed.since, cursor.until}) {
+    const auto has_it = [&](const auto& read) {
+      return is_only_in_history(context.catalog.view(), read.first, at);
+    };
+    if (!std::ranges::all_of(reads, has_it))
+      pins.push_back(pin_for_cursor(context, cursor.feed_hash, at, area));
+  }
+  for (const Status& pinned : co_await all(context.env, std::move(pins))) {
+    if (!pinned && !pinned.is(Errc::history_gone)) co_return;
+  }
+  if (context.catalog.format() >= 3) cursor.pinned = now;
+}
 
 Task<Result<FeedCursor>> starting_point(const Context& context, Reader& reader, const Feed& feed,
                                         std::vector<GridBox> areas) {
@@ -172,6 +194,7 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
   }
   cursor.from = marks[page.changes.size()].first;
   page.up_to = feed.net ? feed.since : unfinished - 1ns;
+  co_await renew_pins(context, feed, reads, cursor);
   page.next = sign(context, cursor);
   co_return std::move(page);
 }

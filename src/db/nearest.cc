@@ -16,6 +16,8 @@ namespace {
 
 constexpr uint32_t kRowsFromAShard = 512, kBytesFromAShard = 256 << 10;  // At a time.
 constexpr size_t kWidestWave = 16, kUnsureAtOnce = 16;
+// Of many unheard shards, this share is asked before all are listed again, and in wider waves.
+constexpr size_t kShareOfARound = 8, kWidestWaveOfMany = 64;
 constexpr double kFirstRadius = 2000, kLeastReach = 16'000, kGrowth = 4;
 constexpr Position kBeyondAll{kEndKey};
 
@@ -48,6 +50,13 @@ class Podium {
   // Nothing at or above this can be on the page.
   [[nodiscard]] Position horizon() const { return answer_.next.value_or(kBeyondAll); }
   [[nodiscard]] Answer& answer() { return answer_; }
+
+  // Ends the page below this rank, although it has room for more.
+  void end_at(Position rank) {
+    if (rank >= horizon()) return;
+    answer_.next = rank;
+    cut();
+  }
 
   // The rows are in order too.
   void merge(Bytes rows, std::vector<Key> distances) {
@@ -104,6 +113,11 @@ class Podium {
         return;
       }
       last = {answer_.distances[answer_.count], take_row(rest).first.id()};
+      if (last >= horizon()) {
+        answer_.rows.resize(bytes);
+        answer_.distances.resize(answer_.count);
+        return;
+      }
     }
   }
 
@@ -136,6 +150,9 @@ class Seeker {
       const double edge = metres_up_to(podium_.horizon().key), radius = std::min(radius_, edge);
       const Areas areas = areas_within(radius);
       std::vector<Unheard> unheard = co_await unheard_in(areas, radius, meter);
+      if (reader_.is_short_of_time(std::exchange(wave_began_, context_.env.now())) &&
+          ends_early(unheard, areas, radius))
+        break;
       if (unheard.empty() && radius < edge && areas.front() != read_.area()) {
         radius_ = std::max(kGrowth * radius_, kFirstRadius);
         if (!podium_.answer().next) wave = 1;  // The first rows spare the other shards most of their work.
@@ -145,13 +162,11 @@ class Seeker {
       } else if (unheard.empty()) {
         break;
       } else {
-        const auto last = unheard.begin() + static_cast<ptrdiff_t>(std::min(wave, unheard.size()));
+        const size_t count = wave < widest ? wave : std::max(wave, unheard.size() / kShareOfARound);
+        const auto last = unheard.begin() + static_cast<ptrdiff_t>(std::min(count, unheard.size()));
         std::ranges::partial_sort(unheard, last, {},
                                   [](const Unheard& one) { return std::pair(one.steps, one.key); });
-        // A shard that has nothing near should not look far for rows that another's will displace.
-        CO_TRY(co_await ask({unheard.begin(), last},
-                            horizon_within(areas, std::max(kGrowth * radius, kLeastReach))));
-        if (!unsure_.empty()) CO_TRY(co_await fetch_unsure());
+        CO_TRY(co_await ask_in_waves({unheard.begin(), last}, areas, radius));
         wave = std::min(3 * wave, widest);
         radius_ = std::max(radius_, kFirstRadius);
       }
@@ -188,6 +203,36 @@ class Seeker {
     return std::min(podium_.horizon(), Position{steps_in(radius) + 1});
   }
 
+  // Cuts the page where it is complete, unless the next page would then begin where this one did.
+  bool ends_early(std::span<const Unheard> unheard, const Areas& areas, double radius) {
+    if (view_.time.mode != ReadTime::Mode::exact) return false;
+    const bool by_circle = areas.front() != read_.area();
+    // The time may be fresh only for a smaller circle, or for the one shard that chose it.
+    if (by_circle && fresh_radius_) radius = std::min(radius, *fresh_radius_);
+    if (!is_fresh_for(unheard, radius)) return false;
+    Position complete = by_circle && radius < kHalfRoundTheEarth ? Position{steps_in(radius)} : kBeyondAll;
+    // A feature that touches the search's own box in a far shard may be near all the same.
+    for (const Unheard& one : unheard)
+      complete = std::min(complete, by_circle ? std::max(one.from, {one.steps}) : one.from);
+    if (complete <= from_) return false;
+    podium_.end_at(complete);
+    return true;
+  }
+
+  Task<Status> ask_in_waves(std::span<const Unheard> shards, const Areas& areas, double radius) {
+    const size_t width = widest_wave(read_.query(), kWidestWaveOfMany);
+    while (true) {
+      const auto wave = shards.first(std::min(width, shards.size()));
+      shards = shards.subspan(wave.size());
+      wave_began_ = context_.env.now();
+      // A shard that has nothing near should not look far for rows that another's will displace.
+      CO_TRY(co_await ask(wave, horizon_within(areas, std::max(kGrowth * radius, kLeastReach))));
+      if (!unsure_.empty()) CO_TRY(co_await fetch_unsure());
+      if (shards.empty() || reader_.is_short_of_time(wave_began_)) co_return Done{};
+      CO_TRY(co_await reader_.pause());
+    }
+  }
+
   Task<std::vector<Unheard>> unheard_in(const Areas& areas, double radius, Meter& meter) {
     std::vector<Unheard> unheard;
     const bool by_circle = areas.front() != read_.area();
@@ -202,12 +247,14 @@ class Seeker {
           keys = {std::max(keys.begin, cell.begin), std::min(keys.end, cell.end)};
           const bool alone = unheard.empty() && areas.size() == 1 && last_key(area) < keys.end;
           const Key steps = alone ? 0 : steps_to_keys(keys, area);
-          const auto overlaps = [&](const Unheard& other) {
-            return other.keys.begin < keys.end && keys.begin < other.keys.end;
-          };
-          if ((!by_circle || steps <= steps_in(radius)) &&
-              std::ranges::none_of(std::span(unheard).first(earlier), overlaps))
+          const auto listed = std::span(unheard).first(earlier);
+          const auto twin = std::ranges::upper_bound(listed, keys.begin, {},
+                                                     [](const Unheard& other) { return other.keys.end; });
+          if (twin != listed.end() && twin->keys.begin < keys.end) {
+            twin->steps = std::min(twin->steps, std::max(steps, heard.key));
+          } else if (!by_circle || (steps <= steps_in(radius) && !is_passed(keys, area))) {
             unheard.push_back({*key, keys, heard, std::max(steps, heard.key)});
+          }
         }
         key = next_key_in(area, keys.end);
       }
@@ -219,6 +266,14 @@ class Seeker {
     charge(3us);
     const GridBox part = bounds_of(keys).clipped(area);
     return kWholeMap.contains(part) ? steps_in(read_.ruler()->at_least(part)) : 0;
+  }
+
+  // Then earlier pages have had every feature whose nearest point is there.
+  [[nodiscard]] bool is_passed(KeyRange keys, const GridBox& area) const {
+    if (from_.key == 0) return false;
+    charge(3us);
+    const GridBox part = bounds_of(keys).clipped(area);
+    return kWholeMap.contains(part) && steps_in(read_.ruler()->at_most(part)) + 1 < from_.key;
   }
 
   // The first shard that is asked chooses the time, which is fresh only for its own keys.
@@ -337,6 +392,7 @@ class Seeker {
   PageRoom& room_;
   const bool fresh_;
   double radius_;  // Shards beyond this are not asked yet.
+  Instant wave_began_ = context_.env.now();
   KeyRange fresh_keys_;
   std::optional<double> fresh_radius_;  // Instead, once several shards have agreed on the time.
 

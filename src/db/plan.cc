@@ -242,7 +242,14 @@ Task<Result<Parts>> divide(const Context& context, Plan plan, Timestamp first_tr
   if (rests_on_deleted(plan, context.catalog.view().definitions)) co_return collection_deleted();
   for (const Premise& premise : plan.premises) plan.after = std::max(plan.after, premise.at);
   Divider divider(context, plan, first_tried, revision);
-  co_return co_await divider.run(std::move(plan));
+  Parts parts = CO_TRY(co_await divider.run(std::move(plan)));
+  // A commit is named by this host's clock. After a start that may be so slow that shards would take the
+  // commit for one whose votes they have forgotten. Any leader's reply sets it right.
+  if (!parts.empty() && !context.catalog.has_answered()) {
+    const StampRequest request{.key = parts.front()->keys.begin, .area = box_of(off_map_key(0))};
+    std::ignore = co_await context.router.call(request, context.env.now() + 1s);
+  }
+  co_return parts;
 }
 
 }  // namespace varde

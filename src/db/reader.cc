@@ -45,9 +45,11 @@ Task<Result<Answer>> Reader::page(const Predicate& read, View view, Position fro
   Answer answer{.at = part.at};
   view.time = ReadTime::exactly(part.at);
   for (uint32_t examined = 0;;) {
+    const Instant began = context_.env.now();
     examined += part.count;
     CO_TRY(co_await append_whole(read, view, part, limit, room, answer));
-    if (!answer.next || answer.count == limit || room.is_full(answer.rows.size())) co_return answer;
+    if (!answer.next || answer.count == limit || room.is_full(answer.rows.size()) || is_short_of_time(began))
+      co_return answer;
     CO_TRY(co_await pause());
     // Where most stubs turn out not to match, a small page must not go through them a few at a time.
     const uint32_t wanted = std::max(limit - answer.count, std::min(examined - answer.count, kSearchRows));
@@ -120,8 +122,13 @@ Task<Status> Reader::fetch_whole(CollectionId collection, View view, std::span<c
   co_return Done{};
 }
 
-// A time for a search of several shards. If followers are to answer, their grants should cover it already.
-Timestamp Reader::common_present(const GridBox& area, const View& view) {
+Task<Result<Timestamp>> Reader::common_time(GridBox area, View view) {
+  if (view.time.mode == ReadTime::Mode::exact) co_return view.time.at;
+  context_.clock.observe(view.time.at);
+  // A host that has just started knows only the wall clock, which cluster time may be far ahead of.
+  if (view.time.mode == ReadTime::Mode::fresh || !context_.catalog.has_answered())
+    co_return co_await fresh_time({area});
+  // If followers are to answer, their grants should cover it already.
   constexpr Duration kGrantAge = 50ms;
   bool spills = false;
   size_t cells = 0;
@@ -130,7 +137,7 @@ Timestamp Reader::common_present(const GridBox& area, const View& view) {
     return !spills && ++cells < kFirstWave;
   });
   const Timestamp now = context_.clock.now();
-  return spills ? std::max(view.time.at, now - kGrantAge) : now;
+  co_return spills ? std::max(view.time.at, now - kGrantAge) : now;
 }
 
 Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position from, uint32_t limit,
@@ -145,11 +152,9 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
   size_t wave = kFirstWave;
   const size_t widest = widest_wave(read.query(), kWidestWave);
   for (Key next = from.key; next < end;) {
-    if (!one_shard && view.time.mode != ReadTime::Mode::exact) {
-      context_.clock.observe(view.time.at);
-      const bool fresh = view.time.mode == ReadTime::Mode::fresh;
-      view.time = ReadTime::exactly(fresh ? CO_TRY(co_await fresh_time({area})) : common_present(area, view));
-    }
+    if (!one_shard && view.time.mode != ReadTime::Mode::exact)
+      view.time = ReadTime::exactly(CO_TRY(co_await common_time(area, view)));
+    const Instant began = context_.env.now();
     const size_t left = room.is_full(answer.rows.size()) ? 0 : room.left(answer.rows.size());
     const auto bytes = static_cast<uint32_t>(std::min({left, kSearchBytes, kWaveBytes / wave}));
     const auto row_bytes =
@@ -215,6 +220,11 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
       }
       next = reply.end;
       if (next < asked[i].end) break;
+    }
+    if (from.key < next && next < end && is_short_of_time(began)) {
+      // Past the last cell of the area, nothing is left for another page.
+      if (const std::optional<Key> rest = next_key_in(area, next); rest && *rest < end) answer.next = {*rest};
+      break;
     }
     if (next < end && (wave > 2 * kFirstWave || is_bulky(answer))) CO_TRY(co_await pause());
   }
@@ -350,6 +360,12 @@ Task<Status> Reader::settle(Judge& judge, FunctionRef<void()> step) {
     step();
   } while (judge.missed());
   co_return Done{};
+}
+
+bool Reader::is_short_of_time(Instant began) const {
+  constexpr Duration kForTheRest = kRequestTime / 4;
+  const Instant now = context_.env.now();
+  return now + 2 * (now - began) + kForTheRest > deadline_;
 }
 
 Task<Status> Reader::pause() {

@@ -92,6 +92,8 @@ class Reader {
 
   // Leaders on this host answer without a wait, so a loop of reads must let other requests in, and keep time.
   Task<Status> pause();
+  // Whether a page should end where it is, rather than go on with another step like the one since `began`.
+  [[nodiscard]] bool is_short_of_time(Instant began) const;
   // For a read that may keep leaders busy for long. Cancels it at the deadline, or when the client has gone.
   template <class T>
   Task<Result<T>> while_wanted(Task<Result<T>> read) {
@@ -104,6 +106,8 @@ class Reader {
   // to look up fails with Errc::too_large, and comes again in smaller ones.
   Task<Status> in_batches(size_t items, FunctionRef<Task<Result<bool>>(size_t, size_t)> take);
 
+  // An exact time for a read of the view from several shards.
+  Task<Result<Timestamp>> common_time(GridBox area, View view);
   // A time at or above every commit to the areas that has been acknowledged.
   Task<Result<Timestamp>> fresh_time(std::vector<GridBox> areas);
   // Likewise, for a pin: commits that are sent afterwards go above it.
@@ -123,7 +127,6 @@ class Reader {
     }
   }
 
-  Timestamp common_present(const GridBox& area, const View& view);
   Task<Result<Answer>> page_by_id(const Predicate& read, View view);
   Task<Result<Answer>> gather(const Predicate& read, View view, Position from, uint32_t limit, PageRoom& room,
                               Layer::Kind kind);

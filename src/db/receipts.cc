@@ -1,5 +1,9 @@
 #include "db/receipts.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <ranges>
+
+#include "db/cells.h"
 #include "db/counts.h"
 #include "db/plan.h"
 
@@ -8,6 +12,7 @@ namespace {
 
 constexpr size_t kRosterIdBytes = 2048;
 constexpr size_t kLeastCrowd = 16;  // Of receipts that are worth reading together.
+constexpr size_t kNarrowAtOnce = 64, kWideAtOnce = 4;
 
 using Features = std::map<FeatureId, Seen>;
 
@@ -30,6 +35,46 @@ Task<Result<Reading>> read_all(Reader& reader, const Predicate& read, View view,
 
 View view_of(const Receipt& receipt) { return {ReadTime::exactly(receipt.at), receipt.overlay}; }
 
+// Those rewritten features whose fingerprints add up to `gain`. The others changed in ways that were not
+// read. It tries every choice among a few, and of more either all or one.
+std::optional<std::vector<FeatureId>> arrivals_in(const Reading& now, uint64_t gain) {
+  constexpr size_t kFew = 24;
+  const std::vector<FeatureId>& ids = now.rewritten;
+  const auto fingerprint = [&](const FeatureId& id) { return now.features.at(id).fingerprint; };
+  uint64_t sum = 0;
+  for (const FeatureId& id : ids) {
+    if (fingerprint(id) == gain) return std::vector{id};
+    sum += fingerprint(id);
+  }
+  if (sum == gain) return ids;
+  if (ids.size() > kFew) return std::nullopt;
+
+  // A choice's bits are its place among the sums.
+  const auto sums_of = [&](std::span<const FeatureId> half) {
+    std::vector<uint64_t> sums{0};
+    for (const FeatureId& id : half) {
+      const uint64_t own = fingerprint(id);
+      for (size_t i = 0, size = sums.size(); i < size; ++i) sums.push_back(sums[i] + own);
+    }
+    return sums;
+  };
+  const size_t half = ids.size() / 2;
+  boost::unordered_flat_map<uint64_t, size_t> first;
+  for (size_t choice = 0; const uint64_t part : sums_of(std::span(ids).first(half))) first[part] = choice++;
+  const std::vector<uint64_t> second = sums_of(std::span(ids).subspan(half));
+  charge(30ns * second.size());
+  for (size_t choice = 0; choice < second.size(); ++choice) {
+    const auto rest = first.find(gain - second[choice]);
+    if (rest == first.end()) continue;
+    std::vector<FeatureId> chosen;
+    for (size_t i = 0; i < ids.size(); ++i) {
+      if (((choice << half | rest->second) >> i & 1) != 0) chosen.push_back(ids[i]);
+    }
+    return chosen;
+  }
+  return std::nullopt;
+}
+
 // The answer that the receipt was given for, unless nothing but its digest is left.
 Task<Result<std::optional<Features>>> recall(Reader& reader, const Predicate& read, const Receipt& receipt,
                                              const Reading& now) {
@@ -42,10 +87,11 @@ Task<Result<std::optional<Features>>> recall(Reader& reader, const Predicate& re
   if (!then.is(Errc::history_gone)) co_return CO_TRY(std::move(then)).features;
 
   // If features have only arrived, the others still add up to the digest.
+  const std::optional<std::vector<FeatureId>> arrivals = arrivals_in(now, now.digest - receipt.digest);
+  if (!arrivals) co_return std::nullopt;
   features = now.features;
-  uint64_t digest = now.digest;
-  for (const FeatureId& id : now.rewritten) digest -= features.extract(id).mapped().fingerprint;
-  co_return digest == receipt.digest ? std::optional(std::move(features)) : std::nullopt;
+  for (const FeatureId& id : *arrivals) features.erase(id);
+  co_return features;
 }
 
 struct Differences {
@@ -114,6 +160,31 @@ Task<Result<bool>> renew_count(Reader& reader, const Predicate& read, Receipt& r
   if (tally.count <= kMostToRead) co_return false;
   differences.any = differences.incomplete = true;
   co_return true;
+}
+
+Task<Status> renew_one(Reader& reader, Receipt& receipt, View now, Differences& differences) {
+  const Predicate read = CO_TRY(co_await reader.compile(receipt.query));
+  if (receipt.query.ids_only && CO_TRY(co_await renew_count(reader, read, receipt, now, differences)))
+    co_return Done{};
+  const Reading reading = CO_TRY(co_await read_all(reader, read, now, receipt.at));
+  if (reading.digest == receipt.digest) {
+    receipt.at = reading.at;
+    receipt.overlay = now.overlay;
+    co_return Done{};
+  }
+  differences.any = true;
+  co_return co_await list_differences(reader, read, receipt, reading,
+                                      {ReadTime::exactly(reading.at), now.overlay}, differences);
+}
+
+bool is_narrow(const Context& context, const Receipt& receipt) {
+  constexpr size_t kFewCells = 8;
+  size_t cells = 0;
+  for_each_cell(context.router, Predicate::area_of(receipt.query), {}, [&](Key /*key*/, KeyRange /*cell*/) {
+    charge(300ns);
+    return ++cells <= kFewCells;
+  });
+  return cells <= kFewCells && widest_wave(receipt.query, kNarrowAtOnce) == kNarrowAtOnce;
 }
 
 // Receipts of searches in much the same area.
@@ -225,23 +296,30 @@ Task<Result<std::optional<Conflicts>>> renew(Reader& reader, std::span<Receipt> 
   const bool at_several_times = receipts.size() > 1 && now.time.mode != ReadTime::Mode::exact;
   std::set<const Receipt*> renewed;
   for (const Crowd& crowd : crowds_in(receipts)) CO_TRY(co_await renew_together(reader, crowd, now, renewed));
-  for (Receipt& receipt : receipts) {
-    if (differences.any && at_several_times) break;
-    if (renewed.contains(&receipt)) continue;
-    if (&receipt != receipts.data()) CO_TRY(co_await reader.pause());
-    const Predicate read = CO_TRY(co_await reader.compile(receipt.query));
-    if (receipt.query.ids_only && CO_TRY(co_await renew_count(reader, read, receipt, now, differences)))
-      continue;
-    const Reading reading = CO_TRY(co_await read_all(reader, read, now, receipt.at));
-    if (reading.digest == receipt.digest) {
-      receipt.at = reading.at;
-      receipt.overlay = now.overlay;
-    } else {
-      differences.any = true;
-      CO_TRY(co_await list_differences(reader, read, receipt, reading,
-                                       {ReadTime::exactly(reading.at), now.overlay}, differences));
-    }
+  // Each takes round trips, so many go side by side. A wide one asks many shards at once by itself.
+  std::vector<Receipt*> narrow, wide;
+  Meter meter(reader.env());
+  for (Receipt& receipt : receipts | std::views::reverse) {
+    co_await meter.pace();
+    if (!renewed.contains(&receipt))
+      (is_narrow(reader.context(), receipt) ? narrow : wide).push_back(&receipt);
   }
+  bool failed = false;
+  const auto work = [&](std::vector<Receipt*>& left) -> Task<Status> {
+    for (Reader own = reader; !failed && !(differences.any && at_several_times) && !left.empty();) {
+      Receipt& receipt = *left.back();
+      left.pop_back();
+      Status done = &receipt == receipts.data() ? Done{} : co_await own.pause();
+      if (done) done = co_await renew_one(own, receipt, now, differences);
+      failed |= !done;
+      CO_TRY(done);
+    }
+    co_return Done{};
+  };
+  std::vector<Task<Status>> workers;
+  for (size_t i = 0; i < std::min(narrow.size(), kNarrowAtOnce); ++i) workers.push_back(work(narrow));
+  for (size_t i = 0; i < std::min(wide.size(), kWideAtOnce); ++i) workers.push_back(work(wide));
+  for (const Status& ended : co_await all(reader.env(), std::move(workers))) CO_TRY(ended);
   if (!differences.any) co_return std::nullopt;
   if (at_several_times) {
     now.time = ReadTime::exactly(std::max(now.time.at, CO_TRY(co_await common_time(reader, receipts))));

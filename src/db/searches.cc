@@ -8,19 +8,30 @@
 namespace varde {
 namespace {
 
-// Keeps the snapshot of a search that is paged for longer than recent versions are kept.
 Task<> renew_pin(const Context& context, const Predicate& read, Cursor& cursor) {
-  const Duration window = context.catalog.view().settings.recent_window;
-  const Timestamp now = context.clock.now();
-  if (now < cursor.pinned + window / 3) co_return;
   const CatalogView& view = context.catalog.view();
   // It is too late for a pin, but the collection's own history has it.
-  if (cursor.at <= view.horizon && view.horizon_of(read.query().collection) <= cursor.at && !cursor.overlay &&
-      view.history.horizons.contains(read.query().collection))
-    co_return;
-  const Pin pin{Pin::Kind::cursor, cursor.query_hash, cursor.at, read.area(), window};
-  if (co_await context.catalog.add_pin(pin, context.env.now() + 1s)) cursor.pinned = now;
+  if (!cursor.overlay && is_only_in_history(view, read.query().collection, cursor.at)) co_return;
+  if (!needs_pinning(context, cursor.pinned)) co_return;
+  const Timestamp now = context.clock.now();
+  if (co_await pin_for_cursor(context, cursor.query_hash, cursor.at, read.area())) cursor.pinned = now;
 }
+
+// Tells whether cluster time has leapt here, as when a reply shows that this host's clock was behind.
+class LeapWatch {
+ public:
+  explicit LeapWatch(const Context& context) : context_(context) {}
+
+  [[nodiscard]] bool has_leapt() const {
+    constexpr Duration kHarmless = 100ms;
+    return context_.clock.now() > then_ + (context_.env.now() - began_) + kHarmless;
+  }
+
+ private:
+  const Context& context_;
+  Timestamp then_ = context_.clock.now();
+  Instant began_ = context_.env.now();
+};
 
 // Whether a host that has just started may have chosen a snapshot that will soon expire. The shards' replies
 // have set its clock right. But after a restart of every node the catalogue alone may know, and a cursor must
@@ -39,6 +50,20 @@ Task<Result<Answer>> read_page(Reader& reader, const Predicate& read, View view,
 }
 
 }  // namespace
+
+bool needs_pinning(const Context& context, Timestamp pinned) {
+  return context.clock.now() >= pinned + context.catalog.view().settings.recent_window / 3;
+}
+
+bool is_only_in_history(const CatalogView& view, CollectionId collection, Timestamp at) {
+  return at <= view.horizon && view.horizon_of(collection) <= at &&
+         view.history.horizons.contains(collection);
+}
+
+Task<Status> pin_for_cursor(const Context& context, uint64_t owner, Timestamp at, GridBox area) {
+  const Pin pin{Pin::Kind::cursor, owner, at, area, context.catalog.view().settings.recent_window};
+  co_return co_await context.catalog.add_pin(pin, context.env.now() + 1s);
+}
 
 Task<Status> await_snapshot(const Context& context, Timestamp snapshot) {
   constexpr Duration kPatience = 3s, kLongestSkew = 1min, kLargestClockError = 365 * 24h;
@@ -81,6 +106,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
 
   bool may_start_over = view.time.mode != ReadTime::Mode::exact;
   bool unsure_of_time = may_start_over && !context.catalog.has_answered();
+  bool unsure_of_clock = view.time.mode == ReadTime::Mode::current;
   Answer answer;
   Query covered = read.query();
   for (bool again = true; std::exchange(again, false);) {
@@ -94,6 +120,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     const bool afar = search.compact_from_afar && !context.router.is_led_on_this_node(first_key(read.area()));
     view.compact = (search.compact || afar) && context.catalog.format() >= 2;
     PageRoom room(context, session);
+    const LeapWatch clock(context);
     Result<Answer> found = co_await room.fill(deadline, [&](size_t& bytes) -> Task<Result<Answer>> {
       Result<Answer> page = co_await read_page(reader, read, view, cursor.from, search.limit, room);
       if (page) bytes = page->rows.size();
@@ -105,6 +132,8 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     if (again) continue;
     answer = CO_TRY(std::move(found));
     if (std::exchange(unsure_of_time, false)) again = co_await was_behind(context, answer, deadline);
+    // Then the time that it chose for several shards may lie beneath commits that are long acknowledged.
+    if (std::exchange(unsure_of_clock, false) && clock.has_leapt()) again = true;
     if (again) continue;
     if (covered.near) {
       covered = nearer_than(read, edge_of(answer, search.limit));
@@ -135,8 +164,10 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   page.compact = answer.compact;
   page.distances = std::move(answer.distances);
   if (answer.next) {
-    page.next = sign(context, Cursor{query_hash(), answer.at, view.overlay, *answer.next, cursor.digest,
-                                     std::max(cursor.pinned, answer.at)});
+    cursor = {query_hash(), answer.at,     view.overlay,
+              *answer.next, cursor.digest, std::max(cursor.pinned, answer.at)};
+    if (search.cursor.empty()) co_await renew_pin(context, read, cursor);
+    page.next = sign(context, cursor);
   }
   co_return page;
 }

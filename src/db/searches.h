@@ -12,4 +12,11 @@ Task<Status> await_snapshot(const Context& context, Timestamp snapshot);
 Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, Session& session,
                                Search search);
 
+// A cursor keeps its times for longer than the recent window by pins. `pinned` is when it last did, or else
+// the oldest of those times.
+bool needs_pinning(const Context& context, Timestamp pinned);
+bool is_only_in_history(const CatalogView& view, CollectionId collection,
+                        Timestamp at);  // No pin can be added.
+Task<Status> pin_for_cursor(const Context& context, uint64_t owner, Timestamp at, GridBox area);
+
 }  // namespace varde

@@ -433,8 +433,14 @@ std::pair<double, double> Ruler::span_of(const GridBox& stored) const {
     }
     radius += largest_jump(storage_) * kLongestDegree;
   }
-  const double metres = gauge.rough(*centre).length();
-  radius += error_of_rough(metres) + 1e-3;
+  double metres = gauge.rough(*centre).length(), error = error_of_rough(metres);
+  // From far away that is more than a town is wide, and no box in it could be told from another.
+  if (error > std::max(radius, 1.0)) {
+    charge(1500ns);
+    metres = gauge.exact(*centre).length();
+    error = 1e-8 * metres;
+  }
+  radius += error + 1e-3;
   return {std::max(metres - radius, 0.0), std::min(metres + radius, kHalfRoundTheEarth)};
 }
 

@@ -9,8 +9,9 @@ namespace {
 // None of these decides what is correct, only how old a true answer may be and who gives it.
 constexpr Duration kRenewAfter = 50ms;
 constexpr Duration kStalest = 200ms;
-// A leader that owes a grant for this long is at fault. An older answer is then better than none.
-constexpr Duration kSilence = 200ms, kStalestWithoutLeader = 2s;
+// Searches stop waiting for a grant that the leader has owed for the first time, and the follower at the
+// second.
+constexpr Duration kSilence = 200ms, kGrantTime = 2s;
 constexpr Duration kCatchUpPatience = 100ms;
 
 Error ask_the_leader() { return {Errc::moved}; }
@@ -102,8 +103,7 @@ std::optional<Timestamp> Follower::time_for(const SearchRequest& request, const 
   if (at < floor || (at < request.time.at && (exact || enforced("grant-covers-session"))))
     return std::nullopt;
   // The answer's cursor and receipt must still have most of the recent window before them.
-  const Duration stalest = std::min(leader_is_silent() ? kStalestWithoutLeader : kStalest,
-                                    catalog_.view().settings.recent_window / 6);
+  const Duration stalest = std::min(kStalest, catalog_.view().settings.recent_window / 6);
   if (!exact && at + stalest < clock_.now()) return std::nullopt;
   return at;
 }
@@ -120,8 +120,8 @@ Task<> Follower::ask() {
   ++asks_;
   ++stats_.grants_asked;
   unanswered_since_ = env_.now();
-  Result<std::optional<Grant>> reply = co_await router_.call(GrantRequest{state_.ledger().keys.begin, self_},
-                                                             env_.now() + kStalestWithoutLeader);
+  Result<std::optional<Grant>> reply =
+      co_await router_.call(GrantRequest{state_.ledger().keys.begin, self_}, env_.now() + kGrantTime);
   unanswered_since_.reset();
   Timestamp until = kForever;
   if (reply && *reply && (*reply)->group == group_.id()) {

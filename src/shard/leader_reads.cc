@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kReadPatience = 1s;   // Then the router looks for another leader, or asks again.
 constexpr size_t kFetchBytes = 1 << 20;  // The row that passes this is a reply's last.
 constexpr size_t kFetchAhead = 32;
+constexpr Duration kRecentTime = 1s;
 
 Error history_gone() {
   return {Errc::history_gone, "the versions of that time are no longer kept for this area"};
@@ -28,8 +29,7 @@ Task<Result<Timestamp>> Leader::choose_time(Key key, ReadTime time, Blocks block
     const uint64_t known = concurrency_.last_serial();
     const bool fresh = time.mode == ReadTime::Mode::fresh;
     const bool confirmed = witness && group_.confirmed_by(*witness);
-    if (fresh && !confirmed && enforced("confirm-leadership"))
-      CO_TRY(co_await tenure_.await(group_.confirm()));
+    if (fresh && !confirmed && enforced("confirm-leadership")) CO_TRY(co_await tenure_.confirm());
     const auto earlier = [&](const Pending& pending) {
       return pending.serial <= known && !(fresh && pending.alone()) && enforced("fresh-reads-wait") &&
              blocks(pending);
@@ -37,6 +37,8 @@ Task<Result<Timestamp>> Leader::choose_time(Key key, ReadTime time, Blocks block
     CO_TRY(co_await admit(key, kForever, earlier, kNothingToFold));
     if (!fresh) co_return kLatest;
   }
+  if (time.mode == ReadTime::Mode::current && !tenure_.was_lately_confirmed())
+    CO_TRY(co_await tenure_.confirm());
   clock_.observe(time.at);
   co_return time.mode == ReadTime::Mode::exact ? time.at : clock_.now();
 }
@@ -89,6 +91,10 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
   const Predicate read = CO_TRY(co_await compiler_.compile(request.query));
   if (request.bulky) co_await give_way(env_);
   CO_TRY(tenure_.owns(request.key));
+  // A coordinator's exact time may be what it takes for the present.
+  if (request.time.mode == ReadTime::Mode::exact && clock_.now() < request.time.at + kRecentTime &&
+      !tenure_.was_lately_confirmed())
+    CO_TRY(co_await tenure_.confirm());
   const CollectionId collection = request.query.collection;
   const Region map = Region::of({kLiveMap, request.kind, collection}, read);
   const auto writes_map = [&](const Pending& pending) { return pending.writes_in(map); };

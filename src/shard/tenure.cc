@@ -6,6 +6,7 @@ namespace varde {
 namespace {
 
 constexpr Duration kReplicationPatience = 2s;
+constexpr Duration kStalest = 2s;
 
 // How far ahead of its reads a leader keeps the ceiling. Cluster time leaps by up to this at a failover.
 // Where places are cut finely, most shards are read only now and then, and each such read would wait for the
@@ -103,6 +104,30 @@ Task<> Tenure::guarded(Task<> task) {
 
 void Tenure::report_damage(const Damaged& damage) {
   if (phase_ != Phase::resigned) group_.report_damage(damage.what());
+}
+
+Task<Status> Tenure::confirm() {
+  const Instant began = env_.now();
+  const Timestamp began_on_the_wall = env_.wall_clock();
+  CO_TRY(co_await await(group_.confirm()));
+  if (began >= confirmed_at_) {
+    confirmed_at_ = began;
+    confirmed_on_the_wall_ = began_on_the_wall;
+  }
+  co_return Done{};
+}
+
+// A ceiling that is no further ahead says as much, since a majority raised it. While reads keep coming, none
+// waits.
+bool Tenure::was_lately_confirmed() {
+  if (ceiling_lead(catalog_) <= kStalest && state_.ledger().ceiling <= clock_.now() + kStalest) return true;
+  if (env_.now() > confirmed_at_ + kStalest || env_.wall_clock() > confirmed_on_the_wall_ + kStalest)
+    return false;
+  if (env_.now() > std::max(confirmed_at_ + kStalest / 2, next_confirmation_)) {
+    next_confirmation_ = env_.now() + kStalest / 2;
+    spawn([](Tenure& tenure) -> Task<> { std::ignore = co_await tenure.confirm(); }(*this));
+  }
+  return true;
 }
 
 bool Tenure::under_ceiling(Timestamp at) {

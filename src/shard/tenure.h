@@ -49,6 +49,10 @@ class Tenure {
   Task<Status> finish_anyway(Task<Status> task);  // It goes on if its caller is cancelled.
   void report_damage(const Damaged& damage);
 
+  Task<Status> confirm();  // As Group::confirm().
+  // Whether a read of the present may do without that, and still miss the commits of a few seconds at most.
+  bool was_lately_confirmed();
+
   // Whether a read at `at` may be served. Keeps the ceiling ahead of it.
   bool under_ceiling(Timestamp at);
   // Lowers it to the present, where it stands in for all locks. Reads wait until it has been raised anew.
@@ -68,6 +72,10 @@ class Tenure {
   Phase phase_ = Phase::serving;
   WaitQueue waiters_{env_};
   Timestamp ceiling_asked_{};
+  // When the last confirmation began. Only the wall clock may have run while the machine was suspended.
+  Instant confirmed_at_ = env_.now();
+  Timestamp confirmed_on_the_wall_ = env_.wall_clock();
+  Instant next_confirmation_;
   int lowerings_ = 0;  // On their way into the log.
   std::optional<Scope> scope_{std::in_place};
 };

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "shard/messages.h"
-#include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -151,19 +150,20 @@ TEST_F(Followers, LeaveASeldomSearchedShardToItsSlowLeader) {
   EXPECT_EQ(grant_messages_, 0);
 }
 
-TEST_F(Followers, AnswerOldSessionsAtOnceWhenTheLeaderHasDied) {
+TEST_F(Followers, AnswerOldSessionsWhenTheLeaderHasDiedOnlyWhileTheyAreFreshEnough) {
   build_as_another();
   std::string busy = token_;
   for (int i = 0; i < 32; ++i) search(stranger_, busy);
   stage_.world.run_for(5ms);
   ASSERT_EQ(build(busy), 200);
   stage_.cluster.node(shard_.leader).crash(Crash::power);
-  for (int i = 0; i < 8; ++i) {
+  for (int i = 0; i < 2; ++i) {
     const Found found = search(stranger_, token_);
     EXPECT_EQ(found.houses, 1);
     EXPECT_LT(found.took, 100ms);
-    stage_.world.run_for(50ms);
   }
+  stage_.world.run_for(250ms);
+  EXPECT_EQ(search(stranger_, token_).houses, 2);
   EXPECT_EQ(search(stranger_, busy).houses, 2);
 }
 
@@ -190,7 +190,7 @@ TEST_F(FollowersOfAShortWindow, GiveNoSnapshotThatIsHalfExpired) {
 
 class FollowersBeforeAnUpgrade : public Followers {
  protected:
-  FollowersBeforeAnUpgrade() : Followers({.nodes = 5, .release = kOldRelease}) {}
+  FollowersBeforeAnUpgrade() : Followers({.nodes = 5, .release = {"first", kFirstFormat}}) {}
 };
 
 TEST_F(FollowersBeforeAnUpgrade, LeaveEverySearchToTheLeader) {

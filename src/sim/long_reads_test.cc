@@ -1,0 +1,79 @@
+// Reads that need more round trips than one request has time for.
+#include <gmock/gmock.h>
+
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+using Ids = std::vector<std::string>;
+
+// Nodes far apart, and a map of many shards with a house in a few of them.
+class LongReads : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::vector<Key> keys;
+    std::vector<check::Write> houses;
+    for (int32_t i = 0; i < 3000; ++i) {
+      const int32_t x = i % 60, y = i / 60;
+      keys.push_back(key_at({x, y}));
+      if (keys.size() == 600) ASSERT_EQ(stage_.ask(1, split_request(std::exchange(keys, {}))).status, 204);
+      if (i % 17 == 0) houses.push_back(house_in({x, y, x, y}));
+    }
+    stage_.world.run_for(5s);
+    ids_ = stage_.commit(1, houses).document.ids;
+    ASSERT_EQ(ids_.size(), houses.size());
+  }
+
+  // The features of all pages, in order, and the number of pages.
+  std::pair<Ids, size_t> follow(std::string target) {
+    std::pair<Ids, size_t> found;
+    for (; !target.empty() && found.second < 20; ++found.second) {
+      const Answered page = stage_.ask(1, check::get(target));
+      EXPECT_EQ(page.status, 200) << page.body;
+      for (const auto& [id, item] : page.document.features) found.first.push_back(id);
+      target = page.document.next;
+    }
+    return found;
+  }
+
+  void expect_short_pages(const std::string& target) {
+    const auto [at_once, pages] = follow(target);
+    ASSERT_THAT(at_once, testing::UnorderedElementsAreArray(ids_));
+    ASSERT_EQ(pages, 1);
+    stage_.for_each_env([](SimEnv& env) { env.send_delay = 100ms; });
+    const auto [in_parts, more_pages] = follow(target);
+    EXPECT_EQ(in_parts, at_once);
+    EXPECT_GT(more_pages, 1);
+  }
+
+  Stage stage_{{.nodes = 3, .settings = {.recent_window = 1h}}};
+  Ids ids_;
+};
+
+TEST_F(LongReads, ASearchEndsItsPageEarly) { expect_short_pages(check::items_target({}, 10'000)); }
+
+TEST_F(LongReads, ASearchByDistanceEndsItsPageEarly) {
+  expect_short_pages(check::items_target({}, 10'000) + "&near=0,0");
+}
+
+TEST(OldReceipts, AreRenewedSideBySide) {
+  Stage stage({.nodes = 5});
+  const check::Write house = house_in(town(0));
+  const Ids ids = stage.commit(1, std::vector(150, house)).document.ids;
+  Ids receipts;
+  for (const std::string& id : ids) {
+    const auto reply = stage.cluster.call(1, check::get(check::items_target({.id = id}, 1)));
+    receipts.emplace_back(find_header(reply->headers, "varde-receipt"));
+  }
+  const auto set_to = [&](uint64_t value) {
+    return check::Write{check::Write::Op::update, {house.ref.layer, ids.front()}, {.fields = {value}}, 1};
+  };
+  for (const uint64_t value : {2, 1}) ASSERT_EQ(stage.commit(1, {set_to(value)}).status, 200);
+  stage.for_each_env([](SimEnv& env) { env.send_delay = 50ms; });
+  const Answered commit = stage.commit(stage.shard_of(0).leader % 5 + 1, {set_to(3)}, receipts);
+  EXPECT_EQ(commit.status, 200) << commit.body;
+}
+
+}  // namespace
+}  // namespace varde::sim

@@ -1,0 +1,68 @@
+// A node that has just started or woken must not take its own clock, or its old term, for the present.
+#include <gmock/gmock.h>
+
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+HttpRequest with_token(Stage& stage, NodeId node, const check::Query& query) {
+  HttpRequest request = check::get(check::items_target(query, 100));
+  const std::string token(find_header(stage.cluster.call(node, request)->headers, "varde-session"));
+  request.headers.emplace_back("varde-session", token);
+  request.headers.emplace_back("varde-read", "leader");
+  return request;
+}
+
+// Cluster time leaps ahead of the wall clocks, as failovers make it.
+void leap(Stage& stage, Duration by) {
+  stage.cluster.node(1).for_each_env([by](SimEnv& env) { env.wall_clock_error = by; });
+  stage.world.run_for(2s);
+}
+
+TEST(Staleness, ARestartedNodeReadsAndCommitsInThePresent) {
+  for (const bool writes : {false, true}) {
+    Stage stage({.nodes = 6, .settings = {.repair_after = 1h}});
+    const HttpRequest count = with_token(stage, 6, {.area = kValley, .counted = true});
+    stage.cluster.node(6).crash(Crash::process);
+    leap(stage, 50s);
+    ASSERT_EQ(stage.commit(1, {house_in(town(0)), house_in(town(1))}).status, 200);
+    stage.world.run_for(20s);
+    stage.cluster.node(6).start();
+    stage.world.isolate(6);
+    stage.world.after(10ms, [&] { stage.world.heal(); });
+    if (writes) {
+      EXPECT_EQ(stage.commit(6, {house_in(town(0)), house_in(town(1))}).status, 200);
+    } else {
+      EXPECT_EQ(stage.ask(6, count).document.count, 2);
+    }
+  }
+}
+
+TEST(Staleness, ANodeThatMissedALeapReadsAgain) {
+  Stage stage({.nodes = 6, .settings = {.repair_after = 1h}});
+  const HttpRequest search = with_token(stage, 6, {.area = kValley});
+  stage.world.isolate(6);
+  leap(stage, 50s);
+  ASSERT_EQ(stage.commit(1, {house_in(town(0))}).status, 200);
+  stage.world.run_for(10s);
+  stage.world.after(10ms, [&] { stage.world.heal(); });
+  EXPECT_EQ(stage.ask(6, search).document.features.size(), 1);
+}
+
+TEST(Staleness, AWokenLeaderOfALargeClusterAsksItsMajority) {
+  Stage stage({.nodes = 14, .settings = {.repair_after = 1h}});
+  const NodeId leader = stage.shard_of(0).leader, other = leader % 14 + 1;
+  const HttpRequest search = with_token(stage, leader, {.area = town(0)});
+  stage.world.run_for(1500ms);
+  stage.cluster.node(leader).pause(true);
+  stage.world.isolate(leader);
+  ASSERT_LT(stage.time_until_writable(other, town(0)), 3s);
+  stage.world.run_for(6s);
+  stage.cluster.node(leader).pause(false);
+  stage.world.after(500ms, [&] { stage.world.heal(); });
+  EXPECT_EQ(stage.ask(leader, search).document.features.size(), 1);
+}
+
+}  // namespace
+}  // namespace varde::sim

@@ -1,0 +1,67 @@
+"""Cursors, dates and receipts that reach back beyond the recent window, or beyond a deletion."""
+
+from datetime import UTC, datetime
+
+import pytest
+from cluster import wait_until
+from history_helpers import outlast_window
+from service import Service, insert, next_link, point, update
+
+
+@pytest.fixture
+def own(make_cluster):
+    return Service(make_cluster(nodes=1, recent_window="6s").url)
+
+
+def horizon(live):
+    return live.get("/cluster")["horizon"]
+
+
+def test_a_net_feed_keeps_its_two_moments_while_pages_follow(own):
+    roads = own.collection()
+    since = own.search(roads)["snapshot"]
+    commit = own.commit(*(insert(roads, point(10, i / 100)) for i in range(2000)))
+    last = [own.get("/changes", collections=roads, since=since, net="true", limit=1)]
+
+    def next_page_is_past_the_window():
+        last.append(own.get(next_link(last[-1])))
+        return horizon(own) > commit["commit"]
+
+    wait_until(next_page_is_past_the_window)
+    assert own.get(next_link(last[-1]))["commits"]
+
+
+def test_the_first_page_of_an_old_snapshot_keeps_it(own):
+    roads = own.collection()
+    commit = own.commit(insert(roads, point(1, 1)), insert(roads, point(2, 2)))["commit"]
+    wait_until(lambda: int(own.search(roads)["snapshot"], 16) > int(commit, 16) + 4.5e9)
+    first = own.search(roads, snapshot=commit, limit=1)
+    wait_until(lambda: horizon(own) > commit)
+    assert len(own.get(next_link(first))["features"]) == 1
+
+
+def test_a_date_does_not_reach_the_successor_of_a_deleted_collection(own):
+    roads = own.collection()
+    own.add(roads, point(1, 1))
+    date = datetime.now(UTC).isoformat()
+    own.call("DELETE", f"/collections/{roads}", 204)
+    own.collection(id=roads)
+    assert own.search(roads, 410, snapshot=date)["code"] == "collection-deleted"
+    assert own.get("/changes", 410, collections=roads, since=date)["code"] == "collection-deleted"
+
+
+@pytest.mark.parametrize(("harmless", "gained"), [(1, 1), (10, 3), (40, 1)])
+def test_an_old_receipt_names_what_its_answer_gained(own, harmless, gained):
+    wells = own.collection()
+    ids = own.add(wells, *(point(10, i, depth=1) for i in range(50)))
+    receipts = [
+        own.get(f"/collections/{wells}/count")["receipt"],
+        own.search(wells, properties="depth")["receipt"],
+    ]
+    own.commit(*(update(wells, one, note="b") for one in ids[:harmless]))
+    new = own.add(wells, *(point(11, i, depth=2) for i in range(gained)))
+    outlast_window(own)
+    for receipt in receipts:
+        refusal = own.commit(update(wells, new[0], depth=3), reads=[receipt], status=409)
+        assert sorted(conflict["id"] for conflict in refusal["conflicts"]) == sorted(new)
+        assert not refusal.get("incomplete")
