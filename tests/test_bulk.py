@@ -5,10 +5,12 @@ import json
 import re
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 import requests
 from cluster import DATA, VARDE, varde
+from osgeo import gdal
 
 
 def point(x, y, **members):
@@ -320,6 +322,10 @@ def test_real_data_makes_the_round_trip(cluster, tmp_path, name, layer, ending):
     load(cluster, layer, source, "--layer", layer, *(["--crs", "EPSG:3067"] if name == FINLAND else []))
     stored = exported(cluster, layer)
     convert = ["ogr2ogr", "-f", "GeoJSON", "-lco", "SIGNIFICANT_FIGURES=21", "/vsistdout/", source, layer]
+    if name == OSM:  # By default GDAL leaves some tags out.
+        settings = Path(gdal.FindFile("gdal", "osmconf.ini")).read_text()
+        (tmp_path / "osm.ini").write_text(re.sub(r"(?m)^(ignore|unsignificant)=", "#", settings))
+        convert += ["-oo", f"CONFIG_FILE={tmp_path / 'osm.ini'}"]
     original = source.read_bytes() if name == RIVERS else subprocess.check_output(convert)
     assert contents(stored) == contents(json.loads(original)["features"])
 

@@ -94,4 +94,5 @@ def test_a_spreadsheet_keeps_the_types_of_its_cells(cluster, tmp_path, driver):
                 mac.writestr(
                     part, plain.read(part).replace(b"<sheets>", b'<workbookPr date1904="1"/><sheets>')
                 )
-        assert "1904" in load(cluster, tmp_path.name, path.with_stem("mac"), check=False).stderr
+        load(cluster, "mac", path.with_stem("mac"))
+        assert rows_of(cluster, "mac")[0][1]["dug"] == "1991-06-06"  # Its days count from 1904.

@@ -60,6 +60,12 @@ std::vector<Key> sample_keys(std::FILE* file) {
   return sample;
 }
 
+Result<std::string> crs_named_in(std::FILE* file) {
+  RecordReader reader(file);
+  for (bool more = true; more;) more = !TRY(reader.next(kChunkBytes)).records.empty();
+  return reader.crs_name();
+}
+
 // A `crs` member may follow the features. A file whose end may hold one is read through once, so that
 // nothing is stored before the CRS is known.
 Result<std::string> crs_named_at_end(std::FILE* file, const std::string& path) {
@@ -69,21 +75,19 @@ Result<std::string> crs_named_at_end(std::FILE* file, const std::string& path) {
       end.find(R"("crs")") == Bytes::npos || path == "-")
     return std::string();
   const Stream again = TRY(open_stream(path, "r"));
-  RecordReader reader(again.get());
-  for (bool more = true; more;) more = !TRY(reader.next(kChunkBytes)).records.empty();
-  return reader.crs_name();
+  return crs_named_in(again.get());
 }
 
 std::string spelled(const std::string& crs) { return crs.empty() ? "longitude and latitude" : crs; }
 
 struct Reading : ImportOptions {
-  OwnWorkspace* own = nullptr;  // If it is atomic.
-  bool converted = false;
+  OwnWorkspace* own = nullptr;          // If it is atomic.
+  std::vector<std::string> conversion;  // The converter's arguments, if it is used.
 };
 
 Result<Bytes> read_feature(BytesView text, const Reading& options) {
   // The converter puts the reason in place of a record that it cannot read.
-  if (text.starts_with('"') && options.converted) return Error{Errc::invalid, json::unquote(text)};
+  if (text.starts_with('"') && !options.conversion.empty()) return Error{Errc::invalid, json::unquote(text)};
   Result<Bytes> parsed = parse_feature(text);
   if (!parsed && !simdjson::validate_utf8(text))
     return Error{Errc::invalid, "its text is not UTF-8: save the file as that, or convert it with iconv"};
@@ -151,8 +155,14 @@ class Import {
 
   Status run() {
     first_chunk_ = TRY(reader_.next(kChunkBytes));
-    if (reader_.crs_name().empty() && !reader_.by_line() && first_chunk_->text.size() >= kChunkBytes)
-      crs_at_end_ = TRY(crs_named_at_end(file_, options_.path));
+    if (!reader_.met_crs_member() && !reader_.by_line() && first_chunk_->text.size() >= kChunkBytes) {
+      if (options_.conversion.empty()) {
+        crs_at_end_ = TRY(crs_named_at_end(file_, options_.path));
+      } else {
+        const Converter again = TRY(Converter::start(options_.conversion));
+        crs_at_end_ = TRY(crs_named_in(again.output()));
+      }
+    }
     TRY(prepare_cluster());
     // No handler hears of a kill or a power cut.
     if (options_.own == nullptr && first_chunk_->text.size() >= kLongInputBytes)
@@ -398,12 +408,11 @@ Status read_and_store(Reading options) {
   Bytes head(2, '\0');
   if (pread(fileno(file.get()), head.data(), head.size(), 0) > 0) TRY(check_first_bytes(head));
   const std::string crs = short_crs_name(options.crs);
-  Converter converter =
-      TRY(Converter::start({"read", options.path, options.layer,
-                            crs.empty() && !options.crs.empty() ? "EPSG:4326" : crs, options.id_property}));
+  options.conversion = {"read", options.path, options.layer,
+                        crs.empty() && !options.crs.empty() ? "EPSG:4326" : crs, options.id_property};
+  Converter converter = TRY(Converter::start(options.conversion));
   // An empty input would be valid, and create the collection.
   if (std::ungetc(std::getc(converter.output()), converter.output()) == EOF) return converter.finish();
-  options.converted = true;
   Status imported = Import(options, converter.output()).run();
   // If the converter failed, the import saw only that its input ended early.
   if (std::feof(converter.output()) != 0) TRY(converter.finish());

@@ -46,11 +46,9 @@ binary::Write write_of(const LoadRecord& record, std::string_view collection, co
           .feature = record.feature};
 }
 
-bool is_own(const HttpResponse& reply) { return !find_header(reply.headers, "varde-session").empty(); }
-
 // Only the cluster's own refusal rules out every other try with that key, earlier or later.
 bool blames_the_records(const HttpResponse& reply) {
-  if (!is_own(reply)) return false;
+  if (!was_let_in(reply)) return false;
   if (reply.status == 404) return error_of(reply).detail.starts_with("write ");
   return reply.status == 400 || reply.status == 409 || reply.status == 413 || reply.status == 422;
 }
@@ -123,7 +121,8 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
     const std::string key = run == 0 ? retry_key : fmt::format("{}r{}", retry_key, run);
     reply = CO_TRY(co_await client_.send(transaction_request(mode_.workspace, key, transaction),
                                          {.near = key_of_record(batch[half], mode_), .token = &session_}));
-    const bool may_have_ended = reply.status == 403 ? is_own(reply) : half == 0 && blames_the_records(reply);
+    const bool may_have_ended =
+        reply.status == 403 ? was_let_in(reply) : half == 0 && blames_the_records(reply);
     if (!may_have_ended || run == mode_.earlier_runs) break;
   }
   if (reply.status == 200) {

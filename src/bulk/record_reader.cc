@@ -198,6 +198,7 @@ Status RecordReader::read_member() {
     return Done{};
   }
   const BytesView value = TRY(take_value());
+  met_crs_member_ |= name == R"("crs")";
   if (name == R"("crs")" && !value.starts_with("null")) TRY(take_crs(crs_named_by(value)));
   members_.append(members_.size() > 1 ? "," : "").append(name).append(":").append(value);
   return Done{};

@@ -38,6 +38,7 @@ class RecordReader {
   // These hold once next() has been called. A `crs` that follows the features may come with a later chunk.
   [[nodiscard]] bool by_line() const { return by_line_; }
   [[nodiscard]] const std::string& crs_name() const { return crs_name_; }  // From an old `crs` member.
+  [[nodiscard]] bool met_crs_member() const { return met_crs_member_; }    // Even one that is null.
   [[nodiscard]] uint64_t bytes_read() const { return bytes_read_ - unread().size(); }
 
  private:
@@ -60,7 +61,7 @@ class RecordReader {
   Bytes buffer_;
   size_t position_ = 0;
   uint64_t bytes_read_ = 0, number_ = 0;
-  bool started_ = false, by_line_ = false;
+  bool met_crs_member_ = false, started_ = false, by_line_ = false;
   Place place_ = Place::between_documents;
   Bytes members_;  // Of the document being read, apart from its features.
   bool has_features_ = false, has_crs_ = false, bare_array_ = false;

@@ -43,6 +43,29 @@ def _horizontal(crs: osr.SpatialReference) -> osr.SpatialReference:
     return flat
 
 
+def flat_code(crs: osr.SpatialReference) -> int | None:
+    return _epsg_code(_horizontal(crs))
+
+
+def _projects_alike(declared: osr.SpatialReference, code: int) -> bool:
+    """Whether a definition that calls itself by the code has that projection, whatever its datum."""
+    named = _horizontal(system(code))
+    area = named.GetAreaOfUse()
+    if not area or not declared.IsProjected() or not named.IsProjected():
+        return True
+    places = []
+    with trying():
+        for one in (named, declared):
+            if (into := osr.CreateCoordinateTransformation(_horizontal(one.CloneGeogCS()), one)) is None:
+                return True
+            places.append(
+                into.TransformPoint(
+                    area.west_lon_degree, area.south_lat_degree / 2 + area.north_lat_degree / 2
+                )[:2]
+            )
+    return not math.dist(*places) > 10
+
+
 def _agree(declared: osr.SpatialReference, code: int) -> bool:
     """Whether the same numbers mean the same places in both, all over the area that the code is made for."""
     named = _horizontal(system(code))
@@ -96,6 +119,8 @@ def resolve(declared: osr.SpatialReference | None, given: int | None) -> int | N
         return None
     flat = _horizontal(declared)
     if code := _epsg_code(declared) or _epsg_code(flat):
+        if not _projects_alike(flat, code):
+            raise Refusal(f"the file's CRS calls itself EPSG:{code}, but is another projection; correct it")
         return code
     if given and _agree(flat, given):
         return given

@@ -9,9 +9,9 @@ from itertools import islice
 
 from osgeo import osr
 
+from .fields import finite
 from .layers import Contents
-from .library import Refusal, beside, check, from_json, note
-from .sources import open_file
+from .library import Refusal, beside, check, from_json, note, open_file
 from .tables import TOP_ROWS, Parser, Row, filled, find_header, header_without_geometry, read_table
 
 SEPARATORS = ",;\t|"
@@ -32,8 +32,8 @@ def _parser(kind: str) -> Parser | None:
     if "json" in kind:
         return from_json
     parsers: dict[str, Parser] = {
-        "integer": int,
-        "real": lambda text: float(text.replace(",", ".")),
+        "integer": lambda text: int(text.replace("_", "?")),
+        "real": lambda text: finite(float(text.replace(",", ".").replace("_", "?"))),
         "date": _date,
     }
     return next(

@@ -4,11 +4,12 @@ import math
 import struct
 from collections.abc import Callable
 from contextlib import suppress
+from datetime import date
 from typing import Any
 
 from osgeo import _ogr, ogr
 
-from .library import Json, from_json, note
+from .library import Json, Refusal, excerpt, from_json, note
 
 # Takes a feature and a field's index. The module's own methods look each index up again, which is slower
 # than reading the value.
@@ -18,23 +19,24 @@ UTC = 100  # GDAL counts quarters of an hour from this. Zero and one mean that n
 _SINGLE = struct.Struct("f")
 
 
-def _finite(number: float) -> float | None:
+def finite(number: float) -> float | None:
     if math.isinf(number):
         note("JSON has no infinite numbers, so they are stored as null")
     return number if math.isfinite(number) else None
 
 
 def _real(feature: Any, index: int) -> float | None:
-    return _finite(_ogr.Feature_GetFieldAsDouble(feature, index))
+    return finite(_ogr.Feature_GetFieldAsDouble(feature, index))
 
 
-def _shortest_single(number: float) -> float | None:
+def shortest_single(number: float) -> float | None:
     """0.1 and not 0.10000000149."""
     for digits in range(6, 10):
         short = float(f"{number:.{digits}g}")
-        if _SINGLE.unpack(_SINGLE.pack(short))[0] == number:
-            return _finite(short)
-    return _finite(number)
+        with suppress(OverflowError):
+            if _SINGLE.unpack(_SINGLE.pack(short))[0] == number:
+                return finite(short)
+    return finite(number)
 
 
 def json_or_text(text: str) -> Json:
@@ -45,11 +47,17 @@ def json_or_text(text: str) -> Json:
 
 def _date(feature: Any, index: int) -> str:
     year, month, day, *_ = feature.GetFieldAsDateTime(index)
+    try:
+        date(min(max(year, 1), 9999), month, day)
+    except ValueError:
+        name = excerpt(feature.GetFieldDefnRef(index).GetName())
+        raise Refusal(f"the column {name} holds no real date, but {year}-{month}-{day}") from None
     return f"{year:04}-{month:02}-{day:02}"
 
 
 def _time(feature: Any, index: int) -> str:
     *_, hour, minute, second, zone = feature.GetFieldAsDateTime(index)
+    second = min(second, 59.999) if second < 60 else second
     text = f"{hour:02}:{minute:02}:{second:06.3f}".removesuffix(".000")
     if zone <= 1 or zone == UTC:
         return text + "Z" if zone == UTC else text
@@ -60,8 +68,8 @@ def _time(feature: Any, index: int) -> str:
 _BY_SUBTYPE: dict[tuple[int, int], Getter] = {
     (ogr.OFTInteger, ogr.OFSTBoolean): lambda f, i: bool(_ogr.Feature_GetFieldAsInteger64(f, i)),
     (ogr.OFTIntegerList, ogr.OFSTBoolean): lambda f, i: list(map(bool, f.GetFieldAsIntegerList(i))),
-    (ogr.OFTReal, ogr.OFSTFloat32): lambda f, i: _shortest_single(f.GetFieldAsDouble(i)),
-    (ogr.OFTRealList, ogr.OFSTFloat32): lambda f, i: list(map(_shortest_single, f.GetFieldAsDoubleList(i))),
+    (ogr.OFTReal, ogr.OFSTFloat32): lambda f, i: shortest_single(f.GetFieldAsDouble(i)),
+    (ogr.OFTRealList, ogr.OFSTFloat32): lambda f, i: list(map(shortest_single, f.GetFieldAsDoubleList(i))),
     (ogr.OFTString, ogr.OFSTJSON): lambda f, i: json_or_text(_ogr.Feature_GetFieldAsString(f, i)),
 }
 _BY_TYPE: dict[int, Getter] = {
@@ -73,7 +81,7 @@ _BY_TYPE: dict[int, Getter] = {
     ogr.OFTDateTime: lambda f, i: f"{_date(f, i)}T{_time(f, i)}",
     ogr.OFTIntegerList: _ogr.Feature_GetFieldAsIntegerList,
     ogr.OFTInteger64List: _ogr.Feature_GetFieldAsInteger64List,
-    ogr.OFTRealList: lambda f, i: list(map(_finite, f.GetFieldAsDoubleList(i))),
+    ogr.OFTRealList: lambda f, i: list(map(finite, f.GetFieldAsDoubleList(i))),
     ogr.OFTStringList: lambda f, i: f.GetFieldAsStringList(i) or [],
 }
 

@@ -4,15 +4,16 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from osgeo import _ogr, gdal, ogr, osr
+from osgeo import _ogr, ogr, osr
 
 from . import geometry
 from .fields import fields_of, getter
-from .flaws import check_geopackage
-from .library import ID_FIELD, NAMES_ITEM, Json, Refusal, check, errors, excerpt, from_json
-from .shapefile_parts import check_shapefile
+from .formats import open_layer
+from .library import ID_FIELD, NAMES_ITEM, Json, Refusal, check, excerpt, from_json, note
+from .opened import DAMAGED, Opened
 
-DAMAGED = "GDAL could not read the file: it is damaged, or not what its name's ending says"
+# What programs call a key column that only numbers the rows.
+ROW_NUMBERS = ("fid", "ogc_fid", "objectid", "rowid", "_rowid_")
 # Their headers say how many features there are, and a cut between two gives no error.
 COUNTED = ("FlatGeobuf",)
 
@@ -23,39 +24,13 @@ class Contents:
     records: Iterator[Json | Refusal]  # Each a GeoJSON feature, or why there is none.
 
 
-def open_dataset(path: str, *options: str) -> gdal.Dataset:
-    dataset = gdal.OpenEx(path, gdal.OF_VECTOR | gdal.OF_VERBOSE_ERROR, open_options=list(options))
-    if dataset is None:
-        errors.append("no driver takes it")
-    check(DAMAGED)
-    return dataset
-
-
-def layer_names(dataset: gdal.Dataset) -> list[str]:
-    return [dataset.GetLayer(index).GetName() for index in range(dataset.GetLayerCount())]
-
-
-def _shapefile_options(layer: ogr.Layer) -> list[str]:
-    # GDAL takes Windows' mark for its own code page to mean Latin-1, which has control codes for € and Š.
-    latin = layer.GetMetadataItem("SOURCE_ENCODING", "SHAPEFILE") == "ISO-8859-1"
-    # Without ADJUST_TYPE, an integer of 19 digits is read as a real number.
-    return ["ADJUST_TYPE=YES", *["ENCODING=CP1252"] * latin]
-
-
 def read_layer(path: str, name: str, given: int | None, id_property: str) -> Contents:
-    dataset = open_dataset(path)
-    driver = dataset.GetDriver().ShortName
-    if driver == "ESRI Shapefile":
-        check_shapefile(path, dataset.GetLayerByName(name), given)
-        dataset = open_dataset(path, *_shapefile_options(dataset.GetLayerByName(name)))
-    elif driver == "GPKG":
-        check_geopackage(dataset, dataset.GetLayerByName(name))
-    elif driver == "OSM":  # Otherwise the other layers' features pile up in memory.
-        dataset.ExecuteSQL(f"SET interest_layers = {name}")
-    layer = dataset.GetLayerByName(name)
-    crs = layer.GetSpatialRef()
+    opened = open_layer(path, name, given)
+    crs = opened.layer.GetSpatialRef() or opened.crs
+    if opened.layer.GetGeomType() == ogr.wkbNone:
+        note("the layer has no geometry")
     check(DAMAGED)
-    return Contents(crs, _features(dataset, layer, id_property))
+    return Contents(crs, _features(opened, id_property))
 
 
 def _property_names(layer: ogr.Layer) -> list[str]:
@@ -63,39 +38,60 @@ def _property_names(layer: ogr.Layer) -> list[str]:
     return [renamed.get(field.GetName(), field.GetName()) for field in fields_of(layer)]
 
 
-def _features(dataset: gdal.Dataset, layer: ogr.Layer, id_property: str) -> Iterator[Json | Refusal]:
-    driver, definition = dataset.GetDriver().ShortName, layer.GetLayerDefn()
-    names = _property_names(layer)
-    own = [field.GetName() for field in fields_of(layer)]
-    id_at = own.index(ID_FIELD) if ID_FIELD in own else -1
-    columns = [(i, names[i], getter(field)) for i, field in enumerate(fields_of(layer)) if i != id_at]
-    check_names_differ([name for _, name, _ in columns])
-    get_id = getter(definition.GetFieldDefn(id_at)) if id_at >= 0 else None
+def _key_property(opened: Opened, names: list[str], id_property: str) -> str:
+    """The name under which the key column is stored, if it is."""
+    key: str = opened.layer.GetFIDColumn()
+    if not key or key in names:
+        return ""
+    if key != id_property and opened.dataset.GetDriver().ShortName == "GPKG" and ID_FIELD not in names:
+        return ""  # It becomes the id.
+    if key == id_property or not key.lower().rstrip("_0123456789").startswith(ROW_NUMBERS):
+        return key
+    if ID_FIELD not in names:
+        note(f"the key column {excerpt(key)} is left out; --id-property makes it the ids")
+    return ""
+
+
+def _features(opened: Opened, id_property: str) -> Iterator[Json | Refusal]:
+    layer = opened.layer
+    driver, definition = opened.dataset.GetDriver().ShortName, layer.GetLayerDefn()
+    own, names = [field.GetName() for field in fields_of(layer)], _property_names(layer)
+    check_names_differ(own)
+    renamed = {name: new for name, new in zip(own, names, strict=True) if name != new}
+    check_names_differ([new for name, new in zip(own, names, strict=True) if name != ID_FIELD])
+    columns = [(i, own[i], opened.getters.get(own[i], getter(one))) for i, one in enumerate(fields_of(layer))]
     shapes = [(i, definition.GetGeomFieldDefn(i).GetName()) for i in range(1, definition.GetGeomFieldCount())]
-    key_wanted = id_property and id_property == layer.GetFIDColumn() and id_property not in names
+    key = _key_property(opened, own, id_property)
+    keyed = driver == "GPKG" and ID_FIELD not in own
     has_value, is_null = _ogr.Feature_IsFieldSetAndNotNull, _ogr.Feature_IsFieldNull
-    count = 0
-    while (feature := layer.GetNextFeature()) is not None and not errors:
-        count += 1
+
+    def record_of(feature: ogr.Feature) -> Json:
         properties = {}
         for index, name, get in columns:
             if has_value(feature, index):
                 properties[name] = get(feature, index)
-            elif is_null(feature, index):
+            elif name in opened.getters or is_null(feature, index):
                 properties[name] = None
-        record: Json = {"type": "Feature", "properties": properties}
-        if get_id is not None:
-            record["id"] = get_id(feature, id_at) if has_value(feature, id_at) else None
-        elif driver == "GPKG":
-            record["id"] = feature.GetFID()
-        if key_wanted:
-            properties[id_property] = feature.GetFID()
+        if opened.amend:
+            opened.amend(feature, properties)
+        identity = properties.pop(ID_FIELD, feature.GetFID() if keyed else None)
+        if renamed:
+            properties = {renamed.get(name, name): value for name, value in properties.items()}
+        if key:
+            properties[key] = feature.GetFID()
+        for index, name in shapes:
+            properties[name] = _geometry(feature.GetGeomFieldRef(index))
+        shape = _geometry(feature.GetGeometryRef())
+        return {"type": "Feature", "id": identity, "properties": properties, "geometry": shape}
+
+    count = 0
+    while (feature := layer.GetNextFeature()) is not None:
+        count += 1
         try:
-            record["geometry"] = _geometry(feature.GetGeometryRef())
-            for index, name in shapes:
-                properties[name] = _geometry(feature.GetGeomFieldRef(index))
+            record = record_of(feature)
         except Refusal as refusal:
             record = refusal
+        check(DAMAGED)
         yield record
     check(DAMAGED)
     if driver in COUNTED and count < layer.GetFeatureCount(force=False):

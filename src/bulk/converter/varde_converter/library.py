@@ -3,22 +3,35 @@
 import io
 import json
 import os
+import re
 import sys
+import zipfile
 from collections.abc import Iterator
 from contextlib import contextmanager, redirect_stderr
 from functools import cache
-from typing import Any
+from typing import IO, Any
 
 from osgeo import gdal
 
 Json = Any
+
+ARCHIVE = "/vsizip/{"
 
 # Few formats keep ids of every kind, so exported files carry them in this field.
 ID_FIELD = "varde_id"
 # A layer's metadata item: the properties' names, by the names of fields that could not have them.
 NAMES_ITEM = "VARDE_NAMES"
 
+_HARMLESS = re.compile(
+    "processing may be really slow|invalid winding order"
+    "|Non closed ring"  # Such a record is refused by itself.
+    "|application_id|user_version|referenced in gpkg_contents"  # A GeoPackage's labels.
+    "|^Field format '.*' not supported|^geometry column '.*' of type"  # sqlite.py reads these columns.
+    "|^Unsupported column type"
+)
+
 errors: list[str] = []  # Since the last check().
+_strict = False
 
 
 class Refusal(Exception):
@@ -39,6 +52,13 @@ def beside(path: str, ending: str) -> str | None:
     """The file that has the same name and this ending, if there is one."""
     names = (os.path.splitext(path)[0] + case for case in (ending, ending.upper()))
     return next((name for name in names if gdal.VSIStatL(name)), None)
+
+
+def open_file(path: str) -> IO[bytes]:
+    if not path.startswith(ARCHIVE):
+        return open(path, "rb")
+    archive, _, member = path.removeprefix(ARCHIVE).partition("}/")
+    return zipfile.ZipFile(archive).open(member)
 
 
 def excerpt(text: str) -> str:
@@ -75,11 +95,18 @@ def trying() -> Iterator[None]:
         gdal.PopErrorHandler()
 
 
+def distrust_warnings() -> None:
+    """For reading: GDAL only warns of most values that it cuts or leaves out."""
+    global _strict
+    _strict = True
+
+
 def _hear(level: int, _number: int, message: str) -> None:
-    # Text that is lost in recoding, and a date that cannot be read, get only a warning.
-    if level >= gdal.CE_Failure or "converted correctly" in message or "Invalid content" in message:
+    if level < gdal.CE_Warning or (level == gdal.CE_Warning and _HARMLESS.search(message)):
+        return
+    if level >= gdal.CE_Failure or _strict:
         errors.append(message)
-    elif level == gdal.CE_Warning and note.cache_info().currsize < 100:
+    elif note.cache_info().currsize < 100:
         note(f"GDAL: {message}")
 
 

@@ -6,8 +6,9 @@ from collections.abc import Sequence
 
 from osgeo import ogr
 
-from . import geometry
-from .library import Json, Refusal, excerpt, trying
+from . import crs, geometry
+from .fields import json_or_text
+from .library import Json, Refusal, excerpt, to_json, trying
 
 SHAPES = ("wkt", "geometry", "geom", "the_geom", "wkt_geom")
 DEGREES = (("longitude", "lon", "lng", "long"), ("latitude", "lat"))
@@ -16,6 +17,10 @@ ADVICE = "it needs a column WKT, or lon and lat, or x and y"
 
 _SRID = re.compile(r"SRID=(\d+);", re.IGNORECASE)
 _NESTING = re.compile(r"[()]|EMPTY", re.IGNORECASE)
+_PATH = re.compile(r"\(([^()]*)\)")
+_POSITION = re.compile(r"(?<=[(,])\s*[-+.\d][^(),]*")
+_NUMBER = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?|nan", re.ASCII | re.IGNORECASE)
+_MEANT_AS_SHAPE = re.compile(r"\{|SRID=|0[01][0-9a-f]{8}|[a-z]{3,}( [zm]+)? ?\([-+.\d(]", re.IGNORECASE)
 _HEX = re.compile(r"01(?:[0-9a-fA-F]{2}){8,}")
 _HAS_SRID = 0x20  # In the last byte of the type of PostGIS's WKB.
 _GROUPED = re.compile(r"[-+]?[1-9]\d{0,2},\d{3}")
@@ -31,7 +36,13 @@ def _text(cell: Json) -> str:
 
 
 def _from_wkt(text: str) -> ogr.Geometry | None:
-    """GDAL ignores whatever follows the first geometry."""
+    """GDAL ignores whatever follows the first geometry or a number, and makes up missing heights."""
+    for path in _PATH.findall(text):
+        positions = [position.split() for position in path.split(",") if "EMPTY" not in position.upper()]
+        if not all(_NUMBER.fullmatch(number) for position in positions for number in position):
+            return None
+    if len({len(position.split()) for position in _POSITION.findall(text)}) > 1:
+        return None
     depth = 0
     for mark in _NESTING.finditer(text):
         depth += {"(": 1, ")": -1}.get(mark[0], 0)
@@ -40,15 +51,24 @@ def _from_wkt(text: str) -> ogr.Geometry | None:
     return None
 
 
-def parse_shape(text: str) -> tuple[ogr.Geometry | None, int | None]:
+def _from_json(text: str) -> tuple[Json, int | None]:
+    """It is passed on as it is, since GDAL leaves out the parts that it cannot read."""
+    shape = json_or_text(text)
+    if not isinstance(shape, dict) or shape.get("type") not in geometry.TYPES:
+        return None, None
+    if (member := shape.pop("crs", None)) is None:
+        return shape, None
+    point = ogr.CreateGeometryFromJson(to_json({"type": "Point", "coordinates": [0, 0], "crs": member}))
+    named = point and point.GetSpatialReference()
+    code = crs.flat_code(named) if named else None
+    return (shape, code) if code else (None, None)
+
+
+def parse_shape(text: str) -> tuple[ogr.Geometry | Json, int | None]:
     """From WKT, GeoJSON or WKB in hex digits, with the EPSG code that PostGIS puts in them."""
     with trying():
         if text.startswith("{"):
-            shape = ogr.CreateGeometryFromJson(text)
-            # Without the member, GDAL assumes WGS 84.
-            named = shape.GetSpatialReference() if shape is not None and '"crs"' in text else None
-            number = named.GetAuthorityCode(None) if named else None
-            return shape, int(number) if number and number.isdigit() else None
+            return _from_json(text)
         if _HEX.fullmatch(text):
             wkb, code = bytearray.fromhex(text), None
             if wkb[4] & _HAS_SRID:
@@ -94,8 +114,8 @@ class Places:
             if shape is not None and self.code and not code:
                 raise Refusal(f"its geometry names no CRS, and that of other rows is EPSG:{self.code}")
             if shape is not None:
-                return geometry.from_ogr(shape), [self.shape]
-            if not self.axes:
+                return shape if isinstance(shape, dict) else geometry.from_ogr(shape), [self.shape]
+            if not self.axes or _MEANT_AS_SHAPE.match(text):
                 if text:
                     raise self._unreadable(self.shape, text, "is not WKT")
                 return None, [self.shape]

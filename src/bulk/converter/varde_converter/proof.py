@@ -8,8 +8,9 @@ from osgeo import osr
 
 from . import crs, shapefile
 from .columns import Field, as_text
-from .layers import layer_names, open_dataset
+from .formats import open_any
 from .library import Json, Refusal, from_json, note, quietly, to_json
+from .opened import layer_names
 from .reader import contents_of
 from .sources import TEXT_TABLES, Source, ending_of
 from .survey import Kind, Survey
@@ -18,7 +19,7 @@ from .survey import Kind, Survey
 def _source(path: Path, count: int) -> Source | None:
     if ending_of(path.name) in TEXT_TABLES:
         return Source(str(path), path.stem)
-    dataset = open_dataset(str(path))
+    dataset = open_any(str(path))
     counts = {name: dataset.GetLayerByName(name).GetFeatureCount() for name in layer_names(dataset)}
     if sum(counts.values()) < count:
         raise Refusal(

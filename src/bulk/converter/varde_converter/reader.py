@@ -5,13 +5,15 @@ import shutil
 import sys
 import zipfile
 import zlib
+from xml.etree.ElementTree import ParseError
 
 from . import crs
 from .csv_reader import read_csv
-from .layers import DAMAGED, Contents, read_layer
-from .library import Json, Refusal, to_json
+from .layers import Contents, read_layer
+from .library import Json, Refusal, distrust_warnings, open_file, to_json
+from .opened import DAMAGED
 from .sheets import read_sheet
-from .sources import SPREADSHEETS, TEXT_TABLES, Source, choose, ending_of, open_file
+from .sources import SPREADSHEETS, TEXT_TABLES, Source, choose, ending_of
 
 
 def _encoded(record: Json | Refusal) -> bytes:
@@ -49,8 +51,9 @@ def _print(source: Source, given: int | None, id_property: str) -> None:
 
 
 def read(path: str, layer: str, crs_name: str, id_property: str) -> None:
+    distrust_warnings()
     try:
         # GDAL cannot mistake an absolute path for a connection string.
         _print(choose(os.path.abspath(path), layer), crs.code_in(crs_name), id_property)
-    except (zipfile.BadZipFile, zlib.error) as error:
+    except (zipfile.BadZipFile, zlib.error, ParseError) as error:
         raise Refusal(f"{DAMAGED}: {error}") from None

@@ -1,4 +1,4 @@
-"""Whether the files of a Shapefile are whole and agree. GDAL gives nulls for what they lack, and no error."""
+"""Opens a Shapefile whose files are whole and agree. GDAL gives nulls for what they lack, and no error."""
 
 import struct
 from collections.abc import Iterator
@@ -7,7 +7,8 @@ from pathlib import PurePath
 
 from osgeo import gdal, ogr
 
-from .library import Refusal, beside
+from .library import Refusal, beside, excerpt
+from .opened import Opened, open_dataset
 
 _HEADER, _ENTRY = 100, struct.Struct(">2I")  # Of the .shp and .shx files, which count in words of two bytes.
 
@@ -49,6 +50,19 @@ def _count_rows(table: _Part) -> int:
     return int(rows)
 
 
+def _kinds(table: _Part) -> list[str]:
+    """The letters of its fields' types."""
+    fields = table.read(32, int.from_bytes(table.read(8, 2), "little") - 32)
+    return [chr(kind) for kind in fields[11::32]]
+
+
+def _logical(feature: ogr.Feature, index: int) -> bool | None:
+    text = feature.GetFieldAsString(index).upper()
+    if text not in ("T", "Y", "1", "F", "N", "0", "?"):
+        raise Refusal(f"the column {excerpt(feature.GetFieldDefnRef(index).GetName())} holds no boolean")
+    return None if text == "?" else text in "TY1"
+
+
 def _count_shapes(shapes: _Part, index: _Part) -> int:
     count = (index.size - _HEADER) // _ENTRY.size
     for number, (start, length) in enumerate(_ENTRY.iter_unpack(index.read(_HEADER, count * _ENTRY.size)), 1):
@@ -67,12 +81,31 @@ def _main_file(path: str, layer: str) -> str:
     return f"/vsizip/{{{path}}}/" + next(name for name in names if PurePath(name).stem == layer)
 
 
-def check_shapefile(path: str, layer: ogr.Layer, given: int | None) -> None:
-    path = _main_file(path, layer.GetName())
-    with _opened(path, ".dbf") as table:
+def open_layer(path: str, layer: ogr.Layer, given: int | None) -> Opened:
+    main = _main_file(path, layer.GetName())
+    with _opened(main, ".dbf") as table:
         rows = _count_rows(table)
-    if path.lower().endswith(".dbf") and not beside(path, ".shp"):
-        return
+        kinds = _kinds(table)
+    if not main.lower().endswith(".dbf") or beside(main, ".shp"):
+        _check_shapes(main, rows, layer, given)
+    # Without ADJUST_TYPE, an integer of 19 digits is read as a real number.
+    options = ["ADJUST_TYPE=YES"]
+    # GDAL takes Windows' mark for its own code page to mean Latin-1, which has control codes for € and Š.
+    if layer.GetMetadataItem("SOURCE_ENCODING", "SHAPEFILE") == "ISO-8859-1":
+        options.append("ENCODING=CP1252")
+    dataset = open_dataset(path, *options)
+    opened = Opened(dataset, dataset.GetLayerByName(layer.GetName()))
+    for field, kind in zip(opened.layer.schema, kinds, strict=False):
+        if kind == "L":
+            opened.getters[field.GetName()] = _logical
+        elif kind not in "CNFD":
+            raise Refusal(
+                f"the column {excerpt(field.GetName())} has dBASE's type {kind}, which GDAL misreads"
+            )
+    return opened
+
+
+def _check_shapes(path: str, rows: int, layer: ogr.Layer, given: int | None) -> None:
     with _opened(path, ".shp") as shapes, _opened(path, ".shx") as index:
         count = _count_shapes(shapes, index)
     if rows != count:

@@ -1,22 +1,23 @@
 """Finds the layer to read in a file, a folder or a zip archive."""
 
 import os
+import re
 import zipfile
 from dataclasses import dataclass
 from pathlib import PurePath
-from typing import IO
 
 from osgeo import gdal
 
-from .layers import layer_names, open_dataset
-from .library import Refusal, trying
+from .formats import open_any
+from .library import ARCHIVE, Refusal, note, open_file, trying
+from .opened import layer_names
 
-ARCHIVE = "/vsizip/{"
 TEXT_TABLES = {".csv", ".tsv", ".psv", ".txt"}
 SPREADSHEETS = {".xlsx", ".xlsm", ".xls", ".ods"}
-GEOJSON = {".geojson", ".geojsonl", ".geojsons", ".ndjson"}
+GEOJSON = {".geojson", ".geojsonl", ".geojsons", ".geojsonseq", ".jsonl", ".ndjson"}
 # What is looked for among several files. The others are notes, or parts of these.
 DATASETS = {".shp", ".gpkg", ".fgb", ".gdb", ".gml", ".kml", ".gpx", ".tab", ".mif", ".sqlite", ".dxf"}
+DATASETS |= {".kmz", ".osm", ".pbf", ".shz", ".dgn", ".jml", ".sos", ".topojson", ".mdb", ".parquet"}
 DATASETS |= TEXT_TABLES - {".txt"} | SPREADSHEETS | GEOJSON
 
 
@@ -31,11 +32,20 @@ def ending_of(path: str) -> str:
     return PurePath(path).suffix.lower()
 
 
-def open_file(path: str) -> IO[bytes]:
-    if not path.startswith(ARCHIVE):
-        return open(path, "rb")
-    archive, _, member = path.removeprefix(ARCHIVE).partition("}/")
-    return zipfile.ZipFile(archive).open(member)
+def _is_geojson(path: str) -> bool:
+    with trying():
+        return bool(gdal.IdentifyDriverEx(path, gdal.OF_VECTOR, allowed_drivers=["GeoJSON", "GeoJSONSeq"]))
+
+
+def _holds_features(path: str) -> bool:
+    if ending_of(path) == ".zip":
+        note(f"{PurePath(path).name} is not looked into; unpack it to import its layers")
+    if ending_of(path) != ".json":
+        return ending_of(path) in DATASETS
+    with open_file(path) as file:  # It may as well describe the other files.
+        return _is_geojson(path) or bool(
+            re.search(rb'"(Feature|FeatureCollection|features)"', file.read(1 << 20))
+        )
 
 
 def _datasets(path: str) -> list[str]:
@@ -48,19 +58,17 @@ def _datasets(path: str) -> list[str]:
     files = [PurePath(name) for name in names if not name.endswith("/")]
     files = [file for file in files if not any(part.startswith((".", "__MACOSX")) for part in file.parts)]
     found = {file.parent if ending_of(str(file.parent)) == ".gdb" else file for file in files}
-    known = [file for file in found if len(found) == 1 or ending_of(str(file)) in DATASETS]
+    known = [file for file in found if len(found) == 1 or _holds_features(f"{root}/{file}")]
     return [f"{root}/{file}" for file in sorted(known)] or [root]
 
 
 def _sources(path: str) -> list[Source]:
     stem = PurePath(path).stem
-    with trying():
-        driver = gdal.IdentifyDriverEx(path, gdal.OF_VECTOR, allowed_drivers=["GeoJSON", "GeoJSONSeq"])
-    if ending_of(path) in GEOJSON or (driver and ending_of(path) != ".csv"):
+    if ending_of(path) in {*GEOJSON, ".json"} or (ending_of(path) != ".csv" and _is_geojson(path)):
         return [Source(path, stem, is_geojson=True)]
     if ending_of(path) in TEXT_TABLES:
         return [Source(path, stem)]
-    return [Source(path, name) for name in layer_names(open_dataset(path))]
+    return [Source(path, name) for name in layer_names(open_any(path))]
 
 
 def choose(path: str, layer: str) -> Source:

@@ -43,7 +43,9 @@ def header_without_geometry(top: Sequence[Row]) -> Row:
 
     def looks_placed(cells: Sequence[Json]) -> bool:
         decimals = sum(bool(_DECIMAL.fullmatch(cell)) for cell in cells)
-        return decimals >= 2 or filled(cells) > filled(names) + 1 or any(parse_shape(c)[0] for c in cells)
+        return (
+            decimals >= 2 or filled(cells) > filled(names) + 1 or any(parse_shape(str(c))[0] for c in cells)
+        )
 
     headless = sum(bool(_WHOLE_DEGREES.fullmatch(name)) for name in names) >= 2
     if headless or any(looks_placed(cells) for _, cells in rows):
@@ -70,6 +72,8 @@ def read_table(
     plain = Places(names)
     code = next(filter(None, (plain.code_in(cells) for _, cells in first if len(cells) >= len(names))), None)
     if code:
+        if declared is not None and (own := crs.resolve(declared, given)) not in (None, code):
+            raise Refusal(f"the rows are in EPSG:{code}, but the .prj file says EPSG:{own}")
         declared = crs.system(code)
     system = crs.system(given) if given else declared
     places = Places(names, projected=bool(system and system.IsProjected()))

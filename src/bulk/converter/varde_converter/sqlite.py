@@ -1,0 +1,125 @@
+"""GeoPackage and SQLite, where any column can hold any value, and GDAL cuts it to the column's type."""
+
+import re
+from collections.abc import Iterator
+
+from osgeo import gdal, ogr
+
+from .fields import fields_of, finite, shortest_single
+from .library import Json, Refusal, check, excerpt
+from .opened import DAMAGED, Opened
+
+_NO_INTEGER = "typeof({0}) IN ('real','text','blob')"
+_MISFITS = {
+    ogr.OFTInteger: _NO_INTEGER + " OR {0} NOT BETWEEN -2147483648 AND 2147483647",
+    ogr.OFTInteger64: _NO_INTEGER,
+    ogr.OFTReal: "typeof({0}) IN ('text','blob') OR typeof({0}) = 'integer' AND {0} != CAST({0} AS REAL)",
+    ogr.OFTString: "typeof({0}) = 'blob' OR instr(CAST({0} AS BLOB), x'00')",
+}
+_NO_BOOLEAN = "{0} NOT IN (0, 1)"
+_MOMENT = re.compile(
+    r"(\d{4})[-/](\d\d)[-/](\d\d)(?:[T ](\d\d:\d\d)(:\d\d)?(\.\d+)?(Z|[-+]\d\d)?:?(\d\d)?)?", re.ASCII
+)
+
+
+def _quoted(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
+
+
+def _select(dataset: gdal.Dataset, query: str) -> Iterator[ogr.Feature]:
+    found = dataset.ExecuteSQL(query)
+    check(DAMAGED)
+    try:
+        yield from iter(found.GetNextFeature, None) if found is not None else ()
+    finally:
+        dataset.ReleaseResultSet(found)
+
+
+def _check_values(dataset: gdal.Dataset, table: str, fields: list[ogr.FieldDefn]) -> None:
+    tests = [
+        _NO_BOOLEAN if one.GetSubType() == ogr.OFSTBoolean else _MISFITS[one.GetType()] for one in fields
+    ]
+    cases = " ".join(
+        f"WHEN {tests[at].format(_quoted(one.GetName()))} THEN {at}" for at, one in enumerate(fields)
+    )
+    [index] = [row.GetField(0) for row in _select(dataset, f"SELECT min(CASE {cases} END) FROM {table}")]
+    if index is not None:
+        field = fields[int(index)]
+        raise Refusal(
+            f"the column {excerpt(field.GetName())} has the type {field.GetTypeName()} but holds other "
+            "values, which GDAL would cut; correct them, or make it a column of text"
+        )
+
+
+def _moment(name: str, value: Json) -> str:
+    if not (parts := _MOMENT.fullmatch(str(value))):
+        raise Refusal(f"the column {excerpt(name)} holds {excerpt(str(value))}, which is not a date")
+    year, month, day, time, seconds, fraction, zone, minutes = parts.groups("")
+    if zone not in ("", "Z"):
+        zone += f":{minutes or '00'}"
+    time = time and f"T{time}{seconds or ':00'}{fraction if fraction.strip('.0') else ''}{zone}"
+    return f"{year}-{month}-{day}{time}"
+
+
+def _value(name: str, field: ogr.FieldDefn | None, stored: str) -> Json:
+    """From its type and its exact text."""
+    kind, _, text = stored.partition(" ")
+    if kind == "null":
+        return None
+    value: Json = text
+    if kind == "text":
+        value = bytes.fromhex(text).decode(errors="surrogateescape")
+    elif kind != "blob":
+        value = int(text) if kind == "integer" else finite(float(text))
+    if field is not None and field.GetType() in (ogr.OFTDate, ogr.OFTDateTime):
+        return _moment(name, value)
+    if field is not None and field.GetSubType() == ogr.OFSTFloat32 and isinstance(value, float):
+        return shortest_single(value)
+    return value
+
+
+def open_table(dataset: gdal.Dataset, name: str) -> Opened:
+    layer, table = dataset.GetLayerByName(name), _quoted(name)
+    fields = {field.GetName(): field for field in fields_of(layer)}
+    definition, key = layer.GetLayerDefn(), layer.GetFIDColumn()
+    shapes = [definition.GetGeomFieldDefn(at).GetName() for at in range(definition.GetGeomFieldCount())]
+    others = {one.lower() for one in (key, *shapes)}
+    types = {row["name"]: row["type"] for row in _select(dataset, f"PRAGMA table_info({table})")}
+
+    def is_narrowed(field: ogr.FieldDefn) -> bool:
+        """Outside a GeoPackage, every integer may have 64 bits."""
+        plain = dataset.GetDriver().ShortName != "GPKG" and field.GetSubType() != ogr.OFSTBoolean
+        return bool(plain and field.GetType() == ogr.OFTInteger)
+
+    def is_misread(column: str) -> bool:
+        if (field := fields.get(column)) is None:
+            return column.lower() not in others
+        if field.GetType() == ogr.OFTString:  # Also a type that GDAL does not know.
+            return not re.search("CHAR|CLOB|TEXT|JSON", types[column].upper())
+        is_dated = field.GetType() in (ogr.OFTDate, ogr.OFTDateTime)
+        return is_dated or field.GetSubType() == ogr.OFSTFloat32 or is_narrowed(field)
+
+    exact = [column for column in types if is_misread(column)]
+    checked = [one for column, one in fields.items() if column in types and column not in exact]
+    checked = [
+        one for one in checked if one.GetType() in _MISFITS and "deflate" not in types[one.GetName()].lower()
+    ]
+    if checked:
+        _check_values(dataset, table, checked)
+    if not exact:
+        return Opened(dataset, layer)
+    layer.SetIgnoredFields([column for column in exact if column in fields])
+    cell = "typeof({0}) || ' ' || CASE WHEN typeof({0}) IN ('text','blob') THEN hex({0}) ELSE quote({0}) END"
+    cells = ", ".join(f"{cell.format(_quoted(column))} AS c{at}" for at, column in enumerate(exact))
+    rows = _select(
+        dataset, f"SELECT {cells}, '' || {_quoted(key) if key else 0} AS k FROM {table} NOT INDEXED"
+    )
+
+    def amend(feature: ogr.Feature, properties: Json) -> None:
+        row = next(rows, None)
+        if row is None or (key and row["k"] != str(feature.GetFID())):
+            raise Refusal(f"the rows of {excerpt(name)} come in no steady order; save them as a table")
+        for at, column in enumerate(exact):
+            properties[column] = _value(column, fields.get(column), row.GetFieldAsString(at))
+
+    return Opened(dataset, layer, getters=dict.fromkeys(exact, lambda *_: None), amend=amend)
