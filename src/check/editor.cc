@@ -328,7 +328,7 @@ Task<> Editor::land() {
       co_return;
     }
     if (reply.status == 0 && reply.in_doubt) co_return doubts_.push_back({std::move(open_.edit), commit});
-    if (reply.status == 0 || raced) co_return;
+    if (reply.status == 0 || reply.status == 410 || raced) co_return;
     const bool needs_new_approval = open_.edit.needs_approval && reply.document.conflicts.empty();
     if (reply.status == 409 && !needs_new_approval && recorder.options.calm &&
         recorder.options.editors == 1 && reply.call.answered < held_until &&

@@ -146,7 +146,10 @@ Task<Reply> User::insist(HttpRequest request, std::vector<int> expected, Repeat 
 
   Result<Document> document = parse_reply(request, reply.response);
   const std::string_view token = find_header(reply.response.headers, "varde-session");
-  const bool is_expected = std::ranges::count(expected, reply.response.status) > 0;
+  // A workspace from before an upgrade cannot tell whether it wrote to a collection that has been deleted.
+  const bool may_have_lost_edits = recorder_.options.of_any_format && request.target.ends_with("/commit") &&
+                                   document && document->code == "collection-deleted";
+  const bool is_expected = may_have_lost_edits || std::ranges::count(expected, reply.response.status) > 0;
   // A request that outlasts a very short recent window loses the history that it is working on. A caller that
   // expects 410 judges it by itself, since a pin must hold however slow the read is.
   if (!is_expected && reply.response.status == 410 &&

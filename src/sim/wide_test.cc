@@ -67,21 +67,25 @@ TEST_F(WideCommit, IsFinishedForItsCoordinatorByAFewOfItsParts) {
   EXPECT_LT(sent_[VoteRequest::kVerb], 2 * kNodes * kShards);
 }
 
-TEST_F(WideCommit, IsFinishedSoonThoughItsAnchorHasHeardTheOutcome) {
-  for (NodeId victim = 1; victim <= 2; ++victim) {
-    const std::string everything = stage_.search(3, {0, 0, 80, 44}).document.receipt;
-    const HttpRequest commit =
-        check::post("/transactions", check::transaction_body({everything}, {house_in(town(0))}));
-    sent_.clear();
-    Scope scope;
-    start(stage_.cluster.clients(), scope, stage_.cluster.send(victim - 1, commit, 1h));
-    ASSERT_TRUE(stage_.world.run_until([&] { return sent_[FinishRequest::kVerb] > 0; }));
-    stage_.world.run_for(20us);
-    stage_.cluster.node(victim).crash(Crash::process);
-    EXPECT_LT(stage_.time_until_writable(3, {0, 0, 80, 44}), 5s);
-    stage_.cluster.node(victim).start();
-    stage_.world.run_for(10s);
-  }
+// A hold makes the anchor refuse, so it has no recovery of its own to run.
+TEST_F(WideCommit, IsUndoneSoonThoughItsAnchorHasRefused) {
+  constexpr check::Area kCorner{0, 0, 1, 1};
+  const std::string root = stage_.open_workspace();
+  ASSERT_EQ(stage_.ask(1, check::get(root + check::items_target({.area = kCorner}, 10))).status, 200);
+  const std::string everything = stage_.search(1, {0, 0, 80, 44}).document.receipt;
+  ASSERT_EQ(stage_.ask(1, check::post(root + "/hold")).status, 200);
+  sent_.clear();
+  Scope scope;
+  const HttpRequest commit =
+      check::post("/transactions", check::transaction_body({everything}, {house_in(kCorner)}));
+  start(stage_.cluster.clients(), scope, stage_.cluster.send(0, commit, 1h));
+  ASSERT_TRUE(stage_.world.run_until([&] { return sent_[VoteRequest::kVerb] > kShards / 2; }));
+  stage_.world.run_for(150us);
+  stage_.cluster.node(1).crash(Crash::process);
+  stage_.world.run_for(6s);
+  uint64_t prepared = 0;
+  for (const ShardState& shard : stage_.cluster.shards(2)) prepared += shard.prepared;
+  EXPECT_EQ(prepared, 0);
 }
 
 }  // namespace
