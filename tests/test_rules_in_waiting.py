@@ -110,8 +110,8 @@ def test_clients_do_not_take_rules_that_vanished_for_rules_that_stand(site):
         site.patch(names[1], 202, RULES)  # By its end, both have had their own 202.
         list(pool.map(lambda name: site.patch(name, 200, {"enforce": False}), names))
         with pytest.raises(library.Conflict):
-            python.result()
-        assert "another request ended the check" in shell.result().stderr
+            python.result(timeout=30)
+        assert "another request ended the check" in shell.result(timeout=30).stderr
 
 
 def test_the_repeat_of_a_202_gives_the_verdict(site):
