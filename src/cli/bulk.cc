@@ -60,10 +60,8 @@ void add_export_command(CLI::App& app) {
   command.add_option("--bbox", options->bbox, "WEST,SOUTH,EAST,NORTH in the collection's coordinates");
   command.add_option("--filter", options->filter, "CQL2 text");
   CLI::Option* snapshot =
-      command.add_option("--snapshot", options->snapshot, "A timestamp or a date that is still kept [now]")
-          ->check(not_empty());
+      command.add_option("--snapshot", options->snapshot, "A timestamp or a date that is still kept [now]");
   command.add_option("--workspace", options->workspace, "Export the map as this workspace sees it")
-      ->check(not_empty())
       ->excludes(snapshot);
   command.callback([options, remote] {
     options->cluster = {.urls = {remote->url}, .http = remote->http};

@@ -21,9 +21,4 @@ CLI::Validator as_seconds() {
   return {to_seconds, "[s|m|h|d]"};
 }
 
-CLI::Validator not_empty() {
-  return {[](const std::string& text) { return text.empty() ? "expected a value, but it is empty" : ""; },
-          ""};
-}
-
 }  // namespace varde

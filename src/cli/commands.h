@@ -39,7 +39,6 @@ T exit_on_error(Result<T> result) {
 
 // Makes an option take "90s", "5m", "12h" or "7d", and gives the number of seconds.
 CLI::Validator as_seconds();
-CLI::Validator as_bytes();   // Likewise for "64KB" or "2GB".
-CLI::Validator not_empty();  // For an option whose absence has a meaning, since a variable may be unset.
+CLI::Validator as_bytes();  // Likewise for "64KB" or "2GB".
 
 }  // namespace varde

@@ -23,9 +23,8 @@ struct QueryOptions {
         ->expected(4)
         ->allow_extra_args(false);
     command->add_option("--filter", filter, "CQL2 text");
-    command->add_option("--snapshot", snapshot, "A recent or pinned timestamp")->check(not_empty());
-    command->add_option("--workspace", workspace, "Look into this workspace, without adding a dependency")
-        ->check(not_empty());
+    command->add_option("--snapshot", snapshot, "A recent or pinned timestamp");
+    command->add_option("--workspace", workspace, "Look into this workspace, without adding a dependency");
     command->add_flag("--json", json, "Print the server's replies");
     return command;
   }

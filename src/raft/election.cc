@@ -1,3 +1,4 @@
+#include <set>
 #include <utility>
 
 #include "base/rules.h"
@@ -10,6 +11,14 @@ constexpr uint32_t kElectionTicks = 3;  // Doubles with each failed campaign, so
 constexpr uint32_t kMostDoublings = 3;
 constexpr uint32_t kReluctantTicks = 20;
 constexpr uint64_t kLongBacklogBytes = 16 << 20;
+
+// Those who may have been promoted, and have made a majority with only half of these voters. If that half has
+// been rolled back, no voter knows of it.
+std::vector<HostId> possible_tiebreakers(const Membership& members) {
+  std::set<NodeId> nodes;
+  for (const HostId voter : members.voters) nodes.insert(node_of(voter));
+  return nodes.size() % 2 == 0 ? members.learners : std::vector<HostId>{};
+}
 
 }  // namespace
 
@@ -67,6 +76,9 @@ void Core::start_round(bool trial) {
   for (const HostId voter : log_.members().voters) {
     if (voter != self_) request_vote(voter);
   }
+  if (trial) {
+    for (const HostId learner : possible_tiebreakers(log_.members())) request_vote(learner);
+  }
   tally();
 }
 
@@ -82,7 +94,10 @@ void Core::answer_trial(HostId from, Term term, const RequestVote& request) {
   if (leader() != kNoHost) observe(request.last.term);
   if (leading()) probe(from);
   if (from == leader() && term >= this->term()) become_follower();
-  bool granted = leader() == kNoHost && term >= this->term() && request.last >= log_.last();
+  // A learner cannot stand, so its longer log must hold up nobody.
+  const bool long_enough =
+      request.last >= log_.last() || std::ranges::count(log_.members().learners, self_) > 0;
+  bool granted = leader() == kNoHost && term >= this->term() && long_enough;
   if (const auto* rival = std::get_if<Candidate>(&role_); rival != nullptr && sound()) {
     const bool first_try = campaigns_ <= 1;
     if (first_try ? outranks(from, request.last) : request.last < log_.last()) {
@@ -133,8 +148,11 @@ void Core::tally() {
   const auto has_lost_data = [&](HostId voter, const Vote& cast) {
     return cast.doubt != kSound && cast.disk != log_.members().disk_of(voter) && enforced("vote-of-one-disk");
   };
-  const bool unanimous = candidate.votes.size() == log_.members().voters.size() && !majority(has_lost_data) &&
-                         (sound() || could_win());
+  const auto agrees = [&](HostId host) { return candidate.votes.contains(host); };
+  const bool unanimous =
+      std::ranges::all_of(log_.members().voters, agrees) && !majority(has_lost_data) &&
+      (!candidate.trial || std::ranges::all_of(possible_tiebreakers(log_.members()), agrees)) &&
+      (sound() || could_win());
   if (!unanimous && !(sound() && majority(is_sound))) return;
   if (candidate.trial) return start_round(/*trial=*/false);
   if (!sound()) end_doubt(log_.last().index);

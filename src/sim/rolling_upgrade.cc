@@ -23,13 +23,14 @@ Task<std::optional<Versions>> ask_versions(Cluster& cluster, NodeId asking) {
   co_return versions;
 }
 
-Format newest_format_in(BytesView message) {
+Format newest_format_in(BytesView message, Format last) {
   Bytes stamp;
   put_fixed(stamp, codec::kStamp);
   const BytesView head = BytesView(stamp).substr(0, 2), tail = BytesView(stamp).substr(4);
   Format newest = kFirstFormat;
   for (size_t at = 3; (at = message.find(tail, at + 1)) != BytesView::npos;) {
-    if (message.substr(at - 4, 2) == head) newest = std::max(newest, static_cast<Format>(message[at - 2]));
+    const auto format = static_cast<Format>(message[at - 2]);
+    if (message.substr(at - 4, 2) == head && format <= last) newest = std::max(newest, format);
   }
   return newest;
 }

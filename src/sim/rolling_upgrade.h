@@ -16,8 +16,9 @@ struct Versions {
 };
 Task<std::optional<Versions>> ask_versions(Cluster& cluster, NodeId asking);
 
-// The newest format whose fields a message holds, however deep in log entries or rows.
-Format newest_format_in(BytesView message);
+// The newest format whose fields a message holds, however deep in log entries or rows. No program writes one
+// beyond `last`, so that is damage in a data file, which is sent as it is and checked on arrival.
+Format newest_format_in(BytesView message, Format last = kFormat);
 
 class RollingUpgrade {
  public:

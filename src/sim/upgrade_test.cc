@@ -145,9 +145,16 @@ struct Later {
 };
 
 TEST(NewestFormat, IsFoundInsideOpaqueBytes) {
-  EXPECT_EQ(newest_format_in(encode(std::pair(kForever, encode(Later{1, 0})))), kFirstFormat);
-  EXPECT_EQ(newest_format_in(encode(std::pair(kForever, encode(Later{1, 1})))), 7);
-  EXPECT_EQ(newest_format_in(encode(Later{1, 1})), 7);
+  EXPECT_EQ(newest_format_in(encode(std::pair(kForever, encode(Later{1, 0}))), 7), kFirstFormat);
+  EXPECT_EQ(newest_format_in(encode(std::pair(kForever, encode(Later{1, 1}))), 7), 7);
+  EXPECT_EQ(newest_format_in(encode(Later{1, 1}), 7), 7);
+}
+
+TEST(NewestFormat, IsNotOneThatAFlippedBitHasMade) {
+  Bytes damaged = encode(Later{1, 1});
+  damaged[codec::kStampFormatShift / 8] ^= 32;
+  EXPECT_EQ(newest_format_in(damaged, 7), kFirstFormat);
+  EXPECT_EQ(newest_format_in(damaged + encode(Later{1, 1}), 7), 7);
 }
 
 }  // namespace
