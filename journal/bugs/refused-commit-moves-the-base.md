@@ -12,3 +12,5 @@
 - **What failed:** Merges that do not fit one log entry (over 8,192 features, or 4 MB in several) still take a rebase, as all do at format 2. It comes
   after every check, so only a clash that arrives in that moment, or a timeout, leaves the base moved. A landing has one overlay, so staged rows
   cannot join it.
+  The first version reviewed only since its last review. That missed a second change to a feature that the first had moved away, as seed 1099
+  of `--rules` showed. A commit with merges now reviews from its base each time.

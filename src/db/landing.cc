@@ -460,12 +460,14 @@ Task<Result<bool>> Lander::catch_up(const Draft& draft) {
     if (held_) CO_TRY(co_await hold_merges());
     const Instant began = context_.env.now();
     const Timestamp up_to = context_.clock.now();
-    const Findings findings = CO_TRY(co_await review(draft, reviewed_, up_to));
+    // A feature to merge may have moved out of the overlay's reach, and is then found only by its base.
+    const Timestamp since = to_merge_.empty() ? reviewed_ : draft.record.about.base;
+    const Findings findings = CO_TRY(co_await review(draft, since, up_to));
     if (std::ranges::any_of(findings, &Finding::clash)) co_return false;
     reviewed_ = up_to;
     const Findings earlier = std::exchange(to_merge_, {});
     std::ranges::set_union(earlier, findings, std::back_inserter(to_merge_));
-    const bool outrun = std::exchange(outrun_, false) || !findings.empty();
+    const bool outrun = std::exchange(outrun_, false) || to_merge_.size() > earlier.size();
     if (outrun && ++merges_ == kMergesWithoutHold) {
       held_ = draft.record.extent;
       continue;
@@ -574,7 +576,7 @@ Task<Result<Outcome>> Lander::land(std::string retry_key) {
   CO_TRY(check_in_charge(record.about, session_));
   deadline_ += kTimePerRow * record.rows;
   const Committer::Planner planner = [this](auto refusal) {
-    outrun_ = refusal == Vote::Kind::clashed;
+    outrun_ = refusal == Vote::Kind::clashed || (refusal == Vote::Kind::mismatched && !to_merge_.empty());
     return plan_landing();
   };
   const auto commit = [&]() -> Task<Result<Timestamp>> {
