@@ -87,7 +87,7 @@ bool gdal_must_sample(BytesView key) {
 
 bool is_sample_for_gdal(const Call& call) {
   return call.parameters.size() == (call.parameter("crs") ? 2U : 1U) && call.parameter("limit") &&
-         is_from_gdal(call);
+         !call.wants_binary() && is_from_gdal(call);
 }
 
 Task<Status> widen_sample_for_gdal(Call& call, CollectionId collection, Page& page) {

@@ -165,8 +165,10 @@ Task<HttpResponse> feature_collection(const Call& call, Page page, bool etags) {
   const std::string_view cursor = call.parameter("cursor").value_or("");
   const bool whole = cursor.empty() && page.next.empty();
   const JsonText next = page.next.empty() ? JsonText() : link("next", kGeoJson, call.page_url(page.next));
+  // GDAL sorts a page whose features begin late, and QGIS would then pair them with each other's ids.
+  const bool features_first = is_from_qgis(call) || is_from_gdal(call);
   JsonText rest =
-      JsonText::object({{"type", "FeatureCollection"},
+      JsonText::object({{"type", features_first ? JsonText() : "FeatureCollection"},
                         {"snapshot", page.snapshot},
                         {"receipt", page.receipt},
                         {"numberReturned", page.count},
@@ -179,7 +181,11 @@ Task<HttpResponse> feature_collection(const Call& call, Page page, bool etags) {
     index == 0 ? text.reserve(text.size() + rows->likely_bytes()) : text.push_back(',');
     rows->append_next(index, text);
   };
-  co_return respond_with_list(kGeoJson, std::move(rest), "features", count, step, std::move(long_texts));
+  if (!features_first)
+    co_return respond_with_list(kGeoJson, std::move(rest), "features", count, step, std::move(long_texts));
+  HttpResponse response = respond_with_list(kGeoJson, JsonText::object({{"type", "FeatureCollection"}}), "features",
+                                            count, step, std::move(long_texts), std::move(rest));
+  co_return is_from_qgis(call) ? with_escapes_for_qgis(std::move(response)) : std::move(response);
 }
 
 Task<HttpResponse> linked_feature(const Call& call, Feature feature) {

@@ -10,6 +10,7 @@ struct Parts {
   size_t steps;
   ListStep step;
   LongTexts long_texts;
+  Bytes ending;
   size_t next = 0, sent_of_long_text = 0;
 
   [[nodiscard]] bool in_long_text() const { return !long_texts.empty() && long_texts.begin()->first < next; }
@@ -30,7 +31,7 @@ struct Parts {
       }
     }
     const bool more = next < steps || in_long_text();
-    if (!more) text += "]}";
+    if (!more) text += ending;
     return more;
   }
   bool operator()(Bytes& text) { return append(text, kPartBytes, kPartSteps); }
@@ -45,13 +46,14 @@ Task<Bytes> geojson_of(Env& env, Feature feature) {
 }
 
 HttpResponse respond_with_list(std::string_view type, JsonText rest, std::string_view name, size_t steps,
-                               ListStep step, LongTexts long_texts) {
+                               ListStep step, LongTexts long_texts, JsonText after) {
   Bytes text = std::move(rest).text();
   text.pop_back();
   if (text.size() > 1) text += ',';
   json::append_string(text, name);
   text += ":[";
-  Parts parts{steps, std::move(step), std::move(long_texts)};
+  const Bytes last = std::move(after).text();
+  Parts parts{steps, std::move(step), std::move(long_texts), last.empty() ? "]}" : "]," + last.substr(1)};
   const bool more = parts.append(text, kFirstPartBytes, kFirstPartSteps);
   HttpResponse response = respond(200, type, std::move(text));
   if (more) response.more = std::move(parts);

@@ -19,9 +19,9 @@ inline bool has_long_geojson(const Env& env, Feature feature) {
 }
 
 // The object `rest` with one more member: an array whose inside `steps` calls write, commas included.
-// A short one is made at once.
+// A short one is made at once. The members of the object `after` follow the array.
 HttpResponse respond_with_list(std::string_view type, JsonText rest, std::string_view name, size_t steps,
-                               ListStep step, LongTexts long_texts = {});
+                               ListStep step, LongTexts long_texts = {}, JsonText after = {});
 
 // Likewise, with one element for each item. `describe` may take the item's contents.
 template <class Item, class Describe>

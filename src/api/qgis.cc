@@ -31,6 +31,29 @@ bool is_from_qgis(const Call& call) {
   return call.header("user-agent").value_or("").find("QGIS/") != std::string_view::npos;
 }
 
+HttpResponse with_escapes_for_qgis(HttpResponse response) {
+  // A part may end between a backslash and what it escapes.
+  auto respell = [escaped = false](BytesView text, Bytes& out) mutable {
+    for (const char c : text) {
+      if (escaped && (c == '"' || c == '\\')) {
+        out += c == '"' ? "u0022" : "u005c";
+      } else {
+        out += c;
+      }
+      escaped = !escaped && c == '\\';
+    }
+  };
+  respell(std::exchange(response.body, {}), response.body);
+  if (!response.more) return response;
+  response.more = [respell, more = std::move(response.more)](Bytes& part) mutable {
+    Bytes text;
+    const bool goes_on = more(text);
+    respell(text, part);
+    return goes_on;
+  };
+  return response;
+}
+
 std::optional<Bytes> with_id_for_qgis(Feature feature) {
   if (!feature.client_id().starts_with('"')) return std::nullopt;
   const std::string name = name_of_client_id(feature.client_id());

@@ -10,6 +10,9 @@ namespace varde::api {
 
 bool is_from_qgis(const Call& call);
 
+// QGIS takes the quote out of \" and misreads \\ before a quote, so this gives it both as \u escapes.
+HttpResponse with_escapes_for_qgis(HttpResponse response);
+
 // The feature under an id that names it when it is appended to a URL. Nothing if its own id does.
 std::optional<Bytes> with_id_for_qgis(Feature feature);
 
