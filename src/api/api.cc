@@ -166,6 +166,7 @@ Reply dispatch(Call& call) {
   std::string_view path = take_until(query, '?');
   if (path.ends_with('/')) path.remove_suffix(1);
   path = CO_TRY(enter_workspace(call, path));
+  path = CO_TRY(enter_opening(call, path));
 
   const std::string_view sent = call.request.method, method = sent == "HEAD" ? "GET" : sent;
   for (const Route& route : routes()) {
@@ -185,6 +186,7 @@ Reply dispatch(Call& call) {
     // Not a write, which may be the repeat of a commit that the backup has.
     const bool may_tell = method == "GET" && concerns_the_map(call, route);
     if (may_tell) CO_TRY(tell_of_restore(call));
+    if (begins_to_open(call, route)) CO_TRY(co_await begin_opening(call));
     const uint64_t revision = call.catalog.view().definitions.revision;
     const Instant deadline = call.deadline();
     Result<HttpResponse> response = co_await run_once(call, route);
@@ -225,6 +227,7 @@ Task<HttpResponse> Api::handle(HttpRequest request) {
     co_return problem(421, "other-cluster", "this node belongs to another cluster than the request names");
   }
   Result<HttpResponse> result = co_await dispatch(call);
+  spoilt_.screen(call, result);
   HttpResponse response = result ? *std::move(result) : problem(result.error());
   // A refusal may rest on the newest commits, so no follower may show the client a map without them.
   if (response.status >= 400 && response.status < 429) services_.database.catch_up(call.session);

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "api/http.h"
+#include "api/opening.h"
 #include "base/task.h"
 
 namespace varde {
@@ -41,6 +42,7 @@ class Api {
 
  private:
   Services services_;
+  api::SpoiltLayers spoilt_;
 };
 
 }  // namespace varde

@@ -122,7 +122,9 @@ Result<std::string> Call::retry_key_with_body() const {
 }
 
 std::string Call::service_url() const {
-  return workspace == kLiveMap ? origin() : origin() + "/workspaces/" + format_hex(workspace);
+  std::string url = workspace == kLiveMap ? origin() : origin() + "/workspaces/" + format_hex(workspace);
+  if (opening) url.append(kOpened).append(opening->token);
+  return url;
 }
 
 std::string Call::collection_url(std::string_view name) const {

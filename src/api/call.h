@@ -29,6 +29,7 @@ struct Call : Services {
 
   // From the path, decoded.
   WorkspaceId workspace = kLiveMap;
+  std::optional<Opening> opening;
   std::string collection;
   std::string id;  // Of whatever else the path names: a feature, a snapshot, a dependency or a node.
 

@@ -3,6 +3,7 @@
 
 #include "api/approval.h"
 #include "api/dataset.h"
+#include "api/gdal.h"
 #include "api/json_object.h"
 #include "api/json_stream.h"
 #include "api/names.h"
@@ -94,10 +95,22 @@ struct Summarised {
   std::string url;
   std::optional<CollectionSummary> summary;
   std::vector<JsonText::Member> rules;
+  std::string id;  // These two are as the client is told them.
+  std::vector<Crs> systems;
+
+  static Summarised of(const Call& call, const Collection& collection,
+                       std::optional<CollectionSummary> summary, const Collection& ruled) {
+    return {collection,
+            call.collection_url(collection.name),
+            summary,
+            describe_rules(call.catalog.view(), ruled),
+            listed_id(call, collection.name),
+            crs_offered_to(call, Dataset::of(collection))};
+  }
 };
 
 JsonText describe(const Summarised& summarised) {
-  const auto& [collection, url, summary, rules] = summarised;
+  const auto& [collection, url, summary, rules, id, systems] = summarised;
   const Description description = Description::of(collection);
   const Box extent = extent_in_degrees(description.storage, summary ? summary->extent : std::nullopt);
   const JsonText spatial = JsonText::object({{"bbox", JsonText::array({extent})}, {"crs", Crs{}.uri()}});
@@ -110,7 +123,7 @@ JsonText describe(const Summarised& summarised) {
       link("http://www.opengis.net/def/rel/ogc/1.0/queryables", kSchemaJson, url + "/queryables"),
   });
   std::vector<JsonText::Member> members{
-      {"id", collection.name},
+      {"id", id},
       {"title", description.title.empty() ? collection.name : description.title},
       {"description", unless_empty(description.about)},
       {"itemType", "feature"},
@@ -119,7 +132,7 @@ JsonText describe(const Summarised& summarised) {
       {"requireApproval", collection.needs_approval},
       {"extent", JsonText::object({{"spatial", spatial}})},
       {"approximateCount", summary ? summary->features : JsonText()},
-      {"crs", JsonText::array_of(Dataset::of(collection).offered_crs(), [](Crs crs) { return crs.uri(); })},
+      {"crs", JsonText::array_of(systems, [](Crs crs) { return crs.uri(); })},
       {"storageCrs", description.storage.uri()},
       {"links", links},
   };
@@ -133,10 +146,7 @@ Task<Summarised> summarise(Call& call, Collection collection, Duration patience 
   const auto pending = start(call.env, scope, call.database.summarise(collection.id));
   const Result<CollectionSummary> summary =
       co_await within(call.env, patience, pending, Error{Errc::unavailable});
-  std::string url = call.collection_url(collection.name);
-  std::vector<JsonText::Member> rules = describe_rules(call.catalog.view(), collection);
-  co_return Summarised{std::move(collection), std::move(url),
-                       summary ? std::optional(*summary) : std::nullopt, std::move(rules)};
+  co_return Summarised::of(call, collection, summary ? std::optional(*summary) : std::nullopt, collection);
 }
 
 // Also checks the workspace in the path.
@@ -266,8 +276,7 @@ Reply create_collection(Call& call) {
   wanted.rules = settled.rules;
   wanted.proposal = settled.proposal;
   const std::string url = call.collection_url(wanted.name);
-  HttpResponse response = created(
-      url, describe({wanted, url, CollectionSummary{}, describe_rules(call.catalog.view(), settled)}));
+  HttpResponse response = created(url, describe(Summarised::of(call, wanted, CollectionSummary{}, settled)));
   if (is_being_checked(settled)) response.status = 202;
   co_return response;
 }

@@ -1,6 +1,7 @@
 #include "api/edit.h"
 
 #include "api/keys.h"
+#include "api/qgis.h"
 
 namespace varde::api {
 namespace {
@@ -156,7 +157,7 @@ Task<Status> Edit::aim_at(std::string_view collection) {
     }
   }
   last_target_ = {std::string(collection),
-                  {dataset, dataset.crs(call.header("content-crs"), call.sent_binary())}};
+                  {dataset, crs_for(call, dataset, call.header("content-crs"), call.sent_binary())}};
   co_return Done{};
 }
 

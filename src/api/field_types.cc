@@ -57,6 +57,11 @@ const Type& type_for(uint32_t kinds) {
   return found != kTypes.end() ? *found : kAnything;
 }
 
+const Type& type_for_qgis(uint32_t kinds) {
+  const Type& type = type_for(kinds);
+  return within(type.holds, bits_of(boolean) | kIntegers | kDoubles) ? type : kAnything;
+}
+
 // Without a type, it is the declared one. What else was declared stays, such as a title.
 Bytes write(const Type* type, BytesView declared, size_t place) {
   constexpr BytesView kPlace = R"("x-ogc-propertySeq")";
@@ -82,7 +87,10 @@ Bytes field_definition(uint32_t kinds, BytesView declared, size_t place) {
 }
 
 std::optional<Bytes> definition_for_gdal(uint32_t kinds, BytesView declared, size_t place, BytesView first) {
-  Bytes usual = field_definition(kinds, declared, place);
+  // It makes text of a field with a list of types, such as ["integer", "null"].
+  const bool has_several = json::find(declared, R"("type")").starts_with('[');
+  Bytes usual = has_several ? write(&type_for(kinds | declared_kinds(declared)), declared, place)
+                            : field_definition(kinds, declared, place);
   const Type* type = declared_type(usual);
   if (type->name == kInteger && (kinds & kLong) != 0) {
     if (!first.empty() && (bits_of(kind_of(first)) & kLong) != 0) return std::nullopt;
@@ -99,6 +107,41 @@ std::optional<Bytes> definition_for_gdal(uint32_t kinds, BytesView declared, siz
                         (type->items == kInteger || type->items.empty());
   const Type list{.name = kArray, .items = integers ? kInteger : kString};
   return write(&list, usual, place);
+}
+
+uint32_t declared_kinds(BytesView declared) {
+  static const std::map<BytesView, ValueKind> kinds_by_name{
+      {R"("boolean")", boolean}, {kInteger, int32},    {kNumber, real},
+      {R"("object")", object},   {kArray, empty_list}, {kString, text}};
+  uint32_t kinds = 0;
+  const auto add = [&](BytesView name) {
+    if (const auto found = kinds_by_name.find(name); found != kinds_by_name.end())
+      kinds |= bits_of(found->second);
+  };
+  const BytesView names = json::find(declared, R"("type")");
+  names.starts_with('[') ? json::for_each_element(names, add) : add(names);
+  return kinds;
+}
+
+// A date survives it, but a date-time would lose its zone.
+Bytes definition_for_qgis(uint32_t kinds, BytesView declared, size_t place) {
+  const Type* stated = declared_type(declared);
+  const bool of_dates = stated != nullptr && stated->holds == bits_of(date) && within(kinds, bits_of(date));
+  return write(of_dates ? nullptr : &type_for_qgis(kinds | declared_kinds(declared)), declared, place);
+}
+
+BytesView example_for_qgis(uint32_t kinds) {
+  const BytesView name = type_for_qgis(kinds).name;
+  if (name == kString) return R"("text")";
+  if (name == kInteger) return "1099511627776";
+  return name == kNumber ? "0.5" : "true";
+}
+
+bool is_meant_as_json(ValueKind spelt, uint32_t kinds) {
+  constexpr uint32_t kNumbers = kIntegers | bits_of(uint64, real);
+  const auto both_have = [&](uint32_t some) { return (bits_of(spelt) & some) != 0 && (kinds & some) != 0; };
+  if (both_have(kLists) || both_have(bits_of(object))) return true;
+  return (kinds & kTexts) == 0 && (both_have(kNumbers) || both_have(bits_of(boolean)));
 }
 
 // A named type makes QGIS treat the layer as two-dimensional, so features with heights name none.

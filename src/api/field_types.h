@@ -13,6 +13,15 @@ Bytes field_definition(uint32_t kinds, BytesView declared, size_t place);
 // sure to lead it to a better type.
 std::optional<Bytes> definition_for_gdal(uint32_t kinds, BytesView declared, size_t place, BytesView first);
 
+uint32_t declared_kinds(BytesView declared);  // One kind for each type that it names.
+
+// See qgis_values.h.
+Bytes definition_for_qgis(uint32_t kinds, BytesView declared, size_t place);
+// These two take the declared kinds among `kinds`.
+BytesView example_for_qgis(uint32_t kinds);  // A value that leads it to the same type.
+// Whether a text from QGIS that spells a value of this kind stands for that value, in a field of those kinds.
+bool is_meant_as_json(ValueKind spelt, uint32_t kinds);
+
 std::string geometry_format(uint32_t kinds, BytesView declared);
 
 }  // namespace varde::api

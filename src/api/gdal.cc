@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "api/page_values.h"
 #include "feature/json.h"
 #include "feature/patch.h"
 #include "feature/traits.h"
@@ -69,14 +70,71 @@ Bytes with_member(Feature feature, const json::Member& changed) {
   return with_properties(feature, properties.finish());
 }
 
+constexpr std::array<std::string_view, 3> kAccepted{
+    "application/geo+json, application/json", kSchemaJson,
+    "application/vnd.oai.openapi+json;version=3.0, application/openapi+json;version=3.0, application/json"};
+
+// Before 3.7 it has no name, and a user may give it any.
+bool has_habits_of_gdal(const Call& call) {
+  return call.header("user-agent").value_or("").empty() || call.header("accept-encoding") == "gzip";
+}
+
+bool has_text_id(Feature feature) {
+  return feature.client_id().empty() || feature.client_id().starts_with('"');
+}
+
+bool has_negative_id(BytesView rows) {
+  while (!rows.empty()) {
+    if (take_row(rows).first.client_id().starts_with('-')) return true;
+  }
+  return false;
+}
+
+Error unreadable_id(Feature feature) {
+  return fail(Errc::invalid, "GDAL would lose the id {}, since it takes ids for FIDs; use `varde export`",
+              feature.client_id());
+}
+
+// The collection's first feature decides whether ids are FIDs or text. On a page with a negative id, GDAL
+// takes FIDs only from a property `id`, and a sample with one gives the layer a field of that name.
+Task<Status> spell_ids(Call& call, const Dataset& dataset, Page& page) {
+  Session session = call.session;
+  const Page start = CO_TRY(co_await call.database.search(session, {.workspace = call.workspace,
+                                                                    .query = {.collection = dataset.id},
+                                                                    .limit = kShortSample,
+                                                                    .track = false,
+                                                                    .ordered = true}));
+  BytesView first = start.count > 0 ? start.rows : page.rows;
+  const bool in_property = has_negative_id(first) || has_negative_id(page.rows);
+  const bool as_text = has_text_id(take_row(first).first);
+  std::optional<Error> failure;
+  co_await rewrite_rows(call.env, page, [&](Feature feature) {
+    const BytesView id = feature.client_id();
+    if (as_text) return with_id(feature, feature.id(), has_text_id(feature) ? Bytes(id) : json::quote(id));
+    const BytesView property = in_property ? json::find(feature.properties(), kId) : "";
+    // To GDAL, -1 is no FID.
+    if (!parse_number<int64_t>(id) || id == "-1" || (!property.empty() && property != id))
+      failure = unreadable_id(feature);
+    return in_property ? with_member(feature, {kId, id}) : Bytes(feature.bytes());
+  });
+  if (failure) co_return *failure;
+  co_return Done{};
+}
+
 }  // namespace
 
-// Before 3.7 it does not name itself.
+bool names_itself_gdal(const Call& call) {
+  return call.header("user-agent").value_or("").starts_with("GDAL/");
+}
+
 bool is_from_gdal(const Call& call) {
-  if (const auto agent = call.header("user-agent"); agent && !agent->empty())
-    return agent->starts_with("GDAL/");
   const std::string_view accept = call.header("accept").value_or("");
-  return accept == "application/geo+json, application/json" || accept == kSchemaJson;
+  return names_itself_gdal(call) ||
+         (has_habits_of_gdal(call) && std::ranges::find(kAccepted, accept) != kAccepted.end());
+}
+
+bool may_be_from_gdal(const Call& call) {
+  return is_from_gdal(call) || (has_habits_of_gdal(call) && call.header("accept") == kJson);
 }
 
 // It takes a slash for a path, and 3.6 drops an empty name. To a listed `id` it adds a second, which gets the
@@ -110,8 +168,7 @@ Task<Status> widen_sample_for_gdal(Call& call, CollectionId collection, Page& pa
     const std::optional<Bytes> value = widened(sample, kinds);
     if (!value || !widened(sample_of(short_page, key), kinds)) co_return unreadable(key);
     // An id that is text makes a field of text by itself, and null would hide it.
-    const bool has_text_id = features[0].client_id().empty() || features[0].client_id().starts_with('"');
-    if (*value == sample.value || (key == kId && sample.kinds == 0 && has_text_id)) continue;
+    if (*value == sample.value || (key == kId && sample.kinds == 0 && has_text_id(features[0]))) continue;
     Bytes& row = changed.try_emplace(sample.row, features[sample.row].bytes()).first->second;
     row = with_member(Feature(row), {key, *value});
   }
@@ -124,6 +181,38 @@ Task<Status> widen_sample_for_gdal(Call& call, CollectionId collection, Page& pa
   });
   page.rows = std::move(rows);
   co_return Done{};
+}
+
+Task<Status> spell_for_gdal(Call& call, const Dataset& dataset, Page& page) {
+  if (page.count == 0) co_return Done{};
+  if (dataset.client_ids) CO_TRY(co_await spell_ids(call, dataset, page));
+  const FieldMarks fields =
+      co_await marks_on(call.env, page, [](BytesView value) { return bits_of(kind_of(value)); });
+  // No type of number holds these, so the schema has made their fields text.
+  const auto would_round = [](uint32_t kinds) {
+    return (kinds & bits_of(uint64)) != 0 || (kinds & bits_of(int64, real)) == bits_of(int64, real);
+  };
+  if (std::ranges::none_of(fields, [&](const auto& field) { return would_round(field.second); }))
+    co_return Done{};
+  const auto spell = [&](const json::Member& member) {
+    const bool is_long = (bits_of(kind_of(member.value)) & bits_of(int64, uint64)) != 0;
+    return is_long && would_round(fields.find(member.key)->second) ? json::quote(member.value)
+                                                                   : Bytes(member.value);
+  };
+  co_await rewrite_rows(call.env, page, [&](Feature feature) { return respelt(feature, spell); });
+  co_return Done{};
+}
+
+std::vector<Crs> crs_offered_to(const Call& call, const Dataset& dataset) {
+  return call.opening && names_itself_gdal(call) ? std::vector{dataset.storage} : dataset.offered_crs();
+}
+
+Result<std::optional<Crs>> crs_of_item_for_gdal(const Call& call, const Dataset& dataset) {
+  if (!call.opening || call.parameter("crs") || !is_from_gdal(call) || dataset.storage == Crs{} ||
+      call.header("user-agent").value_or("").empty())
+    return std::optional<Crs>();
+  if (names_itself_gdal(call)) return std::optional(dataset.storage);
+  return Error{Errc::invalid, "GDAL does not say which CRS it expects here; keep its default User-Agent"};
 }
 
 }  // namespace varde::api

@@ -5,8 +5,10 @@
 #include "api/near.h"
 #include "api/preconditions.h"
 #include "api/qgis.h"
+#include "api/qgis_values.h"
 #include "api/query.h"
 #include "api/routes.h"
+#include "api/schema.h"
 #include "env/sort.h"
 #include "feature/geojson.h"
 #include "feature/nearness.h"
@@ -32,9 +34,11 @@ struct Presentation {
   bool ids_for_qgis = false;
 
   static Result<Presentation> of(const Call& call, const Dataset& dataset, const Query& query) {
-    const Crs crs = TRY(dataset.crs(call.parameter("crs"), call.wants_binary()));
+    const std::optional<Crs> implied = query.id ? TRY(crs_of_item_for_gdal(call, dataset)) : std::nullopt;
+    const Crs crs =
+        implied ? *implied : TRY(crs_for(call, dataset, call.parameter("crs"), call.wants_binary()));
     return Presentation{query.fields, crs, TRY(Conversion::between(dataset.storage.as_stored(), crs)),
-                        dataset.client_ids && is_from_qgis(call)};
+                        dataset.client_ids && leaves_ids_unescaped(call)};
   }
 
   [[nodiscard]] bool as_stored() const { return !fields && !ids_for_qgis && conversion.changes_nothing(); }
@@ -79,8 +83,10 @@ HttpResponse binary_page(const Call& call, Page page) {
   return response;
 }
 
-HttpResponse in_crs(HttpResponse response, Crs crs) {
-  response.headers.emplace_back("Content-Crs", '<' + name_in_reply(crs) + '>');
+HttpResponse in_crs(const Call& call, HttpResponse response, Crs crs) {
+  // See crs_for().
+  response.headers.emplace_back("Content-Crs",
+                                '<' + (is_from_qgis_layer(call) ? crs.uri() : name_in_reply(crs)) + '>');
   return response;
 }
 
@@ -161,7 +167,7 @@ class RowsAsGeoJson {
   std::set<size_t> written_;
 };
 
-Task<HttpResponse> feature_collection(const Call& call, Page page, bool etags) {
+Reply feature_collection(Call& call, Page page, bool etags) {
   const std::string_view cursor = call.parameter("cursor").value_or("");
   const bool whole = cursor.empty() && page.next.empty();
   const JsonText next = page.next.empty() ? JsonText() : link("next", kGeoJson, call.page_url(page.next));
@@ -174,6 +180,10 @@ Task<HttpResponse> feature_collection(const Call& call, Page page, bool etags) {
                         {"numberReturned", page.count},
                         {"numberMatched", whole ? JsonText(page.count) : JsonText()},
                         {"links", JsonText::array({link("self", kGeoJson, call.page_url(cursor)), next})}});
+  if (is_sample_for_qgis(call)) {
+    append_row(page.rows, Feature(CO_TRY(co_await exemplar_for_qgis(call))), kNever);
+    ++page.count;
+  }
   const uint32_t count = page.count;
   const auto rows = std::make_shared<RowsAsGeoJson>(std::move(page), etags);
   LongTexts long_texts = co_await rows->write_long_rows(call.env, count);
@@ -183,8 +193,8 @@ Task<HttpResponse> feature_collection(const Call& call, Page page, bool etags) {
   };
   if (!features_first)
     co_return respond_with_list(kGeoJson, std::move(rest), "features", count, step, std::move(long_texts));
-  HttpResponse response = respond_with_list(kGeoJson, JsonText::object({{"type", "FeatureCollection"}}), "features",
-                                            count, step, std::move(long_texts), std::move(rest));
+  HttpResponse response = respond_with_list(kGeoJson, JsonText::object({{"type", "FeatureCollection"}}),
+                                            "features", count, step, std::move(long_texts), std::move(rest));
   co_return is_from_qgis(call) ? with_escapes_for_qgis(std::move(response)) : std::move(response);
 }
 
@@ -196,6 +206,15 @@ Task<HttpResponse> linked_feature(const Call& call, Feature feature) {
   body.back() = ',';
   body += R"("links":)" + std::move(links).text() + '}';
   co_return respond(200, kGeoJson, std::move(body));
+}
+
+// A save is taken to have seen every commit up to the opening, whose node's clock may be ahead of this one.
+Task<Result<Page>> search_since_opening(Call& call, Search search) {
+  Page page = CO_TRY(co_await call.database.search(call.session, search));
+  if (page.snapshot >= call.opening->at || call.workspace != kLiveMap || !search.cursor.empty())
+    co_return std::move(page);
+  call.session.token = call.opening->at;
+  co_return co_await call.database.search(call.session, std::move(search));
 }
 
 Result<ReadFrom> read_from(const Call& call) {
@@ -216,16 +235,21 @@ Reply search_items(Call& call) {
   if (search.query.near) CO_TRY(co_await call.database.await_format(2, call.deadline()));
   Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   search.compact = call.wants_compact() && presentation.as_stored();
-  search.compact_from_afar = !call.wants_binary() && presentation.as_stored() && !is_sample_for_gdal(call);
-  Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
+  const bool for_gdal = !call.wants_binary() && is_from_gdal(call);
+  const bool for_qgis = !call.wants_binary() && is_from_qgis_layer(call);
+  search.compact_from_afar = !call.wants_binary() && presentation.as_stored() && !for_gdal && !for_qgis;
+  Page page = CO_TRY(co_await (for_qgis ? search_since_opening(call, std::move(search))
+                                        : call.database.search(call.session, std::move(search))));
   // These take an empty page for the end, and would show a part of the answer as all of it.
   if (page.count == 0 && !page.next.empty() && (is_from_gdal(call) || is_from_qgis(call)))
     co_return Error{Errc::unavailable,
                     "the search has more shards to look in than it has time for: give it a bbox"};
   if (is_sample_for_gdal(call)) CO_TRY(co_await widen_sample_for_gdal(call, dataset.id, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
+  if (for_gdal) CO_TRY(co_await spell_for_gdal(call, dataset, page));
+  if (for_qgis) co_await spell_for_qgis(call, page);
   if (call.wants_binary()) co_return binary_page(call, std::move(page));
-  co_return in_crs(co_await feature_collection(call, std::move(page), etags), presentation.crs);
+  co_return in_crs(call, CO_TRY(co_await feature_collection(call, std::move(page), etags)), presentation.crs);
 }
 
 Reply count_items(Call& call) {
@@ -248,16 +272,20 @@ Reply get_item(Call& call) {
   Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
+  if (call.opening && is_from_gdal(call)) CO_TRY(co_await spell_for_gdal(call, dataset, page));
 
   HttpResponse response;
   if (page.count == 0) {
     response = problem(fail(Errc::not_found, "'{}' has no feature '{}'", call.collection, call.id));
   }
   for (const auto& [feature, version] : rows_of(page)) {
+    const Bytes bare = is_from_qgis_layer(call) ? without_properties(feature) : Bytes();
     if (call.wants_binary()) {
       response = binary_page(call, page);
     } else {
-      response = in_crs(co_await linked_feature(call, feature), presentation.crs);
+      response =
+          in_crs(call, co_await linked_feature(call, is_from_qgis_layer(call) ? Feature(bare) : feature),
+                 presentation.crs);
     }
     response.headers.emplace_back("ETag", format_etag(version));
   }

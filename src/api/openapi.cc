@@ -2,6 +2,7 @@
 #include <map>
 
 #include "api/binary.h"
+#include "api/gdal.h"
 #include "api/routes.h"
 
 namespace varde::api {
@@ -77,6 +78,14 @@ JsonText paths(WorkspaceId workspace) {
   return JsonText::object(members);
 }
 
+// GDAL sends a test of a date as `datetime`, without the field, and a test of a field that is named like a
+// parameter as that parameter. If it is offered a language and no queryables, it tests everything itself.
+JsonText paths_for_gdal() {
+  return JsonText::raw(R"({"/collections/{collectionId}/items":{"get":{"parameters":[)"
+                       R"({"$ref":"#/components/parameters/limit"},)"
+                       R"({"name":"filter-lang","in":"query","schema":{"enum":["cql-text"]}}]}}})");
+}
+
 }  // namespace
 
 Reply get_openapi(Call& call) {
@@ -84,7 +93,7 @@ Reply get_openapi(Call& call) {
       {"openapi", "3.0.3"},
       {"info", JsonText::object({{"title", "Varde"}, {"version", "1"}})},
       {"servers", JsonText::array({JsonText::object({{"url", call.service_url()}})})},
-      {"paths", paths(call.workspace)},
+      {"paths", is_from_gdal(call) ? paths_for_gdal() : paths(call.workspace)},
       {"components", JsonText::raw(Bytes(kComponents))},
   });
   co_return respond(200, kOpenApiJson, std::move(document).text());

@@ -31,6 +31,17 @@ bool is_from_qgis(const Call& call) {
   return call.header("user-agent").value_or("").find("QGIS/") != std::string_view::npos;
 }
 
+uint32_t release_of_qgis(const Call& call) {
+  std::string_view agent = call.header("user-agent").value_or("");
+  agent.remove_prefix(std::min(agent.rfind("QGIS/"), agent.size()));
+  take_until(agent, '/');
+  return parse_number<uint32_t>(take_until(agent, '/')).value_or(0);
+}
+
+bool leaves_ids_unescaped(const Call& call) {
+  return is_from_qgis(call) || call.header("user-agent").value_or("").starts_with("OWSLib");
+}
+
 HttpResponse with_escapes_for_qgis(HttpResponse response) {
   // A part may end between a backslash and what it escapes.
   auto respell = [escaped = false](BytesView text, Bytes& out) mutable {
@@ -54,10 +65,34 @@ HttpResponse with_escapes_for_qgis(HttpResponse response) {
   return response;
 }
 
+Result<Crs> crs_for(const Call& call, const Dataset& dataset, std::optional<std::string_view> named,
+                    bool binary) {
+  // Both axes of these run along meridians. Varde and GDAL put the easting first, and QGIS the northing.
+  constexpr std::array<uint32_t, 3> kPolar{5482, 32661, 32761};
+  Crs crs = TRY(dataset.crs(named, binary));
+  if (std::ranges::count(kPolar, crs.epsg) > 0 && is_from_qgis(call) && named &&
+      named->find(":xy") == std::string_view::npos)
+    crs.north_first = true;
+  return crs;
+}
+
+std::string listed_id(const Call& call, const std::string& collection) {
+  const bool is_ascii = std::ranges::all_of(collection, [](uint8_t c) { return c < 0x80; });
+  return is_ascii || !is_from_qgis(call) ? collection : percent_encode(collection);
+}
+
+Bytes made_up_client_id(uint64_t seed) {
+  constexpr uint64_t kFirst = uint64_t{1} << 52;
+  return std::to_string(kFirst + seed % kFirst);
+}
+
 std::optional<Bytes> with_id_for_qgis(Feature feature) {
   if (!feature.client_id().starts_with('"')) return std::nullopt;
   const std::string name = name_of_client_id(feature.client_id());
-  if (name.find_first_of("#?%") == std::string::npos && !has_fragile_segment(name)) return std::nullopt;
+  // Python's URLs also lose tabs, line breaks and a final semicolon.
+  if (name.find_first_of("#?%\t\r\n") == std::string::npos && !name.ends_with(';') &&
+      !has_fragile_segment(name))
+    return std::nullopt;
   return with_id(feature, feature.id(), json::quote(percent_encode(name)));
 }
 

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 
+#include "api/gdal.h"
 #include "api/qgis.h"
 #include "feature/filter.h"
 #include "feature/filter_value.h"
@@ -47,10 +48,33 @@ Status check_whole_from_qgis(const Query& query) {
               json::excerpt(query.filter));
 }
 
+// QGIS leaves the % of a text unescaped if two hex digits follow each, so that LIKE '%2020' arrives as
+// LIKE ' 20'. A pattern that has no % left is therefore refused, unless it has another use.
+Status check_patterns_from_qgis(std::string_view filter) {
+  for (std::string_view rest = filter; !rest.empty();) {
+    const std::string_view before = take_until(rest, '\'');
+    const bool ignores_case = before.ends_with("LIKE CASEI(");
+    const bool is_pattern = ignores_case || before.ends_with("LIKE ");
+    const std::string_view text = take_until(rest, '\'');
+    // The text goes on after a doubled quote.
+    if (!is_pattern || text.empty() || rest.starts_with('\'') || text.find('%') != std::string_view::npos)
+      continue;
+    const auto first = static_cast<uint8_t>(text.front());
+    const bool begins_plainly = std::isalnum(first) != 0 || first == '_' || first >= 0x80;
+    if (begins_plainly && (ignores_case || text.find('_') != std::string_view::npos)) continue;
+    return fail(Errc::invalid,
+                "filter: QGIS may have taken a % out of the pattern {}; write '%2020' as '%%2020', or use =",
+                json::excerpt(text));
+  }
+  return Done{};
+}
+
 Status set_filter(Query& query, std::string_view text, const Frame& frame, bool from_qgis) {
   query.filter = text;
   query.filter_frame = FilterFrame{.coordinates = frame, .from_qgis = from_qgis};
-  return from_qgis ? check_whole_from_qgis(query) : Done{};
+  if (!from_qgis) return Done{};
+  TRY(check_patterns_from_qgis(text));
+  return check_whole_from_qgis(query);
 }
 
 Status set_bbox(Query& query, const Box& box, const Frame& frame) {
@@ -66,6 +90,8 @@ Status check_datetime(const Call& call, std::string_view text) {
   if (is_from_qgis(call))
     return fail(Errc::invalid,
                 "QGIS does not say which field a date is for; write it as to_date('2024-01-31')");
+  if (is_from_gdal(call))
+    return fail(Errc::invalid, "GDAL does not say which field a date is for; test the field with -where");
   if (text.size() >= 10 && text.find_first_not_of("0123456789-+:./TtZz ") == std::string_view::npos) {
     return Done{};
   }
@@ -81,14 +107,14 @@ Result<Query> parse_query(const Call& call, const Dataset& dataset) {
     return fail(Errc::invalid, "filter-lang must be cql2-text, not '{}'", *language);
   }
   if (const auto filter = call.parameter("filter")) {
-    const Frame frame = dataset.frame_for(TRY(dataset.crs(call.parameter("filter-crs"), binary)));
+    const Frame frame = dataset.frame_for(TRY(crs_for(call, dataset, call.parameter("filter-crs"), binary)));
     const std::string text = is_from_qgis(call) ? with_qgis_wildcards(*filter) : std::string(*filter);
     // Its compiler always names the language, unlike most who write a filter into a URL by hand.
     const bool compiled = is_from_qgis(call) && call.parameter("filter-lang");
     if (!text.empty()) TRY(set_filter(query, text, frame, compiled));
   }
   if (const auto bbox = call.parameter("bbox")) {
-    const Frame frame = dataset.frame_for(TRY(dataset.crs(call.parameter("bbox-crs"), binary)));
+    const Frame frame = dataset.frame_for(TRY(crs_for(call, dataset, call.parameter("bbox-crs"), binary)));
     TRY(set_bbox(query, TRY(parse_bbox(*bbox)), frame));
   }
   if (const auto datetime = call.parameter("datetime")) TRY(check_datetime(call, *datetime));

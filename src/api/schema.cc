@@ -1,5 +1,7 @@
 // A collection's schema: what was declared, widened and completed so that it is true of every feature. It
 // tells GIS clients which fields to offer. rules.h is about enforcing what was declared.
+#include "api/schema.h"
+
 #include "api/dataset.h"
 #include "api/field_types.h"
 #include "api/gdal.h"
@@ -75,23 +77,24 @@ Bytes geometry_key(const Schema& schema) {
   return key;
 }
 
-JsonText flat_properties(const Schema& schema, BytesView geometry) {
+JsonText flat_properties(const Call& call, const Schema& schema, BytesView geometry) {
+  const auto define = is_from_qgis_layer(call) ? definition_for_qgis : field_definition;
   json::ObjectWriter properties;
   if (!geometry.empty()) properties.add({geometry, JsonText(schema.geometry).text()});
   for (size_t place = 1; const auto& [key, kinds, declared] : schema.fields) {
-    if (key != geometry) properties.add({key, field_definition(kinds, declared, place++)});
+    if (key != geometry) properties.add({key, define(kinds, declared, place++)});
   }
   return JsonText::raw(properties.finish());
 }
 
-JsonText properties_for_qgis(Schema schema) {
+JsonText properties_for_qgis(const Call& call, Schema schema) {
   std::vector<std::string> names;
   for (const Schema::Field& field : schema.fields) names.push_back(json::unquote(field.key));
   const std::map<std::string, std::string> spellings = queryables_for_qgis(names);
   std::erase_if(schema.fields,
                 [&](const auto& field) { return !spellings.contains(json::unquote(field.key)); });
   for (Schema::Field& field : schema.fields) field.key = json::quote(spellings.at(json::unquote(field.key)));
-  return flat_properties(schema, spellings.empty() ? "" : kGeometryKey);
+  return flat_properties(call, schema, spellings.empty() ? "" : kGeometryKey);
 }
 
 // The schema of a whole GeoJSON feature, which is the form that GDAL reads.
@@ -118,6 +121,21 @@ Reply feature_schema(Call& call) {
 
 }  // namespace
 
+Task<Result<FieldKinds>> kinds_of_fields(Call& call) {
+  Collection collection;
+  const Schema schema = CO_TRY(co_await schema_of(call, collection));
+  FieldKinds fields;
+  for (const auto& [key, kinds, declared] : schema.fields) fields[key] = kinds | declared_kinds(declared);
+  co_return fields;
+}
+
+Task<Result<Bytes>> exemplar_for_qgis(Call& call) {
+  json::ObjectWriter properties;
+  const FieldKinds fields = CO_TRY(co_await kinds_of_fields(call));
+  for (const auto& [key, kinds] : fields) properties.add({key, example_for_qgis(kinds)});
+  co_return make_feature({}, properties.finish());
+}
+
 Task<Status> check_width_for_qgis(Call& call) {
   Collection collection;
   const Result<Schema> schema = co_await schema_of(call, collection);
@@ -134,16 +152,18 @@ Reply get_schema(Call& call) {
   if (profile) co_return co_await feature_schema(call);
   Collection collection;
   const Schema schema = CO_TRY(co_await schema_of(call, collection));
-  co_return document(call, "/schema", flat_properties(schema, geometry_key(schema)),
+  co_return document(call, "/schema", flat_properties(call, schema, geometry_key(schema)),
                      collection.rules ? BytesView(collection.rules->keywords) : "");
 }
 
 Reply get_queryables(Call& call) {
+  // Then it tests every filter itself. See get_openapi().
+  if (names_itself_gdal(call)) co_return document(call, "/queryables", JsonText::object({}));
   Collection collection;
   const Schema schema = CO_TRY(co_await schema_of(call, collection));
   co_return document(
       call, "/queryables",
-      is_from_qgis(call) ? properties_for_qgis(schema) : flat_properties(schema, kGeometryKey));
+      is_from_qgis(call) ? properties_for_qgis(call, schema) : flat_properties(call, schema, kGeometryKey));
 }
 
 }  // namespace varde::api

@@ -5,6 +5,7 @@
 #include "api/json_stream.h"
 #include "api/preconditions.h"
 #include "api/qgis.h"
+#include "api/qgis_saves.h"
 #include "api/routes.h"
 #include "api/transaction_body.h"
 #include "base/hash.h"
@@ -15,15 +16,13 @@ namespace {
 
 using Op = Write::Op;
 
-// QGIS sends no id, so a collection with client-chosen ones must still make one up. It is an integer that
-// JavaScript reads exactly, above any that a file is likely to have, and the same on every retry.
+// It is the same on every retry.
 Bytes invent_client_id(const std::optional<std::string>& key, std::string_view body, uint64_t random) {
-  constexpr uint64_t kFirst = uint64_t{1} << 52;
-  if (!key) return std::to_string(kFirst + random % kFirst);
+  if (!key) return made_up_client_id(random);
   Hasher hasher;
   hasher.add(*key);
   hasher.add(body);
-  return std::to_string(kFirst + hasher.finish()[0] % kFirst);
+  return made_up_client_id(hasher.finish()[0]);
 }
 
 Task<Result<Stated>> read_single_write(Call& call, const Dataset& dataset, Op op) {
@@ -36,7 +35,7 @@ Task<Result<Stated>> read_single_write(Call& call, const Dataset& dataset, Op op
   }
   if (op == Op::erase) co_return head;
   auto parse = [stated = std::move(head), name = call.id, from_qgis = is_from_qgis(call),
-                needs_id = op == Op::insert && dataset.client_ids,
+                escaped = leaves_ids_unescaped(call), needs_id = op == Op::insert && dataset.client_ids,
                 key = std::optional<std::string>(call.header("idempotency-key")),
                 random = call.env.random().next()](std::string_view body) mutable -> Result<Stated> {
     if (stated.op == Op::update) {
@@ -45,6 +44,10 @@ Task<Result<Stated>> read_single_write(Call& call, const Dataset& dataset, Op op
       return std::move(stated);
     }
     stated.feature = TRY(parse_feature(body));
+    // It has sent back the id that it was shown.
+    if (const Feature feature(stated.feature);
+        escaped && stated.op == Op::replace && feature.client_id() == json::quote(percent_encode(name)))
+      stated.feature = with_id(feature, feature.id(), "");
     if (const Feature feature(stated.feature); needs_id && feature.client_id().empty())
       stated.feature = with_id(feature, feature.id(), invent_client_id(key, body, random));
     return std::move(stated);
@@ -54,13 +57,14 @@ Task<Result<Stated>> read_single_write(Call& call, const Dataset& dataset, Op op
 }
 
 Reply write_item(Call& call, Op op) {
+  QgisSave save(call);
   const auto read = [&](Edit& edit) -> Task<Status> {
     CO_TRY(co_await edit.aim_at(call.collection));
     Stated stated = CO_TRY(co_await read_single_write(call, edit.dataset(), op));
-    co_return co_await edit.add(stated);
+    co_return co_await save.add(edit, std::move(stated));
   };
   Edit edit = CO_TRY(co_await Edit::of(call, read));
-  const Outcome outcome = CO_TRY(co_await edit.commit());
+  const Outcome outcome = CO_TRY(co_await save.commit(edit));
   if (outcome.refused) co_return co_await refuse(call, *outcome.refused);
 
   HttpResponse response = no_content();

@@ -38,4 +38,19 @@ Task<Result<Workspace>> Keys::refuse_opening(Session& session, const std::string
   return workspaces_.refuse_opening(session, retry_key, std::move(why), deadline);
 }
 
+// It has the form of a transaction's record, which backups know.
+Task<Status> Keys::note(Bytes fact, Key home, Instant deadline) {
+  const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
+    if (refusal == Vote::Kind::mismatched) co_return Error{Errc::exists};
+    co_return Plan{.changes = {make_retry_record(fact, home, encode(uint64_t{0}))}};
+  };
+  CO_TRY(co_await committer_.commit(plan, deadline));
+  co_return Done{};
+}
+
+Task<Result<bool>> Keys::is_noted(Bytes fact, Key home, Instant deadline) {
+  const RowKey row = make_retry_record(fact, home, "").row;
+  co_return CO_TRY(harmless(co_await find_retry_record(context_, row, deadline))).has_value();
+}
+
 }  // namespace varde

@@ -28,6 +28,10 @@ class Keys {
   Task<Result<Workspace>> refuse_opening(Session& session, const std::string& retry_key, Error why,
                                          Instant deadline);
 
+  // A fact that is kept as long as a retry record, at the shard of `home`.
+  Task<Status> note(Bytes fact, Key home, Instant deadline);
+  Task<Result<bool>> is_noted(Bytes fact, Key home, Instant deadline);
+
  private:
   const Context& context_;
   Committer& committer_;

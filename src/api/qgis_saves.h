@@ -1,0 +1,45 @@
+// A save from QGIS is one request for each change, with no condition and no key, and with values as QGIS has
+// them. Its layer's opening tells what it may have seen, and a note of each write tells which versions are
+// its own. journal/qgis-saves.md has the reasons.
+#pragma once
+
+#include "api/edit.h"
+
+namespace varde::api {
+
+// One write. It leaves other clients' alone.
+class QgisSave {
+ public:
+  explicit QgisSave(Call& call) : call_(call) {}
+
+  // Makes `stated` what the user meant, and adds it to `edit`. Errc::stale if another has changed the
+  // feature since the layer was opened.
+  Task<Status> add(Edit& edit, Stated stated);
+  // Commits the edit, unless an earlier request has done its work.
+  Task<Result<Outcome>> commit(Edit& edit);
+
+ private:
+  enum class Deed : uint8_t { inserted, changed };
+
+  Task<Result<Page>> read(FeatureId id);
+  [[nodiscard]] Bytes note_of(Deed deed, FeatureId id, Timestamp version) const;
+  Task<Result<bool>> has(Deed deed, FeatureId id, Timestamp version);
+  Task<Result<bool>> wrote(FeatureId id, Timestamp version);
+  Task<Status> check_seen(Timestamp version);
+  Task<Status> prepare_change(Stated& stated);
+  Task<Status> choose_id(Stated& stated);
+  Task<Status> prepare_insert(Stated& stated);
+  Task<Result<Bytes>> rows_around(Feature sent, bool also_past);
+  Task<Result<std::vector<bool>>> restore_vertices(Bytes& sent, double scale, Bytes known);
+  Task<Result<Bytes>> restore_values(BytesView sent, BytesView source);
+
+  Call& call_;
+  Dataset dataset_;
+  Crs crs_;
+  Deed deed_ = Deed::changed;
+  FeatureId id_;
+  Timestamp base_{};  // Of the workspace.
+  std::optional<Timestamp> done_;
+};
+
+}  // namespace varde::api

@@ -1,0 +1,40 @@
+#include "api/qgis_vertices.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
+
+namespace varde::api {
+
+Result<Unrounded> unround(Feature sent, double scale, BytesView known, Crs stored, Crs crs) {
+  const auto rounded = [scale](double number) { return std::round(number * scale) / scale; };
+  const Conversion showing = TRY(Conversion::between(stored, crs));
+  Geometry geometry = sent.geometry();
+  boost::unordered_flat_map<std::pair<double, double>, std::optional<Vertex>> originals;
+  for_each_vertex(geometry, [&](const Vertex& vertex) { originals[{vertex.x, vertex.y}]; });
+
+  std::vector<bool> touched;
+  for_each_row(known, [&](Feature feature, Timestamp /*version*/) {
+    const Geometry shape = feature.geometry();
+    const bool is_first = touched.empty();
+    touched.push_back(false);
+    for_each_vertex(shape, [&](const Vertex& vertex) {
+      const Result<Vertex> shown = showing.apply(vertex);
+      if (!shown) return;
+      for (const bool exact : {true, false}) {
+        const auto found = originals.find(exact ? std::pair(shown->x, shown->y)
+                                                : std::pair(rounded(shown->x), rounded(shown->y)));
+        if (found == originals.end()) continue;
+        if (!found->second || (exact && is_first)) found->second = *shown;
+        touched.back() = true;
+      }
+    });
+  });
+
+  for_each_vertex(geometry, [&](Vertex& vertex) {
+    if (const std::optional<Vertex>& original = originals.at({vertex.x, vertex.y}))
+      vertex = {original->x, original->y, rounded(original->z) == vertex.z ? original->z : vertex.z};
+  });
+  return Unrounded{TRY(with_geometry(sent, geometry)), std::move(touched)};
+}
+
+}  // namespace varde::api
