@@ -207,9 +207,9 @@ def test_qgis_is_given_ids_that_it_can_append_to_a_url(live):
     assert [shown[name] for name in plain] == plain
     for done, name in enumerate(names, 1):
         url = f"/collections/{roads}/items/{shown[name]}"
-        qgis.call("PATCH", url, 204, json={"properties": {"tags": {"a": None}}})
+        qgis.call("PATCH", url, 204, json={"properties": {"tags": {"a": None}}}, headers={"If-Match": "*"})
         assert qgis.get(url)["properties"] == {"name": name, "tags": {"a": None}}
-        qgis.call("DELETE", url, 204)
+        qgis.call("DELETE", url, 204, headers={"If-Match": "*"})
         assert {one["id"] for one in live.features(roads)} == set(names[done:])
 
 

@@ -115,6 +115,7 @@ NOT "lit"
 "name" LIKE '100\\%'
 "name" ILIKE 'STRAßE'
 "name" ILIKE 'stra_e'
+"name" LIKE '%%47%'
 "name" NOT ILIKE 'strasse'
 "lanes" = 0 AND "name" NOT ILIKE 'stra_e'
 "name" = '+47 1'
@@ -132,6 +133,8 @@ UNSENDABLE = r"""
 "lit" AND "name" || '' = '100%'
 intersects_bbox($geometry, geom_from_wkt('LINESTRING(10.5 59, 12.5 61)')) AND abs("lanes") = 2
 "lanes" // 8 = 1
+"lanes" = 2 AND TRUE
+1 = 1 AND "lanes" = 2
 "lanes" = 12 AND "ref" = 3
 """.strip().splitlines()
 KEYWORDS = ["not", "true", "False", "null", "and", "or", "is", "in", "like", "between", "date", "casei"]
@@ -242,3 +245,90 @@ client.collection_item_delete({roads!r}, {deleted!r})
 """
     python(tmp_path, "-c", script)
     assert sorted(one["geometry"]["coordinates"] for one in edit.features(roads)) == [[3, 3], [4, 4]]
+
+
+SPLIT = """
+list(layer.getFeatures())
+layer.splitFeatures([QgsPointXY(21, 69), QgsPointXY(21, 71)])
+"""
+AWKWARD = {
+    "quoted": '"a"=>"b" D:\\',
+    'a "name"': 1,
+    "refs": ["E6", "E18"],
+    "objects": [{"a": 1}],
+    "tags": {"osm": 2**62 + 1},
+    "time": "12:30",
+    "day": "2024/02/29",
+    "seen": "2024-02-29T12:00:00.123456+02:00",
+    "built": "2024-02-29",
+    "mixed": ["a"],
+    "unsigned": 2**63 + 5,
+    "empty": "",
+    "lanes": 2,
+    "lit": False,
+    "id": "R7",
+}
+DECLARED = {
+    "lanes": {"type": ["integer", "null"]},
+    "lit": {"type": ["boolean", "null"]},
+    "seen": {"type": "string", "format": "date-time"},
+    "built": {"type": "string", "format": "date"},
+}
+
+
+@pytest.mark.parametrize("declared", [{}, {"schema": {"properties": DECLARED}, "enforce": True}])
+def test_a_split_and_a_far_copy_keep_every_value_and_vertex(cluster, tmp_path, declared):
+    live = Service(cluster.url)
+    roads = live.collection(**declared)
+    ends = [20.123456789, 70.123456789], [22.123456789, 70.123456789]
+    early = [line((10 + x / 1000, 60), (10 + x / 1000, 60.1), mixed="text") for x in range(20)]
+    live.add(roads, *early, {**line(*ends), "properties": AWKWARD})
+    copy = """
+from qgis.core import QgsFeature
+copy = QgsFeature(next(feature for feature in layer.getFeatures() if feature["lanes"] == 2))
+assert (copy["time"], copy["refs"], copy["id"]) == ("12:30", '["E6","E18"]', "R7"), copy.attributes()
+copy.setGeometry(QgsGeometry.fromWkt("LINESTRING (30 70, 31 70)"))
+layer.addFeature(copy)
+"""
+    edit_in_qgis(tmp_path, live.url, roads, SPLIT + copy)
+    found = live.features(roads, bbox="19,69,32,71")
+    assert [one["properties"] for one in found] == [AWKWARD] * 3
+    vertices = [vertex for one in found for vertex in one["geometry"]["coordinates"]]
+    assert all(end in vertices for end in ends) and len({tuple(vertex) for vertex in vertices}) == 5
+
+
+def test_a_split_in_a_very_wide_layer_keeps_the_undeclared_fields(cluster, tmp_path):
+    live = Service(cluster.url)
+    roads = live.collection(schema={"properties": {"f7": {"type": "integer"}}})
+    wide = {f"f{number}": number for number in range(2500)}
+    live.add(roads, line((20, 70), (22, 70), **wide))
+    edit_in_qgis(tmp_path, live.url, roads, SPLIT)
+    assert [half["properties"] for half in live.features(roads)] == [wide, wide]
+
+
+def test_own_saves_follow_each_other_until_a_colleague_comes_between(cluster, tmp_path):
+    live = Service(cluster.url)
+    roads = live.collection(schema={"properties": {"lanes": {"type": "integer"}, "id": {"type": "string"}}})
+    changes = f"""
+import json, urllib.request
+from qgis.core import QgsFeature
+new = QgsFeature(layer.fields())
+new["lanes"], new["id"] = 1, "R7"
+new.setGeometry(QgsGeometry.fromWkt("POINT (1 1)"))
+assert layer.addFeature(new)
+for lanes in (2, 3, 4):
+    assert layer.commitChanges(False), layer.commitErrors()
+    [road] = layer.getFeatures()
+    layer.changeAttributeValue(road.id(), layer.fields().indexOf("lanes"), lanes)
+    layer.changeGeometry(road.id(), QgsGeometry.fromWkt(f"POINT ({{lanes}} 1)"))
+items = "{live.url}/collections/{roads}/items"
+[stored] = json.load(urllib.request.urlopen(items))["features"]
+fix = b'{{"properties": {{"lanes": 9}}}}'
+urllib.request.urlopen(urllib.request.Request(items + "/" + stored["id"], fix, method="PATCH"))
+assert not layer.commitChanges()
+layer.rollBack()
+layer.startEditing()
+"""
+    edit_in_qgis(tmp_path, live.url, roads, changes)
+    [road] = live.features(roads)
+    assert (road["geometry"]["coordinates"], road["properties"]) == ([3, 1], {"lanes": 9, "id": "R7"})

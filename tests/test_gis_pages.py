@@ -1,8 +1,8 @@
 """What QGIS and GDAL are sent, checked without them. test_api_qgis.py runs the real programs."""
 
+import pytest
+from gis import GDAL, QGIS, client, gdal_layer, qgis_layer
 from service import point
-
-QGIS = {"User-Agent": "Mozilla/5.0 QGIS/34407/Debian"}
 
 
 def test_features_come_first_however_long_the_filter(live, roads):
@@ -30,5 +30,120 @@ def test_a_compact_page_is_the_same_for_gdal(live, roads):
         live.call("GET", f"/collections/{roads}/items?limit=10", 200, headers=compact | agent).content
         for agent in ({"User-Agent": "GDAL/3.8.4"}, {})
     )
-    rows = for_others[for_others.index(b'"name"') - 4 :]
+    rows = for_others[for_others.index(b'"name"') - 2 :]
     assert len(for_gdal) == len(for_others) and for_gdal.endswith(rows)
+
+
+def test_qgis_is_shown_as_text_what_it_would_not_keep(live):
+    declared = {"lanes": {"type": ["integer", "null"]}, "seen": {"type": "string", "format": "date-time"}}
+    roads = live.collection(schema={"properties": declared})
+    live.add(roads, point(1, 1, lanes=2, seen="2024-02-29T12:00:00+02:00", refs=["E6"], big=2**63, lit=True))
+    layer = qgis_layer(live, roads)
+    fields = layer.get("/schema")["properties"]
+    types = {name: field["type"] for name, field in fields.items() if name != "geometry"}
+    assert types == {"lanes": "integer", "seen": "string", "refs": "string", "big": "string", "lit": "boolean"}
+    assert "format" not in fields["seen"]
+    [shown] = layer.get("/items", limit=1000)["features"]
+    expected = {"lanes": 2, "seen": ["2024-02-29T12:00:00+02:00"], "refs": '["E6"]', "big": str(2**63)}
+    assert shown["properties"] == expected | {"lit": True, "id": None}
+
+
+def test_the_sample_gives_qgis_every_field_and_a_page_of_ten_is_plain(live, roads):
+    live.add(roads, *(point(1, 1, width=2) for _ in range(20)), point(20, 70, width=2.6, id="R7"))
+    layer = qgis_layer(live, roads)
+    assert layer.get("/items", limit=10)["features"][-1]["properties"] == {"width": 0.5, "id": "text"}
+    page = layer.call("GET", "/items?limit=10", 200, headers={"Cache-Control": "no-cache"}).json()
+    assert [one["properties"] for one in page["features"]] == [{"width": 2, "id": None}] * 10
+
+
+@pytest.mark.parametrize(("code", "exchanged"), [(32661, True), (5041, False)])
+def test_qgis_has_its_own_order_of_polar_axes(live, code, exchanged):
+    crs = f"EPSG:{code}"
+    huts = live.collection(storageCrs=crs)
+    live.add(huts, point(15, 85))
+    east, north = live.features(huts, crs=crs + ":xy")[0]["geometry"]["coordinates"]
+    x, y = (north, east) if exchanged else (east, north)
+    layer = qgis_layer(live, huts)
+    view = {"crs": crs, "bbox-crs": crs, "bbox": f"{x - 1},{y - 1},{x + 1},{y + 1}"}
+    assert layer.get("/items", **view)["features"][0]["geometry"]["coordinates"] == [x, y]
+    drawn = layer.post("/items", point(x, y), 201, headers={"Content-Crs": crs})["id"]
+    assert live.item(huts, drawn)["geometry"]["coordinates"] == pytest.approx([15, 85])
+
+
+def test_qgis_is_given_a_collections_id_in_ascii(live):
+    live.collection(id="område")
+    listed = {one["title"]: one["id"] for one in client(live.url, QGIS).get("/collections")["collections"]}
+    assert listed["område"] == "omr%C3%A5de"
+
+
+def test_a_pattern_that_qgis_may_have_garbled_is_refused(live, roads):
+    layer = qgis_layer(live, roads)
+    for pattern, status in {"%2020": 400, "P": 400, "%25%252020": 200, "a_c": 200}.items():
+        layer.call("GET", f"/items?filter=(name%20LIKE%20'{pattern}')&filter-lang=cql2-text", status)
+
+
+def test_owslib_is_given_ids_that_it_can_append_to_a_url(live):
+    houses = live.collection(ids="client")
+    live.add(houses, *({**point(1, 1, name=name), "id": name} for name in ("B", "B#1", "B;", "B\t")))
+    owslib = client(live.url, {"User-Agent": "OWSLib 0.35.0"})
+    shown = owslib.features(houses, filter="name <> 'B'")
+    assert sorted(one["id"] for one in shown) == ["B%09", "B%231", "B%3B"]
+    for one in shown:
+        owslib.call("PUT", f"/collections/{houses}/items/{one['id']}", 204, json=one)
+        owslib.call("DELETE", f"/collections/{houses}/items/{one['id']}", 204)
+    assert live.ids(houses) == ["B"]
+
+
+@pytest.mark.parametrize("refused", ["/items?limit=20", "/schema?profile=unknown"])
+def test_gdal_gets_no_features_after_it_was_refused_their_fields(live, roads, refused):
+    live.add(roads, *(point(1, 1, **{"km/h": 50}) for _ in range(30)), point(20, 70, **{"km/h": [50]}))
+    layer = gdal_layer(live, roads)
+    layer.call("GET", refused, 400)
+    assert "open it again" in layer.get("/items", 400, limit=1000, bbox="0,0,2,2")["detail"]
+    gdal_layer(live, roads).get("/items", limit=1000, bbox="0,0,2,2")
+
+
+def test_gdal_is_led_to_test_dates_itself(live, roads):
+    gdal = client(live.url, GDAL)
+    [operation] = gdal.get("/api")["paths"].values()
+    assert operation["get"]["parameters"][-1]["schema"]["enum"] == ["cql-text"]
+    assert gdal.get(f"/collections/{roads}/queryables")["properties"] == {}
+    gdal.search(roads, 400, datetime="2020-01-01T/..")
+
+
+def test_gdal_gets_a_feature_in_the_one_crs_that_it_is_offered(live):
+    poles = live.collection(storageCrs="EPSG:3067")
+    pole = live.post(f"/collections/{poles}/items", point(385003, 6672000), 201, headers={"Content-Crs": "EPSG:3067"})
+    layer = gdal_layer(live, poles)
+    assert layer.get("")["crs"] == ["http://www.opengis.net/def/crs/EPSG/0/3067"]
+    assert layer.get(f"/items/{pole['id']}")["geometry"]["coordinates"] == [385003, 6672000]
+
+
+def read_ids(live, ids, status=200):
+    areas = live.collection(ids="client")
+    live.add(areas, *({**point(1 + n, 1 + n, cell=2**63), "id": name} for n, name in enumerate(ids)))
+    return gdal_layer(live, areas).get("/items", status, limit=100).get("features")
+
+
+def test_gdal_keeps_ids_and_long_integers_or_is_refused(live):
+    assert [one["properties"] for one in read_ids(live, [7, -62])] == [
+        {"cell": str(2**63), "id": name} for name in (7, -62)
+    ]
+    assert [one["id"] for one in read_ids(live, ["x", 7])] == ["x", "7"]
+    read_ids(live, [7, "x"], 400)
+    read_ids(live, [7, -1], 400)
+
+
+def test_gdal_is_known_under_another_name(live, roads):
+    live.add(roads, point(1, 1, **{"km/h": 2}), point(20, 70, **{"km/h": 2.6}))
+    renamed = {"User-Agent": "ours", "Accept": "application/geo+json, application/json", "Accept-Encoding": "gzip"}
+    assert '"km/h":2.0' in live.call("GET", f"/collections/{roads}/items?limit=1", 200, headers=renamed).text
+
+
+@pytest.mark.parametrize(("field", "offered"), [("lanes", False), ("end", True)])
+def test_qgis_is_offered_cql_only_for_a_layer_that_needs_it(live, roads, field, offered):
+    live.add(roads, point(1, 1, **{field: 1}))
+    layer = qgis_layer(live, roads)
+    layer.get("")
+    classes = layer.get(layer.url.split("/collections")[0] + "/conformance")["conformsTo"]
+    assert any("cql2" in name for name in classes) == offered

@@ -10,6 +10,7 @@
 #include "api/qgis.h"
 #include "api/routes.h"
 #include "api/rules.h"
+#include "api/schema.h"
 #include "base/hash.h"
 #include "catalog/state.h"
 #include "rules/values.h"
@@ -282,7 +283,7 @@ Reply create_collection(Call& call) {
 }
 
 Reply get_collection(Call& call) {
-  if (is_from_qgis(call)) CO_TRY(co_await check_width_for_qgis(call));
+  if (is_from_qgis(call)) CO_TRY(co_await prepare_layer_for_qgis(call));
   Collection collection = CO_TRY(co_await named_collection(call));
   co_return respond(200, describe(co_await summarise(call, std::move(collection))));
 }

@@ -43,7 +43,8 @@ bool is_sample_for_qgis(const Call& call) {
 
 Task<> spell_for_qgis(const Call& call, Page& page) {
   const bool sample = is_sample_for_qgis(call);
-  const FieldMarks fields = co_await marks_on(call.env, page, [](BytesView value) { return marks_of(value); });
+  const FieldMarks fields =
+      co_await marks_on(call.env, page, [](BytesView value) { return marks_of(value); });
   const auto spell = [&](const json::Member& member) -> Bytes {
     const uint32_t marks = fields.find(member.key)->second;
     if (member.value == "null" || is_plain(marks)) return Bytes(member.value);

@@ -41,8 +41,6 @@ Reply list_collections(Call& call);
 Reply create_collection(Call& call);
 Reply get_collection(Call& call);
 Reply patch_collection(Call& call);
-// Refuses a collection that QGIS would open and show as empty.
-Task<Status> check_width_for_qgis(Call& call);
 Reply get_schema(Call& call);
 Reply get_queryables(Call& call);
 

@@ -7,6 +7,8 @@
 #include "api/gdal.h"
 #include "api/qgis.h"
 #include "api/routes.h"
+#include "base/hash.h"
+#include "db/keys.h"
 
 namespace varde::api {
 namespace {
@@ -87,10 +89,25 @@ JsonText flat_properties(const Call& call, const Schema& schema, BytesView geome
   return JsonText::raw(properties.finish());
 }
 
-JsonText properties_for_qgis(const Call& call, Schema schema) {
+std::map<std::string, std::string> spellings_for_qgis(const Schema& schema) {
   std::vector<std::string> names;
   for (const Schema::Field& field : schema.fields) names.push_back(json::unquote(field.key));
-  const std::map<std::string, std::string> spellings = queryables_for_qgis(names);
+  return queryables_for_qgis(names);
+}
+
+// Without CQL2, QGIS would send a test of a field of dates as `datetime`.
+bool needs_cql_in_qgis(const Schema& schema) {
+  const auto has_dates = [](const Schema::Field& field) {
+    return json::find(field.declared, R"("format")") == R"("date")";
+  };
+  return std::ranges::any_of(schema.fields, has_dates) || !spellings_for_qgis(schema).empty();
+}
+
+Bytes note_of_no_cql(const Call& call) { return call.opening->token + " needs no CQL2"; }
+Key home_of_opening(const Call& call) { return off_map_key(hash64(call.opening->token)); }
+
+JsonText properties_for_qgis(const Call& call, Schema schema) {
+  const std::map<std::string, std::string> spellings = spellings_for_qgis(schema);
   std::erase_if(schema.fields,
                 [&](const auto& field) { return !spellings.contains(json::unquote(field.key)); });
   for (Schema::Field& field : schema.fields) field.key = json::quote(spellings.at(json::unquote(field.key)));
@@ -136,9 +153,21 @@ Task<Result<Bytes>> exemplar_for_qgis(Call& call) {
   co_return make_feature({}, properties.finish());
 }
 
-Task<Status> check_width_for_qgis(Call& call) {
+Task<bool> may_offer_cql(Call& call) {
+  if (!is_from_qgis_layer(call)) co_return true;
+  const Result<bool> needless = co_await call.database.keys().is_noted(
+      note_of_no_cql(call), home_of_opening(call), call.env.now() + kRefreshPatience);
+  co_return !needless || !*needless;
+}
+
+Task<Status> prepare_layer_for_qgis(Call& call) {
   Collection collection;
   const Result<Schema> schema = co_await schema_of(call, collection);
+  // Its next request is for the conformance classes, and does not name the collection.
+  if (schema && call.opening && !needs_cql_in_qgis(*schema)) {
+    std::ignore = co_await call.database.keys().note(note_of_no_cql(call), home_of_opening(call),
+                                                     call.env.now() + kRefreshPatience);
+  }
   if (schema ? schema->fields.size() <= kMostFieldsForQgis : !schema.is(Errc::too_large)) co_return Done{};
   co_return fail(Errc::too_large,
                  "QGIS cannot show a layer of more than {} fields: declare a schema with those that you need",

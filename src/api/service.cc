@@ -1,5 +1,6 @@
 // The landing page and the conformance declaration.
 #include "api/routes.h"
+#include "api/schema.h"
 
 namespace varde::api {
 
@@ -18,7 +19,7 @@ Reply get_landing_page(Call& call) {
 
 Reply get_conformance(Call& call) {
   // Each has a test in tests/test_api_ogc.py, which fails on a class that has none.
-  const std::vector<const char*> names{
+  std::vector<const char*> names{
       "ogcapi-features-1/1.0/conf/core",
       "ogcapi-features-1/1.0/conf/geojson",
       "ogcapi-features-1/1.0/conf/oas30",
@@ -37,6 +38,8 @@ Reply get_conformance(Call& call) {
       "cql2/1.0/conf/case-insensitive-comparison",
       "cql2/1.0/conf/basic-spatial-functions",
   };
+  if (!co_await may_offer_cql(call))
+    std::erase_if(names, [](std::string_view name) { return name.starts_with("cql2/"); });
   const JsonText classes = JsonText::array_of(
       names, [](const char* name) { return std::string("http://www.opengis.net/spec/") + name; });
   co_return respond(200, JsonText::object({{"conformsTo", classes}}));

@@ -1,0 +1,122 @@
+"""What becomes of QGIS's requests when it saves, checked without it."""
+
+import math
+
+import pytest
+from gis import QGIS, client, qgis_layer
+from service import feature, line, point, update
+
+
+def patch(layer, name, status=204, /, **properties):
+    return layer.call("PATCH", f"/items/{name}", status, json={"properties": properties})
+
+
+def draw(layer, new, status=201):
+    return layer.post("/items", new, status).get("id")
+
+
+@pytest.mark.parametrize("in_workspace", [False, True])
+def test_a_stale_save_is_refused_and_own_saves_are_not(live, roads, in_workspace):
+    mine, theirs = live.add(roads, point(1, 1, lanes=1), point(2, 2, lanes=1))
+    place = live.workspace() if in_workspace else live
+    layer, other_layer = qgis_layer(place, roads), qgis_layer(place, roads)
+    layer.get("/items", limit=1000)
+    patch(other_layer, theirs, lanes=2)
+    layer.get("/items", limit=1000)  # QGIS keeps the features that it has.
+    patch(layer, theirs, 412, lanes=2)
+    layer.call("DELETE", f"/items/{theirs}", 412)
+    layer.call("PUT", f"/items/{theirs}", 412, json=point(3, 3))
+    for name in (mine, draw(layer, point(5, 5))):
+        patch(layer, name, lanes=3)
+        patch(layer, name, lanes=4)
+        patch(other_layer, name, 412, lanes=5)
+    place.commit(update(roads, mine, lanes=9))
+    patch(layer, mine, 412, lanes=5)
+    assert [place.item(roads, name)["properties"]["lanes"] for name in (mine, theirs)] == [9, 2]
+    patch(qgis_layer(place, roads), mine, lanes=10)
+
+
+def test_a_save_from_before_a_rebase_keeps_what_that_brought(live, roads):
+    fixed, untouched, own = live.add(roads, *(point(n, n, lanes=1) for n in range(3)))
+    edit = live.workspace(track={"collections": []})
+    live.commit(update(roads, fixed, lanes=2))
+    layer = qgis_layer(edit, roads)
+    patch(layer, own, lanes=7)
+    edit.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"]})
+    patch(layer, fixed, 412, lanes=7)
+    patch(layer, untouched, lanes=7)
+    patch(layer, own, lanes=8)
+    patch(qgis_layer(edit, roads), fixed, lanes=3)
+
+
+def test_a_workspace_still_merges_other_fields(live, roads):
+    [road] = live.add(roads, point(1, 1, lanes=1, name="old"))
+    edit = live.workspace(track={"collections": []})
+    patch(qgis_layer(edit, roads), road, lanes=2)
+    live.commit(update(roads, road, name="new"))
+    edit.post("/commit")
+    assert live.item(roads, road)["properties"] == {"lanes": 2, "name": "new"}
+
+
+def test_without_a_layer_a_blind_write_must_be_chosen(live, roads):
+    [road] = live.add(roads, point(1, 1))
+    plugin = client(f"{live.url}/collections/{roads}", QGIS)
+    patch(plugin, road, 412, lanes=2)
+    plugin.call("DELETE", f"/items/{road}", 204, headers={"If-Match": "*"})
+
+
+@pytest.mark.parametrize("ids", ["server", "client"])
+def test_a_repeated_save_stores_each_feature_once(live, ids):
+    poles = live.collection(ids=ids, enforce=True, schema={"properties": {"n": {"maximum": 9}}})
+    layer = qgis_layer(live, poles)
+    first = [draw(layer, point(1, 1, n=1)), draw(layer, feature(None, n=2))]
+    draw(layer, point(3, 3, n=30), 422)
+    assert [draw(layer, point(1, 1, n=1)), draw(layer, feature(None, n=2))] == first
+    assert live.ids(poles) == sorted(first)
+    # It is another feature if the first has become something else, or is another layer's.
+    patch(layer, first[0], n=5)
+    others = [draw(layer, point(1, 1, n=1)), draw(qgis_layer(live, poles), point(1, 1, n=1))]
+    assert len(live.ids(poles)) == len({*first, *others}) == 4
+    for _ in range(2):
+        layer.call("DELETE", f"/items/{first[1]}", 204)
+
+
+def rounded(vertices, scale):
+    return [[math.floor(number * scale + 0.5) / scale for number in vertex] for vertex in vertices]
+
+
+def test_a_patch_moves_no_vertex_by_rounding(live):
+    parcels = live.collection(storageCrs="EPSG:3067")
+    in_metres = {"headers": {"Content-Crs": "EPSG:3067"}}
+    edge = [[round(369195 + n * 0.137, 3), round(6682700 + n * 10.013, 3)] for n in range(40)]
+    own, _ = (
+        live.post(f"/collections/{parcels}/items", line(*part), 201, **in_metres)["id"]
+        for part in (edge[:20], edge[20:])
+    )
+    sent = [[float(round(number * 1e17)) / 1e17 for number in vertex] for vertex in edge]
+    assert sent[:20] != edge[:20] and sent[20:] != edge[20:]
+    body = {"geometry": line(*sent)["geometry"]}
+    qgis_layer(live, parcels).call("PATCH", f"/items/{own}", 204, json=body, **in_metres)
+    assert live.item(parcels, own, crs="EPSG:3067")["geometry"]["coordinates"] == edge
+
+
+@pytest.mark.parametrize("in_workspace", [False, True])
+def test_a_split_keeps_vertices_values_and_unseen_fields(live, roads, in_workspace):
+    start, cut, end = [9.123456789, 47.1], [9.223456789, 47.2], [9.323456789, 47.312345678]
+    values = {"refs": ["E6"], "code": 2, "tags": {"osm": 2**62 + 1}, "unseen": "kept"}
+    road, _ = live.add(roads, line(start, end, **values), point(50, 50, code="unknown"))
+    place = live.workspace() if in_workspace else live
+    layer = qgis_layer(place, roads)
+    layer.call("PATCH", f"/items/{road}", 204, json={"geometry": line(start, cut)["geometry"]})
+    shown = {"refs": '["E6"]', "code": "2", "tags": f'{{"osm":{2**62 + 1}}}'}
+    half = place.item(roads, draw(layer, line(*rounded([cut, end], 1e6), **shown)))
+    assert (half["geometry"]["coordinates"], half["properties"]) == ([cut, end], values)
+
+
+def test_text_is_json_only_in_a_field_that_has_such_values(live):
+    roads = live.collection(schema={"properties": {"declared": {"type": ["array", "null"]}}})
+    [road] = live.add(roads, point(1, 1, refs=[1], tags={"a": 1}, name="x", big=2**63))
+    sent = {"refs": "[2, 3]", "tags": '{"b": null}', "declared": "[]", "name": "[4]", "big": "7"}
+    patch(qgis_layer(live, roads), road, **sent)
+    expected = {"refs": [2, 3], "tags": {"b": None}, "declared": [], "name": "[4]", "big": 7}
+    assert live.item(roads, road)["properties"] == expected
