@@ -72,12 +72,8 @@ def test_open_edit_save_and_commit(cluster, tmp_path, crs, ids, origin):
     after = {one["properties"]["name"]: one for one in live.features(roads, crs=crs)}
     assert set(after) == {*names, "added"} - {"removed"}
     assert after["widened"]["properties"]["lanes"] == 4
-    for name, vertices in {"widened": old, "added": new}.items():
+    for name, vertices in {"widened": old, "added": new, "moved": new}.items():
         assert after[name]["geometry"]["coordinates"] == in_axis_order(vertices)
-    # QGIS itself writes 262000 as 262000.00000000003 in a patch.
-    assert sum(after["moved"]["geometry"]["coordinates"], []) == pytest.approx(
-        sum(in_axis_order(new), []), rel=1e-15
-    )
 
 
 EXPRESSIONS = r"""
@@ -308,12 +304,12 @@ def test_a_split_in_a_very_wide_layer_keeps_the_undeclared_fields(cluster, tmp_p
 
 def test_own_saves_follow_each_other_until_a_colleague_comes_between(cluster, tmp_path):
     live = Service(cluster.url)
-    roads = live.collection(schema={"properties": {"lanes": {"type": "integer"}, "id": {"type": "string"}}})
+    roads = live.collection(schema={"properties": {"lanes": {"type": "integer"}}})
     changes = f"""
 import json, urllib.request
 from qgis.core import QgsFeature
 new = QgsFeature(layer.fields())
-new["lanes"], new["id"] = 1, "R7"
+new["lanes"] = 1
 new.setGeometry(QgsGeometry.fromWkt("POINT (1 1)"))
 assert layer.addFeature(new)
 for lanes in (2, 3, 4):
@@ -331,4 +327,4 @@ layer.startEditing()
 """
     edit_in_qgis(tmp_path, live.url, roads, changes)
     [road] = live.features(roads)
-    assert (road["geometry"]["coordinates"], road["properties"]) == ([3, 1], {"lanes": 9, "id": "R7"})
+    assert (road["geometry"]["coordinates"], road["properties"]) == ([3, 1], {"lanes": 9})

@@ -41,7 +41,13 @@ def test_qgis_is_shown_as_text_what_it_would_not_keep(live):
     layer = qgis_layer(live, roads)
     fields = layer.get("/schema")["properties"]
     types = {name: field["type"] for name, field in fields.items() if name != "geometry"}
-    assert types == {"lanes": "integer", "seen": "string", "refs": "string", "big": "string", "lit": "boolean"}
+    assert types == {
+        "lanes": "integer",
+        "seen": "string",
+        "refs": "string",
+        "big": "string",
+        "lit": "boolean",
+    }
     assert "format" not in fields["seen"]
     [shown] = layer.get("/items", limit=1000)["features"]
     expected = {"lanes": 2, "seen": ["2024-02-29T12:00:00+02:00"], "refs": '["E6"]', "big": str(2**63)}
@@ -113,7 +119,9 @@ def test_gdal_is_led_to_test_dates_itself(live, roads):
 
 def test_gdal_gets_a_feature_in_the_one_crs_that_it_is_offered(live):
     poles = live.collection(storageCrs="EPSG:3067")
-    pole = live.post(f"/collections/{poles}/items", point(385003, 6672000), 201, headers={"Content-Crs": "EPSG:3067"})
+    pole = live.post(
+        f"/collections/{poles}/items", point(385003, 6672000), 201, headers={"Content-Crs": "EPSG:3067"}
+    )
     layer = gdal_layer(live, poles)
     assert layer.get("")["crs"] == ["http://www.opengis.net/def/crs/EPSG/0/3067"]
     assert layer.get(f"/items/{pole['id']}")["geometry"]["coordinates"] == [385003, 6672000]
@@ -136,7 +144,11 @@ def test_gdal_keeps_ids_and_long_integers_or_is_refused(live):
 
 def test_gdal_is_known_under_another_name(live, roads):
     live.add(roads, point(1, 1, **{"km/h": 2}), point(20, 70, **{"km/h": 2.6}))
-    renamed = {"User-Agent": "ours", "Accept": "application/geo+json, application/json", "Accept-Encoding": "gzip"}
+    renamed = {
+        "User-Agent": "ours",
+        "Accept": "application/geo+json, application/json",
+        "Accept-Encoding": "gzip",
+    }
     assert '"km/h":2.0' in live.call("GET", f"/collections/{roads}/items?limit=1", 200, headers=renamed).text
 
 

@@ -30,9 +30,16 @@ Result<Unrounded> unround(Feature sent, double scale, BytesView known, Crs store
     });
   });
 
+  // A patch has 262000 as 262000.00000000003.
+  const auto as_typed = [&](double number) {
+    const double typed = std::round(number * 1e7) / 1e7;
+    return rounded(typed) == number ? typed : number;
+  };
   for_each_vertex(geometry, [&](Vertex& vertex) {
-    if (const std::optional<Vertex>& original = originals.at({vertex.x, vertex.y}))
-      vertex = {original->x, original->y, rounded(original->z) == vertex.z ? original->z : vertex.z};
+    const std::optional<Vertex>& original = originals.at({vertex.x, vertex.y});
+    const double z = original && rounded(original->z) == vertex.z ? original->z : as_typed(vertex.z);
+    vertex =
+        original ? Vertex{original->x, original->y, z} : Vertex{as_typed(vertex.x), as_typed(vertex.y), z};
   });
   return Unrounded{TRY(with_geometry(sent, geometry)), std::move(touched)};
 }
