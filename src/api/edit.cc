@@ -104,6 +104,10 @@ Task<Result<Edit>> Edit::of(Call& call, FunctionRef<Task<Status>(Edit&)> read) {
   }
   Status was_read = co_await read(edit);
   if (!edit.transaction.retry_key.empty()) was_read = co_await edit.settle(std::move(was_read));
+  if (edit.missing_ && was_read.is(Errc::stale)) {  // That collection has just been made.
+    edit.reserved_.reset();
+    co_return co_await of(call, read);
+  }
   CO_TRY(was_read);
   for (size_t which = 0; which < edit.predecessors_; ++which) {
     Edit earlier(call);
@@ -123,8 +127,6 @@ Task<Status> Edit::settle(Status read) {
   if (read || !missing_ || read.is(Errc::unavailable)) co_return read;
   const Error refusal = read.is(Errc::not_found) ? read.error() : missing_->second;
   const Status remembered = co_await remember_missing(call, missing_->first, refusal);
-  if (remembered.is(Errc::stale))
-    co_return Error{Errc::unavailable, "its collection has only just been made"};
   co_return remembered ? refusal : remembered.error();
 }
 
