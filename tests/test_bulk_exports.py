@@ -81,3 +81,19 @@ def test_a_comma_in_a_name_costs_no_value_its_spaces(cluster, tmp_path, name):
     features = [point(1, 1, id=1, properties={"a, b": " c"})]
     there_and_back(cluster, name, tmp_path / "out.csv", features)
     assert exported(cluster, f"{name}_again") == features
+
+
+@pytest.mark.parametrize("ending", ["gpkg", "csv", "fgb"])
+def test_only_the_edits_of_an_export_are_listed_as_changes(cluster, live, tmp_path, name, ending):
+    fields = [{"name": "A", "width": 3}, {"name": "B"}, {"width": 3.5, "name": "C"}]
+    load(
+        cluster,
+        name,
+        "-",
+        input=document(None, *(point(1, 1, id=n, properties=one) for n, one in enumerate(fields))),
+    )
+    export(cluster, name, path := tmp_path / f"out.{ending}")
+    live.call("PATCH", f"/collections/{name}/items/2", 204, json={"properties": {"width": 4}})
+    edit = live.workspace()
+    load(cluster, name, path, "--upsert", "--workspace", edit.get("")["id"])
+    assert [change["id"] for change in edit.get("/changes")["changes"]] == [2]

@@ -53,14 +53,6 @@ bool same_json(BytesView a, BytesView b) {
 
 bool is_object(BytesView value) { return value.starts_with('{'); }
 
-bool same_feature(Feature a, Feature b) {
-  const auto fields = [](Feature feature) {
-    return is_object(feature.properties()) ? feature.properties() : "{}";
-  };
-  return layout::split(a).shape.geometry == layout::split(b).shape.geometry &&
-         same_json(fields(a), fields(b));
-}
-
 std::string pointer_to(const std::string& parent, BytesView key) {
   std::string pointer = parent + '/';
   for (const char c : json::unquote(key)) pointer += c == '~' ? "~0" : c == '/' ? "~1" : std::string(1, c);
@@ -132,6 +124,14 @@ Merged merge_features(Feature base, Feature mine, Feature theirs) {
 }
 
 }  // namespace
+
+bool same_feature(Feature a, Feature b) {
+  const auto fields = [](Feature feature) {
+    return is_object(feature.properties()) ? feature.properties() : "{}";
+  };
+  return layout::split(a).shape.geometry == layout::split(b).shape.geometry &&
+         same_json(fields(a), fields(b));
+}
 
 Merged merge_changes(const std::optional<Bytes>& base, const std::optional<Bytes>& mine,
                      const std::optional<Bytes>& theirs) {

@@ -18,4 +18,7 @@ struct Merged {
 Merged merge_changes(const std::optional<Bytes>& base, const std::optional<Bytes>& mine,
                      const std::optional<Bytes>& theirs);
 
+// But for the order of keys, the spelling of numbers, and null for absent.
+bool same_feature(Feature a, Feature b);
+
 }  // namespace varde
