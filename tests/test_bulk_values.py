@@ -254,7 +254,7 @@ def test_a_placemark_keeps_all_its_fields(read, refused, tmp_path, ending):
     def save(position):
         text = f"""<kml xmlns="http://www.opengis.net/kml/2.2"><Document>
             <Schema id="s"><SimpleField name="depth" type="int"/></Schema>
-            <Placemark><name>Well 7</name><description>old</description><ExtendedData>
+            <Placemark><name>Well 7</name><description>old</description><gx:x/><ExtendedData>
               <Data name="name"><value>Kari</value></Data><Data name="description"><value>new</value></Data>
               <SchemaData schemaUrl="#s"><SimpleData name="depth">4</SimpleData></SchemaData>
               <SchemaData schemaUrl="#absent"><SimpleData name="b:c d">e</SimpleData></SchemaData>

@@ -21,4 +21,4 @@ Cost: two more Debian packages for Excel's files, which are read twice to find f
 What failed: openpyxl's own test for date formats takes `0\ \m` for a date, so it is given none. `OGR_PROMOTE_TO_INTEGER64` did not help with SQLite.
 With more modules the converter's archive outgrew a small `ulimit -f`, so it is now compressed as one piece.
 
-Left: GDAL joins up an OSM way whose nodes are missing, and does not say which. Zeros in a MapInfo `.id` file look like features without geometry.
+Left: GDAL joins up an OSM way whose nodes are missing, and does not say which. It guesses the types of GPX extensions. Zeros in a MapInfo `.id` file look like features without geometry.

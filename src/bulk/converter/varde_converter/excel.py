@@ -39,12 +39,17 @@ def duration_text(span: timedelta) -> str:
     return f"{'-' * (span < timedelta())}{hours:02}{iso_text((datetime.min + rest).time())[2:]}"
 
 
+def plain_number(number: float) -> float:
+    """A spreadsheet does not tell 3.0 from 3."""
+    return int(number) if abs(number) < 2**53 and number == int(number) else number
+
+
 def _shown(number: float, style: str, from_1904: bool) -> Json:
     """A date or a time is a number of days, which only its format tells from others."""
     codes = _LITERAL.sub("", style).split(";")[0].lower()
     has_time = bool(re.search("[hs]", codes))
     if not has_time and not re.search("[dmy]", codes):
-        return number
+        return plain_number(number)
     span = timedelta(milliseconds=round(number * 86_400_000))
     if "[" in codes or (not re.search("[dy]", codes) and has_time and number < 61):
         return duration_text(span)
@@ -99,8 +104,7 @@ def old_rows(path: str, sheet: str) -> Iterator[Row]:
             if cell.ctype not in (xlrd.XL_CELL_NUMBER, xlrd.XL_CELL_DATE):
                 return cell.value
             style = book.format_map[book.xf_list[cell.xf_index].format_key].format_str
-            number = int(cell.value) if cell.value.is_integer() and abs(cell.value) < 2**53 else cell.value
-            return _shown(number, style or "d" * (cell.ctype == xlrd.XL_CELL_DATE), bool(book.datemode))
+            return _shown(cell.value, style or "d" * (cell.ctype == xlrd.XL_CELL_DATE), bool(book.datemode))
 
         for line, cells in enumerate(book.sheet_by_name(sheet).get_rows(), 1):
             yield line, list(map(value_of, cells))

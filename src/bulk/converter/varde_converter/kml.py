@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import PurePath
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
+from xml.parsers import expat
 
 from osgeo import gdal, ogr
 
@@ -42,43 +43,53 @@ def _is_position(text: str) -> bool:
 
 
 def _fields(placemark: Element, types: dict[tuple[str, str], str]) -> Fields:
-    for path in placemark.iterfind(".//{*}coordinates"):
+    for path in placemark.iterfind(".//coordinates"):
         for position in re.sub(r"\s*,\s*", ",", path.text or "").split():
             if not _is_position(position):
                 return Refusal(f"its position {excerpt(position)} cannot be read")
     fields: list[tuple[str, Json]] = []
-    for data in placemark.iterfind("{*}ExtendedData/*"):
-        tag = data.tag.rpartition("}")[2]
+    for data in placemark.iterfind("ExtendedData/*"):
+        tag = data.tag
         if tag == "SchemaData":
             schema = data.get("schemaUrl", "").rpartition("#")[2]
             for one in data:
                 name, items = one.get("name", ""), [item.text for item in one]
                 fields.append((name, items or _typed(one.text or "", types.get((schema, name)))))
         elif tag == "Data":
-            fields.append((data.get("name", ""), data.findtext("{*}value")))
+            fields.append((data.get("name", ""), data.findtext("value")))
         else:
             fields.append((tag, "".join(data.itertext())))
     return fields
 
 
+def _parse(text: bytes) -> Element:
+    """Without namespaces, since many files use a prefix such as gx: that they do not declare."""
+    builder, parser = ElementTree.TreeBuilder(), expat.ParserCreate()
+    parser.StartElementHandler, parser.EndElementHandler = builder.start, builder.end
+    parser.CharacterDataHandler = builder.data
+    parser.Parse(text, True)
+    root = builder.close()
+    own = root.tag[: root.tag.find(":") + 1]
+    for element in root.iter():
+        element.tag = element.tag.removeprefix(own)
+    return root
+
+
 def _stripped(text: bytes, taken: list[Fields]) -> bytes:
-    root = ElementTree.fromstring(text)
+    root = _parse(text)
     types = {
         (schema.get("id", ""), field.get("name", "")): field.get("type", "").removeprefix("xsd:")
-        for schema in root.iterfind(".//{*}Schema")
+        for schema in root.iterfind(".//Schema")
         for field in schema
     }
     for element in root.iter():
-        element[:] = [child for child in element if child.tag.rpartition("}")[2] != "Schema"]
-    for placemark in root.findall(".//{*}Placemark"):
+        element[:] = [child for child in element if child.tag != "Schema"]
+    for placemark in root.findall(".//Placemark"):
         taken.append(_fields(placemark, types))
-        for data in placemark.findall("{*}ExtendedData"):
+        for data in placemark.findall("ExtendedData"):
             placemark.remove(data)
         data = ElementTree.SubElement(ElementTree.SubElement(placemark, "ExtendedData"), "Data", name=_PLACE)
         ElementTree.SubElement(data, "value").text = str(len(taken) - 1)
-    for element in root.iter():  # GDAL goes by the usual prefixes.
-        space, _, tag = element.tag.rpartition("}")
-        element.tag = "gx:" + tag if "/kml/ext/" in space else tag if "/kml/" in space else element.tag
     return bytes(ElementTree.tostring(root, encoding="utf-8"))
 
 

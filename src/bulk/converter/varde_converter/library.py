@@ -110,5 +110,6 @@ def _hear(level: int, _number: int, message: str) -> None:
         note(f"GDAL: {message}")
 
 
+gdal.SetConfigOption("OSR_USE_NON_DEPRECATED", "NO")  # A code's successor may be another projection.
 gdal.DontUseExceptions()
 gdal.PushErrorHandler(_hear)

@@ -6,6 +6,7 @@ import sys
 import zipfile
 import zlib
 from xml.etree.ElementTree import ParseError
+from xml.parsers.expat import ExpatError
 
 from . import crs
 from .csv_reader import read_csv
@@ -55,5 +56,5 @@ def read(path: str, layer: str, crs_name: str, id_property: str) -> None:
     try:
         # GDAL cannot mistake an absolute path for a connection string.
         _print(choose(os.path.abspath(path), layer), crs.code_in(crs_name), id_property)
-    except (zipfile.BadZipFile, zlib.error, ParseError) as error:
+    except (zipfile.BadZipFile, zlib.error, ParseError, ExpatError) as error:
         raise Refusal(f"{DAMAGED}: {error}") from None
