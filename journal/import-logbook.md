@@ -10,6 +10,7 @@ and expire with the keys of the batches. They need no new route or format, so th
 - Before a chunk is stored, in the input's order, the run notes a hash of its features and then that it has begun. A later run
   refuses a chunk with another hash. What no run has begun may be mended.
 - A chunk is skipped only if the cluster has the note that it was stored, which commits after its batches.
+- Notes outlive a deleted collection, so each run also repeats one keyed write to it that cannot succeed. A successor answers that with 410.
 - A retry key cannot be read without being written. So each run has its own facts, and one counts if it is older than the next run's start.
   Asking always commits after that, by the session token. That a true fact is older rests on cluster time; if it seemed not to be,
   the chunk would be sent again under its keys, without the check of its hash.

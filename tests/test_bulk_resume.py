@@ -135,6 +135,15 @@ def test_a_restore_makes_no_resumed_import_skip(make_cluster, tmp_path, backed_u
     )
 
 
+def test_what_was_deleted_with_its_collection_is_not_taken_for_stored(cluster, live):
+    options = stop_early(cluster.url, "felled")
+    live.call("DELETE", "/collections/felled", 204)
+    assert "no collection" in run(cluster.url, "felled", lines(range(1000)), *options).stderr
+    live.post("/collections", {"id": "felled"}, 201)
+    assert "has been deleted" in run(cluster.url, "felled", lines(range(1000)), *options).stderr
+    assert stored(live, "felled") == []
+
+
 def test_what_a_rule_refused_is_stored_once_it_has_ended(cluster, live):
     name = live.collection(enforce=True)
     crossed = {"type": "Polygon", "coordinates": [[[0, 0], [1, 1], [1, 0], [0, 1], [0, 0]]]}
@@ -168,3 +177,18 @@ def test_an_import_outlives_the_node_that_it_was_given(make_cluster):
         process.communicate(lines(range(600, 1300)))
     assert process.returncode == 0
     assert stored(Service(cluster.url), "trees") == list(range(1300))
+
+
+def test_a_refused_upsert_does_not_come_back_over_a_later_one(cluster, live):
+    name = live.collection(enforce=True, ids="client")
+    crossed = {"type": "Polygon", "coordinates": [[[0, 0], [1, 1], [1, 0], [0, 1], [0, 0]]]}
+    versions = [
+        (1, feature(crossed, n=0)),
+        (2, feature(crossed, n=1)),
+        (1, point(1, 1, n=2, text=PADDING * 30)),
+    ]
+    text = "".join(json.dumps({**one, "id": id}) + "\n" for id, one in versions)
+    options = resuming(run(cluster.url, name, text, "--upsert"))
+    live.call("PATCH", f"/collections/{name}", 200, json={"enforce": False})
+    assert run(cluster.url, name, text, "--upsert", *options).returncode == 0
+    assert stored(live, name) == [1, 2]

@@ -189,6 +189,7 @@ class Import {
       return loaded;
     }
     TRY(logbook_->end_input(chunks_read_));
+    TRY(logbook_->check_collection(options_.collection));
     if (refused_ > 0)
       return fail(Errc::unprocessable, "{} of the records could not be stored", refused_.load());
     return Done{};
@@ -229,7 +230,9 @@ class Import {
     }
     TRY(logbook_.emplace(cluster_).open(
         options_.resume, fmt::format("{} {} {}", options_.collection, workspace_, options_.upsert)));
-    collection_ = TRY(block_on(io, ensure_collection(client, wanted)));
+    collection_ = TRY(block_on(io, options_.resume.empty() ? ensure_collection(client, wanted)
+                                                           : describe_collection(client, wanted.name)));
+    TRY(logbook_->check_collection(wanted.name));
     if (wanted.crs != collection_.crs) {
       return fail(Errc::unprocessable, "the collection is stored in {} but the file is in {}; {}",
                   spelled(collection_.crs), spelled(wanted.crs),
@@ -269,7 +272,8 @@ class Import {
     };
     Loader loader(cluster_, options_.collection, on_refusal,
                   [&](uint64_t count) { progress_.add(count, share_read); },
-                  {workspace_, options_.upsert, logbook_->earlier_runs()});
+                  {workspace_, options_.upsert, logbook_->earlier_runs(),
+                   options_.upsert && !options_.resume.empty() ? &late_ : nullptr});
     while (!stopped_) {
       const NumberedChunk taken = TRY(take_chunk());
       if (taken.chunk.records.empty()) break;
@@ -294,7 +298,8 @@ class Import {
       whole = true;
       if (!TRY(loader.store_in_turn(name, std::move(records), await_turn))) break;
       procession_.leave(taken.index);
-      if (whole) TRY(logbook_->finish_chunk(taken.index, loader.session()));
+      // No run may skip a chunk of upserts, which an earlier one that is stored late can undo.
+      if (whole && !options_.upsert) TRY(logbook_->finish_chunk(taken.index, loader.session()));
     }
     return Done{};
   }
@@ -379,6 +384,7 @@ class Import {
   ClientOptions cluster_;
   std::optional<Logbook> logbook_;
   Procession admission_, procession_;  // To the logbook, and to the cluster.
+  LateUpserts late_;
   Progress progress_{"imported"};
   std::atomic<uint64_t> refused_ = 0;
   std::atomic<bool> stopped_ = false;

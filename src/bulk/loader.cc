@@ -10,11 +10,14 @@ namespace {
 constexpr size_t kBatchBytes = 2 << 20;
 constexpr size_t kBatchFeatures = 8192;
 
+// Of the feature that an upsert names, if any.
+FeatureId id_of(Feature feature) {
+  return feature.client_id().empty() ? feature.id() : id_for_name(name_of_client_id(feature.client_id()));
+}
+
 Key key_of_record(const LoadRecord& record, const LoadMode& mode) {
   const Feature feature(record.feature);
-  if (mode.upsert && !feature.client_id().empty())
-    return id_for_name(name_of_client_id(feature.client_id())).home;
-  if (mode.upsert && feature.id() != FeatureId{}) return feature.id().home;
+  if (const FeatureId id = mode.upsert ? id_of(feature) : FeatureId{}; id != FeatureId{}) return id.home;
   return feature.has_geometry() ? feature.birthplace() : kOffMap;
 }
 
@@ -117,7 +120,8 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
   for (const LoadRecord& record : batch) transaction.writes.push_back(write_of(record, collection_, mode_));
   const size_t half = batch.size() / 2;
   HttpResponse reply;
-  for (size_t run = 0;; ++run) {
+  size_t run = 0;
+  for (;; ++run) {
     const std::string key = run == 0 ? retry_key : fmt::format("{}r{}", retry_key, run);
     reply = CO_TRY(co_await client_.send(transaction_request(mode_.workspace, key, transaction),
                                          {.near = key_of_record(batch[half], mode_), .token = &session_}));
@@ -127,7 +131,7 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
   }
   if (reply.status == 200) {
     on_stored_(batch.size());
-    co_return Done{};
+    co_return co_await keep_last_on_top(retry_key, batch, /*late=*/run > 0 && half == 0);
   }
   Error reason = error_of(reply);
   if (!blames_the_records(reply)) {
@@ -142,6 +146,26 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
   const Status first = co_await send(retry_key + "a", batch.first(half));
   if (!first) co_return first;
   co_return co_await send(retry_key + "b", batch.subspan(half));
+}
+
+// Writes again each record that a late upsert of its feature may have replaced.
+Async<Status> Loader::keep_last_on_top(const std::string& retry_key, std::span<const LoadRecord> stored,
+                                       bool late) {
+  if (mode_.late == nullptr) co_return Done{};
+  for (const LoadRecord& record : stored) {
+    const FeatureId id = id_of(Feature(record.feature));
+    if (id == FeatureId{}) continue;
+    std::unique_lock lock(mode_.late->mutex);
+    const auto found = mode_.late->sums.find(id);
+    const uint64_t earlier = found == mode_.late->sums.end() ? 0 : found->second;
+    if (late) mode_.late->sums[id] += record.number;
+    lock.unlock();
+    if (earlier == 0) continue;
+    const std::string key = fmt::format("{}-{}-over-{}", retry_key, record.number, earlier);
+    const binary::Transaction again{.writes = {write_of(record, collection_, mode_)}};
+    CO_TRY(co_await client_.fetch(transaction_request(mode_.workspace, key, again), {.token = &session_}));
+  }
+  co_return Done{};
 }
 
 Status run_in_threads(unsigned count, const std::function<Status(unsigned)>& work) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <mutex>
 #include <span>
 
 #include "api/binary.h"
@@ -15,11 +17,18 @@ struct LoadRecord {
   Bytes feature;
 };
 
+// The upserts that were stored only in a later run, and so perhaps over later records of the same feature.
+struct LateUpserts {
+  std::mutex mutex;
+  std::map<FeatureId, uint64_t> sums;  // Of their records' numbers, so each further one gives new retry keys.
+};
+
 struct LoadMode {
   std::string workspace;  // Empty for the live map.
   // A feature replaces the one that has its client id, if any. One with a FeatureId replaces that.
   bool upsert = false;
-  size_t earlier_runs = 0;  // That sent the same chunks. What they were refused is tried afresh.
+  size_t earlier_runs = 0;      // That sent the same chunks. What they were refused is tried afresh.
+  LateUpserts* late = nullptr;  // Shared by all the loaders of a resumed upsert.
 };
 
 // One per thread. Its calls block.
@@ -46,6 +55,7 @@ class Loader {
 
  private:
   Async<Status> send(std::string retry_key, std::span<const LoadRecord> batch);
+  Async<Status> keep_last_on_top(const std::string& retry_key, std::span<const LoadRecord> stored, bool late);
 
   boost::asio::io_context io_{1};
   Client client_;

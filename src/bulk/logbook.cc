@@ -72,6 +72,25 @@ Status Logbook::check_age() {
               "that import began too long ago to be resumed: the cluster keeps retry keys for {} s", window);
 }
 
+// A write that cannot succeed leaves its refusal under the key, and a successor answers the repeat with 410.
+Status Logbook::check_collection(std::string_view collection) {
+  const std::scoped_lock lock(mutex_);
+  const binary::Write never{.op = binary::Write::Op::erase,
+                            .collection = collection,
+                            .id = id_for_name(name()),
+                            .if_match = Timestamp{1}};
+  const HttpResponse reply =
+      TRY(block_on(io_, client_.send(transaction_request({}, name() + "-collection", {.writes = {never}}),
+                                     {.token = &session_})));
+  if (reply.status == 410) {
+    return Error{Errc::unprocessable,
+                 "the collection has been deleted since the import began, with what it had stored; import "
+                 "again, without --resume"};
+  }
+  if (!was_let_in(reply)) return error_of(reply);
+  return Done{};
+}
+
 Result<bool> Logbook::begin_chunk(uint64_t index, uint64_t content) {
   const std::scoped_lock lock(mutex_);
   const std::string begun = fmt::format("begun-{}", index),

@@ -21,6 +21,9 @@ class Logbook {
   [[nodiscard]] std::string resume_value() const;  // Likewise.
   [[nodiscard]] size_t earlier_runs() const { return starts_.size() - 1; }
 
+  // Fails if the collection of that name is no longer the one that any run first asked about.
+  Status check_collection(std::string_view collection);
+
   // Before anything of a chunk is stored, and in the input's order. Fails if an earlier run began the chunk
   // with other content. Otherwise says whether one stored all of it.
   Result<bool> begin_chunk(uint64_t index, uint64_t content);
