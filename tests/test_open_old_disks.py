@@ -5,7 +5,7 @@ from contextlib import ExitStack
 
 import pytest
 from cluster import varde, wait_until
-from test_lost_disks import Machines, names, put
+from test_lost_disks import Machines, make_collection, names, put
 from test_old_disks import start_three
 
 
@@ -58,3 +58,25 @@ def test_two_old_disks_after_a_reboot_of_all_three(machines):
     for index in range(3):
         machines.start(index, *machines.join)
     expect(machines.urls[0], {"first", "second"})
+
+
+@pytest.mark.xfail(strict=True, raises=OldMapError, reason="the cluster calls no node that it has removed")
+def test_all_former_members_return_from_images_after_their_removal(make_cluster):
+    cluster = make_cluster()
+    former = cluster.nodes
+    assert make_collection(cluster.url) == put(cluster.url, "first") == 201
+    cluster.down()
+    shutil.copytree(cluster.dir, cluster.dir.with_name("images"))
+    cluster.up(nodes=6)
+    present = cluster.node(4).url
+    for node in former:
+        wait_until(
+            lambda n=node.id: varde("admin", "remove", n, "--url", present, check=False).returncode == 0
+        )
+    wait_until(lambda: put(present, "second") in (201, 409))
+    wait_until(lambda: not any(node.alive for node in former))
+    try:
+        varde("cluster", "up", "--dir", cluster.dir.with_name("images"))
+        expect(former[0].url, {"first", "second"})
+    finally:
+        varde("cluster", "down", "--dir", cluster.dir.with_name("images"))

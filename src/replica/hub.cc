@@ -67,7 +67,7 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
 
 // Nothing is written or removed until everything that decides what is kept has been read.
 Status Hub::recover() {
-  const Status recovered = read_and_resume();
+  Status recovered = read_and_resume();
   if (recovered) return recovered;
   files.keep_all();
   return fail(recovered.error().code, "lane-{} cannot start: {}", lane_of(self), recovered.error().detail);
