@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "shard/messages.h"
+#include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -190,7 +191,7 @@ TEST_F(FollowersOfAShortWindow, GiveNoSnapshotThatIsHalfExpired) {
 
 class FollowersBeforeAnUpgrade : public Followers {
  protected:
-  FollowersBeforeAnUpgrade() : Followers({.nodes = 5, .release = {"first", kFirstFormat}}) {}
+  FollowersBeforeAnUpgrade() : Followers({.nodes = 5, .release = kFirstRelease}) {}
 };
 
 TEST_F(FollowersBeforeAnUpgrade, LeaveEverySearchToTheLeader) {

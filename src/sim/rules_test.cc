@@ -126,7 +126,7 @@ TEST(Rules, OfANewCollectionBindALandingAtAnyNode) {
 }
 
 TEST(Rules, WaitForTheEndOfAnUpgrade) {
-  Stage stage({.release = kOldRelease});
+  Stage stage({.release = kFirstRelease});
   EXPECT_EQ(stage.ask(1, patch(kNoOverlap)).status, 503);
   EXPECT_EQ(stage.ask(1, check::post("/collections", R"({"id":"plots","enforce":true})")).status, 503);
   EXPECT_EQ(stage.ask(1, {"DELETE", kRoads}).status, 503);
@@ -137,7 +137,7 @@ TEST(Rules, WaitForTheEndOfAnUpgrade) {
 TEST(Rules, AskedForAsAnUpgradeEndsHaveTheWholeSchema) {
   constexpr std::string_view kWanted = R"("enforce":true,"schema":{"required":["name"],"properties":{}}})";
   for (const bool creates : {false, true}) {
-    Stage stage({.release = kOldRelease});
+    Stage stage({.release = kFirstRelease});
     for (NodeId id = 1; id <= stage.cluster.nodes(); ++id) {
       stage.cluster.node(id).crash(Crash::process);
       stage.cluster.node(id).install(kNewRelease);

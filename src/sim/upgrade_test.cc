@@ -16,6 +16,8 @@ using testing::HasSubstr;
 
 class Upgrade : public testing::Test {
  protected:
+  explicit Upgrade(const Release& from = kOldRelease) : stage_({.nodes = 4, .release = from}) {}
+
   void run_release(NodeId id, const Release& release) {
     SimNode& node = stage_.cluster.node(id);
     node.retire();
@@ -45,7 +47,12 @@ class Upgrade : public testing::Test {
     return formats;
   }
 
-  Stage stage_{{.nodes = 4, .release = kOldRelease}};
+  Stage stage_;
+};
+
+class FirstUpgrade : public Upgrade {
+ protected:
+  FirstUpgrade() : Upgrade(kFirstRelease) {}
 };
 
 TEST_F(Upgrade, TheNewFormatBeginsWhenTheLastNodeHasIt) {
@@ -61,7 +68,7 @@ TEST_F(Upgrade, TheNewFormatBeginsWhenTheLastNodeHasIt) {
   EXPECT_THAT(formats_written(), ElementsAre(kNewRelease.format));
 }
 
-TEST_F(Upgrade, HistoryAndUndoWaitForItAndRevertNoPartOfAnOlderCommit) {
+TEST_F(FirstUpgrade, HistoryAndUndoWaitForItAndRevertNoPartOfAnOlderCommit) {
   const std::string roads = "/collections/" + check::collection_name(check::Layer::roads);
   HttpRequest keep = check::post(roads, R"({"historySeconds":3600})");
   keep.method = "PATCH";
@@ -86,7 +93,7 @@ TEST_F(Upgrade, HistoryAndUndoWaitForItAndRevertNoPartOfAnOlderCommit) {
   EXPECT_EQ(revert(stage_.commit(4, {river()})), 201);
 }
 
-TEST_F(Upgrade, CountsAndSearchesByDistanceWaitForIt) {
+TEST_F(FirstUpgrade, CountsAndSearchesByDistanceWaitForIt) {
   const auto statuses = [&] {
     return std::vector{stage_.ask(1, check::get(check::items_target({.counted = true}, 1))).status,
                        stage_.search(1, kValley, "&near=10,60").status};
