@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+import time
 from contextlib import ExitStack
 
 import pytest
@@ -34,7 +35,9 @@ def start_three(machines):
 def test_a_founders_folder_from_its_days_alone_waits_after_a_reboot(machines):
     machines.grow_and_restore_the_first_image(reboot=True)
     machines.start(0)
-    assert names(machines.urls[0]) is None
+    listened = time.monotonic() + 4  # Twice as long as a node that knows of nobody listens.
+    while time.monotonic() < listened:
+        assert names(machines.urls[0]) is None
     for index in (1, 2):
         machines.start(index, *machines.join)
     wait_until(lambda: names(machines.urls[0]) == {"alone", "grown"})
