@@ -28,5 +28,8 @@ what it filters away. In the second kind of collection the first three faults re
 send the same requests and are right, since there QGIS tests the whole expression afterwards. For the same reason a bare `TRUE` is served,
 while `(1 = 1)`, which only a layer's filter sends, is refused.
 
+A collection without such a field or a declared date is not offered CQL2 at all, which mends `a AND TRUE` there. The conformance classes belong to the
+whole service, so the request for the collection leaves a note under the layer's [opening](qgis-saves.md). If that fails, CQL2 is offered.
+
 The fourth is mended through the queryables. QGIS matches them in any case and sends their spelling, so `TRUE` is listed as `tRUE`, and the
 parser reads that back. Names that differ only in case are left out, since QGIS sent `Ref` for `"ref"`.

@@ -304,12 +304,17 @@ def test_a_split_in_a_very_wide_layer_keeps_the_undeclared_fields(cluster, tmp_p
 
 def test_own_saves_follow_each_other_until_a_colleague_comes_between(cluster, tmp_path):
     live = Service(cluster.url)
-    roads = live.collection(schema={"properties": {"lanes": {"type": "integer"}}})
+    fields = {
+        "geometry": {"format": "geometry-point"},
+        "lanes": {"type": "integer"},
+        "id": {"type": "string"},
+    }
+    roads = live.collection(schema={"properties": fields})
     changes = f"""
 import json, urllib.request
 from qgis.core import QgsFeature
 new = QgsFeature(layer.fields())
-new["lanes"] = 1
+new["lanes"], new["id"] = 1, "R7"
 new.setGeometry(QgsGeometry.fromWkt("POINT (1 1)"))
 assert layer.addFeature(new)
 for lanes in (2, 3, 4):
@@ -327,4 +332,4 @@ layer.startEditing()
 """
     edit_in_qgis(tmp_path, live.url, roads, changes)
     [road] = live.features(roads)
-    assert (road["geometry"]["coordinates"], road["properties"]) == ([3, 1], {"lanes": 9})
+    assert (road["geometry"]["coordinates"], road["properties"]) == ([3, 1], {"lanes": 9, "id": "R7"})

@@ -105,7 +105,8 @@ Task<Status> spell_ids(Call& call, const Dataset& dataset, Page& page) {
                                                                     .track = false,
                                                                     .ordered = true}));
   BytesView first = start.count > 0 ? start.rows : page.rows;
-  const bool in_property = has_negative_id(first) || has_negative_id(page.rows);
+  // A feature that is read by itself cannot have a negative FID.
+  const bool in_property = call.id.empty() && (has_negative_id(first) || has_negative_id(page.rows));
   const bool as_text = has_text_id(take_row(first).first);
   std::optional<Error> failure;
   co_await rewrite_rows(call.env, page, [&](Feature feature) {

@@ -180,8 +180,7 @@ Reply feature_collection(Call& call, Page page, bool etags) {
                         {"numberReturned", page.count},
                         {"numberMatched", whole ? JsonText(page.count) : JsonText()},
                         {"links", JsonText::array({link("self", kGeoJson, call.page_url(cursor)), next})}});
-  // By itself it would make a layer without geometry.
-  if (is_sample_for_qgis(call) && page.count > 0) {
+  if (is_sample_for_qgis(call)) {
     append_row(page.rows, Feature(CO_TRY(co_await exemplar_for_qgis(call))), kNever);
     ++page.count;
   }

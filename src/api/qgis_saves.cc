@@ -18,10 +18,25 @@ constexpr uint32_t kMostNeighbours = 2000;
 // A split shortens the old feature first, so its other vertices are only in the past.
 constexpr Duration kLongestSave = 1min;
 
-bool has_the_values_of(BytesView sent, Feature source) {
-  return std::ranges::all_of(json::members(sent), [&](const json::Member& member) {
-    return stands_for(member.value, json::find(source.properties(), member.key));
-  });
+class Values {
+ public:
+  explicit Values(BytesView properties) {
+    charge(per_kilobyte(5us, properties.size()));
+    for (const auto& [key, value] : json::members(properties)) by_key_.emplace(key, value);
+  }
+  BytesView operator[](BytesView key) const {  // Empty if it is absent.
+    const auto found = by_key_.find(key);
+    return found == by_key_.end() ? "" : found->second;
+  }
+
+ private:
+  std::map<BytesView, BytesView> by_key_;
+};
+
+bool has_the_values_of(std::span<const json::Member> sent, Feature source) {
+  const Values values(source.properties());
+  return std::ranges::all_of(
+      sent, [&](const json::Member& member) { return stands_for(member.value, values[member.key]); });
 }
 
 }  // namespace
@@ -154,14 +169,15 @@ Task<Status> QgisSave::prepare_insert(Stated& stated) {
   const std::vector<bool> touched =
       CO_TRY(co_await restore_vertices(stated.feature, kScaleOfInserts, around));
   const Feature sent(stated.feature);
+  const std::vector<json::Member> values = json::members(sent.properties());
   BytesView source;
   Meter meter(call_.env);
   size_t row = 0;
   for (BytesView rows = around; !rows.empty(); ++row) {
     co_await meter.pace();
     const auto [neighbour, version] = take_row(rows);
-    charge(per_kilobyte(2us, sent.properties().size() + neighbour.properties().size()));
-    if (!has_the_values_of(sent.properties(), neighbour)) continue;
+    charge(per_kilobyte(1us, sent.properties().size()));
+    if (!has_the_values_of(values, neighbour)) continue;
     // The other half of a split, which may have fields that the layer lacks.
     if (touched[row] && version > call_.opening->at &&
         CO_TRY(co_await has(Deed::changed, neighbour.id(), version))) {
@@ -214,13 +230,14 @@ Task<Result<std::vector<bool>>> QgisSave::restore_vertices(Bytes& sent, double s
 // What `source` does not settle, the field's other values do.
 Task<Result<Bytes>> QgisSave::restore_values(BytesView sent, BytesView source) {
   if (!sent.starts_with('{')) co_return Bytes(sent);
+  const Values olds(source);
   std::optional<FieldKinds> fields;
   json::ObjectWriter restored;
   Meter meter(call_.env);
   for (const auto& [key, value] : json::members(sent)) {
     co_await meter.pace();
-    charge(per_kilobyte(5us, value.size()) + per_kilobyte(1us, source.size()));
-    if (const BytesView old = json::find(source, key); !old.empty() && stands_for(value, old)) {
+    charge(per_kilobyte(5us, value.size()));
+    if (const BytesView old = olds[key]; !old.empty() && stands_for(value, old)) {
       restored.add({key, old});
       continue;
     }
