@@ -3,8 +3,9 @@
 import math
 
 import pytest
+from cluster import varde
 from gis import QGIS, client, qgis_layer
-from service import feature, line, point, update
+from service import Service, feature, line, point, update
 
 
 def patch(layer, name, status=204, /, **properties):
@@ -120,3 +121,17 @@ def test_text_is_json_only_in_a_field_that_has_such_values(live):
     patch(qgis_layer(live, roads), road, **sent)
     expected = {"refs": [2, 3], "tags": {"b": None}, "declared": [], "name": "[4]", "big": 7}
     assert live.item(roads, road)["properties"] == expected
+
+
+def test_a_layer_from_before_a_restore_saves_nothing(make_cluster, tmp_path):
+    source, target = (Service(make_cluster(nodes=1).url) for _ in range(2))
+    roads = source.collection()
+    [road] = source.add(roads, point(1, 1, lanes=1))
+    layer = qgis_layer(source, roads)
+    layer.get("")
+    varde("backup", "--url", source.url, tmp_path / "early")
+    patch(layer, road, lanes=2)
+    varde("backup", "--url", source.url, tmp_path / "with-notes")
+    varde("restore", "--url", target.url, tmp_path / "early")
+    patch(client(layer.url.replace(source.url, target.url), QGIS), road, 412, lanes=3)
+    patch(qgis_layer(target, roads), road, lanes=3)
