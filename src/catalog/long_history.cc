@@ -6,8 +6,27 @@
 namespace varde {
 namespace {
 
-constexpr Duration kSkew = 1s;  // Clocks that agree this well are taken for one.
-constexpr Duration kNoticedWithin = 3s;
+constexpr Duration kSkew = 1s;            // Clocks that agree this well are taken for one.
+constexpr Duration kHeardWithin = 700ms;  // Hosts learn of a leap at about the same time.
+constexpr Duration kOldestLeap = 1min;
+
+bool is_alike(Duration a, Duration b) { return std::chrono::abs(a - b) <= kSkew; }
+
+Duration length_of(const ClusterClock::Leap& leap) { return Duration(raw(leap.to) - raw(leap.from)); }
+
+// Of the first leap that took the lead beyond the last era's. Nothing has a time within a leap, but other
+// hosts have gone on from both its ends for a moment.
+std::optional<Era> era_of_a_leap(const LongHistory::Clocks& clocks, Era last, Duration lead) {
+  for (const ClusterClock::Leap& leap : clocks.leaps) lead -= length_of(leap);
+  for (const ClusterClock::Leap& leap : clocks.leaps) {
+    if (lead > last.lead + kSkew) break;
+    lead += length_of(leap);
+    const Timestamp from = leap.to - std::min(length_of(leap) / 2, kHeardWithin);
+    if (lead > last.lead + kSkew && from > last.from && clocks.at - leap.at < kOldestLeap)
+      return Era{from, lead};
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -25,16 +44,23 @@ Timestamp LongHistory::time_of(Timestamp date) const {
   return std::min(date, last);
 }
 
-std::optional<Era> LongHistory::next_era(Timestamp now, Timestamp wall) const {
-  const Duration lead(raw(now) - raw(wall)), rise = lead - (eras.empty() ? 0s : eras.back().lead);
-  if (std::chrono::abs(rise) <= kSkew) return std::nullopt;
-  // Commits have come since a leap, and nothing has a time within it.
-  return Era{now - std::clamp(rise, Duration(0s), kNoticedWithin), lead <= kSkew ? 0s : lead};
+std::optional<Era> LongHistory::next_era(const Clocks& clocks) const {
+  const Era last = eras.empty() ? Era{} : eras.back();
+  const Duration lead(raw(clocks.now) - raw(clocks.wall));
+  if (is_alike(lead, last.lead)) return std::nullopt;
+  if (const std::optional<Era> leapt = era_of_a_leap(clocks, last, lead)) return leapt;
+  // Cluster time has run evenly through these eras, and the wall clock is back in step: it was wrong
+  // meanwhile.
+  for (size_t i = eras.size(); i > 0 && eras[i - 1].from > clocks.leaps.back().to; --i) {
+    const Duration before = i > 1 ? eras[i - 2].lead : 0s;
+    if (is_alike(lead, before)) return Era{eras[i - 1].from, before};
+  }
+  return Era{clocks.now, lead <= kSkew ? 0s : lead};
 }
 
-void LongHistory::begin(Era era) {
+void LongHistory::begin(Era era, Format format) {
   while (!eras.empty() && eras.back().from >= era.from) eras.pop_back();
-  if (eras.size() == kMostEras) eras.erase(eras.begin());
+  if (eras.size() == (format >= 3 ? kMostEras : kMostErasInFormat2)) eras.erase(eras.begin());
   eras.push_back(era);
 }
 

@@ -3,9 +3,12 @@
 
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
+#include "base/format.h"
 #include "base/types.h"
+#include "rpc/clock.h"
 
 namespace varde {
 
@@ -21,7 +24,7 @@ struct Era {
 // starts at the view's own horizon. So whatever a shard has dropped, it is below the horizons of every view
 // that is as new as its own.
 struct LongHistory {
-  static constexpr size_t kMostEras = 256;
+  static constexpr size_t kMostEras = 65'536, kMostErasInFormat2 = 256;
 
   // Every version of the collection that ended after this is kept. None is above the view's own horizon.
   std::map<CollectionId, Timestamp> horizons;
@@ -33,9 +36,14 @@ struct LongHistory {
   // Dates are readings of a wall clock.
   [[nodiscard]] Timestamp date_of(Timestamp at) const;
   [[nodiscard]] Timestamp time_of(Timestamp date) const;
-  // The era to begin if the last one no longer fits these readings of the two clocks.
-  [[nodiscard]] std::optional<Era> next_era(Timestamp now, Timestamp wall) const;
-  void begin(Era era);
+  struct Clocks {
+    Timestamp now{}, wall{};
+    Instant at;
+    std::span<const ClusterClock::Leap> leaps;  // Not empty.
+  };
+  // The era to begin if the last one no longer fits what one host's clocks say.
+  [[nodiscard]] std::optional<Era> next_era(const Clocks& clocks) const;
+  void begin(Era era, Format format = kFormat);  // In place of any that begin later.
 };
 
 }  // namespace varde

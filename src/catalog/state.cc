@@ -276,7 +276,7 @@ Made run(CatalogState& state, const Tick& tick) {
   view.retries_horizon =
       std::max(view.retries_horizon, state.retries.advance(now, view.settings.retry_window));
   advance_history(state, now);
-  if (tick.era) view.history.begin(*tick.era);
+  if (tick.era) view.history.begin(*tick.era, view.format);
   for (auto it = state.leases.begin(); it != state.leases.end();) {
     auto& [pin, ends] = it->second;
     if (!ends && pin.lifetime > 0ns) ends = state.age + std::min(pin.lifetime, Duration::max() - state.age);

@@ -10,8 +10,6 @@ namespace {
 
 constexpr Duration kWatchPeriod = 500ms;
 constexpr Duration kLongestTick = 10s;
-constexpr Duration kSilenceBeforeCalls = 2s;
-constexpr size_t kCallsAtOnce = 4;
 constexpr size_t kShardsPerCommand = 4096;
 constexpr size_t kMostDirectHosts = 128;  // So few cost the leader little, and deputies would only add delay.
 
@@ -38,7 +36,8 @@ Steward::Steward(Rpc& rpc, Group& group, const Editions& editions, Propose propo
       slowest_clock_(state_, env_.now()),
       observed_(env_),
       disturbed_(env_),
-      alarmed_(env_) {
+      alarmed_(env_),
+      leapt_(env_) {
   rpc_.clock().observe(state_.recent.newest());  // This host's cached catalogue may be older.
   scope_.spawn(log_observations());
   scope_.spawn(keep_time());
@@ -51,6 +50,7 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
   }
   if (const Format known = heartbeat.node.release.format; known < state_.view.format)
     return Error{Errc::forbidden, needs_newer("the cluster", state_.view.format, known)};
+  if (rpc_.clock().leaps().back().to != last_leap_) leapt_.notify();
   slowest_clock_.hear(from, heartbeat.clock, env_.now());
   if (census_.hear(from, heartbeat, env_.now())) look_again();
   if (census_.in_distress(from)) {
@@ -58,6 +58,9 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
     alarmed_.notify();
   }
   const auto known = state_.nodes.find(node_of(from));
+  // One start without TLS is no renewal, which would revoke the node's certificate.
+  if (known != state_.nodes.end() && heartbeat.node.certificate == 0)
+    heartbeat.node.certificate = known->second.certificate;
   if ((known == state_.nodes.end() || !describes(known->second, heartbeat.node)) &&
       !state_.view.barred.covers(node_of(from), heartbeat.node.certificate)) {
     new_nodes_[node_of(from)] = std::move(heartbeat.node);
@@ -147,7 +150,7 @@ void Steward::rouse_hosts() {
 }
 
 void Steward::applied(const Command& command) {
-  if (!std::holds_alternative<command::Tick>(command)) rouse_hosts();
+  if (const auto* tick = std::get_if<command::Tick>(&command); tick == nullptr || tick->era) rouse_hosts();
   std::erase_if(drained_in_, [&](const auto& node) { return !is_draining(state_, node.first); });
   if (std::holds_alternative<command::Observe>(command) ||
       std::holds_alternative<command::DrainNode>(command) ||
@@ -193,36 +196,26 @@ Task<> Steward::log_observations() {
 Task<> Steward::keep_time() {
   for (Instant ticked_at = env_.now();;) {
     // Short naps, so that a change of settings takes effect soon.
-    co_await sleep(env_, std::min<Duration>(state_.view.settings.recent_window / 5, 1s));
+    co_await leapt_.wait_until(env_.now() + std::min<Duration>(state_.view.settings.recent_window / 5, 1s));
+    last_leap_ = rpc_.clock().leaps().back().to;
     const Instant now = env_.now();
     std::optional<Era> era;
     if (state_.view.format >= kHistoryFormat)
-      era = state_.view.history.next_era(rpc_.clock().now(), env_.wall_clock());
+      era = state_.view.history.next_era({rpc_.clock().now(), env_.wall_clock(), now, rpc_.clock().leaps()});
     if (!era && now - ticked_at < std::min(kLongestTick, state_.view.settings.recent_window / 5)) continue;
     const Timestamp reached = std::min(rpc_.clock().now(), slowest_clock_.at(now));
     if (co_await propose_(command::Tick{now - ticked_at, reached, era})) ticked_at = now;
   }
 }
 
-// Only the first node can come back with a disk that knows of no other, and so will never call by itself.
-void Steward::call_founder() {
-  constexpr HostId kFounder = host_id(1, 0);
-  const auto founder = census_.hosts().find(kFounder);
-  if (founder != census_.hosts().end() && rpc_.self() != kFounder &&
-      (!founder->second.up || founder->second.silence > kWatchPeriod * 3 / 2)) {
-    rpc_.send(kFounder, Rouse{});
-  }
-}
-
-// A node that was away may know only addresses that the others have left since.
+// A node may come back with a disk that knows none of the present nodes, or only addresses that they have
+// left, and so will never call by itself. An old disk of the founder or of a drained node must be found out
+// soonest.
 void Steward::call_the_silent() {
-  const auto& hosts = census_.hosts();
-  auto next = hosts.upper_bound(last_called_);
-  for (size_t seen = 0, called = 0; seen < hosts.size() && called < kCallsAtOnce; ++seen, ++next) {
-    if (next == hosts.end()) next = hosts.begin();
-    if (next->second.up || next->second.silence < kSilenceBeforeCalls) continue;
-    rpc_.send(last_called_ = next->first, Rouse{});
-    ++called;
+  for (const auto& [id, host] : census_.hosts()) {
+    const bool watched = lane_of(id) == 0 && (node_of(id) == 1 || is_draining(state_, node_of(id)));
+    if (id != rpc_.self() && (!host.up || (watched && host.silence > kWatchPeriod * 3 / 2)))
+      rpc_.send(id, Rouse{});
   }
 }
 
@@ -238,7 +231,6 @@ Task<> Steward::place_replicas() {
       watched_at += elapsed;
       replan_ |= census_.pass_time(state_, std::min(elapsed, 4 * kWatchPeriod), rpc_.self());
       census_.prune(state_.shards);
-      call_founder();
       call_the_silent();
     }
     co_await dispatcher_.run(std::exchange(replan_, false));

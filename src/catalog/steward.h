@@ -29,7 +29,6 @@ class Steward {
   Task<> log_observations();
   Task<> keep_time();
   Task<> place_replicas();
-  void call_founder();
   void call_the_silent();
   void look_again();
 
@@ -50,9 +49,9 @@ class Steward {
       drained_in_;  // Of nodes to be removed: an edition since which they have drained.
   uint64_t roll_calls_ = 0;
   Instant next_roll_call_;
-  HostId last_called_ = kNoHost;
+  Timestamp last_leap_{};  // Of this host's clock, when the eras were last checked.
   bool replan_ = true, distress_ = false;
-  Signal observed_, disturbed_, alarmed_;
+  Signal observed_, disturbed_, alarmed_, leapt_;
   Scope scope_;
 };
 

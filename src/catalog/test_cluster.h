@@ -129,6 +129,7 @@ class TestCluster : public testing::Test {
                           .founding = std::move(founding),
                           .replicas = {.log_bytes = 256 << 10, .reserve_bytes = 0}};
     config.node.release.format = kFormat;
+    config.node.certificate = certificate_;
     for (const NodeId seed : founders_) config.seeds.push_back({seed, fmt::format("peer{}", seed)});
     nodes_[id] = std::make_unique<TestNode>(env, std::move(config), load_);
   }
@@ -163,6 +164,7 @@ class TestCluster : public testing::Test {
 
   sim::World world_{1};
   std::function<double(KeyRange)> load_ = [](KeyRange /*keys*/) { return 0; };
+  CertificateId certificate_ = 0;  // Of the nodes that start from now on.
   std::vector<NodeId> founders_;
   std::map<NodeId, std::unique_ptr<TestNode>> nodes_;
 };

@@ -9,7 +9,15 @@ namespace varde {
 // Invariant: now() is above everything that it has returned or observed since this host started.
 class ClusterClock {
  public:
+  struct Leap {
+    Timestamp from{}, to{};
+    Instant at;
+  };
+
   explicit ClusterClock(Env& env) : env_(env), last_(env.wall_clock()), read_at_(env.now()) {}
+
+  // Its last jumps to a timestamp that it heard of, oldest first. Its start counts as one, of no length.
+  [[nodiscard]] const std::vector<Leap>& leaps() const { return leaps_; }
 
   Timestamp now() {
     const Instant instant = env_.now();
@@ -19,17 +27,29 @@ class ClusterClock {
   }
 
   void observe(Timestamp seen) {
-    if (seen > last_ && seen > now()) last_ = seen;
+    if (seen <= last_ || seen <= now()) return;
+    if (seen > last_ + kLeastLeap) {
+      if (leaps_.size() == kMostLeaps) leaps_.erase(leaps_.begin());
+      leaps_.push_back({last_, seen, read_at_});
+    }
+    last_ = seen;
   }
 
   // From now on it stays at least so far ahead of the wall clock.
-  void keep_ahead(Duration lead) { lead_ = lead; }
+  void keep_ahead(Duration lead) {
+    if (lead != lead_) observe(env_.wall_clock() + lead);
+    lead_ = lead;
+  }
 
  private:
+  static constexpr Duration kLeastLeap = 200ms;
+  static constexpr size_t kMostLeaps = 32;
+
   Env& env_;
   Timestamp last_;
   Instant read_at_;
   Duration lead_{};
+  std::vector<Leap> leaps_{{last_, last_, read_at_}};
 };
 
 }  // namespace varde

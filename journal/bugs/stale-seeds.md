@@ -1,0 +1,13 @@
+# A restarted node dialled the addresses of its first start
+
+**Found by** an independent tester (a model), on disks.
+
+**How it showed.** After nodes had changed address one at a time, a node that restarted never rejoined, and after a power cut the cluster did not return.
+
+**Cause.** The seeds in a node's identity were applied over its cached catalogue, and no seed's address was ever learned from another node.
+
+**Fix.** The cache overrides the seeds, and so does hearsay once there is a cache. The catalogue's leader calls every silent host, so a node that was away during all the changes is found too.
+
+**Test.** `test_a_node_rejoins_after_the_others_have_changed_address` in `tests/test_recovery.py`.
+
+**Cost.** The leader dials each dead host twice a second. The cache reaches the disk up to half a second late, so changes must still be seconds apart.

@@ -1,0 +1,94 @@
+#include "catalog/long_history.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace varde {
+namespace {
+
+Duration distance(Timestamp a, Timestamp b) { return std::chrono::abs(Duration(raw(a) - raw(b))); }
+
+// One host's clocks, and the eras that it would log.
+class Dates : public testing::Test {
+ protected:
+  void pass(Duration time) {
+    now_ = now_ + time;
+    wall_ = wall_ + time;
+    at_ += time;
+  }
+  void leap(Duration length) {
+    leaps_.push_back({now_, now_ + length, at_});
+    now_ = now_ + length;
+  }
+  void tick() {
+    while (const std::optional<Era> era = history_.next_era({now_, wall_, at_, leaps_})) history_.begin(*era);
+  }
+  void commit_for(Duration time) {
+    for (; time > 0s; time -= 100ms) {
+      commits_.emplace_back(now_, wall_ + wall_error_);
+      pass(100ms);
+    }
+  }
+  void set_wall_back(Duration error) { wall_ = wall_ - error + std::exchange(wall_error_, error); }
+  void expect_true_dates() {
+    for (const auto& [at, date] : commits_) {
+      ASSERT_LE(distance(history_.date_of(at), date), 1s);
+      const auto shown = std::ranges::upper_bound(commits_, history_.time_of(date), {}, &Commit::first);
+      ASSERT_NE(shown, commits_.begin());
+      ASSERT_LE(distance(std::prev(shown)->second, date), 1s);
+    }
+  }
+
+  using Commit = std::pair<Timestamp, Timestamp>;  // With its true date.
+  LongHistory history_;
+  Timestamp now_ = kNever + 100'000h, wall_ = now_;
+  Duration wall_error_{};
+  Instant at_;
+  std::vector<ClusterClock::Leap> leaps_{{now_, now_, at_}};
+  std::vector<Commit> commits_;
+};
+
+TEST_F(Dates, StayTrueHoweverLateALeapIsLogged) {
+  for (const Duration delay : {0s, 1s, 8s}) {
+    commit_for(5s);
+    leap(6s);
+    commit_for(delay);
+    tick();
+  }
+  commit_for(5s);
+  expect_true_dates();
+}
+
+TEST_F(Dates, StayTrueThroughTwoLeapsBetweenTicks) {
+  for (const Duration length : {30s, 6s}) {
+    commit_for(4s);
+    leap(length);
+  }
+  commit_for(4s);
+  tick();
+  expect_true_dates();
+}
+
+TEST_F(Dates, AreTrueAgainOnceASlowWallClockIsPutRight) {
+  commit_for(5s);
+  set_wall_back(1h);
+  tick();
+  commit_for(3s);
+  set_wall_back(0s);
+  tick();
+  commit_for(3s);
+  expect_true_dates();
+}
+
+TEST_F(Dates, StayTrueThroughHundredsOfLeaps) {
+  for (int round = 0; round < 300; ++round) {
+    commit_for(2s);
+    leap(10s);
+    tick();
+  }
+  expect_true_dates();
+}
+
+}  // namespace
+}  // namespace varde
