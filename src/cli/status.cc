@@ -184,12 +184,12 @@ std::string why_no_leader(const Json& cluster, const std::vector<uint64_t>& repl
   }
   if (down.empty() || waiting.empty()) return std::string(kWhyNoLeader);
   return fmt::format(
-      "Node {0} has restarted and cannot prove that its disk is current, so it waits for node {1}. Start "
-      "node "
-      "{1}, with --join and --replace {1} if its disk is gone. Or, if node {0}'s disk is not an older copy, "
-      "run "
-      "`varde admin trust-disk {0} --accept-loss`.",
-      waiting.front(), down.front());
+      "They wait for node {1}, since a node whose machine has restarted cannot prove that its disk is "
+      "current. "
+      "Start node {1}, with --join and --replace {1} if its disk is gone. Or, unless a disk is an older "
+      "copy, run "
+      "`varde admin trust-disk ID --accept-loss` for each of nodes {0}.",
+      some_of(waiting), down.front());
 }
 
 void diagnose_catalogue(const Json& cluster, const std::set<uint64_t>& up,

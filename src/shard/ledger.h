@@ -149,6 +149,8 @@ struct Absorb {
   GroupId frozen = 0;
   uint64_t epoch = 0;
   Bytes ledger, rows;
+  bool later_holds = false;  // Of a hold that both have, the one that ends later stays.
+  static constexpr std::tuple kAdded{Added{3, &Absorb::later_holds}};
 };
 // Adds those of a backup's versions that reside here.
 struct Restore {

@@ -262,8 +262,8 @@ Task<Result<ShardInfo>> Reshaper::serve(const AbsorbRequest& request) {
   const auto beside = [&] { return request.key + 1 == ledger().keys.end; };
   const auto declined = [&] { return beside() && request.epoch <= ledger().declined_epoch; };
   if (!absorbed() && beside() && !declined()) {
-    const Status taken = co_await request_reshape(
-        command::Absorb{request.key, request.frozen, request.epoch, request.ledger, request.rows});
+    const Status taken = co_await request_reshape(command::Absorb{
+        request.key, request.frozen, request.epoch, request.ledger, request.rows, catalog_.format() >= 3});
     CO_TRY(tenure_.owns(request.key));
     // A part that is prepared here may be waiting for a vote of the frozen shard, which gives none.
     if (!taken) CO_TRY(co_await tenure_.replicate(command::Decline{request.key, request.epoch}));

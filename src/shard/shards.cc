@@ -74,7 +74,10 @@ Result<std::unique_ptr<Machine>> Shards::open(Group& group, const Checkpoint& ch
 std::vector<ShardReport> Shards::reports() const {
   std::vector<ShardReport> reports;
   reports.reserve(serving_.size());
-  for (const auto& [key, shard] : serving_) reports.push_back(shard->leader()->report());
+  for (const auto& [key, shard] : serving_) {
+    // It is not to be moved until it has settled which keys are its own.
+    if (!shard->leader()->superseded()) reports.push_back(shard->leader()->report());
+  }
   return reports;
 }
 

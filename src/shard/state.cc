@@ -287,6 +287,9 @@ void ShardState::apply(const command::Absorb& absorb) {
   ledger_.newest = std::max(ledger_.newest, other.newest);
   ledger_.votes.insert(boost::container::ordered_unique_range, other.votes.begin(), other.votes.end());
   ledger_.holds.merge(other.holds);
+  for (const auto& [key, hold] : other.holds) {
+    if (absorb.later_holds && hold.until > ledger_.holds.at(key).until) ledger_.holds.at(key) = hold;
+  }
   ledger_.forgotten_below = std::max(ledger_.forgotten_below, other.forgotten_below);
   for (const auto& landed : other.landed) {
     if (!has_landed(landed.second)) ledger_.landed.push_back(landed);

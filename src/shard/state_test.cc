@@ -112,5 +112,19 @@ TEST_F(RetryRecords, AKeyThatIsUsedAgainAfterItExpiredHasOneRecord) {
   record(Timestamp{50}, "third", kForever);
 }
 
+using Holds = CommittedVotes;
+
+TEST_F(Holds, OutlastAMergeWithAShardThatHasAnOlderOne) {
+  ShardState lower = shard_with_votes({0, kMiddle}), upper = shard_with_votes({kMiddle, kElsewhere});
+  lower.apply(command::SetHold{{.space = 1, .lease = 5s}, kNever + 1s});
+  upper.apply(command::SetHold{{.space = 1, .lease = 5s}, kNever + 20s});
+  upper.apply(command::Freeze{});
+  lower.apply(command::Absorb{.epoch = upper.ledger().epoch,
+                              .ledger = encode(upper.ledger()),
+                              .rows = upper.store().dump(),
+                              .later_holds = true});
+  EXPECT_EQ(lower.ledger().holds.at({1, false}).until, kNever + 25s);
+}
+
 }  // namespace
 }  // namespace varde

@@ -32,6 +32,23 @@ Task<Holdings> ask_hosts(Rpc& rpc, std::vector<HostId> hosts, const ShardInfo& s
   co_return holdings;
 }
 
+// What it absorbed may have been split off again, and then stayed on the same hosts.
+Key end_of_lost_team(const ShardInfo& shard, const ShardMap& map) {
+  const ShardInfo& last = map.at(shard.keys.end - 1).shard;
+  Key end = shard.keys.end;
+  while (last.epoch > shard.epoch && end != kOffMap && end != kEndKey &&
+         std::ranges::is_permutation(map.at(end).shard.replicas, last.replicas))
+    end = map.at(end).keys.end;
+  return end;
+}
+
+// Whether some host has the shard that the map names for the key. Any other replica there may yet be deleted.
+bool is_settled(Key key, const Holdings& holdings, const ShardMap& map) {
+  return std::ranges::any_of(holdings.replicas, [&](const ShardInfo& held) {
+    return held.keys.contains(key) && held.epoch >= map.at(key).shard.epoch;
+  });
+}
+
 // Where the keys that follow the shard's, up to `limit`, are first on some disk.
 Key end_of_orphans(const ShardInfo& shard, const Holdings& holdings, Key limit) {
   for (const ShardInfo& held : holdings.replicas) {
@@ -68,9 +85,7 @@ Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Cata
   if (!co_await catalog.refresh(rpc.env().now() + kAnswerTime)) co_return std::nullopt;
   const std::vector<ShardInfo> successors = successors_of(shard, router.map());
   if (successors.empty()) co_return std::nullopt;
-  const ShardMap::Cell& last = router.map().at(shard.keys.end - 1);
-  const Key claimed_end =
-      last.shard.epoch > shard.epoch ? std::max(last.keys.end, shard.keys.end) : shard.keys.end;
+  const Key claimed_end = end_of_lost_team(shard, router.map());
   const Holdings holdings = co_await ask_hosts(rpc, catalog.hosts(), shard, {shard.keys.begin, claimed_end});
 
   bool outranked = false;
@@ -91,6 +106,7 @@ Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Cata
   if (outranked || std::ranges::any_of(successors, may_live) ||
       (end != shard.keys.end && !holdings.silent.empty()))
     co_return std::nullopt;
+  if (end != claimed_end && !is_settled(end, holdings, router.map())) co_return std::nullopt;
   if (end != shard.keys.end)
     spdlog::error("no disk has the keys from {:x} to {:x}: shard {} goes on without their rows",
                   shard.keys.end, end, shard.id);

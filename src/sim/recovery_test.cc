@@ -7,11 +7,10 @@ namespace varde::sim {
 namespace {
 
 using testing::HasSubstr;
-using testing::Not;
 
 class Recovery : public testing::Test {
  protected:
-  explicit Recovery(ClusterOptions options) : stage_(options) {}
+  explicit Recovery(ClusterOptions options, uint64_t seed = 1) : stage_(options, seed) {}
 
   SimNode& node(NodeId id) { return stage_.cluster.node(id); }
   void drain(NodeId id, const char* method = "PUT") {
@@ -115,7 +114,7 @@ TEST_F(RecoveryOfThree, ACacheThatWasAwayGivesUpTheLostCommands) {
   EXPECT_GE(add_point(4, "lakes"), 400);
   world_.run_for(5s);
   for (NodeId id = 1; id <= 4; ++id) {
-    EXPECT_THAT(count(id, "lakes"), HasSubstr("not_found")) << id;
+    EXPECT_THAT(count(id, "lakes"), HasSubstr("not-found")) << id;
     EXPECT_THAT(count(id, "rivers"), HasSubstr(R"("count":1)")) << id;
   }
 }
@@ -144,21 +143,56 @@ TEST_F(RecoveryOfThree, ASurvivorThatMissedMergesKeepsItsShards) {
 
 // The tombstones that would have told it went with the disks, which were replaced one at a time.
 TEST_F(RecoveryOfThree, ALeftoverReplicaGoesOnceItsHeirVouchesForItsKeys) {
-  const auto replicas = [&](NodeId id) {
-    const std::string metrics = stage_.cluster.call(id, check::get("/metrics"))->body;
-    return std::stoi(metrics.substr(metrics.find("\nvarde_replicas ") + 16));
-  };
   node(1).crash(Crash::process);
   await_merges();
-  for (const NodeId from : {2, 3}) world_.cut(1, from), world_.cut(from, 1);
+  drain(4, "DELETE");
+  drain(1);
+  for (const NodeId id : {2, 3}) {
+    lose_disks({id});
+    node(id).start();
+    world_.run_for(20s);
+  }
   node(1).start();
   world_.run_for(20s);
-  EXPECT_GT(replicas(1), replicas(2));
-  world_.heal();
-  world_.run_for(20s);
-  EXPECT_EQ(replicas(1), replicas(2));
+  EXPECT_EQ(node(1).replicas(), 0);
   expect_houses(kTowns);
 }
+
+// Neighbouring shards have other nodes, so some successors of the survivor's shards live, and some are lost.
+class RecoveryOfSeven : public Recovery, public testing::WithParamInterface<int> {
+ protected:
+  RecoveryOfSeven() : Recovery({.nodes = 7, .settings = {.repair_after = 24h}}, GetParam()) {}
+};
+
+TEST_P(RecoveryOfSeven, EveryKeyIsServedWithWhatTheSurvivorHeld) {
+  build_in_every_town();
+  const std::vector<ShardState> shards = stage_.cluster.shards(1);
+  const std::vector<NodeId> team = shards.at(GetParam() % kTowns).replicas;
+  const NodeId survivor = team[0];
+  node(survivor).crash(Crash::process);
+  world_.run_for(5s);
+  const Duration wait = 10s * (GetParam() / kTowns * 3);
+  world_.run_for(wait);
+  for (int32_t index = 0; index < kTowns; ++index) {
+    const Key key = key_at({town(index).west + 3, 3});
+    while (stage_.ask(team[1], split_request({key})).status != 204) world_.run_for(1s);
+  }
+  world_.run_for(wait);
+  lose_disks({team[1], team[2]});
+  start_and_overrule(team);
+
+  for (int32_t index = 0; index < kTowns; ++index) {
+    // A shard with another surviving replica may have been merged into a lost one, and deleted for good.
+    const bool held = std::ranges::is_permutation(shards[index].replicas, team);
+    const size_t houses = stage_.search(survivor, town(index)).document.features.size();
+    EXPECT_TRUE(houses == 1 || (houses == 0 && !held)) << "in town " << index;
+  }
+  const size_t kept = stage_.search(survivor, kValley).document.features.size();
+  build_in_every_town();
+  expect_houses(kept + kTowns);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryOfSeven, testing::Range(1, 61));
 
 }  // namespace
 }  // namespace varde::sim
