@@ -16,34 +16,35 @@ class ClusterClock {
 
   explicit ClusterClock(Env& env) : env_(env), last_(env.wall_clock()), read_at_(env.now()) {}
 
-  // Its last jumps to a timestamp that it heard of, oldest first. Its start counts as one, of no length.
+  // Its last jumps, oldest first. Its start counts as one, of no length.
   [[nodiscard]] const std::vector<Leap>& leaps() const { return leaps_; }
 
   Timestamp now() {
     const Instant instant = env_.now();
-    last_ = std::max(last_ + std::max(instant - read_at_, 1ns), env_.wall_clock() + lead_);
+    last_ = last_ + std::max(instant - read_at_, 1ns);
     read_at_ = instant;
+    if (const Timestamp floor = env_.wall_clock() + lead_; floor > last_) jump_to(floor);
     return last_;
   }
 
   void observe(Timestamp seen) {
-    if (seen <= last_ || seen <= now()) return;
-    if (seen > last_ + kLeastLeap) {
-      if (leaps_.size() == kMostLeaps) leaps_.erase(leaps_.begin());
-      leaps_.push_back({last_, seen, read_at_});
-    }
-    last_ = seen;
+    if (seen > last_ && seen > now()) jump_to(seen);
   }
 
   // From now on it stays at least so far ahead of the wall clock.
-  void keep_ahead(Duration lead) {
-    if (lead != lead_) observe(env_.wall_clock() + lead);
-    lead_ = lead;
-  }
+  void keep_ahead(Duration lead) { lead_ = lead; }
 
  private:
   static constexpr Duration kLeastLeap = 200ms;
   static constexpr size_t kMostLeaps = 32;
+
+  void jump_to(Timestamp to) {
+    if (to > last_ + kLeastLeap) {
+      if (leaps_.size() == kMostLeaps) leaps_.erase(leaps_.begin());
+      leaps_.push_back({last_, to, read_at_});
+    }
+    last_ = to;
+  }
 
   Env& env_;
   Timestamp last_;
