@@ -42,8 +42,11 @@ void Nearest::narrow_to(Position before) {
 Key Nearest::rank_of(const GridBox& box) const {
   charge(kBox);
   if (!box.touches(kWholeMap)) return kEndKey;
+  if (last_ranked_ && last_ranked_->box == box && last_ranked_->metres == metres_) return last_ranked_->rank;
   const GridBox on_map = box.clipped(kWholeMap);
-  return is_passed(on_map) ? kEndKey : steps_in(ruler_.at_least(on_map, metres_));
+  const Key rank = is_passed(on_map) ? kEndKey : steps_in(ruler_.at_least(on_map, metres_));
+  last_ranked_ = {box, metres_, rank};
+  return rank;
 }
 
 bool Nearest::is_passed(const GridBox& box) const {

@@ -63,6 +63,14 @@ class Nearest {
   bool last_circle_ = false;
   std::optional<Walk> walk_;
   size_t added_ = 0;
+
+  // A walk cannot stop within a pile of features on one spot, and a box is costly to rank from far away.
+  struct Ranked {
+    GridBox box;
+    double metres = 0;
+    Key rank = 0;
+  };
+  mutable std::optional<Ranked> last_ranked_;
 };
 
 }  // namespace varde
