@@ -177,7 +177,7 @@ export class Draft {
     const path = stored ? itemPath(root, collection, stored.id) : itemsPath(root, collection);
     const headers = { "Idempotency-Key": newRetryKey(), ...(stored && { "If-Match": stored.etag }) };
     const earlier = this.#unsettled.find((one) => same(one.body, body));
-    return earlier ?? { method, path: `${path}?track=false`, headers, body, content };
+    return earlier ?? { method, path: stored ? `${path}?track=false` : path, headers, body, content };
   }
 
   // Repeats the unsettled writes. True if one of them is applied.
