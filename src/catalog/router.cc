@@ -150,14 +150,16 @@ Error Router::out_of_time(const Errand& errand) {
   const Errc code = errand.in_doubt ? Errc::outcome_unknown : Errc::unavailable;
   if (shard.epoch == 0) return {code, "this node has not yet heard from the catalogue"};
   if (cause.empty()) cause = inquiries_[shard.id].trouble;
-  if (cause.empty()) cause = errand.excuse;
+  const bool had_little_time = errand.deadline < errand.began + kTooShortToTell;
+  // The deadline cuts a try short.
+  if (cause.empty() && !(had_little_time && errand.tries <= 1)) cause = errand.excuse;
   // Nothing speaks against the majority if the call had little time, or its leader is still at work on it.
   const std::optional<Instant> heard = inquiries_[shard.id].leader_heard_at;
   const bool at_work =
       errand.tries <= 1 && (errand.asked == rpc_.self() || (heard && env_.now() < *heard + kTroubleLifetime));
-  if (cause.empty() && leader_for(errand.key) != kNoHost &&
-      (at_work || errand.deadline < errand.began + kTooShortToTell))
+  if (cause.empty() && leader_for(errand.key) != kNoHost && (at_work || had_little_time))
     return fail(code, "the request ran out of time while it waited for shard {}", shard.id);
+  ++outages_;
   std::string nodes;
   for (const HostId host : shard.replicas) nodes += fmt::format(" {}", node_of(host));
   return fail(code, "shard {} has no leader that answers; it needs a majority of nodes{}{}{}", shard.id,

@@ -94,6 +94,9 @@ class Router {
     });
   }
 
+  // How many calls have failed for want of a leader, and not merely of time.
+  [[nodiscard]] uint64_t outages() const { return outages_; }
+
  private:
   struct Locate {
     static constexpr Verb kVerb = 32;
@@ -215,6 +218,7 @@ class Router {
   // A longer slice than new requests get, since work has been spent on these. Refusing them costs little.
   AdmissionQueue<Env> admission_{env_, {.slice = 4ms, .refusals_per_start = 20}};
   std::array<std::shared_ptr<void>, 256> servers_;
+  uint64_t outages_ = 0;
 };
 
 }  // namespace varde

@@ -60,8 +60,10 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
     // Other commits have used up most of its time, so if the rest runs out, that is no sign of a fault.
     const bool hurried = standing.crowded && env.now() + kRequestTime / 2 > deadline;
     const uint64_t revision = context_.catalog.view().definitions.revision;
+    const uint64_t outages = context_.router.outages();
     Result<Plan> planned = co_await planner(refusal);
-    if (hurried && env.now() >= deadline &&
+    const bool only_late = hurried || (standing.crowded && context_.router.outages() == outages);
+    if (only_late && env.now() >= deadline &&
         (planned.is(Errc::unavailable) || planned.is(Errc::outcome_unknown)))
       co_return give_up();
     Plan plan = CO_TRY(std::move(planned));
