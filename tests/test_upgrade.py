@@ -130,3 +130,27 @@ def test_the_main_job_runs_through_a_rolling_upgrade(make_cluster, monkeypatch, 
         upgrade(cluster.node(4))
         wait_until(lambda: cluster.status()["format"] == FORMAT, PATIENCE)
         split_and_merge(second, 3)
+
+
+def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cluster, monkeypatch):
+    with monkeypatch.context() as released:
+        released.setattr(harness, "VARDE", RELEASE)
+        cluster = make_cluster(nodes=3)
+    live = Service(cluster.url)
+    edits = {}
+    for name in (live.collection() for _ in range(6)):
+        edits[name] = live.workspace()
+        edits[name].add(name, point(10, 60))
+    cluster.down()
+    cluster.up()
+    for node in cluster.nodes:
+        wait_until(
+            lambda node=node: (
+                f"varde_cluster_format {FORMAT}" in requests.get(f"{node.url}/metrics?cluster=true").text
+            )
+        )
+    for number, (name, edit) in enumerate(reversed(edits.items())):
+        live.call("DELETE", f"/collections/{name}", 204)
+        elsewhere = Service(edit.url.replace(live.url, cluster.nodes[1 + number % 2].url))
+        elsewhere.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"]})
+        edit.post("/commit", status=410)

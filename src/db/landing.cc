@@ -187,6 +187,9 @@ Task<Status> Lander::pin_review(Draft draft, Timestamp up_to, const Findings& fi
 
 Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& findings,
                                const std::set<FeatureKey>& given_up) {
+  // Without a list of its collections, a deletion counts only while the base is before it.
+  if (!draft.record.written_is_whole && draft.record.content() > 0 && context_.catalog.format() >= 3)
+    CO_TRY(harmless(co_await context_.catalog.refresh(deadline_)));
   draft.note_losses(context_.catalog);
   const uint64_t content = draft.record.content();
   // Every edit that rests on an older version is among the findings.
