@@ -1,6 +1,7 @@
 # The journal
 
 One file for each key decision: the problem, the options with their figures, and what went wrong. Figures are of their day; [the manual](../README.md#documentation) has the current ones.
+[bugs/](bugs) has one file for each bug that was fixed.
 
 ## Transactions
 
@@ -10,6 +11,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Many writers of one feature](contention.md)
 - [What a second reading of the commit path found](commit-review.md)
 - [A refusal of a keyed write is final](final-refusals.md)
+- [Retry keys on every route](keyed-requests.md)
 - [Commits on hundreds of shards](wide-commits.md)
 - [Huge commits](huge-commits.md)
 - [Workspaces](workspaces.md)
@@ -78,7 +80,9 @@ One file for each key decision: the problem, the options with their figures, and
 - [Review and approval](review.md)
 - [Serving GIS clients](gis-clients.md)
 - [Which filters QGIS may send](qgis-filters.md)
+- [Tying QGIS's saves to the opening of its layer](qgis-saves.md)
 - [Reading and writing files of other formats](file-formats.md)
+- [The cluster keeps an import's logbook](import-logbook.md)
 - [East first in the Python client](python-axis-order.md)
 - [The map page: what it may assume when a request fails](map-page.md). `map-library.md` replaced its canvas.
 - [The map page's library](map-library.md)

@@ -62,7 +62,7 @@ inline WorkspaceId removals_of(WorkspaceId staging) { return staging + 2; }
 struct Signature {
   uint64_t commit = 0;  // Tells it from others with the same timestamp.
   std::string author, approver;
-  std::vector<CollectionId> collections;  // All that it changes, in order. A landing names none.
+  std::vector<CollectionId> collections;  // All that it changes, in order. Of a landing, those it merges.
   std::vector<CollectionId> lasting;      // Those whose versions keep their author, in order.
 };
 
