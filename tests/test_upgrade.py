@@ -32,6 +32,17 @@ def committed(url, key, body):
 
 
 @contextmanager
+def in_the_background(work, stop):
+    with ThreadPoolExecutor() as pool:
+        worker = pool.submit(work)
+        try:
+            yield
+        finally:
+            stop.set()
+        worker.result()
+
+
+@contextmanager
 def repeating(nodes):
     """Sends each commit to every node under one key, and again after the block. Each must be stored once."""
     live = Service(nodes[0].url)
@@ -50,13 +61,8 @@ def repeating(nodes):
             if stop.wait(0.1):
                 return
 
-    with ThreadPoolExecutor() as pool:
-        worker = pool.submit(work)
-        try:
-            yield
-        finally:
-            stop.set()
-        worker.result()
+    with in_the_background(work, stop):
+        yield
     assert [send(number, random.choice(nodes)) for number in range(len(results))] == results
     for name in names:
         stored = sorted(found["properties"]["number"] for found in Service(nodes[0].url).features(name))
@@ -73,13 +79,8 @@ def benchmarked(url, folder):
         while not stop.is_set():
             varde("bench", *mix, check=False, cwd=folder)
 
-    with ThreadPoolExecutor() as pool:
-        worker = pool.submit(work)
-        try:
-            yield
-        finally:
-            stop.set()
-        worker.result()
+    with in_the_background(work, stop):
+        yield
     runs = [json.loads(line) for line in report.read_text().splitlines()]
     assert runs and all(run["checked"] > 0 and run["wrong"] == 0 for run in runs), runs
 

@@ -15,9 +15,7 @@ Task<Result<std::optional<Keys::Settled>>> Keys::find(Session& session, Instant 
   if (!record) co_return std::nullopt;
   advance(session, record->version);
   const BytesView result = record->feature().payload();
-  // A workspace's id, which comes first, is never zero.
-  if (const auto refusal = decode<Refusal>(result); refusal && refusal->no_seed == 0)
-    co_return std::optional<Settled>(refusal->error);
+  if (const auto refusal = Refusal::from(result)) co_return std::optional<Settled>(refusal->error);
   co_return std::optional<Settled>(CO_TRY(decode<Workspace>(result)));
 }
 

@@ -77,9 +77,7 @@ Task<Result<std::optional<Workspace>>> Workspaces::opened_with(Session& session,
   if (!earlier) co_return std::nullopt;
   advance(session, earlier->version);
   const BytesView result = earlier->feature().payload();
-  // A workspace's id, which comes first, is never zero.
-  if (const auto refusal = decode<Refusal>(result); refusal && refusal->no_seed == 0)
-    co_return refusal->error;
+  if (const auto refusal = Refusal::from(result)) co_return refusal->error;
   co_return CO_TRY(decode<Workspace>(result));
 }
 
