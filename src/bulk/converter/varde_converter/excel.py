@@ -6,12 +6,15 @@ import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import date, datetime, time, timedelta
-from typing import Any
+from typing import IO, Any
+from xml.etree.ElementTree import iterparse
 
 from .library import Json, Refusal, open_file
 from .tables import Row
 
-_LITERAL = re.compile(r'"[^"]*"|[\\_*].|\[(?![hms]+\])[^]]*\]|general', re.IGNORECASE)
+_LITERAL = re.compile(r'"[^"]*"|[\\_*].|\[(?![hms]+\])[^]]*\]', re.IGNORECASE)
+# A word that is not made of the codes of dates, or the fraction of a second.
+_NO_CODE = re.compile(r"[a-z]*[cfijklopqruvwx][a-z]*|(?<=[s\]])[.,]0+")
 _EPOCHS = {False: datetime(1899, 12, 30), True: datetime(1904, 1, 1)}
 
 
@@ -46,7 +49,10 @@ def plain_number(number: float) -> float:
 
 def _shown(number: float, style: str, from_1904: bool) -> Json:
     """A date or a time is a number of days, which only its format tells from others."""
-    codes = _LITERAL.sub("", style).split(";")[0].lower()
+    codes = _LITERAL.sub(" ", style).split(";")[0].lower()
+    codes = _NO_CODE.sub("", codes.replace("am/pm", " ").replace("general", "0"))
+    if re.search("[0#?]", codes) and "yy" not in codes:  # The letters beside digits are a unit.
+        return plain_number(number)
     has_time = bool(re.search("[hs]", codes))
     if not has_time and not re.search("[dmy]", codes):
         return plain_number(number)
@@ -61,7 +67,20 @@ def _shown(number: float, style: str, from_1904: bool) -> Json:
 def rows(path: str, sheet: str) -> Iterator[Row]:
     with _reading():
         import openpyxl
+        from openpyxl.cell.text import Text
+        from openpyxl.reader import excel
         from openpyxl.utils.escape import unescape
+
+        def escaped_strings(source: IO[bytes]) -> list[str]:
+            texts = []
+            for _, node in iterparse(source):
+                if node.tag.endswith("}si"):
+                    texts.append(Text.from_tree(node).content)  # type: ignore[no-untyped-call]
+                    node.clear()
+            return texts
+
+        # Its own drops each "x005F_", after which an escape cannot be told from text that looks like one.
+        vars(excel)["read_string_table"] = escaped_strings
 
         def cells_of(computed: bool) -> tuple[Any, bool]:
             book = openpyxl.load_workbook(open_file(path), read_only=True, data_only=computed)

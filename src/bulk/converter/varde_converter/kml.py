@@ -44,10 +44,18 @@ def _is_position(text: str) -> bool:
 
 def _fields(placemark: Element, types: dict[tuple[str, str], str]) -> Fields:
     for path in placemark.iterfind(".//coordinates"):
-        for position in re.sub(r"\s*,\s*", ",", path.text or "").split():
+        positions = (path.text or "").split()
+        if not all(map(_is_position, positions)):  # Then the spaces beside commas are within positions.
+            positions = re.sub(r"\s*,\s*", ",", path.text or "").split()
+        for position in positions:
             if not _is_position(position):
                 return Refusal(f"its position {excerpt(position)} cannot be read")
+        path.text = " ".join(position.removesuffix(",") for position in positions)
     fields: list[tuple[str, Json]] = []
+    if placemark.tag != "Placemark":
+        for one in placemark:
+            if (kind := types.get((placemark.tag, one.tag))) is not None:
+                fields.append((one.tag, _typed(one.text or "", kind)))
     for data in placemark.iterfind("ExtendedData/*"):
         tag = data.tag
         if tag == "SchemaData":
@@ -75,17 +83,30 @@ def _parse(text: bytes) -> Element:
     return root
 
 
+def _said(element: Element, name: str) -> str:
+    """KML 2.0 has children where later versions have attributes."""
+    return element.get(name) or element.findtext(name, "").strip()
+
+
 def _stripped(text: bytes, taken: list[Fields]) -> bytes:
     root = _parse(text)
-    types = {
-        (schema.get("id", ""), field.get("name", "")): field.get("type", "").removeprefix("xsd:")
-        for schema in root.iterfind(".//Schema")
-        for field in schema
-    }
+    types: dict[tuple[str, str], str] = {}
+    tags = {"Placemark"}  # Before KML 2.2, a schema names a kind of placemark, whose fields are its children.
+    for schema in root.iterfind(".//Schema"):
+        name, parent = schema.get("id", ""), _said(schema, "parent")
+        own = {_said(field, "name"): _said(field, "type").removeprefix("xsd:") for field in schema}
+        types |= {(name, field): kind for field, kind in own.items()}
+        if parent in tags:
+            tags.add(name := _said(schema, "name"))
+            own = {field: kind for (owner, field), kind in types.items() if owner == parent} | own
+            types |= {(name, field): kind for field, kind in own.items()}
     for element in root.iter():
         element[:] = [child for child in element if child.tag != "Schema"]
-    for placemark in root.findall(".//Placemark"):
+    folders = [root, *root.iter("Document"), *root.iter("Folder")]
+    kinds = [one for folder in folders for one in folder if one.tag in tags - {"Placemark"}]
+    for placemark in dict.fromkeys(root.findall(".//Placemark") + kinds):
         taken.append(_fields(placemark, types))
+        placemark.tag = "Placemark"
         for data in placemark.findall("ExtendedData"):
             placemark.remove(data)
         data = ElementTree.SubElement(ElementTree.SubElement(placemark, "ExtendedData"), "Data", name=_PLACE)
@@ -101,7 +122,7 @@ def open_layer(path: str, name: str) -> Opened:
         packed = io.BytesIO()
         with zipfile.ZipFile(io.BytesIO(content)) as old, zipfile.ZipFile(packed, "w") as new:
             for member in old.namelist():
-                if member.lower().endswith(".kml"):
+                if member.lower().endswith(".kml") and not PurePath(member).name.startswith("._"):  # A Mac's.
                     new.writestr(member, _stripped(old.read(member), taken))
         content = packed.getvalue()
     else:
@@ -109,6 +130,8 @@ def open_layer(path: str, name: str) -> Opened:
     copy = f"/vsimem/{PurePath(path).name}"
     gdal.FileFromMemBuffer(copy, content)
     dataset = open_dataset(copy)
+    if (layer := dataset.GetLayerByName(name)) is None:
+        raise Refusal(f"the layer {excerpt(name)} holds no placemark that can be read")
 
     def amend(_: ogr.Feature, properties: Json) -> None:
         fields = [] if (place := properties.pop(_PLACE, None)) is None else taken[int(place)]
@@ -118,4 +141,4 @@ def open_layer(path: str, name: str) -> Opened:
             names = (key if number == 1 else f"{key}_{number}" for number in range(1, len(properties) + 3))
             properties[next(one for one in names if properties.get(one) in (None, value))] = value
 
-    return Opened(dataset, dataset.GetLayerByName(name), amend=amend)
+    return Opened(dataset, layer, amend=amend)

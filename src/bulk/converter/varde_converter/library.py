@@ -28,6 +28,7 @@ _HARMLESS = re.compile(
     "|application_id|user_version|referenced in gpkg_contents"  # A GeoPackage's labels.
     "|^Field format '.*' not supported|^geometry column '.*' of type"  # sqlite.py reads these columns.
     "|^Unsupported column type"
+    r"|^Value '[-+]?\d+\.0*' of field .* parsed incompletely to integer"  # Only zeros are cut.
 )
 
 errors: list[str] = []  # Since the last check().

@@ -7,7 +7,8 @@ from pathlib import PurePath
 
 from osgeo import gdal, ogr
 
-from .library import Refusal, beside, excerpt
+from .fields import getter
+from .library import Json, Refusal, beside, excerpt
 from .opened import Opened, open_dataset
 
 _HEADER, _ENTRY = 100, struct.Struct(">2I")  # Of the .shp and .shx files, which count in words of two bytes.
@@ -63,6 +64,12 @@ def _logical(feature: ogr.Feature, index: int) -> bool | None:
     return None if text == "?" else text in "TY1"
 
 
+def _date(feature: ogr.Feature, index: int) -> Json:
+    """Some programs write an empty date as 0."""
+    is_empty = not any(feature.GetFieldAsDateTime(index)[:3])
+    return None if is_empty else getter(feature.GetFieldDefnRef(index))(feature, index)
+
+
 def _count_shapes(shapes: _Part, index: _Part) -> int:
     count = (index.size - _HEADER) // _ENTRY.size
     for number, (start, length) in enumerate(_ENTRY.iter_unpack(index.read(_HEADER, count * _ENTRY.size)), 1):
@@ -98,6 +105,8 @@ def open_layer(path: str, layer: ogr.Layer, given: int | None) -> Opened:
     for field, kind in zip(opened.layer.schema, kinds, strict=False):
         if kind == "L":
             opened.getters[field.GetName()] = _logical
+        elif field.GetType() == ogr.OFTDate:
+            opened.getters[field.GetName()] = _date
         elif kind not in "CNFD":
             raise Refusal(
                 f"the column {excerpt(field.GetName())} has dBASE's type {kind}, which GDAL misreads"

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from datetime import datetime, timedelta
 
 from osgeo import gdal, ogr
 
@@ -14,9 +15,10 @@ _MISFITS = {
     ogr.OFTInteger: _NO_INTEGER + " OR {0} NOT BETWEEN -2147483648 AND 2147483647",
     ogr.OFTInteger64: _NO_INTEGER,
     ogr.OFTReal: "typeof({0}) IN ('text','blob') OR typeof({0}) = 'integer' AND {0} != CAST({0} AS REAL)",
-    ogr.OFTString: "typeof({0}) = 'blob' OR instr(CAST({0} AS BLOB), x'00')",
+    ogr.OFTString: "typeof({0}) = 'blob' OR instr({0}, char(0))",
 }
 _NO_BOOLEAN = "{0} NOT IN (0, 1)"
+_FIRST_DAY, _LAST_DAY = 1721425.5, 5373484.0  # The Julian days of the years 1 to 9999.
 _MOMENT = re.compile(
     r"(\d{4})[-/](\d\d)[-/](\d\d)(?:[T ](\d\d:\d\d)(:\d\d)?(\.\d+)?(Z|[-+]\d\d)?:?(\d\d)?)?", re.ASCII
 )
@@ -51,6 +53,29 @@ def _check_values(dataset: gdal.Dataset, table: str, fields: list[ogr.FieldDefn]
         )
 
 
+def _fix_order(dataset: gdal.Dataset, layer: ogr.Layer) -> None:
+    """Two queries may get the rows in different orders, since SQLite scans any index that has their columns.
+
+    A temporary copy has no index, and hides the original by having its name.
+    """
+    table, name = _quoted(layer.GetName()), layer.GetName().replace("'", "''")
+    plain = "type = 'table' AND rootpage > 0 AND sql NOT LIKE '%WITHOUT%ROWID%'"
+    query = f"SELECT type FROM sqlite_master WHERE name = '{name}' COLLATE NOCASE AND {plain}"
+    numbered = bool(list(_select(dataset, query)))
+    if numbered and layer.GetFIDColumn() and layer.GetGeometryColumn():
+        return  # Hardly any index has the geometry, and the keys would tell.
+    found = _select(dataset, f"PRAGMA table_xinfo({table})")
+    columns = ", ".join(_quoted(row["name"]) for row in found if int(row["hidden"]) != 1)
+    copied = "_rowid_, " * numbered + columns
+    for statement in (
+        f"CREATE TEMP TABLE {table} ({columns})",  # Without types, so that no value is converted.
+        f"INSERT INTO temp.{table} ({copied}) SELECT {copied} FROM main.{table}",
+    ):
+        dataset.ExecuteSQL(statement)
+        check("the rows could not be copied to a temporary file")
+    layer.ResetReading()
+
+
 def _moment(name: str, value: Json) -> str:
     if not (parts := _MOMENT.fullmatch(str(value))):
         raise Refusal(f"the column {excerpt(name)} holds {excerpt(str(value))}, which is not a date")
@@ -61,17 +86,24 @@ def _moment(name: str, value: Json) -> str:
     return f"{year}-{month}-{day}{time}"
 
 
-def _value(name: str, field: ogr.FieldDefn | None, stored: str) -> Json:
+def _value(name: str, field: ogr.FieldDefn | None, stored: str, encoding: str) -> Json:
     """From its type and its exact text."""
     kind, _, text = stored.partition(" ")
     if kind == "null":
         return None
     value: Json = text
     if kind == "text":
-        value = bytes.fromhex(text).decode(errors="surrogateescape")
+        value = bytes.fromhex(text).decode(
+            encoding, "surrogateescape" if encoding == "UTF-8" else "surrogatepass"
+        )
     elif kind != "blob":
         value = int(text) if kind == "integer" else finite(float(text))
     if field is not None and field.GetType() in (ogr.OFTDate, ogr.OFTDateTime):
+        if isinstance(value, float) and _FIRST_DAY <= value <= _LAST_DAY:
+            moment = datetime.min + timedelta(milliseconds=round((value - _FIRST_DAY) * 86_400_000))
+            value = moment.isoformat(timespec="milliseconds")
+            if field.GetType() == ogr.OFTDate:
+                value = value.removesuffix("T00:00:00.000")
         return _moment(name, value)
     if field is not None and field.GetSubType() == ogr.OFSTFloat32 and isinstance(value, float):
         return shortest_single(value)
@@ -108,6 +140,8 @@ def open_table(dataset: gdal.Dataset, name: str) -> Opened:
         _check_values(dataset, table, checked)
     if not exact:
         return Opened(dataset, layer)
+    [encoding] = [row.GetField(0) for row in _select(dataset, "PRAGMA encoding")]
+    _fix_order(dataset, layer)
     layer.SetIgnoredFields([column for column in exact if column in fields])
     cell = "typeof({0}) || ' ' || CASE WHEN typeof({0}) IN ('text','blob') THEN hex({0}) ELSE quote({0}) END"
     cells = ", ".join(f"{cell.format(_quoted(column))} AS c{at}" for at, column in enumerate(exact))
@@ -120,6 +154,6 @@ def open_table(dataset: gdal.Dataset, name: str) -> Opened:
         if row is None or (key and row["k"] != str(feature.GetFID())):
             raise Refusal(f"the rows of {excerpt(name)} come in no steady order; save them as a table")
         for at, column in enumerate(exact):
-            properties[column] = _value(column, fields.get(column), row.GetFieldAsString(at))
+            properties[column] = _value(column, fields.get(column), row.GetFieldAsString(at), encoding)
 
     return Opened(dataset, layer, getters=dict.fromkeys(exact, lambda *_: None), amend=amend)
