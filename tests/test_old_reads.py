@@ -40,6 +40,18 @@ def test_the_first_page_of_an_old_snapshot_keeps_it(own):
     assert len(own.get(next_link(first))["features"]) == 1
 
 
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_first_pages_of_an_old_snapshot_do_not_add_a_pin_each(own, is_pinned):
+    roads = own.collection()
+    at = own.commit(insert(roads, point(1, 1)), insert(roads, point(2, 2)))["commit"]
+    if is_pinned:
+        at = own.call("POST", "/snapshots", 201, json={}).json()["snapshot"]
+    wait_until(lambda: int(own.search(roads)["snapshot"], 16) > int(at, 16) + 2.5e9)
+    for east in range(3, 43):
+        assert next_link(own.search(roads, snapshot=at, limit=1, bbox=f"0,0,{east},5"))
+    assert len(own.get("/cluster")["pins"]) <= (1 if is_pinned else 10)
+
+
 def test_a_date_does_not_reach_the_successor_of_a_deleted_collection(own):
     roads = own.collection()
     own.add(roads, point(1, 1))

@@ -8,11 +8,37 @@
 namespace varde {
 namespace {
 
-Task<> renew_pin(const Context& context, const Predicate& read, Cursor& cursor) {
-  const CatalogView& view = context.catalog.view();
+bool wants_pin(const Context& context, const Predicate& read, const Cursor& cursor) {
   // It is too late for a pin, but the collection's own history has it.
-  if (!cursor.overlay && is_only_in_history(view, read.query().collection, cursor.at)) co_return;
-  if (!needs_pinning(context, cursor.pinned)) co_return;
+  if (!cursor.overlay && is_only_in_history(context.catalog.view(), read.query().collection, cursor.at))
+    return false;
+  return needs_pinning(context, cursor.pinned);
+}
+
+// Most first pages are never followed, so they must not cost a pin each. They rely on a user's pin if there
+// is one. Otherwise those of one snapshot share a pin for a third of the window, whose owner tells which.
+Task<> share_pin(const Context& context, const Predicate& read, Cursor& cursor) {
+  if (!wants_pin(context, read, cursor)) co_return;
+  const CatalogView& view = context.catalog.view();
+  const uint64_t now = raw(context.clock.now());
+  const Timestamp period{now - now % static_cast<uint64_t>((view.settings.recent_window / 3).count())};
+  const uint64_t owner = hash64(encode(cursor.at), raw(period));
+  GridBox area = cursor.at > view.horizon ? kEverywhere : read.area();
+  bool is_shared = false;
+  for (auto [held, last] = view.pins.equal_range(cursor.at); held != last; ++held) {
+    const Pin& pin = held->second;
+    const GridBox kept = pin.area.value_or(kEverywhere);
+    if (!kept.contains(read.area())) continue;
+    if (pin.kind == Pin::Kind::snapshot) co_return;
+    is_shared |= pin.kind == Pin::Kind::cursor && pin.owner == owner;
+    if (kept.contains(area)) area = kept;
+  }
+  if (!is_shared) is_shared = static_cast<bool>(co_await pin_for_cursor(context, owner, cursor.at, area));
+  if (is_shared) cursor.pinned = period;
+}
+
+Task<> renew_pin(const Context& context, const Predicate& read, Cursor& cursor) {
+  if (!wants_pin(context, read, cursor)) co_return;
   const Timestamp now = context.clock.now();
   if (co_await pin_for_cursor(context, cursor.query_hash, cursor.at, read.area())) cursor.pinned = now;
 }
@@ -166,7 +192,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   if (answer.next) {
     cursor = {query_hash(), answer.at,     view.overlay,
               *answer.next, cursor.digest, std::max(cursor.pinned, answer.at)};
-    if (search.cursor.empty()) co_await renew_pin(context, read, cursor);
+    if (search.cursor.empty()) co_await share_pin(context, read, cursor);
     page.next = sign(context, cursor);
   }
   co_return page;
