@@ -85,6 +85,17 @@ export async function* pages(path) {
   }
 }
 
+// A search's page may end early, even empty. This joins pages until they have `least` features, or none is left.
+export async function searchFor(least, path, options) {
+  let features = [];
+  for (;;) {
+    const page = await get(path, options);
+    features = features.concat(page.features);
+    path = nextPath(path, page);
+    if (!path || features.length >= least) return { ...page, features };
+  }
+}
+
 // `root` is "" for the live map, or a workspace's path.
 export const itemsPath = (root, collection) => `${root}/collections/${encodeURIComponent(collection)}/items`;
 

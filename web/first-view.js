@@ -1,7 +1,7 @@
 // Where to look when the address does not say. Extents are no guide: an empty collection's is the world, one
 // stray feature stretches any other, and a large map's holds more than the page can show.
 
-import { get, hasMore, itemsPath } from "./api.js";
+import { get, hasMore, itemsPath, searchFor } from "./api.js";
 import { positions } from "./geometry.js";
 import { LIMIT } from "./layers.js";
 import * as ol from "./ol.js";
@@ -60,7 +60,8 @@ async function densestShard(signal) {
 
 // All of a map that fits on the page, and a crowded part of any other. Undefined if the map is empty.
 export async function firstView(root, collections, signal) {
-  const read = (id, query) => get(`${itemsPath(root, id)}?properties=&track=false&${query}`, { signal });
+  const read = (id, query) =>
+    searchFor(1, `${itemsPath(root, id)}?properties=&track=false&${query}`, { signal });
   const count = (collection) => collection.approximateCount ?? 0;
   let large = collections.filter((one) => count(one) > LIMIT).sort((a, b) => count(b) - count(a))[0];
   if (!large) {

@@ -1,6 +1,6 @@
 // The collections, and their features in the view. Looking is never recorded as a dependency.
 
-import { get, hasMore, itemsPath, pages } from "./api.js";
+import { get, hasMore, itemsPath, pages, searchFor } from "./api.js";
 import { byId, counted } from "./dom.js";
 import { Layer } from "./layer.js";
 import { persistent } from "./persistent.js";
@@ -76,7 +76,7 @@ export class Layers {
     if (this.#layers.length === 0) return;
     const read = async (layer) => ({
       layer,
-      page: await get(`${this.#search(layer.id)}&properties=name&track=false`, { signal }),
+      page: await searchFor(1, `${this.#search(layer.id)}&properties=name&track=false`, { signal }),
     });
     const answers = await Promise.all(this.shown.map(read)).catch(async (error) => {
       if (error.status !== 404) throw error;

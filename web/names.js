@@ -1,6 +1,6 @@
 // Finding features by what they are called. Nothing here is recorded as a dependency.
 
-import { get, hasMore, itemsPath } from "./api.js";
+import { get, hasMore, itemsPath, searchFor } from "./api.js";
 
 const NAME_LIKE = /name|navn|namn|nimi|naam|^nom|title|label/i;
 const MOST_FIELDS = 24; // A filter may hold 64 properties and patterns in all.
@@ -30,9 +30,8 @@ export async function findByName(root, collections, text, { near, bbox, signal }
   const search = async (collection, fields, condition) => {
     const filter = fields.map((field) => `CASEI(${quoted(field, '"')}) ${condition}`).join(" OR ");
     const query = `near=${near}&limit=${MOST_MATCHES}&track=false&filter=${encodeURIComponent(filter)}`;
-    const page = await get(`${itemsPath(root, collection)}?${query}${bbox ? `&bbox=${bbox}` : ""}`, {
-      signal,
-    });
+    const path = `${itemsPath(root, collection)}?${query}${bbox ? `&bbox=${bbox}` : ""}`;
+    const page = await searchFor(MOST_MATCHES, path, { signal });
     const matches = page.features.map(({ id, geometry, distance, properties }) => {
       const values = fields.map((field) => String(properties[field] ?? ""));
       const exact = values.find((value) => fold(value) === fold(text));

@@ -99,11 +99,12 @@ Error unreadable_id(Feature feature) {
 // takes FIDs only from a property `id`, and a sample with one gives the layer a field of that name.
 Task<Status> spell_ids(Call& call, const Dataset& dataset, Page& page) {
   Session session = call.session;
-  const Page start = CO_TRY(co_await call.database.search(session, {.workspace = call.workspace,
-                                                                    .query = {.collection = dataset.id},
-                                                                    .limit = kShortSample,
-                                                                    .track = false,
-                                                                    .ordered = true}));
+  const Page start = CO_TRY(co_await first_rows(call, session,
+                                                {.workspace = call.workspace,
+                                                 .query = {.collection = dataset.id},
+                                                 .limit = kShortSample,
+                                                 .track = false,
+                                                 .ordered = true}));
   BytesView first = start.count > 0 ? start.rows : page.rows;
   // A feature that is read by itself cannot have a negative FID.
   const bool in_property = call.id.empty() && (has_negative_id(first) || has_negative_id(page.rows));
@@ -123,6 +124,14 @@ Task<Status> spell_ids(Call& call, const Dataset& dataset, Page& page) {
 }
 
 }  // namespace
+
+Task<Result<Page>> first_rows(Call& call, Session& session, Search search) {
+  while (true) {
+    Page page = CO_TRY(co_await call.database.search(session, search));
+    if (page.count > 0 || page.next.empty()) co_return std::move(page);
+    search.cursor = std::move(page.next);
+  }
+}
 
 bool names_itself_gdal(const Call& call) {
   return call.header("user-agent").value_or("").starts_with("GDAL/");

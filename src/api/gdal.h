@@ -24,4 +24,7 @@ Task<Status> spell_for_gdal(Call& call, const Dataset& dataset, Page& page);
 std::vector<Crs> crs_offered_to(const Call& call, const Dataset& dataset);
 Result<std::optional<Crs>> crs_of_item_for_gdal(const Call& call, const Dataset& dataset);
 
+// The first page that has rows, since a page may end early without any. It is empty only if nothing matches.
+Task<Result<Page>> first_rows(Call& call, Session& session, Search search);
+
 }  // namespace varde::api

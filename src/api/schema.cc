@@ -118,8 +118,8 @@ JsonText properties_for_qgis(const Call& call, Schema schema) {
 Reply feature_schema(Call& call) {
   Collection collection;
   const Schema schema = CO_TRY(co_await schema_of(call, collection));
-  const Page page = CO_TRY(co_await call.database.search(
-      call.session,
+  const Page page = CO_TRY(co_await first_rows(
+      call, call.session,
       {.workspace = call.workspace, .query = {.collection = collection.id}, .limit = 1, .track = false}));
   std::map<BytesView, BytesView> first;
   for_each_row(page.rows, [&](Feature feature, Timestamp /*version*/) {
