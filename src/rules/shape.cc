@@ -17,6 +17,7 @@ constexpr size_t kVerticesWorthAnIndex = 64;
 
 // What GEOS takes, roughly. Its memory grows with the contacts too, so the limit on time bounds both.
 constexpr Duration kVertex = 300ns, kTouch = 10us, kCrossing = 25us, kSweptPair = 5ns, kVertexOfARing = 5ns;
+constexpr Duration kDismissedPart = 20ns;
 constexpr size_t kMostCrossings = kMostForGeometry / kCrossing;
 // An edge that crosses a polygon's has a part inside it, unless another ring touches at that very point.
 constexpr size_t kCrossingsThatTell = 16;
@@ -149,7 +150,11 @@ Result<std::optional<std::string>> flaw_of(const Geometry& geometry) {
 class Shape::Piece {
  public:
   Piece(Kind kind, const Box& box, Geometry geometry) : kind(kind), box(box), geometry_(std::move(geometry)) {
-    for_each_primitive(geometry_, [&](const Geometry& primitive) { paths_ += primitive.paths.size(); });
+    for_each_primitive(geometry_, [&](const Geometry& primitive) {
+      Part part{envelope(primitive).value_or(Box{})};
+      for (const Path& path : primitive.paths) part.vertices += path.size();
+      parts_.push_back(part);
+    });
   }
 
   Result<bool> is_entered_by(Piece& other) {
@@ -160,8 +165,9 @@ class Shape::Piece {
     if (contacts.touches == 0 && !TRY(size() > other.size() ? may_touch(other) : other.may_touch(*this)))
       return false;
     if (other.kind == Kind::lines && other.is_tangled()) return is_entered_by_any(other.stretches());
-    spend(cost_to_relate() + other.cost_to_relate() + cost_of(contacts) +
-          kVertexOfARing * (paths_ * other.size() + other.paths_ * size()));
+    spend(cost_to_relate() + other.cost_to_relate() + cost_of(contacts));
+    spend_on_locating(other);
+    other.spend_on_locating(*this);
     return answer_of(GEOSRelatePattern_r(Geos::handle(), built(), other.built(), "T********"));
   }
 
@@ -169,7 +175,25 @@ class Shape::Piece {
   const Box box;
 
  private:
+  struct Part {
+    Box box;
+    size_t vertices = 0;
+  };
+
   [[nodiscard]] size_t size() const { return edges_.size(); }
+
+  // GEOS locates the start of each of the other's paths, by going round the parts whose boxes hold it.
+  void spend_on_locating(const Piece& other) const {
+    for_each_primitive(other.geometry_, [&](const Geometry& primitive) {
+      for (const Path& path : primitive.paths) {
+        if (path.empty()) continue;
+        const Box start{path.front().x, path.front().y, path.front().x, path.front().y};
+        size_t vertices = 0;
+        for (const Part& part : parts_) vertices += part.box.contains(start) ? part.vertices : 0;
+        spend(kDismissedPart * parts_.size() + kVertexOfARing * vertices);
+      }
+    });
+  }
 
   Result<bool> is_entered_by_any(const Pieces& others) {
     for (const auto& other : others) {
@@ -224,7 +248,7 @@ class Shape::Piece {
 
   const Geometry geometry_;
   const Edges edges_{geometry_};
-  size_t paths_ = 0;
+  std::vector<Part> parts_;
   Owned<GEOSGeometry> built_;
   Owned<const GEOSPreparedGeometry> index_;
   std::optional<Duration> cost_;

@@ -59,6 +59,23 @@ TEST(Shape, NeighboursMayShareALongBorder) {
   EXPECT_FALSE(*enters(side(10), Geometry::line(border)));
 }
 
+TEST(Shape, IslandsCostOnlyWithinTheBoxOfALongCoast) {
+  Path coast{{0, 0}};
+  for (int i = 0; i <= 200'000; ++i) coast.push_back({1e6 - i, 1.0 + i});
+  coast.insert(coast.end(), {{9e5, 1e6}, {2e6, 1e6}, {2e6, -1}, {0, -1}, {0, 0}});
+  const auto with_islands_at = [&](double y) {
+    Geometry land{.type = GeometryType::multi_polygon, .parts = {Geometry::rectangle({-1, -1, 0, 0})}};
+    land.parts.push_back(Geometry::rectangle({0, 10, 1, 11}));
+    for (int i = 1; i <= 6000; ++i)
+      land.parts.push_back(Geometry::rectangle({2.0 * i, y, 2.0 * i + 1, y + 1}));
+    return enters(land, Geometry::polygon({coast}), Shape::Kind::polygons);
+  };
+  const Result<bool> outside = with_islands_at(2e6);
+  ASSERT_TRUE(outside);
+  EXPECT_FALSE(*outside);
+  EXPECT_TRUE(with_islands_at(1000).is(Errc::too_large));
+}
+
 TEST(Shape, ValidityHasALimit) {
   EXPECT_EQ(*flaw_of(zigzag(500)), std::nullopt);
   EXPECT_EQ(*flaw_of(Geometry::line(scribble(100'000))), std::nullopt);
