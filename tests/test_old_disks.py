@@ -43,6 +43,29 @@ def test_a_founders_folder_from_its_days_alone_waits_after_a_reboot(machines):
     wait_until(lambda: names(machines.urls[0]) == {"alone", "grown"})
 
 
+def test_a_founder_that_has_grown_writes_a_missing_mark_at_its_start(machines, state_home):
+    start_three(machines)
+    mark = wait_until(lambda: next(state_home.glob("varde/*.grown"), None))
+    for index in range(3):
+        machines.kill(index)
+    mark.unlink()
+    machines.start(0)
+    wait_until(mark.exists)
+
+
+def test_an_override_does_not_put_a_founders_days_alone_over_its_peers(machines):
+    machines.grow_and_restore_the_first_image(reboot=True)
+    machines.start(1, *machines.join)
+    machines.start(0)
+    trust = ("admin", "trust-disk", 1, "--accept-loss", "--url", machines.urls[0])
+    assert names(machines.urls[0]) is None  # By the time it gives up, the second node has answered it.
+    varde(*trust)
+    assert names(machines.urls[0]) != {"alone"}
+    machines.start(2, *machines.join)
+    for url in machines.urls[:3]:
+        wait_until(lambda url=url: names(url) == {"alone", "grown"})
+
+
 def test_found_starts_no_second_cluster_where_the_first_calls(machines, tmp_path):
     start_three(machines)
     machines.kill(0)

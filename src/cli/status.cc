@@ -186,7 +186,8 @@ std::string why_no_leader(const Json& cluster, const std::vector<uint64_t>& repl
   return fmt::format(
       "They wait for node {1}, since a node whose machine has restarted cannot prove that its disk is "
       "current. "
-      "Start node {1}, with --join and --replace {1} if its disk is gone. Or, unless a disk is an older "
+      "Start node {1}, with --join and --replace {1} if its disk is gone. Or, unless a disk is damaged or an "
+      "older "
       "copy, run "
       "`varde admin trust-disk ID --accept-loss` for each of nodes {0}.",
       some_of(waiting), down.front());

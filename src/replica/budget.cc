@@ -11,7 +11,7 @@ constexpr uint32_t kStuckTicks = 6;
 
 }  // namespace
 
-// Of the reserve, data files leave an eighth to the log, and entries leave a sixteenth to other records.
+// Of the reserve, data files leave an eighth to the log, and large entries a sixteenth to other records.
 Budget::Budget(Hub& hub) : hub_(hub), timer_(hub.env) { hub.files.leave_free(hub.options.reserve_bytes / 8); }
 
 void Budget::count(uint64_t unflushed_bytes, uint64_t log_bytes) {
@@ -82,9 +82,12 @@ bool Budget::congested() const {
   return unflushed_bytes_ > memory + memory / 2 || hub_.wal.backlog_bytes() > memory / 2;
 }
 
-bool Budget::cramped() const {
-  return free_bytes_ < hub_.options.reserve_bytes &&
-         free_bytes_ < hub_.options.reserve_bytes / 16 + hub_.wal.backlog_bytes();
+// Reads, elections and joins need small entries, so those may go further. Other hosts share the disk, and may
+// be taking as much at this moment.
+bool Budget::cramped(uint64_t entry_bytes) const {
+  const uint64_t reserve = hub_.options.reserve_bytes;
+  const uint64_t kept = std::min(reserve / 16, reserve / 256 + 16 * entry_bytes);
+  return free_bytes_ < reserve && free_bytes_ < kept + hub_.wal.backlog_bytes();
 }
 
 void Budget::review() {

@@ -25,7 +25,7 @@ class Budget {
   [[nodiscard]] bool pressed() const;            // Checkpoints have fallen behind.
   [[nodiscard]] bool congested() const;          // Followers take no entries.
   // Nor do they here: what is left of the disk is for the records that let the host delete something.
-  [[nodiscard]] bool cramped() const;
+  [[nodiscard]] bool cramped(uint64_t entry_bytes) const;
   [[nodiscard]] std::optional<Error> disk_trouble() const;
   [[nodiscard]] bool disk_unfit() const;
   [[nodiscard]] uint64_t log_memory_bytes() const { return log_bytes_; }

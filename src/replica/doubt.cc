@@ -1,4 +1,6 @@
 // What a replica's doubt depends on, outside its own group. README.md has the argument.
+#include <spdlog/spdlog.h>
+
 #include "base/rules.h"
 #include "replica/hub.h"
 
@@ -78,6 +80,17 @@ bool Replica::trust() {
   core_.trust();
   hub_.advance_soon(*this);
   return true;
+}
+
+bool Replica::overrule() {
+  // A survivor that missed a move has no doubt, but empty voters ignore it until it is overruled.
+  if (core_.sound()) return core_.leader() == kNoHost && outdated();
+  // It would elect itself without a vote of those who have the shard's later history, and then replace that.
+  if (lone() && grown_to_ > core_.log().members().version) {
+    spdlog::warn("shard {}: not trusted, since this copy is from before it grew to other nodes", id_);
+    return false;
+  }
+  return trust();
 }
 
 void Replica::distrust() {

@@ -39,5 +39,14 @@ TEST(FullDisk, OfAFollowerKeepsRoomToDeleteTheReplica) {
   EXPECT_TRUE(cluster.world.run_until([&] { return cluster.replicas(3).find(kGroup) == nullptr; }, 10s));
 }
 
+TEST(FullDisk, OfBothFollowersStillTakesSmallEntries) {
+  Cluster cluster(3, 3, 1, {.memory_bytes = 256 << 20, .reserve_bytes = 256 << 20});
+  ASSERT_TRUE(cluster.write());
+  for (const NodeId id : {2, 3})
+    cluster.disk(id).faults.capacity = cluster.disk(id).used_bytes() + (12 << 20);
+  cluster.world.run_for(2s);
+  EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+}
+
 }  // namespace
 }  // namespace varde::replica::test

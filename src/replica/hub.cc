@@ -144,6 +144,7 @@ Status Hub::read_and_resume() {
   for (const auto& [id, replica] : replicas_) replica->replay_forks();
   reconsider_doubts();
   solitude.start();
+  tell_of_company();
   budget.review_soon();
   timer_.start(0ns, [this] { tick(); });
   tasks_.spawn(scrub(*this));
@@ -180,6 +181,10 @@ void Hub::reconsider_doubts() {
 
 void Hub::recorded(HostId peer) {
   peers.ping(peer);
+  tell_of_company();
+}
+
+void Hub::tell_of_company() {
   if (options.node.on_company && lives.knows_another_node() && !std::exchange(told_of_company_, true))
     env.offload(Work::background, options.node.on_company, [] {});
 }

@@ -84,6 +84,7 @@ class Hub {
   [[nodiscard]] std::span<const GroupId> groups_with(HostId peer) const;
   void tell_following(HostId peer);
   void recorded(HostId peer);
+  void tell_of_company();
   void doubt_again();
   void log_written();
   void update_fitness();

@@ -188,7 +188,6 @@ void Replica::report_damage(const std::string& what) {
 void Replica::brief_core() {
   // Relief may take a checkpoint of the parent, which waits for the child's first commit.
   core_.set_congested(hub_.budget.congested() && has_committed());
-  core_.set_cramped(hub_.budget.cramped());
   core_.set_reluctant(hub_.fitness() != Fitness::fit);
   weigh_doubt();
 }
@@ -201,6 +200,12 @@ void Replica::receive(HostId from, const raft::Message& message) {
   const bool premature = !core_.sound() && std::holds_alternative<raft::RequestVote>(message.body) &&
                          (!hub_.peers.has_spoken(from) || (must_listen() && !hub_.peers.overruled(from)));
   brief_core();
+  if (const auto* append = std::get_if<raft::Append>(&message.body)) {
+    uint64_t bytes = 0;
+    for (const raft::EntryView& entry : append->entries) bytes += entry.data.size();
+    // A heartbeat does not say how large the entries are that this replica lacks.
+    core_.set_cramped(hub_.budget.cramped(append->entries.empty() ? hub_.options.reserve_bytes : bytes));
+  }
   if (!premature) core_.step(from, message);
   hub_.advance_soon(*this);
 }

@@ -84,6 +84,8 @@ class Replica final : public Group {
   [[nodiscard]] bool lone() const;  // It votes, and no other node does.
   [[nodiscard]] std::optional<Claim> claim() const;
   bool trust();     // False if it was not in doubt.
+  bool overrule();  // For an operator. False if it was not waiting, or must go on waiting.
+  void hear_of_growth(uint64_t version) { grown_to_ = std::max(grown_to_, version); }
   void distrust();  // What it has promised may since have been promised otherwise.
   [[nodiscard]] bool revived() const { return revived_; }
   void hear_of_rival(HostId teller, uint64_t version);
@@ -201,6 +203,7 @@ class Replica final : public Group {
   uint64_t rival_version_ = 0;   // Of a committed membership that a node outside this one has shown.
   uint64_t newest_roster_ = 0;   // That it has followed since it last inquired.
   uint64_t newest_version_ = 0;  // Of a committed membership that it has heard of.
+  uint64_t grown_to_ = 0;        // The same, by the word of another node alone.
   Phase phase_;
   Fate fate_;
 

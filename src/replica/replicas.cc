@@ -87,7 +87,7 @@ Task<> Replicas::retire() {
 
 size_t Replicas::trust_disk() {
   size_t trusted = 0;
-  for (const auto& [id, replica] : hub_->replicas()) trusted += replica->trust() ? 1 : 0;
+  for (const auto& [id, replica] : hub_->replicas()) trusted += replica->overrule() ? 1 : 0;
   if (trusted == 0) return trusted;
   hub_->peers.set_overruled();
   hub_->solitude.overrule();

@@ -201,7 +201,10 @@ void Solitude::receive(HostId from, const RollAnswer& answer) {
   if (answer.nonce != nonce_) return;
   if (answer.old_disk && !is_outsider(from)) know_disk_is_old();
   for (const auto& [group, version] : answer.newer) {
-    if (Replica* replica = hub_.find(group)) replica->hear_of(version);
+    Replica* replica = hub_.find(group);
+    if (replica == nullptr) continue;
+    if (version != kDissolved && is_outsider(from)) replica->hear_of_growth(version);
+    replica->hear_of(version);
   }
   answered_.insert(from);
   consider();

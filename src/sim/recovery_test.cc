@@ -131,6 +131,26 @@ TEST_F(RecoveryOfThree, ASurvivorThatMissedSplitsServesAllItsKeys) {
   expect_houses(size_t{2} * kTowns);
 }
 
+TEST_F(RecoveryOfThree, ASurvivorThatMissedAMoveNeedsNoReboot) {
+  stage_.cluster.add_node();
+  drain(5);
+  node(1).crash(Crash::process);
+  drain(5, "DELETE");
+  drain(2);
+  node(1).start();
+  lose_disks({2, 3, 5});
+  world_.run_for(10s);
+  for (const NodeId id : {2, 3, 5}) node(id).start();
+  world_.run_for(10s);
+  for (int round = 0; round < 4; ++round) {
+    for (const NodeId id : {1, 2, 3, 5})
+      stage_.ask(id, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"));
+    world_.run_for(3s);
+  }
+  world_.run_for(10s);
+  expect_houses(kTowns);
+}
+
 TEST_F(RecoveryOfThree, ASurvivorThatMissedMergesKeepsItsShards) {
   node(1).crash(Crash::process);
   await_merges();
