@@ -133,10 +133,12 @@ TEST_F(RecoveryOfThree, ASurvivorThatMissedSplitsServesAllItsKeys) {
 
 TEST_F(RecoveryOfThree, ASurvivorThatMissedAMoveNeedsNoReboot) {
   stage_.cluster.add_node();
+  world_.run_for(5s);
   drain(5);
+  ASSERT_EQ(stage_.ask(4, {"DELETE", "/cluster/nodes/5/drain"}).status, 204);
+  ASSERT_EQ(stage_.ask(4, {"PUT", "/cluster/nodes/2/drain"}).status, 204);
   node(1).crash(Crash::process);
-  drain(5, "DELETE");
-  drain(2);
+  world_.run_for(20s);
   node(1).start();
   lose_disks({2, 3, 5});
   world_.run_for(10s);
