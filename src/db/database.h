@@ -33,7 +33,7 @@ enum class ReadFrom : uint8_t {
 struct Search {
   WorkspaceId workspace = kLiveMap;
   Query query;                        // With query.id, the page has one row or none.
-  uint32_t limit = 10;                // A page may end early, as PageRoom says, but is never empty early.
+  uint32_t limit = 10;                // A page may end early, for want of room or of time.
   std::optional<Timestamp> snapshot;  // Live map only.
   std::string cursor;                 // From an earlier page of the same query.
   bool track = true;                  // Workspaces only.

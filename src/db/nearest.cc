@@ -412,7 +412,12 @@ Task<Result<Answer>> nearest_page(Reader& reader, const Predicate& read, View vi
 }
 
 std::optional<Position> edge_of(const Answer& page, uint32_t limit) {
-  if (page.next || page.count < limit) return page.next;
+  return page.next ? page.next : edge_as_shown(page, limit, {});
+}
+
+std::optional<Position> edge_as_shown(const Answer& page, uint32_t limit, Position earlier) {
+  if (!page.next && page.count < limit) return std::nullopt;
+  if (page.count == 0) return earlier;
   FeatureId last;
   for_each_row(page.rows, [&](Feature feature, Timestamp /*version*/) { last = feature.id(); });
   return after({page.distances.back(), last});

@@ -11,6 +11,9 @@ Task<Result<Answer>> nearest_page(Reader& reader, const Predicate& read, View vi
 
 // The rank from which on a newcomer would not change the page, if there is one.
 std::optional<Position> edge_of(const Answer& page, uint32_t limit);
+// A page that ended early has looked beyond its last feature, but its client does not know how far. An empty
+// one keeps the edge of the earlier pages.
+std::optional<Position> edge_as_shown(const Answer& page, uint32_t limit, Position earlier);
 
 // An ordinary query for what a search by distance finds below a rank, or anywhere. Locks, votes and
 // workspaces treat it like any other.

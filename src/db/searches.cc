@@ -162,7 +162,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     if (std::exchange(unsure_of_clock, false) && clock.has_leapt()) again = true;
     if (again) continue;
     if (covered.near) {
-      covered = nearer_than(read, edge_of(answer, search.limit));
+      covered = nearer_than(read, edge_as_shown(answer, search.limit, cursor.edge.value_or(cursor.from)));
     } else {
       covered.before = answer.next;
     }
@@ -183,6 +183,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
 
   advance(session, answer.at);
   cursor.digest += answer.digest;
+  const std::optional<Position> edge = covered.near ? covered.near->before : answer.next;
   Receipt receipt{std::move(covered), answer.at, view.overlay, cursor.digest};
   if (search.cursor.empty()) receipt.roster = take_roster(read, answer);
   Page page{std::move(answer.rows), answer.count, view.overlay ? view.overlay->base : answer.at,
@@ -192,6 +193,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   if (answer.next) {
     cursor = {query_hash(), answer.at,     view.overlay,
               *answer.next, cursor.digest, std::max(cursor.pinned, answer.at)};
+    if (edge != answer.next && context.catalog.format() >= 3) cursor.edge = edge;
     if (search.cursor.empty()) co_await share_pin(context, read, cursor);
     page.next = sign(context, cursor);
   }

@@ -57,6 +57,23 @@ TEST_F(LongReads, ASearchByDistanceEndsItsPageEarly) {
   expect_short_pages(check::items_target({}, 10'000) + "&near=0,0");
 }
 
+TEST_F(LongReads, TheReceiptOfAShortPageByDistanceEndsAtTheLastFeature) {
+  stage_.for_each_env([](SimEnv& env) { env.send_delay = 100ms; });
+  const Answered first = stage_.ask(1, check::get(check::items_target({}, 10) + "&near=0,0&filter=a%3D7"));
+  ASSERT_THAT(first.document.features, testing::IsEmpty()) << first.body;
+  ASSERT_NE(first.document.next, "");
+  const Answered second = stage_.ask(1, check::get(first.document.next));
+  ASSERT_NE(second.document.next, "");
+  stage_.for_each_env([](SimEnv& env) { env.send_delay = 0ms; });
+
+  check::Write found = house_in({0, 0, 0, 0});
+  found.item.fields[0] = 7;
+  const std::string id = stage_.commit(1, {found}).document.ids.at(0);
+  const check::Write after_it{check::Write::Op::erase, {found.ref.layer, id}};
+  EXPECT_EQ(stage_.commit(1, {found}, {first.document.receipt}).status, 200);
+  EXPECT_EQ(stage_.commit(1, {after_it}, {first.document.receipt, second.document.receipt}).status, 200);
+}
+
 TEST(OldReceipts, AreRenewedSideBySide) {
   Stage stage({.nodes = 5});
   const check::Write house = house_in(town(0));
