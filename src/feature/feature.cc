@@ -7,7 +7,9 @@ namespace varde {
 namespace {
 
 std::optional<Cover> stored_cover(Feature feature) {
-  if ((layout::flags(feature) & layout::kHasCover) == 0) return std::nullopt;
+  if ((layout::flags(feature) & layout::kHasCover) == 0 ||
+      feature.bytes().size() < layout::kHeaderBytes + sizeof(Cover::Rows))
+    return std::nullopt;
   return Cover(feature.box(), load_fixed<Cover::Rows>(feature.bytes().data() + layout::kHeaderBytes));
 }
 
