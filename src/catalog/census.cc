@@ -216,6 +216,16 @@ ClusterStatus describe_cluster(const CatalogState& state, const ShardMap& map, c
     if (const auto node = nodes.find(node_of(host)); node != nodes.end() && census.waits(host, kCatalogGroup))
       ++node->second.waiting;
   }
+  // A shard whose leader died just after the split that made it has never been reported.
+  if (!std::ranges::all_of(map.cells(), [](const auto& cell) { return cell.second.whole(); })) {
+    std::set<GroupId> listed{kCatalogGroup};
+    for (const ShardReport& shard : status.shards) listed.insert(shard.info.id);
+    for (const auto& [host, record] : census.hosts()) {
+      if (const auto node = nodes.find(node_of(host)); node != nodes.end() && record.up)
+        node->second.waiting +=
+            std::ranges::count_if(record.waiting, [&](GroupId id) { return !listed.contains(id); });
+    }
+  }
   for (auto& [id, node] : nodes) status.nodes.push_back(std::move(node));
   return status;
 }
