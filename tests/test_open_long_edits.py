@@ -15,17 +15,6 @@ def test_a_feature_that_was_patched_often_merges_with_another_field(live, roads)
     edit.post("/commit")
 
 
-@pytest.mark.xfail(strict=True, reason="merges that do not fit one log entry take a rebase first")
-def test_a_commit_that_merges_very_much_does_not_move_the_base(live, roads):
-    ids = live.add(roads, *(point(n, 1, text="x" * 2_000_000) for n in range(2)))
-    edit = live.workspace()
-    base = edit.get("")["base"]
-    edit.commit(*(update(roads, id, a=1) for id in ids))
-    live.commit(*(update(roads, id, b=1) for id in ids))
-    edit.post("/commit")
-    assert edit.get("")["base"] == base
-
-
 @pytest.mark.xfail(strict=True, reason="a write that changed nothing lands as a version")
 def test_history_names_no_approver_for_a_write_that_was_not_shown(make_cluster):
     staff = Staff(make_cluster(nodes=1, tls=True))

@@ -87,3 +87,34 @@ def test_a_keyed_commit_that_was_too_large_stays_refused(live, roads):
     live.commit(update(roads, id, theirs=None))
     edit.post("/commit", status=413, headers=key)
     edit.post("/commit")
+
+
+def test_a_commit_that_merges_very_much_does_not_move_the_base(live, roads):
+    ids = live.add(roads, *(point(n, 1, text="x" * 2_000_000) for n in range(2)))
+    edit = live.workspace()
+    base = edit.get("")["base"]
+    edit.commit(*(update(roads, id, a=1) for id in ids))
+    live.commit(*(update(roads, id, b=1) for id in ids))
+    edit.post("/commit")
+    assert edit.get("")["base"] == base
+    for id in ids:
+        assert live.item(roads, id)["properties"] == {"text": "x" * 2_000_000, "a": 1, "b": 1}
+
+
+def test_thousands_of_merges_land_where_they_have_moved_and_can_be_reverted(live, roads):
+    ids = live.add(roads, *(point(n / 1000 - 60, -40, lanes=1) for n in range(9000)))
+    edit = live.workspace()
+    base = edit.get("")["base"]
+    edit.commit(*(update(roads, id, lanes=2) for id in ids))
+    live.commit(*(move(roads, id, n / 1000 + 60, 40) for n, id in enumerate(ids)))
+    commit = edit.post("/commit")["commit"]
+    assert edit.get("")["base"] == base
+
+    def lanes_in(bbox):
+        return [one["properties"]["lanes"] for one in live.features(roads, bbox=bbox, limit=10_000)]
+
+    assert (lanes_in("-61,-41,-50,-39"), lanes_in("59,39,70,41")) == ([], [2] * 9000)
+    assert len(live.get(f"/collections/{roads}/items/{ids[0]}/history")["versions"]) == 3
+    undo = live.post(f"/commits/{commit}/revert", {}, 201)["id"]
+    live.post(f"/workspaces/{undo}/commit")
+    assert (lanes_in("-61,-41,-50,-39"), lanes_in("59,39,70,41")) == ([], [1] * 9000)

@@ -454,6 +454,7 @@ Task<Result<bool>> Lander::catch_up(const Draft& draft) {
   if (std::exchange(revision_, draft.revision()) != draft.revision()) {
     reviewed_ = draft.record.about.base;
     to_merge_.clear();
+    staging_.reset();
   }
   // Only the base is pinned, and a wait for a hold can outlast a short recent window.
   if (reviewed_ + context_.catalog.view().settings.recent_window / 2 < draft.at())
@@ -500,8 +501,34 @@ Task<Status> Lander::inspect(const Draft& draft, std::span<const Merge> merges, 
   co_return co_await inspection_.check_neighbours(plan, deadline_);
 }
 
+// They land on top of the workspace. A later attempt stages only those that have changed again.
+Task<Status> Lander::stage(std::vector<Merge> merges, Plan& plan) {
+  if (staging_ && !staging_->lapsed()) {
+    staging_->revise();
+  } else {
+    staging_.emplace(context_, committer_, kLiveMap, deadline_);
+    staged_.clear();
+  }
+  std::vector<Change> changes;
+  Meter meter(context_.env);
+  for (Merge& merge : merges) {
+    co_await meter.pace();
+    charge(500ns);
+    if (std::exchange(staged_[merge.key], merge.theirs.version) == merge.theirs.version) continue;
+    // It replaces the workspace's version too, wherever that lies.
+    const GridBox replaced = merge.theirs.feature().box().merged(merge.mine.image->feature().box());
+    changes.push_back({{live_layer(merge.key.collection), merge.key.id},
+                       Row{make_note(merge.key.id, replaced, {})},
+                       std::move(merge.image)});
+  }
+  Status stored = co_await staging_->add(std::move(changes));
+  if (stored) stored = co_await staging_->complete(plan);
+  if (!stored) staging_.reset();
+  co_return stored;
+}
+
 // Its owner's clients still show the old base, so a refusal must leave that. The commit therefore takes each
-// merged feature out of the overlay, and writes it to the live map itself.
+// merged feature out of the overlay, and writes it to the live map itself, or stages it if there are many.
 Task<Result<Plan>> Lander::plan_landing() {
   merged_base_.reset();
   refused_.reset();
@@ -542,15 +569,19 @@ Task<Result<Plan>> Lander::plan_landing() {
   }
   if (!approved) co_return plan_denial(std::move(draft), approved.error());
 
-  size_t bytes = 0;
-  for (const Merge& merge : merges) bytes += merge.theirs.bytes.size() + merge.image.size();
-  // Too many for one entry of a log take a rebase, now that only a new change can stop the commit.
-  if (!merges.empty() &&
-      (context_.catalog.format() < kMergingFormat || Staging::is_needed(context_, merges.size(), bytes))) {
+  if (!merges.empty() && context_.catalog.format() < kMergingFormat) {
     merges = {};
     CO_TRY(co_await move_base(draft, reviewed_, to_merge_, {}));
     merged_base_ = reviewed_;
     co_return co_await std::move(draft).finish(context_, committer_, deadline_);
+  }
+  size_t bytes = 0;
+  for (const Merge& merge : merges) bytes += merge.theirs.bytes.size() + merge.image.size();
+  Plan staged;
+  if (Staging::is_needed(context_, merges.size(), bytes)) {
+    const Status stored = co_await stage(std::exchange(merges, {}), staged);
+    if (stored.is(Errc::too_large)) co_return plan_denial(std::move(draft), stored.error());
+    CO_TRY(stored);
   }
   for (const Merge& merge : merges) draft.unwrite(merge.key, merge.mine);
 
@@ -565,7 +596,11 @@ Task<Result<Plan>> Lander::plan_landing() {
   plan.landing = Landing{id_, reviewed_};
   plan.premises = std::move(ruled.premises);
   plan.holder = ruled.holder;
+  plan.after = std::max(plan.after, staged.after);
+  plan.staged = staged.staged;
+  plan.insists = staged.insists;
   plan.extent = record.extent;
+  for (const GridBox& area : staged.extent) extend(plan.extent, area);
   plan.approver = record.about.approver;
   // An admin may both approve and commit, and the record must still name two people.
   plan.author = plan.approver.empty() || record.about.owner.empty() ? session_.user : record.about.owner;

@@ -68,6 +68,7 @@ class Lander {
   Task<Result<bool>> catch_up(const Draft& draft);  // False if something clashes.
   Task<Result<std::vector<Merge>>> work_out_merges(const Draft& draft);
   Task<Status> inspect(const Draft& draft, std::span<const Merge> merges, Plan& plan);
+  Task<Status> stage(std::vector<Merge> merges, Plan& plan);
   Task<Result<Plan>> plan_landing();
 
   const Context& context_;
@@ -81,11 +82,13 @@ class Lander {
   std::string retry_key_;
   Timestamp revision_{}, reviewed_{};         // That revision has no clashes up to that time,
   Findings to_merge_;                         // and these other findings.
-  std::optional<Timestamp> merged_base_;      // The last plan was a rebase that merges fields.
+  std::optional<Timestamp> merged_base_;      // The last plan was a rebase that merges, as before format 3.
   std::optional<std::vector<GridBox>> held_;  // Where writes that would need merging are held back.
   Timestamp held_since_{};
-  bool outrun_ = false;  // The votes found a change since the last review.
-  int merges_ = 0;       // Times that reviews or votes found such writes.
+  std::optional<Staging> staging_;          // Of merges that are too many for one entry of a log,
+  std::map<FeatureKey, Timestamp> staged_;  // and the live version that each was made from.
+  bool outrun_ = false;                     // The votes found a change since the last review.
+  int merges_ = 0;                          // Times that reviews or votes found such writes.
   Inspection inspection_{context_, Inspection::Reach::neighbours};
   std::optional<Conflicts> refused_;  // The last planning ended in this, or in a plan to record it.
   std::optional<Error> denied_;       // Or in a plan to record this.

@@ -143,11 +143,16 @@ std::shared_ptr<const QuerySet> Effects::searches_of(CollectionId collection) {
 Impact::Impact(Tools tools, const Part& part, WorkspaceId space, bool unreviewed)
     : tools_(tools), part_(part), effects_(tools, space) {
   if (!part.landing) return;
-  for (const CollectionId collection : Overlay(tools.store, part.landing->space).collections()) {
+  std::set<CollectionId> collections;
+  for (const WorkspaceId landing : part.overlays())
+    collections.merge(Overlay(tools.store, landing).collections());
+  for (const CollectionId collection : collections) {
     const std::optional<GridBox> reach = Overlay(tools.store, space).reach(collection);
     if (!reach) continue;
-    walks_.emplace_back(image_layer(part.landing->space, collection), Walk(*reach));
-    walks_.emplace_back(edit_layer(part.landing->space, collection), Walk(*reach));
+    for (const WorkspaceId landing : part.overlays()) {
+      walks_.emplace_back(image_layer(landing, collection), Walk(*reach));
+      walks_.emplace_back(edit_layer(landing, collection), Walk(*reach));
+    }
     if (unreviewed) walks_.emplace_back(edit_layer(space, collection), Walk(*reach));
   }
 }
@@ -177,9 +182,12 @@ std::optional<Effect> Impact::step() {
     const Layer layer = walks_.back().first;
     const auto visit = [&](const Version& row) {
       const FeatureId id = row.feature.id();
-      const WorkspaceId landing = part_.landing->space;
-      if (layer.space != landing && !Overlay(tools_.store, landing).has_row_of(layer.collection, id))
-        return true;
+      WorkspaceId landing = kLiveMap;
+      for (const WorkspaceId space : part_.overlays()) {
+        if (layer.space == space || Overlay(tools_.store, space).has_row_of(layer.collection, id))
+          landing = space;
+      }
+      if (landing == kLiveMap) return true;
       // A feature that it has merged is among its writes instead.
       if (std::ranges::binary_search(part_.writes, RowKey{image_layer(landing, layer.collection), id}, {},
                                      &RowWrite::row) ||

@@ -2,6 +2,8 @@
 // that nothing is converted on the way to the log, but none of them holds a message.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+
 #include "feature/predicate.h"
 #include "store/coded_rows.h"
 #include "store/store.h"
@@ -46,7 +48,8 @@ struct Landing {
 };
 
 // Rows that a huge commit has stored beforehand, in a space of their own (../db/staging.h). For the live map
-// they are an overlay, and the part has a Landing too. For a workspace they are delivered into its layers.
+// they are an overlay, and the part has a Landing too: of that space, or from format 3 of a workspace whose
+// merged features they are. For a workspace they are delivered into its layers.
 struct Staged {
   WorkspaceId space = kLiveMap;
   WorkspaceId into = kLiveMap;
@@ -86,6 +89,12 @@ struct Part {
   static constexpr std::tuple kAdded{Added{2, &Part::anchored}};
 
   [[nodiscard]] bool delivers() const { return staged && staged->into != kLiveMap; }
+  // Those that it lands, lowest first. The second hides whatever the first has of its features.
+  [[nodiscard]] boost::container::static_vector<WorkspaceId, 2> overlays() const {
+    if (!landing) return {};
+    if (!staged || staged->space == landing->space) return {landing->space};
+    return {landing->space, staged->space};
+  }
 };
 
 struct Window {

@@ -110,7 +110,7 @@ void Leader::drop_closed_workspaces() {
   }
   for (const Pending& pending : concurrency_.pending()) {
     if (pending.part->landing) newest.erase(pending.part->landing->space);
-    if (!pending.part->delivers()) continue;
+    if (!pending.part->staged) continue;
     newest.erase(pending.part->staged->space);
     newest.erase(removals_of(pending.part->staged->space));
   }

@@ -8,6 +8,16 @@ namespace {
 // A larger row has a leaf to itself, and is cheaper to read than to send.
 constexpr size_t kLargestReplaced = 4 << 10;
 
+bool share_a_row(const Overlay& mine, const Overlay& theirs) {
+  bool shared = false;
+  for (const CollectionId collection : mine.collections()) {
+    if (!theirs.writes(collection, kEverywhere)) continue;
+    mine.for_each_write(collection, kEverywhere,
+                        [&](Feature row) { return !(shared |= theirs.has_row_of(collection, row.id())); });
+  }
+  return shared;
+}
+
 }  // namespace
 
 Pending::Pending(const Store& store, TxnId txn, std::shared_ptr<const Part> shared, std::vector<Region> reads)
@@ -38,9 +48,11 @@ Pending::Pending(const Store& store, TxnId txn, std::shared_ptr<const Part> shar
 
 bool Pending::writes_in(const Region& region) const {
   if (region.id) return writes_row({region.layer, *region.id});
-  if (part->landing && region.layer == live_layer(region.layer.collection) &&
-      Overlay(store, part->landing->space).writes(region.layer.collection, region.area))
-    return true;
+  for (const WorkspaceId space : part->overlays()) {
+    if (region.layer == live_layer(region.layer.collection) &&
+        Overlay(store, space).writes(region.layer.collection, region.area))
+      return true;
+  }
   return bounds && bounds->touches(region.area) &&
          std::ranges::any_of(touches, [&](const Touch& touch) { return touch.hits(region); });
 }
@@ -51,9 +63,11 @@ bool Pending::writes_near(const GridBox& area) const {
 
 bool Pending::writes_row(const RowKey& row) const {
   if (delivers_to(row.layer.space)) return true;
-  if (part->landing && row.layer == live_layer(row.layer.collection) &&
-      Overlay(store, part->landing->space).has_row_of(row.layer.collection, row.id))
-    return true;
+  for (const WorkspaceId space : part->overlays()) {
+    if (row.layer == live_layer(row.layer.collection) &&
+        Overlay(store, space).has_row_of(row.layer.collection, row.id))
+      return true;
+  }
   return std::ranges::binary_search(touches, row, {}, &Touch::row);
 }
 
@@ -79,11 +93,9 @@ bool Pending::shares_a_row_with(const Pending& other) const {
   bool shared = std::ranges::any_of(touches, [&](const Touch& touch) { return other.writes_row(touch.row); });
   if (!part->landing) return shared;
   shared |= std::ranges::any_of(other.touches, [&](const Touch& touch) { return writes_row(touch.row); });
-  const Overlay mine(store, part->landing->space), theirs(store, other.part->landing->space);
-  for (const CollectionId collection : mine.collections()) {
-    if (!theirs.writes(collection, kEverywhere)) continue;
-    mine.for_each_write(collection, kEverywhere,
-                        [&](Feature row) { return !(shared |= theirs.has_row_of(collection, row.id())); });
+  for (const WorkspaceId mine : part->overlays()) {
+    for (const WorkspaceId theirs : other.part->overlays())
+      shared = shared || share_a_row({store, mine}, {store, theirs});
   }
   return shared;
 }

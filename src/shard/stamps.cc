@@ -52,9 +52,11 @@ void stamp_writes(Store& store, const Part& part, std::span<const RowWrite> writ
 void note_landing(Store& store, const Part& part, Timestamp at) {
   Signature signature = *part.signature;
   std::set<CollectionId> written(signature.collections.begin(), signature.collections.end());
-  for (const auto& [layer, info] : Overlay(store, part.landing->space).layers()) {
-    if (info.rows > 0 && (layer.kind == Layer::Kind::features || layer.kind == Layer::Kind::edits))
-      written.insert(layer.collection);
+  for (const WorkspaceId space : part.overlays()) {
+    for (const auto& [layer, info] : Overlay(store, space).layers()) {
+      if (info.rows > 0 && (layer.kind == Layer::Kind::features || layer.kind == Layer::Kind::edits))
+        written.insert(layer.collection);
+    }
   }
   if (written.empty()) return;
   signature.collections.assign(written.begin(), written.end());

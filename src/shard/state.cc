@@ -215,10 +215,11 @@ void ShardState::commit(const Part& part, Timestamp at, const command::AllReplac
   if (!part.landing) return;
   VARDE_CHECK(part.landing->reviewed < at && !has_landed(part.landing->space));
   std::erase_if(ledger_.holds, [&](const auto& hold) { return hold.first.first == part.landing->space; });
-  if (!Overlay(*store_, part.landing->space).layers().empty()) {
-    ledger_.landed.emplace_back(at, part.landing->space);
+  for (const WorkspaceId space : part.overlays()) {
+    if (Overlay(*store_, space).layers().empty()) continue;
+    ledger_.landed.emplace_back(at, space);
     folding_.push_back(ledger_.landed.back());
-    if (part.signature) ledger_.signatures.emplace(part.landing->space, *part.signature);
+    if (part.signature) ledger_.signatures.emplace(space, *part.signature);
   }
 }
 
@@ -380,12 +381,17 @@ void ShardState::fold(const RowKey& row) {
 }
 
 void ShardState::fold_landed(const RowKey& row) {
-  for (const auto& [at, space] : folding_) {
+  for (auto next = folding_.begin(); next != folding_.end();) {
+    const auto [at, space] = *next++;
     const Layer edits = edit_layer(space, row.layer.collection);
     // An overlay keeps its history, for a backup that began before it landed. None has staged rows.
     const std::optional<Timestamp> ended = is_staging(space) ? std::nullopt : std::optional(at);
     const bool edited = take(*store_, edits, row.id, at, ended).has_value();
     const auto image = take(*store_, image_layer(space, row.layer.collection), row.id, at, ended);
+    // Only a landing's merged features give a row two changes at one time.
+    if (next != folding_.end() && next->first == at &&
+        Overlay(*store_, next->second).has_row_of(row.layer.collection, row.id))
+      continue;
     if (edited || (image && !is_staging(space))) store_->erase(row.layer, row.id, at);
     if (image) store_->insert(row.layer, Feature(*image), at);
     if ((!edited && !image) || !ledger_.keys.contains(row.id.home)) continue;

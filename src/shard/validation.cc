@@ -31,12 +31,15 @@ bool Validation::step() {
 
 bool Validation::advance() {
   if (const std::optional<Landing>& landing = part_->landing) {
-    if (!review_) {
+    if (reviews_.empty()) {
       if (!tools_.dependencies.prepare(tools_.store, landing->space, tools_.judge)) return false;
-      review_.emplace(tools_, part_->keys,
-                      ReviewRequest{0, landing->space, kLatest, landing->reviewed, kLatest});
+      for (const WorkspaceId space : part_->overlays())
+        reviews_.emplace_back(tools_, part_->keys,
+                              ReviewRequest{0, space, kLatest, landing->reviewed, kLatest});
     }
-    if (reviewed() && !review_->step()) return false;
+    for (Review& review : reviews_) {
+      if (reviewed() && !review.step()) return false;
+    }
   }
   return list_changes() && walk_crowds() && catch_up() && compare_changes();
 }
@@ -133,7 +136,9 @@ bool Validation::catch_up() {
     if (tools_.judge.meter().spent()) return false;
     const auto& [touch, at] = noted_->front();
     const CollectionId collection = touch.row.layer.collection;
-    if (review_ && !review_->recheck(collection, touch.row.id)) return false;
+    for (Review& review : reviews_) {
+      if (!review.recheck(collection, touch.row.id)) return false;
+    }
     charge(kListing + kBoxTest * regions_.size());
     if (std::ranges::any_of(regions_, [&touch = touch](const Region& region) { return touch.hits(region); }))
       changes_.insert({at, collection, touch.row.id});
@@ -178,7 +183,7 @@ std::shared_ptr<const QuerySet> Validation::reads() {
 void Validation::scan_again() {
   listed_ = 0;
   crowds_.clear();
-  review_.reset();
+  reviews_.clear();
 }
 
 void Validation::note(const Pending& committed, Timestamp at) {

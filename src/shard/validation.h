@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 
 #include "shard/pending.h"
 #include "shard/review.h"
@@ -31,7 +32,7 @@ class Validation {
   [[nodiscard]] std::optional<Vote> refusal(Timestamp now) const;
 
   [[nodiscard]] Timestamp first_change() const { return first_; }  // kForever if they all hold.
-  [[nodiscard]] bool reviewed() const { return !review_ || review_->clean(); }
+  [[nodiscard]] bool reviewed() const { return std::ranges::all_of(reviews_, &Review::clean); }
   [[nodiscard]] const std::vector<Region>& regions() const { return regions_; }
 
  private:
@@ -68,8 +69,8 @@ class Validation {
   size_t listed_ = 0;            // Premises.
   std::set<Change> changes_;     // Yet to be compared.
   std::vector<Crowd> crowds_;
-  std::optional<Deferred<QuerySet>> reads_;  // Made at the first change.
-  std::optional<Review> review_;
+  std::optional<Deferred<QuerySet>> reads_;                       // Made at the first change.
+  std::list<Review> reviews_;                                     // One for each overlay that lands.
   std::optional<std::deque<std::pair<Touch, Timestamp>>> noted_;  // Present while it listens.
   Timestamp first_ = kForever;
 };

@@ -10,8 +10,8 @@ namespace {
 // A feature that moves out of a zone gets by, which costs the holder one more setback.
 bool writes_in(const Part& part, const Store& store, CollectionId collection,
                std::span<const GridBox> zones) {
-  if (part.landing) {
-    const Overlay overlay(store, part.landing->space);
+  for (const WorkspaceId space : part.overlays()) {
+    const Overlay overlay(store, space);
     if (std::ranges::any_of(zones, [&](const GridBox& zone) { return overlay.writes(collection, zone); }))
       return true;
   }

@@ -1,0 +1,90 @@
+// A colleague writes between a merging commit's review and its votes.
+#include <gtest/gtest.h>
+
+#include "shard/messages.h"
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+constexpr check::Parts kFirstField = 1, kSecondField = 2;
+
+// The workspace has patched three houses, and a colleague has moved them to the farthest town. The parameter
+// is the largest commit that is not staged.
+class MergingCommit : public testing::TestWithParam<size_t> {
+ protected:
+  static constexpr check::Area kFar = town(kTowns - 1);
+
+  MergingCommit() : stage_({.nodes = 6, .largest_commit = GetParam()}) {
+    ids_ = stage_.commit(1, std::vector(3, house_in(town(0)))).document.ids;
+    root_ = stage_.open_workspace();
+    base_ = base();
+    for (const std::string& id : ids_) {
+      EXPECT_EQ(stage_.ask(1, check::single_write(root_, patch(id, kFirstField, 5))).status, 204);
+      EXPECT_EQ(stage_.commit(1, {patch(id, check::kShape, 0)}).status, 200);
+    }
+  }
+
+  static check::Write patch(const std::string& id, check::Parts parts, uint64_t value) {
+    return {check::Write::Op::update,
+            {check::Layer::roads, id},
+            {house_in(kFar).item.shape, {value, value, value}},
+            parts};
+  }
+
+  std::optional<Timestamp> base() { return stage_.ask(1, check::get(root_)).document.base; }
+
+  // The coordinator has no replica there, and is slow, so the write overtakes its votes.
+  int commit_overtaken_by(const check::Write& write) {
+    const ShardState home = stage_.shard_of(0);
+    NodeId coordinator = 6;
+    while (std::ranges::count(home.replicas, coordinator) > 0) --coordinator;
+    bool voting = false;
+    stage_.world.watch = [&](HostId from, HostId /*to*/, BytesView message) {
+      voting |= node_of(from) == coordinator && Decoder(message).read<Verb>() == VoteRequest::kVerb;
+    };
+    stage_.cluster.node(coordinator).for_each_env([](SimEnv& env) { env.send_delay = 50ms; });
+    const auto overtake = [&] {
+      ASSERT_TRUE(stage_.world.run_until([&] { return voting; }));
+      EXPECT_EQ(stage_.commit(home.leader, {write}).status, 200);
+    };
+    const int status = stage_.ask(coordinator, check::post(root_ + "/commit"), overtake).status;
+    stage_.world.watch = nullptr;
+    return status;
+  }
+
+  std::map<std::string, check::Item> houses_in(const check::Area& area) {
+    const auto found = stage_.search(1, area).document.features;
+    return {found.begin(), found.end()};
+  }
+
+  Stage stage_;
+  std::vector<std::string> ids_;
+  std::string root_;
+  std::optional<Timestamp> base_;
+};
+
+TEST_P(MergingCommit, IsRefusedForALateClashAndLeavesItsBase) {
+  EXPECT_EQ(commit_overtaken_by(patch(ids_[0], kFirstField, 7)), 409);
+  EXPECT_EQ(houses_in(kFar).at(ids_[0]).fields[0], 7);
+  EXPECT_EQ(base(), base_);
+}
+
+TEST_P(MergingCommit, KeepsALateChangeToAnotherField) {
+  ASSERT_EQ(commit_overtaken_by(patch(ids_[0], kSecondField, 7)), 200);
+  for (const Duration wait : {0s, 5s}) {
+    stage_.world.run_for(wait);
+    EXPECT_TRUE(houses_in(town(0)).empty());
+    const auto houses = houses_in(kFar);
+    for (const std::string& id : ids_) {
+      EXPECT_EQ(houses.at(id).fields[0], 5);
+      EXPECT_EQ(houses.at(id).fields[1], id == ids_[0] ? 7 : 1);
+    }
+  }
+  EXPECT_EQ(base(), base_);
+}
+
+INSTANTIATE_TEST_SUITE_P(WrittenOrStaged, MergingCommit, testing::Values(kLargestCommit, 1));
+
+}  // namespace
+}  // namespace varde::sim
