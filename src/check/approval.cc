@@ -43,7 +43,9 @@ Task<> try_to_bypass_approval(User& user) {
   const std::string root = "/workspaces/" + opened.document.id;
   const auto attempt = [&](HttpRequest request, int success) -> Task<> {
     const std::string target = request.target;
-    if ((co_await user.ask(std::move(request), {success, 403})).succeeded())
+    const Reply reply = co_await user.ask(std::move(request), {success, 403, 410});
+    user.check_if_gone(reply, opened.call.sent);
+    if (reply.succeeded())
       user.complain("approval", fmt::format("{} wrote to {} without approval", target, collection));
   };
 

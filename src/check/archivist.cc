@@ -73,8 +73,7 @@ Task<> follow_changes(User& user, std::optional<Timestamp> kept_from) {
       next = changes_target(copy.query, *copy.snapshot, plan.limit) + (random.chance(0.2) ? "&net=true" : "");
     }
     const Reply page = co_await user.ask(get(next), {200, 410});
-    if (page.status == 410 &&
-        (kept_from || page.call.answered - first->read.call.sent < recorder.options.recent_window / 2))
+    if (page.status == 410 && (kept_from || recorder.is_recent(first->read.call.sent, page.call)))
       user.complain("history", next + " got " + page.response.body);
     if (page.status != 200) co_return;
     bool whole = true;

@@ -63,7 +63,7 @@ SearchPlan draw_search(User& user, const Area& district, const std::vector<Ref>&
 SearchPlan vary(User& user, SearchPlan plan) {
   Random& random = user.random();
   const WorkloadOptions& options = user.recorder().options;
-  if (!plan.query.area || options.of_any_format || !random.chance(0.2)) return plan;
+  if (!plan.query.area || !random.chance(0.2)) return plan;
   plan.query.counted = random.chance(0.35);
   if (plan.query.counted) return plan;
   // A centre on the lattice has many ties.

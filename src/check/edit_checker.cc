@@ -14,7 +14,20 @@ Image merged(const Image& base, const Image& mine, const Image& theirs) {
 }
 
 bool contested(const Image& base, const Image& mine, const Image& theirs) {
-  return merged(base, mine, theirs) != merged(base, theirs, mine);
+  const Image was = without_nulls(base), own = without_nulls(mine), other = without_nulls(theirs);
+  return merged(was, own, other) != merged(was, other, own);
+}
+
+std::optional<Query> tracked_part(const Read& read, const Edit::Tracking& tracking) {
+  Query part = read.query;
+  part.fields &= tracking.fields;
+  if (!part.id) part.also = tracking.area;
+  const auto is_outside = [&](const auto& found) {
+    return tracking.area && found.second.shape && !found.second.shape->touches(*tracking.area);
+  };
+  if (part.layer == tracking.ignored || (part.id && std::ranges::any_of(read.answer, is_outside)))
+    return std::nullopt;
+  return part;
 }
 
 class Workspace {
@@ -33,7 +46,8 @@ class Workspace {
     }
     const std::string wrong = discrepancy(search.read, truth);
     if (!wrong.empty()) report("snapshot", wrong);
-    if (search.tracked) dependencies_.push_back({query, search.read.complete, steps_});
+    const auto part = search.declared ? query : tracked_part(search.read, edit_.tracking);
+    if (part && search.tracked) dependencies_.push_back({*part, search.read.complete, steps_});
   }
 
   void operator()(const Write& write) {
@@ -101,6 +115,16 @@ class Workspace {
     };
     if (approval_ && approval_->certain && std::ranges::all_of(approval_->written, untouched))
       report("approval", "it lost its approval for no reason");
+  }
+
+  void operator()(const Edit::Overtaken& refusal) {
+    const auto changed = [&](const auto& written) {
+      return std::ranges::any_of(
+          timeline_.life(written.first).since(base_).subspan(1),
+          [&](const Version& version) { return !refusal.commit.precedes(version.call); });
+    };
+    if (!edit_.needs_approval || std::ranges::none_of(writes_, changed))
+      report("conflicts", describe(refusal.commit) + " was refused, with no clash and nothing to approve");
   }
 
   void commit(Timestamp at, Timeline& timeline) {

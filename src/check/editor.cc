@@ -50,7 +50,20 @@ std::string_view draw_answer(Random& random, bool contested) {
   return random.chance(0.4) ? "theirs" : contested || random.chance(0.5) ? "mine" : "merge";
 }
 
-std::vector<int> answers_to_commit(const Edit& edit) { return {200, 409, edit.needs_approval ? 403 : 409}; }
+Timestamp base_of(const Edit& edit) {
+  for (const Edit::Step& step : std::views::reverse(edit.steps)) {
+    if (const auto* rebase = std::get_if<Edit::Rebase>(&step)) return rebase->base;
+  }
+  return edit.base;
+}
+
+Edit::Tracking draw_tracking(Random& random, const Area& district) {
+  Edit::Tracking tracking;
+  if (random.chance(0.1)) tracking.ignored = kLayers[random.below(kLayers.size())];
+  if (random.chance(0.15)) tracking.fields = random.below(kAllFields);
+  if (random.chance(0.15)) tracking.area = draw_area(random, district, INT32_MAX);
+  return tracking;
+}
 
 }  // namespace
 
@@ -78,13 +91,16 @@ Task<bool> Editor::open() {
       open_.edit.bbox ? fmt::format(R"(,"bbox":[{}])", format_bbox(*open_.edit.bbox)) : "";
   const bool shared = user_.recorder().options.accounts && random.chance(0.7);
   const std::string reviewers = shared ? fmt::format(R"(,"reviewers":["{}"])", kReviewer) : "";
+  open_.edit.tracking = draw_tracking(random, open_.district);
   const HttpRequest request =
-      post("/workspaces", fmt::format(R"({{"name":"{}"{}{}}})", kWorkspaceName, bbox, reviewers));
+      post("/workspaces", fmt::format(R"({{"name":"{}"{}{}{}}})", kWorkspaceName, bbox, reviewers,
+                                      format_track_member(open_.edit.tracking)));
   const Reply reply =
       co_await user_.ask(random.chance(0.5) ? with_retry_key(request, random.next()) : request, {201});
   if (reply.status == 0) co_return false;
   open_.edit.id = reply.document.id;
   open_.edit.needs_approval = shared;
+  open_.edit.opened = reply.call.sent;
   open_.edit.base = reply.document.base.value_or(kNever);
   user_.recorder().history.pins.push_back({reply.call, open_.edit.bbox, open_.edit.base});
   co_return true;
@@ -102,8 +118,7 @@ Task<bool> Editor::work() {
     if (random.chance(0.05) && !co_await drop_dependencies()) co_return false;
     co_await user_.think(random.chance(0.05) ? 50 : 1);
     if (random.chance(0.15) && !co_await rebase()) co_return false;
-    if (user_.recorder().options.reviews && random.chance(0.2) && !co_await review(/*approves=*/false))
-      co_return false;
+    if (random.chance(0.2) && !co_await review(/*approves=*/false)) co_return false;
   }
   co_return true;
 }
@@ -118,7 +133,10 @@ Task<bool> Editor::search(User& reader) {
   open_.stragglers |= evidence->in_doubt;
   open_.edit.steps.emplace_back(Edit::Search{evidence->read, plan.tracked && &reader == &user_});
   add_refs(evidence->read, open_.known);
-  co_return evidence->read.complete;
+  if (&reader == &user_) open_.last_search = {*evidence, open_.edit.steps.size()};
+  // A try that straggles in after later writes may find a circle of any size, and the workspace would record
+  // it.
+  co_return evidence->read.complete && !(evidence->in_doubt && plan.query.circle);
 }
 
 Task<bool> Editor::write(User& author) {
@@ -137,12 +155,17 @@ Task<bool> Editor::send(User& author, std::vector<Write> writes) {
   Random& random = user_.random();
   std::vector<int> expected{200, 201, 204, 404, 409};
   if (open_.edit.bbox) expected.push_back(410);
-  const Reply reply =
-      co_await author.ask(with_retry_key(author.write_request(path(), {}, writes), random.next()), expected);
-  if (&author == &user_ && reply.document.code == "conflict")
+  const auto search = &author == &user_ && random.chance(0.2) ? open_.last_search : std::nullopt;
+  std::vector<std::string> receipts;
+  if (search) receipts.push_back(search->first.receipt);
+  const Reply reply = co_await author.ask(
+      with_retry_key(author.write_request(path(), receipts, writes), random.next()), expected);
+  const bool may_be_outdated = search && search->second < open_.edit.steps.size();
+  if (&author == &user_ && reply.document.code == "conflict" && !may_be_outdated)
     user_.complain("conflicts", "a lone editor got " + reply.response.body);
   if (!reply.succeeded()) co_return !reply.in_doubt || (reply.status != 0 && reply.status != 410);
   if (!author.take_ids(reply, writes)) co_return false;
+  if (search) open_.edit.steps.emplace_back(Edit::Search{.read = search->first.read, .declared = true});
   for (const Write& write : writes) {
     write.op == Write::Op::erase ? void(std::erase(open_.known, write.ref))
                                  : open_.known.push_back(write.ref);
@@ -185,9 +208,7 @@ Task<bool> Editor::rebase(std::optional<Reply> refusal) {
                                  (random.chance(0.5) ? fmt::format("?limit={}", user_.small_limit()) : "")),
                              {200});
   const Duration listed_at = refused ? page.call.sent : page.last_sent;  // A repeat gets the first refusal.
-  const auto recent = [&](const Reply& reply) {
-    return reply.call.answered - listed_at < user_.recorder().options.recent_window / 2;
-  };
+  const auto recent = [&](const Reply& reply) { return user_.recorder().is_recent(listed_at, reply.call); };
   while (true) {
     in_doubt |= page.in_doubt;
     if (page.status == 410 && recent(page)) user_.complain("history", path() + " lost a recent listing");
@@ -254,7 +275,7 @@ Task<bool> Editor::review(bool approves) {
   const Duration began = page.last_sent;
   bool wrote_on = false;
   for (;; page = co_await reviewer.ask(get(page.document.next), {200, wrote_on ? 410 : 200})) {
-    if (page.status == 410 && page.call.answered - began < user_.recorder().options.recent_window / 2)
+    if (page.status == 410 && user_.recorder().is_recent(began, page.call))
       user_.complain("history", path() + " lost a recent listing of its changes");
     if (!page.succeeded()) co_return true;
     for (const auto& [ref, change] : page.document.changes) {
@@ -311,7 +332,7 @@ Task<> Editor::land() {
     if (raced) colleague.spawn(write_as_colleague());
     if (raced) co_await recorder.gateway.sleep(random.between(0ns, 10ms));
     const HttpRequest commit = with_retry_key(post(path("/commit")), random.next());
-    const Reply reply = co_await user_.ask(commit, answers_to_commit(open_.edit));
+    const Reply reply = co_await user_.commit(commit, open_.edit);
     if (reply.status != 0 && waited_without_cause(recorder, open_.edit.id, reply.call))
       user_.complain("hold", path("/commit") + " stood still, although no other editor had a hold");
     while (colleague.size() > 0) co_await recorder.gateway.sleep(1ms);
@@ -332,24 +353,28 @@ Task<> Editor::land() {
     const bool needs_new_approval = open_.edit.needs_approval && reply.document.conflicts.empty();
     if (reply.status == 409 && !needs_new_approval && recorder.options.calm &&
         recorder.options.editors == 1 && reply.call.answered < held_until &&
-        !only_starved_writes_clash(reply.document, hold_call,
-                                   std::get<Edit::Rebase>(open_.edit.steps.back()).base, recorder.history)) {
+        !only_starved_writes_clash(reply.document, hold_call, base_of(open_.edit), recorder.history)) {
       user_.complain("hold", fmt::format("{} was held and rebased, and got {}", path(), reply.response.body));
     }
-    // Before it met the clash, the commit may have moved the base past changes that merge.
+    // A repeat may list the clashes of the present.
+    if (reply.status == 409 && reply.document.conflicts.empty() && !reply.in_doubt)
+      open_.edit.steps.emplace_back(Edit::Overtaken{reply.call});
     const Reply about = co_await user_.ask(get(path()), {200});
     if (about.status == 0) co_return;
+    // At format 2, the commit may have moved the base past changes that merge before it met the clash.
+    if (about.document.base != base_of(open_.edit) && !recorder.options.deleted_since)
+      user_.complain("refusal", path("/commit") + " was refused, and moved the base");
     open_.edit.steps.emplace_back(Edit::Rebase{.base = about.document.base.value_or(kNever)});
     if (reply.status == 403) open_.edit.steps.emplace_back(Edit::Denial{});
     if (!co_await (reply.status == 403 ? review(/*approves=*/true) : rebase(reply))) co_return;
-    if (random.chance(0.2) && (co_await user_.ask(commit, answers_to_commit(open_.edit))).status == 200)
+    if (random.chance(0.2) && (co_await user_.commit(commit, open_.edit)).status == 200)
       co_return user_.complain("once", path("/commit") + " was refused, and then landed with the same key");
   }
 }
 
 Task<bool> Editor::settle() {
   for (auto& [edit, commit] : std::exchange(doubts_, {})) {
-    const Reply reply = co_await user_.ask(commit, answers_to_commit(edit));
+    const Reply reply = co_await user_.commit(commit, edit);
     if (reply.status == 0) co_return false;
     edit.commit = reply.document.commit;
     edit.commit_call.answered = reply.call.answered;

@@ -38,7 +38,8 @@ class Editor {
     Area district;
     double tracked_share = 1;  // Of its searches.
     std::vector<Ref> known;
-    bool stragglers = false;  // A try that went unanswered may yet arrive.
+    bool stragglers = false;                                 // A try that went unanswered may yet arrive.
+    std::optional<std::pair<Evidence, size_t>> last_search;  // With the number of steps after it.
   };
 
   User& user_;

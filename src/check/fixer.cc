@@ -9,11 +9,12 @@ namespace {
 
 const std::vector<int> kOutcomes{200, 201, 204, 404, 409, 412};
 
-// What the live map allows and a workspace's model cannot tell apart: absent shapes and cleared fields.
+// What is only written to the live map: absent shapes, and fields that are cleared, left out or null.
 // No box finds a feature without a shape, so a confined workload makes none.
 void thin_out(Write& write, Random& random, bool confined) {
   if (!confined && write.op != Write::Op::update && random.chance(0.03)) write.item.shape.reset();
-  if (write.op == Write::Op::update && random.chance(0.05)) write.item.fields.back() = 0;
+  if (random.chance(0.08))
+    write.item.fields.back() = write.op != Write::Op::update && random.chance(0.5) ? kNull : 0;
 }
 
 }  // namespace
@@ -119,9 +120,8 @@ void Fixer::record(Transaction transaction, const Reply& reply) {
         document.code == "conflict" ? Transaction::Outcome::conflict : Transaction::Outcome::rejected;
     for (const auto& [ref, clash] : document.conflicts) transaction.conflicts.insert(ref);
     transaction.incomplete = document.incomplete;
-    transaction.reads_expired = std::ranges::any_of(transaction.reads, [&](const Read& read) {
-      return reply.call.answered - read.call.sent > recorder.options.recent_window / 2;
-    });
+    transaction.reads_expired = std::ranges::any_of(
+        transaction.reads, [&](const Read& read) { return !recorder.is_recent(read.call.sent, reply.call); });
   }
   recorder.history.transactions.push_back(std::move(transaction));
 }

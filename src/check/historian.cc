@@ -105,8 +105,6 @@ Task<> Historian::step() {
   Random& random = user_.random();
   History& history = user_.recorder().history;
   if (history.transactions.empty()) co_return;
-  // An upgrade may outlast the faults, and until it ends every request here gets 503.
-  user_.patience = user_.recorder().options.of_any_format && !keeping_ ? 0s : 12s;
   if (!keeping_ && random.chance(0.3)) co_return co_await keep_history();
   const Transaction past = draw_from(random, history.transactions);
   if (random.chance(0.3)) co_return co_await revert_something();
@@ -136,8 +134,7 @@ Task<> Historian::revert_something() {
     kept = std::ranges::all_of(past.writes, has_history);
   }
   if (undo.commit == kNever) co_return;
-  const std::string workspace = co_await revert(
-      user_, undo, kept && undo.commit > history.kept_from && !recorder.options.of_any_format);
+  const std::string workspace = co_await revert(user_, undo, kept && undo.commit > history.kept_from);
   if (workspace.empty()) co_return;
   // A lone editor is promised that nothing gets past a hold.
   const bool may_land =
@@ -147,12 +144,15 @@ Task<> Historian::revert_something() {
 }
 
 Task<> Historian::land(const std::string& workspace, const Undo& undo) {
-  Edit edit{.id = workspace, .base = undo.base};
+  Edit edit{.id = workspace, .base = undo.base, .opened = undo.call.sent};
   for (const auto& [ref, change] : undo.changes)
     edit.steps.emplace_back(
         Write{change.mine ? Write::Op::upsert : Write::Op::erase, ref, change.mine.value_or(Item{})});
+  edit.needs_approval = std::ranges::any_of(user_.recorder().history.edits, [&](const Edit& reverted) {
+    return reverted.commit == undo.commit && reverted.needs_approval;
+  });
   const HttpRequest commit = with_retry_key(post(workspace + "/commit"), user_.random().next());
-  const Reply reply = co_await user_.ask(commit, {200, 409});
+  const Reply reply = co_await user_.commit(commit, edit);
   edit.commit_call = reply.call;
   edit.commit = reply.document.commit;
   if (reply.status == 0 && reply.in_doubt) co_return doubts_.push_back({std::move(edit), commit});
@@ -167,7 +167,7 @@ Task<> Historian::land(const std::string& workspace, const Undo& undo) {
 
 Task<bool> Historian::settle() {
   for (auto& [edit, commit] : std::exchange(doubts_, {})) {
-    const Reply reply = co_await user_.ask(commit, {200, 409});
+    const Reply reply = co_await user_.commit(commit, edit);
     if (reply.status == 0) co_return false;
     edit.commit = reply.document.commit;
     edit.commit_call.answered = reply.call.answered;

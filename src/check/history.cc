@@ -8,7 +8,7 @@
 namespace varde::check {
 namespace {
 
-constexpr std::string_view kMagic = "varde history 3\n";
+constexpr std::string_view kMagic = "varde history 4\n";
 
 template <class T>
 void append(std::vector<T>& to, std::vector<T>& from) {

@@ -63,6 +63,7 @@ struct Edit {
   struct Search {
     Read read;
     bool tracked = true;
+    bool declared = false;  // A write sent its receipt, so it is a dependency whatever is tracked.
   };
   struct Rebase {
     std::map<Ref, Clash> listed;
@@ -76,7 +77,18 @@ struct Edit {
     Approval approval{};          // Of that listing. It may have been asked for after later steps.
   };
   struct Denial {};  // A commit was refused for want of approval.
-  using Step = std::variant<Search, Write, Rebase, DropDependencies, Review, Denial>;
+  // A commit got 409 without a clash, which only a merge that needs approval may cause.
+  struct Overtaken {
+    Call commit;
+  };
+  using Step = std::variant<Search, Write, Rebase, DropDependencies, Review, Denial, Overtaken>;
+
+  // Its searches are dependencies only within these.
+  struct Tracking {
+    std::optional<Layer> ignored;
+    Parts fields = kAllFields;
+    std::optional<Area> area;
+  };
 
   std::string id;
   Timestamp base{};
@@ -87,6 +99,8 @@ struct Edit {
   std::vector<Timestamp> written_at;  // One for each Write among the steps.
   bool abandoned = false;             // One more step may have happened.
   bool needs_approval = false;
+  Duration opened{};  // When that was first asked for.
+  Tracking tracking;
 };
 
 // What a cluster held when it had been restored from a backup.

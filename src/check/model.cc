@@ -43,8 +43,16 @@ Parts Item::differences(const Item& other) const {
   return parts;
 }
 
+Image without_nulls(Image image) {
+  if (image) std::ranges::replace(image->fields, kNull, 0);
+  return image;
+}
+
 Image Query::shows(const Image& image) const {
-  if (!image || (area && !(image->shape && image->shape->touches(*area)))) return std::nullopt;
+  if (!image) return std::nullopt;
+  for (const std::optional<Area>& box : {area, also}) {
+    if (box && !(image->shape && image->shape->touches(*box))) return std::nullopt;
+  }
   for (size_t field = 0; field < image->fields.size(); ++field) {
     const uint64_t value = image->fields[field];
     if ((filtered >> field & 1) != 0 && (value == 0 || value >= kValueLimit / 2)) return std::nullopt;

@@ -46,6 +46,7 @@ inline constexpr std::string_view kFieldNames = "abc";
 inline constexpr Parts kAllFields = 0b0111, kShape = 0b1000, kAllParts = 0b1111;
 // Values are random below this, so a value names the write that made it. Zero is an absent field.
 inline constexpr uint64_t kValueLimit = 1ULL << 40;
+inline constexpr uint64_t kNull = kValueLimit;  // Only a whole feature can store it.
 
 struct Item {
   std::optional<Shape> shape;
@@ -55,6 +56,7 @@ struct Item {
   bool operator==(const Item&) const = default;
 };
 using Image = std::optional<Item>;  // Empty where the feature does not exist.
+Image without_nulls(Image image);   // To merges and reverts, a null equals an absent field.
 using Answer = std::map<std::string, Item>;
 
 // In degrees. Lattice points are exact in binary, so touching is exact too.
@@ -79,7 +81,8 @@ struct Query {
   Parts fields = kAllFields;
   Parts filtered = 0;  // These fields must be present, and in the lower half of their range.
   std::optional<Circle> circle;
-  bool counted = false;  // It shows only that a feature matches.
+  bool counted = false;      // It shows only that a feature matches.
+  std::optional<Area> also;  // A second area that it must touch.
 
   // What the answer holds for a feature that has the right layer and id.
   [[nodiscard]] Image shows(const Image& image) const;

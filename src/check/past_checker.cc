@@ -76,13 +76,14 @@ std::string fault_of(const Undo& undo, const Refs& changed, const Timeline& time
   for (const Ref& ref : changed) {
     const Life& life = timeline.life(ref);
     const Image &before = life.at(undo.commit - 1ns), &after = life.at(undo.commit), &present = life.at(base);
-    if (before == after || before == present) continue;
+    if (without_nulls(before) == without_nulls(after) || without_nulls(before) == without_nulls(present))
+      continue;
     ++listed;
     const auto change = undo.changes.find(ref), clash = undo.clashes.find(ref);
     if (change == undo.changes.end() || change->second.mine != before || change->second.base != present)
       return fmt::format("it does not take {} from {} back to {}", describe(ref), describe(present),
                          describe(before));
-    if (clash == undo.clashes.end() ? present != after
+    if (clash == undo.clashes.end() ? without_nulls(present) != without_nulls(after)
                                     : clash->second.base != after || clash->second.mine != before)
       return fmt::format("it has no clash, or a wrong one, for {}, which went from {} to {}", describe(ref),
                          describe(after), describe(present));

@@ -11,6 +11,12 @@ class Succession final : public SideShow {
  public:
   using SideShow::SideShow;
 
+  [[nodiscard]] bool has_deleted_since(Duration time) const override {
+    return std::ranges::any_of(generations_, [&](const Generation& each) {
+      return each.deleted.sent != Duration::max() && each.deleted.answered >= time;
+    });
+  }
+
  private:
   struct Generation {
     Call made;
@@ -68,6 +74,24 @@ class Succession final : public SideShow {
     for (const auto& [id, item] : page.document.features) sight.marks.insert(item.fields[0]);
   }
 
+  [[nodiscard]] bool has_stood_since(Duration time) const {
+    const auto& [made, deleted] = generations_.back();
+    return made.answered < time && deleted.sent == Duration::max();
+  }
+
+  // It is refused exactly if the collection that it wrote to has been deleted.
+  Task<bool> land(User& user, const std::string& root, Duration opened, const Call& write) {
+    const Reply reply = co_await settle(user, post(root + "/commit"), {200, 410});
+    const bool is_gone = std::ranges::any_of(generations_, [&](const Generation& each) {
+      return write.answered < each.deleted.sent && each.deleted.answered < reply.call.sent;
+    });
+    if (reply.status == 410 && (reply.document.code != "collection-deleted" || !has_deleted_since(opened)))
+      user.complain("deleted", fmt::format("{} got {}", root, reply.response.body));
+    if (reply.status == 200 && is_gone && !recorder_.options.deleted_since)
+      user.complain("deleted", root + " landed without a word about its deleted collection");
+    co_return reply.status == 200;
+  }
+
   Task<> write(User& user) {
     Random& random = user.random();
     Gateway& gateway = recorder_.gateway;
@@ -87,13 +111,15 @@ class Succession final : public SideShow {
     const HttpRequest request = with_retry_key(
         aside(post(root + "/transactions", transaction_body(receipts, {}, {item}))), random.next());
     const std::vector<int> outcomes{200, 404, 410};
-    if ((co_await settle(user, request, outcomes)).status != 200) {
+    const Reply written = co_await settle(user, request, outcomes);
+    if (written.status != 200) {
+      if (has_stood_since(mark.begun)) user.complain("deleted", "a write got " + written.response.body);
       if (mark.in_workspace) co_await user.ask({"DELETE", root}, {204, 404});
       co_return;
     }
     if (mark.in_workspace) {
       co_await user.think(random.chance(0.3) ? 10 : 0.1);
-      if ((co_await settle(user, post(root + "/commit"), {200, 410})).status != 200) {
+      if (!co_await land(user, root, mark.begun, written.call)) {
         co_await user.ask({"DELETE", root}, {204, 404});
         co_return;
       }

@@ -10,6 +10,7 @@ namespace varde::check {
 namespace {
 
 constexpr Duration kTimeout = 11s;
+constexpr Duration kShortestCrowdedWait = 5s;  // Before a write is told that its turn has not come.
 
 }  // namespace
 
@@ -79,6 +80,7 @@ Task<Result<HttpResponse>> User::try_once(HttpRequest request, Repeat repeat) {
                            : calm || random_.chance(0.1) ? kTimeout
                                                          : random_.between(200ms, 1500ms);
   const std::string summary = request.method + " " + request.target;
+  const Duration sent = gateway.now();
   Result<HttpResponse> response =
       co_await gateway.send(random_.below(gateway.nodes()), std::move(request), timeout);
   ++recorder_.history.requests;
@@ -91,8 +93,9 @@ Task<Result<HttpResponse>> User::try_once(HttpRequest request, Repeat repeat) {
   const Error error =
       response ? Error{response->status == 504 ? Errc::outcome_unknown : Errc::unavailable, response->body}
                : response.error();
-  // A node may always turn a connection away, or shed load.
-  if (calm && (response ? response->status != 429 : response.is(Errc::outcome_unknown)))
+  // A node may always turn a connection away.
+  const bool may_shed = !recorder_.options.has_room || gateway.now() - sent >= kShortestCrowdedWait;
+  if (calm && (response ? response->status != 429 || !may_shed : response.is(Errc::outcome_unknown)))
     complain("progress", fmt::format("with no fault, {} failed: {}", summary, error.detail));
   co_return error;
 }
@@ -146,14 +149,10 @@ Task<Reply> User::insist(HttpRequest request, std::vector<int> expected, Repeat 
 
   Result<Document> document = parse_reply(request, reply.response);
   const std::string_view token = find_header(reply.response.headers, "varde-session");
-  // A workspace from before an upgrade cannot tell whether it wrote to a collection that has been deleted.
-  const bool may_have_lost_edits = recorder_.options.of_any_format && request.target.ends_with("/commit") &&
-                                   document && document->code == "collection-deleted";
-  const bool is_expected = may_have_lost_edits || std::ranges::count(expected, reply.response.status) > 0;
+  const bool is_expected = std::ranges::count(expected, reply.response.status) > 0;
   // A request that outlasts a very short recent window loses the history that it is working on. A caller that
   // expects 410 judges it by itself, since a pin must hold however slow the read is.
-  if (!is_expected && reply.response.status == 410 &&
-      reply.call.answered - reply.last_sent > recorder_.options.recent_window / 2)
+  if (!is_expected && reply.response.status == 410 && !recorder_.is_recent(reply.last_sent, reply.call))
     co_return reply;
   if (!document || token.empty() || !is_expected) {
     complain("interface", fmt::format("{} {} got {} {:?} for {:.2000?}", request.method, request.target,
@@ -165,6 +164,22 @@ Task<Reply> User::insist(HttpRequest request, std::vector<int> expected, Repeat 
   reply.status = reply.response.status;
   reply.document = *std::move(document);
   co_return reply;
+}
+
+Task<Reply> User::commit(HttpRequest request, const Edit& edit) {
+  std::vector<int> expected{200, 409, 410};
+  if (edit.needs_approval) expected.push_back(403);
+  Reply reply = co_await ask(std::move(request), std::move(expected));
+  check_if_gone(reply, edit.opened);
+  co_return reply;
+}
+
+void User::check_if_gone(const Reply& commit, Duration opened) {
+  if (commit.status != 410) return;
+  // A workspace of format 2 cannot tell whether it wrote to a collection that has been deleted.
+  const auto& deleted_since = recorder_.options.deleted_since;
+  if (commit.document.code != "collection-deleted" || !deleted_since || !deleted_since(opened))
+    complain("interface", "a workspace's commit got " + commit.response.body);
 }
 
 // A search by distance is whole up to the last feature of each page.
@@ -227,8 +242,9 @@ Task<std::optional<Evidence>> User::search(SearchPlan plan) {
   for (uint32_t pages = 0; pages < plan.most_pages && !target.empty(); ++pages) {
     if (pages > 0) co_await think(random_.chance(0.02) ? 20 : 0.2);
     Reply page = co_await ask(binary ? accepting_binary(get(target)) : get(target), expected);
-    const Duration age = page.call.answered - plan.recent_at.value_or(page.last_sent);
-    const bool recent = age < recorder_.options.recent_window / 2;
+    const Duration then = plan.recent_at.value_or(page.last_sent);
+    const bool recent = pages > 1 && !plan.snapshot ? recorder_.is_prompt(then, page.call)
+                                                    : recorder_.is_recent(then, page.call);
     if (page.status == 410 && recent) {
       complain("history", fmt::format("{} got {}", target, page.response.body));
     }
@@ -251,10 +267,6 @@ Task<std::optional<Evidence>> User::search(SearchPlan plan) {
     if (!plan.snapshot && (pages == 0 || calm))
       plan.recent_at = recent && !retried ? page.last_sent : kLongAgo;
   }
-  // A try that straggles in after later writes may find a circle of any size, and the workspace would record
-  // it.
-  if (evidence && evidence->in_doubt && plan.query.circle && !plan.root.empty())
-    evidence->read.complete = false;
   co_return evidence;
 }
 

@@ -2,6 +2,8 @@
 // on its face. It makes one request at a time.
 #pragma once
 
+#include <functional>
+
 #include "base/random.h"
 #include "check/gateway.h"
 #include "check/wire.h"
@@ -18,12 +20,13 @@ struct WorkloadOptions {
   Duration think_time = 50ms;
   Duration recent_window = 5min;  // The cluster's setting.
   bool calm = false;              // No faults are planned, so no request may fail.
-  bool of_any_format = false;     // It asks nothing that waits for an upgrade to end.
+  bool has_room = false;  // The nodes are never overloaded, so a calm run's 429 must be for contention.
+  // Only during an upgrade from format 2: whether another workload has been deleting a collection since then.
+  std::function<bool(Duration)> deleted_since;
   Duration history{};    // If any, a historian has it kept for so long, reads it, and reverts commits.
   bool deletes = false;  // Its collections are deleted, after which a repeat may get another answer.
   bool confined =
       false;  // Every search, pin and workspace has a box, so that few of a large map's shards take part.
-  bool reviews = false;   // Editors list their changes, which needs format 2.
   bool accounts = false;  // The gateway signs in as an admin, so that workspaces can need approval.
 };
 
@@ -36,6 +39,15 @@ struct Recorder {
   Duration last_doubt{};  // When a try last went unanswered.
   std::string reviewer_token;
   std::map<std::string, Duration> holds;  // When each workspace's last hold ends at the latest.
+
+  // Whether what was the present at `then` must still be readable.
+  [[nodiscard]] bool is_recent(Duration then, const Call& call) const {
+    return call.answered - then < options.recent_window;
+  }
+  // Likewise for a cursor, whose last page was asked for at `then`.
+  [[nodiscard]] bool is_prompt(Duration then, const Call& call) const {
+    return call.answered - then < options.recent_window * 2 / 3;
+  }
 };
 
 struct Reply {
@@ -62,7 +74,7 @@ struct SearchPlan {
   std::string root;  // Empty, or a workspace's path.
   bool tracked = true;
   std::optional<Timestamp> snapshot;
-  // 410 is wrong until half the recent window after this time. Absent: the sending of the request.
+  // 410 is wrong until the recent window after this time. Absent: the sending of the request.
   std::optional<Duration> recent_at;
 };
 inline constexpr Duration kPinned = Duration::max() / 2, kLongAgo = -kPinned;
@@ -77,6 +89,10 @@ class User {
   enum class Repeat : uint8_t { always, only_if_refused };
   // Any status but those expected is a complaint, and counts as giving up in doubt.
   Task<Reply> ask(HttpRequest request, std::vector<int> expected, Repeat repeat = Repeat::always);
+  // Likewise, for the commit of a workspace.
+  Task<Reply> commit(HttpRequest request, const Edit& edit);
+  // Complains of a 410 without cause, for a workspace that wrote to no deleted collection.
+  void check_if_gone(const Reply& commit, Duration opened);
   // Nothing if the first page could not be had.
   Task<std::optional<Evidence>> search(SearchPlan plan);
   // In GeoJSON, in binary or, where it can be, by the route for a single feature.

@@ -119,7 +119,7 @@ Image parse_feature(simdjson::simdjson_result<Json> feature) {
   if (feature["properties"].is_null()) return item;
   for (const auto [name, value] : simdjson::dom::object(feature["properties"])) {
     const size_t field = kFieldNames.find(name);
-    if (field != std::string_view::npos && !value.is_null()) item.fields[field] = value;
+    if (field != std::string_view::npos) item.fields[field] = value.is_null() ? kNull : uint64_t(value);
   }
   return item;
 }
@@ -257,21 +257,36 @@ std::string format_fields(const Item& item, Parts parts) {
   for (size_t field = 0; field < item.fields.size(); ++field) {
     if ((parts >> field & 1) == 0) continue;
     const uint64_t value = item.fields[field];
-    fields.push_back(
-        fmt::format(R"("{}":{})", kFieldNames[field], value == 0 ? "null" : std::to_string(value)));
+    fields.push_back(fmt::format(R"("{}":{})", kFieldNames[field],
+                                 value == 0 || value == kNull ? "null" : std::to_string(value)));
   }
   return fmt::format("{{{}}}", fmt::join(fields, ","));
 }
 
 std::string format_feature(const Item& item, Parts parts, const std::string& id) {
-  // A null would be stored and shown, and the model could not tell it from an absent field.
-  parts &= kShape | item.differences({});
+  parts &= kShape | item.differences({});  // In a whole feature, an absent field is left out.
   return fmt::format(R"({{"type":"Feature",{}{}}})", format_id_member(id), format_parts(item, parts));
 }
 
 std::string format_bbox(const Area& area) {
   return fmt::format("{},{},{},{}", longitude(area.west), latitude(area.south), longitude(area.east),
                      latitude(area.north));
+}
+
+std::string format_track_member(const Edit::Tracking& tracking) {
+  std::vector<std::string> members, names;
+  for (const Layer layer : kLayers) {
+    if (layer != tracking.ignored) names.push_back(collection_name(layer));
+  }
+  if (tracking.ignored) members.push_back(fmt::format(R"("collections":[{:?}])", fmt::join(names, ",")));
+  names.clear();
+  for (size_t field = 0; field < kFieldNames.size(); ++field) {
+    if ((tracking.fields >> field & 1) != 0) names.emplace_back(1, kFieldNames[field]);
+  }
+  if (tracking.fields != kAllFields)
+    members.push_back(fmt::format(R"("fields":[{:?}])", fmt::join(names, ",")));
+  if (tracking.area) members.push_back(fmt::format(R"("area":[{}])", format_bbox(*tracking.area)));
+  return members.empty() ? "" : fmt::format(R"(,"track":{{{}}})", fmt::join(members, ","));
 }
 
 std::string items_target(const Query& query, uint32_t limit) {

@@ -64,6 +64,7 @@ std::string collection_name(Layer layer);
 std::string format_fields(const Item& item, Parts parts);
 std::string format_feature(const Item& item, Parts parts, const std::string& id = {});
 std::string format_bbox(const Area& area);
+std::string format_track_member(const Edit::Tracking& tracking);  // Empty, or with a comma before it.
 std::string items_target(const Query& query, uint32_t limit);
 std::string changes_target(const Query& query, Timestamp since, uint32_t limit);
 std::string marks_target(uint64_t mark, const std::optional<Area>& area);

@@ -7,6 +7,7 @@ namespace varde::sim {
 namespace {
 
 constexpr Format kFirstRollingFormat = 2;  // It came with a full stop, so its fields need not wait.
+constexpr Duration kTimeToRejoin = 2s;     // As an operator waits for `varde status`.
 
 }  // namespace
 
@@ -42,7 +43,7 @@ void RollingUpgrade::check_sent(HostId from, BytesView message) {
         {"upgrade", fmt::format("node {} sent fields of format {} too early", node_of(from), used)});
 }
 
-RollingUpgrade::RollingUpgrade(Cluster& cluster, uint64_t seed, Duration duration)
+RollingUpgrade::RollingUpgrade(Cluster& cluster, uint64_t seed, Duration duration, bool planned)
     : cluster_(cluster), random_(seed), other_watch_(cluster.world().watch) {
   cluster.world().watch = [this](HostId from, HostId to, BytesView message) {
     check_sent(from, message);
@@ -50,7 +51,7 @@ RollingUpgrade::RollingUpgrade(Cluster& cluster, uint64_t seed, Duration duratio
   };
   for (NodeId id = 1; id <= cluster.options().nodes; ++id)
     behind_.insert(behind_.begin() + static_cast<ptrdiff_t>(random_.below(id)), id);
-  scope_.spawn(upgrade_in_turn(duration));
+  scope_.spawn(upgrade_in_turn(duration, planned));
   scope_.spawn(keep_inspecting(duration / 20));
 }
 
@@ -61,7 +62,7 @@ Task<> RollingUpgrade::keep_inspecting(Duration period) {
   }
 }
 
-Task<> RollingUpgrade::upgrade_in_turn(Duration duration) {
+Task<> RollingUpgrade::upgrade_in_turn(Duration duration, bool planned) {
   const Duration longest_gap = duration / std::ssize(behind_);
   for (const size_t left_behind = random_.chance(0.2) ? 1 : 0; behind_.size() > left_behind;) {
     co_await cluster_.sleep(random_.between(0ns, longest_gap));
@@ -69,10 +70,16 @@ Task<> RollingUpgrade::upgrade_in_turn(Duration duration) {
     behind_.pop_back();
     spdlog::info("node {} is upgraded", node.id());
     node.install(kNewRelease);
-    // One that is down stays so, since a fault may depend on that.
-    if (!node.up()) continue;
-    node.crash(Crash::process);
-    node.start();
+    if (planned) node.retire();
+    while (planned && node.up()) co_await cluster_.sleep(10ms);
+    // Outside the clients' turn, which would be charged for its start.
+    cluster_.world().after(0ns, [&node, planned] {
+      // One that a fault has stopped stays so, since the fault may depend on that.
+      if (!planned && !node.up()) return;
+      if (node.up()) node.crash(Crash::process);
+      node.start();
+    });
+    if (planned) co_await cluster_.sleep(kTimeToRejoin);
   }
 }
 

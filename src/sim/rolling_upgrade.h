@@ -24,14 +24,15 @@ Format newest_format_in(BytesView message, Format last = kFormat);
 class RollingUpgrade {
  public:
   // The cluster's first nodes run kOldRelease. Most upgrades end within `duration`; some leave a node behind.
-  RollingUpgrade(Cluster& cluster, uint64_t seed, Duration duration);
+  // Nodes are killed, unless their stops are `planned`.
+  RollingUpgrade(Cluster& cluster, uint64_t seed, Duration duration, bool planned = false);
   ~RollingUpgrade() { cluster_.world().watch = std::move(other_watch_); }
 
   // Call it when the faults have ended. With every node upgraded and alive, the format must have risen.
   std::vector<check::Violation> verdict(bool all_alive);
 
  private:
-  Task<> upgrade_in_turn(Duration duration);
+  Task<> upgrade_in_turn(Duration duration, bool planned);
   Task<> keep_inspecting(Duration period);
   void check_sent(HostId from, BytesView message);
   Task<std::optional<Versions>> inspect();

@@ -95,9 +95,7 @@ Scenario Scenario::draw(uint64_t seed) {
     scenario.workload.history = random.chance(0.7) ? 1h : 2 * scenario.cluster.settings.recent_window;
   scenario.zoning = random.chance(0.12);
   scenario.succession = random.chance(0.08);
-  scenario.workload.reviews = scenario.cluster.release != kOldRelease;
-  scenario.workload.accounts = scenario.cluster.accounts =
-      scenario.workload.reviews && scenario.workload.history == 0s && random.chance(0.4);
+  scenario.workload.accounts = scenario.cluster.accounts = random.chance(0.25);
   return scenario;
 }
 
@@ -129,10 +127,16 @@ Verdict play(const Scenario& scenario) {
   Cluster cluster(world, scenario.cluster);
   check::WorkloadOptions options = scenario.workload;
   const bool upgrades = scenario.cluster.release == kOldRelease;
-  options.calm = scenario.plan.faults.empty() && !upgrades;
-  options.of_any_format = upgrades;
-  check::Workload workload(cluster, options);
+  // Planned stops fail no request, as long as the other nodes have every majority.
+  options.calm = scenario.plan.faults.empty() && (!upgrades || scenario.cluster.nodes >= 3);
+  options.has_room = scenario.cluster.memory_bytes >= 64 << 20;
   std::vector<std::unique_ptr<check::SideShow>> side_shows;
+  if (upgrades) {
+    options.deleted_since = [&](Duration time) {
+      return std::ranges::any_of(side_shows, [&](const auto& show) { return show->has_deleted_since(time); });
+    };
+  }
+  check::Workload workload(cluster, options);
   if (scenario.zoning) side_shows.push_back(check::make_zoning(cluster, options));
   if (scenario.succession) side_shows.push_back(check::make_succession(cluster, options));
   std::vector<check::Violation> aside;
@@ -148,7 +152,7 @@ Verdict play(const Scenario& scenario) {
     for (const auto& show : side_shows) show->start();
     if (scenario.backup_after)
       backup = start(cluster.clients(), scope, back_up_after(cluster, *scenario.backup_after));
-    if (upgrades) upgrade.emplace(cluster, scenario.seed, scenario.duration);
+    if (upgrades) upgrade.emplace(cluster, scenario.seed, scenario.duration, /*planned=*/options.calm);
     nemesis.rage(scenario.plan, scenario.duration);
     workload.stop();
     for (const auto& show : side_shows) show->stop();
