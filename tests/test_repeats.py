@@ -148,6 +148,38 @@ def test_a_write_keeps_its_result_when_a_collection_is_deleted(live, other, road
     assert len(live.ids(roads)) == 1
 
 
+@pytest.mark.parametrize(
+    ("status", "x", "headers", "successor"),
+    [
+        (422, None, {}, {"ids": "client"}),
+        (400, 500_000, {"Content-Crs": "EPSG:25833"}, {"ids": "client", "storageCrs": "EPSG:25833"}),
+    ],
+)
+def test_a_write_that_did_not_fit_its_collection_does_not_reach_a_successor(
+    live, other, status, x, headers, successor
+):
+    wells = live.collection(ids="client" if x else "server")
+    upsert = {"op": "upsert", "collection": wells, "feature": point(x or 1, 1) | {"id": "a"}}
+    keyed = {"Idempotency-Key": uuid4().hex} | headers
+    for service in (live, other):
+        service.commit(upsert, status=status, headers=keyed)
+    live.call("DELETE", f"/collections/{wells}", 204)
+    live.collection(id=wells, **successor)
+    other.commit(upsert, status=status, headers=keyed)
+    assert live.ids(wells) == []
+    other.commit(upsert, headers=keyed | {"Idempotency-Key": uuid4().hex})
+
+
+def test_a_write_that_was_refused_for_a_new_collection_stays_refused_after_the_rebase(live, roads):
+    edit = live.workspace()
+    live.call("DELETE", f"/collections/{roads}", 204)
+    live.collection(id=roads)
+    write = Keyed(edit, "POST", "/transactions", 410, {"writes": [insert(roads, point(1, 1))]})
+    edit.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"]})
+    write.repeat()
+    assert edit.ids(roads) == []
+
+
 def test_tokens_and_approvals_change_once(make_cluster):
     staff = Staff(make_cluster(nodes=1, tls=True))
     root, kari, ola = staff.root, staff.kari, staff.ola

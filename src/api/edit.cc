@@ -2,6 +2,7 @@
 
 #include "api/keys.h"
 #include "api/qgis.h"
+#include "db/keys.h"
 
 namespace varde::api {
 namespace {
@@ -108,21 +109,29 @@ Task<Result<Edit>> Edit::of(Call& call, FunctionRef<Task<Status>(Edit&)> read) {
     edit.reserved_.reset();
     co_return co_await of(call, read);
   }
+  const bool misfits = edit.misfit_ && !edit.missing_ && !edit.transaction.retry_key.empty();
+  if (was_read || misfits) CO_TRY(co_await edit.check_not_for_predecessors(read));
+  if (misfits) CO_TRY(co_await remember_misfit(call, *edit.misfit_, was_read.error(), edit.deadline_));
   CO_TRY(was_read);
-  for (size_t which = 0; which < edit.predecessors_; ++which) {
+  co_return std::move(edit);
+}
+
+Task<Status> Edit::check_not_for_predecessors(FunctionRef<Task<Status>(Edit&)> read) {
+  Call& call = *call_;
+  if (predecessors_ == 0) co_return Done{};
+  for (size_t which = 0; which < predecessors_; ++which) {
     Edit earlier(call);
-    earlier.transaction = {.workspace = call.workspace, .retry_key = edit.transaction.retry_key};
+    earlier.transaction = {.workspace = call.workspace, .retry_key = transaction.retry_key};
     earlier.as_predecessor_ = which;
     if (co_await read(earlier))
-      CO_TRY(co_await call.database.check_not_for_predecessor(call.session, earlier.transaction,
-                                                              edit.deadline_));
+      CO_TRY(co_await call.database.check_not_for_predecessor(call.session, earlier.transaction, deadline_));
   }
-  co_return std::move(edit);
+  co_return co_await call.database.keys().check_no_misfit(co_await digest_of(call), deadline_);
 }
 
 Task<Status> Edit::settle(Status read) {
   Call& call = *call_;
-  CO_TRY(co_await check_not_refused(call));
+  CO_TRY(co_await check_not_refused(call, topics_));
   if (read && converts_) transaction.retry.as_sent = co_await digest_of(call);
   if (read || !missing_ || read.is(Errc::unavailable)) co_return read;
   const Error refusal = read.is(Errc::not_found) ? read.error() : missing_->second;
@@ -142,15 +151,26 @@ Result<Dataset> Edit::deleted_dataset(std::string_view collection, Error missing
   return dataset;
 }
 
+// A rebase lifts this refusal, so a keyed request is read to its end, and refused under its key.
+Task<Status> Edit::heed_succession(Succession succession) {
+  const Status known = co_await check_workspace_knows(*call_, succession);
+  if (known || !is_final(known.error()) || transaction.retry_key.empty() ||
+      call_->catalog.format() < kKeyedRequestsFormat)
+    co_return known;
+  if (!transaction.retry.refusal) transaction.retry.refusal = known.error();
+  co_return Done{};
+}
+
 Task<Status> Edit::aim_at(std::string_view collection) {
   Call& call = *call_;
+  if (!transaction.retry_key.empty()) topics_.insert(topic_of(collection));
   Result<Dataset> found = co_await look_up(call, [&] { return find_dataset(call, collection); });
   if (found.is(Errc::not_found)) found = deleted_dataset(collection, found.error());
   Dataset dataset = CO_TRY(std::move(found));
   if (const std::optional<Succession> succession = dataset.succession) {
     if (transaction.successors.lineages.emplace(dataset.id, succession->lineage).second) {
       transaction.successors.since = std::max(transaction.successors.since, succession->since);
-      if (call.workspace != kLiveMap) CO_TRY(co_await check_workspace_knows(call, *succession));
+      if (call.workspace != kLiveMap) CO_TRY(co_await heed_succession(*succession));
     }
     if (!transaction.retry_key.empty()) {
       const std::vector<Dataset> predecessors = dataset.as_its_predecessors(call.catalog.view(), collection);
@@ -181,7 +201,10 @@ Task<Status> Edit::add(Stated& stated) {
 }
 
 Status Edit::append(Result<Write>&& write, Bytes&& client_id) {
-  if (!write) return write.error();
+  if (!write) {
+    misfit_ = dataset().id;
+    return write.error();
+  }
   converts_ |= write->converted.geometry != nullptr;
   if (!client_id.empty()) {
     client_ids.resize(transaction.size());

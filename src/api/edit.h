@@ -43,6 +43,8 @@ class Edit {
 
   // Gives the error with which `read` ended, unless the request has had another result.
   Task<Status> settle(Status read);
+  Task<Status> check_not_for_predecessors(FunctionRef<Task<Status>(Edit&)> read);
+  Task<Status> heed_succession(Succession succession);
   Result<Dataset> deleted_dataset(std::string_view collection, Error missing);
   Status append(Result<Write>&& write, Bytes&& client_id);
 
@@ -53,6 +55,8 @@ class Edit {
   size_t predecessors_ = 0;  // The most that a collection has in other dialects.
   std::optional<size_t> as_predecessor_;
   std::optional<std::pair<std::string, Error>> missing_;  // The last collection that was not found.
+  std::set<uint16_t> topics_;                             // Of those that a keyed request names.
+  std::optional<CollectionId> misfit_;                    // The one that refused a write as it was read.
   bool converts_ = false;
 };
 

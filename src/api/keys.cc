@@ -1,5 +1,7 @@
 #include "api/keys.h"
 
+#include <simdjson.h>
+
 #include "api/conflicts.h"
 #include "api/rules.h"
 #include "base/hash.h"
@@ -39,14 +41,9 @@ bool changes_a_workspace(const Route& route) {
                            drop_dependencies, rebase_workspace});
 }
 
-// Whether other tries must be kept from ending otherwise. A malformed request cannot.
-bool is_final(const Error& error) {
-  const int status = problem(error).status;
-  return status > 400 && status < 429;
-}
-
 Error as_recorded(Error refusal) {
-  if (refusal.detail.size() > kLongestDetail) refusal.detail = "an earlier try of this request was refused";
+  if (refusal.detail.size() > kLongestDetail || !simdjson::validate_utf8(refusal.detail))
+    refusal.detail = "an earlier try of this request was refused";
   return refusal;
 }
 
@@ -65,7 +62,11 @@ Task<KeyedRequest> new_record(Call& call, bool frequent) {
   const RequestDigest digest = co_await digest_of(call);
   Session present;
   call.database.catch_up(present);
-  co_return KeyedRequest{digest, call.env.random().next(), *present.token, frequent};
+  co_return KeyedRequest{.digest = digest,
+                         .attempt = call.env.random().next(),
+                         .at = *present.token,
+                         .frequent = frequent,
+                         .edition = call.catalog.view().edition};
 }
 
 Reply replay(Call& call, const Route& route, KeyedRequest record) {
@@ -82,17 +83,22 @@ Reply run_once_in_the_catalogue(Call& call, const Route& route) {
   CO_TRY(co_await call.catalog.refresh(call.env.now() + kCatalogPatience));
   if (call.catalog.format() < kKeyedRequestsFormat) co_return co_await run_if_awaited(call, route);
   call.keyed = co_await new_record(call, is_about_a_pin(route));
-  const auto record = [&] { return call.catalog.view().request_with(call.keyed->digest); };
-  if (record() == nullptr) {
+  const auto find = [&] { return call.database.keys().find(*call.keyed, deadline); };
+  std::optional<KeyedRequest> record = CO_TRY(harmless(co_await find()));
+  if (!record) {
     Result<HttpResponse> response = co_await run_if_awaited(call, route);
-    if (record() == nullptr && (response || is_final(response.error()))) {
+    if (const KeyedRequest* made = call.catalog.view().request_with(call.keyed->digest)) {
+      record = *made;
+    } else if (response || is_final(response.error())) {
       if (!response) call.keyed->refusal = as_recorded(response.error());
-      const Status remembered = co_await remember(call, deadline);
-      if (!remembered && record() == nullptr) co_return remembered.error();
+      if (const Status remembered = co_await remember(call, deadline); !remembered) {
+        record = CO_TRY(co_await find());
+        if (!record) co_return remembered.error();
+      }
     }
-    if (record() == nullptr || record()->attempt == call.keyed->attempt) co_return std::move(response);
+    if (!record || record->attempt == call.keyed->attempt) co_return std::move(response);
   }
-  co_return co_await replay(call, route, *record());
+  co_return co_await replay(call, route, *std::move(record));
 }
 
 Reply replay(Call& call, const Route& route, Keys::Settled settled) {
@@ -137,6 +143,11 @@ Reply open_once(Call& call, const Route& route) {
 
 }  // namespace
 
+bool is_final(const Error& error) {
+  const int status = problem(error).status;
+  return status >= 400 && status < 429;
+}
+
 Reply run_once(Call& call, const Route& route) {
   if (route.method == "GET") return route.handler(call);
   // A malformed key is refused before this.
@@ -165,23 +176,38 @@ Task<Status> remember(Call& call, Instant deadline) {
 Task<Status> remember_missing(Call& call, std::string collection, Error refusal) {
   if (call.catalog.format() < kKeyedRequestsFormat) co_return Done{};
   KeyedRequest record = co_await new_record(call, /*frequent=*/true);
+  const uint16_t topic = record.topic = topic_of(collection);
   record.refusal = as_recorded(std::move(refusal));
   const Status remembered = co_await call.catalog.remember(std::move(record), std::move(collection),
                                                            call.env.now() + kCatalogPatience);
   if (remembered || remembered.is(Errc::stale)) co_return remembered;
-  CO_TRY(co_await check_not_refused(call));
+  CO_TRY(co_await check_not_refused(call, {topic}));
   co_return Error{Errc::unavailable, remembered.error().detail};
 }
 
-Task<Status> check_not_refused(const Call& call) {
-  const KeyedRequests& requests = call.catalog.view().requests;
-  if (requests.empty()) co_return Done{};
+Task<Status> check_not_refused(const Call& call, std::set<uint16_t> topics) {
+  const CatalogView& view = call.catalog.view();
+  if (view.requests.empty()) co_return Done{};
+  KeyedRequest request{.frequent = true};
+  const auto is_marked = [&](uint16_t topic) {
+    request.topic = topic;
+    return view.request_with(request.mark()) != nullptr;
+  };
   const uint64_t key = digest_of_key(call);
-  const auto alike = requests.lower_bound({key, 0});
-  if (alike == requests.end() || alike->first[0] != key) co_return Done{};
-  const RequestDigest digest = co_await digest_of(call);
-  const KeyedRequest* record = call.catalog.view().request_with(digest);
-  co_return record != nullptr && record->refusal ? Status(*record->refusal) : Done{};
+  const auto alike = view.requests.lower_bound({key, 0});
+  if ((alike == view.requests.end() || alike->first[0] != key) && std::ranges::none_of(topics, is_marked))
+    co_return Done{};
+  request.digest = co_await digest_of(call);
+  // A stored record lies in the same place whatever its topic, so any mark will do.
+  std::ignore = std::ranges::any_of(topics, is_marked);
+  const std::optional<KeyedRequest> record = CO_TRY(
+      harmless(co_await call.database.keys().find(std::move(request), call.env.now() + kCatalogPatience)));
+  co_return record && record->refusal ? Status(*record->refusal) : Done{};
+}
+
+Task<Status> remember_misfit(Call& call, CollectionId collection, Error refusal, Instant deadline) {
+  co_return co_await call.database.keys().refuse_misfit(co_await digest_of(call), collection,
+                                                        as_recorded(std::move(refusal)), deadline);
 }
 
 }  // namespace varde::api

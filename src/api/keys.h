@@ -12,6 +12,9 @@ namespace varde::api {
 // Runs the route, unless a try with the same key has settled the request.
 Reply run_once(Call& call, const Route& route);
 
+// Whether other tries must be kept from ending otherwise. Even a 400 may rest on what is stored.
+bool is_final(const Error& error);
+
 // Of the key, the user and the request as it was sent. It needs a key.
 Task<RequestDigest> digest_of(const Call& call);
 
@@ -22,6 +25,10 @@ Task<Status> remember(Call& call, Instant deadline);
 // catalogue keeps the refusal instead, so that whoever learns of the collection has learnt of that too.
 // Errc::stale if the collection has just been made.
 Task<Status> remember_missing(Call& call, std::string collection, Error refusal);
-Task<Status> check_not_refused(const Call& call);  // After the write has found its collections.
+// After the write has looked for its collections, whose topics these are.
+Task<Status> check_not_refused(const Call& call, std::set<uint16_t> topics);
+
+// As in ../db/keys.h.
+Task<Status> remember_misfit(Call& call, CollectionId collection, Error refusal, Instant deadline);
 
 }  // namespace varde::api

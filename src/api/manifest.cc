@@ -68,7 +68,7 @@ bool is_dialect(BytesView dialect) {
 }
 
 bool are_sound(const std::vector<Tombstone>& tombstones, const Definitions& definitions) {
-  return tombstones.size() <= catalog::kMaxCollections &&
+  return tombstones.size() <= catalog::kMaxTombstones &&
          std::ranges::all_of(tombstones, [&](const Tombstone& tombstone) {
            return simdjson::validate_utf8(tombstone.name) && definitions.is_deleted(tombstone.lineage) &&
                   tombstone.revision <= definitions.revision && is_dialect(tombstone.dialect);

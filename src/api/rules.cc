@@ -177,6 +177,7 @@ Task<Result<Violations>> await_verdict(Call& call, CollectionId id, Asked asked,
     co_return collection.proposal->violations;
   }
   const KeyedRequest* record = call.keyed ? call.catalog.view().request_with(call.keyed->digest) : nullptr;
+  if (record == nullptr && call.earlier) record = &*call.earlier;  // A shard has it.
   if (record == nullptr)
     co_return collection.rules == asked.rules ? Result<Violations>(Violations()) : Error{Errc::stale};
   if (record->refusal && record->violations.empty()) co_return *record->refusal;

@@ -51,8 +51,8 @@ Reply create_snapshot(Call& call) {
   // The collections fix the area for good.
   if (bbox) CO_TRY(co_await call.catalog.refresh(call.env.now() + kCatalogPatience));
   const PinScope scope = CO_TRY(co_await pin_scope(call, bbox));
-  const Snapshot snapshot =
-      CO_TRY(co_await call.database.pin_snapshot(call.session, scope, lifetime, key, call.keyed));
+  const Snapshot snapshot = CO_TRY(
+      co_await call.database.pin_snapshot(call.session, scope, lifetime, key, call.keyed, call.earlier));
   co_return created(call.origin() + "/snapshots/" + format_hex(snapshot.id),
                     describe(snapshot.id, snapshot.at, lifetime));
 }

@@ -80,6 +80,9 @@ class Catalog {
   virtual Task<Status> delete_collection(CollectionId id, uint64_t request, Bytes dialect, Errand errand) = 0;
   // Records a request that has changed nothing. Errc::stale if there is a collection named `absent`.
   virtual Task<Status> remember(KeyedRequest request, std::string absent, Instant deadline) = 0;
+  // Drops the records that these attempts made, which shards have had since `at`.
+  virtual Task<Status> drop_stored_requests(std::map<RequestDigest, uint64_t> attempts, Timestamp at,
+                                            Instant deadline) = 0;
   // Every shard had that revision's fence by `at`.
   virtual Task<Status> confirm_fence(uint64_t revision, Timestamp at, Instant deadline) = 0;
   // Errc::history_gone unless it is above the horizon or a pin at the same time contains its area. Adding

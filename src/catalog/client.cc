@@ -369,6 +369,11 @@ Task<Status> CatalogClient::remember(KeyedRequest request, std::string absent, I
   return change(command::Remember{std::move(request), std::move(absent)}, deadline);
 }
 
+Task<Status> CatalogClient::drop_stored_requests(std::map<RequestDigest, uint64_t> attempts, Timestamp at,
+                                                 Instant deadline) {
+  return change(command::DropStoredRequests{std::move(attempts), at}, deadline);
+}
+
 Task<Status> CatalogClient::confirm_fence(uint64_t revision, Timestamp at, Instant deadline) {
   return change(command::ConfirmFence{revision, at}, deadline);
 }

@@ -59,6 +59,8 @@ class CatalogClient final : public Catalog {
   Task<Status> redefine_collection(Collection was, Collection wanted, Errand errand) override;
   Task<Status> delete_collection(CollectionId id, uint64_t request, Bytes dialect, Errand errand) override;
   Task<Status> remember(KeyedRequest request, std::string absent, Instant deadline) override;
+  Task<Status> drop_stored_requests(std::map<RequestDigest, uint64_t> attempts, Timestamp at,
+                                    Instant deadline) override;
   Task<Status> confirm_fence(uint64_t revision, Timestamp at, Instant deadline) override;
   Task<Status> add_pin(Pin pin, Errand errand) override;
   Task<Status> release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Errand errand) override;

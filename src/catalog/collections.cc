@@ -1,6 +1,7 @@
 #include "catalog/collections.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "catalog/history_horizons.h"
 
@@ -41,6 +42,24 @@ void note_failure(KeyedRequests& requests, const Proposal& proposal, const Colle
     request.refusal = Error{Errc::conflict, "another request ended the check of these rules"};
     if (kept) request.violations = {after.proposal->violations.front()};
   }
+}
+
+// A tombstone keeps the repeats of writes from the collection's successors.
+Status make_room_for_a_tombstone(CatalogView& view) {
+  std::vector<Tombstone>& tombstones = view.tombstones;
+  const bool keeps_recent = view.format >= kKeyedRequestsFormat;
+  auto kept = tombstones.begin();
+  while (std::cmp_greater_equal(tombstones.end() - kept, kMaxCollections) && kept->fenced != kNever &&
+         (!keeps_recent || kept->fenced < view.retries_horizon))
+    ++kept;
+  if (std::cmp_less(tombstones.end() - kept, keeps_recent ? kMaxTombstones : kMaxCollections)) {
+    tombstones.erase(tombstones.begin(), kept);
+    return Done{};
+  }
+  if (kept->fenced == kNever)
+    return Error{Errc::unavailable, "too many earlier deletions have yet to reach every shard"};
+  return fail(Errc::overloaded, "{} collections have been deleted within retrySeconds, which is the limit",
+              kMaxTombstones);
 }
 
 }  // namespace
@@ -101,11 +120,7 @@ Result<uint64_t> run(CatalogState& state, const command::DeleteCollection& remov
                   found->name);
     }
   }
-  if (view.tombstones.size() >= kMaxCollections) {
-    if (view.tombstones.front().fenced == kNever)
-      return Error{Errc::unavailable, "too many earlier deletions have yet to reach every shard"};
-    view.tombstones.erase(view.tombstones.begin());
-  }
+  TRY(make_room_for_a_tombstone(view));
   const std::string name = found->name;
   view.tombstones.push_back({name, found->succession ? found->succession->lineage : remove.id, found->request,
                              remove.request, ++view.definitions.revision, kNever, remove.dialect});
@@ -122,20 +137,35 @@ Result<uint64_t> run(CatalogState& state, const command::ConfirmFence& confirm) 
   return 0;
 }
 
+Status check_recordable(const CatalogView& view, const KeyedRequest& request) {
+  if (view.request_with(request.digest) != nullptr) return settled_by_another_try();
+  const KeyedRequest* mark = view.request_with(request.mark());
+  if (mark != nullptr && mark->edition > request.edition)
+    return Error{Errc::unavailable, "this try took so long that another may have settled the request"};
+  if (view.requests.size() + (request.frequent ? kReservedKeyedRequests : 0) >= kMostKeyedRequests)
+    return Error{Errc::overloaded, "too many results of keyed requests are waiting for shards to store them"};
+  return Done{};
+}
+
 Result<uint64_t> run(CatalogState& state, const command::Remember& remember) {
   CatalogView& view = state.view;
-  const KeyedRequest& request = remember.request;
-  if (view.request_with(request.digest) != nullptr) return settled_by_another_try();
+  TRY(check_recordable(view, remember.request));
   if (view.collections.contains(remember.absent)) return Error{Errc::stale};
-  std::erase_if(view.requests, [&](const auto& one) { return one.second.at <= view.retries_horizon; });
-  const KeyedRequest* oldest = nullptr;
-  size_t alike = 0;
-  for (const auto& [digest, other] : view.requests) {
-    if (other.frequent != request.frequent) continue;
-    if (alike++ == 0 || other.at < oldest->at) oldest = &other;
+  (view.requests[remember.request.digest] = remember.request).edition = view.edition + 1;
+  return 0;
+}
+
+Result<uint64_t> run(CatalogState& state, const command::DropStoredRequests& drop) {
+  KeyedRequests& requests = state.view.requests;
+  for (const auto& [digest, attempt] : drop.attempts) {
+    const auto found = requests.find(digest);
+    if (found == requests.end() || found->second.attempt != attempt) continue;
+    KeyedRequest& mark = requests[found->second.mark()];
+    mark.digest = found->second.mark();
+    mark.at = std::max(mark.at, drop.at);
+    mark.edition = std::max(mark.edition, found->second.edition);
+    requests.erase(found);
   }
-  if (alike >= kMostKeyedRequests) view.requests.erase(RequestDigest(oldest->digest));
-  view.requests[request.digest] = request;
   return 0;
 }
 

@@ -1,5 +1,6 @@
 #include "catalog/machine.h"
 
+#include "catalog/collections.h"
 #include "catalog/piece_file.h"
 #include "catalog/resumption.h"
 
@@ -63,8 +64,8 @@ class CatalogMachine final : public Machine {
     applied_bytes_ += bytes.size();
     if (applied_bytes_ - bytes_at_checkpoint_ > kMostBytesToReplay) group_.request_checkpoint();
     if (ticket && (ticket->issued <= horizon || verdicts_.contains(*ticket))) return;
-    const bool settled = request && editions_.state().view.request_with(request->digest) != nullptr;
-    const Result<uint64_t> made = settled ? settled_by_another_try() : editions_.execute(command);
+    const Status first = request ? check_recordable(editions_.state().view, *request) : Done{};
+    const Result<uint64_t> made = first ? editions_.execute(command) : first.error();
     if (made && request) std::ignore = editions_.execute(command::Remember{*request});
     if (made && describes(command)) described_in_ = editions_.edition();
     if (ticket) verdicts_.emplace(*ticket, made ? Verdict(*made) : Verdict(made.error()));

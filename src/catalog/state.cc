@@ -125,7 +125,10 @@ Made run(CatalogState& state, const FinishRestore& finish) {
   view.restore->finished = true;
   view.restore->earlier = finish.gaps;
   view.tombstones = finish.tombstones;
-  view.requests.insert(finish.requests.begin(), finish.requests.end());
+  for (const auto& [digest, request] : finish.requests) {
+    // Editions have begun anew.
+    if (const auto [kept, is_new] = view.requests.emplace(digest, request); is_new) kept->second.edition = 0;
+  }
   view.accounts.insert(finish.accounts.begin(), finish.accounts.end());
   view.definitions = finish.definitions;
   for (const auto& [first, last] : finish.definitions.deleted)
@@ -273,8 +276,11 @@ Made run(CatalogState& state, const Tick& tick) {
   state.age += tick.elapsed;
   const TrailingTime::Mark now{state.age, tick.now};
   view.horizon = std::max(view.horizon, state.recent.advance(now, view.settings.recent_window));
-  view.retries_horizon =
-      std::max(view.retries_horizon, state.retries.advance(now, view.settings.retry_window));
+  if (const Timestamp horizon = state.retries.advance(now, view.settings.retry_window);
+      horizon > view.retries_horizon) {
+    view.retries_horizon = horizon;
+    std::erase_if(view.requests, [&](const auto& one) { return one.second.at <= horizon; });
+  }
   advance_history(state, now);
   if (tick.era) view.history.begin(*tick.era, view.format);
   for (auto it = state.leases.begin(); it != state.leases.end();) {

@@ -8,6 +8,7 @@
 namespace varde::catalog {
 
 inline constexpr size_t kMaxCollections = 4096;
+inline constexpr size_t kMaxTombstones = 65'536;  // Beyond kMaxCollections, those of the retry window.
 inline constexpr size_t kMaxDescriptionBytes = 64 << 10;
 inline constexpr size_t kMaxPins = 100'000;  // Users' snapshots may fill half, so they never shut out work.
 inline constexpr size_t kMaxAccounts = 100'000;
@@ -115,14 +116,19 @@ struct Resume {
   std::set<uint64_t> overrides;
   std::vector<SharedBytes> newest;  // The pieces of an image to go on from, or none.
 };
+struct DropStoredRequests {
+  std::map<RequestDigest, uint64_t> attempts;
+  Timestamp at{};  // By which shards had them all.
+};
 }  // namespace command
 
-using Command = std::variant<command::CreateCollection, command::DescribeCollection, command::AddPin,
-                             command::ReleasePins, command::ChangeSettings, command::AdmitNode,
-                             command::DrainNode, command::RemoveNode, command::Observe, command::Tick,
-                             command::SetAccount, command::AddPins, command::RenewPins, command::BeginRestore,
-                             command::FinishRestore, command::RedefineCollection, command::DeleteCollection,
-                             command::ConfirmFence, command::Remember, command::Resume>;
+using Command =
+    std::variant<command::CreateCollection, command::DescribeCollection, command::AddPin,
+                 command::ReleasePins, command::ChangeSettings, command::AdmitNode, command::DrainNode,
+                 command::RemoveNode, command::Observe, command::Tick, command::SetAccount, command::AddPins,
+                 command::RenewPins, command::BeginRestore, command::FinishRestore,
+                 command::RedefineCollection, command::DeleteCollection, command::ConfirmFence,
+                 command::Remember, command::Resume, command::DropStoredRequests>;
 
 // Names one submission, however often it is sent.
 struct Ticket {

@@ -153,7 +153,7 @@ struct CatalogView {
   // The newest that every node has had. It never falls. What came with a later one must not be used yet.
   Format format = kFirstFormat;
   Definitions definitions;
-  std::vector<Tombstone> tombstones;  // The last few thousand, oldest first.
+  std::vector<Tombstone> tombstones;  // Those of the retry window or the last few thousand, oldest first.
   LongHistory history;
   KeyedRequests requests;
   static constexpr std::tuple kAdded{Added{2, &CatalogView::forming}, Added{3, &CatalogView::requests}};

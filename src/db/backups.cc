@@ -58,7 +58,8 @@ Task<Result<Manifest>> Backups::begin() {
 }
 
 // Errc::history_gone if an old pin was released between the reading and the pinning, or a collection was
-// redefined: its features at that time need not obey its new rules.
+// redefined: its features at that time need not obey its new rules. Likewise if records of keyed requests
+// have gone from the catalogue to shards since that time.
 Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline) {
   Reader reader(context_, deadline);
   Catalog& catalog = context_.catalog;
@@ -80,7 +81,11 @@ Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline) {
   CO_TRY(co_await catalog.add_pins(std::move(own), deadline));
 
   const CatalogView& view = catalog.view();
-  if (view.definitions.revision != revision) co_return Error{Errc::history_gone};
+  const auto stored_since = [&](const auto& one) {
+    return one.second.is_mark() && one.second.at > manifest.at;
+  };
+  if (view.definitions.revision != revision || std::ranges::any_of(view.requests, stored_since))
+    co_return Error{Errc::history_gone};
   manifest.definitions = view.definitions;
   manifest.edition = view.edition;
   manifest.format = view.format;

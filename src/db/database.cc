@@ -194,7 +194,8 @@ Task<Status> Database::await_format(Format format, Instant deadline) {
 }
 
 Task<Result<Snapshot>> Database::pin_snapshot(Session& session, PinScope scope, Duration lifetime,
-                                              std::string retry_key, std::optional<KeyedRequest>& keyed) {
+                                              std::string retry_key, std::optional<KeyedRequest>& keyed,
+                                              const std::optional<KeyedRequest>& earlier) {
   const Context& context = parts_->context;
   const Instant deadline = context.deadline();
   Pin pin{.kind = Pin::Kind::snapshot, .owner = context.env.random().next(), .lifetime = lifetime};
@@ -203,8 +204,8 @@ Task<Result<Snapshot>> Database::pin_snapshot(Session& session, PinScope scope, 
     CO_TRY(co_await context.catalog.refresh(deadline));
   }
   // An earlier try has made it, and it may have been released since.
-  if (const KeyedRequest* record = keyed ? context.catalog.view().request_with(keyed->digest) : nullptr) {
-    const Timestamp at = parse_timestamp(record->note).value_or(kNever);
+  if (earlier) {
+    const Timestamp at = parse_timestamp(earlier->note).value_or(kNever);
     advance(session, at);
     co_return Snapshot{pin.owner, at};
   }

@@ -247,7 +247,8 @@ class Database {
 
   // Here and in open_workspace, `retry_key` is empty or stands for the whole request.
   Task<Result<Snapshot>> pin_snapshot(Session& session, PinScope scope, Duration lifetime,
-                                      std::string retry_key, std::optional<KeyedRequest>& keyed);
+                                      std::string retry_key, std::optional<KeyedRequest>& keyed,
+                                      const std::optional<KeyedRequest>& earlier);
 
   // Takes name, bbox, tracking and reviewers from `workspace`.
   Task<Result<Workspace>> open_workspace(Session& session, Workspace workspace, PinScope scope,

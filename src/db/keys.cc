@@ -4,6 +4,14 @@
 #include "db/workspaces.h"
 
 namespace varde {
+namespace {
+
+Change record_of_misfit(const RequestDigest& request, Error why = {}) {
+  return make_retry_record("misfit " + encode(request), std::nullopt,
+                           encode(Refusal{.error = std::move(why)}));
+}
+
+}  // namespace
 
 FeatureId Keys::record_of(WorkspaceId workspace, const RequestDigest& request) {
   return {record_row(workspace).id.home, request[0] ^ request[1]};
@@ -34,6 +42,26 @@ Task<Result<std::optional<Keys::Settled>>> Keys::refuse(Session& session, Error 
 Task<Result<Workspace>> Keys::refuse_opening(Session& session, const std::string& retry_key, Error why,
                                              Instant deadline) {
   return workspaces_.refuse_opening(session, retry_key, std::move(why), deadline);
+}
+
+Task<Status> Keys::refuse_misfit(RequestDigest request, CollectionId collection, Error why,
+                                 Instant deadline) {
+  const Change record = record_of_misfit(request, std::move(why));
+  const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
+    if (refusal && CO_TRY(co_await find_retry_record(context_, record.row, deadline))) co_return Plan{};
+    // The premise puts it under the collection's fence.
+    co_return Plan{.premises = {{{.collection = collection, .id = record.row.id}, context_.clock.now()}},
+                   .changes = {record}};
+  };
+  CO_TRY(harmless(co_await committer_.commit(plan, deadline)));
+  co_return Done{};
+}
+
+Task<Status> Keys::check_no_misfit(RequestDigest request, Instant deadline) {
+  const std::optional<Row> record =
+      CO_TRY(harmless(co_await find_retry_record(context_, record_of_misfit(request).row, deadline)));
+  if (record) co_return CO_TRY(decode<Refusal>(record->feature().payload())).error;
+  co_return Done{};
 }
 
 // It has the form of a transaction's record, which backups know.

@@ -2,13 +2,11 @@
 // its own commit: see add_record() in retries.h. A refusal takes that record's place before it is told.
 #pragma once
 
-#include "db/database.h"
+#include "db/stored_requests.h"
 
 namespace varde {
 
-class Committer;
 class Workspaces;
-struct Context;
 
 class Keys {
  public:
@@ -16,7 +14,7 @@ class Keys {
   using Settled = std::variant<Workspace, Error>;
 
   Keys(const Context& context, Committer& committer, Workspaces& workspaces)
-      : context_(context), committer_(committer), workspaces_(workspaces) {}
+      : context_(context), committer_(committer), workspaces_(workspaces), stored_(context, committer) {}
 
   // For Session::record. It lies beside the workspace's own record, and so costs no further shard.
   static FeatureId record_of(WorkspaceId workspace, const RequestDigest& request);
@@ -28,6 +26,16 @@ class Keys {
   Task<Result<Workspace>> refuse_opening(Session& session, const std::string& retry_key, Error why,
                                          Instant deadline);
 
+  // Of a request to the catalogue.
+  Task<Result<std::optional<KeyedRequest>>> find(KeyedRequest request, Instant deadline) {
+    return stored_.find(std::move(request), deadline);
+  }
+
+  // For a write that does not fit its collection's kind of ids or CRS, and so has no place for a record of
+  // the usual kind. It is recorded before any successor exists, or else fails with Errc::deleted.
+  Task<Status> refuse_misfit(RequestDigest request, CollectionId collection, Error why, Instant deadline);
+  Task<Status> check_no_misfit(RequestDigest request, Instant deadline);  // Fails with that refusal.
+
   // A fact that is kept as long as a retry record, at the shard of `home`.
   Task<Status> note(Bytes fact, Key home, Instant deadline);
   Task<Result<bool>> is_noted(Bytes fact, Key home, Instant deadline);
@@ -36,6 +44,7 @@ class Keys {
   const Context& context_;
   Committer& committer_;
   Workspaces& workspaces_;
+  StoredRequests stored_;
 };
 
 }  // namespace varde

@@ -99,10 +99,19 @@ bool sound(const Refusal& refusal) {
          std::ranges::all_of(conflicts.suspects, plain) && are_sound(conflicts.violations);
 }
 
+bool sound(const KeyedRequest& request) {
+  return sound(request.note) && are_sound(request.violations) &&
+         (!request.refusal || sound(*request.refusal));
+}
+
 bool is_remembered(const LayerVersion& version) {
   const Feature note(version.feature);
   if (version.layer == kAuthorsLayer) return sound(std::string(note.payload()));
   if (version.layer == committed_row(note.id().tag).layer) return is_record(note, version.begin);
+  if (version.layer == kStoredRequestsLayer) {
+    const auto request = decode<KeyedRequest>(note.payload());
+    return request && sound(*request);
+  }
   if (const auto refusal = Refusal::from(note.payload()))
     return (version.layer.collection == 0 || version.layer == kRefusedLandingsLayer) && sound(*refusal);
   if (version.layer == kRefusedLandingsLayer) return bool(decode<Timestamp>(note.payload()));
@@ -165,10 +174,9 @@ bool are_sound(const Violations& violations) {
 }
 
 bool are_sound(const KeyedRequests& requests) {
+  // A restored cluster may have had records of its own.
   return requests.size() <= 2 * kMostKeyedRequests && std::ranges::all_of(requests, [](const auto& one) {
-           const KeyedRequest& request = one.second;
-           return one.first == request.digest && sound(request.note) && are_sound(request.violations) &&
-                  (!request.refusal || sound(*request.refusal));
+           return one.first == one.second.digest && sound(one.second);
          });
 }
 

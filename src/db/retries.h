@@ -27,6 +27,9 @@ struct Refusal {
 // or else a Refusal.
 inline constexpr Layer kRefusedLandingsLayer{kLiveMap, Layer::Kind::retries, 3};
 
+// Each holds a KeyedRequest: see stored_requests.h.
+inline constexpr Layer kStoredRequestsLayer{kLiveMap, Layer::Kind::retries, 4};
+
 inline bool invites_a_retry(const Error& error) {
   return error.code == Errc::unavailable || error.code == Errc::overloaded || error.code == Errc::disk_full ||
          error.code == Errc::deleted;

@@ -142,7 +142,7 @@ class ShortTransaction {
   Task<Status> settle_failure() {
     if (retry_records_.empty() || error_->code == Errc::outcome_unknown) co_return Done{};
     const Instant deadline = last_look_deadline(context_.env, deadline_);
-    if (!invites_a_retry(*error_) && enforced("final-refusals")) {
+    if ((transaction_.retry.refusal || !invites_a_retry(*error_)) && enforced("final-refusals")) {
       const Bytes result = encode(Refusal{0, *error_, outcome_.refused});
       Plan plan{.after = transaction_.successors.since};
       for (const Change& own : retry_records_) plan.changes.push_back(make_retry_record(own.row.id, result));

@@ -1,0 +1,72 @@
+// The catalogue keeps only the newest records of keyed requests, and shards have the others.
+#include <gtest/gtest.h>
+
+#include "api/binary.h"
+#include "sim/backup.h"
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+using check::with_retry_key;
+
+// Sends so many keyed requests that are refused that the older records leave the catalogue.
+void flood(Cluster& cluster, const std::string& missing) {
+  constexpr uint64_t kAtOnce = 100;
+  for (uint64_t sent = 0; sent <= kKeptKeyedRequests; sent += kAtOnce) {
+    std::vector<Task<Result<HttpResponse>>> calls;
+    for (uint64_t key = sent; key < sent + kAtOnce; ++key)
+      calls.push_back(cluster.send(0, with_retry_key({"DELETE", missing}, 1000 + key), 10s));
+    const auto replies = cluster.run(all(cluster.clients(), std::move(calls))).value();
+    for (const Result<HttpResponse>& reply : replies) ASSERT_EQ(reply->status, 404);
+  }
+  cluster.world().run_for(8s);
+}
+
+TEST(StoredRequests, KeepARepeatedDeletionFromASuccessorAlsoAfterARestore) {
+  Stage stage;
+  const HttpRequest deletion = with_retry_key({"DELETE", "/collections/wells"}, 1);
+  ASSERT_EQ(stage.ask(1, deletion).status, 404);
+  flood(stage.cluster, "/collections/none");
+  ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells"})")).status, 201);
+  EXPECT_EQ(stage.cluster.call(2, deletion)->status, 404);
+
+  const Backup backup = *stage.cluster.run(take_backup(stage.cluster)).value();
+  EXPECT_LE(backup.manifest.requests.size(), kKeptKeyedRequests);
+  World world(2);
+  Cluster restored(world, {});
+  world.run_for(3s);
+  const std::string path = fmt::format("/cluster/restores/{:016x}", backup.manifest.id);
+  ASSERT_EQ(restored.call(1, {"PUT", path, {}, binary::write(backup.manifest)})->status, 204);
+  for (const BytesView page : backup.pages)
+    ASSERT_EQ(restored.call(1, {"POST", path + "/pages", {}, binary::write(page)})->status, 204);
+  ASSERT_EQ(restored.call(1, {"POST", path + "/finish", {}, binary::write(backup.manifest)})->status, 204);
+  EXPECT_EQ(restored.call(2, deletion)->status, 404);
+  EXPECT_EQ(restored.call(2, with_retry_key({"DELETE", "/collections/wells"}, 2))->status, 204);
+}
+
+TEST(StoredRequests, GiveAReleasedPinsFirstAnswer) {
+  Stage stage;
+  const HttpRequest pinning = with_retry_key(check::post("/snapshots", "{}"), 1);
+  const Answered pin = stage.ask(1, pinning);
+  const HttpRequest release = with_retry_key({"DELETE", "/snapshots/" + pin.document.id}, 2);
+  ASSERT_EQ(stage.cluster.call(1, release)->status, 204);
+  flood(stage.cluster, "/snapshots/0000000000000001");
+  EXPECT_EQ(stage.ask(2, pinning).body, pin.body);
+  EXPECT_EQ(stage.cluster.call(3, release)->status, 204);
+  EXPECT_EQ(stage.ask(1, check::get("/snapshots/" + pin.document.id)).status, 404);
+}
+
+TEST(StoredRequests, KeepAWriteToAMissingCollectionRefused) {
+  Stage stage;
+  const HttpRequest write = with_retry_key(
+      check::post("/collections/wells/items", R"({"type":"Feature","geometry":null,"properties":{}})"), 1);
+  ASSERT_EQ(stage.ask(1, write).status, 404);
+  flood(stage.cluster, "/collections/none/items/a");
+  ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells"})")).status, 201);
+  EXPECT_EQ(stage.ask(2, write).status, 404);
+  EXPECT_EQ(stage.ask(2, with_retry_key(check::post(write.target, write.body), 2)).status, 201);
+}
+
+}  // namespace
+}  // namespace varde::sim
