@@ -7,8 +7,8 @@
 namespace varde {
 namespace {
 
-// A large commit or revert takes its time. A node that stops answering its health check is left sooner.
-constexpr Duration kLongestChange = 1h;
+// A large commit, revert or count takes its time. A node that fails its health check is left sooner.
+constexpr Duration kLongestTry = 1h;
 constexpr Duration kTimeToFindOut = 30s, kPause = 500ms;
 
 }  // namespace
@@ -51,12 +51,12 @@ void Remote::add_options(CLI::App& command) {
 }
 
 Result<HttpResponse> Remote::send(HttpRequest& request) const {
-  if (request.method == "GET") return http_call(url, request, http);
   boost::asio::io_context io(1);
   Client client(io, {.urls = {url}, .route = false, .session = false, .patience = 0s, .http = http});
+  const auto try_once = [&] { return block_on(io, client.send(request, {.timeout = kLongestTry})); };
+  if (request.method == "GET") return try_once();
   if (find_header(request.headers, "idempotency-key").empty())
     request.headers.emplace_back("idempotency-key", client.new_retry_key());
-  const auto try_once = [&] { return block_on(io, client.send(request, {.timeout = kLongestChange})); };
   Result<HttpResponse> reply = try_once();
   if (!reply.is(Errc::outcome_unknown)) return reply;
   const Error doubt = reply.error();

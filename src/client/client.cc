@@ -254,7 +254,9 @@ Async<Result<HttpResponse>> Client::exchange(Turn turn, const HttpRequest& reque
   Alarm lease(io_);
   if (is_write(request)) lease.set(kLongestLease, give_back);
   std::optional<Pulse> pulse;
-  if (routes_.peer_count() > 1) pulse.emplace(io_, http_, options_.http, *trip.place.peer);
+  // With no other node to go to, it is worth giving up only a try that may be very long.
+  if (routes_.peer_count() > 1 || options.timeout > options_.http.timeout)
+    pulse.emplace(io_, http_, options_.http, *trip.place.peer);
   Result<HttpResponse> reply = co_await http_.send(trip.place.peer->url, extended ? *extended : request,
                                                    options.timeout, trip.place.thread, leash);
   if (reply) trip.place.peer->foreign = reply->status == 421;
