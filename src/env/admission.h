@@ -14,9 +14,12 @@ struct AdmissionRules {
   Duration slice;  // Of each turn.
   // Refusing is work too. Beyond this rate a request waits longer for its refusal, which slows its client.
   double refusals_per_start;
+  Duration long_wait = 100ms;  // From then on, a long queue is taken for an overload.
 };
 
 inline constexpr AdmissionRules kClientAdmission{.slice = 1ms, .refusals_per_start = 0.25};
+// For requests that come all at once and then not for hours, so that a long queue of them is no overload.
+inline constexpr AdmissionRules kBurstAdmission{.slice = 1ms, .refusals_per_start = 0.25, .long_wait = 2s};
 
 // Lets requests take only a slice of each turn, so that however many are ready, replication and pings are
 // never far behind. Requests start in order until the oldest has waited a tenth of a second. Then the oldest
@@ -71,7 +74,7 @@ class AdmissionQueue {
   Wait wait() { return Wait(*this); }
 
  private:
-  static constexpr Duration kLongWait = 100ms, kLatestStart = 2s, kLongestWait = 8s;
+  static constexpr Duration kLatestStart = 2s, kLongestWait = 8s;
   static constexpr size_t kShortQueue = 64;  // A few clients with heavy requests are slow, but no overload.
   static constexpr double kMostSavedRefusals = 4096;
 
@@ -89,14 +92,14 @@ class AdmissionQueue {
     const Instant began = loop_.now();
     for (Instant now = began; !waiting_.empty() && now - began < rules_.slice; now = loop_.now()) {
       const Duration waited = now - waiting_.front()->since_;
-      const bool full = is_full(), standing = waiting_.size() > kShortQueue && waited > kLongWait;
+      const bool full = is_full(), standing = waiting_.size() > kShortQueue && waited > rules_.long_wait;
       const Duration newest_waited = now - waiting_.back()->since_;
       if ((standing && (refusals_ >= 1 || waited > kLongestWait)) || (full && waited > kLatestStart)) {
         refusals_ = std::max(refusals_ - 1, 0.0);
         waiting_.front()->end(false);
       } else if (full) {
         return schedule(rules_.slice);
-      } else if (standing && newest_waited > kLongWait) {
+      } else if (standing && newest_waited > rules_.long_wait) {
         // One a turn, so that a backlog yields to the loop's newer work.
         waiting_.back()->end(newest_waited <= kLatestStart);
         break;

@@ -178,7 +178,8 @@ Task<HttpResponse> HttpServer::answer(HttpRequest request) {
   const Instant began = Loop::now();
   const bool read = request.method == "GET";
   const Charge buffered(metrics_.buffered_bytes, request.body.size() + request.target.size());
-  if (!watches_the_node(request) && !co_await (read ? reads_ : writes_).wait()) {
+  AdmissionQueue<Loop>& queue = read ? reads_ : request.target == "/workspaces" ? openings_ : writes_;
+  if (!watches_the_node(request) && !co_await queue.wait()) {
     co_return overloaded("requests waiting").response();
   }
   const Charge started(started_, 1);

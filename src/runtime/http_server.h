@@ -78,6 +78,8 @@ class HttpServer {
   // Writes queue apart, since most finish work that their clients' reads began.
   AdmissionQueue<Loop> reads_{loop_, kClientAdmission, [this] { return full(); }};
   AdmissionQueue<Loop> writes_{loop_, kClientAdmission, [this] { return full(); }};
+  // Editors open their workspaces when their day begins.
+  AdmissionQueue<Loop> openings_{loop_, kBurstAdmission, [this] { return full(); }};
   Scope connections_;
 };
 
