@@ -231,6 +231,18 @@ def test_an_old_snapshot_is_answered_rightly_or_not_at_all(make_cluster):
     assert len(live.commit(reads=[recent["receipt"]], status=409)["conflicts"]) == 3
 
 
+def test_a_full_page_at_a_boxed_pin_does_not_claim_to_be_the_last(make_cluster):
+    live = Service(make_cluster(nodes=1, recent_window="1s").url)
+    name = live.collection()
+    ids = live.add(name, point(10.01, 50), point(10.02, 50))
+    pin = live.post("/snapshots", {"bbox": [9.9, 49.9, 10.1, 50.1]}, 201)["snapshot"]
+    wait_until(lambda: requests.get(f"{live.url}/collections/{name}/items?snapshot={pin}").status_code == 410)
+    page = nearest(live, name, 10, 50, 2, snapshot=pin)
+    assert ids_of(page) == ids
+    assert next_link(page)
+    live.get(next_link(page), 410)
+
+
 def test_bad_points_are_refused(live, roads):
     for text in ("", "10", "10,91", "a,b", "1,2,3", "nan,0", "500000,6600000"):
         assert "near" in live.search(roads, 400, near=text)["detail"]

@@ -3,7 +3,7 @@
 namespace varde::catalog {
 namespace {
 
-constexpr Duration kAnswerTime = 500ms;
+constexpr Duration kAnswerTime = 500ms, kLatelyHeard = 2s;
 constexpr int kLongestTrail = 3;
 
 }  // namespace
@@ -85,6 +85,7 @@ Task<> LeaderLink::search() {
       if (!named) break;
       if (named->host == asked) {
         leader_ = asked;
+        heard_at_ = rpc_.env().now();
         found_.notify();
         co_return;
       }
@@ -99,6 +100,8 @@ Task<> LeaderLink::search() {
 
 std::string LeaderLink::why_unreachable() const {
   if (state_.catalog_replicas.empty()) return "this node has not yet reached the catalogue through its seeds";
+  if (leading_() || (heard_at_ && rpc_.env().now() < *heard_at_ + kLatelyHeard))
+    return "the request ran out of time while it waited for the catalogue";
   std::string nodes;
   for (const HostId host : state_.catalog_replicas) nodes += fmt::format(" {}", node_of(host));
   return fmt::format("the catalogue has no leader that answers; it needs a majority of nodes{}", nodes);

@@ -19,7 +19,10 @@ class LeaderLink {
     for (Duration patience = kFirstPatience; co_await find(deadline); patience *= 2) {
       const HostId asked = leader_;
       auto reply = co_await rpc_.call(asked, request, std::min(patience, deadline - rpc_.env().now()));
-      if (reply) co_return reply;
+      if (reply) {
+        heard_at_ = rpc_.env().now();
+        co_return reply;
+      }
       if (!reply.is(Errc::moved) && !reply.is(Errc::outcome_unknown)) {
         co_return Error{in_doubt ? Errc::outcome_unknown : reply.error().code, reply.error().detail};
       }
@@ -53,6 +56,7 @@ class LeaderLink {
   std::set<NodeId> overridden_;  // Those last dialled by hearsay, which may be older than the cache.
   std::function<bool()> leading_;
   HostId leader_ = kNoHost;
+  std::optional<Instant> heard_at_;  // From a host that led.
   uint64_t turn_ = 0;
   Signal found_;
   Scope search_;

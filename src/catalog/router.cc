@@ -8,7 +8,7 @@ constexpr Duration kFirstResend = 500ms;
 constexpr Duration kLongestPause = 50ms;
 constexpr Duration kTroubleLifetime = 1s;
 constexpr Duration kLongestInquiryGap = 1s;
-constexpr Duration kTooShortToTell = 1s;
+constexpr Duration kTooShortToTell = 1s, kLongSilence = 3 * kLongestInquiryGap;
 constexpr uint32_t kFreeRedirects = 3;
 constexpr size_t kMaxInquiries = 4096;
 
@@ -21,6 +21,7 @@ Router::Router(Rpc& rpc) : rpc_(rpc), env_(rpc.env()), changed_(env_) {
     if (shard.leader != rpc_.self()) askers_[from] = {shard.id, shard.leader, env_.now()};
   });
   rpc_.on<Located>([this](HostId from, const Located& located) {
+    last_heard_[from] = env_.now();
     if (suspects_.erase(from) != 0) changed_.notify();
     for (const ShardInfo& shard : located.shards) learn(shard);
     const auto inquiry = inquiries_.find(located.troubled);
@@ -100,6 +101,10 @@ Task<> Router::watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<voi
   for (;; co_await changed_.wait_until(env_.now() + kWatchPeriod)) {
     locate_here(errand.key);
     if (map_.at(errand.key).shard.leader != errand.asked) break;
+    if (env_.now() > errand.gives_up && env_.now() > last_heard_[errand.asked] + kLongSilence) {
+      errand.deadline = env_.now();
+      break;
+    }
     locate(errand.key, kWatchPeriod / 2);
     if (env_.now() < resend_at) continue;
     errand.in_doubt = true;
@@ -141,7 +146,9 @@ Task<bool> Router::find_leader(Errand& errand) {
     locate(errand.key, pause / 2);
     co_await changed_.wait_until(std::min(errand.deadline, env_.now() + pause));
   }
-  co_return env_.now() < errand.deadline;
+  // A leader that was at work for so long has not been missed.
+  if (env_.now() > errand.asked_at + kLongestAtALeader) errand.gives_up = env_.now() + kRequestTime;
+  co_return env_.now() < std::min(errand.deadline, errand.gives_up);
 }
 
 Error Router::out_of_time(const Errand& errand) {
@@ -150,16 +157,19 @@ Error Router::out_of_time(const Errand& errand) {
   const Errc code = errand.in_doubt ? Errc::outcome_unknown : Errc::unavailable;
   if (shard.epoch == 0) return {code, "this node has not yet heard from the catalogue"};
   if (cause.empty()) cause = inquiries_[shard.id].trouble;
+  const bool troubled = !cause.empty();
   const bool had_little_time = errand.deadline < errand.began + kTooShortToTell;
   // The deadline cuts a try short.
   if (cause.empty() && !(had_little_time && errand.tries <= 1)) cause = errand.excuse;
   // Nothing speaks against the majority if the call had little time, or its leader is still at work on it.
   const std::optional<Instant> heard = inquiries_[shard.id].leader_heard_at;
-  const bool at_work =
-      errand.tries <= 1 && (errand.asked == rpc_.self() || (heard && env_.now() < *heard + kTroubleLifetime));
-  if (cause.empty() && leader_for(errand.key) != kNoHost && (at_work || had_little_time))
+  const bool answers = errand.asked == rpc_.self() || (heard && env_.now() < *heard + kTroubleLifetime);
+  const bool is_led = !troubled && leader_for(errand.key) != kNoHost;
+  if (cause.empty() && is_led && ((answers && errand.tries <= 1) || had_little_time))
     return fail(code, "the request ran out of time while it waited for shard {}", shard.id);
   ++outages_;
+  if (is_led && answers && !cause.empty())
+    return fail(code, "the request ran out of time while it waited for shard {}: {}", shard.id, cause);
   std::string nodes;
   for (const HostId host : shard.replicas) nodes += fmt::format(" {}", node_of(host));
   return fail(code, "shard {} has no leader that answers; it needs a majority of nodes{}{}{}", shard.id,

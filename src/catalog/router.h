@@ -50,6 +50,7 @@ class Router {
   // At the deadline the error names the shard: Errc::unavailable if no try can have been acted on, and
   // Errc::outcome_unknown otherwise. An error from the leader also becomes outcome_unknown if it is
   // `overloaded`, `unavailable` or `disk_full` and an earlier try may have been acted on.
+  // However late the deadline, it looks for a leader for only kRequestTime.
   // A leader on this host is called directly, and must answer within kLongestLocalCall.
   template <class Request>
   Task<Result<typename Request::Reply>> call(Request request, Instant deadline) {
@@ -57,6 +58,7 @@ class Router {
     Errand errand{request.key, env_.now(), deadline};
     do {
       errand.asked = leader_for(errand.key);
+      if (errand.tries > 0) errand.asked_at = env_.now();
       if (errand.asked == kNoHost) continue;
       if constexpr (requires { request.witness; }) {
         if (witness_ && errand.asked != rpc_.self() && request.needs_witness())
@@ -134,6 +136,7 @@ class Router {
     Key key = 0;
     Instant began, deadline;
     HostId asked = kNoHost;
+    Instant asked_at = began, gives_up = began + kRequestTime;
     uint32_t tries = 0;
     bool in_doubt = false;  // Some try may have been acted on.
     std::string excuse;     // The last one given.
@@ -211,7 +214,7 @@ class Router {
   std::function<std::optional<Witness>(GroupId)> witness_;
   std::set<HostId> suspects_;  // Until they answer a Locate.
   std::map<GroupId, Inquiry> inquiries_;
-  std::map<HostId, Instant> next_inquiry_;
+  std::map<HostId, Instant> next_inquiry_, last_heard_;
   std::map<HostId, Asker> askers_;
   Duration inquiry_gap_{};  // To one host, about whichever shard.
   Signal changed_;

@@ -15,6 +15,29 @@ void for_each_cell(const Map& map, const GridBox& area, KeyRange within, Visit v
   }
 }
 
+// What a request may take beyond kRequestTime, since it must ask every shard of the areas. One that can ask
+// only a few at once counts each several times. A shard without a leader still ends it as soon as any other.
+inline Duration time_for_shards(const Context& context, std::span<const GridBox> areas, size_t weight = 1) {
+  constexpr size_t kMost = kOrdinaryShards + kMostTimeForShards / kTimePerShard;
+  const size_t all = weight * context.router.map().cells().size();
+  if (all <= kOrdinaryShards) return 0s;
+  const size_t enough = std::min(all, kMost);
+  size_t shards = 0;
+  for (const GridBox& area : areas) {
+    if (area.contains(kWholeMap)) shards = enough;
+    if (shards >= enough) break;
+    for_each_cell(context.router, area, {}, [&](Key /*key*/, KeyRange /*cell*/) {
+      charge(100ns);
+      return (shards += weight) < enough;
+    });
+  }
+  return kTimePerShard * static_cast<int64_t>(std::clamp(shards, kOrdinaryShards, kMost) - kOrdinaryShards);
+}
+
+inline Duration time_for_shards(const Context& context, const GridBox& area, size_t weight = 1) {
+  return time_for_shards(context, {&area, 1}, weight);
+}
+
 // Sends the request to every shard that touches the areas. A reply's `end` says how far its shard reaches,
 // so an outdated map leaves no gap, though a shard may be asked twice.
 template <class Request, class Reply = typename Request::Reply>

@@ -152,8 +152,7 @@ Task<Result<std::vector<FeedEntry>>> fetch_changes(Reader& reader, const Reads& 
 }  // namespace
 
 Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed feed) {
-  const Instant deadline = context.deadline();
-  Reader reader(context, deadline, &session);
+  Reader reader(context, context.deadline(), &session);
   Reads reads;
   std::vector<GridBox> areas;
   Meter meter(context.env);
@@ -164,6 +163,8 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
     if (std::ranges::count(areas, read->area()) == 0) areas.push_back(read->area());
     query = read->query();
   }
+  reader.allow_time_for(areas);
+  const Instant deadline = reader.deadline();
   context.clock.observe(session.token.value_or(kNever));
   FeedCursor cursor = CO_TRY(co_await starting_point(context, reader, feed, areas));
 

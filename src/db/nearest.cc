@@ -142,6 +142,7 @@ class Seeker {
   Task<Result<Answer>> run() {
     const size_t widest = widest_wave(read_.query(), kWidestWave);
     Meter meter(context_.env);
+    bool in_haste = false;  // Every wave is then as wide as can be.
     for (size_t wave = 1;;) {
       if (meter.spent()) {
         CO_TRY(co_await reader_.pause());
@@ -150,9 +151,11 @@ class Seeker {
       const double edge = metres_up_to(podium_.horizon().key), radius = std::min(radius_, edge);
       const Areas areas = areas_within(radius);
       std::vector<Unheard> unheard = co_await unheard_in(areas, radius, meter);
-      if (reader_.is_short_of_time(std::exchange(wave_began_, context_.env.now())) &&
-          ends_early(unheard, areas, radius))
-        break;
+      if (reader_.is_short_of_time(std::exchange(wave_began_, context_.env.now()))) {
+        if (ends_early(unheard, areas, radius)) break;
+        reader_.go_on();
+        in_haste = true;
+      }
       if (unheard.empty() && radius < edge && areas.front() != read_.area()) {
         radius_ = std::max(kGrowth * radius_, kFirstRadius);
         if (!podium_.answer().next) wave = 1;  // The first rows spare the other shards most of their work.
@@ -162,7 +165,8 @@ class Seeker {
       } else if (unheard.empty()) {
         break;
       } else {
-        const size_t count = wave < widest ? wave : std::max(wave, unheard.size() / kShareOfARound);
+        const size_t share = in_haste ? unheard.size() : unheard.size() / kShareOfARound;
+        const size_t count = wave < widest ? wave : std::max(wave, share);
         const auto last = unheard.begin() + static_cast<ptrdiff_t>(std::min(count, unheard.size()));
         std::ranges::partial_sort(unheard, last, {},
                                   [](const Unheard& one) { return std::pair(one.steps, one.key); });
@@ -376,7 +380,10 @@ class Seeker {
   // A pin may keep history in only a part of a shard, and only now is it known which part matters. An
   // ordinary read of that fails unless it is kept. Then it was kept before, too.
   Task<Status> check_history() {
-    Query query = nearer_than(read_, edge_of(podium_.answer(), limit_));
+    // Whether a full page is the last is not known either. The next one will tell.
+    Answer& answer = podium_.answer();
+    answer.next = edge_of(answer, limit_);
+    Query query = nearer_than(read_, answer.next);
     query.ids_only = true;
     const Predicate circle = CO_TRY(read_.with(std::move(query)));
     CO_TRY(co_await count_matches(reader_, circle, view_));

@@ -331,6 +331,13 @@ Status Reader::check_wanted(Duration grace) const {
   return Error{Errc::unavailable, "the request has more to read than it has time for"};
 }
 
+void Reader::allow_time_for(const Predicate& read) {
+  if (read.query().id) return;
+  deadline_ += time_for_shards(context_, read.area(), kWidestWave / widest_wave(read.query(), kWidestWave));
+}
+
+void Reader::allow_time_for(std::span<const GridBox> areas) { deadline_ += time_for_shards(context_, areas); }
+
 Task<Result<Predicate>> Reader::compile(Query query) {
   const bool aside = is_too_long(env(), Predicate::cost_to_compile(query));
   Task<Result<Predicate>> compiled = context_.compiler.compile(std::move(query));
@@ -365,7 +372,7 @@ Task<Status> Reader::settle(Judge& judge, FunctionRef<void()> step) {
 bool Reader::is_short_of_time(Instant began) const {
   constexpr Duration kForTheRest = kRequestTime / 4;
   const Instant now = context_.env.now();
-  return now + 2 * (now - began) + kForTheRest > deadline_;
+  return now + 2 * (now - began) + kForTheRest > page_ends_;
 }
 
 Task<Status> Reader::pause() {

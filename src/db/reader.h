@@ -70,6 +70,11 @@ class Reader {
   [[nodiscard]] Env& env() const { return context_.env; }
   [[nodiscard]] const Context& context() const { return context_; }
   [[nodiscard]] Instant deadline() const { return deadline_; }
+  // Moves the deadline, if the read has very many shards. A page still ends as early as before, if it can.
+  void allow_time_for(const Predicate& read);
+  void allow_time_for(std::span<const GridBox> areas);
+  // For a page that is short of time, and cannot end where it is.
+  void go_on() { page_ends_ = std::min(deadline_, env().now() + kRequestTime); }
   // These may wait for another thread, but no longer than the request has.
   Task<Result<Predicate>> compile(Query query);
   Task<Result<std::shared_ptr<const QuerySet>>> index(std::vector<Query> queries);
@@ -136,6 +141,7 @@ class Reader {
 
   const Context& context_;
   Instant deadline_;
+  Instant page_ends_ = deadline_;
   const Session* session_;
   size_t whole_batch_ = 8;
   bool in_batch_ = false;  // Of several items, so that a fetch can be repeated with fewer.

@@ -110,9 +110,11 @@ Task<Status> await_snapshot(const Context& context, Timestamp snapshot) {
 
 Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, Session& session,
                                Search search) {
-  const Instant deadline = context.deadline();
-  Reader reader(context, deadline, &session);
+  Reader reader(context, context.deadline(), &session);
   const Predicate read = CO_TRY(co_await reader.compile(std::move(search.query)));
+  const Instant last_for_room = reader.deadline();
+  reader.allow_time_for(read);
+  const Instant deadline = reader.deadline();
   const auto query_hash = [&] { return hash64(encode(read.query()), search.workspace); };
 
   Cursor cursor;
@@ -147,7 +149,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     view.compact = (search.compact || afar) && context.catalog.format() >= 2;
     PageRoom room(context, session);
     const LeapWatch clock(context);
-    Result<Answer> found = co_await room.fill(deadline, [&](size_t& bytes) -> Task<Result<Answer>> {
+    Result<Answer> found = co_await room.fill(last_for_room, [&](size_t& bytes) -> Task<Result<Answer>> {
       Result<Answer> page = co_await read_page(reader, read, view, cursor.from, search.limit, room);
       if (page) bytes = page->rows.size();
       co_return std::move(page);

@@ -27,6 +27,7 @@ class SharedRound {
       ++begun_;
       const Result<Timestamp> answer = co_await round();
       if (!answer) co_return failure_ = answer.error();
+      failure_ = too_slow();
       answer_ = *answer;
       answered_ = begun_;
     }
@@ -34,10 +35,14 @@ class SharedRound {
   }
 
  private:
+  static Error too_slow() {
+    return {Errc::unavailable, "the request ran out of time while it waited for every shard to answer"};
+  }
+
   uint64_t begun_ = 0, answered_ = 0;
   bool running_ = false;
   Timestamp answer_{};
-  Error failure_{Errc::unavailable, "a shard does not answer"};
+  Error failure_ = too_slow();
   Signal ended_;
 };
 

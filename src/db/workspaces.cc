@@ -59,6 +59,7 @@ Task<Result<Workspace>> Workspaces::open(Session& session, Workspace workspace, 
   if (!workspace.reviewers.empty()) CO_TRY(co_await require_review_format(context_));
   workspace.id = context_.env.random().next() | 1;
   workspace.owner = session.user;
+  deadline += time_for_shards(context_, scope.box && !scope.projected ? to_grid(*scope.box) : kEverywhere);
   const Result<Workspace> opened = co_await create(session, workspace, scope, retry_key, deadline, first);
   if (opened || retry_key.empty() || opened.is(Errc::outcome_unknown)) co_return opened;
 
@@ -323,7 +324,8 @@ Task<Result<std::vector<Dependency>>> Workspaces::dependencies(Session& session,
   const Draft draft =
       CO_TRY(co_await Draft::read_open({context_, deadline}, session, id, present_for(session)));
   advance(session, draft.at());
-  std::map<RowKey, Query> reads = CO_TRY(co_await draft.reads(context_, deadline));
+  std::map<RowKey, Query> reads =
+      CO_TRY(co_await draft.reads(context_, deadline + time_for_shards(context_, draft.record.extent)));
   std::vector<Dependency> dependencies;
   dependencies.reserve(reads.size());
   for (auto& [row, query] : reads) dependencies.push_back({dependency_id(row), std::move(query)});

@@ -17,4 +17,8 @@ inline constexpr Duration kStarvation = kLongestHold - 1s;
 inline constexpr Duration kLongestAtALeader = kAnswerWithin / 2;
 inline constexpr Duration kVoteWait = 1s;  // The longest that a vote waits for anything in its way.
 
+// A request that must ask more shards than these has more time: see time_for_shards().
+inline constexpr size_t kOrdinaryShards = 256;
+inline constexpr Duration kTimePerShard = 20ms, kMostTimeForShards = 100s;
+
 }  // namespace varde

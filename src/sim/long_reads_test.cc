@@ -74,6 +74,43 @@ TEST_F(LongReads, TheReceiptOfAShortPageByDistanceEndsAtTheLastFeature) {
   EXPECT_EQ(stage_.commit(1, {after_it}, {first.document.receipt, second.document.receipt}).status, 200);
 }
 
+// These cannot end early, and take longer than other requests may.
+class WideRequests : public LongReads {
+ protected:
+  Answered ask_from_afar(HttpRequest request) {
+    stage_.for_each_env([](SimEnv& env) { env.send_delay = 150ms; });
+    const Result<HttpResponse> reply = *stage_.cluster.run(stage_.cluster.send(0, std::move(request), 2min));
+    return {reply->status, *check::parse_document(reply->body), reply->body};
+  }
+
+  const std::string count_ = check::items_target({.counted = true}, 1);
+};
+
+TEST_F(WideRequests, ACountTakesTheTimeThatItsShardsNeed) {
+  EXPECT_THAT(ask_from_afar(check::get(count_)).body,
+              testing::HasSubstr(fmt::format(R"("count":{},)", ids_.size())));
+}
+
+TEST_F(WideRequests, ASearchByDistanceInABoxGoesOn) {
+  const std::string target = check::items_target({.area = check::Area{0, 0, 60, 50}}, 10'000) + "&near=0,0";
+  Ids found;
+  for (Answered page{.document = {.next = target}}; !page.document.next.empty();) {
+    page = ask_from_afar(check::get(page.document.next));
+    ASSERT_EQ(page.status, 200) << page.body;
+    for (const auto& [id, item] : page.document.features) found.push_back(id);
+  }
+  EXPECT_THAT(found, testing::UnorderedElementsAreArray(ids_));
+}
+
+TEST_F(WideRequests, EndAsSoonAsOthersWithoutAMajority) {
+  for (const NodeId node : {2, 3}) stage_.cluster.node(node).pause(true);
+  const Duration began = stage_.world.now();
+  const Answered count = stage_.ask(1, check::get(count_));
+  EXPECT_EQ(count.status, 503);
+  EXPECT_THAT(count.body, testing::HasSubstr("needs a majority"));
+  EXPECT_LT(stage_.world.now() - began, 10s);
+}
+
 TEST(OldReceipts, AreRenewedSideBySide) {
   Stage stage({.nodes = 5});
   const check::Write house = house_in(town(0));
