@@ -91,6 +91,7 @@ One file for each key decision: the problem, the options with their figures, and
 ## Testing
 
 - [Simulation and the history checker](simulation.md)
+- [Checks that had been loosened](loosened-checks.md)
 - [Checking the promises from outside](independent-check.md)
 - [What the fixes of 0.3.0 cost on the mix](cost-of-the-fixes.md)
 - [What outside input could do to a node](outside-input.md)

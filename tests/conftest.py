@@ -11,6 +11,17 @@ from cluster import Cluster, varde
 from service import Service
 
 CRASH = re.compile(r"^.*(check failed|Sanitizer|runtime error:|terminate called).*$", re.MULTILINE)
+# What `make test` cannot provide: outside data, QGIS, a guest image, namespaces and PROJ's grids.
+FAIR_SKIP = re.compile(r"test data|is missing|make test-qgis|GUEST_IMAGE|namespace|PROJ cannot")
+
+
+def pytest_sessionfinish(session: pytest.Session) -> None:
+    """Any other skip fails the run, so that a missing browser or library does not pass unseen."""
+    reporter = session.config.pluginmanager.get_plugin("terminalreporter")
+    for report in reporter.stats.get("skipped", []) if reporter else []:
+        if not FAIR_SKIP.search(report.longrepr[2]):
+            reporter.write_line(f"\n{report.nodeid} must not be skipped. {report.longrepr[2]}")
+            session.exitstatus = pytest.ExitCode.TESTS_FAILED
 
 
 @contextmanager

@@ -1,20 +1,25 @@
 """Real processes under `varde check` while they are killed, paused, cut off and robbed of their disks."""
 
 import json
+import random
 import re
 import shutil
+import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import permutations
 from pathlib import Path
 from typing import Self
 
+import pyproj
 import pytest
 import requests
-from cluster import Cluster, Node, varde
+from cluster import VARDE, Cluster, Node, varde
 from faults import SECONDS, SEED, WINDOW, Troublemaker, checked
 from machines import Machine, await_service, machines, repeated_in_namespaces
+from service import Service, point
 
 
 class Nemesis(Troublemaker[Node]):
@@ -144,6 +149,46 @@ def test_promises_hold_with_tls_and_accounts(make_cluster, tmp_path, monkeypatch
     monkeypatch.setenv("VARDE_TOKEN", (cluster.dir / "tls/root.token").read_text().strip())
     with checked(cluster.nodes, tmp_path):
         Nemesis(cluster, tmp_path).rage([Nemesis.kill, Nemesis.pause])
+
+
+def test_imports_projections_and_roles_hold_under_faults(make_cluster, tmp_path, monkeypatch):
+    cluster = make_cluster(nodes=3, tls=True, shard_features=2000)
+    for name in ("VARDE_CA", "REQUESTS_CA_BUNDLE"):
+        monkeypatch.setenv(name, str(cluster.dir / "tls/ca.crt"))
+    monkeypatch.setenv("VARDE_TOKEN", (cluster.dir / "tls/root.token").read_text().strip())
+    token = varde("account", "add", "--url", cluster.url, "--role=reader", "kari").stdout.strip()
+    readers = [Service(node.url) for node in cluster.nodes]
+    for reader in readers:
+        reader.http.headers["Authorization"] = f"Bearer {token}"
+    dice, places, refusals = random.Random(SEED), [], []
+    to_degrees = pyproj.Transformer.from_crs(25833, "OGC:CRS84").transform
+
+    def feed(process):
+        for _ in range(1000):
+            place = dice.uniform(2e5, 4e5), dice.uniform(66e5, 68e5)
+            print(json.dumps(point(*place, n=len(places))), file=process.stdin, flush=True)
+            places.append(to_degrees(*place))
+
+    command = [VARDE, "import", "--url", cluster.url, "--collection=wells", "--crs=EPSG:25833", "-"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as process, ThreadPoolExecutor() as pool:
+        feed(process)
+        rage = pool.submit(Nemesis(cluster, tmp_path).rage, [Nemesis.kill, Nemesis.pause])
+        while not rage.done():
+            feed(process)
+            with suppress(requests.ConnectionError):
+                reply = dice.choice(readers).call(
+                    "POST", "/collections/wells/items", None, json=point(11, 60)
+                )
+                refusals.append(reply.status_code)
+            time.sleep(0.3)
+        rage.result()
+    assert process.returncode == 0
+    assert 403 in refusals and set(refusals) <= {403, 503}
+    for reader in readers:
+        for west, south, east, north in (0, 50, 20, 70), (10.5, 60, 12, 60.7):
+            found = reader.features("wells", bbox=f"{west},{south},{east},{north}")
+            inside = [n for n, (x, y) in enumerate(places) if west <= x <= east and south <= y <= north]
+            assert sorted(each["properties"]["n"] for each in found) == inside
 
 
 def test_a_coordinator_that_never_returns_leaves_nothing_locked(make_cluster, tmp_path):

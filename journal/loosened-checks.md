@@ -1,0 +1,29 @@
+# Checks that had been loosened
+
+A review of 0.2.0 listed nine places where a test had been made to accept more, and three followed with the first fixes of 0.3.0.
+
+| The check | Now |
+| --- | --- |
+| The simulator steered around old disks and lost nodes | See [the restart rule](restart-rule.md) and [testing.md](../docs/testing.md#the-simulator) for what it plays |
+| "Sent a new field too early" could not fire, and upgrade seeds were never calm | It judges format 3. Without faults, three or more nodes are upgraded by planned stops, and no request may fail. Those seeds also count, search by distance, review and approve |
+| Any 429 was accepted | In calm seeds with 64 MB a node, only after a wait of 5 s. With less memory a node rightly says at once that its disk is behind |
+| A 410 was excused after half the window | Only after the whole window, or two thirds of it between a cursor's pages |
+| A test of features larger than the memory had more memory, and a loader repeated without a key | Both are as they were |
+| Nulls had left the workload | Whole features store nulls and leave fields out. Reads and receipts must tell the two apart; merges and reverts take them for equal, as documented |
+| A retried search by distance in a workspace need not be complete | It must be. Only the edit is then given up, since a late try may record a wider circle |
+| Never played under faults | Seeds play `track`, receipts in workspaces, and approval with history, reverts and upgrades. A test on real processes has import, a projection and a role |
+| Skipped tests were silent | A skip fails the run, unless it is for outside data, QGIS, a guest image, namespaces or PROJ's grids |
+| Any 410 for a deleted collection's workspace, or any `collection-deleted` during an upgrade | Only if a deletion overlapped the workspace. A 200 is wrong if one was acknowledged before the commit |
+| Any 409 without a clash, under approval | Only if a feature that the workspace wrote has changed since its base |
+
+## Rightly so
+
+- **A run with an outcome that was never learned is not replayed.** The replay needs every commit. The run fails for "progress", so nothing passes by it.
+- **Recovery is timed only from the last fault.** While faults overlap no time is promised. `River.*` and `LeaderDeath.*` time single faults.
+- **Two test files repeat a 429.** `test_rules.py` does so only for "as fast as its disk allows", after its own huge commits on 256 MB nodes. `test_neighbours.py`
+  overloads its nodes on purpose. Both refusals are documented, write nothing and ask for a repeat.
+
+## What the stricter checks found
+
+The whole window, the causes of 429 and calm upgrades held at once, in 4,000 seeds. The wider workload moved every seed, and five then failed:
+a page by distance without its `next` link, a revert that landed a change which it had not listed, and three stalls after lost disks. `bugs/` has them.
