@@ -329,3 +329,25 @@ def test_a_restored_cluster_keeps_requirements_reviewers_and_approvals(make_clus
     kari.commit(insert(deeds, point(3, 3)), status=403)
     assert is_denied(kari.visit(denied)) and len(ola.visit(denied).get("/changes")["changes"]) == 1
     kari.visit(approved).post("/commit")
+
+
+@pytest.mark.parametrize("history", [0, 3600])
+@pytest.mark.parametrize("merges", [False, True])
+def test_history_names_no_approver_for_a_write_that_was_not_shown(staff, history, merges):
+    deeds = staff.kari.collection(historySeconds=history)
+    saved, changed = staff.kari.add(deeds, point(1, 1, a=1), point(2, 2, a=1))
+    edit = staff.kari.workspace(reviewers=["ola"])
+    edit.commit(update(deeds, changed, a=2), update(deeds, saved, a=1))
+    ola = staff.ola.visit(edit)
+    ola.post("/approval", {"shown": ola.get("/changes")["shown"]})
+    if merges:
+        staff.kari.commit(update(deeds, saved, b=1))
+    commit = edit.post("/commit")["commit"]
+
+    def approvers_of(id):
+        versions = staff.kari.get(f"/collections/{deeds}/items/{id}/history")["versions"]
+        return [version["approver"] for version in versions if "approver" in version]
+
+    assert approvers_of(saved) == []
+    assert approvers_of(changed) == ["ola"]
+    assert staff.kari.get(f"/commits/{commit}")["approvers"] == ["ola"]

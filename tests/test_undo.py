@@ -260,3 +260,33 @@ def test_what_can_be_reverted_beyond_the_recent_window(make_cluster):
     answer(undo, "mine")
     undo.post("/commit")
     assert live.item(plain, a)["properties"] == {"n": 0}
+
+
+def test_reverting_an_expired_commit_does_not_revert_another(own_map):
+    live = own_map
+    brief, lasting = live.collection(), live.collection(historySeconds=3600)
+
+    def in_the_past():
+        """Transactions that rest on a read which was overwritten commit just after that read."""
+        marks = live.collection()
+        receipt = live.search(marks, bbox="0,0,0.01,0.01")["receipt"]
+        live.add(marks, point(0.005, 0.005))
+        batches = [[lasting], [brief], [brief, lasting]]
+        replies = [
+            live.commit(*(insert(name, point(0.005, 0.005)) for name in names), reads=[receipt], status=None)
+            for names in batches
+        ]
+        return all("commit" in reply for reply in replies) and replies
+
+    kept, expiring, mixed = wait_until(in_the_past)
+    assert kept["commit"] not in (expiring["commit"], mixed["commit"])
+    outlast_window(live)
+    for reply in (expiring, mixed):
+        live.post(f"/commits/{reply['commit']}/revert", status=410)
+    assert [one["id"] for one in revert(live, kept["commit"]).get("/changes")["changes"]] == kept["ids"]
+
+
+def test_a_revert_that_only_brings_back_a_null_lists_it(live, roads):
+    (road,) = live.add(roads, point(1, 1, name=None))
+    undo = revert(live, live.commit(update(roads, road, name=None))["commit"])
+    assert [one["mine"]["properties"] for one in undo.get("/changes")["changes"]] == [{"name": None}]

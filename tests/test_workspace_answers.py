@@ -141,3 +141,40 @@ def test_a_condition_holds_until_the_commit(live, roads, road, query, status):
     edit.call("PATCH", path + query, 204, json={"properties": {"lanes": 3}}, headers={"If-Match": etag})
     live.commit(update(roads, road, surface="gravel"))
     edit.post("/commit", status=status)
+
+
+@pytest.mark.parametrize("at_once", [False, True])
+@pytest.mark.parametrize("is_taken", [False, True])
+def test_a_name_that_was_written_and_deleted_clashes_with_a_colleagues_feature(live, at_once, is_taken):
+    roads, edit = live.collection(ids="client"), live.workspace()
+    writes = [{**insert(roads, point(1, 1) | {"id": "e6"}), "op": "upsert"}, delete(roads, "e6")]
+    for batch in [writes] if at_once else [[write] for write in writes]:
+        edit.commit(*batch)
+    assert edit.get("/changes")["changes"] == []
+    if is_taken:
+        live.add(roads, point(2, 2) | {"id": "e6"})
+        listing = edit.post("/commit", status=409)
+        assert [(one["id"], one["change"]) for one in listing["conflicts"]] == [("e6", "inserted")]
+        rebase(edit, listing, others="merge")
+    edit.post("/commit")
+    assert live.ids(roads) == ["e6"] * is_taken
+    live.get(f"/collections/{roads}/items/e6/history", 200 if is_taken else 404)
+
+
+def test_a_receipt_stands_after_a_field_is_cleared_and_set_back(live, roads):
+    (road,) = live.add(roads, point(1, 1, speed=50, name="Storgata"))
+    page = live.search(roads, bbox="0,0,2,2")
+    for speed in (None, 50):
+        live.commit(update(roads, road, speed=speed))
+    assert live.features(roads) == page["features"]
+    # A write to what was read cannot be ordered before the two changes.
+    live.commit(update(roads, road, lanes=2), reads=[page["receipt"]])
+    live.commit(update(roads, road, lanes=3), reads=[page["receipt"]], status=409)
+
+
+def test_tracked_fields_that_are_reordered_beside_another_change_do_not_clash(live, roads, road):
+    edit = live.workspace(track={"fields": ["lanes", "surface"]})
+    assert edit.ids(roads) == [road]
+    for lanes in (None, 2):
+        live.commit(update(roads, road, lanes=lanes, name="Storgata"))
+    assert edit.get("/conflicts")["conflicts"] == []

@@ -89,7 +89,8 @@ def test_a_keyed_commit_that_was_too_large_stays_refused(live, roads):
     edit.post("/commit")
 
 
-def test_a_commit_that_merges_very_much_does_not_move_the_base(live, roads):
+def test_a_commit_that_merges_very_much_does_not_move_the_base(own_map):
+    live, roads = own_map, "roads"
     ids = live.add(roads, *(point(n, 1, text="x" * 2_000_000) for n in range(2)))
     edit = live.workspace()
     base = edit.get("")["base"]
@@ -101,7 +102,8 @@ def test_a_commit_that_merges_very_much_does_not_move_the_base(live, roads):
         assert live.item(roads, id)["properties"] == {"text": "x" * 2_000_000, "a": 1, "b": 1}
 
 
-def test_thousands_of_merges_land_where_they_have_moved_and_can_be_reverted(live, roads):
+def test_thousands_of_merges_land_where_they_have_moved_and_can_be_reverted(own_map):
+    live, roads = own_map, "roads"
     ids = live.add(roads, *(point(n / 1000 - 60, -40, lanes=1) for n in range(9000)))
     edit = live.workspace()
     base = edit.get("")["base"]
@@ -118,3 +120,26 @@ def test_thousands_of_merges_land_where_they_have_moved_and_can_be_reverted(live
     undo = live.post(f"/commits/{commit}/revert", {}, 201)["id"]
     live.post(f"/workspaces/{undo}/commit")
     assert (lanes_in("-61,-41,-50,-39"), lanes_in("59,39,70,41")) == ([], [1] * 9000)
+
+
+@pytest.mark.parametrize(("patches", "size"), [(40, 1), (4, 300_000)], ids=["often", "large"])
+def test_a_feature_that_was_patched_often_merges_with_another_field(live, roads, patches, size):
+    (id,) = live.add(roads, point(1, 1, a=0, b=0, text="x" * size))
+    edit = live.workspace(track={"fields": ["a"]})
+    assert edit.ids(roads, bbox="0,0,2,2") == [id]
+    for n in range(patches):
+        edit.commit(update(roads, id, a=n))
+    live.commit(update(roads, id, b=1))
+    edit.post("/commit")
+    assert live.item(roads, id)["properties"] == {"a": patches - 1, "b": 1, "text": "x" * size}
+
+
+def test_a_search_that_saw_one_of_very_many_states_is_protected(live, roads):
+    (id,) = live.add(roads, point(1, 1, b=0))
+    edit = live.workspace()
+    edit.commit(move(roads, id, 50, 50))
+    assert edit.ids(roads, bbox="49,49,51,51", filter="b=1") == []
+    for n in range(80):
+        edit.commit(move(roads, id, 2, n / 100))
+    live.commit(update(roads, id, b=1))
+    assert [one["id"] for one in edit.post("/commit", status=409)["conflicts"]] == [id]

@@ -1,8 +1,10 @@
 """What `track` makes a workspace depend on."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import pytest
 from cluster import wait_until
-from service import Service, point, update
+from service import Service, line, point, update
 
 UTM = "http://www.opengis.net/def/crs/EPSG/0/25833"
 
@@ -65,3 +67,18 @@ def test_an_old_base_is_read_inside_the_bbox_though_the_tracked_area_is_wider(ma
     assert edit.ids(roads, filter="S_INTERSECTS(geometry, BBOX(5.45, 60.4, 5.6, 60.6))") == [id]
     live.add(roads, point(5.2, 60.5))
     assert live.add(roads, point(5.8, 60.8)) == clashes(edit)
+
+
+def test_a_hold_delays_only_the_fixes_to_a_large_feature_that_clash(live):
+    rivers = live.collection(ids="client")
+    vertices = ((10 + n * 1e-5, 60 + n * n % 997 * 1e-6) for n in range(30_000))
+    live.add(rivers, line(*vertices, name="old", width=1) | {"id": 1})
+    edit = live.workspace(track={"fields": ["width"]})
+    assert edit.ids(rivers, bbox="9,59,11,61") == [1]
+    edit.post("/hold")
+    live.commit(update(rivers, 1, name="new"))
+    with ThreadPoolExecutor() as pool:
+        clashing = pool.submit(Service(live.url).commit, update(rivers, 1, width=2))
+        assert not wait([clashing], timeout=0.3).done  # So the first did not wait out the hold.
+        commit = edit.post("/commit")["commit"]
+        assert clashing.result()["commit"] > commit

@@ -80,7 +80,11 @@ class Workspace {
                                   Write{Write::Op::update, ref, *result, result->differences(*replayed)});
       }
     }
-    // What the workspace made and then deleted again is no longer its concern.
+    // What the workspace made and then deleted again clashes once with another's feature of that name.
+    for (const auto& [ref, writes] : writes_) {
+      if (cancels_out(ref)) cancelled_.insert(ref);
+    }
+    for (const auto& [ref, clash] : rebase.listed) cancelled_.erase(ref);
     std::erase_if(writes_, [&](const auto& entry) { return cancels_out(entry.first); });
     base_ = rebase.base;
     std::erase_if(writes_, [&](const auto& entry) { return cancels_out(entry.first); });
@@ -237,7 +241,8 @@ class Workspace {
       return affects(query, ref, at, 0) ||
              (writes_.contains(ref) && std::ranges::any_of(writes_.at(ref), after));
     };
-    if (!overwritten(ref, at) && std::ranges::none_of(dependencies_, affected)) {
+    const bool is_taken = cancelled_.contains(ref) && timeline_.life(ref).at(at);
+    if (!overwritten(ref, at) && !is_taken && std::ranges::none_of(dependencies_, affected)) {
       report("conflicts", "it needlessly listed " + change_of(ref, at));
     }
     const Image &base = timeline_.life(ref).at(base_), &theirs = timeline_.life(ref).at(at);
@@ -265,6 +270,7 @@ class Workspace {
   Timestamp base_;
   size_t steps_ = 0;
   std::map<Ref, std::vector<std::pair<size_t, Write>>> writes_;
+  std::set<Ref> cancelled_;  // Made and deleted again before a rebase.
   std::vector<Dependency> dependencies_;
   std::optional<Approval> approval_;  // The last, unless it has written since.
 };

@@ -10,13 +10,19 @@ namespace {
 
 constexpr size_t kMostEarlierStates = 32, kMostEarlierBytes = 256 << 10;
 
-Edit next_edit(const Lookup& was, const FieldSet& fields, const std::optional<Bytes>& image) {
+Edit next_edit(const Lookup& was, const FieldSet& fields, const std::optional<Bytes>& image, Format format) {
   Edit edit{.fields = fields, .mergeable = !fields.all};
   if (!was.edit || !was.image || !image || fields.all) return edit;
   Edit old = decode_trusted<Edit>(was.edit->feature().payload());
-  edit.mergeable =
-      old.mergeable && old.earlier.size() < kMostEarlierStates && was.edit->bytes.size() < kMostEarlierBytes;
+  const bool is_full =
+      old.earlier.size() >= kMostEarlierStates || was.edit->bytes.size() >= kMostEarlierBytes;
+  edit.mergeable = old.mergeable && (!is_full || format >= 3);
   if (!edit.mergeable) return edit;
+  edit.forgotten = old.forgotten;
+  if (is_full) {
+    for (const auto& [written, state] : std::exchange(old.earlier, {}))
+      edit.forgotten = Feature(state).box().merged(edit.forgotten.value_or(Feature(state).box()));
+  }
   edit.earlier = std::move(old.earlier);
   if (lay_over(Feature(*image), was.image->feature(), old.fields) != *image ||
       encode(old.fields) != encode(fields)) {
@@ -83,6 +89,7 @@ Task<Result<Draft>> Draft::read(Reader reader, const Session& session, Workspace
 
   Draft draft;
   draft.at_ = reply.at;
+  draft.format_ = reader.context().catalog.format();
   draft.home_ = std::move(open ? *open : *committed);
   draft.record = decode_trusted<WorkspaceRecord>(draft.home_.feature().payload());
   if (!open) draft.record.about.commit = draft.revision();
@@ -125,23 +132,26 @@ Task<Result<std::map<RowKey, Query>>> Draft::reads(const Context& context, Insta
 
 void Draft::write(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
                   std::optional<Bytes> image, const FieldSet& fields, bool new_id) {
-  Edit edit = next_edit(was, fields, image);
+  Edit edit = next_edit(was, fields, image, format_);
   if (record.older_edits && was.edit) edit.older = decode_trusted<Edit>(was.edit->feature().payload()).older;
   put(key, was, base, std::move(image), edit, new_id);
 }
 
-void Draft::write_on_older(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
-                           Edit::Older older) {
-  record.older_edits = true;
+void Draft::write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
+                       std::optional<Edit::Older> older, Format format) {
+  record.older_edits |= older.has_value();
   put(key, was, was.base, std::move(image),
-      {.fields = {.all = true}, .mergeable = false, .older = std::move(older)}, false);
+      {.fields = {.all = true}, .mergeable = false, .older = std::move(older), .restores = format >= 3},
+      false);
 }
 
 void Draft::put(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
                 std::optional<Bytes> image, const Edit& edit, bool new_id) {
   ++record.edition;
   written_.insert(key.collection);
-  if (!base && !image) return unwrite(key, was);
+  // Anyone may take a name, and the workspace has then deleted what they made.
+  const bool is_a_name = key.id.home >= kOffMap && !new_id && format_ >= 3;
+  if (!base && !image && !is_a_name) return unwrite(key, was);
   if (base) keep_history_of(key.id, base);
   const GridBox box = base ? base->feature().box() : box_of(key.id.home);
   change(

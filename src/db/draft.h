@@ -71,9 +71,9 @@ class Draft {
   // Makes `image` the workspace's version of a feature whose base is `base`; `was` is from this draft's view.
   void write(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
              std::optional<Bytes> image, const FieldSet& fields, bool new_id = false);
-  // The first write of a feature, made from another version than its base.
-  void write_on_older(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
-                      Edit::Older older);
+  // A revert's write, which is the feature's first. It may be made from another version than its base.
+  void write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
+                  std::optional<Edit::Older> older, Format format);
   void unwrite(const FeatureKey& key, const Lookup& was);
   // The workspace keeps features with these homes that its base no longer has.
   void revive(CollectionId collection, const GridBox& homes);
@@ -108,8 +108,9 @@ class Draft {
 
   Row home_;
   Timestamp at_{};
-  std::vector<Change> changes_;  // Of notes and records.
-  std::vector<Change> writes_;   // Of images and edits, until they are staged.
+  Format format_ = kFirstFormat;  // The cluster's, when it was read.
+  std::vector<Change> changes_;   // Of notes and records.
+  std::vector<Change> writes_;    // Of images and edits, until they are staged.
   size_t written_bytes_ = 0;
   std::set<CollectionId> written_;
   std::shared_ptr<Staging> staging_;

@@ -90,11 +90,12 @@ Status carry_over(Draft& draft, const FeatureKey& key, const Lookup& mine, const
   if (theirs.base) draft.keep_history_of(key.id, theirs.base);
   if (!mine.edit) return Done{};
   if (theirs.unknown) return Error{Errc::history_gone, "that upTo is too old: list the conflicts again"};
-  if (give_up) {
+  std::optional<Bytes> image;
+  if (!give_up) image = TRY(merged_image(mine, theirs));
+  if (give_up || (!mine.image && !(mine.base && theirs.base))) {
     draft.unwrite(key, mine);
     return Done{};
   }
-  std::optional<Bytes> image = TRY(merged_image(mine, theirs));
   const auto fields =
       theirs.base ? decode_trusted<Edit>(mine.edit->feature().payload()).fields : FieldSet{.all = true};
   if (image && !theirs.base) draft.revive(key.collection, box_of(key.id.home));
@@ -600,6 +601,7 @@ Task<Result<Plan>> Lander::plan_landing() {
   plan.staged = staged.staged;
   plan.insists = staged.insists;
   plan.extent = record.extent;
+  if (!record.written.empty()) plan.first_collection = record.written.begin()->first;
   for (const GridBox& area : staged.extent) extend(plan.extent, area);
   plan.approver = record.about.approver;
   // An admin may both approve and commit, and the record must still name two people.

@@ -8,14 +8,6 @@
 namespace varde {
 namespace {
 
-// A feature that has been through a table comes back with its empty cells as nulls, and 3 as 3.0.
-bool is_no_change(Feature base, Feature mine) {
-  if (base.bytes() == mine.bytes()) return true;
-  if (base.is_stub() || mine.is_stub() || base.client_id() != mine.client_id()) return false;
-  charge(per_kilobyte(2us, base.properties().size() + mine.properties().size()));
-  return same_feature(base, mine);
-}
-
 constexpr size_t kCopies = 4;  // The features, and their text.
 constexpr size_t kFirstWave = 2, kWidestWave = 64, kMarksPerWave = 32'768;
 // Writes that changed nothing are passed over. So many of them end a page, so that it comes in time.
@@ -74,8 +66,12 @@ class Lister {
     OwnChanges page;
     size_t unchanged = 0, unchanged_bytes = 0;
     const auto add = [&](const FeatureKey& key, Lookup lookup) {
-      if (!lookup.base && !lookup.image) return;
-      if (lookup.base && lookup.image && is_no_change(lookup.base->feature(), lookup.image->feature())) {
+      if (!lookup.base && !lookup.image) {
+        ++unchanged;
+        return;
+      }
+      if (lookup.base && lookup.image && is_no_change(lookup.base->feature(), lookup.image->feature()) &&
+          !decode_trusted<Edit>(lookup.edit->feature().payload()).restores) {
         ++unchanged;
         unchanged_bytes += lookup.base->bytes.size();
         return;

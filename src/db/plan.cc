@@ -6,6 +6,7 @@
 #include "db/cells.h"
 #include "env/meter.h"
 #include "shard/outline.h"
+#include "shard/overlay.h"
 
 namespace varde {
 namespace {
@@ -43,6 +44,16 @@ bool rests_on_deleted(const Plan& plan, const Definitions& definitions) {
          (std::ranges::any_of(plan.premises, reads) || std::ranges::any_of(plan.changes, writes));
 }
 
+uint16_t residue_for(const Context& context, const Plan& plan) {
+  CollectionId first = plan.first_collection;
+  for (const Change& change : plan.changes) {
+    const CollectionId collection = change.row.layer.collection;
+    if (change.row.layer == live_layer(collection) && (first == 0 || collection < first)) first = collection;
+  }
+  if (first == 0 || context.catalog.format() < 3) return 0;
+  return residue_of(first, plan.landing && !is_staging(plan.landing->space));
+}
+
 class Divider {
  public:
   Divider(const Context& context, const Plan& plan, Timestamp first_tried, uint64_t revision)
@@ -53,7 +64,8 @@ class Divider {
                .staged = plan.staged,
                .revision = revision,
                .holder = plan.holder,
-               .signature = signature_of(context, plan)} {}
+               .signature = signature_of(context, plan),
+               .residue = residue_for(context, plan)} {}
 
   Task<Result<Parts>> run(Plan plan) {
     const AuthorNote author(plan);
@@ -168,6 +180,20 @@ class Divider {
     return cells;
   }
 
+  // So that a hold need not take every change to a stub for a clash.
+  void note_altered_fields(const Change& change, std::span<const KeyRange> cells) {
+    constexpr size_t kFewFields = 16, kShortName = 256;
+    if (change.row.layer != live_layer(change.row.layer.collection) || context_.catalog.format() < 3) return;
+    const Feature before = change.before->feature(), after(*change.after);
+    charge(per_kilobyte(2us, before.properties().size() + after.properties().size()));
+    const FieldSet fields = changed_fields(before, after);
+    const auto is_long = [](const std::string& name) { return name.size() > kShortName; };
+    if (fields.geometry || fields.properties.size() > kFewFields ||
+        std::ranges::any_of(fields.properties, is_long))
+      return;
+    for (const KeyRange cell : cells) part_of(cell).altered[change.row] = fields;
+  }
+
   Status add(Change change) {
     charge(kCell);
     const KeyRange home = cell_of(change.row.id.home);
@@ -182,6 +208,8 @@ class Divider {
       bytes_ += change.after->size() + cells.size() * copy.size();
       if (bytes_ > kMostWrittenBytes) return writes_too_much();
       for (const KeyRange cell : cells) part_of(cell).writes.emplace_back(write).image = copy;
+      if (!cells.empty() && change.before && (stub || change.before->bytes.size() > largest_copy))
+        note_altered_fields(change, cells);
     }
     if (change.before) {
       for (const KeyRange cell : cells_with_copies(change.before->feature(), home)) {

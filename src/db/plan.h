@@ -23,11 +23,12 @@ struct Plan {
   std::vector<Change> changes;  // Each row once.
   std::optional<Landing> landing;
   std::optional<Staged> staged;
-  std::vector<GridBox> extent;  // Of the rows that land or are staged.
-  std::string author;           // Empty if there is none to record.
-  uint64_t holder = 0;          // As in Part.
-  bool insists = false;         // It waits out an overload, since much work would be lost with it.
-  std::string approver;         // Empty if there is none. It needs an author, and format 2.
+  std::vector<GridBox> extent;        // Of the rows that land or are staged.
+  std::string author;                 // Empty if there is none to record.
+  uint64_t holder = 0;                // As in Part.
+  bool insists = false;               // It waits out an overload, since much work would be lost with it.
+  std::string approver;               // Empty if there is none. It needs an author, and format 2.
+  CollectionId first_collection = 0;  // Of those that its overlays write, if that is known.
 };
 
 inline constexpr size_t kMostWrittenBytes = 256 << 20;

@@ -6,6 +6,7 @@
 #include "db/cells.h"
 #include "db/counts.h"
 #include "db/plan.h"
+#include "feature/patch.h"
 
 namespace varde {
 namespace {
@@ -99,8 +100,32 @@ struct Differences {
   bool any = false, incomplete = false;
 };
 
-Task<Status> list_differences(Reader& reader, const Predicate& read, const Receipt& receipt,
-                              const Reading& now, View now_view, Differences& differences) {
+// A digest depends on the order of fields, so versions that are still kept have the last word.
+Task<Status> drop_reordered(Reader& reader, const Predicate& read, const Receipt& receipt, View now,
+                            std::vector<FeatureKey>& altered) {
+  std::set<FeatureKey> reordered;
+  const auto compare = [&](size_t first, size_t count) -> Task<Result<bool>> {
+    const auto batch = std::span(altered).subspan(first, count);
+    Result<Reader::Lookups> earlier = co_await reader.look_up(batch, view_of(receipt));
+    if (earlier.is(Errc::history_gone)) co_return false;
+    const Reader::Lookups before = CO_TRY(std::move(earlier));
+    const Reader::Lookups after = CO_TRY(co_await reader.look_up(batch, now));
+    for (size_t i = 0; i < count; ++i) {
+      const std::optional<Row>&was = before.found[i].visible(), &is = after.found[i].visible();
+      if (was && is &&
+          is_unchanged(Feature(read.what_is_read(was->feature())), Feature(read.what_is_read(is->feature()))))
+        reordered.insert(batch[i]);
+    }
+    co_return true;
+  };
+  CO_TRY(co_await reader.in_batches(altered.size(), compare));
+  std::erase_if(altered, [&](const FeatureKey& key) { return reordered.contains(key); });
+  co_return Done{};
+}
+
+// False if there are none after all.
+Task<Result<bool>> list_differences(Reader& reader, const Predicate& read, const Receipt& receipt,
+                                    const Reading& now, View now_view, Differences& differences) {
   const CollectionId collection = receipt.query.collection;
   const auto list = [&](std::map<FeatureKey, Conflict>& conflicts, const Seen& seen) {
     conflicts.try_emplace({collection, seen.id},
@@ -110,18 +135,24 @@ Task<Status> list_differences(Reader& reader, const Predicate& read, const Recei
   if (!then) {
     differences.incomplete = true;
     for (const FeatureId& id : now.rewritten) list(differences.possible, now.features.at(id));
-    co_return Done{};
+    co_return true;
   }
 
-  std::vector<FeatureKey> came_or_went;
+  std::vector<FeatureKey> came_or_went, altered;
   for (const auto& [one, other] : {std::pair(&*then, &now.features), std::pair(&now.features, &*then)}) {
     for (const auto& [id, seen] : *one) {
       const auto twin = other->find(id);
-      if (twin == other->end()) came_or_went.push_back({collection, id});
-      if (twin == other->end() || twin->second.fingerprint != seen.fingerprint)
+      if (twin == other->end()) {
+        came_or_went.push_back({collection, id});
         list(differences.certain, seen);
+      } else if (one == &*then && twin->second.fingerprint != seen.fingerprint) {
+        altered.push_back({collection, id});
+      }
     }
   }
+  const bool explained = !altered.empty();
+  CO_TRY(co_await drop_reordered(reader, read, receipt, now_view, altered));
+  for (const FeatureKey& key : altered) list(differences.certain, then->at(key.id));
   const auto classify = [&](size_t first, size_t count) -> Task<Result<bool>> {
     const auto batch = std::span(came_or_went).subspan(first, count);
     Result<Reader::Lookups> earlier = co_await reader.look_up(batch, view_of(receipt));
@@ -136,7 +167,8 @@ Task<Status> list_differences(Reader& reader, const Predicate& read, const Recei
     }
     co_return true;
   };
-  co_return co_await reader.in_batches(came_or_went.size(), classify);
+  CO_TRY(co_await reader.in_batches(came_or_went.size(), classify));
+  co_return !explained || !came_or_went.empty() || !altered.empty();
 }
 
 // A count may stand for more features than could be read. False if they have to be.
@@ -167,14 +199,18 @@ Task<Status> renew_one(Reader& reader, Receipt& receipt, View now, Differences& 
   if (receipt.query.ids_only && CO_TRY(co_await renew_count(reader, read, receipt, now, differences)))
     co_return Done{};
   const Reading reading = CO_TRY(co_await read_all(reader, read, now, receipt.at));
-  if (reading.digest == receipt.digest) {
-    receipt.at = reading.at;
-    receipt.overlay = now.overlay;
-    co_return Done{};
+  if (reading.digest != receipt.digest) {
+    const View exact{ReadTime::exactly(reading.at), now.overlay};
+    if (CO_TRY(co_await list_differences(reader, read, receipt, reading, exact, differences))) {
+      differences.any = true;
+      co_return Done{};
+    }
+    receipt.digest = reading.digest;
+    receipt.roster.reset();
   }
-  differences.any = true;
-  co_return co_await list_differences(reader, read, receipt, reading,
-                                      {ReadTime::exactly(reading.at), now.overlay}, differences);
+  receipt.at = reading.at;
+  receipt.overlay = now.overlay;
+  co_return Done{};
 }
 
 bool is_narrow(const Context& context, const Receipt& receipt) {

@@ -51,6 +51,7 @@ void add(CommitTrace& sum, CommitTrace part) {
   if (sum.changes == 0) std::swap(sum, part);
   sum.changes += part.changes;
   sum.collections.merge(part.collections);
+  if (sum.approver.empty()) sum.approver = std::move(part.approver);
   sum.workspace |= part.workspace;
 }
 
@@ -149,9 +150,9 @@ class Reverter {
     if (holds(change.before)) return;
     const FeatureKey key{change.collection, change.id};
     if (!present.base) extend(revived_[key.collection], box_of(key.id.home));
-    if (holds(change.after))
-      return draft.write(key, present, present.base, std::move(change.before), {.all = true});
-    draft.write_on_older(key, present, std::move(change.before), {std::move(change.after)});
+    std::optional<Edit::Older> older;
+    if (!holds(change.after)) older = Edit::Older{std::move(change.after)};
+    draft.write_back(key, present, std::move(change.before), std::move(older), context_.catalog.format());
   }
 
   const Context& context_;

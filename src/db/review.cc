@@ -55,8 +55,13 @@ bool alters_a_search(Judge& judge, const std::shared_ptr<const QuerySet>& search
   const auto alters = [&](Feature seen, Feature merged) {
     return !judge.affected(searches, searches->candidates(collection, seen, merged), seen, merged).empty();
   };
-  return any_merged_state(decode_trusted<Edit>(mine.edit->feature().payload()), mine.image->feature(),
-                          mine.base->feature(), theirs.base->feature(), alters);
+  auto edit = decode_trusted<Edit>(mine.edit->feature().payload());
+  const Feature base = mine.base->feature(), live = theirs.base->feature();
+  if (edit.forgotten) {
+    const GridBox area = edit.forgotten->merged(base.box()).merged(live.box());
+    if (searches->reads_any_in(collection, area, changed_fields(base, live))) return true;
+  }
+  return any_merged_state(std::move(edit), mine.image->feature(), base, live, alters);
 }
 
 // The workspace's searches saw an edited feature with its own fields laid over the base, perhaps in

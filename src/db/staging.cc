@@ -45,6 +45,8 @@ Task<Status> Staging::add(std::vector<Change> changes) {
 void Staging::translate(Change change) {
   const auto [layer, id] = change.row;
   const GridBox old = change.before ? change.before->feature().box() : box_of(id.home);
+  if (staged_.into == kLiveMap && (first_collection_ == 0 || layer.collection < first_collection_))
+    first_collection_ = layer.collection;
   if (staged_.into != kLiveMap) {
     if (change.before) put({removals_of(space()), layer.kind, layer.collection}, id, make_note(id, old, {}));
   } else if (!change.new_id) {
@@ -97,6 +99,7 @@ Task<Status> Staging::complete(Plan& plan) {
   plan.staged = staged_;
   plan.insists = true;
   plan.extent = extent_;
+  plan.first_collection = first_collection_;
   co_return Done{};
 }
 

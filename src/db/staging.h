@@ -41,6 +41,7 @@ class Staging {
   Staged staged_;
   Timestamp newest_;  // Of its commits.
   std::vector<GridBox> extent_;
+  CollectionId first_collection_ = 0;  // Of its changes to the live map.
   bool revising_ = false;
   std::vector<Change> batch_;
   size_t batch_bytes_ = 0, written_bytes_ = 0;

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/effort.h"
 #include "base/numbers.h"
 #include "feature/json.h"
 #include "feature/layout.h"
@@ -131,6 +132,13 @@ bool same_feature(Feature a, Feature b) {
   };
   return layout::split(a).shape.geometry == layout::split(b).shape.geometry &&
          same_json(fields(a), fields(b));
+}
+
+bool is_no_change(Feature base, Feature mine) {
+  if (base.bytes() == mine.bytes()) return true;
+  if (base.is_stub() || mine.is_stub() || base.client_id() != mine.client_id()) return false;
+  charge(per_kilobyte(2us, base.properties().size() + mine.properties().size()));
+  return same_feature(base, mine);
 }
 
 Merged merge_changes(const std::optional<Bytes>& base, const std::optional<Bytes>& mine,

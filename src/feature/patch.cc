@@ -93,6 +93,15 @@ FieldSet changed_fields(Feature before, Feature after) {
   return fields;
 }
 
+bool is_unchanged(Feature before, Feature after) {
+  if (before.bytes().size() != after.bytes().size()) return false;
+  if (before.bytes() == after.bytes()) return true;
+  if (before.is_stub() || after.is_stub() || before.client_id() != after.client_id()) return false;
+  charge(per_kilobyte(2us, before.bytes().size()));
+  const FieldSet changed = changed_fields(before, after);
+  return !changed.geometry && changed.properties.empty();
+}
+
 Bytes lay_over(Feature theirs, Feature mine, const FieldSet& fields) {
   layout::Sections sections = layout::split(theirs);
   const layout::Sections own = layout::split(mine);

@@ -30,6 +30,9 @@ struct Patch {
 // Keeps the id. Fails if the result is past a limit.
 Result<Bytes> apply_patch(Feature feature, const Patch& patch);
 FieldSet changed_fields(Feature before, Feature after);
+// Whether two versions of a feature differ at most in the order of their fields, which a field that is
+// cleared and set again changes.
+bool is_unchanged(Feature before, Feature after);
 // `theirs`, with the given fields taken from `mine`.
 Bytes lay_over(Feature theirs, Feature mine, const FieldSet& fields);
 Bytes with_properties(Feature feature, BytesView properties);  // They are stored JSON.

@@ -176,15 +176,27 @@ uint64_t Predicate::fingerprint(Feature feature, uint64_t hash) const {
   return hash != 0 ? hash : hash64(feature.bytes());
 }
 
+Bytes Predicate::what_is_read(Feature feature) const {
+  return query_.fields ? project(feature, *fields_read_) : Bytes(feature.bytes());
+}
+
+bool Predicate::reads_any(const FieldSet& changed) const {
+  if (changed.all || changed.geometry) return true;
+  if (query_.ids_only && query_.filter.empty()) return false;
+  return std::ranges::any_of(changed.properties, [&](const std::string& name) {
+    return !fields_read_ || std::ranges::binary_search(*fields_read_, name);
+  });
+}
+
 bool Predicate::affected_by(std::optional<Feature> before, std::optional<Feature> after) const {
   const bool was_in = before && matches(*before);
   const bool is_in = after && matches(*after);
   if (!was_in || !is_in) return was_in != is_in;
   const auto is_in_for_certain = [&](Feature image) { return !image.is_stub() || box_decides(image); };
   if (query_.ids_only && is_in_for_certain(*before) && is_in_for_certain(*after)) return false;
-  const bool by_fields = query_.fields && !before->is_stub() && !after->is_stub();
-  return by_fields ? project(*before, *fields_read_) != project(*after, *fields_read_)
-                   : before->bytes() != after->bytes();
+  if (!query_.fields || before->is_stub() || after->is_stub()) return before->bytes() != after->bytes();
+  const Bytes was = what_is_read(*before), is = what_is_read(*after);
+  return was != is && !is_unchanged(Feature(was), Feature(is));
 }
 
 }  // namespace varde

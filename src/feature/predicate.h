@@ -74,6 +74,7 @@ struct Seen {
 
 inline constexpr size_t kRosterFeatures = 32;  // A receipt lists an answer of up to this many.
 
+struct FieldSet;
 class Filter;
 class Ruler;
 
@@ -115,6 +116,9 @@ class Predicate {
   [[nodiscard]] Seen seen(Feature feature, uint64_t hash = 0) const {
     return {feature.id(), fingerprint(feature, hash), Bytes(feature.client_id())};
   }
+  [[nodiscard]] Bytes what_is_read(Feature feature) const;  // It, without the fields that were not.
+  // Whether a change to these may show in an answer that has the feature, or may decide whether it does.
+  [[nodiscard]] bool reads_any(const FieldSet& changed) const;
   // Whether replacing `before` with `after` changes the answer. An absent image is a missing feature.
   [[nodiscard]] bool affected_by(std::optional<Feature> before, std::optional<Feature> after) const;
 

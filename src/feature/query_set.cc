@@ -78,6 +78,13 @@ bool QuerySet::affected_by(uint32_t member, std::optional<Feature> before,
   return Predicate::compile(query(member))->affected_by(before, after);
 }
 
+bool QuerySet::reads_any_in(CollectionId collection, const GridBox& area, const FieldSet& changed) const {
+  charge(10ns * reads_.size());
+  return std::ranges::any_of(reads_, [&](const Predicate& read) {
+    return read.query().collection == collection && read.area().touches(area) && read.reads_any(changed);
+  });
+}
+
 uint64_t QuerySet::fingerprint(uint32_t member, Feature feature) const {
   return reads_[member].fingerprint(feature);
 }

@@ -16,6 +16,9 @@ class QuerySet {
   // In order. They include each one that matches either image.
   [[nodiscard]] Members candidates(CollectionId collection, std::optional<Feature> before,
                                    std::optional<Feature> after) const;
+  // Whether a search that reads any of those fields of the collection reaches into the area.
+  [[nodiscard]] bool reads_any_in(CollectionId collection, const GridBox& area,
+                                  const FieldSet& changed) const;
   [[nodiscard]] const Query& query(uint32_t member) const { return reads_[member].query(); }
   // As the member's Predicate has them.
   [[nodiscard]] bool affected_by(uint32_t member, std::optional<Feature> before,

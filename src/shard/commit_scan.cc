@@ -67,6 +67,7 @@ bool CommitScan::visit(const Store& store, const Judge& judge, CollectionId coll
   } else if (!only_ && (stamp || reply.commits.size() < kMostCommits)) {
     CommitTrace& trace = reply.commits[commit];
     trace.collections.insert(collection);
+    if (stamp && !stamp->approver.empty()) trace.approver = stamp->approver;
     if (trace.changes++ > 0) return true;
     std::tie(trace.collection, trace.id, trace.client_id) =
         std::tuple(collection, id, version.feature.client_id());
@@ -74,7 +75,6 @@ bool CommitScan::visit(const Store& store, const Judge& judge, CollectionId coll
     trace.collections.insert(stamp->collections.begin(), stamp->collections.end());
     trace.stamped = true;
     trace.author = stamp->author;
-    trace.approver = stamp->approver;
   }
   return true;
 }

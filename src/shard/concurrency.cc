@@ -18,6 +18,7 @@ Concurrency::Concurrency(ShardState& state, ClusterClock& clock, WaitQueue& wait
   // No earlier lock was above the ceiling or the newest commit.
   lock_all(std::max(enforced("new-leader-floor") ? ledger().ceiling : kNever,
                     enforced("floor-above-commits") ? ledger().newest : kNever));
+  take_over_holds(now);
   for (const auto& [txn, part] : ledger().prepared) {
     for (const RowWrite& write : part->writes) state.fold(write.row);
     std::vector<Region> reads;
@@ -123,11 +124,12 @@ Vote Concurrency::evaluate(const Pending& mine, const Validation& validation) {
 
   // This host's clock has seen every lock, so the present is above them all.
   clock_.observe(above);
-  if (latest == kForever) return {accepted, {clock_.now()}};
+  if (latest == kForever) return {accepted, {part.first_time_from(clock_.now())}};
   above = std::max(above, clock_.now() - kFarthestBack);
   if (enforced("read-locks")) above = locks_.latest(mine.touches, above);
-  if (above >= latest) return {clashed};
-  return {accepted, {above + 1ns, latest}};
+  const Timestamp earliest = part.first_time_from(above + 1ns);
+  if (above >= latest || earliest > latest) return {clashed};
+  return {accepted, {earliest, latest}};
 }
 
 void Concurrency::accept(Pending part, Window window, Instant now) {

@@ -68,13 +68,14 @@ class Concurrency {
   Turns& turns() { return turns_; }
 
  private:
-  // A hold that was taken at this leader. It lasts its lease even if cluster time leaps past its end.
+  // A hold as this leader times it. It lasts its lease even if cluster time leaps past its end.
   struct Lease {
     Timestamp taken{};
     Instant until;
   };
   using Leases = std::map<std::pair<WorkspaceId, bool>, Lease>;  // As Ledger::holds.
 
+  void take_over_holds(Instant now);
   [[nodiscard]] Leases holds_in_force(Instant now) const;
   [[nodiscard]] const Ledger& ledger() const { return state_.ledger(); }
   void add(Pending part, Window window, Instant now);

@@ -9,15 +9,6 @@ constexpr Duration kIdleLifetime = 10s;
 
 }  // namespace
 
-bool is_unchanged(Feature before, Feature after) {
-  if (before.bytes().size() != after.bytes().size()) return false;
-  if (before.bytes() == after.bytes()) return true;
-  if (before.is_stub() || after.is_stub() || before.client_id() != after.client_id()) return false;
-  charge(per_kilobyte(2us, before.bytes().size()));
-  const FieldSet changed = changed_fields(before, after);
-  return !changed.geometry && changed.properties.empty();
-}
-
 std::optional<Deferred<QuerySet>> Dependencies::of(const Store& store, Layer layer, Timestamp at,
                                                    Judge& judge) {
   const auto info = store.layers().find(layer);
@@ -103,8 +94,17 @@ bool Effects::merge_is_doubtful(CollectionId collection, Feature before, Feature
     return !keys.contains(first_key(near)) || !keys.contains(last_key(near)) ||
            alters(collection, seen, merged);
   };
-  return any_merged_state(decode_trusted<Edit>(edit.value().feature.payload()), image.value().feature, before,
-                          after, may_alter_a_search);
+  auto written = decode_trusted<Edit>(edit.value().feature.payload());
+  return written.forgotten ||
+         any_merged_state(std::move(written), image.value().feature, before, after, may_alter_a_search);
+}
+
+bool Effects::reads_any(CollectionId collection, Feature image, const FieldSet& changed) {
+  if (const auto lookup = tools_.store.find({space_, Layer::Kind::lookups, collection}, image.id(), at_)) {
+    if (Predicate::compile(decode_trusted<Query>(lookup->feature.payload()))->reads_any(changed)) return true;
+  }
+  const std::shared_ptr<const QuerySet> searches = searches_of(collection);
+  return searches && searches->reads_any_in(collection, image.box(), changed);
 }
 
 bool Effects::alters(CollectionId collection, std::optional<Feature> before, std::optional<Feature> after,
@@ -164,6 +164,10 @@ void Impact::consider(CollectionId collection, FeatureId id, std::optional<Featu
     effect = Effect::doubtful_merge;
   if (effect == Effect::clash && before && after && before->is_stub() && after->is_stub())
     effect = Effect::doubtful_merge;
+  if (const auto altered = part_.altered.find({live_layer(collection), id});
+      effect != Effect::none && altered != part_.altered.end() && after &&
+      !effects_.reads_any(collection, *after, altered->second))
+    effect = Effect::unclear;
   if (!tools_.judge.missed()) worst_ = std::max(worst_, effect);
 }
 

@@ -9,14 +9,11 @@ namespace varde {
 
 enum class Effect : uint8_t {
   none,
+  unclear,  // It has none, but a review of the stubs here cannot tell.
   merge,
   doubtful_merge,  // It may alter a search that saw the workspace's own version, or only stubs tell of it.
   clash,
 };
-
-// Whether two versions of a feature differ at most in the order of their fields, which a field that is
-// cleared and set again changes.
-bool is_unchanged(Feature before, Feature after);
 
 // The searches that workspaces depend on, indexed once for all the reviews and votes that need them.
 // Its owner calls note() for each commit, and forget() when rows arrive in any other way.
@@ -59,6 +56,8 @@ class Effects {
             std::optional<Feature> after, bool at_home);
   // At the home of a feature whose change merges. Doubtful too if other shards may have such a search.
   bool merge_is_doubtful(CollectionId collection, Feature before, Feature after, KeyRange keys);
+  // Whether a read may see a change to those fields of a feature that stays where it is.
+  bool reads_any(CollectionId collection, Feature image, const FieldSet& changed);
 
  private:
   Effect of_change(CollectionId collection, FeatureId id, std::optional<Feature> before,

@@ -4,6 +4,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "feature/patch.h"
 #include "feature/predicate.h"
 #include "store/coded_rows.h"
 #include "store/store.h"
@@ -69,6 +70,14 @@ struct Signature {
   std::vector<CollectionId> lasting;      // Those whose versions keep their author, in order.
 };
 
+// Nothing is left of a commit that has expired, so a revert would take it for any other with its timestamp.
+// Commits therefore share one only if both are workspaces or neither is, and they have their first collection
+// in common. While one of them can be reverted, the other has then left a trace.
+inline constexpr uint64_t kResidues = 1024;
+inline uint16_t residue_of(CollectionId first, bool workspace) {
+  return static_cast<uint16_t>(1 + (2 * uint64_t{first} + (workspace ? 1 : 0)) % (kResidues - 2));
+}
+
 // One shard's share of a transaction.
 struct Part {
   KeyRange keys;  // The shard's extent as the coordinator knew it.
@@ -86,8 +95,13 @@ struct Part {
   uint64_t holder = 0;                         // Of its own hold, if it has one: see zone_holds.h.
   std::shared_ptr<const Signature> signature;  // May be null.
   std::shared_ptr<const CodedRows> coded;      // See coded_part.h. May be null.
-  static constexpr std::tuple kAdded{Added{2, &Part::anchored}};
+  uint16_t residue = 0;                        // Of its timestamp, unless zero: see residue_of().
+  std::map<RowKey, FieldSet> altered;          // What it changes of features that are only stubs here.
+  static constexpr std::tuple kAdded{Added{2, &Part::anchored}, Added{3, &Part::residue}};
 
+  [[nodiscard]] Timestamp first_time_from(Timestamp least) const {
+    return residue == 0 ? least : Timestamp{raw(least) + (residue - raw(least)) % kResidues};
+  }
   [[nodiscard]] bool delivers() const { return staged && staged->into != kLiveMap; }
   // Those that it lands, lowest first. The second hides whatever the first has of its features.
   [[nodiscard]] boost::container::static_vector<WorkspaceId, 2> overlays() const {

@@ -85,7 +85,9 @@ std::optional<Duration> Concurrency::time_held(const Part& part, Impacts& impact
         impacts.try_emplace(space, tools(judge), part, space, /*unreviewed=*/!is_staging(space))
             .first->second.step();
     if (!effect) return std::nullopt;
-    if (effect == Effect::doubtful_merge || effect == (merges ? Effect::merge : Effect::clash)) return left;
+    const bool stops =
+        merges ? effect == Effect::merge || effect == Effect::unclear : effect == Effect::clash;
+    if (stops || effect == Effect::doubtful_merge) return left;
   }
   return 0ns;
 }
@@ -99,6 +101,20 @@ Concurrency::Leases Concurrency::holds_in_force(Instant now) const {
   }
   std::erase_if(holds, [&](const auto& hold) { return hold.second.until <= now; });
   return holds;
+}
+
+// Cluster time leaps at a failover, and that must not shorten what an earlier leader granted. No hold has
+// more than its longest life left at a leap, unless whoever set it had made that leap already.
+void Concurrency::take_over_holds(Instant now) {
+  const Timestamp present = clock_.now();
+  for (const auto& [key, hold] : ledger().holds) {
+    Timestamp end = hold.until;
+    for (const ClusterClock::Leap& leap : clock_.leaps()) {
+      if (hold.taken <= leap.from && leap.from < end && end <= leap.from + kLongestHold)
+        end = leap.to + time_until(end, leap.from);
+    }
+    leases_.try_emplace(key, hold.taken, now + time_until(end, present));
+  }
 }
 
 void Concurrency::hold(const HoldRequest& request, Instant now) {

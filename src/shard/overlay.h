@@ -7,7 +7,7 @@
 //   revivals      empty notes over the homes of deleted features that it keeps, which another may bring back
 //   anywhere
 //
-// A feature with an edit and no image is deleted.
+// A feature with an edit and no image is deleted, even if the base never had it.
 #pragma once
 
 #include <set>
@@ -30,14 +30,17 @@ struct Edit {
   // The workspace's searches saw the base under each earlier state of a partial edit, so those are kept
   // to tell whether a change to the other fields would have altered an answer.
   std::vector<std::pair<FieldSet, Bytes>> earlier;
-  bool mergeable = true;  // False once it writes every field, or has had too many states to keep.
+  bool mergeable = true;  // False once it writes every field.
   // A revert's edit rests on what the commit left. If the base has something else, that clashes until a
   // rebase.
   struct Older {
     std::optional<Bytes> feature;
   };
   std::optional<Older> older;
-  static constexpr std::tuple kAdded{Added{2, &Edit::older}};
+  // Around the states that were too many to keep. Before format 3, those ended `mergeable` instead.
+  std::optional<GridBox> forgotten;
+  bool restores = false;  // It is a revert's, so even another spelling of the same values is a change.
+  static constexpr std::tuple kAdded{Added{2, &Edit::older}, Added{3, &Edit::forgotten}};
 };
 
 inline std::optional<Feature> feature_of(const std::optional<Version>& version) {

@@ -1,5 +1,6 @@
 #include "shard/stamps.h"
 
+#include "feature/merge.h"
 #include "shard/overlay.h"
 
 namespace varde {
@@ -30,7 +31,8 @@ void stamp_writes(Store& store, const Part& part, std::span<const RowWrite> writ
   if (writes.empty()) return;
   const CollectionId collection = writes.front().row.layer.collection;
   const Signature* signature = part.signature.get();
-  if (has_lasting_stamps(store, collection) || (signature != nullptr && is_lasting(*signature, collection))) {
+  if (has_lasting_stamps(store, collection) ||
+      (signature != nullptr && (is_lasting(*signature, collection) || !signature->approver.empty()))) {
     for (const RowWrite& write : writes)
       stamp_feature(store, signature, write.row, write.image.has_value(), at);
     return;
@@ -64,6 +66,14 @@ void note_landing(Store& store, const Part& part, Timestamp at) {
   store.insert_until(kLandingsLayer, Feature(note_of(signature, id, bounds_of(part.keys))), at, at + 1ns);
 }
 
+bool changed_nothing(const Store& store, const RowKey& row, Timestamp at) {
+  const std::optional<Version> before = store.find(row.layer, row.id, at - 1ns);
+  if (!before) return false;
+  const Bytes was(before->feature.bytes());
+  const std::optional<Version> after = store.find(row.layer, row.id, at);
+  return after && is_no_change(Feature(was), after->feature);
+}
+
 bool names(BytesView others, FeatureId id) {
   charge(per_kilobyte(100ns, others.size()));
   for (; others.size() >= sizeof id.tag; others.remove_prefix(sizeof id.tag)) {
@@ -91,6 +101,12 @@ void stamp_feature(Store& store, const Signature* signature, const RowKey& row, 
   const CollectionId collection = row.layer.collection;
   if (has_lasting_stamps(store, collection)) store.erase(stamp_layer(collection), row.id, at);
   if (signature == nullptr) return;
+  Signature unapproved;  // An approver was not shown such a write.
+  if (!signature->approver.empty() && changed_nothing(store, row, at)) {
+    unapproved = *signature;
+    unapproved.approver.clear();
+    signature = &unapproved;
+  }
   store.insert_until(stamp_layer(collection), Feature(note_of(*signature, row.id, box_of(row.id.home))), at,
                      exists && is_lasting(*signature, collection) ? kForever : at + 1ns);
 }

@@ -30,6 +30,22 @@ TEST(Hold, OutlastsALeapOfTheClock) {
   EXPECT_LT(waited, 5s);
 }
 
+TEST(Hold, OutlastsAChangeOfItsShardsLeader) {
+  for (const Duration leap : {0s, 20s}) {
+    Stage stage({.nodes = 6});
+    int32_t index = 0;
+    while (stage.shard_of(index).leader <= 2) ++index;
+    const NodeId leader = stage.shard_of(index).leader;
+    ASSERT_EQ(stage.ask(1, check::post(watcher_of(stage, town(index)) + "/hold")).status, 200);
+    stage.world.run_for(100ms);
+    stage.for_each_env([&](SimEnv& env) { env.wall_clock_error += leap; });
+    stage.cluster.node(leader).crash(Crash::process);
+    const Duration waited = time_to_build_in(stage, town(index));
+    EXPECT_GT(waited, 4600ms);
+    EXPECT_LT(waited, 5500ms);
+  }
+}
+
 TEST(Recovery, AsksByWayOfAThirdNodeWhenTwoLeadersAreCutApart) {
   Stage stage({.nodes = 3});
   const auto leader_of = [&](int32_t index) { return stage.shard_of(index).leader; };
