@@ -1,12 +1,15 @@
 """Import reads the less usual ways in which sound files are written."""
 
 import sqlite3
+import subprocess
 import zipfile
 from contextlib import closing
 
 import openpyxl
 import pytest
 import test_bulk_values
+from cluster import varde
+from test_bulk import exported, load, point, write_lines
 from test_bulk_formats import same
 from test_bulk_values import converted, packed, with_dbf
 
@@ -89,6 +92,100 @@ def test_a_kmz_from_a_mac_with_loose_commas_is_read(read, tmp_path, text, height
     line = kml(f"<Placemark><LineString><coordinates>{text}</coordinates></LineString></Placemark>")
     [one] = read(packed(tmp_path / "t.kmz", {"doc.kml": line, "__MACOSX/._doc.kml": b"\0\5\26\7"}))
     assert one["geometry"]["coordinates"] == [[10, 60, *height], [11, 61, *height]]
+
+
+@pytest.mark.parametrize(
+    ("text", "positions"),
+    [
+        ("10,60,0,11,61,0", [[10, 60, 0], [11, 61, 0]]),
+        ("10,60,5,11,61,6,12,62,7,", [[10, 60, 5], [11, 61, 6], [12, 62, 7]]),
+        ("10,60,11,61,12,62", None),
+    ],
+)
+def test_kml_positions_between_commas_are_read_if_they_are_clear(read, refused, tmp_path, text, positions):
+    path = tmp_path / "t.kml"
+    path.write_text(kml(f"<Placemark><LineString><coordinates>{text}</coordinates></LineString></Placemark>"))
+    if positions:
+        assert read(path)[0]["geometry"]["coordinates"] == positions
+    else:
+        assert "cannot be read" in refused(path)
+
+
+def test_an_integer_in_a_date_column_stays_as_it_is(read, tmp_path):
+    script = "CREATE TABLE t(v DATETIME, d DATE); INSERT INTO t VALUES(1700000000123, 20200102)"
+    [one] = read(run_sql(tmp_path / "t.sqlite", script))
+    assert one["properties"] == {"v": 1700000000123, "d": 20200102}
+
+
+@pytest.mark.parametrize("codes", [["0301", "7"], ["+4712345678"], ["12345678901234567890"], [7], [2.5]])
+def test_a_code_in_a_gpx_extension_is_kept(read, tmp_path, codes):
+    place = '<wpt lat="60" lon="1{}"><name>å</name><extensions><x:v>{}</x:v></extensions></wpt>'.format
+    places = "".join(place(*one) for one in enumerate(codes))
+    (tmp_path / "t.gpx").write_text(f'<?xml version="1.0"?><gpx version="1.1" xmlns:x="x">{places}</gpx>')
+    found = [one["properties"] for one in read(tmp_path / "t.gpx", "--layer=waypoints")]
+    assert same(found, [{"name": "å", "x_v": code} for code in codes])
+
+
+@pytest.mark.parametrize(("layer", "kept"), [("lines", "-4"), ("multilinestrings", "7")])
+def test_an_osm_way_with_a_missing_node_is_not_straightened(cluster, tmp_path, layer, kept):
+    text = "".join(f'<node id="{n}" lat="6{abs(n)}" lon="10"/>' for n in (-1, 3))
+    for way, refs in ((-4, (-1, 3)), (5, (-1, 2, 3))):
+        nodes = "".join(f'<nd ref="{ref}"/>' for ref in refs)
+        text += f'<way id="{way}">{nodes}<tag k="highway" v="path"/></way>'
+    for relation, way in ((7, -4), (8, 5)):
+        member = f'<member type="way" ref="{way}" role=""/>'
+        text += f'<relation id="{relation}">{member}<tag k="type" v="route"/></relation>'
+    (tmp_path / "t.osm").write_text(f'<?xml version="1.0"?>\n<osm version="0.6">\n{text}</osm>\n')
+    done = load(cluster, tmp_path.name, tmp_path / "t.osm", f"--layer={layer}", check=False)
+    assert done.returncode == 1 and "nodes that the file lacks" in done.stderr
+    assert [one["properties"]["osm_id"] for one in exported(cluster, tmp_path.name)] == [kept]
+
+
+@pytest.mark.parametrize("kind", ["REAL", "FLOAT"])
+def test_a_record_with_an_infinite_number_is_refused(cluster, tmp_path, kind):
+    path = run_sql(
+        converted(tmp_path / "t.gpkg", "-lco", "SPATIAL_INDEX=NO", count=2),
+        f"ALTER TABLE t ADD v {kind}; UPDATE t SET v = CASE k WHEN 0 THEN -9e999 ELSE 1.5 END",
+    )
+    done = load(cluster, tmp_path.name, path, check=False)
+    assert done.returncode == 1 and "not finite" in done.stderr
+    assert values(exported(cluster, tmp_path.name)) == [1.5]
+
+
+@pytest.mark.parametrize("share", [0, 0.5])
+def test_a_mapinfo_table_whose_id_file_has_lost_shapes_is_refused(read, refused, tmp_path, share):
+    features = [point(10, 60, properties={"n": n}) for n in range(40)]
+    features[3]["geometry"] = None
+    path = tmp_path / "t.tab"
+    subprocess.run(["ogr2ogr", path, write_lines(tmp_path / "t.geojsonl", features)], check=True)
+    assert sum(one["geometry"] is None for one in read(path)) == 1
+    whole = path.with_suffix(".id").read_bytes()
+    path.with_suffix(".id").write_bytes(whole[: int(len(whole) * share)].ljust(len(whole), b"\0"))
+    assert "counts 39 shapes" in refused(path)
+
+
+@pytest.mark.parametrize("geometry", [{"type": "Point", "coordinates": [10.1, 60.1]}, None])
+def test_a_second_import_of_a_file_adds_nothing(cluster, tmp_path, geometry):
+    def well(name):
+        return write_lines(
+            tmp_path / name, [{"type": "Feature", "geometry": geometry, "properties": {"v": name}}]
+        )
+
+    for name in ("a.geojsonl", "b.geojsonl"):
+        load(cluster, tmp_path.name, well(name))
+    for options in ([], ["--atomic"]):
+        done = load(cluster, tmp_path.name, well("a.geojsonl"), *options, check=False)
+        assert done.returncode == 1 and "already has a feature exactly like" in done.stderr
+    assert len(exported(cluster, tmp_path.name)) == 2
+    load(cluster, tmp_path.name, well("a.geojsonl"), "--allow-duplicates")
+    assert len(exported(cluster, tmp_path.name)) == 3
+
+
+def test_text_like_an_escape_of_excel_is_exported_as_it_is(cluster, read, tmp_path):
+    properties = {"a_x0041_": "tile_x1024_x2048_ _x005F_"}
+    load(cluster, "escapes", write_lines(tmp_path / "t.geojsonl", [point(10, 60, properties=properties)]))
+    varde("export", "--url", cluster.url, "--collection", "escapes", tmp_path / "t.xlsx")
+    assert read(tmp_path / "t.xlsx")[0]["properties"] == properties
 
 
 def test_a_workbook_keeps_escaped_text_and_numbers_with_units(read, tmp_path):

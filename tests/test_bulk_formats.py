@@ -308,7 +308,7 @@ def test_a_dataset_is_found_in_a_folder_or_an_archive(cluster, tmp_path, name, i
             archive.write(file, file.relative_to(tmp_path))
         archive.writestr(f"__MACOSX/._{inner}", "")
     for source in (path, tmp_path / "folder", tmp_path / "in.zip"):
-        load(cluster, name, source, "--ids=server")
+        load(cluster, name, source, "--ids=server", "--allow-duplicates")
     found = [(f["geometry"]["coordinates"], f["properties"]) for f in exported(cluster, name)]
     assert found == [([pytest.approx(10), pytest.approx(60)], {"ref": "[1]"})] * 3
 

@@ -64,6 +64,7 @@ def with_column(path, kind, value):
         ("SMALLINT", 70_000),
         ("TIMESTAMP", "2026-05-17T12:00:00Z"),
         ("DATE", "2026-05-17T12:34:56Z"),
+        ("DATE", 20260517),
         ("DATETIME", "2026-12-31T23:59:59.9997+01:00"),
     ],
 )
@@ -77,7 +78,7 @@ def test_a_column_of_any_sql_type_is_read_exactly(read, tmp_path, ending, kind, 
     [
         ("gpkg", "MEDIUMINT", 4_791_234_567),
         ("gpkg", "BOOLEAN", 2),
-        ("gpkg", "DATE", 20260517),
+        ("gpkg", "DATE", "17 May"),
         ("gpkg", "TEXT", "a\0b"),
         ("sqlite", "BIGINT", 2.5),
         ("sqlite", "FLOAT", "12b"),

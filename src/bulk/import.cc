@@ -18,6 +18,7 @@
 #include "bulk/procession.h"
 #include "bulk/progress.h"
 #include "bulk/record_reader.h"
+#include "bulk/repeats.h"
 #include "bulk/stream.h"
 #include "feature/geojson.h"
 #include "feature/json.h"
@@ -242,6 +243,7 @@ class Import {
       return fail(Errc::unprocessable,
                   "the collection makes its own ids; pass --ids server to drop the file's");
     }
+    TRY(check_not_stored(io, client));
     const uint64_t features = file_bytes_ * first_chunk_->records.size() / (first_chunk_->text.size() + 1);
     const Status spread =
         block_on(io, spread_shards(client, {sample_keys(file_), features, file_bytes_ / 2}, true));
@@ -250,6 +252,23 @@ class Import {
     TRY(options_.own->open(cluster_, "import into " + options_.collection));
     workspace_ = options_.own->id();
     return Done{};
+  }
+
+  Status check_not_stored(boost::asio::io_context& io, Client& client) const {
+    if (collection_.client_ids || !options_.resume.empty() || options_.duplicates) return Done{};
+    std::vector<LoadRecord> added;
+    for (const RecordChunk::Record& record : first_chunk_->records) {
+      Result<Bytes> feature = parse_record(first_chunk_->text_of(record));
+      if (feature && Feature(*feature).id() == FeatureId{})
+        added.push_back({record.number, *std::move(feature)});
+    }
+    const auto stored = TRY(block_on(io, find_stored_record(client, workspace_, options_.collection, added)));
+    if (!stored) return Done{};
+    return fail(
+        Errc::exists,
+        "the collection already has a feature exactly like {} {}, so nothing was stored. To finish an "
+        "import that stopped, pass the --resume that it printed; to add them again, --allow-duplicates",
+        reader_.by_line() ? "line" : "feature", *stored);
   }
 
   // --crs may only say what the file leaves unsaid. A `crs` member that is no name, such as a link, says

@@ -35,6 +35,7 @@ void add_import_command(CLI::App& app) {
   CLI::Option* resume =
       command.add_option("--resume", options->resume, "Finish an import of the same file that stopped");
   command.add_flag("--upsert", options->upsert, "Replace the features whose ids exist, and add the rest");
+  command.add_flag("--allow-duplicates", options->duplicates, "Add features that the collection already has");
   CLI::Option* workspace =
       command.add_option("--workspace", options->workspace, "Load into this workspace, and leave it open")
           ->check([](const std::string& id) {

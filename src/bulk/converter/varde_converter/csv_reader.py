@@ -9,7 +9,7 @@ from itertools import islice
 
 from osgeo import osr
 
-from .fields import finite
+from .fields import without_nan
 from .layers import Contents
 from .library import Refusal, beside, check, from_json, note, open_file
 from .tables import TOP_ROWS, Parser, Row, filled, find_header, header_without_geometry, read_table
@@ -33,7 +33,7 @@ def _parser(kind: str) -> Parser | None:
         return from_json
     parsers: dict[str, Parser] = {
         "integer": lambda text: int(text.replace("_", "?")),
-        "real": lambda text: finite(float(text.replace(",", ".").replace("_", "?"))),
+        "real": lambda text: without_nan(float(text.replace(",", ".").replace("_", "?"))),
         "date": _date,
     }
     return next(

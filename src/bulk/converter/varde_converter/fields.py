@@ -9,7 +9,7 @@ from typing import Any
 
 from osgeo import _ogr, ogr
 
-from .library import Json, Refusal, excerpt, from_json, note
+from .library import Json, Refusal, excerpt, from_json
 
 # Takes a feature and a field's index. The module's own methods look each index up again, which is slower
 # than reading the value.
@@ -19,14 +19,13 @@ UTC = 100  # GDAL counts quarters of an hour from this. Zero and one mean that n
 _SINGLE = struct.Struct("f")
 
 
-def finite(number: float) -> float | None:
-    if math.isinf(number):
-        note("JSON has no infinite numbers, so they are stored as null")
-    return number if math.isfinite(number) else None
+def without_nan(number: float) -> float | None:
+    """NaN stands for no value. An infinite number is one, and its record is refused when it is printed."""
+    return None if math.isnan(number) else number
 
 
 def _real(feature: Any, index: int) -> float | None:
-    return finite(_ogr.Feature_GetFieldAsDouble(feature, index))
+    return without_nan(_ogr.Feature_GetFieldAsDouble(feature, index))
 
 
 def shortest_single(number: float) -> float | None:
@@ -35,8 +34,8 @@ def shortest_single(number: float) -> float | None:
         short = float(f"{number:.{digits}g}")
         with suppress(OverflowError):
             if _SINGLE.unpack(_SINGLE.pack(short))[0] == number:
-                return finite(short)
-    return finite(number)
+                return without_nan(short)
+    return without_nan(number)
 
 
 def json_or_text(text: str) -> Json:
@@ -81,7 +80,7 @@ _BY_TYPE: dict[int, Getter] = {
     ogr.OFTDateTime: lambda f, i: f"{_date(f, i)}T{_time(f, i)}",
     ogr.OFTIntegerList: _ogr.Feature_GetFieldAsIntegerList,
     ogr.OFTInteger64List: _ogr.Feature_GetFieldAsInteger64List,
-    ogr.OFTRealList: lambda f, i: list(map(finite, f.GetFieldAsDoubleList(i))),
+    ogr.OFTRealList: lambda f, i: list(map(without_nan, f.GetFieldAsDoubleList(i))),
     ogr.OFTStringList: lambda f, i: f.GetFieldAsStringList(i) or [],
 }
 

@@ -1,7 +1,6 @@
 """KML. GDAL respells, overwrites or drops a placemark's own fields, so it is given the file without them."""
 
 import io
-import math
 import re
 import zipfile
 from collections.abc import Callable
@@ -9,17 +8,18 @@ from contextlib import suppress
 from pathlib import PurePath
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
-from xml.parsers import expat
 
-from osgeo import gdal, ogr
+from osgeo import ogr
 
+from . import markup
+from .fields import without_nan
 from .library import Json, Refusal, excerpt, open_file
-from .opened import Opened, open_dataset
+from .opened import Opened
 
 _PLACE = "varde_placemark"  # The one field that is left: where the others are in the list.
 _PARSERS: dict[str, Callable[[str], Json]] = {
     **dict.fromkeys(("int", "uint", "short", "ushort"), int),
-    **dict.fromkeys(("float", "double"), float),
+    **dict.fromkeys(("float", "double"), lambda text: without_nan(float(text))),
     "bool": {"1": True, "true": True, "0": False, "false": False}.__getitem__,
 }
 
@@ -30,8 +30,7 @@ def _typed(text: str, kind: str | None) -> Json:
     if kind not in _PARSERS:
         return text
     with suppress(ValueError, KeyError):
-        value = _PARSERS[kind](text.strip())
-        return value if math.isfinite(value) else None
+        return _PARSERS[kind](text.strip())
     return text or None
 
 
@@ -42,11 +41,23 @@ def _is_position(text: str) -> bool:
         return False
 
 
+def _parted(text: str) -> list[str]:
+    """Positions with only commas between them have three numbers each, unless they may as well have two."""
+    numbers = text.removesuffix(",").split(",")
+    with suppress(ValueError):
+        may_be_pairs = len(numbers) % 2 == 0 and all(abs(float(one)) <= 90 for one in numbers[1::2])
+        if len(numbers) % 3 == 0 and (not may_be_pairs or {float(one) for one in numbers[2::3]} == {0}):
+            return [",".join(numbers[at : at + 3]) for at in range(0, len(numbers), 3)]
+    return [text]
+
+
 def _fields(placemark: Element, types: dict[tuple[str, str], str]) -> Fields:
     for path in placemark.iterfind(".//coordinates"):
         positions = (path.text or "").split()
         if not all(map(_is_position, positions)):  # Then the spaces beside commas are within positions.
             positions = re.sub(r"\s*,\s*", ",", path.text or "").split()
+        if len(positions) == 1 and path not in placemark.iterfind(".//Point/coordinates"):
+            positions = _parted(positions[0])
         for position in positions:
             if not _is_position(position):
                 return Refusal(f"its position {excerpt(position)} cannot be read")
@@ -70,26 +81,13 @@ def _fields(placemark: Element, types: dict[tuple[str, str], str]) -> Fields:
     return fields
 
 
-def _parse(text: bytes) -> Element:
-    """Without namespaces, since many files use a prefix such as gx: that they do not declare."""
-    builder, parser = ElementTree.TreeBuilder(), expat.ParserCreate()
-    parser.StartElementHandler, parser.EndElementHandler = builder.start, builder.end
-    parser.CharacterDataHandler = builder.data
-    parser.Parse(text, True)
-    root = builder.close()
-    own = root.tag[: root.tag.find(":") + 1]
-    for element in root.iter():
-        element.tag = element.tag.removeprefix(own)
-    return root
-
-
 def _said(element: Element, name: str) -> str:
     """KML 2.0 has children where later versions have attributes."""
     return element.get(name) or element.findtext(name, "").strip()
 
 
 def _stripped(text: bytes, taken: list[Fields]) -> bytes:
-    root = _parse(text)
+    root = markup.parse(text)
     types: dict[tuple[str, str], str] = {}
     tags = {"Placemark"}  # Before KML 2.2, a schema names a kind of placemark, whose fields are its children.
     for schema in root.iterfind(".//Schema"):
@@ -127,9 +125,7 @@ def open_layer(path: str, name: str) -> Opened:
         content = packed.getvalue()
     else:
         content = _stripped(content, taken)
-    copy = f"/vsimem/{PurePath(path).name}"
-    gdal.FileFromMemBuffer(copy, content)
-    dataset = open_dataset(copy)
+    dataset = markup.open_changed(path, content)
     if (layer := dataset.GetLayerByName(name)) is None:
         raise Refusal(f"the layer {excerpt(name)} holds no placemark that can be read")
 

@@ -7,7 +7,7 @@ from datetime import timedelta
 from xml.etree.ElementTree import Element, iterparse
 
 from .excel import duration_text, plain_number
-from .fields import finite
+from .fields import without_nan
 from .library import Json, Refusal, open_file
 from .tables import Row
 
@@ -38,7 +38,7 @@ def _value(cell: Element) -> Json:
     match cell.get(OFFICE + "value-type"):
         case "float" | "percentage" | "currency":
             number = cell.attrib[OFFICE + "value"]
-            return int(number) if number.lstrip("-").isdigit() else finite(plain_number(float(number)))
+            return int(number) if number.lstrip("-").isdigit() else without_nan(plain_number(float(number)))
         case "boolean":
             return cell.get(OFFICE + "boolean-value") in ("true", "1")
         case "date":

@@ -6,8 +6,8 @@ from datetime import datetime, timedelta
 
 from osgeo import gdal, ogr
 
-from .fields import fields_of, finite, shortest_single
-from .library import Json, Refusal, check, excerpt
+from .fields import fields_of, shortest_single, without_nan
+from .library import Json, Refusal, check, excerpt, note
 from .opened import DAMAGED, Opened
 
 _NO_INTEGER = "typeof({0}) IN ('real','text','blob')"
@@ -97,8 +97,11 @@ def _value(name: str, field: ogr.FieldDefn | None, stored: str, encoding: str) -
             encoding, "surrogateescape" if encoding == "UTF-8" else "surrogatepass"
         )
     elif kind != "blob":
-        value = int(text) if kind == "integer" else finite(float(text))
+        value = int(text) if kind == "integer" else without_nan(float(text))
     if field is not None and field.GetType() in (ogr.OFTDate, ogr.OFTDateTime):
+        if isinstance(value, int):  # It may count seconds, milliseconds or days, or spell the date.
+            note(f"the column {excerpt(name)} has integers for dates, which are stored as they are")
+            return value
         if isinstance(value, float) and _FIRST_DAY <= value <= _LAST_DAY:
             moment = datetime.min + timedelta(milliseconds=round((value - _FIRST_DAY) * 86_400_000))
             value = moment.isoformat(timespec="milliseconds")

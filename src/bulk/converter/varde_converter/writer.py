@@ -40,6 +40,14 @@ TYPES: dict[Kind, tuple[int, int, Setter]] = {
 AS_TEXT: tuple[int, int, Setter] = (ogr.OFTString, ogr.OFSTNone, lambda f, i, v: _set_text(f, i, as_text(v)))
 
 
+def _for_excel(text: str) -> str:
+    """Its readers take _x0041_ for an A, and GDAL does not escape that."""
+    return re.sub("_(?=x[0-9A-Fa-f]{4}_)", "_x005F_", text)
+
+
+AS_EXCEL_TEXT = (ogr.OFTString, ogr.OFSTNone, lambda f, i, value: _set_text(f, i, _for_excel(as_text(value))))
+
+
 @dataclass(frozen=True)
 class Format:
     driver: str
@@ -85,7 +93,12 @@ class Writer:
             self.fields = plan_fields(survey, ["wkt"] if self.is_sheet else [])
         for field in self.fields:
             field.as_text = self._lacks_type(field)
-        self.types = [AS_TEXT if field.as_text else TYPES[field.kind] for field in self.fields]
+        self.types = list(map(self._type_of, self.fields))
+
+    def _type_of(self, field: Field) -> tuple[int, int, Setter]:
+        if self.form.driver == "XLSX" and (field.as_text or field.kind is Kind.TEXT):
+            return AS_EXCEL_TEXT
+        return AS_TEXT if field.as_text else TYPES[field.kind]
 
     def _lacks_type(self, field: Field) -> bool:
         too_early = self.is_sheet and field.kind is Kind.DATE and field.column.earliest < FIRST_SHEET_DATE
@@ -125,7 +138,9 @@ class Writer:
 
     def _create_fields(self, layer: ogr.Layer) -> None:
         for field, (kind, subtype, _) in zip(self.fields, self.types, strict=True):
-            definition = ogr.FieldDefn(field.name, kind)
+            definition = ogr.FieldDefn(
+                _for_excel(field.name) if self.form.driver == "XLSX" else field.name, kind
+            )
             definition.SetSubType(subtype)
             if self.form is SHAPEFILE:
                 shapefile.fit(definition, field)
