@@ -58,6 +58,28 @@ def test_filter_and_properties(live, roads):
         assert live.item(roads, wide, properties=fields)["properties"] == expected
 
 
+def test_a_property_with_a_comma_in_its_name_can_be_chosen(live, roads):
+    live.add(roads, point(1, 1, **{"a,b": 1, "a": 2, "c": 3}))
+    assert live.features(roads, properties='["a,b", "c"]')[0]["properties"] == {"a,b": 1, "c": 3}
+    live.get(f"/collections/{roads}/items", 400, properties='["a,b", 1]')
+
+
+@pytest.mark.parametrize("in_workspace", [False, True])
+def test_a_withdrawn_write_gives_its_result_or_never_applies(live, roads, in_workspace):
+    place = live.workspace() if in_workspace else live
+
+    def send(key, status, **more):
+        headers = {"Idempotency-Key": key + roads, **more}
+        return place.post(f"/collections/{roads}/items", point(1, 1), status, headers=headers)
+
+    withdraw = {"Varde-Withdraw": "true"}
+    stored = send("arrived", 201)
+    assert send("arrived", 201, **withdraw) == stored
+    send("late", 412, **withdraw)
+    send("late", 412)
+    assert place.ids(roads) == [stored["id"]]
+
+
 def test_pages_are_one_snapshot_at_any_node(cluster, live, roads):
     draw = random.Random(1).uniform
     made = live.add(

@@ -243,6 +243,46 @@ client.collection_item_delete({roads!r}, {deleted!r})
     assert sorted(one["geometry"]["coordinates"] for one in edit.features(roads)) == [[3, 3], [4, 4]]
 
 
+def test_owslib_overwrites_no_colleague(live, roads, tmp_path):
+    [road] = live.add(roads, point(1, 1, lanes=1))
+    script = f"""
+from owslib.ogcapi.features import Features
+client, item = Features({live.url!r}), ({roads!r}, {road!r})
+def refused(write, *more):
+    try:
+        write(*item, *more)
+    except RuntimeError as error:
+        return '"stale"' in str(error)
+stale, [theirs] = client.collection_item(*item), client.collection_items({roads!r})["features"]
+theirs["properties"]["lanes"] = 2
+client.collection_item_update(*item, theirs)
+assert refused(client.collection_item_update, stale) and refused(client.collection_item_delete)
+assert client.collection_item(*item)["properties"]["lanes"] == 2
+client.headers["If-Match"] = client.collection_item(*item)["etag"]
+client.collection_item_delete(*item)
+"""
+    python(tmp_path, "-c", script)
+    assert live.ids(roads) == []
+
+
+def test_equal_new_features_fail_the_save_with_the_reason(live, roads, tmp_path):
+    live.add(roads, point(0, 0, n=0))
+    changes = """
+from qgis.core import QgsFeature
+for _ in range(2):
+    new = QgsFeature(layer.fields())
+    new["n"] = 1
+    new.setGeometry(QgsGeometry.fromWkt("POINT (1 1)"))
+    layer.addFeature(new)
+for _ in range(3):
+    assert not layer.commitChanges()
+    assert "exactly like this one" in "".join(layer.commitErrors()), layer.commitErrors()
+layer.changeAttributeValue(min(layer.editBuffer().addedFeatures()), layer.fields().indexOf("n"), 2)
+"""
+    edit_in_qgis(tmp_path, live.url, roads, changes)
+    assert sorted(one["properties"]["n"] for one in live.features(roads)) == [0, 1, 2]
+
+
 SPLIT = """
 list(layer.getFeatures())
 layer.splitFeatures([QgsPointXY(21, 69), QgsPointXY(21, 71)])

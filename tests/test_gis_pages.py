@@ -96,8 +96,32 @@ def test_owslib_is_given_ids_that_it_can_append_to_a_url(live):
     assert sorted(one["id"] for one in shown) == ["B%09", "B%231", "B%3B"]
     for one in shown:
         owslib.call("PUT", f"/collections/{houses}/items/{one['id']}", 204, json=one)
-        owslib.call("DELETE", f"/collections/{houses}/items/{one['id']}", 204)
+        owslib.call("DELETE", f"/collections/{houses}/items/{one['id']}", 204, headers={"If-Match": "*"})
     assert live.ids(houses) == ["B"]
+
+
+@pytest.mark.parametrize("in_workspace", [False, True])
+def test_a_stale_update_from_owslib_is_refused(live, roads, in_workspace):
+    [road] = live.add(roads, point(1, 1, lanes=1))
+    place = live.workspace() if in_workspace else live
+    owslib, path = client(place.url, {"User-Agent": "OWSLib 0.35.0"}), f"/collections/{roads}/items/{road}"
+    [found], read = owslib.features(roads), owslib.item(roads, road)
+    place.call("PUT", path, 204, json=point(1, 1, lanes=2))
+    for stale in (found, read):
+        owslib.call("PUT", path, 412, json=stale | {"geometry": None})
+    owslib.call("PUT", path, 204, json=owslib.item(roads, road) | {"geometry": None})
+    assert place.item(roads, road)["properties"] == {"lanes": 2}
+
+
+def test_owslib_must_choose_a_blind_write(live, roads):
+    [road] = live.add(roads, point(1, 1))
+    owslib = client(f"{live.url}/collections/{roads}", {"User-Agent": "OWSLib 0.35.0"})
+    owslib.call("PUT", f"/items/{road}", 412, json=point(2, 2))
+    owslib.call("DELETE", f"/items/{road}", 412)
+    owslib.http.headers["If-Match"] = "*"
+    owslib.call("PUT", f"/items/{road}", 204, json=point(2, 2))
+    owslib.call("DELETE", f"/items/{road}", 204)
+    owslib.post("/items", point(3, 3), 201)
 
 
 @pytest.mark.parametrize("refused", ["/items?limit=20", "/schema?profile=unknown"])

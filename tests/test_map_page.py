@@ -251,7 +251,8 @@ def test_a_corrected_save_after_a_lost_reply_stores_one_feature(live, proxy, pag
     assert not page.find("#target").is_enabled()
     fail_to_save("POST", '{"name": "Mani"}')
     page.point_at(*YONDER).click().perform()
-    fail_to_save("PATCH", '{"name": "Man", "lanes": 1}')
+    # An insert that never arrived is withdrawn, so the correction is an insert too.
+    fail_to_save("POST" if how == "refuse" else "PATCH", '{"name": "Man", "lanes": 1}')
     proxy.fault = None
     page.save('{"name": "Main"}')
     (stored,) = place.features("paths")

@@ -85,6 +85,18 @@ def test_a_correction_does_not_send_what_it_corrects(own_map, proxy, opened, pag
     assert stored_values(own_map, id) == values
 
 
+@pytest.mark.parametrize(("how", "values"), [("refuse", [2]), ("lose", [1, 2])])
+def test_a_corrected_drawing_is_never_stored_uncorrected(own_map, proxy, page, how, values):  # noqa: F811
+    page.visit(proxy.url)
+    page.draw("Point", HERE)
+    proxy.fault = Fault("POST", "/items", how)
+    page.type('{"n": 1}')
+    page.click("#save", then="Not confirmed")
+    proxy.fault = None
+    page.save('{"n": 2}')
+    assert stored_values(own_map, *own_map.ids("paths")) == values
+
+
 def test_a_change_that_is_taken_back_cannot_arrive_late(own_map, opened, page, monkeypatch):
     opened(n=1)
     held = []

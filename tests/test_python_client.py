@@ -45,6 +45,11 @@ def count_up(layer, id):
     return lambda tx: tx.update(layer, id, {"n": tx.get(layer, id).properties["n"] + 1})
 
 
+def test_a_name_with_a_comma_is_one_property(db, layer):
+    db.transact(lambda tx: tx.insert(layer, Point(9.5, 47.5), {"a,b c": 1, "a": 2}))
+    assert db.search(layer, TOWN, properties=["a,b c"])[0].properties == {"a,b c": 1}
+
+
 def test_the_readme_runs_from_an_installed_package(cluster, tmp_path):
     pytest.importorskip("geopandas")
     source = shutil.copytree(CLIENT, tmp_path / "source")

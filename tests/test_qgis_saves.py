@@ -82,6 +82,66 @@ def test_a_repeated_save_stores_each_feature_once(live, ids):
         layer.call("DELETE", f"/items/{first[1]}", 204)
 
 
+def save(layer, *features):
+    """As QGIS does: it reads each new feature back, and stops at a refusal. Gives the last reply's status."""
+    for new in features:
+        reply = layer.http.post(layer.url + "/items", json=new)
+        if reply.status_code != 201:
+            break
+        layer.get(f"/items/{reply.json()['id']}")
+    return reply.status_code
+
+
+@pytest.fixture(params=["server", "client"])
+def poles(live, request):
+    return live.collection(ids=request.param, enforce=True, schema={"properties": {"n": {"maximum": 9}}})
+
+
+def numbers(live, poles):
+    return sorted(one["properties"]["n"] for one in live.features(poles))
+
+
+ONE, TWO, BAD, MENDED = point(1, 1, n=1), point(2, 2, n=2), point(3, 3, n=30), point(3, 3, n=3)
+
+
+def test_two_equal_new_features_are_never_saved_as_one(live, poles):
+    layer = qgis_layer(live, poles)
+    assert [save(layer, ONE, TWO, ONE) for _ in range(5)] == [409] * 5
+    assert save(layer, ONE, TWO, point(1, 1, n=4)) == 201
+    assert numbers(live, poles) == [1, 2, 4]
+    assert "exactly like this one" in layer.post("/items", TWO, 409)["detail"]
+
+
+def test_a_copy_of_a_saved_feature_is_refused_also_after_a_mended_save(live, poles):
+    layer = qgis_layer(live, poles)
+    assert [save(layer, ONE), save(layer, BAD), save(layer, MENDED), save(layer, ONE)] == [201, 422, 201, 409]
+
+
+def test_a_mended_save_and_a_lost_reply_need_no_further_try(live, poles):
+    layer = qgis_layer(live, poles)
+    draw(layer, ONE)
+    assert [save(layer, ONE, TWO, BAD) for _ in range(3)] == [422] * 3
+    assert save(layer, ONE, TWO, MENDED, point(4, 4, n=4)) == 201
+    assert numbers(live, poles) == [1, 2, 3, 4]
+
+
+def test_a_save_that_broke_off_unseen_is_finished_by_the_second_try(live, poles):
+    layer = qgis_layer(live, poles)
+    save(layer, ONE, TWO)
+    assert [save(layer, ONE, TWO, MENDED) for _ in range(2)] == [409, 201]
+    assert numbers(live, poles) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("changed", [point(2, 2, n=5), point(5, 5, n=2)])
+def test_a_feature_that_is_changed_after_a_failed_save_is_not_doubled_in_silence(live, poles, changed):
+    layer = qgis_layer(live, poles)
+    assert save(layer, ONE, TWO, BAD) == 422
+    assert save(layer, ONE) == 201
+    assert "delete the first form" in layer.post("/items", changed, 409)["detail"]
+    assert numbers(live, poles) == [1, 2]
+    assert save(layer, ONE, changed, MENDED) == 201
+
+
 def rounded(vertices, scale):
     return [[math.floor(number * scale + 0.5) / scale for number in vertex] for vertex in vertices]
 

@@ -3,7 +3,7 @@
 // Only what changed is sent, and only if nobody else has changed the feature since it was read. Writes whose
 // outcome is unknown all name the same version, so at most one applies, and a new one may overtake them. They
 // are repeated only once that version is gone, to learn what became of them. A new feature has no version to
-// name, so its first write is repeated as it was before any other is sent, and it is never stored twice.
+// name, so its first write is withdrawn before another is sent, which tells whether it had been applied.
 
 import { isPassing, itemPath, itemsPath, newRetryKey, request, same } from "./api.js";
 import { positions } from "./geometry.js";
@@ -139,7 +139,7 @@ export class Draft {
     if (this.#busy) throw new Error("The last change is still on its way.");
     this.#busy = true;
     try {
-      if (!this.#stored) await this.#settle();
+      if (!this.#stored && !same(this.#unsettled[0]?.content, content)) await this.#settle();
       await this.#write(content);
     } finally {
       this.#busy = false;
@@ -180,11 +180,11 @@ export class Draft {
     return earlier ?? { method, path: stored ? `${path}?track=false` : path, headers, body, content };
   }
 
-  // Repeats the unsettled writes. True if one of them is applied.
+  // Withdraws the unsettled writes. True if one of them had been applied.
   async #settle() {
     while (this.isUnsettled) {
       try {
-        await this.#send(this.#unsettled[0]);
+        await this.#send(this.#unsettled[0], { "Varde-Withdraw": "true" });
         return true;
       } catch (error) {
         if (!error.status) throw error;
@@ -194,11 +194,12 @@ export class Draft {
   }
 
   // Its error has a status only if the write is sure not to be applied.
-  async #send(write) {
+  async #send(write, more = {}) {
     const isRepeat = this.#unsettled.includes(write);
     if (!isRepeat) this.#unsettled.push(write);
     try {
-      const { json, etag } = await request(write.method, write.path, write);
+      const headers = { ...write.headers, ...more };
+      const { json, etag } = await request(write.method, write.path, { ...write, headers });
       this.#stored = write.content && { id: json.id ?? this.id, etag, ...write.content };
       this.#unsettled = [];
     } catch (error) {

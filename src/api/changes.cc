@@ -103,6 +103,7 @@ Reply list_changes(Call& call) {
     FeedEntry& change = page.changes[index];
     if (change.kind != FeedEntry::Kind::put) continue;
     co_await meter.pace();
+    CO_TRY(check_geometry(Feature(change.feature)));
     const Conversion& conversion = request.collections.at(change.collection).conversion;
     if (!conversion.changes_nothing())
       change.feature = CO_TRY(co_await conversion.apply(call.env, Feature(change.feature)));

@@ -28,6 +28,7 @@ Result<JsonText> describe(const Conflict& conflict, const Collection& collection
   }
   const Conversion conversion = TRY(Conversion::between(Dataset::of(collection).storage.as_stored(), crs));
   for (const auto& [name, feature] : features) {
+    if (*feature) TRY(check_geometry(Feature(**feature)));
     Bytes text = *feature ? to_geojson(Feature(TRY(conversion.apply(Feature(**feature))))) : "null";
     members.emplace_back(name, JsonText::raw(std::move(text)));
   }

@@ -3,6 +3,7 @@
 #include "api/url.h"
 #include "base/effort.h"
 #include "feature/converted.h"
+#include "feature/geojson.h"
 
 namespace varde::api {
 
@@ -86,6 +87,7 @@ Result<Bytes> Conversion::apply(Feature feature) const {
   charge(cost(feature));
   if (changes_nothing() || !feature.has_geometry()) return Bytes(feature.bytes());
   Geometry geometry = feature.geometry();
+  if (geometry.type == GeometryType::null) return damaged_geometry(feature.id(), feature.client_id());
   std::optional<Error> failure;
   for_each_vertex(geometry, [&](Vertex& vertex) {
     if (failure) return;

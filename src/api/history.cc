@@ -97,6 +97,7 @@ Reply get_history(Call& call) {
     co_await meter.pace();
     charge(2us);
     Bytes start = describe(call, version), feature = std::move(version.feature).value_or("");
+    if (!feature.empty()) CO_TRY(check_geometry(Feature(feature)));
     if (!feature.empty() && !conversion.changes_nothing())
       feature = CO_TRY(co_await conversion.apply(call.env, Feature(feature)));
     if (!feature.empty() && has_long_geojson(call.env, Feature(feature))) {

@@ -3,14 +3,17 @@
 #include "api/gdal.h"
 #include "api/json_stream.h"
 #include "api/near.h"
+#include "api/owslib.h"
 #include "api/preconditions.h"
 #include "api/qgis.h"
+#include "api/qgis_tries.h"
 #include "api/qgis_values.h"
 #include "api/query.h"
 #include "api/routes.h"
 #include "api/schema.h"
 #include "env/sort.h"
 #include "feature/geojson.h"
+#include "feature/json.h"
 #include "feature/nearness.h"
 
 namespace varde::api {
@@ -198,12 +201,13 @@ Reply feature_collection(Call& call, Page page, bool etags) {
   co_return is_from_qgis(call) ? with_escapes_for_qgis(std::move(response)) : std::move(response);
 }
 
-Task<HttpResponse> linked_feature(const Call& call, Feature feature) {
+Task<HttpResponse> linked_feature(const Call& call, Feature feature, Timestamp version) {
   const std::string collection = call.collection_url(call.collection);
   JsonText links = JsonText::array({link("self", kGeoJson, collection + "/items/" + percent_encode(call.id)),
                                     link("collection", kJson, collection)});
   Bytes body = co_await geojson_of(call.env, feature);
   body.back() = ',';
+  if (is_from_owslib(call)) body += R"("etag":)" + json::quote(format_etag(version)) + ',';
   body += R"("links":)" + std::move(links).text() + '}';
   co_return respond(200, kGeoJson, std::move(body));
 }
@@ -231,7 +235,7 @@ Reply search_items(Call& call) {
   const Dataset dataset = CO_TRY(co_await dataset_of(call));
   Search search = CO_TRY(parse_search(call, dataset));
   search.from = CO_TRY(read_from(call));
-  const bool etags = CO_TRY(call.flag("etags", false));
+  const bool etags = CO_TRY(call.flag("etags", is_from_owslib(call)));
   if (search.query.near) CO_TRY(co_await call.database.await_format(2, call.deadline()));
   Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   search.compact = call.wants_compact() && presentation.as_stored();
@@ -244,6 +248,7 @@ Reply search_items(Call& call) {
   if (page.count == 0 && !page.next.empty() && (is_from_gdal(call) || is_from_qgis(call)))
     co_return Error{Errc::unavailable,
                     "the search has more shards to look in than it has time for: give it a bbox"};
+  if (!call.wants_binary()) CO_TRY(co_await check_geometries(call.env, page));
   if (is_sample_for_gdal(call)) CO_TRY(co_await widen_sample_for_gdal(call, dataset.id, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
   if (for_gdal) CO_TRY(co_await spell_for_gdal(call, dataset, page));
@@ -271,8 +276,11 @@ Reply get_item(Call& call) {
   search.query.id = dataset.feature_id(call.id);
   Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
+  if (!call.wants_binary()) CO_TRY(co_await check_geometries(call.env, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
   if (call.opening && is_from_gdal(call)) CO_TRY(co_await spell_for_gdal(call, dataset, page));
+  if (page.count > 0 && is_from_qgis_layer(call))
+    co_await InsertTries(call).note_arrival(dataset.feature_id(call.id));
 
   HttpResponse response;
   if (page.count == 0) {
@@ -283,9 +291,9 @@ Reply get_item(Call& call) {
     if (call.wants_binary()) {
       response = binary_page(call, page);
     } else {
-      response =
-          in_crs(call, co_await linked_feature(call, is_from_qgis_layer(call) ? Feature(bare) : feature),
-                 presentation.crs);
+      response = in_crs(
+          call, co_await linked_feature(call, is_from_qgis_layer(call) ? Feature(bare) : feature, version),
+          presentation.crs);
     }
     response.headers.emplace_back("ETag", format_etag(version));
   }

@@ -1,5 +1,7 @@
 #include "api/json_stream.h"
 
+#include "feature/compact_rows.h"
+
 namespace varde::api {
 namespace {
 
@@ -38,6 +40,24 @@ struct Parts {
 };
 
 }  // namespace
+
+Task<Status> check_geometries(Env& env, const Page& page) {
+  Meter meter(env);
+  BytesView plain = page.rows;
+  std::optional<CompactReader> compact;
+  if (page.compact) compact.emplace(page.rows);
+  for (uint32_t row = 0; row < page.count; ++row) {
+    if (meter.spent()) co_await meter.refill();
+    if (!compact) {
+      CO_TRY(check_geometry(take_row(plain).first));
+      continue;
+    }
+    const Result<std::optional<CompactRow>> next = compact->next();
+    if (!next || !*next) co_return Error{Errc::io, "a stored feature in this search is damaged"};
+    CO_TRY(check_geometry(**next));
+  }
+  co_return Done{};
+}
 
 Task<Bytes> geojson_of(Env& env, Feature feature) {
   if (!has_long_geojson(env, feature)) co_return to_geojson(feature);

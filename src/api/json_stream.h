@@ -12,6 +12,9 @@ using ListStep = std::function<void(size_t index, Bytes& text)>;
 // Texts that took too long to make in a step. Each follows the step with its index, and is sent in pieces.
 using LongTexts = std::map<size_t, Bytes>;
 
+// check_geometry() for each row.
+Task<Status> check_geometries(Env& env, const Page& page);
+
 // A feature's GeoJSON. If it is long, another thread makes it.
 Task<Bytes> geojson_of(Env& env, Feature feature);
 inline bool has_long_geojson(const Env& env, Feature feature) {

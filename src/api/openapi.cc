@@ -39,7 +39,7 @@ JsonText operation(const Route& route, std::string_view path) {
   if (route.handler == search_items) names.emplace_back("Varde-Read");
   if (route.method != "GET" &&
       (route.path == "/transactions" || route.path.find("/items") != std::string::npos)) {
-    names.emplace_back("Idempotency-Key");
+    names.insert(names.end(), {"Idempotency-Key", "Varde-Withdraw"});
     if (route.method != "DELETE") names.emplace_back("Content-Crs");
     if (route.method != "POST") names.insert(names.end(), {"If-Match", "If-None-Match"});
   }

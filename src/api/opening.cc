@@ -3,6 +3,7 @@
 #include "api/gdal.h"
 #include "api/qgis.h"
 #include "api/routes.h"
+#include "base/hash.h"
 
 namespace varde::api {
 namespace {
@@ -22,6 +23,8 @@ Result<Opening> parse_opening(Call& call, std::string_view token) {
 }
 
 }  // namespace
+
+Key Opening::home() const { return off_map_key(hash64(token)); }
 
 Result<std::string_view> enter_opening(Call& call, std::string_view path) {
   if (!path.starts_with(kOpened)) return path;

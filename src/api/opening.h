@@ -9,6 +9,7 @@
 #include "api/http.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "geo/grid.h"
 
 namespace varde::api {
 
@@ -21,6 +22,8 @@ struct Opening {
   std::string token;
   Timestamp at{};    // Every read through it shows the commits up to here. kNever after a restore.
   Timestamp base{};  // Of its workspace at that time.
+
+  [[nodiscard]] Key home() const;  // Of the notes about it.
 };
 
 // Sets Call::opening from the path, and returns the rest of that.

@@ -1,5 +1,7 @@
 #include "api/preconditions.h"
 
+#include "api/owslib.h"
+
 namespace varde::api {
 namespace {
 
@@ -47,7 +49,9 @@ Status check_preconditions(const Call& call, const Route& route) {
     return Error{Errc::invalid, "If-Unmodified-Since is not supported: send a feature's ETag as If-Match"};
   if (route.path.ends_with("{featureId}")) return Done{};
 
-  const bool needs_its_target = route.method == "PATCH" || route.method == "DELETE";
+  // OWSLib sends the same headers with every request.
+  const bool needs_its_target = route.method == "PATCH" || route.method == "DELETE" ||
+                                (route.handler == create_item && is_from_owslib(call));
   if (wanted && !(wanted->empty() && needs_its_target)) {
     return Error{Errc::stale,
                  "If-Match cannot be met here, as only a feature has an ETag; in a transaction, give a write "

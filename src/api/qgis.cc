@@ -1,5 +1,6 @@
 #include "api/qgis.h"
 
+#include "api/owslib.h"
 #include "feature/filter.h"
 #include "feature/json.h"
 
@@ -38,9 +39,7 @@ uint32_t release_of_qgis(const Call& call) {
   return parse_number<uint32_t>(take_until(agent, '/')).value_or(0);
 }
 
-bool leaves_ids_unescaped(const Call& call) {
-  return is_from_qgis(call) || call.header("user-agent").value_or("").starts_with("OWSLib");
-}
+bool leaves_ids_unescaped(const Call& call) { return is_from_qgis(call) || is_from_owslib(call); }
 
 HttpResponse with_escapes_for_qgis(HttpResponse response) {
   // A part may end between a backslash and what it escapes.

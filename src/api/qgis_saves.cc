@@ -71,8 +71,14 @@ Task<Result<Outcome>> QgisSave::commit(Edit& edit) {
     // Without the note, the layer's next change to the feature is refused.
     std::ignore = co_await call_.database.keys().note(note_of(deed_, id_, outcome.at), id_.home,
                                                       call_.env.now() + kCatalogPatience);
+    if (deed_ == Deed::inserted) co_await tries_.note_insert();
   }
   co_return std::move(outcome);
+}
+
+Task<> QgisSave::note_refusal() {
+  if (is_from_qgis_layer(call_) && call_.request.method == "POST")
+    co_await tries_.note_refusal(std::min(deadline_, call_.env.now() + kCatalogPatience));
 }
 
 Task<Result<Page>> QgisSave::read(FeatureId id) {
@@ -164,6 +170,7 @@ Task<Status> QgisSave::choose_id(Stated& stated) {
 
 Task<Status> QgisSave::prepare_insert(Stated& stated) {
   CO_TRY(co_await choose_id(stated));
+  CO_TRY(co_await tries_.admit(Feature(stated.feature), done_ ? std::optional(id_) : std::nullopt));
   if (done_) co_return Done{};
   const Bytes around = CO_TRY(co_await rows_around(Feature(stated.feature), true));
   const std::vector<bool> touched =

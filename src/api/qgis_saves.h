@@ -4,19 +4,21 @@
 #pragma once
 
 #include "api/edit.h"
+#include "api/qgis_tries.h"
 
 namespace varde::api {
 
 // One write. It leaves other clients' alone.
 class QgisSave {
  public:
-  explicit QgisSave(Call& call) : call_(call) {}
+  explicit QgisSave(Call& call) : call_(call), tries_(call) {}
 
   // Makes `stated` what the user meant, and adds it to `edit`. Errc::stale if another has changed the
   // feature since the layer was opened.
   Task<Status> add(Edit& edit, Stated stated);
   // Commits the edit, unless an earlier request has done its work.
   Task<Result<Outcome>> commit(Edit& edit);
+  Task<> note_refusal();  // If the request fails, at whatever stage.
 
  private:
   enum class Deed : uint8_t { inserted, changed };
@@ -34,6 +36,8 @@ class QgisSave {
   Task<Result<Bytes>> restore_values(BytesView sent, BytesView source);
 
   Call& call_;
+  InsertTries tries_;
+  Instant deadline_ = call_.deadline();
   Dataset dataset_;
   Crs crs_;
   Deed deed_ = Deed::changed;

@@ -98,6 +98,24 @@ Status check_datetime(const Call& call, std::string_view text) {
   return fail(Errc::invalid, "datetime must be an RFC 3339 instant or interval, not '{}'", text);
 }
 
+// Clients escape the commas between names too, so only a JSON list can have one within a name.
+Result<std::vector<std::string>> parse_names(std::string_view text) {
+  std::vector<std::string> names;
+  if (!text.starts_with(R"([")")) {
+    while (!text.empty()) names.emplace_back(take_until(text, ','));
+    return names;
+  }
+  const Error malformed{Errc::invalid, R"(properties that begin with [" must be a JSON list of names)"};
+  simdjson::dom::parser parser;
+  simdjson::dom::array list;
+  if (parser.parse(text.data(), text.size()).get(list) != simdjson::SUCCESS) return malformed;
+  for (const simdjson::dom::element name : list) {
+    if (!name.is_string()) return malformed;
+    names.emplace_back(name.get_string().value());
+  }
+  return names;
+}
+
 }  // namespace
 
 Result<Query> parse_query(const Call& call, const Dataset& dataset) {
@@ -118,11 +136,7 @@ Result<Query> parse_query(const Call& call, const Dataset& dataset) {
     TRY(set_bbox(query, TRY(parse_bbox(*bbox)), frame));
   }
   if (const auto datetime = call.parameter("datetime")) TRY(check_datetime(call, *datetime));
-  if (const auto properties = call.parameter("properties")) {
-    query.fields.emplace();
-    for (std::string_view rest = *properties; !rest.empty();)
-      query.fields->emplace_back(take_until(rest, ','));
-  }
+  if (const auto properties = call.parameter("properties")) query.fields = TRY(parse_names(*properties));
   return query;
 }
 

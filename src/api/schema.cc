@@ -7,7 +7,6 @@
 #include "api/gdal.h"
 #include "api/qgis.h"
 #include "api/routes.h"
-#include "base/hash.h"
 #include "db/keys.h"
 
 namespace varde::api {
@@ -104,7 +103,6 @@ bool needs_cql_in_qgis(const Schema& schema) {
 }
 
 Bytes note_of_no_cql(const Call& call) { return call.opening->token + " needs no CQL2"; }
-Key home_of_opening(const Call& call) { return off_map_key(hash64(call.opening->token)); }
 
 JsonText properties_for_qgis(const Call& call, Schema schema) {
   const std::map<std::string, std::string> spellings = spellings_for_qgis(schema);
@@ -156,7 +154,7 @@ Task<Result<Bytes>> exemplar_for_qgis(Call& call) {
 Task<bool> may_offer_cql(Call& call) {
   if (!is_from_qgis_layer(call)) co_return true;
   const Result<bool> needless = co_await call.database.keys().is_noted(
-      note_of_no_cql(call), home_of_opening(call), call.env.now() + kRefreshPatience);
+      note_of_no_cql(call), call.opening->home(), call.env.now() + kRefreshPatience);
   co_return !needless || !*needless;
 }
 
@@ -165,7 +163,7 @@ Task<Status> prepare_layer_for_qgis(Call& call) {
   const Result<Schema> schema = co_await schema_of(call, collection);
   // Its next request is for the conformance classes, and does not name the collection.
   if (schema && call.opening && !needs_cql_in_qgis(*schema)) {
-    std::ignore = co_await call.database.keys().note(note_of_no_cql(call), home_of_opening(call),
+    std::ignore = co_await call.database.keys().note(note_of_no_cql(call), call.opening->home(),
                                                      call.env.now() + kRefreshPatience);
   }
   if (schema ? schema->fields.size() <= kMostFieldsForQgis : !schema.is(Errc::too_large)) co_return Done{};

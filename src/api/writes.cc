@@ -3,6 +3,7 @@
 #include "api/conflicts.h"
 #include "api/json_pieces.h"
 #include "api/json_stream.h"
+#include "api/owslib.h"
 #include "api/preconditions.h"
 #include "api/qgis.h"
 #include "api/qgis_saves.h"
@@ -35,7 +36,8 @@ Task<Result<Stated>> read_single_write(Call& call, const Dataset& dataset, Op op
   }
   if (op == Op::erase) co_return head;
   auto parse = [stated = std::move(head), name = call.id, from_qgis = is_from_qgis(call),
-                escaped = leaves_ids_unescaped(call), needs_id = op == Op::insert && dataset.client_ids,
+                from_owslib = is_from_owslib(call), escaped = leaves_ids_unescaped(call),
+                needs_id = op == Op::insert && dataset.client_ids,
                 key = std::optional<std::string>(call.header("idempotency-key")),
                 random = call.env.random().next()](std::string_view body) mutable -> Result<Stated> {
     if (stated.op == Op::update) {
@@ -44,6 +46,7 @@ Task<Result<Stated>> read_single_write(Call& call, const Dataset& dataset, Op op
       return std::move(stated);
     }
     stated.feature = TRY(parse_feature(body));
+    if (from_owslib && stated.op == Op::replace && !stated.if_match) stated.if_match = etag_in_feature(body);
     // It has sent back the id that it was shown.
     if (const Feature feature(stated.feature);
         escaped && stated.op == Op::replace && feature.client_id() == json::quote(percent_encode(name)))
@@ -56,14 +59,25 @@ Task<Result<Stated>> read_single_write(Call& call, const Dataset& dataset, Op op
   co_return co_await parse_text(call.env, meter, call.request.body, kJsonKilobyte, std::move(parse));
 }
 
-Reply write_item(Call& call, Op op) {
-  QgisSave save(call);
+// The request then only settles its retry key, so that no try that is still on its way can apply.
+Status withdraw_if_asked(const Call& call, Transaction& transaction) {
+  const std::optional<std::string_view> asked = call.header("varde-withdraw");
+  if (!asked) return Done{};
+  if (*asked != "true" || transaction.retry_key.empty())
+    return Error{Errc::invalid, "Varde-Withdraw must be true, and needs the request's Idempotency-Key"};
+  transaction.retry.refusal = Error{Errc::stale, "this request has been withdrawn"};
+  return Done{};
+}
+
+Reply try_to_write(Call& call, Op op, QgisSave& save) {
   const auto read = [&](Edit& edit) -> Task<Status> {
     CO_TRY(co_await edit.aim_at(call.collection));
     Stated stated = CO_TRY(co_await read_single_write(call, edit.dataset(), op));
+    CO_TRY(check_not_blind(call, stated));
     co_return co_await save.add(edit, std::move(stated));
   };
   Edit edit = CO_TRY(co_await Edit::of(call, read));
+  CO_TRY(withdraw_if_asked(call, edit.transaction));
   const Outcome outcome = CO_TRY(co_await save.commit(edit));
   if (outcome.refused) co_return co_await refuse(call, *outcome.refused);
 
@@ -79,6 +93,13 @@ Reply write_item(Call& call, Op op) {
   co_return std::move(response);
 }
 
+Reply write_item(Call& call, Op op) {
+  QgisSave save(call);
+  Result<HttpResponse> response = co_await try_to_write(call, op, save);
+  if (!response || response->status >= 400) co_await save.note_refusal();
+  co_return std::move(response);
+}
+
 }  // namespace
 
 Reply create_item(Call& call) { return write_item(call, Op::insert); }
@@ -89,6 +110,7 @@ Reply delete_item(Call& call) { return write_item(call, Op::erase); }
 Reply commit_transaction(Call& call) {
   const auto read = [&](Edit& edit) { return read_transaction(call, edit); };
   Edit edit = CO_TRY(co_await Edit::of(call, read));
+  CO_TRY(withdraw_if_asked(call, edit.transaction));
   Outcome outcome = CO_TRY(co_await edit.commit());
   if (outcome.refused) co_return co_await refuse(call, *outcome.refused);
   if (call.wants_binary()) {

@@ -13,6 +13,7 @@
 #include "bulk/progress.h"
 #include "bulk/staging.h"
 #include "bulk/stream.h"
+#include "feature/compact_rows.h"
 #include "feature/geojson.h"
 #include "feature/predicate.h"
 
@@ -87,6 +88,7 @@ Status write_features(const ExportOptions& options, const Stream& output,
     if (!cursor.empty()) request.target += "&cursor=" + cursor;
     const Bytes body = TRY(block_on(io, client.fetch(std::move(request))));
     const binary::Page page = TRY(binary::read_page(body));
+    TRY(for_each_plain_row(page.rows, [](const CompactRow& row) { return check_geometry(row); }));
     for_each_row(everything.in_order(page.rows), [&](Feature feature, Timestamp) {
       append_geojson(text.append(separator), feature);
       separator = options.by_line ? "\n" : ",\n";

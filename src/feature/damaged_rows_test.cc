@@ -29,7 +29,16 @@ TEST(DamagedRows, AStubsHashIsNotTakenForCoordinates) {
     const Bytes stub = *stub_for(Feature(with_id(Feature(river()), {0, static_cast<uint64_t>(i)}, "")), 100);
     read_in_every_way(stub);
     EXPECT_NE(to_geojson(Feature(stub)).find(R"("geometry":null)"), Bytes::npos);
+    EXPECT_TRUE(check_geometry(Feature(stub)).is(Errc::io));
   }
+}
+
+TEST(DamagedRows, ADamagedGeometryIsFoundAndFailsTheCheck) {
+  const Bytes whole = river(), cut = whole.substr(0, whole.size() - 20);
+  EXPECT_TRUE(check_geometry(Feature(whole)));
+  EXPECT_TRUE(check_geometry(Feature(*make_feature({}, "{}"))));
+  EXPECT_TRUE(check_geometry(Feature(cut)).is(Errc::io));
+  EXPECT_TRUE(Feature(cut).intersects({9.9, 59.9, 10.001, 60.001}));
 }
 
 TEST(DamagedRows, AGeometryThatIsCutShortOrChangedIsReadWithinItsBytes) {

@@ -29,7 +29,8 @@ struct FeatureIdHash {
 };
 
 // A view of valid encoded bytes. They start with the FeatureId (16 bytes) and the GridBox (16 bytes).
-// Whatever follows the header, nothing is read out of bounds: a geometry that does not decode counts as null.
+// Whatever follows the header, nothing is read out of bounds: a geometry that does not decode counts as null,
+// so a reply calls check_geometry() first.
 class Feature {
  public:
   explicit Feature(BytesView bytes) : bytes_(bytes) {}

@@ -34,9 +34,14 @@ Result<Bytes> parse_feature(simdjson::dom::element json);
 Result<Patch> parse_patch(std::string_view text, std::string_view name = {});
 Result<Patch> parse_patch(simdjson::dom::element json, std::string_view name = {});
 
+// Errc::io if a stored geometry does not decode. The writer cannot fail in mid-reply, and would give null.
+Status check_geometry(Feature feature);
+Status check_geometry(const CompactRow& row);
+Error damaged_geometry(FeatureId id, BytesView client_id);
+
 // `id` is the client id, or else format_id(). Coordinates parse back to the doubles that were stored.
 void append_geojson(Bytes& out, Feature feature);
-void append_geojson(Bytes& out, const CompactRow& row);  // Its geometry must be valid.
+void append_geojson(Bytes& out, const CompactRow& row);
 Bytes to_geojson(Feature feature);
 
 inline Duration cost_to_write(size_t bytes) { return 200ns + per_kilobyte(4us, bytes); }

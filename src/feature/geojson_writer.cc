@@ -230,6 +230,22 @@ class FeatureWriter {
 
 }  // namespace
 
+Error damaged_geometry(FeatureId id, BytesView client_id) {
+  return fail(Errc::io, "the stored geometry of the feature '{}' is damaged: replace or delete that feature",
+              client_id.empty() ? format_id(id) : name_of_client_id(client_id));
+}
+
+Status check_geometry(const CompactRow& row) {
+  charge(20ns + per_kilobyte(200ns, row.geometry.size()));
+  if (packed::is_sound(row.geometry)) return Done{};
+  return damaged_geometry(row.id, row.client_id);
+}
+
+Status check_geometry(Feature feature) {
+  const auto [id, client_id, properties, shape] = layout::split(feature);
+  return check_geometry(CompactRow{id, {}, client_id, properties, shape.geometry});
+}
+
 void append_geojson(Bytes& out, Feature feature) {
   charge(cost_to_write(feature));
   FeatureWriter(out, layout::split(feature)).write();

@@ -232,12 +232,16 @@ std::optional<Key> birthplace(BytesView bytes) {
   return key;
 }
 
-BytesView or_null(BytesView bytes) {
-  static const Bytes null = pack({});
+bool is_sound(BytesView bytes) {
   Reader reader(bytes);
   const auto [xy, z] = reader.scales();
   const bool known_scales = (xy <= kMaxDecimals || xy == kRaw) && (z <= kMaxDecimals || z >= kAbsent);
-  return known_scales && is_sound(reader, reader.node(), 1) ? bytes : BytesView(null);
+  return known_scales && is_sound(reader, reader.node(), 1);
+}
+
+BytesView or_null(BytesView bytes) {
+  static const Bytes null = pack({});
+  return is_sound(bytes) ? bytes : BytesView(null);
 }
 
 bool is_one_path(BytesView bytes) {

@@ -116,7 +116,8 @@ Result<Geometry> unpack(BytesView bytes);
 // The key of the first vertex, if there is one. Takes any bytes.
 std::optional<Key> birthplace(BytesView bytes);
 
-// The same bytes if every walk of them stays in bounds and ends, and otherwise those of a null geometry.
+bool is_sound(BytesView bytes);  // Whether every walk of them stays in bounds and ends.
+// The same bytes if they are sound, and otherwise those of a null geometry.
 // Whatever gives stored bytes to for_each_number(), or to the functions below, takes them from here.
 BytesView or_null(BytesView bytes);
 

@@ -25,7 +25,8 @@ bool Feature::intersects(const Box& exact, const GridBox& grid) const {
   const bool within_x = grid.min_x < own.min_x && own.max_x < grid.max_x;
   const bool within_y = grid.min_y < own.min_y && own.max_y < grid.max_y;
   if (within_x && within_y) return true;
-  const BytesView geometry = packed::or_null(layout::split(*this).shape.geometry);
+  const BytesView geometry = layout::split(*this).shape.geometry;
+  if (!packed::is_sound(geometry)) return true;  // So that a search fails on it, and does not leave it out.
   // An unbroken path between two opposite sides of the box cannot pass it by.
   const bool straddles = (within_x && grid.min_y < own.max_y && own.min_y < grid.max_y) ||
                          (within_y && grid.min_x < own.max_x && own.min_x < grid.max_x);

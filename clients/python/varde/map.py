@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from json import dumps
 from typing import Any, cast
 from urllib.parse import quote
 
@@ -44,6 +45,11 @@ def _narrowed(filter: str | None, intersects: Geometry | None) -> str | None:
 
 def _key_of_centre(bbox: BBox | None) -> int | None:
     return None if bbox is None else key_of((bbox[0] + bbox[2]) / 2, (bbox[1] + bbox[3]) / 2)
+
+
+def _name_list(names: Sequence[str]) -> str:
+    is_plain = all(name and "," not in name and not name.startswith('["') for name in names)
+    return ",".join(names) if is_plain else dumps(list(names))
 
 
 def _east_and_north(point: Point | Geometry) -> Point:
@@ -114,7 +120,7 @@ class _Reader:
         """As search(), a page at a time, for answers too large to hold."""
         query = self._area_query(bbox, filter) | {"snapshot": snapshot, "track": None if track else "false"}
         if properties is not None:
-            query["properties"] = properties if isinstance(properties, str) else ",".join(properties)
+            query["properties"] = properties if isinstance(properties, str) else _name_list(properties)
         key = _key_of_centre(bbox)
         if near is not None:
             east, north = _east_and_north(near)

@@ -1,0 +1,39 @@
+// When one insert of a save fails, QGIS keeps all its new features and sends them again with the next save.
+// No request says where a save begins, so an insert that equals an earlier one may be a repeat or a second
+// feature, and one that does not may be a changed form of a stored one. What the layer's past leaves in doubt
+// is refused, with the reason, and the user's next save decides. journal/qgis-saves.md has the argument.
+#pragma once
+
+#include "api/call.h"
+#include "feature/feature.h"
+
+namespace varde::api {
+
+// One request's part in its layer's tries to insert. Each refusal begins another try. The past is kept in
+// notes, and the loss of one that tells of a refusal costs only another refusal.
+class InsertTries {
+ public:
+  explicit InsertTries(Call& call) : call_(call) {}
+
+  // `stored` is the feature that an equal request of the layer has made. Errc::conflict if there is doubt.
+  Task<Status> admit(Feature sent, std::optional<FeatureId> stored);
+  Task<> note_insert();
+  Task<> note_refusal(Instant deadline);
+  // QGIS reads a feature by id when it has got the reply to its insert, and at no other time.
+  Task<> note_arrival(FeatureId id);
+
+ private:
+  [[nodiscard]] Bytes fact(uint64_t number, std::string_view what) const;
+  Task<Result<bool>> knows(uint64_t number, std::string_view what, Instant deadline);
+  Task<> note(uint64_t number, std::string_view what, Instant deadline);
+  Task<Status> find_present(Instant deadline);
+  Task<Result<bool>> may_be_a_second(FeatureId id, Instant deadline);
+  Task<Result<bool>> may_be_changed(Instant deadline);
+
+  Call& call_;
+  std::optional<uint64_t> present_;  // The number of refusals so far.
+  std::string shape_, values_;       // Digests of what was sent. The first is empty without a geometry.
+  bool doubted_ = false;
+};
+
+}  // namespace varde::api
