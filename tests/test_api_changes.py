@@ -60,6 +60,16 @@ def test_whole_commits_in_order(live):
     ]
 
 
+@pytest.mark.parametrize(("old", "new"), [(7, "7"), ("7", 7)])
+@pytest.mark.parametrize("net", ["true", "false"])
+def test_a_change_spells_its_id_as_its_feature_does(live, old, new, net):
+    wells = live.collection(ids="client")
+    since = live.commit(insert(wells, point(1, 1) | {"id": old}))["commit"]
+    live.commit(delete(wells, old), insert(wells, point(1, 1) | {"id": new}))
+    (commit,) = live.get("/changes", collections=wells, since=since, net=net)["commits"]
+    assert [(change["id"], change["feature"]["id"]) for change in commit["changes"]] == [(new, new)]
+
+
 def test_large_commit_spans_pages(live):
     roads = live.collection()
     since = live.search(roads)["snapshot"]

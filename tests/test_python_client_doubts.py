@@ -65,6 +65,12 @@ def test_a_late_try_undoes_no_later_call(relay, hasty, live, roads):
     assert live.get(f"/collections/{roads}")["historySeconds"] == 86400
 
 
+def test_no_token_is_sent_without_tls(relay, roads, monkeypatch):
+    monkeypatch.setenv("VARDE_TOKEN", "kari.secret")
+    varde.Client(relay.url, route=False).keep_history(roads, 60)
+    assert ["Authorization" in request.headers for request in relay.sent] == [False]
+
+
 def test_the_address_of_a_workspace_is_refused(db):
     with pytest.raises(ValueError, match="workspace"):
         varde.Client(db.open_workspace("private").url)

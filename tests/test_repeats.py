@@ -3,6 +3,7 @@
 import json
 import random
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 from uuid import uuid4
@@ -219,6 +220,37 @@ def test_nodes_that_convert_differently_know_each_others_writes(make_cluster, mo
         river = line(*([10 + chance.random(), 60 + chance.random()] for _ in range(2000)))
         write = Keyed(live, "POST", f"/collections/{rivers}/items", 201, river)
         assert write.repeat(other).json() == write.first.json()
+
+
+def test_nodes_with_other_grids_name_the_same_new_ids(make_cluster, monkeypatch, tmp_path):
+    cluster = make_cluster()
+    cluster.nodes[2].stop()
+    (tmp_path / "proj.db").symlink_to("/usr/share/proj/proj.db")
+    monkeypatch.setenv("PROJ_DATA", str(tmp_path))
+    cluster.nodes[2].start()
+    live, other = (Service(cluster.nodes[index].url) for index in (0, 2))
+    wells = live.collection(storageCrs="EPSG:31467")
+    body = {"writes": [insert(wells, point(9, 50)), insert(wells, point(9, 53))]}
+    homes = [service.post("/transactions", body)["ids"][0][:16] for service in (live, other)]
+    assert homes[0] != homes[1]
+    write = Keyed(live, "POST", "/transactions", 200, body)
+    assert write.repeat(other).json() == write.first.json()
+    varde("backup", "--url", live.url, tmp_path / "backup")
+    varde("backup", "verify", tmp_path / "backup")
+
+
+def test_a_node_that_wakes_drops_a_request_that_is_too_old(make_cluster):
+    """A proxy may keep its connection open after its client has given up."""
+    cluster = make_cluster(nodes=1)
+    live, address = Service(cluster.url), urlsplit(cluster.url)
+    roads = live.collection()
+    with socket.create_connection((address.hostname, address.port)) as connection:
+        cluster.nodes[0].pause()
+        connection.sendall(f"DELETE /collections/{roads} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
+        time.sleep(10.1)
+        cluster.nodes[0].resume()
+        assert connection.recv(100).startswith(b"HTTP/1.1 503")
+    live.search(roads)
 
 
 def test_a_node_that_wakes_drops_abandoned_requests(make_cluster):

@@ -4,6 +4,7 @@
 
 #include "api/access.h"
 #include "api/compression.h"
+#include "api/dates.h"
 #include "api/keys.h"
 #include "api/preconditions.h"
 #include "api/routes.h"
@@ -189,7 +190,8 @@ Reply dispatch(Call& call) {
     if (begins_to_open(call, route)) CO_TRY(co_await begin_opening(call));
     const uint64_t revision = call.catalog.view().definitions.revision;
     const Instant deadline = call.deadline();
-    Result<HttpResponse> response = co_await run_once(call, route);
+    Result<HttpResponse> response =
+        co_await (depends_on_dates(call, route) ? read_by_dates : run_once)(call, route);
     if (!response && may_be_outdated(call, route, response))
       response = co_await reconsider(call, route, std::move(response), revision, deadline);
     if (may_tell) CO_TRY(tell_of_restore(call));  // This host may only now have heard of it.

@@ -60,7 +60,7 @@ struct Call : Services {
   // For the one command by which the request changes the catalogue. The note is for its repeats.
   [[nodiscard]] Errand errand(Instant until, Bytes note = {}) {
     if (keyed) keyed->note = std::move(note);
-    return {until, keyed};
+    return {until, keyed, session.unkeyed};
   }
 
   // URLs as the client reaches them.

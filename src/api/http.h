@@ -27,8 +27,9 @@ struct HttpRequest {
   std::string target;  // Path and query, as sent.
   Headers headers;     // Names in lower case.
   Bytes body;
-  bool secure = false;         // It came over TLS, to this node or to a proxy that it knows.
-  std::function<bool()> gone;  // If set: whether the client has closed its connection.
+  bool secure = false;            // It came over TLS, to this node or to a proxy that it knows.
+  std::function<bool()> gone;     // If set: whether the client has closed its connection.
+  std::function<Duration()> age;  // If set: how long ago the last of it reached this machine.
 };
 
 struct HttpResponse {

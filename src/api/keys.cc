@@ -49,8 +49,15 @@ Error as_recorded(Error refusal) {
 
 Reply run_if_awaited(Call& call, const Route& route) {
   // It may have lain in a paused node's socket, while its client went on to other things.
-  if (call.session.gone && call.session.gone())
-    co_return Error{Errc::unavailable, "nothing was done, because the client had closed its connection"};
+  if (call.session.gone && call.session.gone()) co_return client_has_gone();
+  co_return co_await route.handler(call);
+}
+
+Reply run_without_key(Call& call, const Route& route) {
+  if (!call.session.unkeyed)
+    call.session.unkeyed.emplace(call.deadline() - (call.request.age ? call.request.age() : 0s),
+                                 call.session.gone);
+  CO_TRY(call.session.unkeyed->allowance(call.env.now()));
   co_return co_await route.handler(call);
 }
 
@@ -151,7 +158,7 @@ bool is_final(const Error& error) {
 Reply run_once(Call& call, const Route& route) {
   if (route.method == "GET") return route.handler(call);
   // A malformed key is refused before this.
-  if (!call.header("idempotency-key")) return run_if_awaited(call, route);
+  if (!call.header("idempotency-key")) return run_without_key(call, route);
   if (changes_the_catalogue(route)) return run_once_in_the_catalogue(call, route);
   if (changes_a_workspace(route)) return run_once_in_a_workspace(call, route);
   return route.handler == open_workspace ? open_once(call, route) : run_if_awaited(call, route);

@@ -254,6 +254,8 @@ Task<> CatalogClient::beat(bool urgent) {
     co_return;
   }
   trouble_.clear();
+  if (!in_step_since_) in_step_since_ = env_.now();
+  if (dater_.size() == 0) dater_.spawn(report_missed_era());
   period_ = reply->period;
   rest_ = reply->rest;
   cluster_load_ = reply->load;
@@ -269,6 +271,14 @@ Task<> CatalogClient::beat(bool urgent) {
     co_await fetch_from(std::get<HostAddress>(reply->update));
   }
   for (const HostId host : state().catalog_replicas) replicas_.note_company(host);
+}
+
+Task<> CatalogClient::report_missed_era() {
+  const std::vector<ClusterClock::Leap>& leaps = rpc_.clock().leaps();
+  const auto first = std::ranges::upper_bound(leaps, *in_step_since_, {}, &ClusterClock::Leap::at);
+  const std::optional<Era> missed = view().history.missed_era({first, leaps.end()});
+  if (missed && format() >= kMissedErasFormat)
+    std::ignore = co_await change(command::InsertEra{*missed}, env_.now() + kHeartbeatTime);
 }
 
 std::vector<HostId> CatalogClient::hosts() const {

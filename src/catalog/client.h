@@ -85,6 +85,7 @@ class CatalogClient final : public Catalog {
   Task<> keep_beating();
   Task<> beat(bool urgent);
   Task<> learn_elsewhere();
+  Task<> report_missed_era();
   std::vector<GroupId> waiting();
   Task<Result<std::vector<GroupId>>> answer(WhatWaits request);
   Task<Status> answer(Announce announce);
@@ -112,7 +113,8 @@ class CatalogClient final : public Catalog {
   std::function<std::vector<ShardReport>()> reports_;
   std::function<bool(GroupId)> regrouping_;  // As in Mover.
   uint64_t roll_call_ = 0;
-  Digests reported_;  // In that roll call.
+  std::optional<Instant> in_step_since_;  // Later leaps of this host's clock are no catching up.
+  Digests reported_;                      // In that roll call.
   Duration period_ = kShortestHeartbeatPeriod, rest_{};
   Instant rest_until_;   // Until then, a heartbeat that would say nothing is not sent.
   bool active_ = false;  // The last heartbeat had reports.
@@ -125,7 +127,7 @@ class CatalogClient final : public Catalog {
 
   std::vector<Future<Status>> next_refresh_;  // Callers whose round has not begun.
   Instant refresh_deadline_;                  // The latest of any caller.
-  Scope refresher_, scope_;
+  Scope refresher_, dater_, scope_;
 };
 
 }  // namespace varde::catalog

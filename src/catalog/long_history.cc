@@ -14,14 +14,18 @@ bool is_alike(Duration a, Duration b) { return std::chrono::abs(a - b) <= kSkew;
 
 Duration length_of(const ClusterClock::Leap& leap) { return Duration(raw(leap.to) - raw(leap.from)); }
 
-// Of the first leap that took the lead beyond the last era's. Nothing has a time within a leap, but other
-// hosts have gone on from both its ends for a moment.
+// Nothing has a time within a leap, but other hosts have gone on from both its ends for a moment.
+Timestamp start_of_era(const ClusterClock::Leap& leap) {
+  return leap.to - std::min(length_of(leap) / 2, kHeardWithin);
+}
+
+// Of the first leap that took the lead beyond the last era's.
 std::optional<Era> era_of_a_leap(const LongHistory::Clocks& clocks, Era last, Duration lead) {
   for (const ClusterClock::Leap& leap : clocks.leaps) lead -= length_of(leap);
   for (const ClusterClock::Leap& leap : clocks.leaps) {
     if (lead > last.lead + kSkew) break;
     lead += length_of(leap);
-    const Timestamp from = leap.to - std::min(length_of(leap) / 2, kHeardWithin);
+    const Timestamp from = start_of_era(leap);
     if (lead > last.lead + kSkew && from > last.from && clocks.at - leap.at < kOldestLeap)
       return Era{from, lead};
   }
@@ -29,6 +33,8 @@ std::optional<Era> era_of_a_leap(const LongHistory::Clocks& clocks, Era last, Du
 }
 
 }  // namespace
+
+bool Era::fits(Timestamp now, Timestamp wall) const { return is_alike(Duration(raw(now) - raw(wall)), lead); }
 
 Timestamp LongHistory::date_of(Timestamp at) const {
   const auto next = std::ranges::upper_bound(eras, at, {}, &Era::from);
@@ -45,7 +51,7 @@ Timestamp LongHistory::time_of(Timestamp date) const {
 }
 
 std::optional<Era> LongHistory::next_era(const Clocks& clocks) const {
-  const Era last = eras.empty() ? Era{} : eras.back();
+  const Era last = last_era();
   const Duration lead(raw(clocks.now) - raw(clocks.wall));
   if (is_alike(lead, last.lead)) return std::nullopt;
   if (const std::optional<Era> leapt = era_of_a_leap(clocks, last, lead)) return leapt;
@@ -62,6 +68,33 @@ void LongHistory::begin(Era era, Format format) {
   while (!eras.empty() && eras.back().from >= era.from) eras.pop_back();
   if (eras.size() == (format >= 3 ? kMostEras : kMostErasInFormat2)) eras.erase(eras.begin());
   eras.push_back(era);
+}
+
+std::optional<Era> LongHistory::missed_era(std::span<const ClusterClock::Leap> leaps) const {
+  for (auto leap = leaps.begin(); leap != leaps.end(); ++leap) {
+    const auto next = std::ranges::upper_bound(eras, leap->from, {}, &Era::from);
+    if (next == eras.end() || next->from <= leap->to + kSkew || length_of(*leap) <= kSkew) continue;
+    const Era before = next == eras.begin() ? Era{} : *std::prev(next);
+    // A clock that has only stood still leaps too. Its leaps do not add up to what the next era has gained.
+    Duration gained{};
+    for (const ClusterClock::Leap& each : leaps) {
+      if (before.from < each.from && each.from < next->from) gained += length_of(each);
+    }
+    if (is_alike(before.lead + gained, next->lead))
+      return Era{start_of_era(*leap), before.lead + length_of(*leap)};
+  }
+  return std::nullopt;
+}
+
+bool LongHistory::insert(Era missed) {
+  const auto next = std::ranges::lower_bound(eras, missed.from, {}, &Era::from);
+  const Duration lead_before = next == eras.begin() ? 0s : std::prev(next)->lead;
+  if (next == eras.end() || next->from <= missed.from + kSkew || missed.lead <= lead_before + kSkew ||
+      missed.lead > next->lead + kSkew)
+    return false;
+  eras.insert(next, missed);
+  if (eras.size() > kMostEras) eras.erase(eras.begin());
+  return true;
 }
 
 }  // namespace varde

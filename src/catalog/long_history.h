@@ -12,12 +12,15 @@
 
 namespace varde {
 
-inline constexpr Format kHistoryFormat = 2;
+inline constexpr Format kHistoryFormat = 2, kMissedErasFormat = 3;
 
 // From this timestamp on, cluster time was so far ahead of the wall clock. A restore makes it leap.
 struct Era {
   Timestamp from{};
   Duration lead{};
+
+  bool operator==(const Era&) const = default;
+  [[nodiscard]] bool fits(Timestamp now, Timestamp wall) const;  // One host's clocks.
 };
 
 // Invariant: no horizon falls from one edition to a later one. A collection that begins to keep history
@@ -33,6 +36,7 @@ struct LongHistory {
                              // ../shard/stamps.h.
   std::vector<Era> eras;     // In order. Before the first there was no lead.
 
+  [[nodiscard]] Era last_era() const { return eras.empty() ? Era{} : eras.back(); }
   // Dates are readings of a wall clock.
   [[nodiscard]] Timestamp date_of(Timestamp at) const;
   [[nodiscard]] Timestamp time_of(Timestamp date) const;
@@ -44,6 +48,10 @@ struct LongHistory {
   // The era to begin if the last one no longer fits what one host's clocks say.
   [[nodiscard]] std::optional<Era> next_era(const Clocks& clocks) const;
   void begin(Era era, Format format = kFormat);  // In place of any that begin later.
+  // A leap that the catalogue was down for may have got its era only later. This is the era that it lacks,
+  // by a host that has kept cluster time since before `leaps`.
+  [[nodiscard]] std::optional<Era> missed_era(std::span<const ClusterClock::Leap> leaps) const;
+  bool insert(Era missed);  // False if it no longer fits between its neighbours.
 };
 
 }  // namespace varde

@@ -81,6 +81,25 @@ TEST_F(Dates, AreTrueAgainOnceASlowWallClockIsPutRight) {
   expect_true_dates();
 }
 
+TEST_F(Dates, AreMendedAfterLeapsThatTheCatalogueWasDownFor) {
+  for (const Duration length : {30s, 6s}) {
+    commit_for(4s);
+    leap(length);
+  }
+  commit_for(2min);
+  tick();
+  while (const std::optional<Era> missed = history_.missed_era(leaps_)) ASSERT_TRUE(history_.insert(*missed));
+  expect_true_dates();
+}
+
+TEST_F(Dates, AreNotMendedByAHostWhoseClockStoodStill) {
+  leaps_.push_back({now_, now_ + 8s, at_});
+  commit_for(20s);
+  leap(8s);
+  tick();
+  EXPECT_FALSE(history_.missed_era(leaps_));
+}
+
 TEST_F(Dates, StayTrueThroughHundredsOfLeaps) {
   for (int round = 0; round < 300; ++round) {
     commit_for(2s);

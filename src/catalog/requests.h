@@ -12,6 +12,7 @@
 #include "base/hash.h"
 #include "base/result.h"
 #include "catalog/rules.h"
+#include "rpc/unkeyed.h"
 
 namespace varde {
 
@@ -49,11 +50,13 @@ using KeyedRequests = std::map<RequestDigest, KeyedRequest>;
 
 // How long a command may take, and for which request it is.
 struct Errand {
-  Errand(Instant until, std::optional<KeyedRequest> keyed = std::nullopt)
-      : deadline(until), request(std::move(keyed)) {}
+  Errand(Instant until, std::optional<KeyedRequest> keyed = std::nullopt,
+         std::optional<UnkeyedChange> without_key = std::nullopt)
+      : deadline(until), request(std::move(keyed)), unkeyed(std::move(without_key)) {}
 
   Instant deadline;
   std::optional<KeyedRequest> request;
+  std::optional<UnkeyedChange> unkeyed;
 };
 
 inline Error settled_by_another_try() { return {Errc::conflict, "another try has settled this request"}; }

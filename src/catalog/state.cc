@@ -271,6 +271,11 @@ Made run(CatalogState& state, const Observe& observe) {
   return 0;
 }
 
+Made run(CatalogState& state, const InsertEra& insert) {
+  if (!state.view.history.insert(insert.missed)) return Error{Errc::stale};
+  return 0;
+}
+
 Made run(CatalogState& state, const Tick& tick) {
   CatalogView& view = state.view;
   state.age += tick.elapsed;

@@ -120,6 +120,9 @@ struct DropStoredRequests {
   std::map<RequestDigest, uint64_t> attempts;
   Timestamp at{};  // By which shards had them all.
 };
+struct InsertEra {
+  Era missed;
+};
 }  // namespace command
 
 using Command =
@@ -128,7 +131,7 @@ using Command =
                  command::RemoveNode, command::Observe, command::Tick, command::SetAccount, command::AddPins,
                  command::RenewPins, command::BeginRestore, command::FinishRestore,
                  command::RedefineCollection, command::DeleteCollection, command::ConfirmFence,
-                 command::Remember, command::Resume, command::DropStoredRequests>;
+                 command::Remember, command::Resume, command::DropStoredRequests, command::InsertEra>;
 
 // Names one submission, however often it is sent.
 struct Ticket {

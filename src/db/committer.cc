@@ -31,7 +31,16 @@ Task<Result<bool>> keep_asking(const Context& context, std::vector<Request> requ
 }  // namespace
 
 Task<Result<Timestamp>> Committer::commit(Planner planner, Instant deadline, bool crowded) {
-  Standing standing{.first_tried = context_.clock.now(), .crowded = crowded};
+  return commit(std::move(planner), deadline, Standing{.crowded = crowded});
+}
+
+Task<Result<Timestamp>> Committer::commit_for(const Session& session, Planner planner, Instant deadline,
+                                              bool crowded) {
+  return commit(std::move(planner), deadline, Standing{.crowded = crowded, .unkeyed = session.unkeyed});
+}
+
+Task<Result<Timestamp>> Committer::commit(Planner planner, Instant deadline, Standing standing) {
+  standing.first_tried = context_.clock.now();
   Result<Timestamp> at = co_await keep_trying(planner, standing, deadline);
   leave(standing.places);
   co_return at;
@@ -75,8 +84,14 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
     if (hurried && env.now() + (parts.front()->landing ? 2 * kTimeToSettle : 0s) >= last_try())
       co_return give_up();
 
+    std::optional<Timestamp> expiry;
+    if (standing.unkeyed) {
+      const Result<Duration> allowance = standing.unkeyed->allowance(env.now());
+      if (!allowance) co_return standing.crowded ? give_up() : allowance.error();
+      if (context_.catalog.format() >= kLapsingFormat) expiry = context_.clock.now() + *allowance;
+    }
     const Duration margin = hurried ? kTimeToSettle : 0s;
-    const Result<Vote> outcome = co_await attempt({context_.clock.now(), env.random().next()}, parts,
+    const Result<Vote> outcome = co_await attempt({context_.clock.now(), env.random().next()}, parts, expiry,
                                                   deadline - margin, deadline + margin);
     if (!outcome && !outcome.is(Errc::unavailable)) co_return outcome.error();
     refusal = outcome ? outcome->kind : aborted;
@@ -84,6 +99,7 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
       VARDE_CHECK(outcome->window.earliest > after);
       co_return outcome->window.earliest;
     }
+    if (refusal == aborted && has_lapsed(expiry, context_.clock)) standing.unkeyed->slow_down();
     if (refusal == forgotten)
       co_return Error{Errc::outcome_unknown, "the commit took too long to be confirmed"};
     if (refusal == overloaded) {
@@ -143,12 +159,13 @@ void Committer::leave(std::span<const TurnRequest> places) {
   }
 }
 
-Task<Result<Vote>> Committer::attempt(TxnId txn, const Parts& parts, Instant last_vote, Instant deadline) {
+Task<Result<Vote>> Committer::attempt(TxnId txn, const Parts& parts, std::optional<Timestamp> expiry,
+                                      Instant last_vote, Instant deadline) {
   Env& env = context_.env;
   Router& router = context_.router;
   const Instant patience = parts.size() == 1 ? last_vote : std::min(last_vote, env.now() + kVotePatience);
   const auto request_for = [&](size_t index) {
-    return VoteRequest{parts[index]->keys.begin, txn, parts[index]};
+    return VoteRequest{parts[index]->keys.begin, txn, parts[index], expiry};
   };
   // One refusal decides, so the parts that accept need not stay in the way until the slowest has voted.
   bool refused = false;

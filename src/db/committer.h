@@ -18,6 +18,9 @@ class Committer {
   // One that loses its time to other commits ends in Errc::overloaded; `crowded` says that it has lost some
   // already.
   Task<Result<Timestamp>> commit(Planner planner, Instant deadline, bool crowded = false);
+  // The same for the commit by which the session's request takes effect.
+  Task<Result<Timestamp>> commit_for(const Session& session, Planner planner, Instant deadline,
+                                     bool crowded = false);
   // For rows that only this coordinator writes. It insists, and goes on if the caller does not.
   Future<Result<Timestamp>> commit_apart(Plan plan, Instant deadline);
 
@@ -28,14 +31,17 @@ class Committer {
     std::vector<TurnRequest> places;
     std::optional<Instant> last_turn;  // Set while it loses to other writers only.
     bool crowded = false;              // What last stopped it was other work, and not a fault.
+    std::optional<UnkeyedChange> unkeyed;
   };
 
+  Task<Result<Timestamp>> commit(Planner planner, Instant deadline, Standing standing);
   Task<Result<Timestamp>> insist(Plan plan, Instant deadline);
   Task<Result<Timestamp>> keep_trying(const Planner& planner, Standing& standing, Instant deadline);
   Task<Status> await_turn(Standing& standing, RowKey row, Instant deadline);
   void leave(std::span<const TurnRequest> places);
   // A part that is silent at `last_vote` is asked to refuse.
-  Task<Result<Vote>> attempt(TxnId txn, const Parts& parts, Instant last_vote, Instant deadline);
+  Task<Result<Vote>> attempt(TxnId txn, const Parts& parts, std::optional<Timestamp> expiry,
+                             Instant last_vote, Instant deadline);
 
   const Context& context_;
   Scope announcements_, apart_;

@@ -21,6 +21,7 @@ struct Session {
   std::function<bool()> gone;             // If set: whether the client has stopped waiting.
   std::shared_ptr<Reservation> reserved;  // For a large page. The caller keeps it until the reply has left.
   std::optional<FeatureId> record;        // Of a keyed change to a workspace, to join its commit. See keys.h.
+  std::optional<UnkeyedChange> unkeyed;
 };
 
 // Which replicas may answer a search of the live map. A follower's snapshot may be a little older.

@@ -137,6 +137,7 @@ Task<Result<std::vector<FeedEntry>>> fetch_changes(Reader& reader, const Reads& 
         if (!found.unknown) change.kind = FeedEntry::Kind::deleted;
       } else if (matches) {
         change.kind = FeedEntry::Kind::put;
+        change.client_id = found.row->feature().client_id();  // The mark may have 7 for what is now "7".
         change.feature = std::move(found.row->bytes);
       }
       bytes += sizeof change + change.client_id.size() + change.feature.size();

@@ -115,6 +115,7 @@ bool is_remembered(const LayerVersion& version) {
   if (const auto refusal = Refusal::from(note.payload()))
     return (version.layer.collection == 0 || version.layer == kRefusedLandingsLayer) && sound(*refusal);
   if (version.layer == kRefusedLandingsLayer) return bool(decode<Timestamp>(note.payload()));
+  if (version.layer.collection == 0 && decode<ConvertedIds>(note.payload())) return true;
   const auto opened = decode<Workspace>(note.payload());
   return version.layer.collection == 0 && (opened ? sound(*opened) : bool(decode<uint64_t>(note.payload())));
 }

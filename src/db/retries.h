@@ -10,7 +10,15 @@
 
 namespace varde {
 
-// A transaction's record holds the seed of the ids that it made, or else this.
+// A transaction's record holds the seed of the ids that it made. Another node may convert a geometry to
+// another place, so from format 3 the record of the request as it was sent has the homes that came from
+// conversions too.
+struct ConvertedIds {
+  uint64_t seed = 0;
+  std::vector<Key> homes;
+};
+
+// What a record holds in place of a result.
 struct Refusal {
   uint64_t no_seed = 0;  // Makes it longer than any seed.
   Error error;

@@ -37,7 +37,7 @@ class ShortTransaction {
       // The first is the only one that 0.2.0 knows.
       if (const auto& digest = transaction_.retry.as_sent)
         retry_records_.push_back(
-            make_retry_record(encode(*digest), first_home_as_sent(transaction_), encode(seed)));
+            make_retry_record(encode(*digest), first_home_as_sent(transaction_), result_as_sent(seed)));
     }
     if (transaction_.retry.refusal) {
       error_ = transaction_.retry.refusal;
@@ -83,10 +83,28 @@ class ShortTransaction {
   // Any wait can outlast a short recent window, and with it the history that staged writes rest on.
   Task<Result<Timestamp>> commit_to_the_map(ApprovalGuard& guard) {
     for (;; staged_.reset()) {
-      Result<Timestamp> at =
-          co_await committer_.commit([&](auto refusal) { return plan(guard, refusal); }, deadline_);
+      Result<Timestamp> at = co_await committer_.commit_for(
+          session_, [&](auto refusal) { return plan(guard, refusal); }, deadline_);
       if (!at.is(Errc::history_gone) || !staged_ || context_.env.now() >= deadline_) co_return at;
     }
+  }
+
+  [[nodiscard]] Bytes result_as_sent(uint64_t seed) const {
+    if (rewriter_.converted_inserts().empty() || context_.catalog.format() < kKeyedRequestsFormat)
+      return encode(seed);
+    ConvertedIds ids{seed};
+    for (const uint32_t write : rewriter_.converted_inserts()) ids.homes.push_back(outcome_.ids[write].home);
+    return encode(ids);
+  }
+
+  Task<Result<std::vector<FeatureId>>> ids_in(BytesView result, Instant deadline) {
+    Result<ConvertedIds> made = decode<ConvertedIds>(result);
+    if (!made) made = ConvertedIds{CO_TRY(decode<uint64_t>(result))};
+    std::vector<FeatureId> ids = co_await Rewriter(context_, transaction_, deadline).identify(made->seed);
+    const std::vector<uint32_t>& converted = rewriter_.converted_inserts();
+    for (size_t i = 0; i < std::min(made->homes.size(), converted.size()); ++i)
+      ids[converted[i]].home = made->homes[i];
+    co_return ids;
   }
 
   Result<Outcome> conclude() {
@@ -124,14 +142,13 @@ class ShortTransaction {
     if (record->version <= transaction_.successors.since) {
       error_ = key_of_predecessor();
       outcome_.refused.reset();
-    } else if (Result<Refusal> refusal = decode<Refusal>(result)) {
+    } else if (std::optional<Refusal> refusal = Refusal::from(result)) {
       error_ = std::move(refusal->error);
       outcome_.refused = std::move(refusal->conflicts);
       advance(session_, record->version);
     } else {
       error_.reset();
-      const uint64_t seed = CO_TRY(decode<uint64_t>(result));
-      outcome_ = {record->version, co_await Rewriter(context_, transaction_, deadline).identify(seed)};
+      outcome_ = {record->version, CO_TRY(co_await ids_in(result, deadline))};
     }
     done_before_ = true;
     co_return Error{Errc::exists};

@@ -209,7 +209,7 @@ Task<Status> Workspaces::discard(Session& session, WorkspaceId id) {
     add_record(closing, session, record.about);
     co_return closing;
   };
-  advance(session, CO_TRY(co_await committer_.commit(plan, deadline)));
+  advance(session, CO_TRY(co_await committer_.commit_for(session, plan, deadline)));
   // The clock may have leapt past a hold that is still in force.
   if (record.hold_until != kNever) {
     std::ignore = co_await sweep(context_, record.extent, HoldRequest{.space = id}, deadline);
@@ -312,9 +312,9 @@ Task<Result<Timestamp>> Workspaces::revise(Session& session, WorkspaceId id, Ins
     plan.changes.insert(plan.changes.end(), also.begin(), also.end());
     co_return plan;
   };
-  Result<Timestamp> at = co_await committer_.commit(plan, deadline, /*crowded=*/queued);
+  Result<Timestamp> at = co_await committer_.commit_for(session, plan, deadline, /*crowded=*/queued);
   // A commit or a rebase may have released the base meanwhile. The record then tells which.
-  if (at.is(Errc::history_gone)) at = co_await committer_.commit(plan, deadline);
+  if (at.is(Errc::history_gone)) at = co_await committer_.commit_for(session, plan, deadline);
   if (at) advance(session, *at);
   co_return at;
 }

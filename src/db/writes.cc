@@ -167,6 +167,7 @@ Task<std::vector<FeatureId>> Rewriter::identify(uint64_t seed) {
     const uint64_t tag = tags.next();
     ids.push_back(write.id ? *write.id : FeatureId{home_of(write).value_or(off_map_key(tag)), tag});
     steps_.push_back({{write.collection, ids.back()}, index, !write.id});
+    if (write.converted.geometry && !write.id) converted_inserts_.push_back(index);
     if (write.converted.geometry) frames_.try_emplace(write.collection, write.converted.geometry->frame());
   }
   co_await sort_in_slices(meter_, steps_);

@@ -45,6 +45,8 @@ class Rewriter {
   // Comes first, and gives each write's id. Those that the server makes follow from `seed`, so a retry record
   // need not list them.
   Task<std::vector<FeatureId>> identify(uint64_t seed);
+  // The writes whose new ids come from converted geometries.
+  [[nodiscard]] const std::vector<uint32_t>& converted_inserts() const { return converted_inserts_; }
   [[nodiscard]] std::vector<CollectionId> collections() const;  // That it writes to.
   // Around the homes of the features that must be looked up, if there are any.
   Task<std::vector<GridBox>> homes();
@@ -90,6 +92,7 @@ class Rewriter {
   Inspection inspection_;
   std::vector<Step> steps_;               // Sorted.
   std::map<CollectionId, Frame> frames_;  // Of the collections whose geometries came in another CRS.
+  std::vector<uint32_t> converted_inserts_;
   Shown shown_;
   Timestamp read_at_{};
   size_t batch_size_ = 0;

@@ -127,6 +127,7 @@ Task<bool> HttpServer::exchange(Stream& stream, HttpParser& parser) {
   HttpRequest& request = parser.request();
   request.secure = stream.secure();
   request.gone = [&stream] { return stream.hung_up(); };
+  request.age = [&stream] { return stream.silence(); };
   const bool with_body = request.method != "HEAD";
   if (!with_body) request.method = "GET";
   const Charge counted(metrics_.requests, 1);

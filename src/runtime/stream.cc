@@ -1,5 +1,7 @@
 #include "runtime/stream.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -74,6 +76,13 @@ Connection Stream::release() && {
 bool Stream::hung_up() const {
   pollfd polled{connection_.socket.get(), POLLRDHUP};
   return poll(&polled, 1, 0) > 0;
+}
+
+Duration Stream::silence() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(connection_.socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
 }
 
 Task<Io> Stream::handshake(Instant deadline) {

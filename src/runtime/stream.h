@@ -37,8 +37,9 @@ class Stream {
 
   [[nodiscard]] bool secure() const { return connection_.tls != nullptr; }
   [[nodiscard]] CertificateId peer_certificate() const { return connection_.peer_certificate(); }
-  [[nodiscard]] bool hung_up() const;    // The other end has closed at least its own direction.
-  Task<Io> handshake(Instant deadline);  // Nothing to do without TLS.
+  [[nodiscard]] bool hung_up() const;      // The other end has closed at least its own direction.
+  [[nodiscard]] Duration silence() const;  // Since the kernel last received data, whenever that was read.
+  Task<Io> handshake(Instant deadline);    // Nothing to do without TLS.
   // Some bytes, at most `limit`. They lie in the thread's one read buffer: use them before suspending.
   // They come in a later turn, unless the reader is `eager` and they are there already.
   Task<Input> read(Instant deadline, size_t limit = SIZE_MAX, bool eager = false);

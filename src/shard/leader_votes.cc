@@ -1,5 +1,6 @@
 // Voting on a part: wait out what is in its way, compute its window, and make the vote durable.
 #include "base/rules.h"
+#include "rpc/unkeyed.h"
 #include "shard/coded_part.h"
 #include "shard/history.h"
 #include "shard/leader.h"
@@ -84,6 +85,8 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
       std::optional<Concurrency::Obstacle> obstacle;
       if (held > 0ns) {
         obstacle = Concurrency::hold_for(*request.part, *held);
+      } else if (has_lapsed(request.expiry, clock_)) {
+        co_return co_await cast(key, {aborted, {}, "it took too long to get a vote"}, std::nullopt);
       } else if (held && validation.step()) {
         Pending mine(state_.store(), request.txn, request.part, validation.regions());
         obstacle = concurrency_.find_obstacle(mine, judge);

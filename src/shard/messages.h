@@ -177,6 +177,8 @@ struct VoteRequest {
   Key key = 0;
   TxnId txn;
   std::shared_ptr<const Part> part;
+  std::optional<Timestamp> expiry;  // See ../rpc/unkeyed.h.
+  static constexpr std::tuple kAdded{Added{3, &VoteRequest::expiry}};
 };
 
 // A refused commit waits with these two, and so is in nobody's way. They reply whether the wait is over, and

@@ -1,0 +1,14 @@
+// Dates are read by the eras in this host's cached catalogue, which may lack the latest leaps of cluster
+// time.
+#pragma once
+
+#include "api/routes.h"
+
+namespace varde::api {
+
+bool depends_on_dates(const Call& call, const Route& route);
+
+// Runs a read, and again if it turns out that it had the wrong eras.
+Reply read_by_dates(Call& call, const Route& route);
+
+}  // namespace varde::api

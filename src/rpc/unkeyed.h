@@ -1,0 +1,43 @@
+// A change without a retry key leaves nothing by which a late try could be told from a new request. So each
+// try is sent only while its client waits, and lapses in cluster time: whoever is to log it refuses it after
+// that, and its sender then asks the client's connection again.
+#pragma once
+
+#include "base/format.h"
+#include "base/result.h"
+#include "rpc/clock.h"
+
+namespace varde {
+
+inline constexpr Format kLapsingFormat = 3;
+
+inline Error client_has_gone() {
+  return {Errc::unavailable, "nothing was done, because the client had closed its connection"};
+}
+
+class UnkeyedChange {
+ public:
+  // `gone` may be empty.
+  UnkeyedChange(Instant deadline, std::function<bool()> gone) : deadline_(deadline), gone_(std::move(gone)) {}
+
+  void extend(Duration more) { deadline_ += more; }
+  void slow_down() { allowance_ = std::min<Duration>(4 * allowance_, 1h); }  // After a try has lapsed.
+
+  // How long the next try may take to be logged. Errc::unavailable if there must be none.
+  [[nodiscard]] Result<Duration> allowance(Instant now) const {
+    if (gone_ && gone_()) return client_has_gone();
+    if (now >= deadline_) return Error{Errc::unavailable, "nothing was done, because the request is too old"};
+    return std::min(allowance_, deadline_ - now);
+  }
+
+ private:
+  Instant deadline_;
+  std::function<bool()> gone_;
+  Duration allowance_ = 500ms;
+};
+
+inline bool has_lapsed(std::optional<Timestamp> expiry, ClusterClock& clock) {
+  return expiry && clock.now() > *expiry;
+}
+
+}  // namespace varde
