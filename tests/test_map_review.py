@@ -328,3 +328,15 @@ def test_a_refusal_names_the_feature_and_the_field(own_map, page):
     own_map.commit(delete("parcels", newer))
     page.click("#commit", then="Committed")
     assert not page.find("#refusal").is_displayed()
+
+
+@pytest.mark.parametrize("track", [{}, {"collections": ["paths"]}, {"fields": []}, {"area": [0, 0, 1, 1]}])
+def test_a_watch_holds_whatever_the_workspace_tracks(own_map, page, track):
+    (road,) = own_map.add("roads", point(*HERE, lanes=1))
+    workspace = own_map.workspace(track=track)
+    workspace.add("paths", point(*THERE))
+    page.visit(own_map.url, id_of(workspace))
+    page.wait_for("#shown", "2 features")
+    page.click("#watch", then="Watching 2 features")
+    own_map.commit(update("roads", road, lanes=2))
+    assert [clash["id"] for clash in workspace.post("/commit", status=409)["conflicts"]] == [road]

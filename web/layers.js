@@ -1,6 +1,6 @@
 // The collections, and their features in the view. Looking is never recorded as a dependency.
 
-import { get, hasMore, itemsPath, pages, searchFor } from "./api.js";
+import { get, hasMore, itemsPath, pages, request, searchFor } from "./api.js";
 import { byId, counted } from "./dom.js";
 import { Layer } from "./layer.js";
 import { persistent } from "./persistent.js";
@@ -92,12 +92,19 @@ export class Layers {
     byId("shown").className = partial ? "partial" : "";
   });
 
-  // Reads the view in a way that a workspace records.
+  // Makes the view a dependency of the workspace. Its receipts do that whatever the workspace tracks.
   async watch() {
     let count = 0;
+    const [root, reads] = [this.root, []];
     for (const search of this.shown.map(({ id }) => this.#search(id))) {
-      for await (const page of pages(search)) count += page.features.length;
+      let receipt;
+      for await (const page of pages(`${search}&track=false`)) {
+        count += page.features.length;
+        receipt = page.receipt;
+      }
+      reads.push(receipt);
     }
+    await request("POST", `${root}/transactions`, { body: { reads, writes: [] } });
     return count;
   }
 
