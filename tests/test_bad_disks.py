@@ -8,6 +8,8 @@ import subprocess
 import pytest
 import requests
 from cluster import ROOT, VARDE, answers, free_ports, lone_node, notes_of, varde, wait_until
+from machines import repeated_in_namespaces, run
+from service import Service, insert, point
 
 FEATURES = 600
 
@@ -129,3 +131,22 @@ def test_cluster_up_leaves_the_folders_of_other_nodes_alone(tmp_path):
     assert "already holds a node's data" in refused.stderr
     assert kept.read_text() == "of another cluster"
     assert not answers(f"http://127.0.0.1:{port}")
+
+
+def test_shards_can_leave_a_disk_that_is_nearly_full(request, tmp_path):
+    if repeated_in_namespaces(request.node.nodeid, tmp_path):
+        return
+    run("ip link set lo up")
+    (small := tmp_path / "small").mkdir()
+    run(f"mount -t tmpfs -o size=1g disk {small}")
+    first, second = Service("http://127.0.0.1:7400"), Service("http://127.0.0.1:7410")
+    with lone_node(small / "data", 7400, "--found", "--replicas=1"):
+        wells = first.collection()
+        ids = first.add(wells, *(point(10, 60, n=n) for n in range(100)))
+        run(f"mount -o remount,size={shutil.disk_usage(small).used + (12 << 20)} {small}")
+        wait_until(lambda: "nearly full" in varde("status", "--url", first.url, check=False).stdout)
+        with lone_node(tmp_path / "roomy", 7410, f"--join={first.url}"):
+            wait_until(lambda: [node["up"] for node in first.get("/cluster")["nodes"]] == [True, True])
+            varde("admin", "drain", 1, "--url", second.url, timeout=60)
+            assert second.ids(wells) == sorted(ids)
+            second.commit(insert(wells, point(10, 60)))

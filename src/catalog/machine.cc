@@ -85,9 +85,10 @@ class CatalogMachine final : public Machine {
     steward_.reset();
   }
 
-  Future<Result<Checkpoint>> checkpoint() override {
+  Future<Result<Checkpoint>> checkpoint() override { return checkpoint_for(CheckpointPurpose::routine); }
+  Future<Result<Checkpoint>> checkpoint_for(CheckpointPurpose purpose) override {
     bytes_at_checkpoint_ = applied_bytes_;
-    if (is_large(editions_.state())) return start(server_.rpc_.env(), scope_, checkpoint_in_files());
+    if (is_large(editions_.state())) return start(server_.rpc_.env(), scope_, checkpoint_in_files(purpose));
     descriptions_.reset();
     saved_bytes_ = applied_bytes_;
     Future<Result<Checkpoint>> done(server_.rpc_.env());
@@ -116,14 +117,14 @@ class CatalogMachine final : public Machine {
     take_office();
   }
 
-  Task<Result<Checkpoint>> checkpoint_in_files() {
+  Task<Result<Checkpoint>> checkpoint_in_files(CheckpointPurpose purpose) {
     Checkpoint checkpoint{.state = encode(std::pair(Bytes(), verdicts_))};
     Pieces pieces = pieces_of(editions_.state());
     const uint64_t edition = editions_.edition(), bytes = applied_bytes_;
-    checkpoint.files.push_back(CO_TRY(co_await write_file({pieces.front()})));
+    checkpoint.files.push_back(CO_TRY(co_await write_file({pieces.front()}, purpose)));
     pieces.erase(pieces.begin());
     if (!descriptions_ || descriptions_edition_ < described_in_) {
-      descriptions_ = CO_TRY(co_await write_file(std::move(pieces)));
+      descriptions_ = CO_TRY(co_await write_file(std::move(pieces), purpose));
       descriptions_edition_ = edition;
     }
     checkpoint.files.push_back(descriptions_);
@@ -131,9 +132,9 @@ class CatalogMachine final : public Machine {
     co_return checkpoint;
   }
 
-  Task<Result<FileHandle>> write_file(Pieces pieces) {
+  Task<Result<FileHandle>> write_file(Pieces pieces, CheckpointPurpose purpose) {
     Env& env = server_.rpc_.env();
-    const FileHandle handle = CO_TRY(server_.files_.create());
+    const FileHandle handle = CO_TRY(server_.files_.create_for(purpose));
     CO_TRY(co_await offload(
         env, Work::background,
         [&disk = env.disk(), file = handle->file, pieces = std::move(pieces)]() mutable -> Status {

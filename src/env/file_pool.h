@@ -36,6 +36,10 @@ class FilePool {
   // The caller writes it, and syncs it and the disk, before any checkpoint names it.
   // A write to it fails if it would leave less of the disk free than `to_leave`, or than leave_free() says.
   Result<FileHandle> create(std::optional<uint64_t> to_leave = {});
+  // One that is to be sent leaves less, since moving replicas away is how a full disk is relieved.
+  Result<FileHandle> create_for(CheckpointPurpose purpose) {
+    return create(purpose == CheckpointPurpose::send ? to_leave_ / 16 : to_leave_);
+  }
   void leave_free(uint64_t bytes) { to_leave_ = bytes; }
   Result<FileHandle> open(uint64_t id);
   // After recovery: removes the data files to which there is no handle.

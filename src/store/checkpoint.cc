@@ -41,7 +41,7 @@ struct Capture {
     }
   }
 
-  Status add(Tier& tier, FilePool& pool, bool trim) {
+  Status add(Tier& tier, FilePool& pool, CheckpointPurpose purpose, bool trim) {
     tier.freeze();
     std::vector<Part> inputs;
     for (const Part& part : tier.parts) {
@@ -53,7 +53,7 @@ struct Capture {
       }
     }
     if (inputs.empty()) return Done{};
-    FileHandle file = TRY(pool.create());
+    FileHandle file = TRY(pool.create_for(purpose));
     flushes.emplace_back(std::move(inputs), std::move(file), nullptr);
     return Done{};
   }
@@ -84,7 +84,7 @@ Future<Result<Checkpoint>> Store::checkpoint(CheckpointPurpose purpose) {
   const bool trim = purpose == CheckpointPurpose::send && env.now() >= impl_->next_merge &&
                     env.disk().free_bytes() / 2 > stats().live_bytes + stats().history_bytes;
   for (Tier* tier : impl_->tiers())
-    capture->attempt([&] { return capture->add(*tier, impl_->context.files, trim); });
+    capture->attempt([&] { return capture->add(*tier, impl_->context.files, purpose, trim); });
   const bool wanted = std::exchange(impl_->wants_checkpoint, false) || impl_->replaced_bytes > 0;
   impl_->replaced_bytes = 0;
 
