@@ -1,5 +1,7 @@
 #include "db/searches.h"
 
+#include <ranges>
+
 #include "base/hash.h"
 #include "db/counts.h"
 #include "db/nearest.h"
@@ -87,6 +89,14 @@ bool is_only_in_history(const CatalogView& view, CollectionId collection, Timest
 }
 
 Task<Status> pin_for_cursor(const Context& context, uint64_t owner, Timestamp at, GridBox area) {
+  // Any reader can cause these, and they must leave room for snapshots and workspaces.
+  constexpr ptrdiff_t kMostOfCursors = 10'000;
+  const auto& pins = context.catalog.view().pins;
+  if (std::ssize(pins) >= kMostOfCursors && !context.catalog.pin_of(Pin::Kind::cursor, owner)) {
+    charge(10ns * pins.size());
+    if (std::ranges::count(std::views::values(pins), Pin::Kind::cursor, &Pin::kind) >= kMostOfCursors)
+      co_return Error{Errc::overloaded, "too many searches are keeping old snapshots"};
+  }
   const Pin pin{Pin::Kind::cursor, owner, at, area, context.catalog.view().settings.recent_window};
   co_return co_await context.catalog.add_pin(pin, context.env.now() + 1s);
 }
