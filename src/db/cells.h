@@ -38,6 +38,10 @@ inline Duration time_for_shards(const Context& context, const GridBox& area, siz
   return time_for_shards(context, {&area, 1}, weight);
 }
 
+inline Duration time_for_shards(const Context& context, const PinScope& scope) {
+  return time_for_shards(context, scope.box && !scope.projected ? to_grid(*scope.box) : kEverywhere);
+}
+
 // Sends the request to every shard that touches the areas. A reply's `end` says how far its shard reaches,
 // so an outdated map leaves no gap, though a shard may be asked twice.
 template <class Request, class Reply = typename Request::Reply>

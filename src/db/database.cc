@@ -68,8 +68,8 @@ Task<Result<CollectionSummary>> Database::summarise(CollectionId collection) {
   const Context& context = parts_->context;
   auto& [expiry, cached] = parts_->summaries[collection];
   if (context.env.now() < expiry) co_return cached;
-  const auto replies =
-      CO_TRY(co_await sweep(context, {kWholeMap}, SummaryRequest{0, collection}, context.deadline()));
+  const Instant deadline = context.deadline() + time_for_shards(context, kWholeMap);
+  const auto replies = CO_TRY(co_await sweep(context, {kWholeMap}, SummaryRequest{0, collection}, deadline));
   CollectionSummary summary;
   std::optional<GridBox> bounds;
   for (const SummaryRequest::Reply& reply : replies) {
@@ -84,7 +84,7 @@ Task<Result<CollectionSummary>> Database::summarise(CollectionId collection) {
 
 Task<Result<Traits>> Database::survey(Session& session, WorkspaceId workspace, CollectionId collection) {
   const Context& context = parts_->context;
-  const Instant deadline = context.deadline();
+  const Instant deadline = context.deadline() + time_for_shards(context, kEverywhere);
   for (bool may_start_over = workspace != kLiveMap;; may_start_over = false) {
     SurveyRequest request{.collection = collection};
     if (workspace != kLiveMap) {
@@ -197,7 +197,7 @@ Task<Result<Snapshot>> Database::pin_snapshot(Session& session, PinScope scope, 
                                               std::string retry_key, std::optional<KeyedRequest>& keyed,
                                               const std::optional<KeyedRequest>& earlier) {
   const Context& context = parts_->context;
-  const Instant deadline = context.deadline();
+  const Instant deadline = context.deadline() + time_for_shards(context, scope);
   Pin pin{.kind = Pin::Kind::snapshot, .owner = context.env.random().next(), .lifetime = lifetime};
   if (!retry_key.empty()) {
     pin.owner = hash128(retry_key + session.user)[0];

@@ -105,6 +105,10 @@ Status carry_over(Draft& draft, const FeatureKey& key, const Lookup& mine, const
 
 }  // namespace
 
+void Lander::allow_time_for(const WorkspaceRecord& record) {
+  if (time_for_shards_ == 0s) deadline_ += time_for_shards_ = time_for_shards(context_, record.extent);
+}
+
 Task<Status> Lander::compare(const Draft& draft, Timestamp up_to, std::span<const Finding> findings,
                              Visit visit) {
   const std::vector<FeatureKey> keys = keys_of(findings);
@@ -147,6 +151,7 @@ Task<Result<Conflicts>> Lander::describe(const Draft& draft, Timestamp up_to,
 Task<Result<Conflicts>> Lander::conflicts(uint32_t limit, std::string cursor) {
   const Draft draft =
       CO_TRY(co_await Draft::read_open({context_, deadline_}, session_, id_, present_for(session_)));
+  allow_time_for(draft.record);
   Listing listing{id_};
   if (cursor.empty()) {
     context_.clock.observe(draft.at());
@@ -297,6 +302,11 @@ Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
 Task<Result<Outcome>> Lander::rebase(Rebase rebase) {
   const Listing listing = CO_TRY(verify<Listing>(context_, rebase.up_to));
   if (listing.workspace != id_) co_return Error{Errc::invalid, "that upTo belongs to another workspace"};
+  if (time_for_shards(context_, kEverywhere) > 0s) {
+    const Result<Draft> draft =
+        co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_));
+    if (draft) allow_time_for(draft->record);
+  }
   const uint64_t digest = digest_of(rebase);
   Outcome outcome;
   const auto edit = [&](Draft& draft) -> Task<Status> {
@@ -615,6 +625,7 @@ Task<Result<Outcome>> Lander::land(std::string retry_key) {
       CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_))).record;
   CO_TRY(check_in_charge(record.about, session_));
   deadline_ += kTimePerRow * record.rows;
+  allow_time_for(record);
   const Committer::Planner planner = [this](auto refusal) {
     outrun_ = refusal == Vote::Kind::clashed || (refusal == Vote::Kind::mismatched && !to_merge_.empty());
     return plan_landing();

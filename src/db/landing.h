@@ -39,6 +39,7 @@ class Lander {
     Bytes image;
   };
 
+  void allow_time_for(const WorkspaceRecord& record);
   Task<Result<Findings>> review(const Draft& draft, Timestamp since, Timestamp up_to) {
     return review_changes(context_, draft, since, up_to, deadline_);
   }
@@ -77,6 +78,7 @@ class Lander {
   Session& session_;
   WorkspaceId id_;
   Instant deadline_;
+  Duration time_for_shards_{};  // Part of that.
 
   // The progress of land().
   std::string retry_key_;
