@@ -41,9 +41,7 @@ class Shard : public Machine {
   [[nodiscard]] GroupId id() const { return id_; }
 
  private:
-  [[nodiscard]] Command decode(BytesView entry) const {
-    return decode_command(entry, context_.catalog.release().format);
-  }
+  [[nodiscard]] Command decode(BytesView entry) const;
   void apply(const Command& command);
   Task<> go_if_replaced();
 

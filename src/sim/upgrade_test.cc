@@ -130,6 +130,28 @@ TEST_F(Upgrade, ANodeThatIsTooOldSaysSoAndHarmsNobody) {
   EXPECT_LT(stage_.time_until_writable(3, kValley), 10s);
 }
 
+// The others have lost the last save of their cached catalogues, so only their logs know the new format.
+TEST_F(Upgrade, ANodeOnAnImageOfTheOldReleaseIsNotSentWhatItCannotApply) {
+  std::map<NodeId, SimNode::Image> before;
+  for (const NodeId id : {1, 2, 3, 4}) before[id] = stage_.cluster.node(id).image();
+  for (const NodeId id : {1, 2, 3, 4}) run_release(id, kNewRelease);
+  ASSERT_THAT(formats_written(), ElementsAre(kNewRelease.format));
+  stage_.world.run_for(1s);
+  for (const NodeId id : {1, 2, 3, 4}) {
+    SimNode& node = stage_.cluster.node(id);
+    node.crash(Crash::process);
+    SimNode::Image image = id == 3 ? before[id] : node.image();
+    for (const auto& [name, contents] : before[id].disks.front()) {
+      if (name.starts_with("catalog.")) image.disks.front()[name] = contents;
+    }
+    node.restore(image);
+  }
+  stage_.cluster.node(3).install(kOldRelease);
+  for (const NodeId id : {3, 1, 2, 4}) stage_.cluster.node(id).start();
+  EXPECT_LT(stage_.time_until_writable(1, kValley), 10s);
+  EXPECT_THAT(stage_.search(3, kValley).body, HasSubstr("node 3 is too old"));
+}
+
 TEST_F(Upgrade, ARestoreWaitsUntilEveryNodeKnowsTheFormatOfTheBackup) {
   Stage newer;
   const Manifest manifest = (*newer.cluster.run(take_backup(newer.cluster)))->manifest;
