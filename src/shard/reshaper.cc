@@ -12,12 +12,26 @@ constexpr uint64_t kSmallestHotShard = 1000;  // Features. Below this, most sear
 constexpr Duration kDrainPatience = 50ms, kHotDrainPatience = 300ms;
 constexpr Duration kHandoverPause = 500ms;
 
+constexpr uint64_t kLargestMerge = 8 << 20;
+
 Error busy() { return {Errc::moved, "it is busy with other commits"}; }
 
 // In bytes. A merge stops its hosts for about 10 ms a megabyte, so a large one waits until they are quiet.
 uint64_t largest_merge(const Demand& demand) {
   constexpr double kQuietHost = 0.05;
-  return demand.host_load() < kQuietHost ? 8 << 20 : 256 << 10;
+  return demand.host_load() < kQuietHost ? kLargestMerge : 256 << 10;
+}
+
+// A merge sends its rows plain, and files may hold them in a twentieth of that.
+bool is_within_when_plain(const Store& store, uint64_t most_bytes) {
+  uint64_t bytes = 0;
+  for (const auto& [layer, info] : store.layers()) {
+    store.scan(layer, info.bounds, {}, {}, [&](const Version& version) {
+      return (bytes += version.feature.bytes().size()) <= most_bytes;
+    });
+    if (bytes > most_bytes) return false;
+  }
+  return true;
 }
 
 // In features. Where places are cut in advance, a merge must not make a shard that would be cut again.
@@ -225,7 +239,8 @@ Task<> Reshaper::offer_merge() {
   const Result<bool> welcome = co_await router_.call(offer, env_.now() + 1s);
   const StoreStats now = state_.store().stats();
   if (welcome && *welcome && ledger().epoch == epoch && concurrency_.pending().empty() &&
-      !group_.has_dependants() && now.live_bytes + now.history_bytes <= largest_merge(demand_)) {
+      !group_.has_dependants() && now.live_bytes + now.history_bytes <= largest_merge(demand_) &&
+      is_within_when_plain(state_.store(), kLargestMerge)) {
     std::ignore = co_await reshape({command::Freeze{}}, kDrainPatience);
   }
 }
