@@ -171,6 +171,31 @@ def test_a_write_that_did_not_fit_its_collection_does_not_reach_a_successor(
     other.commit(upsert, headers=keyed | {"Idempotency-Key": uuid4().hex})
 
 
+@pytest.mark.parametrize("successor", [{"ids": "client"}, {"storageCrs": "EPSG:25833"}])
+def test_a_write_to_a_deleted_collection_does_not_reach_a_successor_of_another_kind(live, other, roads, successor):
+    live.call("DELETE", f"/collections/{roads}", 204)
+    write = Keyed(live, "POST", f"/collections/{roads}/items", 404, point(10, 60) | {"id": 7})
+    live.collection(id=roads, **successor)
+    write.repeat(other)
+    assert live.ids(roads) == []
+
+
+def test_a_write_applies_once_although_its_collections_were_made_anew_before_and_after(live, other, roads):
+    def make_anew(name):
+        live.call("DELETE", f"/collections/{name}", 204)
+        live.collection(id=name, ids="client")
+
+    log, signs = live.collection(), live.collection()
+    make_anew(roads)
+    writes = [insert(name, point(1, 1) | {"id": 1}) for name in (log, roads, signs)]
+    writes[1]["op"] = "upsert"
+    keyed = {"Idempotency-Key": uuid4().hex}
+    live.commit(*writes, headers=keyed)
+    make_anew(signs)
+    other.commit(*writes, status=410, headers=keyed)
+    assert len(live.ids(log)) == 1
+
+
 def test_a_write_that_was_refused_for_a_new_collection_stays_refused_after_the_rebase(live, roads):
     edit = live.workspace()
     live.call("DELETE", f"/collections/{roads}", 204)

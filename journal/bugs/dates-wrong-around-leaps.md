@@ -15,4 +15,4 @@ From format 3 the catalogue keeps 65,536 eras.
 
 **Rejected.** Taking the era that holds a date exactly: after a restore, the era before it seems to hold days that it never saw.
 
-**Left.** A leap that the catalogue cannot log within a minute gets its era only then. Dates are wrong while the leader's clock is, and stay so if cluster time leaps meanwhile.
+**Left.** See [dates-miss-a-leap.md](dates-miss-a-leap.md) for leaps that the catalogue's leader did not see. Dates are wrong while the leader's clock is, and stay so if cluster time leaps meanwhile.

@@ -14,4 +14,4 @@ A change whose connection is closed before it begins is refused.
 **Tests.** `tests/test_repeats.py`; `test_a_late_try_undoes_no_later_call` in `tests/test_python_client_doubts.py`.
 
 **Cost.** Format 3: until an upgrade has ended, requests to the catalogue honour keys only as far as 0.2.0 did. A client that half-closes its connection
-after a write now gets 503, as it did after a read. A request without a key that has begun when its node is paused can still end late.
+after a write now gets 503, as it did after a read. For requests without a key, see [unkeyed-change-ends-late.md](unkeyed-change-ends-late.md).

@@ -18,7 +18,14 @@ A restore leaps from the wall clock plus the source's lead. A restored cluster's
 **Cost.** Format 3. A backup that was taken at format 2 lists no gaps or tombstones.
 
 **What is left.** A bare timestamp does not name its cluster. One from a cluster that ran beside this one, sent without a session token, is taken for this cluster's own if it falls in history that is kept.
-No leap can prevent that: two restores of one backup know nothing of each other. Leaps of years would make it rarer, but would exhaust the range of timestamps in a long chain, and a longer timestamp would
-change ETags, binary rows and every client. `tests/test_open_restores.py` shows it.
+`tests/test_open_restores.py` shows it. No fix is possible while a timestamp has 64 bits, which the API, ETags and binary rows promise:
+
+1. A cluster gets the same bytes whether a client had the timestamp from it or from another. It must answer for those that it gave out, so it can refuse the other's only if the two never give out the same one.
+2. Two restores of one backup start from the same input, and may never reach each other or a common third party. Whatever they do, only their random choices can part them. So every design rests on luck, and only the odds can change.
+3. The odds are poor. A cluster may give out any nanosecond of its life, and a year has 2^55, so the 2^63 timestamps hold 292 such years in all, of which 235 are left. Leaps of up to a decade would still let a fifth of the twins meet within a year, and use up
+   the range in about 50 restores. A tag in the low ten bits would leave one foreign timestamp in a thousand accepted, and each commit and each reading of the clock would then have to take a microsecond.
+4. The source that runs on could be outrun for certain, but only by a leap beyond its whole life, which a chain of restores cannot repeat.
+
+These figures are calculated, and neither scheme was built. What does name a cluster exactly is on every reply: `Varde-Session` and `Varde-Cluster`. Varde's own clients send the first.
 
 **Tests.** `tests/test_restore_chains.py`, whose first four fail on 0.2.0, and `Backup.ARestoreLeapsOverTheTimesThatItsSourceHasReachedSince`.

@@ -11,5 +11,7 @@ such an insert, that record lies off the map. The first record stays, since 0.2.
 
 **Test.** `test_nodes_that_convert_differently_know_each_others_writes` in `tests/test_repeats.py`. It can fail only on a processor with FMA.
 
-**Cost.** One more row for such a write, and one more shard in its commit if it begins with an insert. Left: the repeat derives a server-made id from its own
-conversion, so if two nodes put the first vertex into different grid cells, it applies nothing but names another id.
+**Cost.** One more row for such a write, and one more shard in its commit if it begins with an insert.
+
+**The repeat's ids** came from its own conversion, so a node with other PROJ grids named a feature that did not exist. From format 3 the second record also holds the homes of such ids,
+at about 9 bytes for each. `test_nodes_with_other_grids_name_the_same_new_ids` shows it.

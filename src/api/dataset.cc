@@ -102,20 +102,6 @@ Dataset Dataset::of(const Collection& collection) {
 
 Bytes Dataset::dialect() const { return encode(std::pair(client_ids, storage)); }
 
-std::vector<Dataset> Dataset::as_its_predecessors(const CatalogView& view, std::string_view name) const {
-  std::vector<Dataset> others;
-  if (!succession || succession->since < view.retries_horizon) return others;
-  std::set<Bytes> known{dialect()};
-  for (const Tombstone& tombstone : view.tombstones) {
-    if (tombstone.name != name || tombstone.fenced < view.retries_horizon ||
-        !known.insert(tombstone.dialect).second)
-      continue;
-    Dataset& other = others.emplace_back(*this);
-    std::tie(other.client_ids, other.storage) = decode_trusted<std::pair<bool, Crs>>(tombstone.dialect);
-  }
-  return others;
-}
-
 FeatureId Dataset::feature_id(std::string_view name) const {
   const std::optional<FeatureId> made_here = client_ids ? std::nullopt : parse_id(name);
   return made_here ? *made_here : id_for_name(name);

@@ -49,9 +49,6 @@ struct Dataset {
   static Dataset of(const Collection& collection);
   // Its kind of ids and its storage, which decide what becomes of a request's writes.
   [[nodiscard]] Bytes dialect() const;
-  // Itself in each other dialect that its name has had while retry keys are remembered.
-  [[nodiscard]] std::vector<Dataset> as_its_predecessors(const CatalogView& view,
-                                                         std::string_view name) const;
 
   // The id that this text in a URL stands for. Malformed text gives one that no feature has.
   [[nodiscard]] FeatureId feature_id(std::string_view name) const;

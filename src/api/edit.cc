@@ -1,5 +1,7 @@
 #include "api/edit.h"
 
+#include <ranges>
+
 #include "api/keys.h"
 #include "api/qgis.h"
 #include "db/keys.h"
@@ -116,13 +118,30 @@ Task<Result<Edit>> Edit::of(Call& call, FunctionRef<Task<Status>(Edit&)> read) {
   co_return std::move(edit);
 }
 
+// Each other way in which its collections have read it, together, while retry keys are remembered.
+std::set<Edit::Dialects> Edit::earlier_dialects() const {
+  const CatalogView& view = call_->catalog.view();
+  std::set<Dialects> earlier;
+  if (dialects_.empty() || transaction.successors.since < view.retries_horizon) return earlier;
+  Dialects then = dialects_;
+  for (const Tombstone& tombstone : std::views::reverse(view.tombstones)) {
+    const auto named = then.find(tombstone.name);
+    if (named == then.end() || named->second == tombstone.dialect || tombstone.fenced < view.retries_horizon)
+      continue;
+    named->second = tombstone.dialect;
+    if (then != dialects_) earlier.insert(then);
+  }
+  return earlier;
+}
+
 Task<Status> Edit::check_not_for_predecessors(FunctionRef<Task<Status>(Edit&)> read) {
   Call& call = *call_;
-  if (predecessors_ == 0) co_return Done{};
-  for (size_t which = 0; which < predecessors_; ++which) {
+  const std::set<Dialects> readings = earlier_dialects();
+  if (readings.empty()) co_return Done{};
+  for (const Dialects& dialects : readings) {
     Edit earlier(call);
     earlier.transaction = {.workspace = call.workspace, .retry_key = transaction.retry_key};
-    earlier.as_predecessor_ = which;
+    earlier.former_dialects_ = dialects;
     if (co_await read(earlier))
       CO_TRY(co_await call.database.check_not_for_predecessor(call.session, earlier.transaction, deadline_));
   }
@@ -172,12 +191,10 @@ Task<Status> Edit::aim_at(std::string_view collection) {
       transaction.successors.since = std::max(transaction.successors.since, succession->since);
       if (call.workspace != kLiveMap) CO_TRY(co_await heed_succession(*succession));
     }
-    if (!transaction.retry_key.empty()) {
-      const std::vector<Dataset> predecessors = dataset.as_its_predecessors(call.catalog.view(), collection);
-      predecessors_ = std::max(predecessors_, predecessors.size());
-      if (as_predecessor_ && *as_predecessor_ < predecessors.size()) dataset = predecessors[*as_predecessor_];
-    }
+    if (!transaction.retry_key.empty()) dialects_.try_emplace(std::string(collection), dataset.dialect());
   }
+  if (const auto former = former_dialects_.find(collection); former != former_dialects_.end())
+    std::tie(dataset.client_ids, dataset.storage) = decode_trusted<std::pair<bool, Crs>>(former->second);
   last_target_ = {std::string(collection),
                   {dataset, crs_for(call, dataset, call.header("content-crs"), call.sent_binary())}};
   co_return Done{};
@@ -215,7 +232,13 @@ Status Edit::append(Result<Write>&& write, Bytes&& client_id) {
 }
 
 Task<Result<Outcome>> Edit::commit() {
-  return call_->database.commit(call_->session, std::move(transaction), deadline_);
+  Result<Outcome> outcome =
+      co_await call_->database.commit(call_->session, std::move(transaction), deadline_);
+  if (!missing_ || outcome || !is_final(outcome.error())) co_return std::move(outcome);
+  // A successor may read the request otherwise, and then not find that record.
+  const Status remembered = co_await remember_missing(*call_, missing_->first, outcome.error());
+  if (remembered.is(Errc::stale)) co_return collection_deleted();  // It has one now, so it is run again.
+  co_return remembered ? outcome.error() : remembered.error();
 }
 
 }  // namespace varde::api

@@ -39,11 +39,14 @@ class Edit {
       client_ids;  // By write, as JSON, up to the last that has one. Empty where the server makes the ids.
 
  private:
+  using Dialects = std::map<std::string, Bytes, std::less<>>;  // By the name of the collection.
+
   explicit Edit(Call& call) : call_(&call), deadline_(call.deadline()) {}
 
   // Gives the error with which `read` ended, unless the request has had another result.
   Task<Status> settle(Status read);
   Task<Status> check_not_for_predecessors(FunctionRef<Task<Status>(Edit&)> read);
+  [[nodiscard]] std::set<Dialects> earlier_dialects() const;
   Task<Status> heed_succession(Succession succession);
   Result<Dataset> deleted_dataset(std::string_view collection, Error missing);
   Status append(Result<Write>&& write, Bytes&& client_id);
@@ -52,8 +55,8 @@ class Edit {
   Instant deadline_;
   std::unique_ptr<Reservation> reserved_;
   std::optional<std::pair<std::string, Target>> last_target_;
-  size_t predecessors_ = 0;  // The most that a collection has in other dialects.
-  std::optional<size_t> as_predecessor_;
+  Dialects dialects_;                                     // Of the successors that a keyed request names.
+  Dialects former_dialects_;                              // In place of those.
   std::optional<std::pair<std::string, Error>> missing_;  // The last collection that was not found.
   std::set<uint16_t> topics_;                             // Of those that a keyed request names.
   std::optional<CollectionId> misfit_;                    // The one that refused a write as it was read.

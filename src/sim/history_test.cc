@@ -142,5 +142,63 @@ TEST_F(Past, DatesStayTrueAfterAWrongClockHasMadeClusterTimeLeap) {
   }
 }
 
+// Cluster time leaps by an hour while some of nine nodes are down. A house is built after that.
+struct MissedLeap {
+  MissedLeap() {
+    HttpRequest request =
+        check::post("/collections/" + check::collection_name("roads"), R"({"historySeconds":9999})");
+    request.method = "PATCH";
+    EXPECT_EQ(stage.ask(1, request).status, 200);
+    stage.world.run_for(30s);
+    survey = *stage.cluster.run(stage.cluster.survey(1, 10s)).value();
+  }
+
+  void play(const std::set<NodeId>& down, int32_t place, Duration outage) {
+    const NodeId witness = survey.shards.at(place).leader;
+    for (const NodeId id : down) stage.cluster.node(id).crash(Crash::process);
+    stage.world.run_for(2s);
+    for (const Duration error : {1h, 0h}) {
+      stage.cluster.node(witness).for_each_env([&](SimEnv& env) { env.wall_clock_error = error; });
+      stage.world.run_for(1s);
+    }
+    ASSERT_EQ(stage.commit(witness, {house_in(town(place))}).status, 200);
+    stage.world.run_for(3s);
+    const Duration now(raw(stage.cluster.clients().wall_clock()));
+    date = fmt::format("&snapshot={:%FT%T}Z", fmt::gmtime(static_cast<time_t>(now / 1s)));
+    stage.world.run_for(outage);
+    for (const NodeId id : down) stage.cluster.node(id).start();
+  }
+
+  Stage stage{{.nodes = 9, .settings = {.repair_after = 1h}}};
+  Survey survey;
+  std::string date;
+};
+
+TEST(Dates, AreTrueAtANodeThatWasDownForALeap) {
+  MissedLeap leap;
+  NodeId away = 1;
+  while (leap.survey.catalogue.contains(away) || std::ranges::count(leap.survey.shards[0].replicas, away) > 0)
+    ++away;
+  leap.play({away}, 0, 5s);
+  const Answered found = leap.stage.search(away, town(0), leap.date);
+  EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
+}
+
+TEST(Dates, AreTrueAfterALeapThatTheCatalogueWasDownFor) {
+  MissedLeap leap;
+  const std::set<NodeId>& catalogue = leap.survey.catalogue;
+  const auto survives = [&](const ShardState& shard) {
+    return !catalogue.contains(shard.leader) &&
+           std::ranges::count_if(shard.replicas, [&](NodeId id) { return catalogue.contains(id); }) < 2;
+  };
+  const auto place =
+      static_cast<int32_t>(std::ranges::find_if(leap.survey.shards, survives) - leap.survey.shards.begin());
+  ASSERT_LT(place, kTowns);
+  leap.play(catalogue, place, 2min);
+  leap.stage.world.run_for(20s);
+  const Answered found = leap.stage.search(1, town(place), leap.date);
+  EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
+}
+
 }  // namespace
 }  // namespace varde::sim
