@@ -172,7 +172,9 @@ def test_a_write_that_did_not_fit_its_collection_does_not_reach_a_successor(
 
 
 @pytest.mark.parametrize("successor", [{"ids": "client"}, {"storageCrs": "EPSG:25833"}])
-def test_a_write_to_a_deleted_collection_does_not_reach_a_successor_of_another_kind(live, other, roads, successor):
+def test_a_write_to_a_deleted_collection_does_not_reach_a_successor_of_another_kind(
+    live, other, roads, successor
+):
     live.call("DELETE", f"/collections/{roads}", 204)
     write = Keyed(live, "POST", f"/collections/{roads}/items", 404, point(10, 60) | {"id": 7})
     live.collection(id=roads, **successor)

@@ -89,6 +89,28 @@ def test_a_keyed_commit_that_was_too_large_stays_refused(live, roads):
     edit.post("/commit")
 
 
+def test_a_keyed_commit_whose_copies_were_too_large_stays_refused(own_map):
+    live, roads, key = own_map, "roads", {"Idempotency-Key": "wide"}
+
+    def copy_up_to(size):
+        live.call("PATCH", "/cluster/settings", 200, json={"copyBytes": size})
+
+    copy_up_to(1024)
+    # These cut the square into 256 shards.
+    keys = [f"{(3 << 60) + (n << 46):016x}" for n in range(256)]
+    live.call("POST", "/cluster/splits", 204, json={"keys": keys})
+    square = {"type": "Polygon", "coordinates": [[[1, 1], [63, 1], [63, 63], [1, 63], [1, 1]]]}
+    ids = live.add(roads, *[feature(square, text="x" * 25_000)] * 44)
+    edit = live.workspace()
+    edit.commit(*(update(roads, id, mine=1) for id in ids))
+    live.commit(*(update(roads, id, theirs=1) for id in ids))
+    copy_up_to(65536)
+    edit.post("/commit", status=413, headers=key)
+    copy_up_to(1024)
+    edit.post("/commit", status=413, headers=key)
+    edit.post("/commit")
+
+
 def test_a_commit_that_merges_very_much_does_not_move_the_base(own_map):
     live, roads = own_map, "roads"
     ids = live.add(roads, *(point(n, 1, text="x" * 2_000_000) for n in range(2)))

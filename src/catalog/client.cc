@@ -342,11 +342,28 @@ Task<Result<uint64_t>> CatalogClient::submit(Command command, Errand errand) {
   // A host that has heard from nobody may have a clock so slow that its ticket would be refused.
   if (!has_answered()) CO_TRY(co_await refresh(deadline));
   const Ticket ticket{rpc_.clock().now(), env_.random().next()};
-  const Submit::Reply reply = CO_TRY(co_await link_.call(
-      Submit{ticket, std::move(command), view().edition, std::move(errand.request)}, deadline));
+  Submit request{ticket, std::move(command), view().edition, std::move(errand.request)};
+  const Submit::Reply reply =
+      CO_TRY(co_await (errand.unkeyed ? send_while_awaited(std::move(request), *errand.unkeyed, deadline)
+                                      : link_.call(std::move(request), deadline)));
   if (!co_await accept_in_full(reply.update, deadline)) co_return still_behind();
   if (const auto* error = std::get_if<Error>(&reply.verdict)) co_return *error;
   co_return std::get<uint64_t>(reply.verdict);
+}
+
+Task<Result<Submit::Reply>> CatalogClient::send_while_awaited(Submit request, UnkeyedChange change,
+                                                              Instant deadline) {
+  for (bool in_doubt = false;; change.slow_down()) {
+    const Result<Duration> allowance = change.allowance(env_.now());
+    if (!allowance)
+      co_return in_doubt ? Error{Errc::outcome_unknown, link_.why_unreachable()} : allowance.error();
+    if (format() >= kLapsingFormat) request.expiry = rpc_.clock().now() + *allowance;
+    Result<Submit::Reply> reply = co_await link_.call(request, deadline);
+    if (reply) co_return std::move(reply);
+    in_doubt |= reply.is(Errc::outcome_unknown);
+    if (!has_lapsed(request.expiry, rpc_.clock()) || env_.now() >= deadline)
+      co_return Error{in_doubt ? Errc::outcome_unknown : reply.error().code, reply.error().detail};
+  }
 }
 
 Task<Status> CatalogClient::change(Command command, Errand errand) {

@@ -86,6 +86,7 @@ class CatalogClient final : public Catalog {
   Task<> beat(bool urgent);
   Task<> learn_elsewhere();
   Task<> report_missed_era();
+  Task<Result<Submit::Reply>> send_while_awaited(Submit request, UnkeyedChange change, Instant deadline);
   std::vector<GroupId> waiting();
   Task<Result<std::vector<GroupId>>> answer(WhatWaits request);
   Task<Status> answer(Announce announce);

@@ -215,6 +215,8 @@ Task<Result<Submit::Reply>> CatalogServer::answer(HostId /*from*/, Submit submit
     co_await sleep(rpc_.env(), 20ms);
   if (!leader_) co_return not_leading();
   if (!leader_->verdicts_.contains(submit.ticket)) {
+    if (has_lapsed(submit.expiry, rpc_.clock()))
+      co_return Error{Errc::unavailable, "the request took too long to reach the catalogue"};
     if (Status vetted = leader_->steward_->vet(submit.command); !vetted)
       co_return Submit::Reply{vetted.error(), leader_->editions_.since(submit.edition)};
     // Growing the cluster and releasing pins are how a full disk is cured.

@@ -127,6 +127,7 @@ struct Submit {
   Command command;
   uint64_t edition = 0;
   std::optional<KeyedRequest> request;
+  std::optional<Timestamp> expiry;  // See ../rpc/unkeyed.h.
   static constexpr std::tuple kAdded{Added{3, &Submit::request}};
 
   struct Reply {

@@ -106,7 +106,12 @@ Status carry_over(Draft& draft, const FeatureKey& key, const Lookup& mine, const
 }  // namespace
 
 void Lander::allow_time_for(const WorkspaceRecord& record) {
-  if (time_for_shards_ == 0s) deadline_ += time_for_shards_ = time_for_shards(context_, record.extent);
+  if (time_for_shards_ == 0s) allow(time_for_shards_ = time_for_shards(context_, record.extent));
+}
+
+void Lander::allow(Duration more) {
+  deadline_ += more;
+  if (session_.unkeyed) session_.unkeyed->extend(more);
 }
 
 Task<Status> Lander::compare(const Draft& draft, Timestamp up_to, std::span<const Finding> findings,
@@ -548,6 +553,7 @@ Task<Result<Plan>> Lander::plan_landing() {
   if (draft.record.about.commit) co_return Plan{.after = *draft.record.about.commit};
   CO_TRY(co_await heed_refusal());
   context_.clock.observe(draft.at());
+  if (past_limit_) co_return plan_denial(std::move(draft), *past_limit_);
   draft.note_losses(context_.catalog);
   if (!draft.record.lost.empty()) co_return plan_refusal_for_losses(std::move(draft));
 
@@ -624,17 +630,18 @@ Task<Result<Outcome>> Lander::land(std::string retry_key) {
   const WorkspaceRecord record =
       CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_))).record;
   CO_TRY(check_in_charge(record.about, session_));
-  deadline_ += kTimePerRow * record.rows;
+  allow(kTimePerRow * record.rows);
   allow_time_for(record);
   const Committer::Planner planner = [this](auto refusal) {
     outrun_ = refusal == Vote::Kind::clashed || (refusal == Vote::Kind::mismatched && !to_merge_.empty());
     return plan_landing();
   };
   const auto commit = [&]() -> Task<Result<Timestamp>> {
-    Result<Timestamp> at = co_await committer_.commit(planner, deadline_, /*crowded=*/merges_ > 0);
+    Result<Timestamp> at =
+        co_await committer_.commit_for(session_, planner, deadline_, /*crowded=*/merges_ > 0);
     // An earlier try may meanwhile have moved the base and released the pin at the old one, and then landed.
     for (const Errc overtaken : {Errc::history_gone, Errc::not_found}) {
-      if (at.is(overtaken)) at = co_await committer_.commit(planner, deadline_);
+      if (at.is(overtaken)) at = co_await committer_.commit_for(session_, planner, deadline_);
     }
     co_return at;
   };
@@ -642,6 +649,11 @@ Task<Result<Outcome>> Lander::land(std::string retry_key) {
   while (at && merged_base_) {
     advance(session_, *at);
     co_await release_old_bases(*merged_base_);
+    at = co_await commit();
+  }
+  // A limit may show only when the plan is divided among the shards.
+  if (!retry_key_.empty() && !denied_ && (at.is(Errc::too_large) || at.is(Errc::unprocessable))) {
+    past_limit_ = at.error();
     at = co_await commit();
   }
   if (denied_) at = at ? *denied_ : harmless(at.error());

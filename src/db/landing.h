@@ -40,6 +40,7 @@ class Lander {
   };
 
   void allow_time_for(const WorkspaceRecord& record);
+  void allow(Duration more);
   Task<Result<Findings>> review(const Draft& draft, Timestamp since, Timestamp up_to) {
     return review_changes(context_, draft, since, up_to, deadline_);
   }
@@ -94,6 +95,7 @@ class Lander {
   Inspection inspection_{context_, Inspection::Reach::neighbours};
   std::optional<Conflicts> refused_;  // The last planning ended in this, or in a plan to record it.
   std::optional<Error> denied_;       // Or in a plan to record this.
+  std::optional<Error> past_limit_;   // A refusal that no plan has recorded yet.
 };
 
 }  // namespace varde
