@@ -89,6 +89,11 @@ CatalogUpdate Editions::since(uint64_t edition) const {
   return {.backlog = Backlog{holder_, this->edition()}};
 }
 
+CatalogUpdate Editions::briefly_since(uint64_t edition) const {
+  if (edition >= this->edition() || is_small_since(edition)) return since(edition);
+  return {.backlog = Backlog{holder_, this->edition()}};
+}
+
 CatalogUpdate Editions::commands_since(uint64_t edition, size_t bytes) const {
   CatalogUpdate update{.from = edition};
   for (size_t i = edition - oldest_edition(), taken = 0; i < journal_.size() && taken < bytes; ++i)

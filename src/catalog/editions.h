@@ -49,6 +49,8 @@ class Editions {
 
   // Never large, and never dear to make.
   [[nodiscard]] CatalogUpdate since(uint64_t edition) const;
+  // For a host that may have thousands of calls under way. Unless it lacks little, it fetches that once.
+  [[nodiscard]] CatalogUpdate briefly_since(uint64_t edition) const;
   // The next commands, until they take `bytes`. Requires an edition from oldest_edition() on.
   [[nodiscard]] CatalogUpdate commands_since(uint64_t edition, size_t bytes) const;
   [[nodiscard]] bool is_small_since(uint64_t edition) const;

@@ -232,7 +232,7 @@ Task<Result<Submit::Reply>> CatalogServer::answer(HostId /*from*/, Submit submit
       verdict != leader_->verdicts_.end()
           ? verdict->second
           : Error{Errc::outcome_unknown, "the request took too long to reach the catalogue"},
-      leader_->editions_.since(submit.edition)};
+      leader_->editions_.briefly_since(submit.edition)};
 }
 
 Task<Result<ClusterStatus>> CatalogServer::answer(HostId /*from*/, GetStatus /*get*/) {

@@ -43,6 +43,21 @@ TEST_F(TestCluster, AChangeShowsAtOnceWhereItWasMadeOrRefreshedAndSoonEverywhere
   EXPECT_TRUE(catalog(6).view().collections.contains("roads"));
 }
 
+TEST_F(TestCluster, AHostWithThousandsOfChangesUnderWayIsSentWhatItLacksOnce) {
+  constexpr uint64_t kPins = 3000;
+  found(4);
+  world_.run_for(2s);
+  size_t bytes = 0;
+  world_.watch = [&](HostId /*from*/, HostId /*to*/, BytesView message) { bytes += message.size(); };
+  std::vector<Task<Status>> pins;
+  for (uint64_t owner = 1; owner <= kPins; ++owner)
+    pins.push_back(catalog(4).add_pin({.owner = owner, .at = nodes_[4]->rpc.clock().now()}, soon(4)));
+  for (const Status& added : run(4, all(nodes_[4]->env, std::move(pins)))) ASSERT_TRUE(added);
+  world_.watch = nullptr;
+  EXPECT_EQ(catalog(4).view().pins.size(), kPins);
+  EXPECT_LT(bytes / kPins, 3000);
+}
+
 TEST_F(TestCluster, ACommandTakesEffectOnceOnANetworkThatLosesAndRepeats) {
   found(5);
   world_.run_for(2s);
