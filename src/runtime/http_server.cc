@@ -42,11 +42,16 @@ size_t unreserved_bytes(const HttpResponse& response) {
   return response.reserved && response.reserved->granted() ? 0 : response.body.size() + response.tail.size();
 }
 
-// These matter most when the node is overloaded, so they do not queue.
+// These matter most when the node is overloaded, so they do not queue behind other requests.
 bool watches_the_node(const HttpRequest& request) {
   const std::string_view target = request.target;
   return request.method == "GET" &&
          (target == "/health" || target.starts_with("/metrics") || target.starts_with("/cluster"));
+}
+
+bool lists_the_cluster(std::string_view target) {
+  const std::string_view path = target.substr(0, target.find('?'));
+  return path == "/cluster" || path == "/cluster/routes" || (path == "/metrics" && path != target);
 }
 
 }  // namespace
@@ -179,11 +184,13 @@ Task<HttpResponse> HttpServer::answer(HttpRequest request) {
   const Instant began = Loop::now();
   const bool read = request.method == "GET";
   const Charge buffered(metrics_.buffered_bytes, request.body.size() + request.target.size());
-  AdmissionQueue<Loop>& queue = read ? reads_ : request.target == "/workspaces" ? openings_ : writes_;
-  if (!watches_the_node(request) && !co_await queue.wait()) {
+  const bool lists = read && lists_the_cluster(request.target);
+  AdmissionQueue<Loop>& of_writes = request.target == "/workspaces" ? openings_ : writes_;
+  AdmissionQueue<Loop>& queue = lists ? listings_ : read ? reads_ : of_writes;
+  if ((lists || !watches_the_node(request)) && !co_await queue.wait()) {
     co_return overloaded("requests waiting").response();
   }
-  const Charge started(started_, 1);
+  const Charge started(started_, 1), listing(listing_, lists ? 1 : 0);
   HttpResponse response;
   try {
     response = co_await handler_(std::move(request));

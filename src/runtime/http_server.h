@@ -74,12 +74,16 @@ class HttpServer {
   HttpLanes* lanes_;
   bool winding_down_ = false;
   Counter started_;  // Requests that were admitted and are not yet answered.
+  static constexpr int64_t kMostListings = 4;
+  Counter listing_;  // Those of them that list the cluster.
   Throttle failures_;
   // Writes queue apart, since most finish work that their clients' reads began.
   AdmissionQueue<Loop> reads_{loop_, kClientAdmission, [this] { return full(); }};
   AdmissionQueue<Loop> writes_{loop_, kClientAdmission, [this] { return full(); }};
   // Editors open their workspaces when their day begins.
   AdmissionQueue<Loop> openings_{loop_, kBurstAdmission, [this] { return full(); }};
+  // These have no time to wait behind others, but each lists every shard.
+  AdmissionQueue<Loop> listings_{loop_, kBurstAdmission, [this] { return listing_.get() >= kMostListings; }};
   Scope connections_;
 };
 

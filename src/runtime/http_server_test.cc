@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
+#include <set>
 #include <thread>
 
 #include "base/random.h"
@@ -23,8 +24,8 @@ class HttpServerTest : public testing::Test {
   };
 
   Task<HttpResponse> echo(HttpRequest request) {
-    if (request.target == "/park") co_await Park{{}, parked_};
-    if (request.target == "/slow") std::this_thread::sleep_for(5ms);
+    if (request.target == "/park" || request.target == "/cluster") co_await Park{{}, parked_};
+    if (request.target == "/slow" || request.target == "/workspaces") std::this_thread::sleep_for(5ms);
     if (request.target == "/throw") throw Damaged("bad block");
     if (request.target == "/parts") {
       co_return HttpResponse{.body = "first,", .more = [left = 2](Bytes& part) mutable {
@@ -224,6 +225,30 @@ TEST_F(HttpServerTest, SpreadsABurstOverTurnsAndShedsWhatWaitsTooLong) {
   while (metrics_.requests.get() > 0) turn();
   EXPECT_GE(answered_, 64);
   EXPECT_EQ(answered_ + metrics_.replies[429].get(), clients.size());
+}
+
+TEST_F(HttpServerTest, LetsABurstOfOpeningsWait) {
+  std::vector<Fd> clients(120);
+  for (Fd& client : clients) {
+    client = connect();
+    const BytesView request = "POST /workspaces HTTP/1.1\r\nContent-Length: 0\r\n\r\n";
+    ASSERT_EQ(write(client.get(), request.data(), request.size()), request.size());
+  }
+  while (answered_ + metrics_.replies[429].get() < 40) turn();
+  EXPECT_EQ(metrics_.replies[429].get(), 0);
+}
+
+TEST_F(HttpServerTest, ListsTheClusterForOnlyAFewAtOnce) {
+  std::vector<Fd> clients(5);
+  std::set<void*> begun;
+  for (Fd& client : clients) {
+    client = connect();
+    say(client, "GET /cluster HTTP/1.1\r\n\r\n");
+    for (int i = 0; i < 10; ++i) turn();
+    begun.insert(parked_.address());
+  }
+  EXPECT_EQ(begun.size(), 4);
+  EXPECT_THAT(ask("GET /health HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 200"));
 }
 
 TEST_F(HttpServerTest, ShedsConnectionsPastTheLimit) {
