@@ -239,9 +239,17 @@ class Planner {
     return true;
   }
 
+  static bool is_unfit(const Seat* seat) { return seat->up && !seat->open && !seat->leaving; }
+
+  // As when most of its disks are full. Its writes have stopped or soon will, however even the hosts are.
+  static bool is_stuck(const Team& team) {
+    return team.size() > 1 && 2 * std::ranges::count_if(team, is_unfit) > std::ssize(team);
+  }
+
   [[nodiscard]] bool may_need_repair(const Shard& shard) const {
     return shard.group.has_learners || shard.team.size() != replicas_ || shares_a_node(shard.team) ||
-           ring_.crowded(shard.team) || std::ranges::any_of(shard.team, &Seat::leaving);
+           is_stuck(shard.team) || ring_.crowded(shard.team) ||
+           std::ranges::any_of(shard.team, &Seat::leaving);
   }
 
   [[nodiscard]] Option repair(const Shard& shard) const {
@@ -250,7 +258,11 @@ class Planner {
                          [](const Seat* seat) { return !seat->leaving; });
     while (team.size() > replicas_ || shares_a_node(team))
       team = without(team, most_dispensable(shard, team));
-    if (team.size() == replicas_ && ring_.crowded(team)) {
+    if (team.size() == replicas_ && is_stuck(team)) {
+      const bool leader_first = is_unfit(shard.leader) && has(team, shard.leader);
+      const Team rest = without(team, leader_first ? shard.leader : *std::ranges::find_if(team, is_unfit));
+      if (Seat* in = recruit(shard, rest, /*to_lead=*/false)) team = with(rest, in);
+    } else if (team.size() == replicas_ && ring_.crowded(team)) {
       Seat* out = most_dispensable(shard, team);
       const Team rest = without(team, out);
       Seat* in = recruit(shard, rest, /*to_lead=*/false);

@@ -301,6 +301,16 @@ TEST_F(PlacementTest, NearlyIdleShardsDoNotCirculateAroundABusyTown) {
   EXPECT_LE(moves, 10);
 }
 
+TEST_F(PlacementTest, AShardLeavesFullDisksAlthoughNoHostHasMore) {
+  add_nodes(6, 1, 4);
+  add_shards(1);
+  for (Host& each : cluster_.hosts) each.fit = node_of(each.id) > 3;
+  settle();
+  const Group& shard = cluster_.groups.front();
+  EXPECT_GE(std::ranges::count_if(shard.replicas, [&](HostId id) { return host(id).fit; }), 2);
+  EXPECT_TRUE(host(shard.leader).fit);
+}
+
 TEST_F(PlacementTest, LargeShardsAreCopiedFewAtATimeAndNeverToAFullDisk) {
   add_nodes(5, 1);
   add_shards(50);
