@@ -98,6 +98,7 @@ class Client::Wait {
 
   const Routes::Peer* asked = nullptr;  // Null between tries.
   std::optional<Error> last_error;
+  Duration queued{};  // Behind this client's other requests, which says nothing about the cluster.
 
  private:
   void watch() {
@@ -149,7 +150,7 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
     }
     Error error = reply ? error_of(*reply) : reply.error();
     maybe_done |= error.code == Errc::outcome_unknown;
-    if (error.code == Errc::invalid || (maybe_done && !repeatable) || now() >= give_up) {
+    if (error.code == Errc::invalid || (maybe_done && !repeatable) || now() >= give_up + wait.queued) {
       if (maybe_done) error.code = Errc::outcome_unknown;
       co_return error;
     }
@@ -202,7 +203,9 @@ struct Client::Race {
 
 Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const CallOptions& options,
                                              Wait& wait) {
+  const Instant arrived = now();
   const Turn turn = co_await await_turn(options, is_write(request));
+  wait.queued += now() - arrived;
   wait.asked = turn.trip.place.peer;
   const Finally answered([&] { wait.asked = nullptr; });
   const std::optional<Routes::Hedge> plan = routes_.hedge_for(turn.trip, now());

@@ -139,6 +139,19 @@ TEST_F(Holding, HeldWritesKeepNeitherSearchesNorOtherWritesWaiting) {
   while (ended < 8) io_.run_one();
 }
 
+TEST_F(Holding, TheWaitBehindItsOwnRequestsDoesNotUseUpAClientsPatience) {
+  Client client(io_, {.urls = {url_}, .patience = 1s, .most_under_way = 1});
+  const auto hold = [&]() -> Async<> { EXPECT_TRUE(co_await client.fetch({"GET", "/held"})); };
+  const auto release = [&]() -> Async<> {
+    co_await sleep_for(1100ms);
+    release_ = true;
+  };
+  asio::co_spawn(io_, hold, asio::detached);
+  asio::co_spawn(io_, release, asio::detached);
+  EXPECT_FALSE(block_on(io_, client.fetch({"GET", "/busy"})));
+  EXPECT_GT(client.retries(), 0);
+}
+
 TEST_F(Holding, AClientThatMakesNoProgressSaysWhatItWaitsFor) {
   std::string said;
   Client client(io_, {.urls = {url_},
