@@ -238,6 +238,7 @@ Task<std::optional<Evidence>> User::search(SearchPlan plan) {
 
   const bool calm = recorder_.options.calm, binary = random_.chance(0.5) && !plan.query.counted;
   if (!binary && !plan.query.id && plan.query.fields == kAllFields) target += "&etags=true";
+  const bool began_without_token = !uses_token_ || token_.empty();
   std::optional<Evidence> evidence;
   for (uint32_t pages = 0; pages < plan.most_pages && !target.empty(); ++pages) {
     if (pages > 0) co_await think(random_.chance(0.02) ? 20 : 0.2);
@@ -245,7 +246,10 @@ Task<std::optional<Evidence>> User::search(SearchPlan plan) {
     const Duration then = plan.recent_at.value_or(page.last_sent);
     const bool recent = pages > 1 && !plan.snapshot ? recorder_.is_prompt(then, page.call)
                                                     : recorder_.is_recent(then, page.call);
-    if (page.status == 410 && recent) {
+    // After a leap of cluster time, such a page may be refused rather than lack a commit.
+    const bool may_be_stale = !calm && pages > 0 && plan.query.circle && began_without_token &&
+                              page.response.body.find("before a commit was heard of") != std::string::npos;
+    if (page.status == 410 && recent && !may_be_stale) {
       complain("history", fmt::format("{} got {}", target, page.response.body));
     }
     if (page.status == 0 || page.status == 410) {

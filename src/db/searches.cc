@@ -10,6 +10,8 @@
 namespace varde {
 namespace {
 
+constexpr Duration kHarmlessLeap = 100ms;
+
 bool wants_pin(const Context& context, const Predicate& read, const Cursor& cursor) {
   // It is too late for a pin, but the collection's own history has it.
   if (!cursor.overlay && is_only_in_history(context.catalog.view(), read.query().collection, cursor.at))
@@ -51,8 +53,7 @@ class LeapWatch {
   explicit LeapWatch(const Context& context) : context_(context) {}
 
   [[nodiscard]] bool has_leapt() const {
-    constexpr Duration kHarmless = 100ms;
-    return context_.clock.now() > then_ + (context_.env.now() - began_) + kHarmless;
+    return context_.clock.now() > then_ + (context_.env.now() - began_) + kHarmlessLeap;
   }
 
  private:
@@ -68,6 +69,19 @@ Task<bool> was_behind(const Context& context, const Answer& answer, Instant dead
   if (answer.next && co_await context.catalog.refresh(std::min(deadline, context.env.now() + 1s)))
     co_return true;
   co_return answer.at + context.catalog.view().settings.recent_window / 4 < context.clock.now();
+}
+
+// The first page by distance is fresh only within its circle. A shard beyond it may have been ahead in time,
+// as behind a cut, and have acknowledged commits above the snapshot. Cluster time runs no slower than the
+// wall clock, so its present bounds what it was when the search began.
+Task<Status> check_was_fresh(Reader& reader, Receipt receipt, Timestamp began_on_the_wall) {
+  const Timestamp now = CO_TRY(co_await reader.fresh_time({Predicate::area_of(receipt.query)}));
+  const Timestamp wall = std::max(reader.env().wall_clock(), began_on_the_wall);
+  const Timestamp then = now - Duration(raw(wall) - raw(began_on_the_wall));
+  if (then <= receipt.at + kHarmlessLeap) co_return Done{};
+  if (!CO_TRY(co_await renew(reader, {&receipt, 1}, {ReadTime::exactly(then)}))) co_return Done{};
+  co_return Error{Errc::history_gone,
+                  "this search may have begun before a commit was heard of: search again"};
 }
 
 Task<Result<Answer>> read_page(Reader& reader, const Predicate& read, View view, Position from,
@@ -142,6 +156,11 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     view.time = ReadTime::exactly(*search.snapshot);
   }
 
+  std::optional<Timestamp> began = cursor.began;
+  if (read.query().near && view.time.mode == ReadTime::Mode::fresh && search.workspace == kLiveMap &&
+      context.catalog.format() >= 3)
+    began = context.env.wall_clock();
+
   bool may_start_over = view.time.mode != ReadTime::Mode::exact;
   bool unsure_of_time = may_start_over && !context.catalog.has_answered();
   bool unsure_of_clock = view.time.mode == ReadTime::Mode::current;
@@ -197,6 +216,11 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   cursor.digest += answer.digest;
   const std::optional<Position> edge = covered.near ? covered.near->before : answer.next;
   Receipt receipt{std::move(covered), answer.at, view.overlay, cursor.digest};
+  if (cursor.began) {
+    // The last page also says that nothing lies beyond it.
+    const Receipt shown{answer.next ? receipt.query : read.query(), answer.at, {}, cursor.digest};
+    CO_TRY(co_await check_was_fresh(reader, shown, *cursor.began));
+  }
   if (search.cursor.empty()) receipt.roster = take_roster(read, answer);
   Page page{std::move(answer.rows), answer.count, view.overlay ? view.overlay->base : answer.at,
             sign(context, receipt)};
@@ -205,6 +229,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   if (answer.next) {
     cursor = {query_hash(), answer.at,     view.overlay,
               *answer.next, cursor.digest, std::max(cursor.pinned, answer.at)};
+    cursor.began = began;
     if (edge != answer.next && context.catalog.format() >= 3) cursor.edge = edge;
     if (search.cursor.empty()) co_await share_pin(context, read, cursor);
     page.next = sign(context, cursor);

@@ -46,6 +46,40 @@ TEST_F(NearestAcross, ItIsFreshAlsoBeyondTheFirstShard) {
   EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
 }
 
+TEST_F(NearestAcross, ALaterPageDoesNotLackACommitFromBehindACut) {
+  const ShardState deaf = stage_.shard_of(kTowns - 1);
+  const auto outside = [&](NodeId node) { return std::ranges::count(deaf.replicas, node) == 0; };
+  const auto is_apart = [&](const ShardState& shard) {
+    return outside(shard.leader) && std::ranges::count_if(shard.replicas, outside) >= 2;
+  };
+  int32_t index = 0;
+  while (index < kTowns && !is_apart(stage_.shard_of(index))) ++index;
+  ASSERT_LT(index, kTowns) << "the placement has no two shards with separate majorities";
+  const NodeId fast = stage_.shard_of(index).leader;
+  const int32_t x = town(kTowns - 1).west + 3;
+  ASSERT_EQ(stage_.commit(1, {house_at(x), house_at(x + 1)}).status, 200);
+  const auto last_page_after = [&](Answered page) {
+    while (!page.document.next.empty()) page = stage_.ask(deaf.leader, check::get(page.document.next));
+    return page;
+  };
+  const Answered before_the_commit = nearest(deaf.leader, x, 1);
+  ASSERT_EQ(stage_.commit(1, {house_at(2)}).status, 200);
+  EXPECT_EQ(last_page_after(before_the_commit).status, 200);
+
+  World& world = stage_.world;
+  for (NodeId from = 1; from <= 6; ++from) {
+    for (const NodeId to : deaf.replicas) {
+      if (outside(from)) world.cut(from, to);
+    }
+  }
+  world.host(host_id(fast, 0)).wall_clock_error = 1min;
+  ASSERT_EQ(stage_.commit(fast, {house_at(town(index).west + 1)}).status, 200);
+  const Answered first = nearest(deaf.leader, x, 1);
+  ASSERT_THAT(first.document.features, SizeIs(1)) << first.body;
+  world.heal();
+  EXPECT_EQ(last_page_after(first).status, 410);
+}
+
 TEST_F(NearestAcross, AShardBeyondTheCircleNeedNotAnswer) {
   ASSERT_EQ(stage_.commit(1, {house_at(2), house_at(3), house_at(4)}).status, 200);
   const ShardState near = stage_.shard_of(0);
