@@ -8,6 +8,6 @@
 - **Fixes.** A page that is short of time ends where it is complete, with `next`. The search by distance asks an eighth of the shards between listings, skips those that earlier
   pages have passed, and uses a true geodesic for far boxes. Receipts are renewed 64 at a time. The router blames no majority if a call had under a second, or its leader is at work.
 - **Tests.** `LongReads.*` and `OldReceipts.AreRenewedSideBySide`.
-- **Cost.** A page may be short or empty. GDAL and QGIS take an empty page for the end, so they still get 503 for one, which tells them to give a box.
+- **Cost.** A page may be short or empty. GDAL and QGIS take an empty page for the end, so the node follows `next` for them.
 - **What failed.** Ending pages early was not enough from afar: with the rough bound, every page asked the same shards again and gained almost nothing.
-- **Left.** A count, and the renewal of one receipt, must still ask all their shards within one request.
+- Requests that cannot end early [have more time](wide-requests-ran-out-of-time.md).

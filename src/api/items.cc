@@ -242,12 +242,15 @@ Reply search_items(Call& call) {
   const bool for_gdal = !call.wants_binary() && is_from_gdal(call);
   const bool for_qgis = !call.wants_binary() && is_from_qgis_layer(call);
   search.compact_from_afar = !call.wants_binary() && presentation.as_stored() && !for_gdal && !for_qgis;
+  const bool needs_rows = is_from_gdal(call) || is_from_qgis(call);
+  Search rest = needs_rows ? search : Search();
   Page page = CO_TRY(co_await (for_qgis ? search_since_opening(call, std::move(search))
                                         : call.database.search(call.session, std::move(search))));
   // These take an empty page for the end, and would show a part of the answer as all of it.
-  if (page.count == 0 && !page.next.empty() && (is_from_gdal(call) || is_from_qgis(call)))
-    co_return Error{Errc::unavailable,
-                    "the search has more shards to look in than it has time for: give it a bbox"};
+  while (needs_rows && page.count == 0 && !page.next.empty()) {
+    rest.cursor = std::move(page.next);
+    page = CO_TRY(co_await call.database.search(call.session, rest));
+  }
   if (!call.wants_binary()) CO_TRY(co_await check_geometries(call.env, page));
   if (is_sample_for_gdal(call)) CO_TRY(co_await widen_sample_for_gdal(call, dataset.id, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));

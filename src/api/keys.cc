@@ -47,6 +47,11 @@ Error as_recorded(Error refusal) {
   return refusal;
 }
 
+// A request over very many shards may have taken longer than others have.
+Instant unless_overrun(const Call& call, Instant deadline) {
+  return call.env.now() < deadline ? deadline : call.env.now() + kTimeToRecord;
+}
+
 Reply run_if_awaited(Call& call, const Route& route) {
   // It may have lain in a paused node's socket, while its client went on to other things.
   if (call.session.gone && call.session.gone()) co_return client_has_gone();
@@ -90,7 +95,7 @@ Reply run_once_in_the_catalogue(Call& call, const Route& route) {
   CO_TRY(co_await call.catalog.refresh(call.env.now() + kCatalogPatience));
   if (call.catalog.format() < kKeyedRequestsFormat) co_return co_await run_if_awaited(call, route);
   call.keyed = co_await new_record(call, is_about_a_pin(route));
-  const auto find = [&] { return call.database.keys().find(*call.keyed, deadline); };
+  const auto find = [&] { return call.database.keys().find(*call.keyed, unless_overrun(call, deadline)); };
   std::optional<KeyedRequest> record = CO_TRY(harmless(co_await find()));
   if (!record) {
     Result<HttpResponse> response = co_await run_if_awaited(call, route);
@@ -98,7 +103,7 @@ Reply run_once_in_the_catalogue(Call& call, const Route& route) {
       record = *made;
     } else if (response || is_final(response.error())) {
       if (!response) call.keyed->refusal = as_recorded(response.error());
-      if (const Status remembered = co_await remember(call, deadline); !remembered) {
+      if (const Status remembered = co_await remember(call, unless_overrun(call, deadline)); !remembered) {
         record = CO_TRY(co_await find());
         if (!record) co_return remembered.error();
       }
@@ -133,7 +138,7 @@ Reply run_once_in_a_workspace(Call& call, const Route& route) {
     if (response ? response->status < 400 : !is_final(response.error())) co_return std::move(response);
     const Error why = response ? Error{Errc::conflict, "nothing was written: some clashes had no answer"}
                                : as_recorded(response.error());
-    first = CO_TRY(co_await keys.refuse(call.session, why, deadline));
+    first = CO_TRY(co_await keys.refuse(call.session, why, unless_overrun(call, deadline)));
     if (!first) co_return std::move(response);
   }
   co_return co_await replay(call, route, *std::move(first));
@@ -144,8 +149,9 @@ Reply open_once(Call& call, const Route& route) {
   Result<HttpResponse> response = co_await run_if_awaited(call, route);
   if (response || !is_final(response.error())) co_return std::move(response);
   const std::string key = CO_TRY(call.retry_key_with_body());
-  co_return respond_with_new(call, CO_TRY(co_await call.database.keys().refuse_opening(
-                                       call.session, key, as_recorded(response.error()), deadline)));
+  co_return respond_with_new(
+      call, CO_TRY(co_await call.database.keys().refuse_opening(
+                call.session, key, as_recorded(response.error()), unless_overrun(call, deadline))));
 }
 
 }  // namespace

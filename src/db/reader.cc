@@ -336,7 +336,9 @@ void Reader::allow_time_for(const Predicate& read) {
   deadline_ += time_for_shards(context_, read.area(), kWidestWave / widest_wave(read.query(), kWidestWave));
 }
 
-void Reader::allow_time_for(std::span<const GridBox> areas) { deadline_ += time_for_shards(context_, areas); }
+void Reader::allow_time_for(std::span<const GridBox> areas) {
+  page_ends_ = deadline_ += time_for_shards(context_, areas);
+}
 
 Task<Result<Predicate>> Reader::compile(Query query) {
   const bool aside = is_too_long(env(), Predicate::cost_to_compile(query));

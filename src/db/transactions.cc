@@ -118,6 +118,8 @@ class ShortTransaction {
       co_return fail(Errc::too_large, "a transaction may have {} receipts at most",
                      Transaction::kMostReceipts);
     Meter meter(context_.env);
+    const bool may_be_wide = context_.router.map().cells().size() > kOrdinaryShards;
+    std::vector<GridBox> areas;
     for (const std::string& text : transaction_.receipts) {
       co_await meter.pace();
       charge(1us + Duration(4ns) * text.size());
@@ -127,7 +129,10 @@ class ShortTransaction {
                         "a receipt is only good where it was read: in its workspace, or on the live map"};
       }
       context_.clock.observe(receipts_.back().at);
+      if (may_be_wide) areas.push_back(Predicate::area_of(receipts_.back().query));
     }
+    reader_.allow_time_for(areas);
+    rewriter_.set_deadline(deadline_ = reader_.deadline());
     co_return Done{};
   }
 

@@ -42,6 +42,7 @@ class Rewriter {
         inspection_(context, transaction.workspace == kLiveMap ? Inspection::Reach::neighbours
                                                                : Inspection::Reach::features) {}
 
+  void set_deadline(Instant deadline) { deadline_ = deadline; }
   // Comes first, and gives each write's id. Those that the server makes follow from `seed`, so a retry record
   // need not list them.
   Task<std::vector<FeatureId>> identify(uint64_t seed);

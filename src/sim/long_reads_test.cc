@@ -53,6 +53,15 @@ class LongReads : public testing::Test {
 
 TEST_F(LongReads, ASearchEndsItsPageEarly) { expect_short_pages(check::items_target({}, 10'000)); }
 
+TEST_F(LongReads, GdalIsGivenNoEmptyPageBeforeTheLast) {
+  HttpRequest request = check::get(check::items_target({}, 10) + "&filter=a%3D7");
+  request.headers.emplace_back("user-agent", "GDAL/3.6.2");
+  stage_.for_each_env([](SimEnv& env) { env.send_delay = 100ms; });
+  const Result<HttpResponse> reply = *stage_.cluster.run(stage_.cluster.send(0, std::move(request), 2min));
+  ASSERT_EQ(reply->status, 200) << reply->body;
+  EXPECT_EQ(check::parse_document(reply->body)->next, "");
+}
+
 TEST_F(LongReads, ASearchByDistanceEndsItsPageEarly) {
   expect_short_pages(check::items_target({}, 10'000) + "&near=0,0");
 }
@@ -83,6 +92,12 @@ class WideRequests : public LongReads {
     return {reply->status, *check::parse_document(reply->body), reply->body};
   }
 
+  static HttpRequest keyed_post(const std::string& target, const std::string& body) {
+    HttpRequest request = check::post(target, body);
+    request.headers.emplace_back("idempotency-key", "once");
+    return request;
+  }
+
   const std::string count_ = check::items_target({.counted = true}, 1);
 };
 
@@ -109,6 +124,39 @@ TEST_F(WideRequests, EndAsSoonAsOthersWithoutAMajority) {
   EXPECT_EQ(count.status, 503);
   EXPECT_THAT(count.body, testing::HasSubstr("needs a majority"));
   EXPECT_LT(stage_.world.now() - began, 10s);
+}
+
+TEST_F(WideRequests, AnOldReceiptIsRenewed) {
+  const Answered count = stage_.ask(1, check::get(count_));
+  const check::Write house = house_in({1, 1, 1, 1});
+  const std::string id = stage_.commit(1, {house}).document.ids.at(0);
+  ASSERT_EQ(stage_.commit(1, {{check::Write::Op::erase, {house.ref.layer, id}}}).status, 200);
+  const Answered commit =
+      ask_from_afar(keyed_post("/transactions", check::transaction_body({count.document.receipt}, {house})));
+  EXPECT_EQ(commit.status, 200) << commit.body;
+}
+
+TEST_F(WideRequests, AWorkspaceThatHasReadEverythingIsRebased) {
+  const std::string root = stage_.open_workspace();
+  ASSERT_EQ(stage_.ask(1, check::get(root + count_)).status, 200);
+  ASSERT_EQ(stage_.commit(1, {house_in({1, 1, 1, 1})}).status, 200);
+  const std::string up_to = stage_.ask(1, check::get(root + "/conflicts")).document.up_to;
+  const Answered rebase =
+      ask_from_afar(keyed_post(root + "/rebase", fmt::format(R"({{"upTo":"{}","others":"theirs"}})", up_to)));
+  EXPECT_EQ(rebase.status, 200) << rebase.body;
+}
+
+TEST(Cursors, LeaveMostPinsToOthers) {
+  Stage stage({.nodes = 1, .settings = {.recent_window = 1h}});
+  const Timestamp at = stage.commit(1, {house_in(town(0)), house_in(town(0))}).document.commit.value();
+  stage.world.run_for(21min);
+  const std::string target = check::items_target({.area = town(0)}, 1);
+  for (uint64_t later = 0; later < 10'100; ++later) {
+    const auto page =
+        stage.cluster.call(1, check::get(fmt::format("{}&snapshot={:016x}", target, raw(at) + later)));
+    ASSERT_EQ(page->status, 200);
+  }
+  EXPECT_THAT(stage.cluster.call(1, check::get("/metrics"))->body, testing::HasSubstr("varde_pins 10000\n"));
 }
 
 TEST(OldReceipts, AreRenewedSideBySide) {

@@ -20,7 +20,8 @@ from .routing import Routes
 from .values import Json
 
 _CONNECT_SECONDS = 2.0
-_REPLY_SECONDS = 12.0  # A node answers within 10.
+_STALL_SECONDS = 12.0
+_REPLY_SECONDS = 120.0  # A node answers within 10, or 110 if it must ask very many shards.
 _SILENCE_SECONDS = 1.0
 _PIECE_BYTES = 64 << 10
 _SLOWEST_BYTES_PER_SECOND = 16 << 10  # As a node allows. What has been sent may still be in a buffer.
@@ -264,5 +265,5 @@ class Transport:
         except OSError as error:
             self.routes.failed(url)
             raise Unavailable("unavailable", f"{url}: {error}") from error
-        connection.sock.settimeout(_REPLY_SECONDS)
+        connection.sock.settimeout(_STALL_SECONDS)
         return connection
