@@ -187,7 +187,7 @@ class Transport:
         session = {"Varde-Session": sent} if sent else {}
         headers = {**self._headers, **session, **headers, "Content-Length": str(len(payload))}
         if not url.startswith("https:"):
-            headers.pop("Authorization", None)  # A node without TLS has no use for it, and others could read it.
+            headers.pop("Authorization", None)  # Others could read it.
         if self._cluster and not self.routes.is_seed(url):
             headers["Varde-Cluster"] = self._cluster
         try:
