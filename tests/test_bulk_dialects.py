@@ -111,10 +111,56 @@ def test_kml_positions_between_commas_are_read_if_they_are_clear(read, refused, 
         assert "cannot be read" in refused(path)
 
 
-def test_an_integer_in_a_date_column_stays_as_it_is(read, tmp_path):
-    script = "CREATE TABLE t(v DATETIME, d DATE); INSERT INTO t VALUES(1700000000123, 20200102)"
+def test_a_placemark_keeps_its_holes_rings_and_plain_elements(read, refused, tmp_path):
+    def ring(at, size):
+        corners = f"{at},{at} {at + size},{at} {at},{at + size} {at},{at}"
+        return f"<LinearRing><coordinates>{corners}</coordinates></LinearRing>"
+
+    outer, holes = f"<outerBoundaryIs>{ring(0, 9)}</outerBoundaryIs>", ring(1, 1) + ring(3, 1)
+    shapes = f"<Polygon>{outer}<innerBoundaryIs>{holes}</innerBoundaryIs></Polygon>{ring(20, 1)}"
+    others = """<address>Storgata 1</address><TimeStamp><when>1997</when></TimeStamp>
+        <ExtendedData><Data name="v"><value>x <b>y</b> z</value></Data></ExtendedData>"""
+    path = tmp_path / "t.kml"
+    path.write_text(kml(f"<Placemark>{others}<MultiGeometry>{shapes}</MultiGeometry></Placemark>"))
+    [one] = read(path)
+    lake, line = one["geometry"]["geometries"]
+    assert len(lake["coordinates"]) == 3 and line["type"] == "LineString"
+    assert one["properties"].items() >= {"address": "Storgata 1", "timestamp": "1997", "v": "x y z"}.items()
+    path.write_text(kml(f"<Placemark>{shapes}</Placemark>"))
+    assert "several geometries" in refused(path)
+
+
+def test_times_blobs_and_lists_of_sqlite_are_read_as_they_are(read, tmp_path):
+    script = """CREATE TABLE t(a TIME, b TIME, c BLOB, d BLOB, e JSONINTEGERLIST);
+        INSERT INTO t VALUES('12:30:45.123456', '25:10:00', 'abc', x'0aff', '[1,5000000000,2.5]')"""
     [one] = read(run_sql(tmp_path / "t.sqlite", script))
-    assert one["properties"] == {"v": 1700000000123, "d": 20200102}
+    assert list(one["properties"].values()) == [
+        "12:30:45.123456",
+        "25:10:00",
+        "abc",
+        "0AFF",
+        [1, 5 * 10**9, 2.5],
+    ]
+
+
+def test_a_gpx_track_keeps_its_heights(read, tmp_path):
+    points = "".join(f'<trkpt lat="47" lon="{n}"><ele>61{n}.5</ele></trkpt>' for n in (1, 2))
+    (tmp_path / "t.gpx").write_text(f'<gpx version="1.1"><trk><trkseg>{points}</trkseg></trk></gpx>')
+    [track] = read(tmp_path / "t.gpx", "--layer=tracks")
+    assert track["geometry"]["coordinates"] == [[[1, 47, 611.5], [2, 47, 612.5]]]
+
+
+def test_a_workbook_may_name_a_japanese_date_format_by_its_number(read, tmp_path):
+    book = openpyxl.Workbook()
+    for row in (["lon", "lat", "v"], [139.7, 35.7, 45351]):
+        book.active.append(row)
+    book.active["C2"].number_format = "mm-dd-yy"
+    book.save(path := tmp_path / "t.xlsx")
+    with zipfile.ZipFile(path) as archive:
+        parts = {name: archive.read(name) for name in archive.namelist()}
+    assert b'numFmtId="14"' in parts["xl/styles.xml"]
+    packed(path, {name: part.replace(b'numFmtId="14"', b'numFmtId="57"') for name, part in parts.items()})
+    assert values(read(path)) == ["2024-02-29"]
 
 
 @pytest.mark.parametrize("codes", [["0301", "7"], ["+4712345678"], ["12345678901234567890"], [7], [2.5]])

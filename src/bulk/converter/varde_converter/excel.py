@@ -15,6 +15,8 @@ from .tables import Row
 _LITERAL = re.compile(r'"[^"]*"|[\\_*].|\[(?![hms]+\])[^]]*\]', re.IGNORECASE)
 # A word that is not made of the codes of dates, or the fraction of a second.
 _NO_CODE = re.compile(r"[a-z]*[cfijklopqruvwx][a-z]*|(?<=[s\]])[.,]0+")
+# The built-in formats of dates and times in East Asia and Thailand, which openpyxl does not know.
+_LOCAL_DATES = {*range(27, 37), *range(50, 59), *range(71, 82)}
 _EPOCHS = {False: datetime(1899, 12, 30), True: datetime(1904, 1, 1)}
 
 
@@ -99,11 +101,12 @@ def rows(path: str, sheet: str) -> Iterator[Row]:
                 return unescape(cell.value)  # type: ignore[no-untyped-call]
             if isinstance(cell.value, date | time):
                 return iso_text(cell.value)
-            return (
-                _shown(cell.value, cell.number_format, from_1904)
-                if type(cell.value) in (int, float)
-                else cell.value
-            )
+            if type(cell.value) not in (int, float):
+                return cell.value
+            style = cell.number_format
+            if style == "General" and cell.style_array.numFmtId in _LOCAL_DATES:
+                style = "h" if cell.value < 1 else "d"
+            return _shown(cell.value, style, from_1904)
 
         for line, (cells, written) in enumerate(zip(results, formulas, strict=True), 1):
             yield line, list(map(value_of, cells, written))

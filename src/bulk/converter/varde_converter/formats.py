@@ -31,7 +31,7 @@ def open_layer(path: str, name: str, given: int | None) -> Opened:
         case "OSM":
             return osm.open_layer(path, name)
         case "GPX":
-            return gpx.open_layer(dataset, path, name)
+            return gpx.open_layer(path, name)
         case "MapInfo File":
             mapinfo.check(path, dataset.GetLayerByName(name))
     return Opened(dataset, dataset.GetLayerByName(name))

@@ -3,12 +3,13 @@ that makes them text."""
 
 import re
 from xml.etree import ElementTree
+from xml.etree.ElementTree import Element
 
 from osgeo import gdal, ogr
 
 from . import markup
-from .library import Json, open_file
-from .opened import Opened
+from .library import Json, note, open_file
+from .opened import Opened, open_dataset
 
 _MARK = "\ue000"
 _LIKE_A_NUMBER = re.compile(r"\s*[-+.\d][-+.\deEdD]*\s*")
@@ -27,13 +28,24 @@ def _unmark(_: ogr.Feature, properties: Json) -> None:
             properties[name] = value.removeprefix(_MARK)
 
 
-def open_layer(dataset: gdal.Dataset, path: str, name: str) -> Opened:
+def _choose_heights(root: Element, layer: str) -> None:
+    """GDAL would give 0 to a point without one."""
+    tag = {"tracks": "trkpt", "routes": "rtept"}.get(layer)
+    raised = [bool(one.findtext("ele", "").strip()) for one in root.iter(tag)] if tag else []
+    gdal.SetConfigOption("GPX_ELE_AS_25D", "YES" if raised and all(raised) else "NO")
+    if any(raised) and not all(raised):
+        note(f"only some points have heights, so the lines get none; see the layer {layer[:-1]}_points")
+
+
+def open_layer(path: str, name: str) -> Opened:
     with open_file(path) as file:
         root = markup.parse(file.read())
+    _choose_heights(root, name)
     marked = [
         one for one in root.iterfind(".//extensions/*") if len(one) == 0 and _needs_mark(one.text or "")
     ]
     if not marked:
+        dataset = open_dataset(path)
         return Opened(dataset, dataset.GetLayerByName(name))
     for one in marked:
         one.text = f"{_MARK}{one.text}"

@@ -13,7 +13,7 @@ from osgeo import ogr
 
 from . import markup
 from .fields import without_nan
-from .library import Json, Refusal, excerpt, open_file
+from .library import Json, Refusal, excerpt, note, open_file
 from .opened import Opened
 
 _PLACE = "varde_placemark"  # The one field that is left: where the others are in the list.
@@ -22,6 +22,8 @@ _PARSERS: dict[str, Callable[[str], Json]] = {
     **dict.fromkeys(("float", "double"), lambda text: without_nan(float(text))),
     "bool": {"1": True, "true": True, "0": False, "false": False}.__getitem__,
 }
+_SHAPES = {"Point", "LineString", "LinearRing", "Polygon", "MultiGeometry", "gx:Track", "gx:MultiTrack"}
+_TIMES = {"when": "timestamp", "begin": "begin", "end": "end"}  # As GDAL names them.
 
 Fields = list[tuple[str, Json]] | Refusal
 
@@ -51,7 +53,41 @@ def _parted(text: str) -> list[str]:
     return [text]
 
 
+def _mend_shapes(placemark: Element) -> Refusal | None:
+    """GDAL keeps only the last of several things where it expects one, and takes no ring for a line."""
+    if placemark.find(".//Model") is not None:
+        return Refusal("its geometry is a Model, which cannot be stored")
+    if sum(one.tag in _SHAPES for one in placemark) > 1:
+        return Refusal("it has several geometries outside a MultiGeometry")
+    for parent in (placemark, *placemark.iter("MultiGeometry")):
+        for ring in parent.iterfind("LinearRing"):
+            ring.tag = "LineString"
+    for polygon in placemark.iter("Polygon"):
+        if len(polygon.findall("outerBoundaryIs/LinearRing")) > 1:
+            return Refusal("its polygon has several outer boundaries")
+        holes = polygon.findall("innerBoundaryIs/LinearRing")
+        polygon[:] = [one for one in polygon if one.tag != "innerBoundaryIs"]
+        for hole in holes:
+            ElementTree.SubElement(polygon, "innerBoundaryIs").append(hole)
+    return None
+
+
+def _take_unread(placemark: Element) -> list[tuple[str, Json]]:
+    """What GDAL drops, and dates, to which it adds a day and a time."""
+    fields = [(one.tag, one.text) for one in placemark if one.tag in ("address", "phoneNumber")]
+    for time in (*placemark.findall("TimeStamp"), *placemark.findall("TimeSpan")):
+        for one in [one for one in time if one.tag in _TIMES and "T" not in (one.text or "T")]:
+            fields.append((_TIMES[one.tag], (one.text or "").strip()))
+            time.remove(one)
+    if placemark.get("id"):
+        note("the placemarks' id attributes are not stored")
+    return fields
+
+
 def _fields(placemark: Element, types: dict[tuple[str, str], str]) -> Fields:
+    if refusal := _mend_shapes(placemark):
+        placemark.clear()
+        return refusal
     for path in placemark.iterfind(".//coordinates"):
         positions = (path.text or "").split()
         if not all(map(_is_position, positions)):  # Then the spaces beside commas are within positions.
@@ -62,7 +98,7 @@ def _fields(placemark: Element, types: dict[tuple[str, str], str]) -> Fields:
             if not _is_position(position):
                 return Refusal(f"its position {excerpt(position)} cannot be read")
         path.text = " ".join(position.removesuffix(",") for position in positions)
-    fields: list[tuple[str, Json]] = []
+    fields = _take_unread(placemark)
     if placemark.tag != "Placemark":
         for one in placemark:
             if (kind := types.get((placemark.tag, one.tag))) is not None:
@@ -75,7 +111,8 @@ def _fields(placemark: Element, types: dict[tuple[str, str], str]) -> Fields:
                 name, items = one.get("name", ""), [item.text for item in one]
                 fields.append((name, items or _typed(one.text or "", types.get((schema, name)))))
         elif tag == "Data":
-            fields.append((data.get("name", ""), data.findtext("value")))
+            value = data.find("value")
+            fields.append((data.get("name", ""), None if value is None else "".join(value.itertext())))
         else:
             fields.append((tag, "".join(data.itertext())))
     return fields

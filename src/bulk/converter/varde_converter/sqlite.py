@@ -6,7 +6,7 @@ from datetime import datetime, timedelta
 
 from osgeo import gdal, ogr
 
-from .fields import fields_of, shortest_single, without_nan
+from .fields import fields_of, json_or_text, shortest_single, without_nan
 from .library import Json, Refusal, check, excerpt, note
 from .opened import DAMAGED, Opened
 
@@ -17,6 +17,7 @@ _MISFITS = {
     ogr.OFTReal: "typeof({0}) IN ('text','blob') OR typeof({0}) = 'integer' AND {0} != CAST({0} AS REAL)",
     ogr.OFTString: "typeof({0}) = 'blob' OR instr({0}, char(0))",
 }
+_LISTS = (ogr.OFTIntegerList, ogr.OFTInteger64List, ogr.OFTRealList, ogr.OFTStringList)
 _NO_BOOLEAN = "{0} NOT IN (0, 1)"
 _FIRST_DAY, _LAST_DAY = 1721425.5, 5373484.0  # The Julian days of the years 1 to 9999.
 _MOMENT = re.compile(
@@ -108,6 +109,8 @@ def _value(name: str, field: ogr.FieldDefn | None, stored: str, encoding: str) -
             if field.GetType() == ogr.OFTDate:
                 value = value.removesuffix("T00:00:00.000")
         return _moment(name, value)
+    if field is not None and field.GetType() in _LISTS and kind == "text":
+        return json_or_text(value)
     if field is not None and field.GetSubType() == ogr.OFSTFloat32 and isinstance(value, float):
         return shortest_single(value)
     return value
@@ -131,14 +134,11 @@ def open_table(dataset: gdal.Dataset, name: str) -> Opened:
             return column.lower() not in others
         if field.GetType() == ogr.OFTString:  # Also a type that GDAL does not know.
             return not re.search("CHAR|CLOB|TEXT|JSON", types[column].upper())
-        is_dated = field.GetType() in (ogr.OFTDate, ogr.OFTDateTime)
-        return is_dated or field.GetSubType() == ogr.OFSTFloat32 or is_narrowed(field)
+        return field.GetType() not in _MISFITS or field.GetSubType() == ogr.OFSTFloat32 or is_narrowed(field)
 
     exact = [column for column in types if is_misread(column)]
     checked = [one for column, one in fields.items() if column in types and column not in exact]
-    checked = [
-        one for one in checked if one.GetType() in _MISFITS and "deflate" not in types[one.GetName()].lower()
-    ]
+    checked = [one for one in checked if "deflate" not in types[one.GetName()].lower()]
     if checked:
         _check_values(dataset, table, checked)
     if not exact:
