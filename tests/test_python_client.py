@@ -45,6 +45,15 @@ def count_up(layer, id):
     return lambda tx: tx.update(layer, id, {"n": tx.get(layer, id).properties["n"] + 1})
 
 
+def test_a_committed_transaction_takes_no_more_writes(db, layer):
+    tx = db.begin()
+    tx.insert(layer, Point(9.5, 47.5))
+    first = tx.commit()
+    with pytest.raises(ValueError, match="has been committed"):
+        tx.insert(layer, Point(9.6, 47.5))
+    assert tx.commit() == first and len(db.search(layer, TOWN)) == 1
+
+
 def test_a_name_with_a_comma_is_one_property(db, layer):
     db.transact(lambda tx: tx.insert(layer, Point(9.5, 47.5), {"a,b c": 1, "a": 2}))
     assert db.search(layer, TOWN, properties=["a,b c"])[0].properties == {"a,b c": 1}

@@ -212,6 +212,7 @@ class Transaction(_Reader):
         self._near: int | None = None
         self._tries = Tries()
         self._sent: str | None = None  # A repeat is recognised by its key and its body.
+        self._is_committed = False
 
     @property
     def receipts(self) -> list[str]:
@@ -296,6 +297,7 @@ class Transaction(_Reader):
         except VardeError:
             self._sent = None
             raise
+        self._is_committed = True
         return Commit(json["commit"], json["ids"])
 
     def _feature(
@@ -308,6 +310,8 @@ class Transaction(_Reader):
     def _write(self, op: str, collection: str, if_match: str | None = _ANY, **members: object) -> None:
         if if_match is None:
             raise ValueError("if_match is None: get() the feature for its ETag, or leave if_match out")
+        if self._is_committed:
+            raise ValueError("this transaction has been committed: begin() another")
         if self._tries.in_doubt:
             raise ValueError("this transaction may have been committed: call commit() again to find out")
         if if_match != _ANY:
