@@ -26,7 +26,7 @@ The page kept one retry key for each edit, but a key with another body is a new 
 | Lock the form until the save is settled | Not built. Nobody could go on working during an outage. |
 | Repeat the old request as it was, then send the difference with its `ETag` | Chosen. A colleague's change in between makes the second step fail. |
 
-The price is that the uncorrected version is stored for a moment, even if the first try never arrived. Only new features still pay it:
+The price is that the uncorrected version is stored for a moment, even if the first try never arrived. So the old request is now withdrawn in place of that:
 see [bugs/map-page-replays-a-corrected-save.md](bugs/map-page-replays-a-corrected-save.md).
 
 ## Clash cards

@@ -28,6 +28,9 @@ what it filters away. In the second kind of collection the first three faults re
 send the same requests and are right, since there QGIS tests the whole expression afterwards. For the same reason a bare `TRUE` is served,
 while `(1 = 1)`, which only a layer's filter sends, is refused.
 
+Renaming such fields was weighed again, as the only way to prevent these. It would make a paste from another layer drop the field's values in silence, and a saved project's
+filter on the old name would still show nothing. That trades a wrong view for lost data.
+
 A collection without such a field or a declared date is not offered CQL2 at all, which mends `a AND TRUE` there. The conformance classes belong to the
 whole service, so the request for the collection leaves a note under the layer's [opening](qgis-saves.md). If that fails, CQL2 is offered.
 

@@ -98,11 +98,11 @@ EXPRESSIONS = r"""
 "lanes" = NULL OR "lanes" = 2
 "width" >= -0.5e0
 "width" = '2.5'
-"lit" = 1
+"lit" IS NULL
 "lit" = 'true'
 "lit" IS TRUE
-NOT "lit"
-"lit" AND "lanes" > 0
+"lit" = false
+"lit" = true AND "lanes" > 0
 ("lanes" > 1) = true
 "name" = 'it''s'
 "name" = 'C:\\new'
@@ -124,9 +124,9 @@ intersects_bbox($geometry, geom_from_wkt('LINESTRING(10.5 59, 12.5 61)'))
 """.strip().splitlines()
 # QGIS would send only a part of these, or something else.
 UNSENDABLE = r"""
-"lit" AND upper("name") = 'IT''S'
+"lit" = true AND upper("name") = 'IT''S'
 "lanes" >= 0 AND "2020" = 5
-"lit" AND "name" || '' = '100%'
+"lit" = true AND "name" || '' = '100%'
 intersects_bbox($geometry, geom_from_wkt('LINESTRING(10.5 59, 12.5 61)')) AND abs("lanes") = 2
 "lanes" // 8 = 1
 "lanes" = 2 AND TRUE

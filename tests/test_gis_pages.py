@@ -1,7 +1,10 @@
 """What QGIS and GDAL are sent, checked without them. test_api_qgis.py runs the real programs."""
 
+import json
+import subprocess
+
 import pytest
-from gis import GDAL, QGIS, client, gdal_layer, qgis_layer
+from gis import GDAL, QGIS, client, gdal_layer, linked, qgis_layer
 from service import point
 
 
@@ -46,12 +49,67 @@ def test_qgis_is_shown_as_text_what_it_would_not_keep(live):
         "seen": "string",
         "refs": "string",
         "big": "string",
-        "lit": "boolean",
+        "lit": "string",
     }
     assert "format" not in fields["seen"]
     [shown] = layer.get("/items", limit=1000)["features"]
     expected = {"lanes": 2, "seen": ["2024-02-29T12:00:00+02:00"], "refs": '["E6"]', "big": str(2**63)}
-    assert shown["properties"] == expected | {"lit": True, "id": None}
+    assert shown["properties"] == expected | {"lit": "true", "id": None}
+
+
+def test_qgis_is_shown_a_long_id_as_text(live):
+    cells = live.collection(ids="client")
+    live.add(cells, *({**point(1, 1), "id": id} for id in (2**63 - 1, 2**63)))
+    shown = qgis_layer(live, cells).get("/items", limit=1000)["features"]
+    assert {one["id"] for one in shown} == {2**63 - 1, str(2**63)}
+
+
+def test_qgis_can_edit_a_feature_whose_id_ends_like_a_route(live):
+    houses = live.collection(ids="client")
+    live.add(houses, {**point(1, 1), "id": "museum/history"})
+    layer = qgis_layer(live, houses)
+    [shown] = layer.get("/items", limit=1000)["features"]
+    assert "PUT" in layer.call("OPTIONS", f"/items/{shown['id']}", 200).headers["Allow"]
+
+
+def test_gdal_reads_text_beside_lists_as_it_is(live, roads):
+    names = ["Storgata", ["Storgata", "Torget"], ["Kirkegata"], 2, True]
+    live.add(roads, *(point(n, 1, n=n, name=name, refs=[n, 7], tags=['a"']) for n, name in enumerate(names)))
+    for size in (1, 10):
+        command = [
+            "ogr2ogr",
+            "-f",
+            "GeoJSON",
+            "/vsistdout/",
+            "-oo",
+            f"PAGE_SIZE={size}",
+            f"OAPIF:{live.url}",
+            roads,
+        ]
+        found = [one["properties"] for one in json.loads(subprocess.check_output(command))["features"]]
+        found.sort(key=lambda one: one["n"])
+        assert [one["name"] for one in found[:4]] == [*names[:3], "2"]  # Its writer takes JSON text for JSON.
+        assert [(one["refs"], one["tags"]) for one in found] == [([n, 7], ['a"']) for n in range(5)]
+
+
+def test_gdals_ids_stay_integers_within_one_read(live):
+    signs = live.collection(ids="client")
+    live.add(signs, *({**point(10, 60), "id": id} for id in range(4)))
+    page = gdal_layer(live, signs).get("/items", limit=2)
+    live.add(
+        signs, *({**point(x, y), "id": f"new {x} {y}"} for x in range(-170, 180, 20) for y in (-80, 0, 80))
+    )
+    rest = client(linked(page, "next"), GDAL).get("")
+    assert sorted(one["id"] for one in page["features"] + rest["features"]) == [0, 1, 2, 3]
+
+
+def test_gdal_is_known_under_the_name_of_qgis(live):
+    signs = live.collection(ids="client", storageCrs="EPSG:25833")
+    live.add(signs, {**point(15, 60), "id": 1})
+    headers = QGIS | {"Cache-Control": "no-cache", "Accept": "application/json"}
+    layer = gdal_layer(live, signs, headers)
+    assert layer.get("/items/1")["geometry"]["coordinates"][0] == pytest.approx(500_000)
+    layer.call("DELETE", "/items/1", 412)
 
 
 def test_the_sample_gives_qgis_every_field_and_a_page_of_ten_is_plain(live, roads):

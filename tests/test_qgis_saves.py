@@ -1,9 +1,15 @@
 """What becomes of QGIS's requests when it saves, checked without it."""
 
+import json
 import math
+import socket
+from contextlib import ExitStack
+from functools import partial
+from urllib.parse import urlsplit
 
 import pytest
-from cluster import varde
+import requests
+from cluster import varde, wait_until
 from gis import QGIS, client, qgis_layer
 from service import Service, feature, line, point, update
 
@@ -48,6 +54,45 @@ def test_a_save_from_before_a_rebase_keeps_what_that_brought(live, roads):
     patch(layer, untouched, lanes=7)
     patch(layer, own, lanes=8)
     patch(qgis_layer(edit, roads), fixed, lanes=3)
+
+
+def test_a_colleague_who_restores_an_own_value_is_not_overwritten(live, roads):
+    [road] = live.add(roads, point(1, 1, lanes=1))
+    layer = qgis_layer(live, roads)
+    patch(layer, road, lanes=2)
+    patch(layer, road, lanes=3)
+    live.commit(update(roads, road, lanes=2))
+    patch(layer, road, 412, lanes=4)
+
+
+def test_a_save_can_be_repeated_after_its_node_has_crashed(make_cluster):
+    cluster = make_cluster()
+    live, doomed = Service(cluster.node(1).url), cluster.node(3)
+    roads = live.collection()
+    ids = live.add(roads, *(point(1, 1, n=0) for _ in range(32)))
+    url = urlsplit(qgis_layer(Service(doomed.url), roads).url)
+    with ExitStack() as connections:
+        for id in ids:  # They are sent ahead, so that the node is in the midst of a write to each feature.
+            bodies = (json.dumps({"properties": {"n": n}}) for n in range(1, 200))
+            head = f"PATCH {url.path}/items/{id} HTTP/1.1\r\nHost: a\r\nUser-Agent: {QGIS['User-Agent']}\r\n"
+            text = "".join(f"{head}Content-Length: {len(body)}\r\n\r\n{body}" for body in bodies)
+            connections.enter_context(socket.create_connection((url.hostname, url.port))).sendall(
+                text.encode()
+            )
+        wait_until(lambda: all(one["properties"]["n"] > 1 for one in live.features(roads)))
+        doomed.kill()
+    for id in ids:
+        save_again = partial(requests.patch, f"{live.url}{url.path}/items/{id}", json={"n": 0}, headers=QGIS)
+        wait_until(lambda save_again=save_again: save_again().status_code == 204)
+
+
+def test_a_layer_of_a_replaced_collection_deletes_nothing_in_vain(live, roads):
+    [road] = live.add(roads, point(1, 1))
+    layer = qgis_layer(live, roads)
+    live.call("DELETE", f"/collections/{roads}", 204)
+    live.post("/collections", {"id": roads}, 201)
+    live.add(roads, point(1, 1))
+    layer.call("DELETE", f"/items/{road}", 412)
 
 
 def test_a_workspace_still_merges_other_fields(live, roads):
@@ -172,6 +217,22 @@ def test_a_split_keeps_vertices_values_and_unseen_fields(live, roads, in_workspa
     shown = {"refs": '["E6"]', "code": "2", "tags": f'{{"osm":{2**62 + 1}}}'}
     half = place.item(roads, draw(layer, line(*rounded([cut, end], 1e6), **shown)))
     assert (half["geometry"]["coordinates"], half["properties"]) == ([cut, end], values)
+
+
+@pytest.mark.parametrize("in_workspace", [False, True])
+def test_a_half_that_is_changed_before_it_is_saved_keeps_the_rest(live, roads, in_workspace):
+    start, cut, end = [9.123456789, 47.1], [9.223456789, 47.2], [9.323456789, 47.312345678]
+    values = {"speed": 50, "code": 1000000, "lit": True, "unseen": "kept"}
+    road, _ = live.add(roads, line(start, end, **values), point(50, 50, code="unknown", oneway=True))
+    place = live.workspace() if in_workspace else live
+    layer = qgis_layer(place, roads)
+    layer.call("PATCH", f"/items/{road}", 204, json={"geometry": line(start, cut)["geometry"]})
+    shown = {"speed": 30, "code": "1e+06", "lit": "false", "oneway": None}
+    half = place.item(roads, draw(layer, line(*rounded([cut, end], 1e6), **shown)))
+    assert half["geometry"]["coordinates"] == [cut, end]
+    assert half["properties"] == values | {"speed": 30, "lit": False}
+    side_road = place.item(roads, draw(layer, line(*rounded([cut, [9, 48]], 1e6), speed=20)))
+    assert side_road["properties"] == {"speed": 20}
 
 
 def test_text_is_json_only_in_a_field_that_has_such_values(live):

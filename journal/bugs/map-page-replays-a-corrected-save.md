@@ -6,6 +6,6 @@ For a feature that exists, the correction is now sent first, with the same `If-M
 old write repeated, and by then that can only report its result. A change that is taken back sends an empty patch, to shut out a late arrival.
 Tests: `test_a_correction_does_not_send_what_it_corrects` and `test_a_change_that_is_taken_back_cannot_arrive_late`.
 
-**Open for a new feature** (`tests/test_open_map_page.py`). An insert names no version, and its id and retry record come from its key and its body.
-Searching for it first proves nothing, since it may be on its way, and the feature would then be stored twice. That needs a request that voids a retry
-key, which the API does not have.
+An insert names no version, and searching for it proves nothing, since it may be on its way. So it is repeated with `Varde-Withdraw`, which gives its result if it has one, and
+otherwise records a refusal under its key. Tests: `test_a_corrected_drawing_is_never_stored_uncorrected` and `test_a_withdrawn_write_gives_its_result_or_never_applies`.
+The cost is one new header. A node of 0.2.0 ignores it, and stores the first form for a moment as before.

@@ -5,5 +5,4 @@
 - **Cause:** QGIS repeats inserts without a key.
 - **Fix:** The id follows from the layer's opening and the body.
 - **Test:** `tests/test_qgis_saves.py`.
-- **Cost:** Two new features that are exactly alike are stored as one (`tests/test_open_qgis.py`).
-- **What failed:** A feature that is changed between the two tries still comes twice: nothing ties its requests together.
+- **Cost:** It caused [qgis-stores-equal-features-as-one.md](qgis-stores-equal-features-as-one.md).

@@ -8,4 +8,4 @@
   must apply it alike. Every walk of stored coordinates now takes them through `packed::or_null`, which checks their structure and bounds.
 - **Tests.** `tests/test_merged_stubs.py`, and `DamagedRows.*`.
 - **Cost.** One more pass over a geometry's bytes when it is written as GeoJSON or tested exactly. It was not measured.
-- **Not done.** A stored geometry that does not decode is shown as null rather than refused, since the writer cannot fail in mid-reply. Files have checksums, and no known path stores one.
+- **Afterwards.** See [damaged-geometry-shown-as-null.md](damaged-geometry-shown-as-null.md).

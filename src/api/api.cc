@@ -187,7 +187,7 @@ Reply dispatch(Call& call) {
     // Not a write, which may be the repeat of a commit that the backup has.
     const bool may_tell = method == "GET" && concerns_the_map(call, route);
     if (may_tell) CO_TRY(tell_of_restore(call));
-    if (begins_to_open(call, route)) CO_TRY(co_await begin_opening(call));
+    if (begins_to_open(call, route)) CO_TRY(co_await begin_opening(call, route));
     const uint64_t revision = call.catalog.view().definitions.revision;
     const Instant deadline = call.deadline();
     Result<HttpResponse> response =

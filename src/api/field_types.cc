@@ -59,7 +59,7 @@ const Type& type_for(uint32_t kinds) {
 
 const Type& type_for_qgis(uint32_t kinds) {
   const Type& type = type_for(kinds);
-  return within(type.holds, bits_of(boolean) | kIntegers | kDoubles) ? type : kAnything;
+  return within(type.holds, kIntegers | kDoubles) ? type : kAnything;
 }
 
 // Without a type, it is the declared one. What else was declared stays, such as a title.
@@ -133,8 +133,7 @@ Bytes definition_for_qgis(uint32_t kinds, BytesView declared, size_t place) {
 BytesView example_for_qgis(uint32_t kinds) {
   const BytesView name = type_for_qgis(kinds).name;
   if (name == kString) return R"("text")";
-  if (name == kInteger) return "1099511627776";
-  return name == kNumber ? "0.5" : "true";
+  return name == kInteger ? "1099511627776" : "0.5";
 }
 
 bool is_meant_as_json(ValueKind spelt, uint32_t kinds) {

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "api/page_values.h"
+#include "api/qgis.h"
 #include "feature/json.h"
 #include "feature/patch.h"
 #include "feature/traits.h"
@@ -99,12 +100,17 @@ Error unreadable_id(Feature feature) {
 // takes FIDs only from a property `id`, and a sample with one gives the layer a field of that name.
 Task<Status> spell_ids(Call& call, const Dataset& dataset, Page& page) {
   Session session = call.session;
-  const Page start = CO_TRY(co_await first_rows(call, session,
-                                                {.workspace = call.workspace,
-                                                 .query = {.collection = dataset.id},
-                                                 .limit = kShortSample,
-                                                 .track = false,
-                                                 .ordered = true}));
+  Search search{.workspace = call.workspace,
+                .query = {.collection = dataset.id},
+                .limit = kShortSample,
+                .track = false,
+                .ordered = true};
+  // All the pages of one read must agree, for as long as its snapshot is kept everywhere.
+  if (call.workspace == kLiveMap && call.parameter("cursor")) search.snapshot = page.snapshot;
+  Result<Page> found = co_await first_rows(call, session, search);
+  if (found.is(Errc::history_gone) && std::exchange(search.snapshot, std::nullopt))
+    found = co_await first_rows(call, session, search);
+  const Page start = CO_TRY(std::move(found));
   BytesView first = start.count > 0 ? start.rows : page.rows;
   // A feature that is read by itself cannot have a negative FID.
   const bool in_property = call.id.empty() && (has_negative_id(first) || has_negative_id(page.rows));
@@ -134,17 +140,20 @@ Task<Result<Page>> first_rows(Call& call, Session& session, Search search) {
 }
 
 bool names_itself_gdal(const Call& call) {
-  return call.header("user-agent").value_or("").starts_with("GDAL/");
+  constexpr uint32_t kFirstWithRecentGdal = 34400;
+  return call.header("user-agent").value_or("").starts_with("GDAL/") ||
+         (is_from_gdal_in_qgis(call) && release_of_qgis(call) >= kFirstWithRecentGdal);
 }
 
 bool is_from_gdal(const Call& call) {
   const std::string_view accept = call.header("accept").value_or("");
-  return names_itself_gdal(call) ||
+  return names_itself_gdal(call) || is_from_gdal_in_qgis(call) ||
          (has_habits_of_gdal(call) && std::ranges::find(kAccepted, accept) != kAccepted.end());
 }
 
 bool may_be_from_gdal(const Call& call) {
-  return is_from_gdal(call) || (has_habits_of_gdal(call) && call.header("accept") == kJson);
+  const bool has_habits = has_habits_of_gdal(call) || (is_from_qgis(call) && call.header("cache-control"));
+  return is_from_gdal(call) || (has_habits && call.header("accept") == kJson);
 }
 
 // It takes a slash for a path, and 3.6 drops an empty name. To a listed `id` it adds a second, which gets the
@@ -202,12 +211,21 @@ Task<Status> spell_for_gdal(Call& call, const Dataset& dataset, Page& page) {
   const auto would_round = [](uint32_t kinds) {
     return (kinds & bits_of(uint64)) != 0 || (kinds & bits_of(int64, real)) == bits_of(int64, real);
   };
-  if (std::ranges::none_of(fields, [&](const auto& field) { return would_round(field.second); }))
+  // It types each page by itself, and would put a list, or whatever shares a page with one, into a field of
+  // text as (1:text). A field of lists takes them from JSON text too.
+  const auto to_quote = [&](BytesView key, uint32_t kinds) {
+    const bool has_others = (kinds & ~kLists & ~bits_of(null)) != 0;
+    const bool is_typed_by_schema = call.opening && !gdal_must_sample(key);
+    if ((kinds & kLists) != 0 && (has_others || is_typed_by_schema))
+      return kinds & ~bits_of(null, text) & ~kTimes;
+    return would_round(kinds) ? bits_of(int64, uint64) : 0;
+  };
+  if (std::ranges::none_of(fields,
+                           [&](const auto& field) { return to_quote(field.first, field.second) != 0; }))
     co_return Done{};
   const auto spell = [&](const json::Member& member) {
-    const bool is_long = (bits_of(kind_of(member.value)) & bits_of(int64, uint64)) != 0;
-    return is_long && would_round(fields.find(member.key)->second) ? json::quote(member.value)
-                                                                   : Bytes(member.value);
+    const uint32_t quoted = to_quote(member.key, fields.find(member.key)->second);
+    return (bits_of(kind_of(member.value)) & quoted) != 0 ? json::quote(member.value) : Bytes(member.value);
   };
   co_await rewrite_rows(call.env, page, [&](Feature feature) { return respelt(feature, spell); });
   co_return Done{};

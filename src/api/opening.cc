@@ -9,7 +9,7 @@ namespace varde::api {
 namespace {
 
 constexpr Format kOpeningsFormat = 3;  // Behind a balancer, an older node would not know such a URL.
-// A token is a session's, then the base, and then a random number.
+// A token is a session's, then the base, and then a random number, whose last digit tells the client.
 constexpr size_t kNumberChars = 16;
 
 Result<Opening> parse_opening(Call& call, std::string_view token) {
@@ -20,6 +20,10 @@ Result<Opening> parse_opening(Call& call, std::string_view token) {
   const std::optional<Timestamp> base = parse_timestamp(token.substr(session.size(), kNumberChars));
   if (!at || !base || !parse_hex(token.substr(session.size() + kNumberChars))) return unknown;
   return Opening{std::string(token), at->value_or(kNever), *base};
+}
+
+bool is_where_qgis_begins(const Route& route) {
+  return route.handler == get_landing_page || route.handler == get_workspace;
 }
 
 }  // namespace
@@ -37,19 +41,19 @@ Result<std::string_view> enter_opening(Call& call, std::string_view path) {
 // QGIS makes its URLs from the landing page's links, and GDAL takes a collection's.
 bool begins_to_open(const Call& call, const Route& route) {
   if (call.opening || call.catalog.format() < kOpeningsFormat) return false;
-  if (route.handler == get_landing_page || route.handler == get_workspace) return is_from_qgis(call);
+  if (is_where_qgis_begins(route)) return is_from_qgis(call);
   return (route.handler == list_collections || route.handler == get_collection) && may_be_from_gdal(call);
 }
 
-Task<Status> begin_opening(Call& call) {
+Task<Status> begin_opening(Call& call, const Route& route) {
   Timestamp base = kNever;
   if (call.workspace != kLiveMap)
     base = CO_TRY(co_await call.database.workspace(call.session, call.workspace)).base;
   Session present = call.session;
   call.database.catch_up(present);
-  call.opening = {
-      call.database.format_session(present) + format_timestamp(base) + format_hex(call.env.random().next()),
-      *present.token, base};
+  const uint64_t number = call.env.random().next() << 4 | (is_where_qgis_begins(route) ? 1 : 0);
+  call.opening = {call.database.format_session(present) + format_timestamp(base) + format_hex(number),
+                  *present.token, base};
   co_return Done{};
 }
 

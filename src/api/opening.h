@@ -23,6 +23,7 @@ struct Opening {
   Timestamp at{};    // Every read through it shows the commits up to here. kNever after a restore.
   Timestamp base{};  // Of its workspace at that time.
 
+  [[nodiscard]] bool is_of_gdal() const { return token.ends_with('0'); }
   [[nodiscard]] Key home() const;  // Of the notes about it.
 };
 
@@ -31,7 +32,7 @@ Result<std::string_view> enter_opening(Call& call, std::string_view path);
 
 // Whether the reply's links should carry a new one.
 bool begins_to_open(const Call& call, const Route& route);
-Task<Status> begin_opening(Call& call);
+Task<Status> begin_opening(Call& call, const Route& route);
 
 // When GDAL is refused a layer's schema or sample, it goes on without those fields and reports success. So
 // the rest of its read is refused too. It keeps to one connection, and so to the host that remembers this.

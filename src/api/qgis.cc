@@ -25,11 +25,20 @@ bool is_misread_without_quotes(std::string_view name) {
   return name.find_first_of("0123456789") == 0 && std::ranges::all_of(name, letter_or_digit);
 }
 
+// Whatever the user sets, the header ends like " QGIS/34407/Debian".
+bool has_agent_of_qgis(const Call& call) {
+  return call.header("user-agent").value_or("").find("QGIS/") != std::string_view::npos;
+}
+
 }  // namespace
 
-// Whatever the user sets, the header ends like " QGIS/34407/Debian".
-bool is_from_qgis(const Call& call) {
-  return call.header("user-agent").value_or("").find("QGIS/") != std::string_view::npos;
+bool is_from_qgis(const Call& call) { return has_agent_of_qgis(call) && !is_from_gdal_in_qgis(call); }
+
+// It finds the API's definition through the landing page, as QGIS does, but forbids caches.
+bool is_from_gdal_in_qgis(const Call& call) {
+  if (!call.opening || call.request.method != "GET" || !has_agent_of_qgis(call)) return false;
+  return call.opening->is_of_gdal() ||
+         (call.header("cache-control") && call.header("accept").value_or("").starts_with(kOpenApiJson));
 }
 
 uint32_t release_of_qgis(const Call& call) {
@@ -90,7 +99,7 @@ std::optional<Bytes> with_id_for_qgis(Feature feature) {
   const std::string name = name_of_client_id(feature.client_id());
   // Python's URLs also lose tabs, line breaks and a final semicolon.
   if (name.find_first_of("#?%\t\r\n") == std::string::npos && !name.ends_with(';') &&
-      !has_fragile_segment(name))
+      !name.ends_with("/history") && !has_fragile_segment(name))
     return std::nullopt;
   return with_id(feature, feature.id(), json::quote(percent_encode(name)));
 }

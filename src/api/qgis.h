@@ -9,9 +9,13 @@
 namespace varde::api {
 
 bool is_from_qgis(const Call& call);
+// A layer of the `ogr` provider, whose requests go through QGIS's network code. It is not is_from_qgis().
+bool is_from_gdal_in_qgis(const Call& call);
 uint32_t release_of_qgis(const Call& call);  // As 34407 for 3.44.7.
 // As opposed to a plugin that makes its own URLs.
-inline bool is_from_qgis_layer(const Call& call) { return call.opening && is_from_qgis(call); }
+inline bool is_from_qgis_layer(const Call& call) {
+  return call.opening && !call.opening->is_of_gdal() && is_from_qgis(call);
+}
 bool leaves_ids_unescaped(const Call& call);  // OWSLib does too.
 
 // QGIS takes the quote out of \" and misreads \\ before a quote, so this gives it both as \u escapes.

@@ -3,7 +3,6 @@
 #include "api/field_types.h"
 #include "api/qgis.h"
 #include "api/qgis_values.h"
-#include "api/qgis_vertices.h"
 #include "api/schema.h"
 #include "base/hash.h"
 #include "db/keys.h"
@@ -15,8 +14,9 @@ namespace {
 using Op = Write::Op;
 
 constexpr uint32_t kMostNeighbours = 2000;
-// A split shortens the old feature first, so its other vertices are only in the past.
-constexpr Duration kLongestSave = 1min;
+// A split shortens the old feature first, so its other vertices are only in the past: before the save
+// began, but after the one before it.
+constexpr std::array<Duration, 4> kAgesOfSave{2s, 10s, 1min, 4min};
 
 class Values {
  public:
@@ -52,6 +52,9 @@ Task<Status> QgisSave::add(Edit& edit, Stated stated) {
     co_return co_await edit.add(stated);
   }
   dataset_ = edit.dataset();
+  if (stated.op == Op::erase && dataset_.succession && dataset_.succession->since > call_.opening->at)
+    co_return Error{Errc::stale,
+                    "the collection has been made anew since this layer was opened: add it again"};
   crs_ = CO_TRY(crs_for(call_, dataset_, call_.header("content-crs"), false));
   if (call_.workspace != kLiveMap)
     base_ = CO_TRY(co_await call_.database.workspace(call_.session, call_.workspace)).base;
@@ -64,16 +67,42 @@ Task<Status> QgisSave::add(Edit& edit, Stated stated) {
   co_return Done{};
 }
 
+// The note of a version can only follow its commit, and may be lost. So the write's result is noted first,
+// and counts as the layer's own until a second note says that its outcome is known.
 Task<Result<Outcome>> QgisSave::commit(Edit& edit) {
   if (done_) co_return Outcome{*done_, {id_}};
-  Outcome outcome = CO_TRY(co_await edit.commit());
-  if (is_from_qgis_layer(call_) && !outcome.refused && call_.request.method != "DELETE") {
-    // Without the note, the layer's next change to the feature is refused.
-    std::ignore = co_await call_.database.keys().note(note_of(deed_, id_, outcome.at), id_.home,
-                                                      call_.env.now() + kCatalogPatience);
-    if (deed_ == Deed::inserted) co_await tries_.note_insert();
-  }
+  if (!is_from_qgis_layer(call_) || call_.request.method == "DELETE") co_return co_await edit.commit();
+  const Write& write = edit.transaction.writes.front();
+  const Bytes result =
+      write.op == Op::update ? CO_TRY(apply_patch(Feature(old_), write.patch)) : write.feature;
+  // A repeat. Its result is settled already, so a second commit would have no note to fall back on.
+  if (own_ && with_id(Feature(result), {}, "") == with_id(Feature(old_), {}, ""))
+    co_return Outcome{*own_, {id_}};
+  const Status noted =
+      co_await call_.database.keys().note(note_of(Stage::sent, Feature(result)), id_.home, deadline_);
+  if (!noted && !noted.is(Errc::exists))
+    co_return noted.is(Errc::outcome_unknown) ? Error{Errc::unavailable, noted.error().detail}
+                                              : noted.error();
+  Result<Outcome> outcome = co_await edit.commit();
+  if (outcome.is(Errc::outcome_unknown)) co_return std::move(outcome);
+  const bool is_written = outcome && !outcome->refused;
+  if (is_written || outcome.is(Errc::stale))
+    co_await note_outcome(Feature(result), is_written ? std::optional(outcome->at) : std::nullopt);
+  if (is_written && deed_ == Deed::inserted) co_await tries_.note_insert();
   co_return std::move(outcome);
+}
+
+Task<> QgisSave::note_outcome(Feature result, std::optional<Timestamp> version) {
+  const Instant deadline = call_.env.now() + kCatalogPatience;
+  Keys& keys = call_.database.keys();
+  if (version && !co_await keys.note(note_of(deed_, id_, *version), id_.home, deadline)) co_return;
+  std::ignore = co_await keys.note(note_of(Stage::settled, result), id_.home, deadline);
+}
+
+Bytes QgisSave::note_of(Stage stage, Feature result) const {
+  charge(per_kilobyte(1us, result.bytes().size()));
+  return fmt::format("{} {} {} {} stage {} {:x}", call_.opening->token, call_.workspace, dataset_.id,
+                     format_id(id_), static_cast<int>(stage), hash64(with_id(result, {}, "")));
 }
 
 Task<> QgisSave::note_refusal() {
@@ -103,11 +132,19 @@ Task<Result<bool>> QgisSave::wrote(FeatureId id, Timestamp version) {
 }
 
 // A later read proves nothing: QGIS keeps the feature that it fetched first, and edits made to that.
-Task<Status> QgisSave::check_seen(Timestamp version) {
+Task<Status> QgisSave::check_seen(Feature old, Timestamp version) {
   const Opening& opening = *call_.opening;
   // A rebase brings in versions from before the opening.
   const Timestamp seen = base_ == opening.base ? opening.at : std::min(opening.at, opening.base);
-  if (version <= seen || CO_TRY(co_await wrote(id_, version))) co_return Done{};
+  if (version <= seen) co_return Done{};
+  own_ = version;
+  if (CO_TRY(co_await wrote(id_, version))) co_return Done{};
+  Keys& keys = call_.database.keys();
+  if (CO_TRY(co_await keys.is_noted(note_of(Stage::sent, old), id_.home, deadline_)) &&
+      !CO_TRY(co_await keys.is_noted(note_of(Stage::settled, old), id_.home, deadline_))) {
+    co_await note_outcome(old, version);
+    co_return Done{};
+  }
   co_return fail(Errc::stale, "'{}' has been changed since this layer was opened: add the layer again",
                  call_.id);
 }
@@ -123,8 +160,9 @@ Task<Status> QgisSave::prepare_change(Stated& stated) {
   }
   BytesView rows = page.rows;
   const auto [old, version] = take_row(rows);
+  old_ = old.bytes();
   if (!stated.if_match) {
-    CO_TRY(co_await check_seen(version));
+    CO_TRY(co_await check_seen(old, version));
     stated.if_match = std::vector{version};
   }
   if (stated.op == Op::replace) {
@@ -134,7 +172,7 @@ Task<Status> QgisSave::prepare_change(Stated& stated) {
         with_properties(sent, CO_TRY(co_await restore_values(sent.properties(), old.properties())));
   }
   if (stated.patch.geometry) {
-    const Bytes around = CO_TRY(co_await rows_around(Feature(*stated.patch.geometry), false));
+    const Bytes around = CO_TRY(co_await rows_around(Feature(*stated.patch.geometry)));
     CO_TRY(co_await restore_vertices(*stated.patch.geometry, kScaleOfPatches, page.rows + around));
   }
   if (!stated.patch.properties.empty())
@@ -172,66 +210,114 @@ Task<Status> QgisSave::prepare_insert(Stated& stated) {
   CO_TRY(co_await choose_id(stated));
   CO_TRY(co_await tries_.admit(Feature(stated.feature), done_ ? std::optional(id_) : std::nullopt));
   if (done_) co_return Done{};
-  const Bytes around = CO_TRY(co_await rows_around(Feature(stated.feature), true));
-  const std::vector<bool> touched =
+  const Bytes present = CO_TRY(co_await rows_around(Feature(stated.feature)));
+  const Bytes around = present + CO_TRY(co_await former_rows_around(Feature(stated.feature), present));
+  const std::vector<SharedVertices> shared =
       CO_TRY(co_await restore_vertices(stated.feature, kScaleOfInserts, around));
   const Feature sent(stated.feature);
   const std::vector<json::Member> values = json::members(sent.properties());
+  std::map<FeatureId, const SharedVertices*> still_shared;
   BytesView source;
   Meter meter(call_.env);
   size_t row = 0;
   for (BytesView rows = around; !rows.empty(); ++row) {
     co_await meter.pace();
-    const auto [neighbour, version] = take_row(rows);
+    const bool is_present = around.size() - rows.size() < present.size();
+    const Feature neighbour = take_row(rows).first;
     charge(per_kilobyte(1us, sent.properties().size()));
-    if (!has_the_values_of(values, neighbour)) continue;
-    // The other half of a split, which may have fields that the layer lacks.
-    if (touched[row] && version > call_.opening->at &&
-        CO_TRY(co_await has(Deed::changed, neighbour.id(), version))) {
-      stated.feature = with_properties(sent, neighbour.properties());
+    if (is_present) still_shared[neighbour.id()] = &shared[row];
+    const auto still = still_shared.find(neighbour.id());
+    const bool gave_vertices =
+        still == still_shared.end()
+            ? shared[row].size() > 1
+            : !still->second->empty() && !std::ranges::includes(*still->second, shared[row]);
+    const bool is_alike = has_the_values_of(values, neighbour);
+    // The feature that was split, which may have fields that the layer lacks.
+    if ((gave_vertices || (is_alike && !shared[row].empty())) &&
+        CO_TRY(co_await has_changed(neighbour.id()))) {
+      stated.feature =
+          with_properties(sent, CO_TRY(co_await values_of_piece(sent.properties(), neighbour.properties())));
       co_return Done{};
     }
-    if (source.empty()) source = neighbour.properties();
+    if (is_alike && source.empty()) source = neighbour.properties();
   }
   stated.feature = with_properties(sent, CO_TRY(co_await restore_values(sent.properties(), source)));
   co_return Done{};
 }
 
-Task<Result<Bytes>> QgisSave::rows_around(Feature sent, bool also_past) {
+Task<Result<bool>> QgisSave::has_changed(FeatureId id) {
+  const Page page = CO_TRY(co_await read(id));
+  if (page.count == 0) co_return false;
+  BytesView rows = page.rows;
+  const Timestamp version = take_row(rows).second;
+  co_return version > call_.opening->at&& CO_TRY(co_await has(Deed::changed, id, version));
+}
+
+// Those of the whole, but for what the user has changed.
+Task<Result<Bytes>> QgisSave::values_of_piece(BytesView sent, BytesView whole) {
+  const Values olds(whole);
+  json::ObjectWriter differing, piece;
+  for (const json::Member& member : json::members(sent)) {
+    if (!stands_for(member.value, olds[member.key])) differing.add(member);
+  }
+  const Bytes changes = CO_TRY(co_await restore_values(differing.finish(), whole));
+  const Values news(changes);
+  for (const auto& [key, value] : json::members(whole))
+    piece.add({key, news[key].empty() ? value : news[key]});
+  for (const json::Member& member : json::members(changes)) {
+    if (olds[member.key].empty()) piece.add(member);
+  }
+  co_return piece.finish();
+}
+
+// `at_base` reads the live map in place of the workspace. What is no longer kept gives no rows.
+Task<Result<Bytes>> QgisSave::rows_around(Feature sent, std::optional<Timestamp> past, bool at_base) {
   if (!sent.has_geometry()) co_return Bytes();
   const Conversion storing = CO_TRY(Conversion::between(crs_, dataset_.storage.as_stored()));
   const Bytes stored = CO_TRY(co_await storing.apply(call_.env, sent));
   const double rounding = dataset_.storage.geographic ? 1e-6 : 0.2;
-  Search search{
-      .workspace = call_.workspace,
-      .query = {.collection = dataset_.id, .bbox = from_grid(Feature(stored).box()).grown(rounding)},
-      .limit = kMostNeighbours,
-      .track = false,
-      .storage = dataset_.storage.epsg};
-  Bytes rows;
-  for (const bool past : {false, true}) {
-    if (past && !also_past) break;
-    Session session = call_.session;
-    const Result<Page> page = co_await call_.database.search(session, search);
-    if (page.is(Errc::history_gone) || (past && page.is(Errc::deleted))) break;
-    if (!page) co_return page.error();
-    rows += page->rows;
-    search.workspace = kLiveMap;
-    search.snapshot =
-        call_.workspace == kLiveMap ? std::max(call_.opening->at, page->snapshot - kLongestSave) : base_;
-  }
-  co_return rows;
+  Session session = call_.session;
+  Result<Page> page = co_await call_.database.search(
+      session,
+      {.workspace = at_base ? kLiveMap : call_.workspace,
+       .query = {.collection = dataset_.id, .bbox = from_grid(Feature(stored).box()).grown(rounding)},
+       .limit = kMostNeighbours,
+       .snapshot = past,
+       .track = false,
+       .storage = dataset_.storage.epsg});
+  if (page.is(Errc::history_gone) || (past && page.is(Errc::deleted))) co_return Bytes();
+  co_return std::move(CO_TRY(std::move(page)).rows);
 }
 
-Task<Result<std::vector<bool>>> QgisSave::restore_vertices(Bytes& sent, double scale, Bytes known) {
-  if (!Feature(sent).has_geometry()) co_return std::vector<bool>();
+// The versions that are not among the present rows, the newest first.
+Task<Result<Bytes>> QgisSave::former_rows_around(Feature sent, BytesView present) {
+  std::set<std::pair<FeatureId, Timestamp>> known;
+  for_each_row(present, [&](Feature feature, Timestamp version) { known.emplace(feature.id(), version); });
+  Bytes former;
+  const auto add = [&](Feature feature, Timestamp version) {
+    if (known.emplace(feature.id(), version).second) append_row(former, feature, version);
+  };
+  Session now = call_.session;
+  call_.database.catch_up(now);
+  for (const Duration age : kAgesOfSave) {
+    if (call_.workspace != kLiveMap) break;
+    const Timestamp past = std::max(call_.opening->at, *now.token - age);
+    for_each_row(CO_TRY(co_await rows_around(sent, past)), add);
+    if (past == call_.opening->at) break;
+  }
+  if (call_.workspace != kLiveMap) for_each_row(CO_TRY(co_await rows_around(sent, base_, true)), add);
+  co_return former;
+}
+
+Task<Result<std::vector<SharedVertices>>> QgisSave::restore_vertices(Bytes& sent, double scale, Bytes known) {
+  if (!Feature(sent).has_geometry()) co_return std::vector<SharedVertices>();
   const Duration cost = cost_to_convert(sent.size() + known.size());
   auto job = [sent, scale, known = std::move(known), stored = dataset_.storage.as_stored(), crs = crs_] {
     return unround(Feature(sent), scale, known, stored, crs);
   };
   Unrounded restored = CO_TRY(co_await run_whole(call_.env, cost, std::move(job)));
   sent = std::move(restored.feature);
-  co_return std::move(restored.touched);
+  co_return std::move(restored.shared);
 }
 
 // What `source` does not settle, the field's other values do.

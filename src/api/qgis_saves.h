@@ -5,6 +5,7 @@
 
 #include "api/edit.h"
 #include "api/qgis_tries.h"
+#include "api/qgis_vertices.h"
 
 namespace varde::api {
 
@@ -22,17 +23,23 @@ class QgisSave {
 
  private:
   enum class Deed : uint8_t { inserted, changed };
+  enum class Stage : uint8_t { sent, settled };
 
   Task<Result<Page>> read(FeatureId id);
   [[nodiscard]] Bytes note_of(Deed deed, FeatureId id, Timestamp version) const;
   Task<Result<bool>> has(Deed deed, FeatureId id, Timestamp version);
   Task<Result<bool>> wrote(FeatureId id, Timestamp version);
-  Task<Status> check_seen(Timestamp version);
+  [[nodiscard]] Bytes note_of(Stage stage, Feature result) const;
+  Task<> note_outcome(Feature result, std::optional<Timestamp> version);
+  Task<Status> check_seen(Feature old, Timestamp version);
   Task<Status> prepare_change(Stated& stated);
   Task<Status> choose_id(Stated& stated);
   Task<Status> prepare_insert(Stated& stated);
-  Task<Result<Bytes>> rows_around(Feature sent, bool also_past);
-  Task<Result<std::vector<bool>>> restore_vertices(Bytes& sent, double scale, Bytes known);
+  Task<Result<Bytes>> rows_around(Feature sent, std::optional<Timestamp> past = {}, bool at_base = false);
+  Task<Result<Bytes>> former_rows_around(Feature sent, BytesView present);
+  Task<Result<bool>> has_changed(FeatureId id);
+  Task<Result<std::vector<SharedVertices>>> restore_vertices(Bytes& sent, double scale, Bytes known);
+  Task<Result<Bytes>> values_of_piece(BytesView sent, BytesView whole);
   Task<Result<Bytes>> restore_values(BytesView sent, BytesView source);
 
   Call& call_;
@@ -42,7 +49,9 @@ class QgisSave {
   Crs crs_;
   Deed deed_ = Deed::changed;
   FeatureId id_;
-  Timestamp base_{};  // Of the workspace.
+  Timestamp base_{};              // Of the workspace.
+  std::optional<Timestamp> own_;  // The feature's version, if this layer has written that.
+  Bytes old_;                     // The feature that is changed.
   std::optional<Timestamp> done_;
 };
 

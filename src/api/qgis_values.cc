@@ -24,7 +24,7 @@ uint32_t marks_of(BytesView value) {
 }
 
 bool is_plain(uint32_t kinds) {
-  return std::ranges::any_of(std::array{bits_of(boolean), bits_of(int32, int53, int64), bits_of(int32, real)},
+  return std::ranges::any_of(std::array{bits_of(int32, int53, int64), bits_of(int32, real)},
                              [kinds](uint32_t plain) { return (kinds & ~plain & ~bits_of(null)) == 0; });
 }
 
@@ -55,7 +55,10 @@ Task<> spell_for_qgis(const Call& call, Page& page) {
   constexpr uint32_t kFirstWithSchemas = 34400;
   const bool needs_id = !sample && release_of_qgis(call) >= kFirstWithSchemas;
   co_await rewrite_rows(call.env, page, [&](Feature feature) {
-    return respelt(feature, spell, needs_id ? json::Member{R"("id")", "null"} : json::Member{});
+    const Bytes shown = respelt(feature, spell, needs_id ? json::Member{R"("id")", "null"} : json::Member{});
+    const BytesView id = feature.client_id();
+    return !id.empty() && kind_of(id) == uint64 ? with_id(Feature(shown), feature.id(), json::quote(id))
+                                                : shown;
   });
 }
 
@@ -64,7 +67,9 @@ Bytes without_properties(Feature feature) { return with_properties(feature, "{}"
 bool stands_for(BytesView sent, BytesView stored) {
   if (sent == "null" || stored.empty() || stored == "null") return sent == (stored.empty() ? "null" : stored);
   if (sent == stored || (sent.starts_with('"') && sent == as_text(stored))) return true;
-  const bool has_fraction = kind_of(sent) == real || kind_of(stored) == real;
+  // In a field of text, it may spell 1000000 as 1e+06.
+  const bool has_fraction =
+      kind_of(sent) == real || kind_of(stored) == real || sent.find("e+") != BytesView::npos;
   return has_fraction && !stored.starts_with('"') && number_in(stored) &&
          number_in(sent) == number_in(stored);
 }

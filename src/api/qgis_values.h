@@ -1,6 +1,6 @@
-// QGIS keeps only truth values, numbers and text as they are. It loses lists, rounds what is inside objects,
-// and respells whatever looks like a date. So it is shown every other value as JSON text, and what it saves
-// is read back.
+// QGIS keeps only numbers and text as they are. It makes a missing truth value false, loses lists, rounds
+// what is inside objects, and respells whatever looks like a date. So it is shown every other value as JSON
+// text, and what it saves is read back.
 #pragma once
 
 #include "api/call.h"

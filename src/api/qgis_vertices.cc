@@ -12,11 +12,11 @@ Result<Unrounded> unround(Feature sent, double scale, BytesView known, Crs store
   boost::unordered_flat_map<std::pair<double, double>, std::optional<Vertex>> originals;
   for_each_vertex(geometry, [&](const Vertex& vertex) { originals[{vertex.x, vertex.y}]; });
 
-  std::vector<bool> touched;
+  std::vector<SharedVertices> shared;
   for_each_row(known, [&](Feature feature, Timestamp /*version*/) {
     const Geometry shape = feature.geometry();
-    const bool is_first = touched.empty();
-    touched.push_back(false);
+    const bool is_first = shared.empty();
+    shared.emplace_back();
     for_each_vertex(shape, [&](const Vertex& vertex) {
       const Result<Vertex> shown = showing.apply(vertex);
       if (!shown) return;
@@ -25,7 +25,7 @@ Result<Unrounded> unround(Feature sent, double scale, BytesView known, Crs store
                                                 : std::pair(rounded(shown->x), rounded(shown->y)));
         if (found == originals.end()) continue;
         if (!found->second || (exact && is_first)) found->second = *shown;
-        touched.back() = true;
+        shared.back().insert(found->first);
       }
     });
   });
@@ -41,7 +41,7 @@ Result<Unrounded> unround(Feature sent, double scale, BytesView known, Crs store
     vertex =
         original ? Vertex{original->x, original->y, z} : Vertex{as_typed(vertex.x), as_typed(vertex.y), z};
   });
-  return Unrounded{TRY(with_geometry(sent, geometry)), std::move(touched)};
+  return Unrounded{TRY(with_geometry(sent, geometry)), std::move(shared)};
 }
 
 }  // namespace varde::api

@@ -1,0 +1,9 @@
+# A stored geometry that does not decode was answered as null
+
+- **Found by:** the developer of [the fix for stubs](stub-served-after-a-merge.md). No known path stores one.
+- **How it showed:** By the code only.
+- **Cause:** The writer cannot fail in mid-reply.
+- **Fix:** Searches, reads by id, history, the feed, conflicts, conversions and export check each geometry first, and fail with the feature's id. A box search finds such a feature wherever its box is.
+- **Test:** `DamagedRows.*`, which test the check but not the routes, since no request can store such a row.
+- **Cost:** One more pass over each geometry of a GeoJSON reply, and compact rows from another node are decoded twice. It was not measured.
+- **What failed:** A search by distance still ranks such a feature as if it had no vertices.
