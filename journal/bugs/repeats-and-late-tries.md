@@ -15,3 +15,5 @@ A change whose connection is closed before it begins is refused.
 
 **Cost.** Format 3: until an upgrade has ended, requests to the catalogue honour keys only as far as 0.2.0 did. A client that half-closes its connection
 after a write now gets 503, as it did after a read. For requests without a key, see [unkeyed-change-ends-late.md](unkeyed-change-ends-late.md).
+
+**Also.** An abandoned repeat of a refused rebase listed the clashes anew, and so took the pin of the editor's listing, whose rebase later got 410. It now lists nothing once its client has gone. `RefusedRebase.*` shows it.

@@ -116,6 +116,8 @@ Reply run_once_in_the_catalogue(Call& call, const Route& route) {
 Reply replay(Call& call, const Route& route, Keys::Settled settled) {
   if (const Error* refusal = std::get_if<Error>(&settled)) {
     if (route.handler != rebase_workspace || refusal->code != Errc::conflict) co_return *refusal;
+    // A new listing takes the pin of the editor's last one.
+    if (call.session.gone && call.session.gone()) co_return *refusal;
     const Result<Conflicts> now =
         co_await call.database.conflicts(call.session, call.workspace, kConflictsInRefusal, "");
     if (!now) co_return *refusal;

@@ -47,6 +47,19 @@ TEST(RefusedLanding, IsRefusedAgainAfterARebase) {
   EXPECT_EQ(clash.landed(), 1);
 }
 
+TEST(RefusedRebase, LeavesTheEditorsListingPinnedWhenAnAbandonedTryArrives) {
+  Clash clash({.settings = {.recent_window = 5s}});
+  const auto list = [&] { return clash.stage.ask(1, check::get(clash.root + "/conflicts")).document.up_to; };
+  HttpRequest unanswered = check::with_retry_key(
+      check::post(clash.root + "/rebase", fmt::format(R"({{"upTo":"{}"}})", list())), 1);
+  ASSERT_EQ(clash.stage.ask(1, unanswered).status, 409);
+  const std::string up_to = list();
+  unanswered.gone = [] { return true; };
+  EXPECT_EQ(clash.stage.ask(2, unanswered).status, 409);
+  clash.stage.world.run_for(20s);
+  EXPECT_EQ(clash.rebase(up_to), 200);
+}
+
 TEST(RefusedLanding, AndATryThatFindsTheClashUndoneAgree) {
   std::set<int> verdicts;
   for (Duration delay = 0ms; delay < 8ms; delay += 200us) {
