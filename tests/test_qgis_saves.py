@@ -223,8 +223,8 @@ def test_a_split_keeps_vertices_values_and_unseen_fields(live, roads, in_workspa
 def test_a_half_that_is_changed_before_it_is_saved_keeps_the_rest(live, roads, in_workspace):
     start, cut, end = [9.123456789, 47.1], [9.223456789, 47.2], [9.323456789, 47.312345678]
     values = {"speed": 50, "code": 1000000, "lit": True, "unseen": "kept"}
-    road, _ = live.add(roads, line(start, end, **values), point(50, 50, code="unknown", oneway=True))
     place = live.workspace() if in_workspace else live
+    road, _ = place.add(roads, line(start, end, **values), point(50, 50, code="unknown", oneway=True))
     layer = qgis_layer(place, roads)
     layer.call("PATCH", f"/items/{road}", 204, json={"geometry": line(start, cut)["geometry"]})
     shown = {"speed": 30, "code": "1e+06", "lit": "false", "oneway": None}

@@ -63,6 +63,9 @@ struct Presentation {
 };
 
 Result<Search> parse_search(const Call& call, const Dataset& dataset) {
+  if (call.workspace != kLiveMap && call.parameter("snapshot") &&
+      call.parameter("cursor").value_or("").empty())
+    return Error{Errc::invalid, "a workspace is read at its base, not at a snapshot"};
   Query query = TRY(parse_query(call, dataset));
   if (const auto near = call.parameter("near"))
     query.near = TRY(parse_near(*near, call.parameter("near-crs"), dataset));

@@ -285,7 +285,8 @@ Task<Result<Bytes>> QgisSave::rows_around(Feature sent, std::optional<Timestamp>
        .snapshot = past,
        .track = false,
        .storage = dataset_.storage.epsg});
-  if (page.is(Errc::history_gone) || (past && page.is(Errc::deleted))) co_return Bytes();
+  if (page.is(Errc::history_gone) || (past && (page.is(Errc::deleted) || page.is(Errc::not_found))))
+    co_return Bytes();
   co_return std::move(CO_TRY(std::move(page)).rows);
 }
 
@@ -300,7 +301,6 @@ Task<Result<Bytes>> QgisSave::former_rows_around(Feature sent, BytesView present
   Session now = call_.session;
   call_.database.catch_up(now);
   for (const Duration age : kAgesOfSave) {
-    if (call_.workspace != kLiveMap) break;
     const Timestamp past = std::max(call_.opening->at, *now.token - age);
     for_each_row(CO_TRY(co_await rows_around(sent, past)), add);
     if (past == call_.opening->at) break;

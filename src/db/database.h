@@ -35,7 +35,7 @@ struct Search {
   WorkspaceId workspace = kLiveMap;
   Query query;                        // With query.id, the page has one row or none.
   uint32_t limit = 10;                // A page may end early, for want of room or of time.
-  std::optional<Timestamp> snapshot;  // Live map only.
+  std::optional<Timestamp> snapshot;  // In a workspace: a recent time, and without `track`.
   std::string cursor;                 // From an earlier page of the same query.
   bool track = true;                  // Workspaces only.
   bool ordered = false;  // By position also within a page, and not only from one page to the next.

@@ -150,8 +150,6 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     view = {ReadTime::exactly(cursor.at), cursor.overlay};
     co_await renew_pin(context, read, cursor);
   } else if (search.snapshot) {
-    if (search.workspace != kLiveMap)
-      co_return Error{Errc::invalid, "a workspace is read at its base, not at a snapshot"};
     CO_TRY(co_await await_snapshot(context, *search.snapshot));
     view.time = ReadTime::exactly(*search.snapshot);
   }
@@ -169,7 +167,8 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   for (bool again = true; std::exchange(again, false);) {
     std::optional<Draft> draft;
     if (search.workspace != kLiveMap) {
-      draft = CO_TRY(co_await Draft::read_open(reader, session, search.workspace, present_for(session)));
+      const ReadTime time = search.snapshot && search.cursor.empty() ? view.time : present_for(session);
+      draft = CO_TRY(co_await Draft::read_open(reader, session, search.workspace, time));
       if (search.cursor.empty() || cursor.overlay->edition == draft->record.edition) view = draft->view();
     }
     view.ordered = search.ordered;
