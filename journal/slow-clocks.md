@@ -13,5 +13,6 @@ days ahead of the wall clock, so that every restart sets a host back.
 That does not cover a restart, which loses the clock. So a host also saves the catalogue's ticks, five times a window and at least once a minute, and starts from the newest.
 Its first searches start over if the replies show that it was behind.
 
-A majority of a shard that restarts out of the catalogue's reach, with wall clocks behind cluster time, still loses the time that it was down.
-Only waiting for the catalogue would close that, and searches do not.
+A host that restarts out of the catalogue's reach also loses the time that it was down, as far as its wall clock is behind cluster time. So a silent host's reading
+runs on no further than the wall clock of the catalogue's leader. While a node is dead, clean-up then lags by cluster time's lead, and by ten minutes at most.
+`SlowClock.OfNodesThatRestartedOutOfTheCataloguesReach` shows it. What remains is a shard's majority whose own wall clocks are behind that leader's.

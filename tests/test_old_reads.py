@@ -1,11 +1,12 @@
 """Cursors, dates and receipts that reach back beyond the recent window, or beyond a deletion."""
 
+import time
 from datetime import UTC, datetime
 
 import pytest
 from cluster import wait_until
 from history_helpers import outlast_window
-from service import Service, insert, next_link, point, update
+from service import Service, delete, insert, next_link, point, update
 
 
 @pytest.fixture
@@ -29,6 +30,37 @@ def test_a_net_feed_keeps_its_two_moments_while_pages_follow(own):
 
     wait_until(next_page_is_past_the_window)
     assert own.get(next_link(last[-1]))["commits"]
+
+
+@pytest.mark.parametrize("history", [0, 8])
+def test_a_feed_that_falls_behind_keeps_its_commits_while_pages_follow(own, history):
+    roads = own.collection(historySeconds=history)
+    (road,) = own.add(roads, point(1, 1, lanes=0))
+    since = own.search(roads)["snapshot"]
+    commits = [own.commit(update(roads, road, lanes=lanes))["commit"] for lanes in range(1, 61)]
+    later = own.commit(update(roads, road, lanes=0))["commit"]
+    pages = [own.get("/changes", collections=roads, since=since, until=commits[-1], limit=1)]
+    while next_link(pages[-1]):
+        if own.call("GET", f"/collections/{roads}/count?snapshot={later}", None).ok:
+            time.sleep(0.3)
+        pages.append(own.get(next_link(pages[-1])))
+    listed = [commit for page in pages for commit in page["commits"]]
+    assert [commit["commit"] for commit in listed] == commits
+    assert [commit["changes"][0]["feature"]["properties"]["lanes"] for commit in listed] == list(range(1, 61))
+    own.get(f"/collections/{roads}/count", 410, snapshot=later)
+
+
+def test_a_search_outlasts_its_collections_history_while_pages_follow(own):
+    roads = own.collection(historySeconds=8)
+    ids = own.add(roads, *(point(1, n / 10) for n in range(60)))
+    pages = [own.search(roads, limit=1)]
+    later = own.commit(*(delete(roads, id) for id in ids))["commit"]
+    while next_link(pages[-1]):
+        if own.call("GET", f"/collections/{roads}/count?snapshot={later}", None).ok:
+            time.sleep(0.3)
+        pages.append(own.get(next_link(pages[-1])))
+    assert sorted(one["id"] for page in pages for one in page["features"]) == sorted(ids)
+    own.get(f"/collections/{roads}/count", 410, snapshot=later)
 
 
 def test_the_first_page_of_an_old_snapshot_keeps_it(own):

@@ -4,9 +4,10 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from cluster import wait_until
-from service import Service, line, point, update
+from service import Service, feature, line, point, update
 
 UTM = "http://www.opengis.net/def/crs/EPSG/0/25833"
+AROUND = {"type": "Polygon", "coordinates": [[[3, 58], [8, 58], [8, 63], [3, 63], [3, 58]]]}
 
 
 def clashes(edit):
@@ -82,3 +83,38 @@ def test_a_hold_delays_only_the_fixes_to_a_large_feature_that_clash(live):
         assert not wait([clashing], timeout=0.3).done  # So the first did not wait out the hold.
         commit = edit.post("/commit")["commit"]
         assert clashing.result()["commit"] > commit
+
+
+def test_a_tracked_area_is_exact_for_a_search_that_covers_a_part_of_it(live):
+    roads = live.collection(storageCrs=UTM)
+    edit = live.workspace(track={"area": [5, 60, 6, 61]})
+    assert edit.ids(roads, bbox="4,59,5.5,62") == []
+    inside, _ = live.add(roads, point(5.2, 60.5), point(4.93, 60.5))
+    assert clashes(edit) == [inside]
+
+
+def test_a_tracked_area_is_exact_in_a_projection_that_is_not_the_collections(live, roads):
+    area = [-50_000, 6_700_000, 0, 6_800_000]
+    opened = live.post(
+        "/workspaces", {"name": "edit", "track": {"area": area}}, 201, params={"bbox-crs": UTM}
+    )
+    edit = Service(f"{live.url}/workspaces/{opened['id']}")
+    assert edit.ids(roads, bbox="4,59,7,62") == []
+    places = point(5.4, 60.5), point(4.9, 60.2)
+    inside, _ = live.add(roads, *places)
+    twin = live.collection(storageCrs=UTM)
+    within, _ = live.add(twin, *places)
+    assert live.ids(twin, bbox=",".join(map(str, area)), **{"bbox-crs": UTM}) == [within]
+    assert clashes(edit) == [inside]
+    across, around = live.add(roads, line((4, 60.5), (7, 60.5)), feature(AROUND))
+    assert sorted(clashes(edit)) == sorted([inside, across, around])
+
+
+def test_a_read_by_id_just_outside_a_tracked_area_is_no_dependency(live):
+    roads = live.collection(storageCrs=UTM)
+    ids = live.add(roads, point(5.2, 60.5), point(4.93, 60.5))
+    edit = live.workspace(track={"area": [5, 60, 6, 61]})
+    for id in ids:
+        edit.item(roads, id)
+        live.commit(update(roads, id, lanes=2))
+    assert clashes(edit) == ids[:1]

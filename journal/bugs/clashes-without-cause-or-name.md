@@ -8,4 +8,5 @@
 - **Fix:** Workspaces and reverts compare field by field (`is_unchanged`). The id is taken first. History looks one version further.
 - **Test:** `tests/test_workspace_answers.py`.
 - **Cost:** One more request for a page of history that ends with a deletion.
-- **What failed:** Receipts still compare bytes, since their digests never expire.
+- **Receipts** keep their digests, which never expire. Where one differs, the two versions are fetched and compared field by field, which costs a refusal two more look-ups.
+  Once the older version is gone, a reordered feature still clashes.

@@ -6,5 +6,7 @@
 - **Fix.** Both pin when they give out a cursor whose time is older than a third of the window. A net feed pins `since` and `until`. Its cursor says when, from format 3; before that it pins on every such page.
 - **Tests.** The first two in `tests/test_old_reads.py`.
 - **Cost.** The first page of an old snapshot that no user has pinned may write to the catalogue, and keeps that snapshot for one more window. So a test that polled such a page until it got 410 now polls a count.
-- **Left.** A feed without `net` needs every commit after its cursor, which no pin can keep, so it must not fall a window behind. And a majority of a shard that restarts out
-  of the catalogue's reach, with wall clocks behind cluster time, can still give a snapshot that expires early. Only waiting for the catalogue would close that.
+- **Also.** A feed without `net` got 410 once it was a window behind, and a cursor in a collection with history stopped renewing its pin, so it ended with that history.
+  From format 3 a pin may span the rest of a feed, and may vouch only for some collections, which lets it be added as far back as their history reaches.
+  Holding back the horizon instead would have let one slow reader stop all clean-up. The next two tests in that file show it. Such a pin keeps every version of its span and area for a window.
+- **Slow clocks.** See [the horizon's rule](../slow-clocks.md).

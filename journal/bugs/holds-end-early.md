@@ -7,5 +7,5 @@
 - **Fix:** The leader that takes a hold also times it by its own steady clock. From format 3, a merge keeps the entry that ends later.
 - **Test:** `Hold.OutlastsALeapOfTheClock` and `Holds.OutlastAMergeWithAShardThatHasAnOlderOne`.
 - **Cost:** A field in the command that merges shards.
-- **What failed:** A new leader of the held shard itself has only the logged end, so its own leap still ends the hold. The holder is then refused, and
-  loses nothing.
+- **A new leader** of the held shard has only the logged end. It adds the leaps that its clock has made since, and times the rest by its steady clock:
+  `Hold.OutlastsAChangeOfItsShardsLeader`. A leader that has restarted since the hold was taken does not know those leaps.

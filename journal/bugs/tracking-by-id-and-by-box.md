@@ -10,5 +10,5 @@
   catalogue does not answer.
 - **Test:** `tests/test_workspace_tracking.py`, and `test_a_new_road_that_begins_outside_the_bbox_is_read_by_id`.
 - **Cost:** A search in a workspace with an area converts that area once.
-- **What failed:** A query has one box in another CRS. If the search's own is one and does not enclose the area, the area counts as the box around it,
-  which can only add clashes.
+- **Later:** From format 3 a dependency has the tracked area beside its own box, and a read by id is tested against it too. An area in a projection is kept as it was given.
+- **Left:** Such an area counts as the box of degrees around it for collections in a third system, and for shapes of over 16 KB, which can only add clashes.

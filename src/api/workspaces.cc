@@ -12,11 +12,12 @@ namespace {
 constexpr size_t kMostReviewers = 100;
 constexpr uint32_t kDefaultConflictLimit = 1000;
 
-Result<Tracking> parse_tracking(const Call& call, JsonElement element) {
+Status parse_tracking(const Call& call, JsonElement element, Workspace& workspace) {
   const JsonObject track = TRY(JsonObject::of(element, "\"track\"", {"collections", "fields", "area"}));
   const std::optional<Box> area = TRY(track.find<Box>("area"));
-  Tracking tracking{.fields = TRY(track.find<std::vector<std::string>>("fields")),
-                    .area = TRY(in_degrees(call, area, "area"))};
+  Tracking& tracking = workspace.tracking;
+  tracking = {.fields = TRY(track.find<std::vector<std::string>>("fields")),
+              .area = TRY(in_degrees(call, area, "area"))};
   if (tracking.has_too_many_fields()) {
     return fail(Errc::too_large,
                 R"("track" may name {} fields, of {} KB together; leave "fields" out for all)",
@@ -30,14 +31,16 @@ Result<Tracking> parse_tracking(const Call& call, JsonElement element) {
     }
     if (call.catalog.format() < 3) tracking.names.clear();
   }
-  if (!area) return tracking;
+  if (!area) return Done{};
   const Crs crs = TRY(crs_of_boxes(call));
+  if (!crs.geographic && crs.epsg != kWebMercator && tracking.area != kWorld && call.catalog.format() >= 3)
+    workspace.projected_area = {east_first(crs, *area), crs.epsg};
   for (const auto& [name, collection] : call.catalog.view().collections) {
     const Dataset dataset = Dataset::of(collection);
     tracking.areas[collection.id] =
         crs.epsg == dataset.storage.epsg ? east_first(crs, *area) : TRY(dataset.cover(*tracking.area));
   }
-  return tracking;
+  return Done{};
 }
 
 Result<std::set<std::string>> parse_reviewers(const Call& call, const std::vector<std::string>& names) {
@@ -58,8 +61,7 @@ Result<Workspace> parse_workspace(const Call& call) {
   Workspace workspace{.name = std::string(TRY(body.require<std::string_view>("name"))),
                       .bbox = TRY(in_degrees(call, TRY(body.find<Box>("bbox")), "bbox"))};
   TRY(check_workspace_name(workspace.name));
-  if (const auto track = TRY(body.find<JsonElement>("track")))
-    workspace.tracking = TRY(parse_tracking(call, *track));
+  if (const auto track = TRY(body.find<JsonElement>("track"))) TRY(parse_tracking(call, *track, workspace));
   if (const auto names = TRY(body.find<std::vector<std::string>>("reviewers")))
     workspace.reviewers = TRY(parse_reviewers(call, *names));
   return workspace;

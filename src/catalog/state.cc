@@ -15,7 +15,8 @@ using Made = Result<uint64_t>;
 using LeaseIterator = decltype(CatalogState::leases)::iterator;
 
 bool same_pin(const Pin& a, const Pin& b) {
-  return a.kind == b.kind && a.owner == b.owner && a.at == b.at && a.area == b.area;
+  return a.kind == b.kind && a.owner == b.owner && a.at == b.at && a.area == b.area && a.until == b.until &&
+         a.collections == b.collections;
 }
 
 auto find_in_view(CatalogView& view, const Pin& pin) {
@@ -36,11 +37,14 @@ void drop_pins(CatalogState& state, Pin::Kind kind, uint64_t owner, Predicate go
 }
 
 Status check_kept(const CatalogView& view, const Pin& pin) {
-  const auto [first, last] = view.pins.equal_range(pin.at);
-  const bool covered = std::any_of(first, last, [&](const auto& held) {
-    return !held.second.area || (pin.area && held.second.area->contains(*pin.area));
-  });
-  if (pin.at > view.horizon || covered) return Done{};
+  const auto is_kept = [&](std::optional<CollectionId> collection) {
+    if (pin.at > view.horizon || (collection && pin.at >= view.horizon_of(*collection))) return true;
+    return view.any_pin_over(pin.at, pin.last(), [&](const Pin& held) {
+      return held.vouches_for(collection) && (!held.area || (pin.area && held.area->contains(*pin.area)));
+    });
+  };
+  if (pin.collections.empty() ? is_kept(std::nullopt) : std::ranges::all_of(pin.collections, is_kept))
+    return Done{};
   return Error{Errc::history_gone, "that snapshot is no longer kept"};
 }
 

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <ranges>
+#include <set>
 #include <vector>
 
 #include "base/hash.h"
@@ -76,6 +78,15 @@ struct Pin {
   Timestamp at{};
   std::optional<GridBox> area;  // Where it keeps history; absent for everywhere.
   Duration lifetime{};          // Real time from when it was last added; zero for no expiry.
+  Timestamp until{};            // If this is later than `at`, it keeps every moment up to it.
+  // Unless this is empty, it vouches only for these, whose own history reached back to `at`.
+  std::set<CollectionId> collections;
+  static constexpr std::tuple kAdded{Added{3, &Pin::until}};
+
+  [[nodiscard]] Timestamp last() const { return std::max(at, until); }
+  [[nodiscard]] bool vouches_for(std::optional<CollectionId> collection) const {
+    return collections.empty() || (collection && collections.contains(*collection));
+  }
 };
 
 struct ShardInfo {
@@ -176,6 +187,13 @@ struct CatalogView {
   [[nodiscard]] const KeyedRequest* request_with(const RequestDigest& digest) const {
     const auto found = requests.find(digest);
     return found == requests.end() || found->second.at <= retries_horizon ? nullptr : &found->second;
+  }
+  // Whether `test` is true of a pin that keeps every moment from `first` to `last`.
+  template <class Test>
+  [[nodiscard]] bool any_pin_over(Timestamp first, Timestamp last, Test test) const {
+    const std::ranges::subrange earlier(std::reverse_iterator(pins.upper_bound(first)), pins.rend());
+    return std::ranges::any_of(
+        earlier, [&](const auto& held) { return last <= held.second.last() && test(held.second); });
   }
   // Every version of the collection that ended after this is kept.
   [[nodiscard]] Timestamp horizon_of(CollectionId collection) const {

@@ -9,6 +9,7 @@
 #include "db/fence.h"
 #include "db/keys.h"
 #include "db/landing.h"
+#include "db/old_reads.h"
 #include "db/own_changes.h"
 #include "db/proposals.h"
 #include "db/retries.h"
@@ -30,6 +31,7 @@ struct Database::Parts {
 
   template <class T, class... Args>
   Task<T> with_lander(Session& session, WorkspaceId id, Task<T> (Lander::*step)(Args...), Args... args) {
+    CO_TRY(co_await widen_old_reads(context, workspaces, session, id));
     Lander lander(context, committer, workspaces, session, id);
     co_return co_await (lander.*step)(std::move(args)...);
   }

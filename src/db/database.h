@@ -119,7 +119,9 @@ struct Workspace {
   std::optional<Timestamp> commit;  // Once it has landed.
   std::set<std::string> reviewers;  // The accounts that may look, or kEveryAccount.
   std::string approver;             // Of its changes as they are now, if anyone has approved them.
-  static constexpr std::tuple kAdded{Added{2, &Workspace::reviewers}};
+  // The tracked area and its CRS, east first, if it was given in a projection other than Web Mercator.
+  std::optional<std::pair<Box, uint32_t>> projected_area;
+  static constexpr std::tuple kAdded{Added{2, &Workspace::reviewers}, Added{3, &Workspace::projected_area}};
 };
 
 struct Dependency {

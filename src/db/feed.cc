@@ -28,20 +28,26 @@ struct FeedCursor {
   static constexpr std::tuple kAdded{Added{3, &FeedCursor::pinned}};
 };
 
-// A net feed compares two moments, which pins can keep. Any other needs all the commits between.
+// A net feed compares two moments. Any other needs all the commits from its cursor on.
 Task<> renew_pins(const Context& context, const Feed& feed, const Reads& reads, FeedCursor& cursor) {
-  if (!feed.net || !needs_pinning(context, cursor.pinned.value_or(feed.since))) co_return;
+  const Timestamp since = feed.net ? feed.since : cursor.from.at - 1ns;
+  if (!needs_pinning(context, std::max(since, cursor.pinned.value_or(kNever))) ||
+      (!feed.net && context.catalog.format() < 3))
+    co_return;
   const Timestamp now = context.clock.now();
   GridBox area = reads.begin()->second->area();
-  for (const auto& [collection, read] : reads) area = area.merged(read->area());
-  std::vector<Task<Status>> pins;
-  for (const Timestamp at : {feed.since, cursor.until}) {
-    const auto has_it = [&](const auto& read) {
-      return is_only_in_history(context.catalog.view(), read.first, at);
-    };
-    if (!std::ranges::all_of(reads, has_it))
-      pins.push_back(pin_for_cursor(context, cursor.feed_hash, at, area));
+  std::set<CollectionId> collections;
+  for (const auto& [collection, read] : reads) {
+    area = area.merged(read->area());
+    collections.insert(collection);
   }
+  Pin first = cursor_pin(context, cursor.feed_hash, since, area, collections);
+  if (!feed.net) first.until = cursor.until;
+  std::vector<Task<Status>> pins;
+  pins.push_back(add_cursor_pin(context, std::move(first)));
+  if (feed.net)
+    pins.push_back(
+        add_cursor_pin(context, cursor_pin(context, cursor.feed_hash, cursor.until, area, collections)));
   for (const Status& pinned : co_await all(context.env, std::move(pins))) {
     if (!pinned && !pinned.is(Errc::history_gone)) co_return;
   }

@@ -39,7 +39,8 @@ struct Lookup {
   std::optional<Row> edit, image;  // In the overlay.
   bool unknown = false;            // There may have been a base, but that history is gone.
 
-  [[nodiscard]] const std::optional<Row>& visible() const { return edit ? image : base; }
+  // A cursor's pin may keep an old image and not its edit, which lies where the base does.
+  [[nodiscard]] const std::optional<Row>& visible() const { return edit || image ? image : base; }
   [[nodiscard]] Status check_known() const;
 };
 

@@ -12,39 +12,43 @@ namespace {
 
 constexpr Duration kHarmlessLeap = 100ms;
 
-bool wants_pin(const Context& context, const Predicate& read, const Cursor& cursor) {
-  // It is too late for a pin, but the collection's own history has it.
-  if (!cursor.overlay && is_only_in_history(context.catalog.view(), read.query().collection, cursor.at))
-    return false;
-  return needs_pinning(context, cursor.pinned);
+// An old overlay is no collection's history.
+Pin pin_of(const Context& context, const Predicate& read, const Cursor& cursor, uint64_t owner) {
+  std::set<CollectionId> collections;
+  if (!cursor.overlay) collections = {read.query().collection};
+  return cursor_pin(context, owner, cursor.at, read.area(), std::move(collections));
 }
 
 // Most first pages are never followed, so they must not cost a pin each. They rely on a user's pin if there
 // is one. Otherwise those of one snapshot share a pin for a third of the window, whose owner tells which.
 Task<> share_pin(const Context& context, const Predicate& read, Cursor& cursor) {
-  if (!wants_pin(context, read, cursor)) co_return;
+  if (!needs_pinning(context, cursor.pinned)) co_return;
   const CatalogView& view = context.catalog.view();
   const uint64_t now = raw(context.clock.now());
   const Timestamp period{now - now % static_cast<uint64_t>((view.settings.recent_window / 3).count())};
   const uint64_t owner = hash64(encode(cursor.at), raw(period));
-  GridBox area = cursor.at > view.horizon ? kEverywhere : read.area();
+  Pin wanted = pin_of(context, read, cursor, owner);
+  if (cursor.at > view.horizon ||
+      (!wanted.collections.empty() && cursor.at >= view.horizon_of(read.query().collection)))
+    wanted.area = kEverywhere;
   bool is_shared = false;
   for (auto [held, last] = view.pins.equal_range(cursor.at); held != last; ++held) {
     const Pin& pin = held->second;
     const GridBox kept = pin.area.value_or(kEverywhere);
-    if (!kept.contains(read.area())) continue;
+    if (!kept.contains(read.area()) || (!pin.collections.empty() && pin.collections != wanted.collections))
+      continue;
     if (pin.kind == Pin::Kind::snapshot) co_return;
     is_shared |= pin.kind == Pin::Kind::cursor && pin.owner == owner;
-    if (kept.contains(area)) area = kept;
+    if (kept.contains(*wanted.area)) wanted.area = kept;
   }
-  if (!is_shared) is_shared = static_cast<bool>(co_await pin_for_cursor(context, owner, cursor.at, area));
+  if (!is_shared) is_shared = static_cast<bool>(co_await add_cursor_pin(context, std::move(wanted)));
   if (is_shared) cursor.pinned = period;
 }
 
 Task<> renew_pin(const Context& context, const Predicate& read, Cursor& cursor) {
-  if (!wants_pin(context, read, cursor)) co_return;
+  if (!needs_pinning(context, cursor.pinned)) co_return;
   const Timestamp now = context.clock.now();
-  if (co_await pin_for_cursor(context, cursor.query_hash, cursor.at, read.area())) cursor.pinned = now;
+  if (co_await add_cursor_pin(context, pin_of(context, read, cursor, cursor.query_hash))) cursor.pinned = now;
 }
 
 // Tells whether cluster time has leapt here, as when a reply shows that this host's clock was behind.
@@ -97,22 +101,19 @@ bool needs_pinning(const Context& context, Timestamp pinned) {
   return context.clock.now() >= pinned + context.catalog.view().settings.recent_window / 3;
 }
 
-bool is_only_in_history(const CatalogView& view, CollectionId collection, Timestamp at) {
-  return at <= view.horizon && view.horizon_of(collection) <= at &&
-         view.history.horizons.contains(collection);
+Pin cursor_pin(const Context& context, uint64_t owner, Timestamp at, GridBox area,
+               std::set<CollectionId> collections) {
+  const CatalogView& view = context.catalog.view();
+  Pin pin{Pin::Kind::cursor, owner, at, area, view.settings.recent_window};
+  const auto has_history = [&](CollectionId id) { return view.history.horizons.contains(id); };
+  // Its history may also have been turned off since an earlier pin.
+  if (context.catalog.format() >= 3 && (at <= view.horizon || std::ranges::all_of(collections, has_history)))
+    pin.collections = std::move(collections);
+  return pin;
 }
 
-Task<Status> pin_for_cursor(const Context& context, uint64_t owner, Timestamp at, GridBox area) {
-  // Any reader can cause these, and they must leave room for snapshots and workspaces.
-  constexpr ptrdiff_t kMostOfCursors = 10'000;
-  const auto& pins = context.catalog.view().pins;
-  if (std::ssize(pins) >= kMostOfCursors && !context.catalog.pin_of(Pin::Kind::cursor, owner)) {
-    charge(10ns * pins.size());
-    if (std::ranges::count(std::views::values(pins), Pin::Kind::cursor, &Pin::kind) >= kMostOfCursors)
-      co_return Error{Errc::overloaded, "too many searches are keeping old snapshots"};
-  }
-  const Pin pin{Pin::Kind::cursor, owner, at, area, context.catalog.view().settings.recent_window};
-  co_return co_await context.catalog.add_pin(pin, context.env.now() + 1s);
+Task<Status> add_cursor_pin(const Context& context, Pin pin) {
+  co_return co_await context.catalog.add_pin(std::move(pin), context.env.now() + 1s);
 }
 
 Task<Status> await_snapshot(const Context& context, Timestamp snapshot) {
@@ -199,7 +200,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     if (!draft || !search.track || is_reviewer(draft->record.about, session)) break;
 
     const std::optional<Query> dependency =
-        tracked_part(context.catalog, draft->record.about.tracking, covered, search.storage, answer);
+        tracked_part(context.catalog, draft->record.about, covered, search.storage, answer);
     if (!dependency) break;
     const auto record = [&](Draft& current) -> Task<Status> {
       again = current.record.about.base != view.overlay->base;

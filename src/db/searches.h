@@ -15,8 +15,9 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
 // A cursor keeps its times for longer than the recent window by pins. `pinned` is when it last did, or else
 // the oldest of those times.
 bool needs_pinning(const Context& context, Timestamp pinned);
-bool is_only_in_history(const CatalogView& view, CollectionId collection,
-                        Timestamp at);  // No pin can be added.
-Task<Status> pin_for_cursor(const Context& context, uint64_t owner, Timestamp at, GridBox area);
+// For a read of these collections of the live map, or of anything if they are none.
+Pin cursor_pin(const Context& context, uint64_t owner, Timestamp at, GridBox area,
+               std::set<CollectionId> collections);
+Task<Status> add_cursor_pin(const Context& context, Pin pin);
 
 }  // namespace varde

@@ -351,8 +351,9 @@ Task<Status> Workspaces::drop_dependencies(Session& session, WorkspaceId id, std
   co_return Done{};
 }
 
-std::optional<Query> tracked_part(const Catalog& catalog, const Tracking& tracking, Query query,
+std::optional<Query> tracked_part(const Catalog& catalog, const Workspace& workspace, Query query,
                                   uint32_t storage, const Answer& answer) {
+  const Tracking& tracking = workspace.tracking;
   if (!is_tracked(catalog.view(), tracking, query.collection)) return std::nullopt;
   if (tracking.fields && query.fields) {
     const std::set<std::string_view> tracked(tracking.fields->begin(), tracking.fields->end());
@@ -366,12 +367,22 @@ std::optional<Query> tracked_part(const Catalog& catalog, const Tracking& tracki
   const Result<Area> exact = Area::of(degrees.box, degrees.frame);
   if (!exact) return query;
   const auto known = tracking.areas.find(query.collection);
-  const Box area = known == tracking.areas.end() ? exact->cover() : known->second;
+  Box area = known == tracking.areas.end() ? exact->cover() : known->second;
+  std::optional<FramedBox> within;  // If `area` is only a box around it.
+  if (!exact->is_in_storage()) within = degrees;
+  if (const auto& given = workspace.projected_area; given && given->second == storage) {
+    area = given->first;
+  } else if (given && (storage == kWgs84 || storage == kWebMercator)) {
+    within = FramedBox{given->first, {.epsg = given->second, .storage = storage}};
+  }
   if (query.id) {
+    const Result<Predicate> is_within = Predicate::compile({.tracked_area = within});
     bool outside = false;
     for_each_row(answer.rows, [&](Feature feature, Timestamp /*version*/) {
       const auto touches = [&](const Box& part) { return feature.intersects(part); };
-      outside = feature.has_geometry() && std::ranges::none_of(boxes_of(area), touches);
+      outside = feature.has_geometry() &&
+                (std::ranges::none_of(boxes_of(area), touches) ||
+                 (is_within && is_within->cost(feature) < 1ms && !is_within->matches(feature)));
     });
     return outside ? std::nullopt : std::optional(query);
   }
@@ -380,6 +391,7 @@ std::optional<Query> tracked_part(const Catalog& catalog, const Tracking& tracki
   const bool narrows_exactly = catalog.format() >= 2;
   if (narrows_exactly && !exact->is_in_storage() && gives_way(query.foreign_bbox, degrees.box))
     query.foreign_bbox = degrees;
+  if (catalog.format() >= 3 && within != query.foreign_bbox) query.tracked_area = within;
   if (query.bbox && encloses(area, *query.bbox)) return query;
   // Positions belong to a search's own box, so one that is partly read keeps that.
   const bool covers_area = query.bbox

@@ -66,6 +66,8 @@ Status Predicate::complete(Query query) {
   }
   if (const std::optional<FramedBox>& foreign = query.foreign_bbox)
     foreign_bbox_ = std::make_shared<const Area>(TRY(Area::of(foreign->box, foreign->frame)));
+  if (const std::optional<FramedBox>& tracked = query.tracked_area; tracked && tracked->frame.epsg == kWgs84)
+    tracked_area_ = std::make_shared<const Area>(TRY(Area::of(tracked->box, tracked->frame)));
   if (query.near) {
     const auto& [longitude, latitude, storage, before] = *query.near;
     if (query.id || !(std::abs(longitude) <= 180) || !(std::abs(latitude) <= 90))
@@ -81,7 +83,7 @@ Duration Predicate::cost_to_compile(const Query& query) {
       query.filter_frame && query.filter_frame->coordinates.epsg != query.filter_frame->coordinates.storage;
   return 200ns + (projects ? 3 : 1) * kCompilingAByte * query.filter.size() +
          Duration(200ns) * (query.fields ? query.fields->size() : 0) + (query.foreign_bbox ? 100us : 0ns) +
-         (query.near && query.near->storage != kWgs84 ? 20us : 0ns);
+         (query.tracked_area ? 100us : 0ns) + (query.near && query.near->storage != kWgs84 ? 20us : 0ns);
 }
 
 GridBox Predicate::area_of(const Query& query) {
@@ -101,14 +103,15 @@ GridBox Predicate::area_of(const Query& query) {
 
 Duration Predicate::cost() const {
   return 100ns + (filter_ ? 500ns + filter_->cost() : 0ns) + (query_.fields ? 500ns : 0ns) +
-         (foreign_bbox_ ? 2us : 0ns) + (ruler_ ? 500ns : 0ns);
+         (foreign_bbox_ ? 2us : 0ns) + (query_.tracked_area ? 20us : 0ns) + (ruler_ ? 500ns : 0ns);
 }
 
 Duration Predicate::cost(Feature feature) const {
   const size_t size = feature.bytes().size();
   if (size < kOrdinaryBytes || feature.is_stub()) return cost();
   return cost() + (filter_ ? filter_->cost_of_size(feature) : 0ns) +
-         (ruler_ ? ruler_->cost(feature.box(), size) : 0ns) + per_kilobyte(foreign_bbox_ ? 100us : 0ns, size);
+         (ruler_ ? ruler_->cost(feature.box(), size) : 0ns) +
+         per_kilobyte(foreign_bbox_ || query_.tracked_area ? 100us : 0ns, size);
 }
 
 size_t Predicate::bytes() const {
@@ -134,7 +137,20 @@ bool Predicate::matches(Feature feature) const {
   if (foreign_bbox_ &&
       !(foreign_bbox_->may_touch(feature.box()) && foreign_bbox_->touches(feature.geometry())))
     return false;
+  if (query_.tracked_area && !is_in_tracked_area(feature)) return false;
   return !query_.before || position(feature) < *query_.before;
+}
+
+// Where it cannot tell cheaply it says yes, which only makes a workspace depend on more.
+bool Predicate::is_in_tracked_area(Feature feature) const {
+  constexpr size_t kLargestShape = 16 << 10;
+  if (tracked_area_)
+    return tracked_area_->may_touch(feature.box()) && tracked_area_->touches(feature.geometry());
+  if (feature.bytes().size() - feature.properties().size() > kLargestShape) return true;
+  // The two change roles: the feature is an area, and the box is stored in its own projection.
+  const auto& [box, frame] = *query_.tracked_area;
+  const Result<Area> shape = Area::of(feature.geometry(), {.epsg = frame.storage, .storage = frame.epsg});
+  return !shape || shape->touches(Geometry::rectangle(box));
 }
 
 bool Predicate::is_near_enough(Feature feature) const {

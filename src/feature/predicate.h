@@ -61,7 +61,10 @@ struct Query {
   std::optional<Box> second_bbox;  // A match touches this too, perhaps elsewhere.
   std::optional<Nearness> near;    // It does not narrow the area, so `before` comes with a bbox around it.
   bool ids_only = false;           // Only which features match was read, as by a count.
-  static constexpr std::tuple kAdded{Added{2, &Query::filter_frame}};
+  // A match touches this too, which is a workspace's tracked area. It may be in any projection, if the
+  // collection is in WGS 84 or Web Mercator.
+  std::optional<FramedBox> tracked_area;
+  static constexpr std::tuple kAdded{Added{2, &Query::filter_frame}, Added{3, &Query::tracked_area}};
   bool operator==(const Query&) const = default;
 };
 
@@ -105,7 +108,9 @@ class Predicate {
   // Whether a feature matches for certain by its box alone, which a stub has too.
   [[nodiscard]] bool box_decides(Feature feature) const;
   // Every row that its area finds is cheap to test, and nearly all match, so a page's limit bounds its work.
-  [[nodiscard]] bool is_plain() const { return !filter_ && !query_.fields && !foreign_bbox_ && !ruler_; }
+  [[nodiscard]] bool is_plain() const {
+    return !filter_ && !query_.fields && !foreign_bbox_ && !ruler_ && !query_.tracked_area;
+  }
   // Of a match: first_key_in(area()) and its id.
   [[nodiscard]] Position position(Feature feature) const;
   // Of rows that match (see for_each_row): the same rows, by position.
@@ -127,12 +132,13 @@ class Predicate {
   Predicate() = default;
   void drop_filter() { filter_.reset(); }  // Of its tests, only fingerprint() still works.
   Status complete(Query query);
+  [[nodiscard]] bool is_in_tracked_area(Feature feature) const;
   [[nodiscard]] bool is_near_enough(Feature feature) const;
 
   Query query_;
   GridBox area_;
   std::shared_ptr<const Filter> filter_;
-  std::shared_ptr<const Area> foreign_bbox_;
+  std::shared_ptr<const Area> foreign_bbox_, tracked_area_;
   std::shared_ptr<const Ruler> ruler_;
   std::shared_ptr<const std::vector<std::string>> fields_read_;  // The query's and the filter's, sorted.
 };

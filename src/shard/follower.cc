@@ -62,7 +62,7 @@ Task<Result<SearchReply>> Follower::serve(const SearchRequest& request) {
     TRY(has(reply.end - 1));
     const CatalogView& view = catalog_.view();
     if (behind_clean_up(view, state_, reply.at) ||
-        history_kept(view, state_.ledger(), reply.at, read.area()) != Kept::everything)
+        !history_kept(view, state_.ledger(), reply.at, read.area()))
       return ask_the_leader();
     return Done{};
   };

@@ -23,7 +23,7 @@ const std::vector<Retention::Pin>& PinList::of(const CatalogView& view) {
   if (std::exchange(edition_, view.edition) == view.edition) return pins_;
   charge(50ns * view.pins.size());
   pins_.clear();
-  for (const auto& [at, pin] : view.pins) pins_.push_back({at, pin.area.value_or(kEverywhere)});
+  for (const auto& [at, pin] : view.pins) pins_.push_back({at, pin.area.value_or(kEverywhere), pin.until});
   return pins_;
 }
 
@@ -57,25 +57,22 @@ Retention retention_for(const CatalogView& view, PinList& pins, const ShardState
   return retention;
 }
 
-Kept history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, const GridBox& area,
-                  std::optional<Layer> only) {
-  if (at >= view.horizon || !enforced("history-gone")) return Kept::everything;
-  if (only && (only == live_layer(only->collection) || only == stamp_layer(only->collection)) &&
-      at >= view.horizon_of(only->collection))
-    return Kept::everything;
-  Kept kept = Kept::nothing;
-  for (auto [pin, last] = view.pins.equal_range(at); pin != last; ++pin) {
-    if (ledger.keys.begin >= kOffMap || pin_covers(pin->second.area, area)) return Kept::everything;
-    kept = Kept::elsewhere;
-  }
-  return kept;
+bool history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, const GridBox& area,
+                  std::optional<Layer> only, Timestamp until) {
+  if (at >= view.horizon || !enforced("history-gone")) return true;
+  std::optional<CollectionId> collection;
+  if (only && (only == live_layer(only->collection) || only == stamp_layer(only->collection)))
+    collection = only->collection;
+  if (collection && at >= view.horizon_of(*collection)) return true;
+  return view.any_pin_over(at, std::max(at, until), [&](const Pin& pin) {
+    return pin.vouches_for(collection) && (ledger.keys.begin >= kOffMap || pin_covers(pin.area, area));
+  });
 }
 
 bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, const RowKey& row) {
   const Timestamp whole_from =
       std::max(state.store().cleaned_horizon(), view.restore ? view.restore->at : kNever);
-  return at < whole_from &&
-         history_kept(view, state.ledger(), at, box_of(row.id.home), row.layer) != Kept::everything;
+  return at < whole_from && !history_kept(view, state.ledger(), at, box_of(row.id.home), row.layer);
 }
 
 Timestamp retries_horizon_of(const CatalogView& view, Format format, const Store& store) {

@@ -24,16 +24,10 @@ class PinList {
 Retention retention_for(const CatalogView& view, PinList& pins, const ShardState& state);
 LongRetention long_retention_for(const CatalogView& view, const Store& store);
 
-enum class Kept : uint8_t {
-  nothing,
-  elsewhere,  // A pin holds this time, but not for this area. A version that is found is still right.
-  everything,
-};
-
 // Requires a view that is not behind_clean_up(). A read of only one collection of the live map may name its
-// layer.
-Kept history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, const GridBox& area,
-                  std::optional<Layer> only = {});
+// layer. With `until`, it needs every moment up to then.
+bool history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, const GridBox& area,
+                  std::optional<Layer> only = {}, Timestamp until = kNever);
 // Likewise. Whether clean-up, here or before a backup, may have taken the version of that time.
 bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, const RowKey& row);
 // Whether the shard may have removed something of that time on the word of a newer catalogue than this,

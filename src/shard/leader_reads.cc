@@ -76,8 +76,8 @@ Status Leader::check_history(Timestamp at, std::optional<GridBox> area, std::opt
     }(catalog_, env_.now() + kReadPatience));
     return Error{Errc::moved, "its leader has yet to hear from the catalogue"};
   }
-  const Kept kept = history_kept(view, ledger(), at, area.value_or(kEverywhere), only);
-  if (kept == Kept::nothing || (area && kept == Kept::elsewhere)) return history_gone();
+  const GridBox wanted = area.value_or(box_of(off_map_key(0)));  // Every pin covers that.
+  if (!history_kept(view, ledger(), at, wanted, only)) return history_gone();
   return Done{};
 }
 
@@ -273,8 +273,9 @@ Task<Result<ChangesRequest::Reply>> Leader::serve(const ChangesRequest& request)
         if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
         for (const Timestamp at : {request.since, request.until})
           CO_TRY(check_history(at, read.area(), live_layer(collection)));
-        // A pin keeps one moment, and not the commits after it.
-        if (!request.net && request.since < catalog_.view().horizon_of(collection)) co_return history_gone();
+        if (!request.net && !history_kept(catalog_.view(), ledger(), request.since, read.area(),
+                                          live_layer(collection), request.until))
+          co_return history_gone();
         if (changes_slice(state_.store(), request, collection, read, walk, judge, marks)) break;
         CO_TRY(co_await next_slice(request.key, judge));
       }

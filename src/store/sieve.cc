@@ -28,6 +28,13 @@ namespace varde::storage {
 Sieve::Sieve(Retention retention) : retention_(std::move(retention)) {
   if (!std::ranges::is_sorted(retention_.pins, {}, &Retention::Pin::at))
     std::ranges::sort(retention_.pins, {}, &Retention::Pin::at);
+  std::ranges::copy_if(retention_.pins, std::back_inserter(spans_),
+                       [](const Retention::Pin& pin) { return pin.until > pin.at; });
+}
+
+bool Sieve::any_span(Timestamp begin, Timestamp end, FunctionRef<bool(const Retention::Pin&)> test) const {
+  return std::ranges::any_of(
+      spans_, [&](const Retention::Pin& pin) { return begin <= pin.until && pin.at < end && test(pin); });
 }
 
 Sieve::Pins Sieve::pins_within(Timestamp begin, Timestamp end) const {
@@ -41,16 +48,20 @@ bool Sieve::keeps(const Layer& layer, const Outline& version) const {
   if (version.end > retention_.horizon || version.end == kForever) return true;
   if (retention_.longer.keeps(layer, version.begin, version.end)) return true;
   const GridBox home = box_of(version.home);
-  return std::ranges::any_of(pins_within(version.begin, version.end), [&](const Retention::Pin& pin) {
+  const auto is_near = [&](const Retention::Pin& pin) {
     return pin.area.touches(version.box) || pin.area.touches(home);
-  });
+  };
+  return std::ranges::any_of(pins_within(version.begin, version.end), is_near) ||
+         any_span(version.begin, version.end, is_near);
 }
 
 bool Sieve::drops_all(const Part& part) const {
   const RunSummary& run = part.run->summary();
   const LongRetention& longer = retention_.longer;
   if (!run.history || run.bounds.last_end > retention_.horizon ||
-      !pins_within(run.bounds.first_begin, run.bounds.last_end).empty())
+      !pins_within(run.bounds.first_begin, run.bounds.last_end).empty() ||
+      any_span(run.bounds.first_begin, run.bounds.last_end,
+               [](const Retention::Pin& /*pin*/) { return true; }))
     return false;
   const auto landed_within = [&](Timestamp first, Timestamp last) {
     return std::ranges::lower_bound(longer.landings, first) !=

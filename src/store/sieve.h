@@ -19,8 +19,11 @@ class Sieve {
  private:
   using Pins = std::span<const Retention::Pin>;
   [[nodiscard]] Pins pins_within(Timestamp begin, Timestamp end) const;
+  [[nodiscard]] bool any_span(Timestamp begin, Timestamp end,
+                              FunctionRef<bool(const Retention::Pin&)> test) const;
 
-  Retention retention_;  // Its pins are in time order.
+  Retention retention_;                // Its pins are in time order.
+  std::vector<Retention::Pin> spans_;  // Those of more than a moment.
 };
 
 }  // namespace varde::storage

@@ -90,6 +90,7 @@ struct Retention {
   struct Pin {
     Timestamp at{};
     GridBox area;
+    Timestamp until{};  // If this is later, every moment up to it counts.
   };
   uint64_t edition = 0;  // Of the catalogue that said so.
   Timestamp horizon{};

@@ -205,6 +205,14 @@ TEST_F(StoreTest, ACheckpointSurvivesALossOfPower) {
   EXPECT_EQ(count(*restore(*saved), 2, 2), kRows);
 }
 
+TEST_F(StoreTest, CleanUpKeepsEveryMomentOfAPinThatSpansSeveral) {
+  for (uint64_t time = 1; time <= 6; ++time) write_and_flush(time);
+  const GridBox corner{0, 0, 9, 9};
+  settle(store, {.edition = 5, .horizon = Timestamp{6}, .pins = {{Timestamp{2}, corner, Timestamp{4}}}});
+  EXPECT_EQ(store.stats().old_versions, 300);
+  for (const uint64_t time : {2, 3, 4}) EXPECT_EQ(count(store, time, time, corner), 100);
+}
+
 TEST_F(StoreTest, CleanUpKeepsOnlyWhatPinsSee) {
   for (uint64_t time = 1; time <= 6; ++time) write_and_flush(time);
   const GridBox corner{0, 0, 9, 9};

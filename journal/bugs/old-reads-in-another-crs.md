@@ -1,0 +1,9 @@
+# A workspace from 0.1.0 missed a clash at the edge of an area in another CRS
+
+- **Found by:** the developers; it was a known issue of 0.2.0.
+- **How it showed:** A new feature just inside a searched box or polygon was no clash.
+- **Cause:** 0.1.0 converted the area to a shape in stored coordinates, with straight edges, and recorded only that.
+- **Fix:** Before a listing, rebase, hold or commit, such reads are replaced by a box around the shape, with a margin for the edges' bend. They are known by how 0.1.0 spelled them.
+- **Test:** `tests/test_kept_reads.py`.
+- **Cost:** The wider read has no filter, so it clashes with more. On a cluster that once ran 0.1.0 or was restored, each of those requests first reads the workspace's dependencies.
+- **Left:** A filter's shape whose vertices all have heights was spelled as a user would spell it, and stays as it is.

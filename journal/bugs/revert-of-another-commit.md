@@ -1,0 +1,12 @@
+# Reverting an expired commit opened a revert of another
+
+- **Found by:** the developers; it was a known issue of 0.2.0.
+- **How it showed:** Two commits shared a timestamp, and only one was in a collection with history. Once the other had expired, a revert of it got 201, with the wrong commit.
+- **Cause:** Nothing is left of an expired commit, so the survivor looked as if it had been alone. Commits that go into the past often take the same nanosecond.
+- **Fix:** From format 3, a timestamp's last ten bits name the commit's first collection, and say whether it is a workspace. Every vote rounds its window up to such a time.
+  Two commits with one timestamp then have a collection in common, so while one can be reverted the other has left a trace, and the answer is 409.
+- **Test:** `test_reverting_an_expired_commit_does_not_revert_another`.
+- **Cost:** A timestamp is up to a microsecond later, a part has a few more bytes, and a commit cannot go into a gap in the past that is narrower than that.
+- **Rejected:** A note for every expired commit would have to stay as long as the longest history. Timestamps that are unique would need a host's id in them, and so steps of 65 µs.
+  Asking for `pick` on every old revert would break the documented command.
+- **Left:** Commits from before format 3, collections whose ids differ by a multiple of 511, and a commit whose only collections have been deleted.
