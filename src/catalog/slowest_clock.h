@@ -14,7 +14,7 @@ class SlowestClock {
 
   void hear(HostId host, Timestamp clock, Instant now) { readings_[host] = {clock, now}; }
   // kForever if every host has been silent for too long to be waited for.
-  [[nodiscard]] Timestamp at(Instant now) const;
+  [[nodiscard]] Timestamp at(Instant now, Timestamp wall_clock) const;
 
  private:
   struct Reading {

@@ -203,7 +203,7 @@ Task<> Steward::keep_time() {
     if (state_.view.format >= kHistoryFormat)
       era = state_.view.history.next_era({rpc_.clock().now(), env_.wall_clock(), now, rpc_.clock().leaps()});
     if (!era && now - ticked_at < std::min(kLongestTick, state_.view.settings.recent_window / 5)) continue;
-    const Timestamp reached = std::min(rpc_.clock().now(), slowest_clock_.at(now));
+    const Timestamp reached = std::min(rpc_.clock().now(), slowest_clock_.at(now, env_.wall_clock()));
     if (co_await propose_(command::Tick{now - ticked_at, reached, era})) ticked_at = now;
   }
 }

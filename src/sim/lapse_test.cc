@@ -123,6 +123,27 @@ TEST_F(SlowClock, OfNodesThatRestartedBeforeTheCatalogue) {
   expect_to_last(search);
 }
 
+TEST_F(SlowClock, OfNodesThatRestartedOutOfTheCataloguesReach) {
+  set_wall_clock(1, 1h);
+  stage_.world.run_for(kLongerWindow);
+  set_wall_clock(1, 0h);
+  stage_.world.run_for(4 * kLongerWindow);
+  for (const NodeId node : apart_) stage_.cluster.node(node).crash(Crash::process);
+  stage_.world.run_for(4 * kLongerWindow);
+  for (const NodeId node : apart_) {
+    for (NodeId other = 1; other <= 6; ++other) {
+      if (is_apart(other)) continue;
+      stage_.world.cut(node, other);
+      stage_.world.cut(other, node);
+    }
+    stage_.cluster.node(node).start();
+  }
+  stage_.world.run_for(5s);
+  const Answered search = stage_.search(apart_[0], town(0));
+  stage_.world.heal();
+  expect_to_last(search);
+}
+
 // With a session token, the node takes the time of a search of several shards from its own clock.
 TEST_F(SlowClock, OfANodeThatHasJustRestarted) {
   stage_.split_at(town(1).west, town(1).south);

@@ -68,6 +68,29 @@ TEST_F(Upgrade, TheNewFormatBeginsWhenTheLastNodeHasIt) {
   EXPECT_THAT(formats_written(), ElementsAre(kNewRelease.format));
 }
 
+// Each node in turn rebases before it has heard of the deletion.
+TEST_F(Upgrade, ARebaseHidesNoDeletionFromAnOlderWorkspace) {
+  std::map<NodeId, std::string> roots;
+  const auto collection_of = [](NodeId node) { return fmt::format("/collections/c{}", node); };
+  for (const NodeId node : {2, 3, 4}) {
+    ASSERT_EQ(stage_.ask(1, check::post("/collections", fmt::format(R"({{"id":"c{}"}})", node))).status, 201);
+    roots[node] = stage_.open_workspace();
+    const std::string feature = R"({"type":"Feature","geometry":null,"properties":{}})";
+    ASSERT_EQ(stage_.ask(1, check::post(roots[node] + collection_of(node) + "/items", feature)).status, 201);
+  }
+  for (const NodeId id : {1, 2, 3, 4}) run_release(id, kNewRelease);
+  for (const NodeId node : {4, 3, 2}) {
+    HttpRequest deletion = check::get(collection_of(node));
+    deletion.method = "DELETE";
+    ASSERT_EQ(stage_.ask(1, deletion).status, 204);
+    const std::string up_to = stage_.ask(1, check::get(roots[node] + "/conflicts")).document.up_to;
+    ASSERT_EQ(
+        stage_.ask(node, check::post(roots[node] + "/rebase", check::rebase_body(up_to, {}, ""))).status,
+        200);
+    EXPECT_EQ(stage_.ask(1, check::post(roots[node] + "/commit")).status, 410) << "at node " << node;
+  }
+}
+
 TEST_F(FirstUpgrade, HistoryAndUndoWaitForItAndRevertNoPartOfAnOlderCommit) {
   const std::string roads = "/collections/" + check::collection_name(check::Layer::roads);
   HttpRequest keep = check::post(roads, R"({"historySeconds":3600})");
