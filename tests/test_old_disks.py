@@ -9,7 +9,7 @@ from contextlib import ExitStack
 import pytest
 import requests
 from cluster import VARDE, free_ports, lone_node, notes_of, varde, wait_until
-from test_lost_disks import Machines, make_collection, names, put, replicas
+from test_lost_disks import ITEMS, Machines, make_collection, names, put, replicas
 
 
 @pytest.fixture
@@ -30,6 +30,63 @@ def start_three(machines):
     wait_until(lambda: replicas(machines.urls[0]) == {3})
     wait_until(lambda: varde("status", "--url", machines.urls[0], check=False).returncode == 0)
     assert make_collection(machines.urls[0]) == put(machines.urls[0], "first") == 201
+
+
+def status(url):
+    return varde("status", "--url", url, check=False)
+
+
+def remove_all_members(cluster):
+    """Puts three new nodes in their place, and returns a folder with images of the old ones."""
+    former, images = cluster.nodes, cluster.dir.with_name("images")
+    assert make_collection(cluster.url) == put(cluster.url, "first") == 201
+    cluster.down()
+    shutil.copytree(cluster.dir, images)
+    cluster.up(nodes=6)
+    present = cluster.node(4).url
+    for node in former:
+        wait_until(
+            lambda n=node.id: varde("admin", "remove", n, "--url", present, check=False).returncode == 0
+        )
+    wait_until(lambda: put(present, "second") in (201, 409))
+    wait_until(lambda: not any(node.alive for node in former))
+    return images
+
+
+def test_removed_nodes_that_return_from_images_are_stopped(make_cluster):
+    cluster = make_cluster()
+    former, images = cluster.nodes, remove_all_members(cluster)
+    with ExitStack() as stack:
+        processes = []
+        for node in former:
+            data = images / node.data.relative_to(cluster.dir)
+            listen = [f"--listen={node.url.removeprefix('http://')}", f"--peer-listen={node.peer}"]
+            command = [VARDE, "node", f"--data={data}", *listen]
+            processes.append(stack.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE, text=True)))
+            stack.callback(processes[-1].kill)
+        for process in processes:
+            assert "has been removed from its cluster" in process.communicate(timeout=30)[1]
+    assert names(cluster.node(4).url) == {"first", "second"}
+
+
+def test_a_session_from_after_the_growth_stops_a_founders_old_machine(machines, state_home):
+    machines.grow_and_restore_the_first_image(reboot=True)
+    for index in (1, 2):
+        machines.start(index, *machines.join)
+    wait_until(lambda: names(machines.urls[1]))
+    session = {"Varde-Session": requests.get(machines.urls[1] + ITEMS).headers["Varde-Session"]}
+    for index in (1, 2):
+        machines.kill(index)
+    shutil.rmtree(state_home)
+    machines.start(0)
+
+    def refusal_of_the_session():
+        reply = requests.get(machines.urls[0] + ITEMS, headers=session)
+        assert reply.status_code == 503
+        return "old copy of its disk" in reply.text
+
+    wait_until(refusal_of_the_session)
+    wait_until(lambda: "A node has diverged" in requests.get(machines.urls[0] + ITEMS).text)
 
 
 def test_a_founders_folder_from_its_days_alone_waits_after_a_reboot(machines):
@@ -59,7 +116,7 @@ def test_an_override_does_not_put_a_founders_days_alone_over_its_peers(machines)
     machines.start(0)
     trust = ("admin", "trust-disk", 1, "--accept-loss", "--url", machines.urls[0])
     assert names(machines.urls[0]) is None  # By the time it gives up, the second node has answered it.
-    varde(*trust)
+    assert "node 2 has one" in varde(*trust, check=False).stderr
     assert names(machines.urls[0]) != {"alone"}
     machines.start(2, *machines.join)
     for url in machines.urls[:3]:
@@ -75,6 +132,64 @@ def test_found_starts_no_second_cluster_where_the_first_calls(machines, tmp_path
     wait_until(lambda: names(machines.urls[0]) == {"first"})
 
 
+def test_found_starts_no_second_cluster_in_the_folder_of_the_first(machines, tmp_path, state_home):
+    start_three(machines)
+    wait_until(lambda: any(state_home.glob("varde/*.founded")))
+    for index in range(3):
+        machines.kill(index)
+    shutil.rmtree(tmp_path / "0")
+    assert "give --join in place of --found" in refusal(tmp_path / "0", machines.base, "--found")
+    varde("init", "--data", tmp_path / "0")
+    machines.start(0, "--found")
+    assert make_collection(machines.urls[0]) == 201
+
+
+def test_a_cluster_that_has_shrunk_to_a_joiner_returns_after_a_reboot(machines):
+    machines.start(0)
+    assert make_collection(machines.urls[0]) == put(machines.urls[0], "first") == 201
+    url, join = machines.urls[1], ("--join", machines.urls[0])
+    machines.start(1, *join)
+    wait_until(lambda: varde("admin", "remove", 1, "--url", url, check=False).returncode == 0)
+    machines.running[0].wait(timeout=30)
+    wait_until(lambda: put(url, "second") in (201, 409))
+    # A cache that has this collection has the removal too.
+    requests.post(f"{url}/collections", json={"id": "afterwards"}).raise_for_status()
+    for lane in machines.root.glob("1/lane-*"):
+        wait_until(lambda lane=lane: b"afterwards" in (lane / "catalog.view").read_bytes())
+    machines.kill(1, reboot=True)
+    machines.start(1, *join)
+    wait_until(lambda: names(url) == {"first", "second"})
+
+
+def test_status_names_old_disks_that_only_their_own_machines_can_tell(machines, tmp_path):
+    start_three(machines)
+    for index in (0, 1):
+        machines.kill(index)
+        shutil.copytree(tmp_path / str(index), tmp_path / f"image-{index}")
+        machines.start(index, *machines.join)
+        wait_until(lambda: "All is well" in status(machines.urls[0]).stdout)
+    for index in (2, 1, 0):
+        machines.kill(index)
+    for index in (0, 1):
+        shutil.rmtree(tmp_path / str(index))
+        (tmp_path / f"image-{index}").rename(tmp_path / str(index))
+    for index in range(3):
+        machines.start(index, *machines.join)
+    said = wait_until(lambda: "commits may be lost" in (said := status(machines.urls[2]).stdout) and said)
+    assert "Node 1: it runs from another copy" in said and "Node 3:" not in said and "All is well" not in said
+
+
+def test_status_names_a_disk_with_a_corrupt_log(machines, tmp_path):
+    start_three(machines)
+    machines.kill(2)
+    log = min(tmp_path.glob("2/lane-0/*.log"))
+    with log.open("r+b") as file:
+        file.seek(500)
+        file.write(b"?" * 8)
+    machines.start(2, *machines.join)
+    wait_until(lambda: "Node 3: a part of its log was corrupt" in status(machines.urls[0]).stdout)
+
+
 def test_a_twin_on_the_same_machine_does_not_share_the_note(machines, tmp_path):
     machines.start(0)
     assert make_collection(machines.urls[0]) == 201
@@ -85,13 +200,21 @@ def test_a_twin_on_the_same_machine_does_not_share_the_note(machines, tmp_path):
     assert not notes_of(machines.running[3].pid)
 
 
-def test_a_hung_node_can_be_replaced(machines):
+def test_a_hung_node_can_be_replaced_and_stops_when_it_wakes(machines):
     start_three(machines)
     machines.running[2].send_signal(signal.SIGSTOP)
     wait_until(lambda: not requests.get(f"{machines.urls[0]}/cluster").json()["nodes"][2]["up"])
     machines.start(3, "--join", machines.urls[0], "--replace=3")
     wait_until(lambda: varde("status", "--url", machines.urls[0], check=False).returncode == 0)
     assert names(machines.urls[3]) == {"first"}
+
+    machines.running[2].send_signal(signal.SIGCONT)
+    machines.running[2].wait(timeout=30)
+    wait_until(lambda: status(machines.urls[0]).returncode == 0)
+    assert requests.get(f"{machines.urls[0]}/cluster").json()["nodes"][2]["url"] == machines.urls[3]
+    machines.kill(0)
+    wait_until(lambda: put(machines.urls[3], "second") in (201, 409))
+    assert "has diverged" in refusal(machines.root / "2", machines.base + 4)
 
 
 def test_a_lane_of_another_cluster_is_refused(tmp_path):

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 import pytest
 from cluster import varde, wait_until
 from test_lost_disks import Machines, make_collection, names, put
-from test_old_disks import start_three
+from test_old_disks import remove_all_members, start_three
 
 
 @pytest.fixture
@@ -60,23 +60,47 @@ def test_two_old_disks_after_a_reboot_of_all_three(machines):
     expect(machines.urls[0], {"first", "second"})
 
 
-@pytest.mark.xfail(strict=True, raises=OldMapError, reason="the cluster calls no node that it has removed")
-def test_all_former_members_return_from_images_after_their_removal(make_cluster):
+@pytest.mark.xfail(strict=True, raises=OldMapError, reason="to them it is a power cut")
+def test_all_former_members_return_from_images_while_no_present_one_reaches_them(make_cluster):
     cluster = make_cluster()
-    former = cluster.nodes
-    assert make_collection(cluster.url) == put(cluster.url, "first") == 201
+    url, images = cluster.url, remove_all_members(cluster)
     cluster.down()
-    shutil.copytree(cluster.dir, cluster.dir.with_name("images"))
-    cluster.up(nodes=6)
-    present = cluster.node(4).url
-    for node in former:
-        wait_until(
-            lambda n=node.id: varde("admin", "remove", n, "--url", present, check=False).returncode == 0
-        )
-    wait_until(lambda: put(present, "second") in (201, 409))
-    wait_until(lambda: not any(node.alive for node in former))
     try:
-        varde("cluster", "up", "--dir", cluster.dir.with_name("images"))
-        expect(former[0].url, {"first", "second"})
+        varde("cluster", "up", "--dir", images)
+        expect(url, {"first", "second"})
     finally:
-        varde("cluster", "down", "--dir", cluster.dir.with_name("images"))
+        varde("cluster", "down", "--dir", images)
+
+
+@pytest.mark.xfail(strict=True, raises=OldMapError, reason="neither knows of the other, or of any peer")
+def test_twins_of_a_single_node(machines, tmp_path):
+    machines.start(0)
+    assert make_collection(machines.urls[0]) == 201
+    machines.kill(0)
+    shutil.copytree(tmp_path / "0", tmp_path / "3")
+    for index in (0, 3):
+        machines.start(index)
+    wait_until(lambda: put(machines.urls[0], "first") in (201, 409))
+    wait_until(lambda: put(machines.urls[3], "second") in (201, 409))
+    expect(machines.urls[0], {"first", "second"})
+
+
+@pytest.mark.xfail(strict=True, raises=OldMapError, reason="to it, this is the very first start")
+def test_found_on_a_new_machine_that_no_peer_reaches(machines, tmp_path, state_home):
+    start_three(machines)
+    for index in range(3):
+        machines.kill(index, reboot=True)
+    shutil.rmtree(tmp_path / "0")
+    shutil.rmtree(state_home)
+    machines.start(0, "--found")
+    if wait_until(lambda: make_collection(machines.urls[0]) in (201, 409)) and names(machines.urls[0]) == set():
+        raise OldMapError
+
+
+@pytest.mark.xfail(strict=True, raises=OldMapError, reason="only the operator can know that the disk is old")
+def test_an_override_on_a_founders_whole_machine_from_its_days_alone(machines, state_home):
+    machines.grow_and_restore_the_first_image(reboot=True)
+    shutil.rmtree(state_home)
+    machines.start(0, *machines.join)
+    varde("admin", "trust-disk", 1, "--accept-loss", "--url", machines.urls[0])
+    expect(machines.urls[0], {"alone", "grown"})

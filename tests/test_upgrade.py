@@ -133,6 +133,22 @@ def test_the_main_job_runs_through_a_rolling_upgrade(make_cluster, monkeypatch, 
         split_and_merge(second, 3)
 
 
+def test_an_override_waits_until_the_catalogues_nodes_are_upgraded(make_cluster, monkeypatch):
+    with monkeypatch.context() as released:
+        released.setattr(harness, "VARDE", RELEASE)
+        cluster = make_cluster(nodes=3)
+    first, second, third = cluster.nodes
+    first.stop()
+    first.start()
+    wait_until(lambda: is_well(first), PATIENCE)
+    third.kill()
+    trust = ("admin", "trust-disk", 1, "--accept-loss", "--url", first.url)
+    assert "upgrade node 2 first" in varde(*trust, check=False).stderr
+    second.stop()
+    second.start()
+    varde(*trust)
+
+
 def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cluster, monkeypatch):
     with monkeypatch.context() as released:
         released.setattr(harness, "VARDE", RELEASE)

@@ -30,13 +30,14 @@ JsonText clipped_box(const GridBox& cells, const Box& plane) {
   return Box{x(box.min_x), y(box.min_y), x(box.max_x), y(box.max_y)};
 }
 
+JsonText describe(KeyRange keys) { return JsonText::array({format_hex(keys.begin), format_hex(keys.end)}); }
+
 JsonText describe(const ShardInfo& shard, const Box& plane, Members more = {}) {
-  more.insert(more.begin(),
-              {{"id", shard.id},
-               {"bbox", clipped_box(bounds_of(shard.keys), plane)},
-               {"keys", JsonText::array({format_hex(shard.keys.begin), format_hex(shard.keys.end)})},
-               {"leader", node_id(shard.leader)},
-               {"replicas", JsonText::array_of(shard.replicas, node_id)}});
+  more.insert(more.begin(), {{"id", shard.id},
+                             {"bbox", clipped_box(bounds_of(shard.keys), plane)},
+                             {"keys", describe(shard.keys)},
+                             {"leader", node_id(shard.leader)},
+                             {"replicas", JsonText::array_of(shard.replicas, node_id)}});
   return JsonText::object(more);
 }
 
@@ -140,8 +141,12 @@ Reply get_cluster(Call& call) {
                                 {"waiting", node.waiting},
                                 {"freeBytes", node.free_bytes},
                                 {"load", node.load},
-                                {"trouble", unless_empty(node.trouble)}});
+                                {"trouble", unless_empty(node.trouble)},
+                                {"warning", unless_empty(node.warning)}});
   });
+  const auto area = [&](KeyRange keys) {
+    return JsonText::object({{"bbox", clipped_box(bounds_of(keys), plane)}, {"keys", describe(keys)}});
+  };
   const JsonText shards = JsonText::array_of(status.shards, [&](const ShardReport& shard) {
     return describe(shard.info, plane,
                     {{"features", shard.features},
@@ -150,7 +155,8 @@ Reply get_cluster(Call& call) {
                      {"bytes", shard.bytes},
                      {"historyBytes", shard.history_bytes},
                      {"load", shard.load},
-                     {"cleanedTo", shard.cleaned_horizon}});
+                     {"cleanedTo", shard.cleaned_horizon},
+                     {"lost", shard.lost.empty() ? JsonText() : JsonText::array_of(shard.lost, area)}});
   });
   const JsonText catalogue =
       JsonText::object({{"leader", node_id(status.catalog_leader)},

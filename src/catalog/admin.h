@@ -28,6 +28,8 @@ struct NodeStatus {
   uint64_t free_bytes = 0;
   double load = 0;      // In cores, of the shards that it leads.
   std::string trouble;  // Why it takes no more work, such as a full disk; empty if it does.
+  std::string warning;  // What it has found wrong with a disk since it started.
+  static constexpr std::tuple kAdded{Added{3, &NodeStatus::warning}};
 };
 
 struct ClusterStatus {

@@ -24,7 +24,9 @@ struct ShardReport {
   uint32_t prepared = 0;
   double load = 0;  // The share of one core that it used lately.
   Timestamp cleaned_horizon{};
-  uint64_t dead_bytes = 0;  // As in StoreStats. A copy of the shard would carry them.
+  uint64_t dead_bytes = 0;     // As in StoreStats. A copy of the shard would carry them.
+  std::vector<KeyRange> lost;  // After an override, no disk had the rows of these.
+  static constexpr std::tuple kAdded{Added{3, &ShardReport::lost}};
 };
 
 // What a host tells the catalogue of itself. Loads are shares of one core.
@@ -62,6 +64,7 @@ class Catalog {
   [[nodiscard]] virtual bool leading() const = 0;
   [[nodiscard]] virtual ClusterLoad cluster_load() const = 0;
   [[nodiscard]] virtual bool has_other_hosts() const = 0;
+  [[nodiscard]] virtual bool has_grown() const = 0;             // It has had a second node.
   [[nodiscard]] virtual std::vector<HostId> hosts() const = 0;  // Of every node.
   [[nodiscard]] virtual size_t breadth() const = 0;             // As in grain.h.
   // A shard led here has split, merged or changed leader: report soon rather than at the next heartbeat.

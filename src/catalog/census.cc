@@ -60,6 +60,7 @@ bool Census::hear(HostId host, const Heartbeat& heartbeat, Instant now) {
   const bool changed = !record.up || record.trouble != heartbeat.trouble;
   record = {.up = true,
             .trouble = heartbeat.trouble,
+            .warning = heartbeat.warning,
             .resting = heartbeat.shards.empty(),
             .free_bytes = heartbeat.free_bytes,
             .blank = heartbeat.edition == 0,
@@ -186,9 +187,11 @@ ClusterStatus describe_cluster(const CatalogState& state, const ShardMap& map, c
     for (uint8_t lane = 0; lane < info.lanes; ++lane) {
       const auto host = census.hosts().find(host_id(id, lane));
       node.up = node.up && host != census.hosts().end() && host->second.up;
+      if (!node.up && !census.is_down(id)) node.trouble = "the catalogue has yet to hear from it";
       if (!node.up) break;
       node.free_bytes = host->second.free_bytes;
       if (node.trouble.empty()) node.trouble = host->second.trouble;
+      if (node.warning.empty() && state.view.format >= 3) node.warning = host->second.warning;
     }
   }
   for (ShardInfo& info : map.shards()) {

@@ -18,7 +18,7 @@ class Census {
   };
   struct HostRecord {
     bool up = false, hung_up = false;
-    std::string trouble;
+    std::string trouble, warning;
     // Counted only while the leader itself runs, so that its own pause does not make everyone look dead.
     Duration silence{};
     bool resting = true;  // Its last heartbeat, if any, reported no shards.

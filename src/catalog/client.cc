@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "base/rules.h"
+#include "catalog/resumption.h"
 
 namespace varde::catalog {
 namespace {
@@ -60,12 +61,14 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
     rest_until_ = {};
     link_.hear_from_leader(from);
   });
-  rpc_.serve<Relay>([this](HostId /*from*/, Relay request) { return relay(request.edition); });
+  rpc_.serve<Relay>([this](HostId from, Relay request) { return relay(from, request.edition); });
   rpc_.serve<WhatWaits>([this](HostId /*from*/, WhatWaits request) { return answer(request); });
   rpc_.serve<Announce>([this](HostId /*from*/, Announce request) { return answer(request); });
 }
 
-Task<Result<std::vector<GroupId>>> CatalogClient::answer(WhatWaits /*request*/) { co_return waiting(); }
+Task<Result<WhatWaits::Reply>> CatalogClient::answer(WhatWaits /*request*/) {
+  co_return WhatWaits::Reply{waiting(), replicas_.warning(), node_.release.format};
+}
 
 Task<Status> CatalogClient::answer(Announce announce) {
   if (announce.backlog.edition > view().edition &&
@@ -122,13 +125,28 @@ void CatalogClient::act_on(const Editions::News& news) {
   for (const NodeInfo& node : news.nodes) {
     if (!node.peer_address.empty()) env_.network().set_address(node.id, node.peer_address);
   }
-  if (news.more_than_time) env_.network().bar(view().barred);
+  if (news.more_than_time) {
+    env_.network().bar(view().barred);
+    yield_if_replaced();
+  }
   for (const ShardInfo& shard : news.shards) router_.learn(shard);
   router_.set_cluster_size(state().nodes.size());
   // Ticks too, so that a restart sets this host's clock back by only a part of the recent window.
   if (reports_ && news.any)
     file_.save_within(news.more_than_time ? 0s : std::min(kSavingDelay, view().settings.recent_window / 5));
   updated_.notify();
+}
+
+// A node's address changes only when it starts, so another process has started under this one's id. Each
+// would keep putting the other in doubt.
+void CatalogClient::yield_if_replaced() {
+  if (is_resumed_since(state(), listed_in_)) listed_in_ = 0;  // The address may be an earlier one.
+  const auto listed = state().nodes.find(node_.id);
+  if (listed_in_ == 0 || view().edition <= listed_in_ || listed == state().nodes.end() ||
+      listed->second.peer_address == node_.peer_address)
+    return;
+  replicas_.diverge(fmt::format("node {} has been replaced by the one at {}", node_.id, listed->second.url));
+  env_.network().leave();
 }
 
 std::optional<Pin> CatalogClient::pin_of(Pin::Kind kind, uint64_t owner) const {
@@ -235,7 +253,9 @@ Task<> CatalogClient::beat(bool urgent) {
                       .free_bytes = env_.disk().free_bytes(),
                       .waiting = waiting(),
                       .clock = rpc_.clock().now(),
-                      .host = host_};
+                      .host = host_,
+                      .warning = format() >= kRollCallFormat ? replicas_.warning() : "",
+                      .listed = listed_in_ != 0};
   Digests digests = add_reports(heartbeat);
   active_ = !heartbeat.shards.empty();
   const bool quiet = !active_ && heartbeat.trouble.empty() && heartbeat.waiting.empty() &&
@@ -259,6 +279,7 @@ Task<> CatalogClient::beat(bool urgent) {
   period_ = reply->period;
   rest_ = reply->rest;
   cluster_load_ = reply->load;
+  if (listed_in_ == 0) listed_in_ = reply->listed_in;
   reported_ = std::move(digests);
   if (std::exchange(roll_call_, reply->term) != reply->term) {
     reported_.clear();
@@ -302,6 +323,13 @@ Task<const CatalogState*> CatalogClient::gather_caches() {
   co_return &state();
 }
 
+Task<bool> CatalogClient::all_know(Format format) {
+  std::vector<Task<Result<WhatWaits::Reply>>> calls;
+  for (const HostId host : hosts()) calls.push_back(rpc_.call(host, WhatWaits{}, kRelayTime));
+  co_return std::ranges::all_of(co_await all(env_, std::move(calls)),
+                                [&](const auto& told) { return told && told->format >= format; });
+}
+
 Task<bool> CatalogClient::take_cache_of(HostId host) {
   const Result<CatalogUpdate> update = co_await rpc_.call(host, Relay{view().edition}, kRelayTime);
   co_return !update || co_await accept_in_full(*update, env_.now() + kHeartbeatTime);
@@ -315,7 +343,11 @@ Task<> CatalogClient::fetch_from(HostAddress relay) {
   hurry_ |= relay_failed_ || view().edition == 0;
 }
 
-Task<Result<CatalogUpdate>> CatalogClient::relay(uint64_t edition) { co_return editions_.since(edition); }
+Task<Result<CatalogUpdate>> CatalogClient::relay(HostId from, uint64_t edition) {
+  // An old disk may know no node to ask.
+  if (!has_answered() && edition > view().edition) catch_up_.fetch({from, edition});
+  co_return editions_.since(edition);
+}
 
 Task<Status> CatalogClient::refresh(Instant deadline) {
   if (next_refresh_.size() >= kMaxRefreshWaiters)

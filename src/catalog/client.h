@@ -36,7 +36,9 @@ class CatalogClient final : public Catalog {
   [[nodiscard]] bool too_old() const {
     return !rpc_.why_too_old().empty() && (!has_answered() || !trouble_.empty());
   }
-  Task<const CatalogState*> gather_caches();  // As in CatalogServer.
+  // These two are as in CatalogServer.
+  Task<const CatalogState*> gather_caches();
+  Task<bool> all_know(Format format);
   LeaderLink& link() { return link_; }
   // Applies the command once, however often it has to be sent. On success, state() shows it.
   Task<Result<uint64_t>> submit(Command command, Errand errand);
@@ -50,6 +52,9 @@ class CatalogClient final : public Catalog {
   [[nodiscard]] bool leading() const override { return server_.leading(); }
   [[nodiscard]] ClusterLoad cluster_load() const override { return cluster_load_; }
   [[nodiscard]] bool has_other_hosts() const override { return state().nodes.size() > 1 || node_.lanes > 1; }
+  [[nodiscard]] bool has_grown() const override {
+    return state().nodes.size() + view().barred.nodes.size() > 1;
+  }
   [[nodiscard]] std::vector<HostId> hosts() const override;
   [[nodiscard]] size_t breadth() const override { return grain::breadth(state().nodes.size()); }
   void report_soon() override;
@@ -88,13 +93,14 @@ class CatalogClient final : public Catalog {
   Task<> report_missed_era();
   Task<Result<Submit::Reply>> send_while_awaited(Submit request, UnkeyedChange change, Instant deadline);
   std::vector<GroupId> waiting();
-  Task<Result<std::vector<GroupId>>> answer(WhatWaits request);
+  void yield_if_replaced();
+  Task<Result<WhatWaits::Reply>> answer(WhatWaits request);
   Task<Status> answer(Announce announce);
   // Adds the reports that the leader lacks, and returns the digests of all.
   Digests add_reports(Heartbeat& heartbeat);
   Task<bool> take_cache_of(HostId host);  // False if it had a newer one that has not arrived.
   Task<> fetch_from(HostAddress relay);
-  Task<Result<CatalogUpdate>> relay(uint64_t edition);
+  Task<Result<CatalogUpdate>> relay(HostId from, uint64_t edition);
   Task<> run_refreshes();
 
   Rpc& rpc_;
@@ -114,6 +120,7 @@ class CatalogClient final : public Catalog {
   std::function<std::vector<ShardReport>()> reports_;
   std::function<bool(GroupId)> regrouping_;  // As in Mover.
   uint64_t roll_call_ = 0;
+  uint64_t listed_in_ = 0;                // As in Heartbeat::Reply.
   std::optional<Instant> in_step_since_;  // Later leaps of this host's clock are no catching up.
   Digests reported_;                      // In that roll call.
   Duration period_ = kShortestHeartbeatPeriod, rest_{};

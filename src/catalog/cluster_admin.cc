@@ -1,5 +1,8 @@
 #include "catalog/cluster_admin.h"
 
+#include "catalog/departures.h"
+#include "catalog/resumption.h"
+
 namespace varde::catalog {
 namespace {
 
@@ -12,7 +15,7 @@ constexpr Duration kRemovalPause = 100ms;
 ClusterAdmin::ClusterAdmin(Rpc& rpc, CatalogClient& catalog, const Router& router, Replicas& replicas,
                            SplitAt split_at)
     : rpc_(rpc), catalog_(catalog), router_(router), replicas_(replicas), split_at_(std::move(split_at)) {
-  rpc_.serve<TrustDisk>([this](HostId /*from*/, TrustDisk /*trust*/) { return trust_own_disk(); });
+  rpc_.serve<TrustDisk>([this](HostId /*from*/, TrustDisk /*trust*/) { return replicas_.overrule(); });
 }
 
 template <class Request>
@@ -27,17 +30,17 @@ Task<std::vector<Result<typename Request::Reply>>> ClusterAdmin::ask_each(const 
 // What the hosts' heartbeats would have told the catalogue, without the figures.
 Task<Census> ClusterAdmin::call_the_roll() {
   const std::vector<HostId> hosts = catalog_.hosts();
-  std::vector<Result<std::vector<GroupId>>> waiting;
+  std::vector<Result<WhatWaits::Reply>> waiting;
   if (catalog_.format() >= kRollCallFormat) {
     waiting = co_await ask_each(hosts, WhatWaits{}, kRollCallTime);
   } else {
     for (const Result<HostAddress>& answer : co_await ask_each(hosts, WhoLeads{}, kRollCallTime))
-      waiting.push_back(answer ? Result<std::vector<GroupId>>(std::vector<GroupId>()) : answer.error());
+      waiting.push_back(answer ? Result<WhatWaits::Reply>(WhatWaits::Reply{}) : answer.error());
   }
   Census census;
   for (size_t i = 0; i < hosts.size(); ++i) {
-    census.hear(hosts[i], {.edition = 1, .waiting = waiting[i] ? *waiting[i] : std::vector<GroupId>()},
-                rpc_.env().now());
+    const WhatWaits::Reply told = waiting[i] ? *waiting[i] : WhatWaits::Reply{};
+    census.hear(hosts[i], {.edition = 1, .waiting = told.waiting, .warning = told.warning}, rpc_.env().now());
     if (!waiting[i]) census.lose(hosts[i]);
   }
   co_return census;
@@ -126,17 +129,33 @@ Task<Status> ClusterAdmin::remove_node(NodeId node, Errand errand) {
   }
 }
 
+// An older program would lead the catalogue on from a log that the hosts' caches are ahead of.
+Task<Status> ClusterAdmin::check_upgraded(std::vector<HostId> hosts) {
+  const auto running = co_await ask_each(hosts, WhoLeads{}, kRollCallTime);
+  const auto upgraded = co_await ask_each(hosts, WhatWaits{}, kRollCallTime);
+  for (size_t i = 0; i < hosts.size(); ++i) {
+    if (running[i] && !upgraded[i])
+      co_return fail(Errc::conflict,
+                     "upgrade node {} first, or an override can leave nodes with different maps",
+                     node_of(hosts[i]));
+  }
+  co_return Done{};
+}
+
 Task<Result<uint64_t>> ClusterAdmin::trust_disk(NodeId node, Instant deadline) {
   const auto known = catalog_.state().nodes.find(node);
   if (known == catalog_.state().nodes.end()) co_return fail(Errc::not_found, "there is no node {}", node);
-  uint64_t resumed = 0;
-  for (uint8_t lane = 0, lanes = known->second.lanes; lane < lanes; ++lane) {
-    resumed += CO_TRY(co_await rpc_.call(host_id(node, lane), TrustDisk{}, deadline - rpc_.env().now()));
-  }
+  const uint8_t lanes = known->second.lanes;
+  if (catalog_.format() < kResumeFormat && is_on_node(catalog_.state().catalog_replicas, node))
+    CO_TRY(co_await check_upgraded(catalog_.state().catalog_replicas));
+  // If the first thread refuses, the others may not yet know that their disk is old.
+  uint64_t resumed = CO_TRY(co_await rpc_.call(host_id(node, 0), TrustDisk{}, deadline - rpc_.env().now()));
+  std::vector<HostId> others;
+  for (uint8_t lane = 1; lane < lanes; ++lane) others.push_back(host_id(node, lane));
+  for (const auto& more : co_await ask_each(others, TrustDisk{}, deadline - rpc_.env().now()))
+    resumed += CO_TRY(more);
   co_return resumed;
 }
-
-Task<Result<uint64_t>> ClusterAdmin::trust_own_disk() { co_return replicas_.trust_disk(); }
 
 Task<Status> ClusterAdmin::set_account(std::string name, std::optional<Account> account, Errand errand) {
   return catalog_.change(command::SetAccount{std::move(name), account}, std::move(errand));

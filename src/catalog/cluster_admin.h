@@ -27,7 +27,7 @@ class ClusterAdmin final : public Admin {
   template <class Request>
   Task<std::vector<Result<typename Request::Reply>>> ask_each(const std::vector<HostId>& hosts,
                                                               Request request, Duration timeout);
-  Task<Result<uint64_t>> trust_own_disk();
+  Task<Status> check_upgraded(std::vector<HostId> hosts);
 
   Rpc& rpc_;
   CatalogClient& catalog_;

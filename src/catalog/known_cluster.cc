@@ -2,8 +2,9 @@
 
 namespace varde::catalog {
 
-KnownCluster::KnownCluster(NodeId self, const Router& router, const std::vector<NodeAddress>& seeds)
-    : self_(self), router_(router) {
+KnownCluster::KnownCluster(NodeId self, const Router& router, const std::vector<NodeAddress>& seeds,
+                           std::vector<std::string> awaited_urls)
+    : self_(self), router_(router), awaited_urls_(std::move(awaited_urls)) {
   for (const NodeAddress& seed : seeds) seeds_.push_back(seed.id);
 }
 
@@ -38,10 +39,15 @@ std::vector<HostId> KnownCluster::acquaintances() const {
   for (const auto& [id, node] : state_->nodes) {
     for (uint8_t lane = 0; lane < node.lanes; ++lane) hosts.push_back(host_id(id, lane));
   }
-  std::erase_if(hosts, [&](HostId host) {
-    return node_of(host) == self_ || state_->view.barred.nodes.contains(node_of(host));
-  });
+  std::erase_if(hosts, [&](HostId host) { return node_of(host) == self_ || is_removed(node_of(host)); });
   return hosts;
+}
+
+bool KnownCluster::awaits_only_the_removed() const {
+  return !awaited_urls_.empty() && std::ranges::all_of(awaited_urls_, [&](const std::string& url) {
+    return std::ranges::any_of(state_->view.barred.places,
+                               [&](const auto& each) { return url == each.second.url; });
+  });
 }
 
 }  // namespace varde::catalog

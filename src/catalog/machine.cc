@@ -1,5 +1,7 @@
 #include "catalog/machine.h"
 
+#include <spdlog/spdlog.h>
+
 #include "catalog/collections.h"
 #include "catalog/piece_file.h"
 #include "catalog/resumption.h"
@@ -7,7 +9,7 @@
 namespace varde::catalog {
 namespace {
 
-constexpr Duration kLongestRound = 10s;
+constexpr Duration kLongestRound = 10s, kOverridePoll = 1s;
 
 struct LogEntry {
   std::optional<Ticket> ticket;  // Absent for the leader's own commands, which are proposed once.
@@ -74,9 +76,13 @@ class CatalogMachine final : public Machine {
   }
 
   void lead() override {
-    std::set<uint64_t> overrides = group_.overrides();
-    if (std::ranges::includes(editions_.state().overrides, overrides)) return take_office();
-    resuming_.emplace().spawn(resume(std::move(overrides)));
+    resuming_.emplace();
+    if (group_.overrides().empty()) return take_office();
+    resuming_->spawn(resume());
+  }
+
+  [[nodiscard]] bool has_settled(uint64_t override_name) const override {
+    return editions_.state().overrides.contains(override_name);
   }
 
   void follow() override {
@@ -107,14 +113,35 @@ class CatalogMachine final : public Machine {
     server_.leader_ = this;
     steward_.emplace(server_.rpc_, group_, editions_,
                      [this](Command command) { return propose(std::move(command)); });
+    resuming_->spawn(settle_later_overrides());
   }
 
-  Task<> resume(std::set<uint64_t> overrides) {
-    const CatalogState* cache = co_await server_.gather_caches_();
-    if (const std::optional<command::Resume> plan = plan_resumption(overrides, editions_.state(), *cache)) {
-      while (!co_await propose(*plan)) co_await sleep(server_.rpc_.env(), 100ms);
+  Task<> resume() {
+    Env& env = server_.rpc_.env();
+    for (bool told = false;; co_await sleep(env, kOverridePoll)) {
+      const CatalogState& cache = *co_await server_.hosts_.gather_caches();
+      if (std::max(cache.view.format, editions_.state().view.format) < kResumeFormat) {
+        if (cache.view.edition <= editions_.edition()) break;
+        if (!co_await server_.hosts_.all_know(kResumeFormat)) {
+          if (!std::exchange(told, true))
+            spdlog::error("after the override, the catalogue waits until every node runs and is upgraded");
+          continue;
+        }
+      }
+      const command::Resume plan = plan_resumption(group_.overrides(), editions_.state(), cache);
+      while (!co_await propose(plan)) co_await sleep(env, 100ms);
+      break;
     }
     take_office();
+  }
+
+  // It has answered hosts by now, so no cache can take the place of its state.
+  Task<> settle_later_overrides() {
+    for (;;) {
+      co_await sleep(server_.rpc_.env(), kOverridePoll);
+      if (editions_.state().view.format >= kResumeFormat && !group_.overrides().empty())
+        std::ignore = co_await propose(command::Resume{group_.overrides()});
+    }
   }
 
   Task<Result<Checkpoint>> checkpoint_in_files(CheckpointPurpose purpose) {
@@ -157,8 +184,8 @@ class CatalogMachine final : public Machine {
   Scope scope_;
 };
 
-CatalogServer::CatalogServer(Rpc& rpc, FilePool& files, GatherCaches gather_caches)
-    : rpc_(rpc), files_(files), gather_caches_(std::move(gather_caches)) {
+CatalogServer::CatalogServer(Rpc& rpc, FilePool& files, Hosts hosts)
+    : rpc_(rpc), files_(files), hosts_(std::move(hosts)) {
   serve<Heartbeat>();
   serve<Heartbeats>();
   serve<Refresh>();

@@ -11,9 +11,12 @@ class CatalogMachine;
 // Serves the requests for the catalogue's leader, whenever this host's replica is that.
 class CatalogServer {
  public:
-  // Brings this host's cache up to the newest of any host that answers, and returns it.
-  using GatherCaches = std::function<Task<const CatalogState*>()>;
-  CatalogServer(Rpc& rpc, FilePool& files, GatherCaches gather_caches);
+  struct Hosts {
+    // Brings this host's cache up to the newest of any host that answers, and returns it.
+    std::function<Task<const CatalogState*>()> gather_caches;
+    std::function<Task<bool>(Format)> all_know;  // Every one has answered, from a program with that format.
+  };
+  CatalogServer(Rpc& rpc, FilePool& files, Hosts hosts);
 
   static Checkpoint first_checkpoint(const CatalogState& state);
   // The server outlives the machine.
@@ -35,7 +38,7 @@ class CatalogServer {
 
   Rpc& rpc_;
   FilePool& files_;
-  GatherCaches gather_caches_;
+  Hosts hosts_;
   const CatalogMachine* machine_ = nullptr;
   CatalogMachine* leader_ = nullptr;  // May change across any suspension.
 };

@@ -26,6 +26,7 @@ class Member {
   struct Config {
     NodeInfo node;
     std::vector<NodeAddress> seeds;
+    std::vector<std::string> awaited_urls;  // As in KnownCluster.
     std::optional<Founding> founding;
     ReplicaOptions replicas;
   };

@@ -38,7 +38,9 @@ struct Heartbeat {
   std::vector<GroupId> waiting;  // As in Replicas, and those that an empty disk still lacks.
   Timestamp clock{};
   HostReport host;
-  static constexpr std::tuple kAdded{Added{2, &Heartbeat::clock}};
+  std::string warning;  // As in Replicas.
+  bool listed = false;  // In this life, the catalogue has had the node at the address that it gives.
+  static constexpr std::tuple kAdded{Added{2, &Heartbeat::clock}, Added{3, &Heartbeat::warning}};
 
   struct Reply {
     uint64_t term = 0;  // Names a roll call. When it changes, the host reports every shard again.
@@ -49,7 +51,8 @@ struct Heartbeat {
     std::variant<CatalogUpdate, HostAddress> update;
     HostId deputy = kNoHost;  // Who is to carry its next heartbeats.
     ClusterLoad load;
-    static constexpr std::tuple kAdded{Added{2, &Reply::deputy}};
+    uint64_t listed_in = 0;  // The leader's edition, if that has the node at the address that it gave.
+    static constexpr std::tuple kAdded{Added{2, &Reply::deputy}, Added{3, &Reply::listed_in}};
   };
 };
 
@@ -149,10 +152,15 @@ struct TrustDisk {
 
 inline constexpr Format kRollCallFormat = 3;  // Of the next two.
 
-// To any host: Heartbeat::waiting, for a status while the catalogue is down.
+// To any host: a part of its Heartbeat, for when the catalogue is down. Before that format, silence may mean
+// that the host's program is older.
 struct WhatWaits {
   static constexpr Verb kVerb = 42;
-  using Reply = std::vector<GroupId>;
+  struct Reply {
+    std::vector<GroupId> waiting;
+    std::string warning;
+    Format format = kFirstFormat;  // The newest that its program knows.
+  };
 };
 
 // To any host, which answers once its cache has that edition.

@@ -23,13 +23,26 @@ void leap_collections(CatalogState& state) {
   state.last_collection += kCollectionLeap;
 }
 
+Status take_all_for_upgraded(CatalogState& state) {
+  command::Observe upgraded;
+  for (const auto& [id, node] : state.nodes) {
+    Format& format = upgraded.nodes.emplace_back(node).release.format;
+    format = std::max(format, kResumeFormat);
+  }
+  TRY(execute(state, upgraded));
+  return Done{};
+}
+
 }  // namespace
 
-std::optional<command::Resume> plan_resumption(std::set<uint64_t> overrides, const CatalogState& replica,
-                                               const CatalogState& newest_cache) {
+command::Resume plan_resumption(std::set<uint64_t> overrides, const CatalogState& replica,
+                                const CatalogState& newest_cache) {
   const bool adopts = newest_cache.view.edition > replica.view.edition;
-  if ((adopts ? newest_cache : replica).view.format < kResumeFormat) return std::nullopt;
   return command::Resume{std::move(overrides), adopts ? pieces_of(newest_cache) : Pieces()};
+}
+
+bool is_resumed_since(const CatalogState& state, uint64_t edition) {
+  return state.view.edition >= edition + kEditionLeap / 2;
 }
 
 Result<uint64_t> run(CatalogState& state, const command::Resume& resume) {
@@ -39,6 +52,7 @@ Result<uint64_t> run(CatalogState& state, const command::Resume& resume) {
     newest.catalog_version = state.catalog_version;
     state = std::move(newest);
   }
+  if (state.view.format < kResumeFormat) TRY(take_all_for_upgraded(state));
   state.overrides.insert(resume.overrides.begin(), resume.overrides.end());
   state.view.edition += kEditionLeap;
   state.last_node = std::min(state.last_node + kNodeLeap, kMaxNodeId);

@@ -4,6 +4,9 @@
 // newest cache that it can reach for its own state: a cache holds only what was committed. Since a host that
 // is down may know more still, every counter then leaps, so that no number means two things and every cache
 // is replaced.
+//
+// That takes kResumeFormat. Before it, a leader that some cache is ahead of waits until every node's program
+// knows the format, and then raises it. Any other goes on, and leaps once the format has risen.
 #pragma once
 
 #include "catalog/state.h"
@@ -12,9 +15,10 @@ namespace varde::catalog {
 
 inline constexpr Format kResumeFormat = 3;
 
-// Nothing if some node may not know the command.
-std::optional<command::Resume> plan_resumption(std::set<uint64_t> overrides, const CatalogState& replica,
-                                               const CatalogState& newest_cache);
+command::Resume plan_resumption(std::set<uint64_t> overrides, const CatalogState& replica,
+                                const CatalogState& newest_cache);
+
+bool is_resumed_since(const CatalogState& state, uint64_t edition);
 
 Result<uint64_t> run(CatalogState& state, const command::Resume& resume);
 

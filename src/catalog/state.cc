@@ -14,6 +14,8 @@ using namespace command;
 using Made = Result<uint64_t>;
 using LeaseIterator = decltype(CatalogState::leases)::iterator;
 
+constexpr size_t kMostRemovedPlaces = 256;
+
 bool same_pin(const Pin& a, const Pin& b) {
   return a.kind == b.kind && a.owner == b.owner && a.at == b.at && a.area == b.area && a.until == b.until &&
          a.collections == b.collections;
@@ -241,6 +243,11 @@ Made run(CatalogState& state, const RemoveNode& remove) {
   if (const size_t held = replicas_on(state, remove.node); held > 0)
     return fail(Errc::conflict, "node {} still has {} replicas; drain it first", remove.node, held);
   TRY(check_dispensable(state, node));
+  if (state.view.format >= 3 && !node.peer_address.empty()) {
+    auto& places = state.view.barred.places;
+    if (places.size() == kMostRemovedPlaces) places.erase(places.begin());
+    places[remove.node] = {node.url, node.peer_address};
+  }
   revoke_if_unused(state, state.nodes.extract(remove.node).mapped().certificate);
   state.view.barred.nodes.insert(remove.node);
   raise_format(state);

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kWatchPeriod = 500ms;
 constexpr Duration kLongestTick = 10s;
-constexpr size_t kShardsPerCommand = 4096;
+constexpr size_t kShardsPerCommand = 4096, kDismissalsPerRound = 32;
 constexpr size_t kMostDirectHosts = 128;  // So few cost the leader little, and deputies would only add delay.
 
 // Work that grows with the cluster is done less often in a large one, so that its share of the core is flat.
@@ -50,6 +50,11 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
   }
   if (const Format known = heartbeat.node.release.format; known < state_.view.format)
     return Error{Errc::forbidden, needs_newer("the cluster", state_.view.format, known)};
+  const auto known = state_.nodes.find(node_of(from));
+  const bool listed =
+      known != state_.nodes.end() && known->second.peer_address == heartbeat.node.peer_address;
+  // Another process has taken its id. The update will tell it so.
+  if (heartbeat.listed && !listed) return Heartbeat::Reply{.period = census_.heartbeat_period()};
   if (rpc_.clock().leaps().back().to != last_leap_) leapt_.notify();
   slowest_clock_.hear(from, heartbeat.clock, env_.now());
   if (census_.hear(from, heartbeat, env_.now())) look_again();
@@ -57,7 +62,6 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
     distress_ = true;
     alarmed_.notify();
   }
-  const auto known = state_.nodes.find(node_of(from));
   // One start without TLS is no renewal, which would revoke the node's certificate.
   if (known != state_.nodes.end() && heartbeat.node.certificate == 0)
     heartbeat.node.certificate = known->second.certificate;
@@ -77,6 +81,8 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
                          .load = census_.load()};
   if (census_.hosts().size() > kMostDirectHosts && state_.view.format >= 2 && from != rpc_.self())
     reply.deputy = census_.relay_for(from);
+  if (listed && state_.view.format >= 3 && !new_nodes_.contains(node_of(from)))
+    reply.listed_in = editions_.edition();
   return reply;
 }
 
@@ -219,6 +225,17 @@ void Steward::call_the_silent() {
   }
 }
 
+// Old images of removed nodes know only each other, and would revive the groups that they once had.
+void Steward::dismiss_the_removed() {
+  const auto& places = state_.view.barred.places;
+  auto next = places.upper_bound(last_dismissed_);
+  for (size_t left = std::min(places.size(), kDismissalsPerRound); left > 0; --left, ++next) {
+    if (next == places.end()) next = places.begin();
+    last_dismissed_ = next->first;
+    env_.network().dismiss(next->first, next->second.peer);
+  }
+}
+
 Task<> Steward::place_replicas() {
   for (Instant watched_at = env_.now();;) {
     const Instant due = env_.now() + batching_time(state_) * (dispatcher_.moves() > 0 ? 1 : 3);
@@ -232,6 +249,7 @@ Task<> Steward::place_replicas() {
       replan_ |= census_.pass_time(state_, std::min(elapsed, 4 * kWatchPeriod), rpc_.self());
       census_.prune(state_.shards);
       call_the_silent();
+      dismiss_the_removed();
     }
     co_await dispatcher_.run(std::exchange(replan_, false));
   }

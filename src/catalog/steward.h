@@ -30,6 +30,7 @@ class Steward {
   Task<> keep_time();
   Task<> place_replicas();
   void call_the_silent();
+  void dismiss_the_removed();
   void look_again();
 
   Rpc& rpc_;
@@ -52,6 +53,7 @@ class Steward {
   Timestamp last_leap_{};  // Of this host's clock, when the eras were last checked.
   bool replan_ = true, distress_ = false;
   Signal observed_, disturbed_, alarmed_, leapt_;
+  NodeId last_dismissed_ = 0;
   Scope scope_;
 };
 

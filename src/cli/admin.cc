@@ -67,6 +67,9 @@ Status trust_disk(const Options& options) {
       TRY(options.remote.call("POST", options.node_path() + "/trust-disk", R"({"acceptLoss":true})"));
   fmt::print("{} replicas of node {} were waiting, and now go on.\n", uint64_t(reply["replicas"]),
              options.node);
+  fmt::print(
+      stderr,
+      "Commits that only other disks held are lost. `varde status` names any area that goes on empty.\n");
   return Done{};
 }
 

@@ -22,6 +22,13 @@ GrowthMark::GrowthMark(const Identity& identity) : path_(state_folder()) {
   if (!path_.empty()) path_ /= fmt::format("varde/{:016x}-{}.grown", hash64(identity.cluster), identity.node);
 }
 
+GrowthMark::GrowthMark(const std::filesystem::path& data) : path_(state_folder()) {
+  const std::filesystem::path folder = (std::filesystem::absolute(data) / "").lexically_normal();
+  if (!path_.empty()) path_ /= fmt::format("varde/{:016x}.founded", hash64(folder.native()));
+}
+
+void GrowthMark::clear() const { unlink(path_.c_str()); }
+
 Result<bool> GrowthMark::is_set() const {
   if (access(path_.c_str(), F_OK) == 0) return true;
   // A user who may not look there has never written there.

@@ -9,9 +9,12 @@ namespace varde {
 class GrowthMark {
  public:
   explicit GrowthMark(const Identity& identity);
+  // The same of whatever founder ran in this folder, so that --found does not take a lost disk for a new one.
+  explicit GrowthMark(const std::filesystem::path& data);
 
   [[nodiscard]] Result<bool> is_set() const;
   void set() const;  // Blocks. Warns if it cannot.
+  void clear() const;
 
  private:
   std::filesystem::path path_;  // Empty if this user has no place for it.

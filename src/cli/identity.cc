@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/too_old.h"
+#include "cli/growth_mark.h"
 #include "cli/process.h"
 #include "cli/remote.h"
 #include "cli/resources.h"
@@ -92,7 +93,13 @@ Result<bool> may_found(const NodeOptions& options, const DataFolder& folder, con
   if (!folder.marked_for_founding()) {
     if (!options.found) return false;
     const std::optional<Hello> caller = await_a_call(setup.peer_socket, setup.peers.tls, kListeningTime);
-    if (!caller) return true;
+    if (!caller && !TRY(GrowthMark(options.data).is_set())) return true;
+    if (!caller) {
+      return fail(Errc::exists,
+                  "{} is empty, but has held a node of a cluster with other nodes. To take its place, give "
+                  "--join in place of --found. To start a second cluster, run `varde init`",
+                  options.data.native());
+    }
     return fail(
         Errc::exists,
         "{} is empty, but node {} of a cluster calls this address from {}. To take the place of its node "
@@ -109,17 +116,19 @@ Result<bool> may_found(const NodeOptions& options, const DataFolder& folder, con
 }
 
 // Another spelling of this node's own address is no other node.
-bool names_others(const NodeOptions& options, const HostConfig& config) {
+std::vector<std::string> others_named(const NodeOptions& options, const HostConfig& config) {
   const auto address_in = [](std::string_view url) {
     url.remove_prefix(std::min(url.size(), url.find("//") + 2));
     return url.substr(0, url.find('/'));
   };
   const Result<Endpoint> own = Endpoint::resolve(address_in(config.url));
-  return std::ranges::any_of(options.join, [&](const std::string& url) {
-    if (address_in(url) == address_in(config.url)) return false;
+  std::vector<std::string> others;
+  for (const std::string& url : options.join) {
+    if (address_in(url) == address_in(config.url)) continue;
     const Result<Endpoint> named = Endpoint::resolve(address_in(url));
-    return !own || !named || *own != *named;
-  });
+    if (!own || !named || *own != *named) others.push_back(url.substr(0, url.find_last_not_of('/') + 1));
+  }
+  return others;
 }
 
 // Also decides whether this start founds the cluster: only one that finds the folder empty can.
@@ -138,6 +147,7 @@ Result<Identity> first_identity(const NodeOptions& options, const DataFolder& fo
                 "{} holds no data: give --join URL to join a cluster, or run `varde init` to start a new one",
                 options.data.native());
   }
+  GrowthMark(options.data).clear();
   config.founding = {{1}, options.settings.over_defaults(), new_secret()};
   TRY(folder.begin_founding(config.founding->secret));
   return Identity{
@@ -168,7 +178,8 @@ Result<Identity> identify(const NodeOptions& options, const DataFolder& folder, 
                 "folder and join again",
                 options.data.native());
   }
-  config.awaits_peers = names_others(options, config);
+  config.awaited_urls = others_named(options, config);
+  config.awaits_peers = !config.awaited_urls.empty();
   // A thread's folder that is gone from beside the identity is a lost disk.
   config.replaces_a_disk |= bool(stored);
   if (stored.is(Errc::not_found) || (stored.is(Errc::invalid) && listed)) {

@@ -121,7 +121,11 @@ Status run(const NodeOptions& options) {
   if (identity.seeds.size() == 1 && identity.seeds.front().id == identity.node) {
     const GrowthMark mark(identity);
     config.records.has_grown = TRY(mark.is_set());
-    if (!config.records.has_grown && !config.awaits_peers) config.records.on_company = [mark] { mark.set(); };
+    std::vector<GrowthMark> missing;
+    for (const GrowthMark& each : {mark, GrowthMark(options.data)}) {
+      if (!config.awaits_peers && !TRY(each.is_set())) missing.push_back(each);
+    }
+    config.records.on_company = [missing] { std::ranges::for_each(missing, &GrowthMark::set); };
   }
 
   const uint64_t memory = options.memory != 0 ? options.memory : machine_memory() / 4;

@@ -152,6 +152,10 @@ void diagnose_nodes(const Json& cluster, std::set<uint64_t>& up, std::vector<std
                              Array(cluster["nodes"]).size() > Array(cluster["catalogue"]["replicas"]).size();
   for (const Element node : cluster["nodes"]) {
     const uint64_t id = node["id"], free = node["freeBytes"];
+    if (const std::string_view why = text_or_empty(node["trouble"]); !bool(node["up"]) && !why.empty()) {
+      problems.push_back(fmt::format("Node {} counts as down, since {}. Ask again in a moment.", id, why));
+      continue;
+    }
     if (!bool(node["up"])) {
       problems.push_back(
           fmt::format("Node {0} is down. Start it again. If its disk is gone, start an empty one with --join "
@@ -204,6 +208,8 @@ void diagnose_catalogue(const Json& cluster, const std::set<uint64_t>& up,
                     2 * count_up(replicas, up) > replicas.size()
                         ? fmt::format("A majority of its nodes is up. {}", why_no_leader(cluster, replicas))
                         : fmt::format("Start a majority of nodes {}.", some_of(replicas))));
+    if (uint64_t format = 0; cluster["format"].get(format) == simdjson::SUCCESS && format < kFormat)
+      problems.back() += " After an override, it may also wait until every node runs and is upgraded.";
   } else if (count_up(replicas, up) == replicas.size() && count_nodes(replicas) < due) {
     problems.push_back(
         fmt::format("The catalogue has yet to get {} replicas. Stop no node until it has.", due));
@@ -244,6 +250,39 @@ std::vector<std::string> diagnose(const Json& cluster) {
   return problems;
 }
 
+// What has gone wrong, but keeps nothing from serving now.
+std::vector<std::string> warnings_in(const Json& cluster) {
+  std::vector<std::string> warnings;
+  std::set<uint64_t> warned;
+  for (const Element node : cluster["nodes"]) {
+    const std::string_view warning = text_or_empty(node["warning"]);
+    if (warning.empty()) continue;
+    warned.insert(node["id"]);
+    warnings.push_back(fmt::format("Node {}: {}. See its log.", uint64_t(node["id"]), warning));
+  }
+  std::vector<uint64_t> exposed;
+  for (const Element shard : cluster["shards"]) {
+    const std::vector<uint64_t> replicas = ids_in(shard["replicas"]);
+    if (2 * count_up(replicas, warned) > replicas.size()) exposed.push_back(shard["id"]);
+    Array areas;
+    if (shard["lost"].get(areas) != simdjson::SUCCESS) continue;
+    for (const Element area : areas) {
+      warnings.push_back(
+          fmt::format("After an override, no disk had the keys {}, within the box {}. What they held is "
+                      "lost, but for backups.",
+                      simdjson::minify(area["keys"]), simdjson::minify(area["bbox"])));
+    }
+  }
+  if (!exposed.empty()) {
+    warnings.push_back(
+        fmt::format("{} shards ({}) have most of their replicas on those nodes. If their disks failed or "
+                    "were rolled back "
+                    "together, commits may be lost.",
+                    exposed.size(), some_of(exposed)));
+  }
+  return warnings;
+}
+
 // The catalogue does not hear of a shard that has no sound replica left. This request asks every shard.
 Status ask_every_shard(const Remote& remote, const Json& cluster) {
   const std::string_view readable = text_or_empty(cluster["readableFrom"]);
@@ -273,7 +312,11 @@ Status report(const Options& options) {
       print_totals(cluster);
       print_history(cluster);
     }
-    fmt::print("\n{}\n", problems.empty() ? "All is well." : fmt::to_string(fmt::join(problems, "\n")));
+    std::vector<std::string> lines = warnings_in(cluster);
+    if (problems.empty())
+      lines.emplace_back(lines.empty() ? "All is well." : "Every shard answers, and has its replicas.");
+    lines.insert(lines.end(), problems.begin(), problems.end());
+    fmt::print("\n{}\n", fmt::join(lines, "\n"));
   }
   if (!problems.empty()) throw CLI::RuntimeError(2);
   return Done{};

@@ -109,7 +109,9 @@ Task<Result<Traits>> Database::survey(Session& session, WorkspaceId workspace, C
 
 std::string Database::format_session(const Session& session) {
   const Context& context = parts_->context;
-  return sign_session(context.catalog.view().secret, session.token ? *session.token : context.clock.now());
+  const bool grown = context.catalog.has_grown() && context.catalog.format() >= 3;
+  return sign_session(context.catalog.view().secret, session.token ? *session.token : context.clock.now(),
+                      grown ? Signer::grown : Signer::alone);
 }
 
 void Database::catch_up(Session& session) { advance(session, parts_->context.clock.now()); }

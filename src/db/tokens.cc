@@ -72,8 +72,14 @@ Result<Bytes> verify_bytes(BytesView secret, char tag, std::string_view name, st
   return Bytes(body.substr(2, body.size() - 2 - body[1]));
 }
 
-std::string sign_session(BytesView secret, Timestamp at) {
-  return format_timestamp(at) + hex(signature_of(secret, 's', encode(at))[0]);
+std::string sign_session(BytesView secret, Timestamp at, Signer signer) {
+  return format_timestamp(at) + hex(signature_of(secret, static_cast<char>(signer), encode(at))[0]);
+}
+
+bool is_session_of(Signer signer, BytesView secret, std::string_view text) {
+  const std::optional<Timestamp> at = time_of_session(text);
+  return at && !secret.empty() &&
+         CRYPTO_memcmp(sign_session(secret, *at, signer).data(), text.data(), text.size()) == 0;
 }
 
 std::optional<Timestamp> time_of_session(std::string_view text) {
@@ -84,7 +90,7 @@ Result<std::optional<Timestamp>> verify_session(BytesView secret, std::string_vi
   const std::optional<Timestamp> at = time_of_session(text);
   if (!at) return Error{Errc::invalid, "Varde-Session is not a session token"};
   const bool signed_here =
-      !secret.empty() && CRYPTO_memcmp(sign_session(secret, *at).data(), text.data(), text.size()) == 0;
+      is_session_of(Signer::grown, secret, text) || is_session_of(Signer::alone, secret, text);
   return signed_here ? at : std::nullopt;
 }
 

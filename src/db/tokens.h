@@ -55,7 +55,10 @@ Result<Token> verify(const Context& context, std::string_view text) {
 }
 
 // The timestamp comes first, so that of two session tokens the newer is the larger string.
-std::string sign_session(BytesView secret, Timestamp at);
+// The signature also says whether the cluster has ever had a second node.
+enum class Signer : char { alone = 's', grown = 'g' };
+std::string sign_session(BytesView secret, Timestamp at, Signer signer = Signer::alone);
+bool is_session_of(Signer signer, BytesView secret, std::string_view text);
 std::optional<Timestamp> time_of_session(std::string_view text);  // Whoever signed it.
 Result<std::optional<Timestamp>> verify_session(BytesView secret, std::string_view text);
 

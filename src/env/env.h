@@ -4,11 +4,13 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <span>
 #include <vector>
 
+#include "base/format.h"
 #include "base/random.h"
 #include "base/result.h"
 #include "base/types.h"
@@ -60,8 +62,14 @@ class Disk {
 
 // Who may never take part in the cluster again.
 struct Barred {
+  struct Place {
+    std::string url, peer;
+    bool operator==(const Place&) const = default;
+  };
   std::set<NodeId> nodes;
   std::set<CertificateId> certificates;
+  std::map<NodeId, Place> places;  // Where some of the nodes last ran.
+  static constexpr std::tuple kAdded{Added{3, &Barred::places}};
   [[nodiscard]] bool covers(NodeId node, CertificateId certificate) const {
     return nodes.contains(node) || certificates.contains(certificate);
   }
@@ -88,6 +96,10 @@ class Network {
   // Within seconds, nothing more passes to or from them. Does nothing where nobody is a stranger, as in
   // simulation.
   virtual void bar(const Barred& /*barred*/) {}
+  // If that barred node runs at the address, it stops. Likewise nothing in simulation.
+  virtual void dismiss(NodeId /*node*/, const std::string& /*address*/) {}
+  // Stops this node, since another process answers for it. The same.
+  virtual void leave() {}
 };
 
 enum class Work : uint8_t {

@@ -93,6 +93,8 @@ void list_handwritten(codec::Listing& listing) {
                     make_retry_record("request", std::nullopt, "result").after.value_or(""));
   listing.add_bytes("a signed token", sign_bytes("secret", 'r', "payload"));
   listing.add_bytes("a session token", sign_session("secret", kTime));
+  listing.add_bytes("a session token of a cluster that has grown",
+                    sign_session("secret", kTime, Signer::grown));
   listing.add_bytes("an id as text", format_id(kId));
   listing.add_bytes("the id of a name", codec::bytes_of(id_for_name("name")));
   listing.add_bytes("the key of a point", codec::bytes_of(key_of({to_grid(9.5), to_grid(-4.7e6)})));

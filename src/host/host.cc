@@ -3,6 +3,7 @@
 #include "api/call.h"
 #include "base/counted.h"
 #include "db/database.h"
+#include "db/tokens.h"
 #include "shard/shards.h"
 
 namespace varde {
@@ -24,6 +25,7 @@ catalog::Member::Config member_config(const HostConfig& config) {
   return {.node = {node_of(config.id), config.url, config.peer_address, config.zone, config.lanes,
                    NodeInfo::State::active, config.certificate, config.release},
           .seeds = config.seeds,
+          .awaited_urls = config.awaited_urls,
           .founding = config.founding,
           .replicas = std::move(replicas)};
 }
@@ -62,6 +64,23 @@ struct Host::Parts {
     return Done{};
   }
 
+  // After an override, the operator has given up what the cluster had beyond this disk.
+  bool lacks_the_growth_of(const HttpRequest& request) {
+    const catalog::CatalogClient& catalog = member.catalog();
+    return !catalog.has_grown() && catalog.state().overrides.empty() &&
+           is_session_of(Signer::grown, catalog.view().secret, find_header(request.headers, "varde-session"));
+  }
+
+  // A cluster's present catalogue knows of all its growth. So one that does not is on an old disk.
+  Task<Status> weigh_session(const HttpRequest& request) {
+    CO_TRY(co_await member.catalog().refresh(env.now() + kJoiningTime));
+    if (!lacks_the_growth_of(request)) co_return Done{};
+    member.replicas().diverge(fmt::format(
+        "node {} was started from an old copy of its disk: a client's session is from after the cluster grew",
+        node_of(rpc.self())));
+    co_return Error{Errc::unavailable, member.replicas().divergence()};
+  }
+
   Env& env;
   std::optional<Access> access;
   Rpc rpc;
@@ -94,6 +113,10 @@ Task<HttpResponse> Host::handle(HttpRequest request) {
     co_return with_blank_session(api::problem(Error{Errc::unavailable, parts_->rpc.why_too_old()}));
   if (!has_view) {
     co_return with_blank_session(api::problem(Error{Errc::unavailable, catalog.link().why_unreachable()}));
+  }
+  if (parts_->lacks_the_growth_of(request)) {
+    if (const Status current = co_await parts_->weigh_session(request); !current)
+      co_return with_blank_session(api::problem(current.error()));
   }
   co_return co_await parts_->api->handle(std::move(request));
 }

@@ -22,6 +22,7 @@ struct HostConfig {
   // The node was told that the cluster has other nodes, though not which. As in ReplicaOptions; and a cluster
   // that it founds serves no client until every group is on two nodes.
   bool awaits_peers = false;
+  std::vector<std::string> awaited_urls;  // What it was told of them.
   NodeRecords records;
   CertificateId certificate = 0;
   Release release{.format = kFormat};  // The simulator may have it play an earlier one.

@@ -214,7 +214,7 @@ void Core::become_follower() {
 void Core::follow(HostId leader) {
   if (this->leader() == leader) return;
   role_ = Follower{.leader = leader};
-  spurned_ = false;
+  spurned_ = outranked_ = false;
   campaigns_ = 0;
 }
 
@@ -285,7 +285,7 @@ void Core::handle(HostId from, const Resigned& resigned) {
 void Core::end_doubt(Index fresh_after) {
   VARDE_CHECK(!sound());
   doubt_ = kSound;
-  ballot_.fresh_after = fresh_after;
+  if (!clearance_.is_whole) ballot_.fresh_after = fresh_after;
   effects_.write_ballot = true;
   if (auto* follower = std::get_if<Follower>(&role_)) {
     if (ballot_.vote == kNoHost) ballot_.vote = follower->leader;  // It may have voted, and forgotten.

@@ -32,6 +32,7 @@ struct Ballot {
 struct Clearance {
   bool may_end = true;    // Its doubt may end by a barrier or an election.
   bool may_stand = true;  // It may campaign.
+  bool is_whole = false;  // It has forgotten nothing, so the end of its doubt leaves it as fresh as it was.
 };
 
 struct Envelope {
@@ -100,6 +101,8 @@ class Core {
   // Ends doubt on the caller's word.
   void trust();
   void distrust();  // Begins a new doubt.
+  // A host outside its membership has a later copy. It does not stand until it has followed a leader.
+  void set_outranked(bool outranked) { outranked_ = outranked; }
   void use_up_freshness(Index through) { ballot_.fresh_after = std::max(ballot_.fresh_after, through); }
   void set_clearance(Clearance clearance);
   void set_disk(DiskId disk);
@@ -219,7 +222,7 @@ class Core {
   [[nodiscard]] bool outranks(HostId rival, EntryId rival_last) const;
   void wait_to_campaign();
   void lose_leader();
-  void start_round(bool trial);
+  void start_round(bool trial, uint64_t terms_skipped = 0);
   void request_vote(HostId to);
   [[nodiscard]] Vote vote(uint64_t round, bool granted) const { return {round, granted, doubt_, disk_}; }
   void answer_trial(HostId from, Term term, const RequestVote& request);
@@ -265,6 +268,7 @@ class Core {
   std::variant<Follower, Candidate, Leader> role_;
   Doubt doubt_;
   Clearance clearance_;
+  bool outranked_ = false;
   DiskId disk_{};
   Index commit_, applied_;
   Index floor_{};  // Every member holds this much.

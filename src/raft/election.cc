@@ -10,6 +10,7 @@ namespace {
 constexpr uint32_t kElectionTicks = 3;  // Doubles with each failed campaign, so that slow disks still elect.
 constexpr uint32_t kMostDoublings = 3;
 constexpr uint32_t kReluctantTicks = 20;
+constexpr uint64_t kTermsThatMayBeForgotten = 1 << 16;
 constexpr uint64_t kLongBacklogBytes = 16 << 20;
 
 // Those who may have been promoted, and have made a majority with only half of these voters. If that half has
@@ -24,7 +25,7 @@ std::vector<HostId> possible_tiebreakers(const Membership& members) {
 
 bool Core::could_win() const {
   const Membership& members = log_.members();
-  if (!members.votes(self_)) return false;
+  if (!members.votes(self_) || outranked_) return false;
   const auto present = [&](HostId voter) { return voter == self_ || reachable_(voter); };
   if (sound()) return members.is_majority(present);
   return clearance_.may_end && clearance_.may_stand && !(lost_data() && members.voters.size() == 1) &&
@@ -61,14 +62,14 @@ void Core::campaign() {
   become_follower();
 }
 
-void Core::start_round(bool trial) {
+void Core::start_round(bool trial, uint64_t terms_skipped) {
   Candidate candidate{.trial = trial, .round = random_.next() | 1, .votes = {{self_, vote(0, true)}}};
   if (trial) {
     wait_to_campaign();
     ++campaigns_;
   } else {
     if (auto* before = std::get_if<Candidate>(&role_)) candidate.trial_votes = std::move(before->votes);
-    enter_term(next(term()));
+    enter_term(next(Term{static_cast<uint64_t>(term()) + terms_skipped}));
     ballot_.vote = self_;
     ticks_to_campaign_ += kElectionTicks;  // Two disks must sync.
   }
@@ -145,8 +146,11 @@ void Core::tally() {
     });
   };
   const auto is_sound = [](HostId /*voter*/, const Vote& cast) { return cast.doubt == kSound; };
+  const auto has_new_disk = [&](HostId voter, const Vote& cast) {
+    return cast.disk != log_.members().disk_of(voter);
+  };
   const auto has_lost_data = [&](HostId voter, const Vote& cast) {
-    return cast.doubt != kSound && cast.disk != log_.members().disk_of(voter) && enforced("vote-of-one-disk");
+    return cast.doubt != kSound && has_new_disk(voter, cast) && enforced("vote-of-one-disk");
   };
   const auto agrees = [&](HostId host) { return candidate.votes.contains(host); };
   const bool unanimous =
@@ -154,7 +158,16 @@ void Core::tally() {
       (!candidate.trial || std::ranges::all_of(possible_tiebreakers(log_.members()), agrees)) &&
       (sound() || could_win());
   if (!unanimous && !(sound() && majority(is_sound))) return;
-  if (candidate.trial) return start_round(/*trial=*/false);
+  if (candidate.trial) {
+    // An operator has let a majority go on without its data. It must not outvote the survivor, nor be outbid
+    // by one that returns later with a term that it has forgotten.
+    const bool overruled = log_.members().majority() > 1 && majority(has_new_disk);
+    const auto objects = [&](HostId voter) {
+      return !agrees(voter) && (reachable_(voter) || disk_ != log_.members().disk_of(self_));
+    };
+    if (overruled && std::ranges::any_of(log_.members().voters, objects)) return;
+    return start_round(/*trial=*/false, overruled ? kTermsThatMayBeForgotten : 0);
+  }
   if (!sound()) end_doubt(log_.last().index);
   become_leader(unanimous ? std::map(candidate.votes) : std::map<HostId, Vote>{});
 }

@@ -43,7 +43,8 @@ void Replica::weigh_doubt() {
   revived_ |= !core_.blank() && !note_covers();
   if (lone()) hub_.solitude.ask();
   core_.set_clearance({.may_end = lone() ? hub_.solitude.cleared() : run_is_known(),
-                       .may_stand = !outdated() && (lone() || !must_listen())});
+                       .may_stand = !outdated() && (lone() || !must_listen()),
+                       .is_whole = note_holds()});
 }
 
 bool Replica::note_covers() const {
@@ -55,19 +56,25 @@ bool Replica::must_listen() const {
   return !note_covers() && hub_.solitude.listening() && enforced("outdated-candidate");
 }
 
+bool Replica::is_absent(HostId voter) const {
+  return !hub_.peers.alive(voter) || hub_.peers.fitness(voter) == Fitness::bad_disk;
+}
+
+// Every voter that can speak against it has had its say.
+bool Replica::note_holds() const {
+  if (!note_covers()) return false;
+  const Membership& members = core_.log().members();
+  const auto spoke = [&](HostId voter) { return voter == hub_.self || hub_.peers.has_spoken(voter); };
+  return members.is_majority(spoke) &&
+         std::ranges::all_of(members.voters, [&](HostId voter) { return spoke(voter) || is_absent(voter); });
+}
+
 // A barrier or a unanimous election is preferred, since it needs nothing of this machine.
 bool Replica::note_suffices() const {
-  if (!note_covers()) return false;
-  if (lone()) return true;
-  const Membership& members = core_.log().members();
-  const Peers& peers = hub_.peers;
-  const auto spoke = [&](HostId voter) { return voter == hub_.self || peers.has_spoken(voter); };
-  const auto absent = [&](HostId voter) {
-    return !peers.alive(voter) || peers.fitness(voter) == Fitness::bad_disk;
-  };
+  if (lone()) return note_covers();
   const bool overdue = hub_.env.now() > doubted_at_ + kPatienceBeforeTheNote && !outdated();
-  return (overdue || std::ranges::any_of(members.voters, absent)) && members.is_majority(spoke) &&
-         std::ranges::all_of(members.voters, [&](HostId voter) { return spoke(voter) || absent(voter); });
+  return note_holds() && (overdue || std::ranges::any_of(core_.log().members().voters,
+                                                         [&](HostId voter) { return is_absent(voter); }));
 }
 
 void Replica::reconsider() {
@@ -83,14 +90,18 @@ bool Replica::trust() {
 }
 
 bool Replica::overrule() {
-  // A survivor that missed a move has no doubt, but empty voters ignore it until it is overruled.
-  if (core_.sound()) return core_.leader() == kNoHost && outdated();
-  // It would elect itself without a vote of those who have the shard's later history, and then replace that.
-  if (lone() && grown_to_ > core_.log().members().version) {
-    spdlog::warn("shard {}: not trusted, since this copy is from before it grew to other nodes", id_);
-    return false;
+  // A survivor that missed a move has no doubt, but empty voters ignore it until it is overruled, and routes
+  // until it has been overruled as a leader.
+  if (core_.sound() && !(outdated() && (core_.leader() == kNoHost || serving()))) return false;
+  if (lone()) {
+    consult_directory();
+    if (!hub_.solitude.check_override(*this)) return false;
+    const std::optional<Membership> listed = hub_.listed_after(id_, claim(), 0);
+    given_up_ = std::max(grown_to_, listed && listed->version != kDissolved ? listed->version : 0);
   }
-  return trust();
+  hear_of_overrides({hub_.lives.current().life.nonce});
+  trust();
+  return true;
 }
 
 void Replica::distrust() {
@@ -111,7 +122,7 @@ void Replica::hear_of_rival(HostId teller, uint64_t version) {
 // No majority follows a leader that lacks a committed membership, unless it is a majority of old disks.
 void Replica::check_for_a_rival(Leading& leading) {
   if (!revived_ || !serving() || rival_version_ <= core_.log().members().version) return;
-  if (!overrides().empty()) {
+  if (!overruled_voters().empty()) {
     rival_version_ = 0;
   } else if (!leading.rival_round) {
     leading.rival_round = core_.confirm();
@@ -128,11 +139,14 @@ void Replica::hear_of(uint64_t version) {
   if (version <= members.version) return;
   newest_version_ = std::max(newest_version_, version);
   // Nothing is committed without an only voter, so its disk must have held that membership once.
-  if (version != kDissolved && lone() && members.voters.size() == 1) hub_.solitude.refute(*this);
+  if (version != kDissolved && version > given_up_ && lone() && members.voters.size() == 1)
+    hub_.solitude.refute(*this);
   if (!core_.sound()) reconsider();
 }
 
 std::string Replica::describe_doubt(const std::string& down) const {
+  if (const Status objection = hub_.solitude.check_override(*this); !objection)
+    return objection.error().detail;
   if (lone() && (!core_.lost_data() || (!hub_.solitude.cleared() && !outdated()))) {
     return fmt::format(
         "its disk may be from before the cluster grew: waiting for {}, or for an operator's override",

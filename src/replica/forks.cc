@@ -82,11 +82,19 @@ void Replica::tell_forks(HostId host) const {
   if (!forks_.empty()) hub_.rpc.send(host, Forks{id_, forks_});
 }
 
-// As in inherit(), this host can have promised nothing to a child that is younger than the parent's doubt.
 void Replica::learn(const Forks& forks) {
   for (const auto& [index, child] : forks.children) {
     remember_fork(index, child);
-    if (!core_.sound() || index <= core_.ballot().fresh_after || hub_.tombstone(child) != nullptr) continue;
+    missed_forks_.emplace(index, child);
+  }
+  trust_missed_forks();
+}
+
+// As in inherit(), this host can have promised nothing to a child that is younger than the parent's doubt.
+void Replica::trust_missed_forks() {
+  if (missed_forks_.empty() || !(core_.sound() || note_holds())) return;
+  for (const auto& [index, child] : std::exchange(missed_forks_, {})) {
+    if (index <= core_.ballot().fresh_after || hub_.tombstone(child) != nullptr) continue;
     // Only once: a blank replica is not recovered, so the terms that it has seen would be forgotten.
     core_.use_up_freshness(index);
     write_ballot();

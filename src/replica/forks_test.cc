@@ -120,6 +120,38 @@ TEST(Forks, ThatANodeMissedGoOnWhenAnotherDies) {
   }
 }
 
+TEST(Forks, ThatANodeMissedGoOnThoughTheirParentIsDissolved) {
+  Cluster cluster;
+  leave_node_3_far_behind(cluster);
+  ASSERT_TRUE(cluster.write(kGroup, 0, kChild));
+  cluster.world.run_for(1s);
+  cluster.replicas(cluster.leader(kGroup)).find(kGroup)->dissolve();
+  cluster.world.run_for(1s);
+  for (const NodeId node : {1, 2}) cluster.crash(node);
+  for (const NodeId node : {1, 2}) cluster.start(node);
+  ASSERT_TRUE(cluster.write(kChild));
+  cluster.crash(1);
+  cluster.world.heal();
+  cluster.world.run_for(10s);
+  EXPECT_TRUE(cluster.write(kChild)) << cluster.describe(kChild);
+}
+
+TEST(Forks, ThatANodeMissedGoOnThoughItsProcessHasRestarted) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write());
+  cluster.world.run_for(1s);
+  cluster.crash(3);
+  ASSERT_TRUE(cluster.write());
+  const raft::Index missed{cluster.replicas(cluster.leader(kGroup)).find(kGroup)->applied_index()};
+  cluster.start(3);
+  cluster.world.run_for(3s);  // A barrier ends its doubt of the parent.
+  cluster.rpc(1).send(host(3), Forks{kGroup, {{missed, kChild}}});
+  cluster.world.run_for(100ms);
+  const Group* child = cluster.replicas(3).find(kChild);
+  ASSERT_NE(child, nullptr);
+  EXPECT_EQ(child->trouble(), "waiting for a snapshot from a peer");
+}
+
 TEST(Forks, ThatANodeMissedGoOnThoughItsTellerHasRestarted) {
   Cluster cluster;
   leave_node_3_far_behind(cluster);

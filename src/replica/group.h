@@ -38,6 +38,8 @@ class Machine {
   // Memory that a checkpoint would free. Replication keeps the host's total within its budget.
   [[nodiscard]] virtual uint64_t unflushed_bytes() const { return 0; }
   [[nodiscard]] virtual std::optional<Claim> claim() const { return std::nullopt; }
+  // Whether it has applied all that it needs after this one of Group::overrides().
+  [[nodiscard]] virtual bool has_settled(uint64_t /*override_name*/) const { return true; }
 };
 
 // A replica's word that it had heard of no term after this one. It stands for its answer to a round of
@@ -62,7 +64,7 @@ class Group {
   [[nodiscard]] virtual std::string trouble() const = 0;
 
   // Names each life of a voter in which an operator has ended its doubts. The log may then lack entries that
-  // were once committed.
+  // were once committed. Members store the names and pass them on, until the machine has settled them.
   [[nodiscard]] virtual std::set<uint64_t> overrides() const { return {}; }
 
   // Commands are applied in the order proposed. The future is set just after this one is applied here.
@@ -104,7 +106,8 @@ class Group {
   virtual void fork(GroupId child, const std::function<std::unique_ptr<Machine>(Group&)>& make) = 0;
   // A child may yet have to be made from this group's log. Until that is over, it must keep its keys.
   [[nodiscard]] virtual bool has_dependants() const = 0;
-  // The group's work is over for good: all its replicas are deleted.
+  // The group's work is over for good: all its replicas are deleted. One without a leader may
+  // need to be told again.
   virtual void dissolve() = 0;
   // The machine met Damaged outside a call from replication.
   virtual void report_damage(const std::string& what) = 0;

@@ -163,7 +163,7 @@ bool Hub::has_unrepaired_loss() const {
 BatchNumber Hub::rewrite_own_records(BatchNumber keep_from) {
   if (own_batch_ >= keep_from) return own_batch_;
   lives.write_records();
-  for (const auto& [group, members] : tombstones_) wal.append(TombstoneRecord{group, members});
+  for (const auto& [group, record] : tombstones_) wal.append(record);
   for (const auto& [group, ballot] : blank_ballots_) wal.append(BallotRecord{group, ballot});
   return own_batch_ = wal.open_batch();
 }
@@ -229,7 +229,7 @@ Replica& Hub::find_or_add(GroupId group) {
 
 const Membership* Hub::tombstone(GroupId group) const {
   const auto found = tombstones_.find(group);
-  return found == tombstones_.end() ? nullptr : &found->second;
+  return found == tombstones_.end() ? nullptr : &found->second.members;
 }
 
 void Hub::revive(GroupId group) {
@@ -256,7 +256,7 @@ void Hub::receive(HostId from, const RaftMessage& message) {
   if (replica == nullptr || replica->core().blank()) {
     const Membership* gone = tombstone(message.group);
     if (gone != nullptr && message.members_version <= gone->version) {
-      return rpc.send(from, Roster{message.group, *gone});
+      return tell_of_tombstone(from, message.group);
     }
     if (replica == nullptr && !std::holds_alternative<raft::Append>(body) &&
         !std::holds_alternative<raft::RequestVote>(body)) {
@@ -267,12 +267,15 @@ void Hub::receive(HostId from, const RaftMessage& message) {
   }
   // A replica in doubt may have forgotten that the group has left this candidate behind. But the candidate
   // that an operator has chosen may be all that is left.
-  if (std::holds_alternative<raft::RequestVote>(body) && (replica == nullptr || !replica->core().sound()) &&
+  if (std::holds_alternative<raft::RequestVote>(body) &&
+      (replica == nullptr || !replica->core().sound() || replica->core().blank()) &&
       enforced("outdated-candidate") && listed_after(message.group, message.claim, message.members_version) &&
       !peers.overruled(from)) {
     return;
   }
-  (replica != nullptr ? *replica : find_or_add(message.group)).receive(from, message.message);
+  if (replica == nullptr) replica = &find_or_add(message.group);
+  replica->hear_of_overrides(message.overrides);
+  replica->receive(from, message.message);
 }
 
 std::span<const GroupId> Hub::groups_with(HostId peer) const {
@@ -309,8 +312,15 @@ void Hub::receive(HostId from, const Following& following) {
 void Hub::receive(HostId from, const Inquiry& inquiry) {
   const Membership* known = committed_members(inquiry.group);
   if (known == nullptr || known->version <= inquiry.members_version) return;
-  if (tombstone(inquiry.group) == nullptr) find(inquiry.group)->tell_forks(from);
+  if (tombstone(inquiry.group) != nullptr) return tell_of_tombstone(from, inquiry.group);
+  find(inquiry.group)->tell_forks(from);
   rpc.send(from, Roster{inquiry.group, *known});
+}
+
+void Hub::tell_of_tombstone(HostId peer, GroupId group) {
+  const TombstoneRecord& record = tombstones_.at(group);
+  if (!record.forks.empty()) rpc.send(peer, Forks{group, record.forks});
+  rpc.send(peer, Roster{group, record.members});
 }
 
 void Hub::advance_soon(Replica& replica) {
@@ -362,13 +372,18 @@ void Hub::advance() {
 void Hub::remove(Replica& replica, Membership tombstone) {
   const GroupId id = replica.id();
   if (replica.core().leading()) {
-    for (const HostId host : replica.members().others(self)) rpc.send(host, Roster{id, tombstone});
+    for (const HostId host : replica.members().others(self)) {
+      replica.tell_forks(host);
+      rpc.send(host, Roster{id, tombstone});
+    }
   }
   spdlog::debug("shard {}: deleted by members v{}", id, tombstone.version);
-  Membership& kept = tombstones_[id];
-  if (tombstone.version > kept.version) kept = std::move(tombstone);
+  TombstoneRecord& kept = tombstones_.try_emplace(id, id).first->second;
+  if (tombstone.version > kept.members.version) kept.members = std::move(tombstone);
+  // No replica will be left to tell a member that has missed them.
+  if (kept.members.version == kDissolved) kept.forks.insert(replica.forks().begin(), replica.forks().end());
   blank_ballots_.erase(id);
-  wal.append(TombstoneRecord{id, kept});
+  wal.append(kept);
   wal.when_durable([files = replica.base().checkpoint] {});
   // Taken out of the map first, because the machine's destructor may look at the others.
   replicas_.extract(id);

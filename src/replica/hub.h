@@ -82,6 +82,7 @@ class Hub {
   void receive(HostId from, const Following& following);
   void receive(HostId from, const Inquiry& inquiry);
   [[nodiscard]] std::span<const GroupId> groups_with(HostId peer) const;
+  void tell_of_tombstone(HostId peer, GroupId group);
   void tell_following(HostId peer);
   void recorded(HostId peer);
   void tell_of_company();
@@ -103,7 +104,7 @@ class Hub {
   std::vector<FileHandle> recovered_files_;
   std::map<GroupId, raft::Ballot> blank_ballots_;
   std::set<GroupId> sound_when_abandoned_;
-  std::map<GroupId, Membership> tombstones_;
+  std::map<GroupId, TombstoneRecord> tombstones_;
   BatchNumber own_batch_ = 0;
   bool disk_was_empty_ = true, retiring_ = false, told_of_company_ = false;
   Fitness fitness_ = Fitness::fit;

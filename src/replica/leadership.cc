@@ -173,7 +173,11 @@ bool Replica::abdicate() {
   return true;
 }
 
-void Replica::dissolve() { learn({.version = kDissolved}); }
+void Replica::dissolve() {
+  // Its fellows' tombstones may name forks that it has missed.
+  if (core_.leader() == kNoHost && !has_inquired_) return inquire();
+  learn({.version = kDissolved});
+}
 
 void Replica::learn(const Membership& roster) {
   if (is<Leaving>() || roster.version < core_.log().members().version) return;
@@ -190,6 +194,7 @@ void Replica::learn(const Membership& roster) {
 
 void Replica::inquire() {
   newest_roster_ = 0;
+  has_inquired_ = true;
   const Membership& members = core_.log().members();
   for (const HostId host : members.others(hub_.self)) {
     if (hub_.peers.alive(host)) hub_.rpc.send(host, Inquiry{id_, members_.version});

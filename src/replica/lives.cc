@@ -9,6 +9,7 @@ namespace varde::replica {
 namespace {
 
 constexpr size_t kMostUnproven = 32;
+constexpr std::string_view kOlder = "its disk was older than what it had confirmed";
 
 // A process may be killed while it writes the note.
 template <class Note>
@@ -61,12 +62,15 @@ void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_
         "the log ends {} batches before the last that was synced: commits are missing from this disk",
         note_.durable - found.last);
     known_loss = true;
+    finding_ = kOlder;
   }
   if (last != 0 && note_.life != 0 && !same_life) {
     spdlog::warn(
         "this machine has run this node from another copy of its folder. If that was newer, and no "
         "other replica is, commits are lost");
+    if (!known_loss) finding_ = "it runs from another copy of its folder than before, which may be older";
   }
+  if (found.lossy) finding_ = "a part of its log was corrupt, and its disk may need replacing";
   const bool whole = !known_loss && same_life;
   current_.life = {current_.life.ordinal + 1, env_.random().next() | 1};
   if (whole) {
@@ -123,10 +127,12 @@ bool Lives::is_superseded(HostId peer, uint64_t run) const {
   return found != peers_.end() && run < found->second.heard.number && enforced("newest-run");
 }
 
-bool Lives::knows_another_node() const {
-  return std::ranges::any_of(peers_, [&](const auto& each) {
-    return node_of(each.first) != node_of(current_.host) && each.second.durable != Run{};
-  });
+std::set<NodeId> Lives::nodes_met() const {
+  std::set<NodeId> nodes;
+  for (const auto& [host, run] : peers_) {
+    if (node_of(host) != node_of(current_.host) && run.durable != Run{}) nodes.insert(node_of(host));
+  }
+  return nodes;
 }
 
 // A peer that has been away may remember a loss that has long been repaired. That was before the runs that
@@ -169,6 +175,7 @@ void Lives::hear(HostId from, const Ping& ping) {
   for (const std::optional<LifeSeen>& seen : {ping.your_last_life, ping.your_earlier_life}) {
     if (renewed_ || !seen || seen->life == current_.life || !lacks(*seen)) continue;
     spdlog::warn("node {} remembers more of this host than its disk does", node_of(from));
+    if (recovered_.durable > 0) finding_ = kOlder;
     renew_disk();
   }
 }

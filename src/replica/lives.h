@@ -30,6 +30,8 @@ class Lives {
   void renew_disk();
 
   [[nodiscard]] bool renewed() const { return renewed_; }
+  // What shows that this life's disk lacked something, for a person; empty if nothing does.
+  [[nodiscard]] std::string_view finding() const { return finding_; }
   [[nodiscard]] const LifeRecord& current() const { return current_; }
   // Whether the note has shown the disk to be whole at every restart since the life of that ordinal.
   [[nodiscard]] bool unbroken_since(uint64_t ordinal) const { return ordinal >= current_.unbroken_since; }
@@ -37,7 +39,8 @@ class Lives {
   [[nodiscard]] Run run_of(HostId peer) const;
   // A later run of the peer has been heard of, so this one may be of an older copy of its disk.
   [[nodiscard]] bool is_superseded(HostId peer, uint64_t run) const;
-  [[nodiscard]] bool knows_another_node() const;  // By this disk.
+  [[nodiscard]] std::set<NodeId> nodes_met() const;  // The others, by this disk.
+  [[nodiscard]] bool knows_another_node() const { return !nodes_met().empty(); }
   // Since the machine was booted, some life of this host has been in a cluster with another node.
   [[nodiscard]] bool has_had_company() const { return note_.company != 0; }
 
@@ -65,6 +68,7 @@ class Lives {
   LifeRecord current_;
   LifeSeen recovered_;  // How the disk says that the last life ended.
   bool renewed_ = false;
+  std::string_view finding_;
   Note note_;
   BatchNumber first_batch_ = 0;  // Of this life.
   std::map<HostId, PeerRun> peers_;

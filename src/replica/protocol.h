@@ -13,8 +13,9 @@ struct RaftMessage {
   GroupId group = 0;
   uint64_t members_version = 0;  // Tells a deleted replica whether it has been added again.
   raft::Message message;
-  std::optional<Claim> claim;  // With a request for a vote.
-  uint64_t run = 0;            // The number of the sender's. Zero if it does not say.
+  std::optional<Claim> claim;       // With a request for a vote.
+  uint64_t run = 0;                 // The number of the sender's. Zero if it does not say.
+  std::vector<uint64_t> overrides;  // As in Group.
   static constexpr std::tuple kAdded{Added{3, &RaftMessage::run}};
 };
 
@@ -89,6 +90,20 @@ struct RollAnswer {
   uint64_t nonce = 0;
   std::map<GroupId, uint64_t> newer;  // The versions of committed memberships.
   bool old_disk = false;              // Between the threads of one node.
+  std::set<GroupId> lacking;          // Those of `newer` of which the sender has no later copy.
+  static constexpr std::tuple kAdded{Added{3, &RollAnswer::lacking}};
+};
+
+// Before an override, to every host. The reply names the groups in which it votes by a later membership, and
+// has a later log. It needs format 3.
+struct LaterCopies {
+  static constexpr Verb kVerb = 14;
+  using Reply = std::set<GroupId>;
+  struct Copy {
+    uint64_t members_version = 0;
+    raft::EntryId last;
+  };
+  std::map<GroupId, Copy> copies;
 };
 
 // The sender's node has gone on alone from an old disk, and has stopped for good.

@@ -52,6 +52,8 @@ struct BallotRecord {
   // Recovery applies this far by itself: past its last fork, to remake the children, and past its own first
   // entry, so as not to hold up its parent.
   raft::Index replay_to{};
+  std::vector<uint64_t> overrides;  // As in Group.
+  static constexpr std::tuple kAdded{Added{3, &BallotRecord::overrides}};
 };
 
 // Replaces everything after `prev`.
@@ -80,6 +82,8 @@ struct BaseRecord {
 struct TombstoneRecord {
   GroupId group = 0;
   Membership members;
+  std::map<raft::Index, GroupId> forks;  // As in BaseRecord, if the group is dissolved.
+  static constexpr std::tuple kAdded{Added{3, &TombstoneRecord::forks}};
 };
 
 using Record = std::variant<LifeRecord, BallotRecord, EntriesRecord, BaseRecord, TombstoneRecord, PeerRecord>;

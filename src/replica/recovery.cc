@@ -40,7 +40,7 @@ void Recovery::add(Record record) {
   } else {
     auto& tombstone = std::get<TombstoneRecord>(record);
     groups.erase(tombstone.group);
-    tombstones[tombstone.group] = std::move(tombstone.members);
+    tombstones[tombstone.group] = tombstone;
   }
 }
 

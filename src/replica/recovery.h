@@ -21,7 +21,7 @@ struct Recovery {
   std::optional<LifeRecord> life;
   std::map<HostId, Run> peers;
   std::map<GroupId, Stored> groups;
-  std::map<GroupId, Membership> tombstones;
+  std::map<GroupId, TombstoneRecord> tombstones;
 };
 
 }  // namespace varde::replica

@@ -40,6 +40,7 @@ Replica::Replica(Hub& hub, Recovery::Stored& stored, BatchNumber oldest)
       applied_(stored.base->at.index),
       members_(stored.base->members),
       doubted_at_(hub.env.now()),
+      overrides_(stored.ballot.overrides),
       base_{stored.base->at, members_},
       sound_in_(stored.ballot.sound_in),
       replay_to_(stored.ballot.replay_to),
@@ -257,12 +258,14 @@ void Replica::guarded(FunctionRef<void()> call) {
 bool Replica::advance(uint64_t& budget) {
   if (core_.diverged() && !is<Leaving>()) {
     spdlog::error("shard {} discards committed entries that its leader does not have", id_);
+    ++hub_.stats.discarded;
     fate_ = Leaving{};
   }
   const auto usable = [&] { return machine_ && is<Staying>(); };
   const auto behind = [&] { return usable() && applied_ < core_.commit() && !awaiting_disk_; };
   if (checkpointing_.wanted() && parent_token_) start_checkpoint();
   release_parent();
+  trust_missed_forks();
   for (bool first = true; behind() && budget > 0; first = false) {
     const size_t bytes = core_.log().at(applied_ + 1).data.size();
     if (!first && bytes > std::max(budget, kCostOfAnEntry)) break;  // It begins the next turn.
@@ -270,6 +273,7 @@ bool Replica::advance(uint64_t& budget) {
     guarded([&] { apply_next(/*patiently=*/true); });
   }
   if (usable()) machine_->caught_up();
+  forget_settled_overrides();
   if (!(usable() && serving())) stop_leading();
   if (usable() && tenure() == nullptr && core_.leading() && applied_ >= core_.term_start()) start_leading();
   if (is<Repairing>() && machine_) drop_machine();
@@ -337,6 +341,7 @@ void Replica::start_leading() {
   VARDE_CHECK(std::holds_alternative<Applying>(phase_) && core_.sound());
   phase_ = Leading{core_.term()};
   ++hub_.stats.elections;
+  hear_of_overrides(overruled_voters());  // Before format 3, only their pings tell.
   guarded([&] { machine_->lead(); });
 }
 
@@ -380,8 +385,12 @@ void Replica::check_invariants() const {
 
 void Replica::send(HostId to, uint64_t members_version, uint64_t run, raft::Message message) {
   const bool campaigns = std::holds_alternative<raft::RequestVote>(message.body);
-  hub_.rpc.send(to, RaftMessage{id_, members_version, std::move(message), campaigns ? claim() : std::nullopt,
-                                hub_.rpc.cluster_format() >= 3 ? run : 0});
+  RaftMessage sent{id_, members_version, std::move(message), campaigns ? claim() : std::nullopt};
+  if (hub_.rpc.cluster_format() >= 3) {
+    sent.run = run;
+    sent.overrides = overrides_;
+  }
+  hub_.rpc.send(to, sent);
 }
 
 void Replica::flush() {

@@ -60,6 +60,7 @@ class Replica final : public Group {
   [[nodiscard]] const raft::Core& core() const { return core_; }
   [[nodiscard]] Machine* machine() const { return machine_.get(); }
   void receive(HostId from, const raft::Message& message);
+  void hear_of_overrides(const std::vector<uint64_t>& names);
   void peer_changed(HostId peer);
   void tick();
   void slow_tick();
@@ -85,7 +86,9 @@ class Replica final : public Group {
   [[nodiscard]] std::optional<Claim> claim() const;
   bool trust();     // False if it was not in doubt.
   bool overrule();  // For an operator. False if it was not waiting, or must go on waiting.
+  void set_outranked(bool outranked) { core_.set_outranked(outranked); }
   void hear_of_growth(uint64_t version) { grown_to_ = std::max(grown_to_, version); }
+  [[nodiscard]] bool has_been_outgrown() const { return grown_to_ > core_.log().members().version; }
   void distrust();  // What it has promised may since have been promised otherwise.
   [[nodiscard]] bool revived() const { return revived_; }
   void hear_of_rival(HostId teller, uint64_t version);
@@ -100,6 +103,7 @@ class Replica final : public Group {
   void inquire();
   // For a host that is about to skip them, by a snapshot or by its removal.
   void tell_forks(HostId host) const;
+  [[nodiscard]] const std::map<raft::Index, GroupId>& forks() const { return forks_; }
   void learn(const Forks& forks);
   // The tombstone, once the replica may be destroyed.
   [[nodiscard]] const Membership* removed() const;
@@ -160,10 +164,16 @@ class Replica final : public Group {
   void account();
   void send(HostId to, uint64_t members_version, uint64_t run, raft::Message message);
 
+  // directory.cc
+  [[nodiscard]] std::vector<uint64_t> overruled_voters() const;  // The names of their lives.
+  void forget_settled_overrides();
+
   // doubt.cc
   void weigh_doubt();
   [[nodiscard]] bool note_covers() const;
+  [[nodiscard]] bool note_holds() const;
   [[nodiscard]] bool note_suffices() const;
+  [[nodiscard]] bool is_absent(HostId voter) const;
   [[nodiscard]] bool must_listen() const;
   void check_for_a_rival(Leading& leading);
   [[nodiscard]] bool run_is_known() const;
@@ -182,6 +192,7 @@ class Replica final : public Group {
   void inherit(Replica& parent, const std::function<std::unique_ptr<Machine>(Group&)>& make);
   [[nodiscard]] bool has_committed() const { return core_.commit() > raft::kGenesis.index; }
   void release_parent();
+  void trust_missed_forks();
   void remember_fork(raft::Index index, GroupId child);
 
   // leadership.cc
@@ -199,11 +210,14 @@ class Replica final : public Group {
   Membership members_;          // As of applied_.
   Standing standing_;
   Instant heard_at_, doubted_at_;
-  bool revived_ = false;         // It was in doubt in this life with no note to speak for it.
-  uint64_t rival_version_ = 0;   // Of a committed membership that a node outside this one has shown.
+  bool revived_ = false;        // It was in doubt in this life with no note to speak for it.
+  uint64_t rival_version_ = 0;  // Of a committed membership that a node outside this one has shown.
+  bool has_inquired_ = false;
   uint64_t newest_roster_ = 0;   // That it has followed since it last inquired.
   uint64_t newest_version_ = 0;  // Of a committed membership that it has heard of.
-  uint64_t grown_to_ = 0;        // The same, by the word of another node alone.
+  uint64_t grown_to_ = 0;        // The same, of one that has another node, or by another node's word.
+  uint64_t given_up_ = 0;        // The newest that was known when an operator overruled it as a lone voter.
+  std::vector<uint64_t> overrides_;
   Phase phase_;
   Fate fate_;
 
@@ -222,7 +236,8 @@ class Replica final : public Group {
   // neither checkpoints, installs a snapshot, changes its voters nor goes.
   std::shared_ptr<Done> dependants_ = std::make_shared<Done>(), parent_token_;
   std::optional<Instant> forked_at_;
-  std::map<raft::Index, GroupId> forks_;  // The latest that it has applied or heard of.
+  std::map<raft::Index, GroupId> forks_;         // The latest that it has applied or heard of.
+  std::map<raft::Index, GroupId> missed_forks_;  // Those heard of, until it is sound.
   bool is_new_here_;  // Neither the disk nor a tombstone knew of the group when this replica was made.
 
   std::shared_ptr<Done> lifetime_ = std::make_shared<Done>();

@@ -1,6 +1,9 @@
 #include "replica/replicas.h"
 
+#include <fmt/format.h>
+
 #include "replica/hub.h"
+#include "replica/survivors.h"
 
 namespace varde {
 namespace {
@@ -11,7 +14,9 @@ constexpr Duration kRetirePoll = 10ms;
 }  // namespace
 
 Replicas::Replicas(Rpc& rpc, FilePool& files, ReplicaOptions options, Factory factory)
-    : hub_(std::make_unique<replica::Hub>(rpc, files, std::move(options), std::move(factory))) {}
+    : hub_(std::make_unique<replica::Hub>(rpc, files, std::move(options), std::move(factory))) {
+  replica::serve_survivors(*hub_);
+}
 
 Replicas::~Replicas() = default;
 
@@ -20,6 +25,19 @@ Status Replicas::recover() { return hub_->recover(); }
 bool Replicas::disk_was_empty() const { return hub_->disk_was_empty(); }
 
 const std::string& Replicas::divergence() const { return hub_->solitude.divergence(); }
+
+void Replicas::diverge(std::string why) { hub_->solitude.diverge(std::move(why)); }
+
+std::string Replicas::warning() const {
+  std::vector<std::string> findings;
+  if (!hub_->lives.finding().empty()) findings.emplace_back(hub_->lives.finding());
+  if (hub_->stats.damaged > 0)
+    findings.emplace_back("its disk has returned errors or bad blocks, and may need replacing");
+  if (hub_->stats.discarded > 0)
+    findings.emplace_back("it has discarded commits that the other replicas had lost");
+  if (!hub_->solitude.report().empty()) findings.push_back("it has heard that " + hub_->solitude.report());
+  return fmt::to_string(fmt::join(findings, "; "));
+}
 
 void Replicas::note_company(HostId peer) { hub_->lives.note_company(peer); }
 
@@ -62,7 +80,10 @@ Vitals& Replicas::vitals() { return hub_->vitals; }
 ReplicaStats Replicas::stats() const {
   ReplicaStats stats = hub_->stats;
   stats.replicas = hub_->replicas().size();
-  for (const auto& [id, replica] : hub_->replicas()) stats.leading += replica->core().leading() ? 1 : 0;
+  for (const auto& [id, replica] : hub_->replicas()) {
+    stats.leading += replica->core().leading() ? 1 : 0;
+    stats.unproven += (replica->revived() || replica->core().blank()) && !replica->core().sound() ? 1 : 0;
+  }
   stats.log_bytes = hub_->wal.disk_bytes();
   stats.silences = hub_->peers.silences();
   stats.log_memory_bytes = hub_->budget.log_memory_bytes();
@@ -83,6 +104,14 @@ Task<> Replicas::retire() {
     if (busy) co_await sleep(hub_->env, kRetirePoll);
   }
   hub_->wal.seal();
+}
+
+Task<Result<uint64_t>> Replicas::overrule() {
+  while (hub_->solitude.awaits_calls()) co_await sleep(hub_->env, replica::Peers::kTick);
+  co_await replica::defer_to_later_survivors(*hub_);
+  const uint64_t trusted = trust_disk();
+  for (const auto& [id, replica] : hub_->replicas()) CO_TRY(hub_->solitude.check_override(*replica));
+  co_return trusted;
 }
 
 size_t Replicas::trust_disk() {

@@ -46,8 +46,9 @@ struct ReplicaOptions {
 // Since this host started.
 struct ReplicaStats {
   uint64_t replicas = 0, leading = 0, log_bytes = 0, log_memory_bytes = 0;  // These four are as of now.
+  uint64_t unproven = 0;  // Likewise: replicas in doubt for which no note speaks.
   uint64_t proposals = 0, log_syncs = 0, elections = 0, checkpoints = 0;
-  uint64_t snapshots_sent = 0, snapshots_installed = 0, damaged = 0, silences = 0;
+  uint64_t snapshots_sent = 0, snapshots_installed = 0, damaged = 0, silences = 0, discarded = 0;
 };
 
 class Replicas {
@@ -80,6 +81,9 @@ class Replicas {
   [[nodiscard]] std::string trouble() const;
   // Why this host must serve nobody, for a person; empty unless it has gone on alone from an old disk.
   [[nodiscard]] const std::string& divergence() const;
+  void diverge(std::string why);  // This host's disk is known to hold another history than its cluster's.
+  // What this life has found wrong with the disk, or with a peer's, for a person; empty if nothing.
+  [[nodiscard]] std::string warning() const;
   // A node without data has asked to join, which shows that it knows of no other cluster.
   void meet_newcomer();
   // The peer serves this host's cluster, though they may share no group.
@@ -96,6 +100,9 @@ class Replicas {
   // The operator's word that this disk was not rolled back, or that the loss is accepted: replicas that
   // wait under the restart rule take part again with what they have. Returns how many did.
   size_t trust_disk();
+  // The same, after a few seconds at most of looking for later copies than this host's. Fails if it passes
+  // over a lone voter, whose copy would replace those.
+  Task<Result<uint64_t>> overrule();
 
  private:
   std::unique_ptr<replica::Hub> hub_;

@@ -10,6 +10,7 @@ namespace {
 
 // A cluster that misses a host calls several times in this span.
 constexpr Duration kListeningTime = 2s;
+constexpr Duration kReportTime = 5s;
 constexpr const char* kDivergedMark = "diverged";
 constexpr std::string_view kAdvice =
     "What it has accepted since is only in its data folder: see \"A node has diverged\" in operations.md";
@@ -33,11 +34,11 @@ bool Solitude::is_outsider(HostId host) const { return node_of(host) != node_of(
 void Solitude::start() {
   started_at_ = hub_.env.now();
   // A cluster that has shrunk to one node again has nobody to wait for.
+  const Directory* directory = hub_.options.directory;
   has_shrunk_ =
-      hub_.lives.knows_another_node() && std::ranges::none_of(hub_.replicas(), [&](const auto& each) {
-        return std::ranges::any_of(each.second->core().log().members().others(hub_.self),
-                                   [&](HostId host) { return is_outsider(host); });
-      });
+      directory != nullptr && hub_.lives.knows_another_node() &&
+      std::ranges::all_of(hub_.lives.nodes_met(), [&](NodeId node) { return directory->is_removed(node); });
+  awaits_peers_ = hub_.options.awaits_peers && !(has_shrunk_ && directory->awaits_only_the_removed());
   if (std::ranges::any_of(hub_.replicas(), [](const auto& each) { return each.second->lone(); })) {
     begin_screening();
   } else if (std::ranges::any_of(hub_.replicas(), [](const auto& each) { return each.second->revived(); })) {
@@ -128,10 +129,11 @@ void Solitude::tick() {
     listening_ = false;
     hub_.reconsider_doubts();
   }
-  if (phase_ != Phase::asking) return;
+  // An override waits for the nodes that an old disk has only now been told of.
+  if (phase_ != Phase::asking && !old_disk_) return;
   const RollCall call = roll_call();
   if (call.groups.empty()) {
-    phase_ = Phase::unasked;
+    if (phase_ == Phase::asking) phase_ = Phase::unasked;
     return;
   }
   for (const HostId host : unanswered()) hub_.rpc.send(host, call);
@@ -140,18 +142,45 @@ void Solitude::tick() {
 
 void Solitude::meet_newcomer() {
   if (lane_of(hub_.self) != 0) return hub_.rpc.send(host_id(node_of(hub_.self), 0), Newcomer{});
-  met_newcomer_ = true;
+  awaits_peers_ = false;
 }
 
 bool Solitude::needs_company() const {
   return lane_of(hub_.self) == 0 &&
-         (hub_.lives.has_had_company() || (hub_.options.node.has_grown && !has_shrunk_) ||
-          (hub_.options.awaits_peers && !met_newcomer_));
+         (hub_.lives.has_had_company() || (hub_.options.node.has_grown && !has_shrunk_) || awaits_peers_);
+}
+
+bool Solitude::has_heard_an_outsider() const {
+  return std::ranges::any_of(answered_, [&](HostId host) { return is_outsider(host); });
+}
+
+Status Solitude::check_override(const Replica& replica) const {
+  if (!replica.lone() || replica.core().sound()) return Done{};
+  const auto refuse = [](const std::string& advice) {
+    return fail(Errc::conflict, "this copy is from before the cluster grew, and may replace no later one: {}",
+                advice);
+  };
+  if (const auto holder = holders_.find(replica.id()); holder != holders_.end())
+    return refuse(fmt::format("node {} has one, and the nodes that are down can repair it", holder->second));
+  if (replica.has_been_outgrown()) {
+    const std::optional<Membership> listed =
+        hub_.listed_after(replica.id(), replica.claim(), replica.core().log().members().version);
+    const auto has_answered = [&](HostId host) { return !is_outsider(host) || answered_.contains(host); };
+    if (listed && std::ranges::all_of(listed->voters, has_answered) &&
+        std::ranges::all_of(unanswered(), has_answered))
+      return Done{};
+    return refuse("start the other nodes, with --replace if their disks are gone");
+  }
+  // The mark is made only once the disk has a record of another node.
+  if (lane_of(hub_.self) == 0 && hub_.options.node.has_grown && !hub_.lives.knows_another_node() &&
+      !has_heard_an_outsider())
+    return refuse("start the other nodes. If all their disks are gone, see \"Failures\" in operations.md");
+  return Done{};
 }
 
 void Solitude::consider() {
   if (phase_ != Phase::asking || !unanswered().empty()) return;
-  const bool heard = std::ranges::any_of(answered_, [&](HostId host) { return is_outsider(host); });
+  const bool heard = has_heard_an_outsider();
   // A stranger may know as little as this disk does, so those who know better get their time to call.
   const Directory* directory = hub_.options.directory;
   const bool acquainted = directory != nullptr && !directory->acquaintances().empty();
@@ -168,7 +197,10 @@ std::string Solitude::waiting_for() const {
   for (const HostId host : unanswered()) {
     if (is_outsider(host)) nodes.insert(node_of(host));
   }
-  return nodes.empty() ? "another node to call" : fmt::format("node {}", fmt::join(nodes, ", node "));
+  if (!nodes.empty()) return fmt::format("node {}", fmt::join(nodes, ", node "));
+  return awaits_peers_ && has_shrunk_
+             ? "a node of --join to call (leave that out if this is the only one left)"
+             : "another node to call";
 }
 
 void Solitude::receive(HostId from, const RollCall& call) {
@@ -179,11 +211,16 @@ void Solitude::receive(HostId from, const RollCall& call) {
   }
   for (const auto& [group, version, claim] : call.groups) {
     const Membership* known = hub_.committed_members(group);
-    if (known != nullptr && known->version > version) {
+    const bool is_later = known != nullptr && known->version > version;
+    if (is_later) {
       answer.newer[group] = known->version;
     } else if (const std::optional<Membership> listed = hub_.listed_after(group, claim, version)) {
       answer.newer[group] = listed->version;
+    } else {
+      continue;
     }
+    if ((!is_later || hub_.tombstone(group) != nullptr) && hub_.rpc.cluster_format() >= 3)
+      answer.lacking.insert(group);
   }
   hub_.rpc.send(from, answer);
 }
@@ -203,7 +240,10 @@ void Solitude::receive(HostId from, const RollAnswer& answer) {
   for (const auto& [group, version] : answer.newer) {
     Replica* replica = hub_.find(group);
     if (replica == nullptr) continue;
-    if (version != kDissolved && is_outsider(from)) replica->hear_of_growth(version);
+    if (version != kDissolved && is_outsider(from)) {
+      replica->hear_of_growth(version);
+      if (!answer.lacking.contains(group)) holders_[group] = node_of(from);
+    }
     replica->hear_of(version);
   }
   answered_.insert(from);
@@ -212,7 +252,6 @@ void Solitude::receive(HostId from, const RollAnswer& answer) {
 
 void Solitude::refute(const Replica& replica) {
   if (!replica.core().sound()) return know_disk_is_old();
-  if (hub_.peers.overruled(hub_.self)) return;
   diverge(
       fmt::format("node {} was started from an old copy of its disk, and went on alone", node_of(hub_.self)));
 }
@@ -231,7 +270,11 @@ void Solitude::know_disk_is_old() {
 void Solitude::receive(HostId from, const Diverged& diverged) {
   if (!is_outsider(from)) return diverge(diverged.why);
   if (reported_.insert(from).second) spdlog::error("{}", diverged.why);
+  report_ = diverged.why;
+  reported_at_ = hub_.env.now();
 }
+
+std::string Solitude::report() const { return hub_.env.now() < reported_at_ + kReportTime ? report_ : ""; }
 
 void Solitude::diverge(std::string why) {
   if (!divergence_.empty()) return;

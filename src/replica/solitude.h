@@ -23,6 +23,8 @@ class Solitude {
   void tick();
   void meet_newcomer();
   void overrule() { finish(); }
+  // A lone voter needs no vote, so an override could put its copy over sound ones. Fails if that may happen.
+  [[nodiscard]] Status check_override(const Replica& replica) const;
   // The replica is its group's only voter, and yet a later membership has been committed.
   void refute(const Replica& replica);
 
@@ -31,9 +33,12 @@ class Solitude {
   // The host has only just started, and a cluster that misses it may not yet have called.
   [[nodiscard]] bool listening() const { return listening_; }
   [[nodiscard]] bool cleared() const { return phase_ == Phase::cleared; }
+  [[nodiscard]] bool awaits_calls() const { return listening_ && phase_ == Phase::asking; }
   [[nodiscard]] std::string waiting_for() const;
   // Empty unless the host has gone on alone from an old disk. It then takes no further part in anything.
   [[nodiscard]] const std::string& divergence() const { return divergence_; }
+  // The same of a peer, for as long as that keeps saying so.
+  [[nodiscard]] std::string report() const;
 
  private:
   enum class Phase : uint8_t { unasked, asking, cleared };
@@ -50,6 +55,7 @@ class Solitude {
   [[nodiscard]] std::set<HostId> unanswered() const;
   [[nodiscard]] bool is_outsider(HostId host) const;
   [[nodiscard]] bool needs_company() const;
+  [[nodiscard]] bool has_heard_an_outsider() const;
   void consider();
   void finish();
   void know_disk_is_old();
@@ -62,8 +68,10 @@ class Solitude {
   bool listening_ = true, has_shrunk_ = false;
   std::set<HostId> callers_, told_;  // Of the revived groups: to be asked in the next tick, and done.
   std::set<HostId> met_, answered_, reported_;
-  bool met_newcomer_ = false, old_disk_ = false, marked_ = false;
-  std::string divergence_;
+  std::map<GroupId, NodeId> holders_;  // Of later copies than the lone voters here.
+  bool awaits_peers_ = false, old_disk_ = false, marked_ = false;
+  std::string divergence_, report_;
+  Instant reported_at_;
 };
 
 }  // namespace varde::replica

@@ -17,7 +17,7 @@ void Replica::write_ballot() {
   VARDE_CHECK(before.term < core_.term() || before.vote == kNoHost || before.vote == core_.ballot().vote);
   if (core_.sound()) sound_in_ = hub_.lives.current().life.ordinal;
   if (core_.blank() && core_.ballot().vote != kNoHost) hub_.keep_blank_ballot(id_, core_.ballot());
-  hub_.wal.append(BallotRecord{id_, core_.ballot(), sound_in_, replay_to_});
+  hub_.wal.append(BallotRecord{id_, core_.ballot(), sound_in_, replay_to_, overrides_});
 }
 
 void Replica::write_entries(raft::Index first) {

@@ -69,13 +69,16 @@ class Node {
   std::deque<Running> lanes_;
   size_t next_lane_ = 0;
   HttpLanes http_{std::vector<HttpServer*>(setup_.lane_folders.size())};
-  std::atomic<bool> expelled_ = false;
+  std::atomic<bool> expelled_ = false, left_ = false;
   std::atomic<size_t> stopped_lanes_ = 0;
   std::optional<Scope> http_port_{std::in_place};
   Scope tasks_;
 };
 
 Status Node::start() {
+  setup_.peers.leave = [this] {
+    if (!left_.exchange(true) && !http_.stopping) kill(getpid(), SIGQUIT);
+  };
   setup_.peers.expelled = [this] {
     if (expelled_.exchange(true)) return;
     spdlog::error(
@@ -83,7 +86,7 @@ Status Node::start() {
         "member, keep its data and give it a new certificate from `varde certs`. To join again after a "
         "removal "
         "it also needs an empty data folder");
-    if (!http_.stopping) kill(getpid(), SIGQUIT);
+    setup_.peers.leave();
   };
   accepting_ = Fd(fcntl(setup_.http_socket.get(), F_DUPFD_CLOEXEC, 0));
   if (!accepting_) return system_failure("listen for", "clients");

@@ -36,6 +36,13 @@ PeerNetwork::PeerNetwork(Env& env, Loop& loop, Metrics& metrics, const PeerConte
   close_idle_links();
 }
 
+void PeerNetwork::set_address(NodeId node, const std::string& address) {
+  const std::string before = std::exchange(listed_[node], address);
+  if (const auto other = hearsay_.find(node); other != hearsay_.end() && other->second == before)
+    hearsay_.erase(other);
+  addresses_[node] = address;
+}
+
 void PeerNetwork::send(HostId to, Bytes message) {
   Peer& peer = peers_[to];
   if (node_of(to) == context_.node) {
@@ -94,8 +101,24 @@ bool PeerNetwork::bars(HostId peer, CertificateId certificate) const {
 Task<> PeerNetwork::turn_away(HostId peer, Connection connection) {
   log_refusal(fmt::format("node {} has been removed, or its certificate revoked", node_of(peer)));
   Stream stream(loop_, std::move(connection));
-  const Bytes answer = encode_hello({.cluster = context_.cluster, .from = self_, .to = peer, .barred = true});
-  if (co_await stream.write(answer, 1s) == Io::ok) co_await stream.linger(Loop::now() + 1s);
+  co_await say_barred(peer, stream);
+}
+
+Task<> PeerNetwork::say_barred(HostId peer, Stream& stream) {
+  const Bytes hello = encode_hello({.cluster = context_.cluster, .from = self_, .to = peer, .barred = true});
+  if (co_await stream.write(hello, 1s) == Io::ok) co_await stream.linger(Loop::now() + 1s);
+}
+
+void PeerNetwork::dismiss(NodeId node, const std::string& address) {
+  if (dismissing_.insert(node).second) dismissals_.spawn(call_to_dismiss(node, address));
+}
+
+Task<> PeerNetwork::call_to_dismiss(NodeId node, std::string address) {
+  if (Result<Connection> connection = co_await connect(std::move(address), resolver_of_barred_)) {
+    Stream stream(loop_, *std::move(connection));
+    if (co_await stream.handshake(Loop::now() + 1s) == Io::ok) co_await say_barred(host_id(node, 0), stream);
+  }
+  dismissing_.erase(node);
 }
 
 void PeerNetwork::greeted(const Hello& theirs) {
@@ -107,6 +130,9 @@ void PeerNetwork::greeted(const Hello& theirs) {
     moved_[node] = theirs.address;
   }
   hearsay_.erase(node);
+  // The caller may be an older process of that node, which is about to stop.
+  if (const auto listed = listed_.find(node); listed != listed_.end() && listed->second != theirs.address)
+    hearsay_[node] = listed->second;
   for (const auto& [other, address] : theirs.moved) {
     if (address != addresses_[other]) hearsay_[other] = address;
   }
@@ -139,13 +165,16 @@ Link& PeerNetwork::dialled(Link*& slot, HostId to, bool express) {
 
 Task<Result<Connection>> PeerNetwork::connect(HostId to) {
   if (const Duration pause = peers_[to].redial_at - Loop::now(); pause > 0s) co_await sleep(env_, pause);
-  const std::string address = addresses_[node_of(to)];
+  co_return co_await connect(addresses_[node_of(to)], resolver_);
+}
+
+Task<Result<Connection>> PeerNetwork::connect(std::string address, std::optional<Workers>& resolver) {
   Result<Endpoint> endpoint = Endpoint::resolve(address, false);
   if (endpoint.is(Errc::unavailable)) {
-    if (!resolver_) resolver_.emplace("resolver", 1, Priority::usual);
+    if (!resolver) resolver.emplace("resolver", 1, Priority::usual);
     const Future<Result<Endpoint>> found(env_);
     const auto result = std::make_shared<Result<Endpoint>>(endpoint);
-    resolver_->submit(
+    resolver->submit(
         loop_, [result, address] { *result = Endpoint::resolve(address); },
         [result, found] { found.set(*result); });
     endpoint = co_await found;
@@ -167,7 +196,7 @@ Task<> PeerNetwork::admit(Loop& loop, const PeerContext& context, Fd socket) {
   }
   const Result<Hello> hello = co_await read_hello(stream, context.cluster, deadline);
   if (hello.is(Errc::forbidden)) log_refusal(hello.error().detail);
-  if (!hello || hello->barred) co_return;
+  if (!hello || (hello->barred && node_of(hello->to) != context.node)) co_return;
   if (node_of(hello->to) != context.node || lane_of(hello->to) >= context.lanes.size()) {
     co_return log_refusal(fmt::format("node {} asked for lane {} of node {}", node_of(hello->from),
                                       lane_of(hello->to), node_of(hello->to)));
@@ -184,10 +213,13 @@ void PeerNetwork::adopt(const Hello& hello, Connection connection) {
     if (tasks_.size() < kMostTurnedAway) tasks_.spawn(turn_away(hello.from, std::move(connection)));
     return;
   }
+  if (hello.barred) return context_.expelled();
   Link& link = add_link(hello.from, hello.express);
   Peer& peer = peers_[hello.from];
   Link*& slot = hello.express ? peer.express : peer.main;
-  if (!slot || !slot->usable() || slot->address != hello.address) slot = &link;
+  // Whoever is at the other address would never again be answered on that link, and must dial anew.
+  if (slot && slot->usable() && slot->address != hello.address) slot->abandon();
+  if (!slot || !slot->usable()) slot = &link;
   link.accept(std::move(connection), hello);
 }
 
@@ -227,7 +259,7 @@ std::optional<Hello> await_a_call(const Fd& bound, const std::optional<Tls>& tls
     Stream stream(loop, {std::move(socket), std::move(session)});
     if (co_await stream.handshake(deadline) != Io::ok) co_return;
     const Result<Hello> hello = co_await read_hello(stream, "", deadline);
-    if (!hello) co_return;
+    if (!hello || hello->barred) co_return;
     caller = *hello;
     loop.stop();
   };

@@ -20,6 +20,7 @@ struct PeerContext {
   // requests.
   Duration grace = 5s;
   std::function<void()> expelled = [] {};  // This node is barred. Any lane may call it, and more than once.
+  std::function<void()> leave = [] {};     // The same, for any other reason to stop.
   std::vector<PeerNetwork*> lanes;
 };
 
@@ -31,9 +32,11 @@ class PeerNetwork final : public Network, Link::Owner {
   PeerNetwork(Env& env, Loop& loop, Metrics& metrics, const PeerContext& context, uint8_t lane);
 
   void listen(Receiver* receiver) override { receiver_ = receiver; }
-  void set_address(NodeId node, const std::string& address) override { addresses_[node] = address; }
+  void set_address(NodeId node, const std::string& address) override;
   void send(HostId to, Bytes message) override;
   void bar(const Barred& barred) override;
+  void dismiss(NodeId node, const std::string& address) override;
+  void leave() override { context_.leave(); }
 
   // Greets a connection to the node's peer port on `loop`, and hands it to the lane that it asks for.
   static Task<> admit(Loop& loop, const PeerContext& context, Fd socket);
@@ -55,6 +58,9 @@ class PeerNetwork final : public Network, Link::Owner {
   Link& add_link(HostId to, bool express);
   Link& dialled(Link*& slot, HostId to, bool express);
   Task<Result<Connection>> connect(HostId to);
+  Task<Result<Connection>> connect(std::string address, std::optional<Workers>& resolver);
+  Task<> call_to_dismiss(NodeId node, std::string address);
+  Task<> say_barred(HostId peer, Stream& stream);
   void adopt(const Hello& hello, Connection connection);
   Task<> turn_away(HostId peer, Connection connection);
   void flush();
@@ -69,16 +75,18 @@ class PeerNetwork final : public Network, Link::Owner {
   HostId self_;
   Receiver* receiver_ = nullptr;
   std::map<NodeId, std::string> addresses_;
+  std::map<NodeId, std::string> listed_;   // By set_address(), whereas a hello changes `addresses_` too.
   std::map<NodeId, std::string> moved_;    // As in Hello.
   std::map<NodeId, std::string> hearsay_;  // Tried in turn with the known address, while that fails.
   std::map<HostId, Peer> peers_;
   std::vector<HostId> unflushed_;
   std::atomic<size_t> inbox_bytes_ = 0;  // Sent by this node's lanes, and not yet delivered here.
-  std::optional<Workers> resolver_;
+  std::optional<Workers> resolver_, resolver_of_barred_;  // Their names may be slow to fail.
+  std::set<NodeId> dismissing_;
   std::map<Link*, std::unique_ptr<Link>> links_;
   Barred barred_;
   Timer idle_timer_;
-  Scope tasks_;
+  Scope tasks_, dismissals_;
 };
 
 // Listens at a peer port that no node serves yet, and returns the hello of the first node that calls there.

@@ -20,7 +20,7 @@ struct Hello {
   // Nodes that have lately greeted the sender from a new address. Two nodes that moved while the catalogue
   // was down could not find each other otherwise.
   std::map<NodeId, std::string> moved;
-  bool barred = false;  // In an answer: the dialler is out of the cluster for good, and no frames follow.
+  bool barred = false;  // The receiver is out of the cluster for good, and no frames follow.
 };
 
 // The magic and the version lead in every version of the protocol.

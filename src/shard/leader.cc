@@ -34,7 +34,8 @@ ShardReport Leader::report() const {
           .prepared = static_cast<uint32_t>(ledger().prepared.size()),
           .load = demand_.load(),
           .cleaned_horizon = state_.store().swept_horizon(),
-          .dead_bytes = stats.dead_bytes};
+          .dead_bytes = stats.dead_bytes,
+          .lost = ledger().lost};
 }
 
 }  // namespace varde

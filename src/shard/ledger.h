@@ -66,7 +66,8 @@ struct Ledger {
   Definitions fence;
   std::map<WorkspaceId, Signature> signatures;  // Of what has landed, until this replica has folded it.
   Restoring restoring{};
-  static constexpr std::tuple kAdded{Added{2, &Ledger::deliveries}};
+  std::vector<KeyRange> lost;  // Taken on without their rows, by this shard or one that it has absorbed.
+  static constexpr std::tuple kAdded{Added{2, &Ledger::deliveries}, Added{3, &Ledger::lost}};
 };
 
 namespace command {

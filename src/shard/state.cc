@@ -300,6 +300,7 @@ void ShardState::apply(const command::Absorb& absorb) {
   ledger_.restored_edition = std::max(ledger_.restored_edition, other.restored_edition);
   ledger_.restoring = std::max(ledger_.restoring, other.restoring);
   ledger_.absorbed.merge(other.absorbed);
+  std::ranges::copy(other.lost, std::back_inserter(ledger_.lost));
   ledger_.declined_epoch = other.declined_epoch;
   apply(command::Fence{std::move(other.fence)});
   audit_handover(ledger_);
@@ -327,7 +328,10 @@ void ShardState::apply(const command::DropCollections& drop) {
 void ShardState::apply(const command::Reclaim& reclaim) {
   VARDE_CHECK(!ledger_.frozen && ledger_.epoch < reclaim.epoch && ledger_.keys.end <= reclaim.end);
   ledger_.epoch = reclaim.epoch;
-  if (std::exchange(ledger_.keys.end, reclaim.end) != reclaim.end) ledger_.declined_epoch = 0;
+  if (const Key end = std::exchange(ledger_.keys.end, reclaim.end); end != reclaim.end) {
+    ledger_.declined_epoch = 0;
+    ledger_.lost.push_back({end, reclaim.end});
+  }
   audit(ledger_);
 }
 
@@ -347,6 +351,7 @@ ShardState ShardState::split(const command::Split& split) {
   if (!split.keeps_epoch) ++ledger_.epoch;
   Ledger upper = ledger_;
   upper.keys.begin = ledger_.keys.end = at;
+  upper.lost.clear();
   ledger_.declined_epoch = 0;
   upper.votes = take_upper(votes, at, [](const auto& vote) { return vote.first.key; });
   upper.absorbed = take_upper(ledger_.absorbed, at, [](const auto& absorbed) { return absorbed.second; });

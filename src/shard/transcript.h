@@ -27,6 +27,7 @@ class QuietCatalog : public Catalog {
   MOCK_METHOD(std::optional<Pin>, pin_of, (Pin::Kind, uint64_t), (const, override));
   MOCK_METHOD(Task<Status>, refresh, (Instant), (override));
   MOCK_METHOD(bool, has_answered, (), (const, override));
+  MOCK_METHOD(bool, has_grown, (), (const, override));
   MOCK_METHOD(bool, leading, (), (const, override));
   MOCK_METHOD(bool, has_other_hosts, (), (const, override));
   MOCK_METHOD(std::vector<HostId>, hosts, (), (const, override));

@@ -82,15 +82,15 @@ void Nemesis::destroy_a_node() {
   requests_.spawn(trust_the_survivors());
 }
 
-// A node that has just restarted, or has missed a split, may need every other replica or an operator
-// (docs/replication.md). No disk has lost anything, so trusting them all must do no harm.
+// A node whose machine has just rebooted needs every other replica, or an operator (docs/replication.md). No
+// disk has lost anything, so trusting it must do no harm. Any other node must do without.
 Task<> Nemesis::trust_the_survivors() {
   for (int round = 0; round < 3; ++round) {
     co_await cluster_.sleep(2s);
     for (NodeId id = 1; id <= cluster_.nodes(); ++id) {
-      if (!cluster_.node(id).up()) continue;
+      if (!cluster_.node(id).doubts_its_disk()) continue;
       std::ignore = co_await cluster_.send(
-          id - 1, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"), 1s);
+          id - 1, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"), 5s);
     }
   }
 }

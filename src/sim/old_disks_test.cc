@@ -226,5 +226,93 @@ TEST_F(NarrowDisksOfOne, AnImageFromBeforeTheClusterGrew) {
   EXPECT_EQ(search(1, town(0)).read.answer.size(), 1);
 }
 
+// Node 1 is down, and its whole machine is back in its days alone.
+class NarrowDisksOfAFounder : public NarrowDisksOfOne {
+ protected:
+  NarrowDisksOfAFounder() {
+    const SimNode::Image image = node(1).image();
+    for (int added = 0; added < 3; ++added) stage_.cluster.add_node();
+    world_.run_for(5s);
+    EXPECT_EQ(stage_.ask(2, {"PUT", "/cluster/nodes/4/drain"}).status / 100, 2);
+    world_.run_for(30s);
+    build_house(2);
+    world_.run_for(1s);
+    node(1).crash(Crash::power);
+    later_cache_ = machine(1).disk().image().at(kCache);
+    node(1).restore(image);
+  }
+
+  int overrule() {
+    return stage_.ask(1, check::post("/cluster/nodes/1/trust-disk", R"({"acceptLoss":true})")).status;
+  }
+  void expect_the_house() {
+    world_.heal();
+    world_.run_for(20s);
+    for (const NodeId id : {2, 3, 4}) EXPECT_EQ(search(id, town(0)).read.answer.size(), 1);
+  }
+
+  static constexpr const char* kCache = "catalog.view";
+  SimDisk::Image::mapped_type later_cache_;
+};
+
+// As after damage to its log alone.
+TEST_F(NarrowDisksOfAFounder, AnOverrideIsRefusedIfItsCacheShowsTheGrowth) {
+  SimDisk::Image image = machine(1).disk().image();
+  image[kCache] = later_cache_;
+  machine(1).disk().restore(image);
+  world_.isolate(1);
+  node(1).start();
+  EXPECT_EQ(overrule(), 409);
+  world_.run_for(10s);
+  expect_the_house();
+  EXPECT_EQ(search(1, town(0)).read.answer.size(), 1);
+}
+
+TEST_F(NarrowDisksOfAFounder, AnOverrideWaitsForTheFirstCalls) {
+  world_.isolate(1);
+  node(1).start();
+  world_.after(1200ms, [&] { world_.heal(); });
+  overrule();
+  world_.run_for(500ms);
+  try_search(1, town(0));
+  expect_the_house();
+  EXPECT_EQ(search(1, town(0)).read.answer.size(), 1);
+}
+
+TEST_F(NarrowDisksOfAFounder, AnOverrideIsRefusedIfItsMarkShowsTheGrowth) {
+  node(1).brief({.seeds = node(1).image().briefing.seeds, .has_grown = true});
+  world_.isolate(1);
+  node(1).start();
+  EXPECT_EQ(overrule(), 409);
+  expect_the_house();
+  EXPECT_EQ(search(1, town(0)).read.answer.size(), 1);
+}
+
+TEST_F(NarrowDisksOfAFounder, AnOverrideInIgnoranceReplacesNoSoundCopy) {
+  world_.isolate(1);
+  node(1).start();
+  ASSERT_EQ(overrule(), 200);
+  world_.run_for(5s);
+  expect_the_house();
+  EXPECT_TRUE(node(1).diverged());
+}
+
+TEST_F(NarrowDisksOfAFounder, AnOverrideIsObeyedOnceNoLaterCopyIsLeft) {
+  for (const NodeId id : {2, 3}) node(id).crash(Crash::power);
+  node(1).brief({.seeds = node(1).image().briefing.seeds, .awaits_peers = true});
+  node(1).start();
+  world_.run_for(10s);
+  EXPECT_EQ(overrule(), 409);
+  for (const NodeId id : {2, 3}) {
+    node(id).replace_disks();
+    stage_.cluster.introduce(id);
+    node(id).start();
+  }
+  world_.run_for(10s);
+  EXPECT_EQ(overrule(), 200);
+  world_.run_for(30s);
+  for (NodeId id = 1; id <= 4; ++id) EXPECT_EQ(stage_.search(id, town(0)).status, 200) << id;
+}
+
 }  // namespace
 }  // namespace varde::sim

@@ -1,6 +1,8 @@
 // Coming back from the loss of a majority of disks, as docs/operations.md describes it, and from lost touch.
 #include <gmock/gmock.h>
+#include <simdjson.h>
 
+#include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -28,14 +30,15 @@ class Recovery : public testing::Test {
       node(id).replace_disks();
     }
   }
+  int overrule(NodeId id) {
+    const std::string path = fmt::format("/cluster/nodes/{}/trust-disk", id);
+    return stage_.ask(id, check::post(path, R"({"acceptLoss":true})")).status;
+  }
   void start_and_overrule(const std::vector<NodeId>& nodes) {
     for (const NodeId id : nodes) node(id).start();
     world_.run_for(10s);
     for (int round = 0; round < 4; ++round) {
-      for (const NodeId id : nodes) {
-        const std::string path = fmt::format("/cluster/nodes/{}/trust-disk", id);
-        EXPECT_EQ(stage_.ask(id, check::post(path, R"({"acceptLoss":true})")).status, 200);
-      }
+      for (const NodeId id : nodes) EXPECT_EQ(overrule(id), 200);
       world_.run_for(3s);
     }
     world_.run_for(10s);
@@ -46,6 +49,18 @@ class Recovery : public testing::Test {
       ASSERT_EQ(found.status, 200) << found.body;
       EXPECT_EQ(found.document.features.size(), count) << "at node " << id;
     }
+  }
+  bool is_named_as_lost(Key key) {
+    simdjson::dom::parser parser;
+    const std::string digits = fmt::format("{:016x}", key);
+    for (const auto shard : parser.parse(stage_.ask(1, check::get("/cluster")).body)["shards"]) {
+      if (!shard["lost"].is_array()) continue;
+      for (const auto area : shard["lost"]) {
+        if (std::string_view(area["keys"].at(0)) <= digits && digits < std::string_view(area["keys"].at(1)))
+          return true;
+      }
+    }
+    return false;
   }
   int create(NodeId at, std::string_view name) {
     return stage_.ask(at, check::post("/collections", fmt::format(R"({{"id":"{}"}})", name))).status;
@@ -66,9 +81,26 @@ class Recovery : public testing::Test {
 // Nodes 1 to 3 hold everything, and node 4 only remembers.
 class RecoveryOfThree : public Recovery {
  protected:
-  RecoveryOfThree() : Recovery({.nodes = 4, .settings = {.repair_after = 24h}}) {
+  explicit RecoveryOfThree(Release release = {.format = kFormat})
+      : Recovery({.nodes = 4, .settings = {.repair_after = 24h}, .release = std::move(release)}) {
     drain(4);
     build_in_every_town();
+  }
+  // Only the cache of node 4 will have them.
+  void lose_the_lakes() {
+    node(1).crash(Crash::process);
+    ASSERT_EQ(create(4, "lakes"), 201);
+    world_.run_for(2s);
+    lose_disks({2, 3});
+  }
+  void expect_one_map(const char* of_the_lakes) {
+    ASSERT_EQ(add_point(1, "rivers"), 201);
+    stage_.cluster.add_node();  // It has no cache, and so shows the catalogue's own state.
+    world_.run_for(5s);
+    for (NodeId id = 1; id <= 5; ++id) {
+      EXPECT_THAT(count(id, "lakes"), HasSubstr(of_the_lakes)) << id;
+      EXPECT_THAT(count(id, "rivers"), HasSubstr(R"("count":1)")) << id;
+    }
   }
   void await_merges() {
     const size_t shards = stage_.cluster.shards(4).size();
@@ -117,6 +149,81 @@ TEST_F(RecoveryOfThree, ACacheThatWasAwayGivesUpTheLostCommands) {
     EXPECT_THAT(count(id, "lakes"), HasSubstr("not-found")) << id;
     EXPECT_THAT(count(id, "rivers"), HasSubstr(R"("count":1)")) << id;
   }
+}
+
+// The empty nodes make the children again from their parents' logs, as they were at their birth.
+class RecoveryAfterSplits : public Recovery, public testing::WithParamInterface<int> {
+ protected:
+  RecoveryAfterSplits() : Recovery({.nodes = 4, .settings = {.repair_after = 24h}}, GetParam()) {}
+};
+
+TEST_P(RecoveryAfterSplits, EmptyNodesDoNotOutvoteTheSurvivor) {
+  drain(4);
+  build_in_every_town();
+  node(1).crash(Crash::power);
+  lose_disks({2, 3});
+  start_and_overrule({2, 3, 1});
+  expect_houses(kTowns);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryAfterSplits, testing::Range(1, 11));
+
+// Two empty nodes are a majority of the members that node 1 knows of, and of those that node 4 does.
+TEST_F(RecoveryOfThree, ASurvivorThatMissedAMoveDefersToALaterOne) {
+  node(1).crash(Crash::process);
+  drain(4, "DELETE");
+  drain(1);
+  build_in_every_town();
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  expect_houses(size_t{2} * kTowns);
+}
+
+// The new leader waits for the paused node's cache, and so has logged nothing when they stop.
+TEST_F(RecoveryOfThree, AnOverrideOutlastsTheProcessesThatGotIt) {
+  lose_the_lakes();
+  for (const NodeId id : {1, 2, 3}) node(id).start();
+  world_.run_for(10s);
+  ASSERT_EQ(overrule(1), 200);
+  node(4).pause(true);
+  for (const NodeId id : {2, 3}) ASSERT_EQ(overrule(id), 200);
+  world_.run_for(1800ms);
+  for (const NodeId id : {1, 2, 3}) node(id).crash(Crash::process);
+  node(4).pause(false);
+  for (const NodeId id : {1, 2, 3}) node(id).start();
+  world_.run_for(20s);
+  ASSERT_EQ(create(1, "rivers"), 201);
+  expect_one_map(R"("count":0)");
+}
+
+class RecoveryInAnUpgrade : public RecoveryOfThree {
+ protected:
+  RecoveryInAnUpgrade() : RecoveryOfThree(kOldRelease) {
+    lose_the_lakes();
+    for (const NodeId id : {1, 2, 3}) node(id).install(kNewRelease);
+  }
+  void upgrade_the_last_node() {
+    if (node(4).up()) node(4).crash(Crash::process);
+    node(4).install(kNewRelease);
+    node(4).start();
+    world_.run_for(10s);
+  }
+};
+
+TEST_F(RecoveryInAnUpgrade, TheCatalogueWaitsForItsEndIfACacheIsAhead) {
+  start_and_overrule({1, 2, 3});
+  EXPECT_GE(create(1, "seas"), 500);
+  upgrade_the_last_node();
+  ASSERT_EQ(create(1, "rivers"), 201);
+  expect_one_map(R"("count":0)");
+}
+
+TEST_F(RecoveryInAnUpgrade, ACacheThatWasAwayIsReplacedAtItsEnd) {
+  node(4).crash(Crash::process);
+  start_and_overrule({1, 2, 3});
+  ASSERT_EQ(create(1, "rivers"), 201);
+  upgrade_the_last_node();
+  expect_one_map("not-found");
 }
 
 TEST_F(RecoveryOfThree, ASurvivorThatMissedSplitsServesAllItsKeys) {
@@ -204,10 +311,12 @@ TEST_P(RecoveryOfSeven, EveryKeyIsServedWithWhatTheSurvivorHeld) {
   start_and_overrule(team);
 
   for (int32_t index = 0; index < kTowns; ++index) {
-    // A shard with another surviving replica may have been merged into a lost one, and deleted for good.
+    // Any other shard may have been merged into a lost one, and deleted for good.
     const bool held = std::ranges::is_permutation(shards[index].replicas, team);
     const size_t houses = stage_.search(survivor, town(index)).document.features.size();
-    EXPECT_TRUE(houses == 1 || (houses == 0 && !held)) << "in town " << index;
+    const bool named = is_named_as_lost(key_at({town(index).west, town(index).south}));
+    EXPECT_EQ(houses, named ? 0 : 1) << "in town " << index;
+    EXPECT_FALSE(named && held) << "in town " << index;
   }
   const size_t kept = stage_.search(survivor, kValley).document.features.size();
   build_in_every_town();

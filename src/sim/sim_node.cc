@@ -57,12 +57,18 @@ uint64_t SimNode::replicas() const {
   return count;
 }
 
+bool SimNode::doubts_its_disk() const {
+  return up_ && has_rebooted_ &&
+         std::ranges::any_of(lanes_, [](const Lane& lane) { return lane.host->stats().unproven > 0; });
+}
+
 bool SimNode::diverged() {
   return std::ranges::any_of(lanes_, [](const Lane& lane) { return bool(lane.env.disk().open("diverged")); });
 }
 
 SimNode::Image SimNode::move_to_another_machine() {
   VARDE_CHECK(!up_);
+  has_rebooted_ = true;
   Image left = image();
   for (const Lane& lane : lanes_) {
     left.notes.emplace_back(lane.env.note().begin(), lane.env.note().end());
@@ -105,6 +111,7 @@ void SimNode::crash(Crash how) {
     if (how == Crash::process) reply.set(Error{Errc::outcome_unknown, "the connection closed"});
   }
   up_ = false;
+  has_rebooted_ |= how == Crash::power;
   lanes_retiring_.reset();
   ++interruptions_;
 }

@@ -42,6 +42,9 @@ class SimNode {
   [[nodiscard]] uint64_t replicas() const;
   [[nodiscard]] bool diverged();  // It has marked a disk as one that went on alone.
 
+  // Its machine has rebooted, and some replica has yet to be proved current since.
+  [[nodiscard]] bool doubts_its_disk() const;
+
   // These are for while it is down.
   Image move_to_another_machine();  // With a copy of its disks. Returns the machine that it leaves.
   void restore(const Image& image);
@@ -74,7 +77,7 @@ class SimNode {
   HostConfig config_;
   std::vector<check::Violation>& complaints_;
   std::vector<Lane> lanes_;
-  bool up_ = false;
+  bool up_ = false, has_rebooted_ = false;
   std::optional<size_t> lanes_retiring_;
   uint64_t interruptions_ = 0, requests_ = 0;
   std::map<uint64_t, Future<Result<HttpResponse>>> unanswered_;
