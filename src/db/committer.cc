@@ -192,10 +192,19 @@ Task<Result<Vote>> Committer::attempt(TxnId txn, const Parts& parts, std::option
   Result<Vote> outcome = decide(votes);
   // A silent part has voted or can be made to refuse, once it has a leader.
   if (outcome.is(Errc::outcome_unknown)) {
+    // Side by side, since the deadline may have cut short many votes, and left few round trips.
+    Scope scope;
+    Meter meter(env);
+    std::vector<std::pair<size_t, Future<Result<Vote>>>> inquiries;
     for (size_t i = 0; i < parts.size() && env.now() < deadline; ++i) {
       if (votes[i]) continue;
-      if (Result<Vote> vote = co_await router.call(VoteRequest{parts[i]->keys.begin, txn}, deadline))
-        votes[i] = std::move(vote);
+      co_await meter.pace();
+      charge(5us);
+      inquiries.emplace_back(
+          i, start(env, scope, router.call(VoteRequest{parts[i]->keys.begin, txn}, deadline)));
+    }
+    for (auto& [i, inquiry] : inquiries) {
+      if (Result<Vote> vote = co_await inquiry) votes[i] = std::move(vote);
       if (votes[i] && votes[i]->kind != Vote::Kind::accepted) break;
     }
     outcome = decide(votes);
