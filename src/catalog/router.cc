@@ -106,7 +106,9 @@ Task<> Router::watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<voi
       break;
     }
     locate(errand.key, kWatchPeriod / 2);
-    if (env_.now() < resend_at) continue;
+    // A host that answers no inquiry may be sending a long reply, which a repeat would only double.
+    if (env_.now() < resend_at || env_.now() > last_heard_[errand.asked] + 3 * kWatchPeriod + inquiry_gap_)
+      continue;
     errand.in_doubt = true;
     resend();
     patience *= 2;

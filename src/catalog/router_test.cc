@@ -101,6 +101,17 @@ TEST_F(RouterTest, ASlowRequestIsNotStartedOver) {
   EXPECT_EQ(started_, 1);
 }
 
+TEST_F(RouterTest, NorRepeatedWhileNothingComesFromItsHost) {
+  int sent = 0;
+  world_.watch = [&](HostId /*from*/, HostId /*to*/, BytesView message) {
+    sent += message.size() > 1000 ? 1 : 0;
+  };
+  nodes_[1]->env.pause(true);
+  world_.after(4s, [&] { nodes_[1]->env.pause(false); });
+  EXPECT_EQ(*call(4, {.payload = Bytes(1000, 'x')}), 1);
+  EXPECT_EQ(sent, 1);
+}
+
 TEST_F(RouterTest, AShardWithoutALeaderIsUnavailableAndSaysWhy) {
   elect(0);
   nodes_[2]->router.set_local_trouble([](GroupId /*shard*/) { return "its disk may be old"; });
@@ -114,6 +125,12 @@ TEST_F(RouterTest, TheLeadersReasonOutlivesTheLastTry) {
   work_ = 300ms;
   refusal_ = Error{Errc::outcome_unknown, "another commit is in the way"};
   EXPECT_THAT(call().error().detail, HasSubstr("another commit is in the way"));
+}
+
+TEST_F(RouterTest, ALeaderThatAnswersIsNotMissed) {
+  work_ = 300ms;
+  refusal_ = Error{Errc::outcome_unknown, "another commit is in the way"};
+  EXPECT_THAT(call().error().detail, testing::Not(HasSubstr("majority")));
 }
 
 TEST_F(RouterTest, OnlyTheFirstRequestToADeadLeaderIsInDoubt) {
