@@ -77,7 +77,7 @@ Task<Result<HttpResponse>> User::try_once(HttpRequest request, Repeat repeat) {
   const bool hasty = repeat == Repeat::always && random_.chance(0.03);
   const bool calm = recorder_.options.calm;
   const Duration timeout = hasty                         ? random_.between(100us, 5ms)
-                           : calm || random_.chance(0.1) ? kTimeout
+                           : calm || random_.chance(0.1) ? kTimeout + recorder_.options.time_for_shards
                                                          : random_.between(200ms, 1500ms);
   const std::string summary = request.method + " " + request.target;
   const Duration sent = gateway.now();
@@ -140,7 +140,8 @@ Task<Reply> User::insist(HttpRequest request, std::vector<int> expected, Repeat 
       break;
     }
     reply.in_doubt |= response.is(Errc::outcome_unknown);
-    if (gateway.now() - reply.call.sent > (recorder_.options.calm ? kTimeout : patience) ||
+    if (gateway.now() - reply.call.sent >
+            (recorder_.options.calm ? kTimeout : patience) + recorder_.options.time_for_shards ||
         (reply.in_doubt && repeat != Repeat::always))
       co_return reply;
     co_await gateway.sleep(

@@ -10,6 +10,8 @@
 #include "check/inspector.h"
 #include "check/workload.h"
 #include "cli/commands.h"
+#include "client/client.h"
+#include "env/promises.h"
 
 namespace varde {
 namespace {
@@ -32,7 +34,16 @@ Task<Done> wait_for_the_end(check::Gateway& gateway, Duration end) {
   co_return Done{};
 }
 
+Duration time_for_all_shards(const std::vector<std::string>& urls) {
+  boost::asio::io_context io(1);
+  Client client(io, {.urls = urls});
+  if (!block_on(io, client.refresh())) return 0s;
+  const size_t beyond = std::max(client.map().shards.size(), kOrdinaryShards) - kOrdinaryShards;
+  return std::min<Duration>(kTimePerShard * static_cast<int64_t>(beyond), kMostTimeForShards);
+}
+
 Result<check::History> record(CheckOptions options) {
+  if (!options.workload.confined) options.workload.time_for_shards = time_for_all_shards(options.urls);
   options.workload.think_time = std::chrono::duration_cast<Duration>(options.think_ms * 1ms);
   check::HttpGateway gateway(options.urls);
   check::Workload workload(gateway, options.workload);
