@@ -14,6 +14,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Retry keys on every route](keyed-requests.md)
 - [Commits on hundreds of shards](wide-commits.md)
 - [Huge commits](huge-commits.md)
+- [Trying again what was seen once](unexplained.md)
 - [Workspaces](workspaces.md)
 - [The horizon trails the slowest clock](slow-clocks.md)
 - [The parts of a leader](leader-parts.md)

@@ -7,7 +7,9 @@
 - **Fix.** `time_for_shards` adds 20 ms for each shard beyond 256, up to 100 s, to searches, counts, feeds, summaries, schemas, pins, openings, transactions with receipts, listings of conflicts,
   rebases and commits of workspaces. The router still looks for a leader for only 8 s, so a lost majority is told as soon as before. A page ends after 8 s if it can, and otherwise goes on. For GDAL and QGIS the node
   follows empty pages. An error names a majority only if its leader has not answered lately, for the catalogue too.
-- **Tests.** `WideRequests.*` and `LongReads.GdalIsGivenNoEmptyPageBeforeTheLast`. The wording of the errors has none.
+- **Tests.** `WideRequests.*`, `LongReads.GdalIsGivenNoEmptyPageBeforeTheLast` and `RouterTest.ALeaderThatAnswersIsNotMissed`. The catalogue's wording has none.
+  On 24 nodes with about 24,000 shards, `varde check --calm --seconds 60` without `--confined` then found that every promise held, in 2,748 requests. It had first to be given the longer time too.
+  On six nodes, with 12,000 replicas to a thread, the same load saturated the nodes and cost leaderships.
 - **Cost.** Such a request may take 110 s, and one that is contended waits longer for its 429. The Python client waits 120 s for a node that passes its health check, instead of 12.
 - **What failed.** More time alone was not enough for the search by distance, whose last rounds were narrow. Once late, it asks full waves.
 - **Left.** A count whose filter takes longer than that still gets 503. A change without an `Idempotency-Key` keeps its 8 s, and all votes of a commit must come within 3 s.
