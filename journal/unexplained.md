@@ -12,7 +12,7 @@ All runs are of real processes on one 32-core machine, which others kept at a lo
 | Rolling restarts stall the C++ client | `scripts/bench/rolling_restart.py --features 300k --seconds 120`: three nodes on two cores at 4,000 a second, and on one core at 3,000 | See below |
 
 **Nodes counted as down.** A new leader of the catalogue has heard nobody. It showed 0 nodes as up, then 54, and all 133 that it could reach after 5 s. After each cut had healed, all 200 were up within 3 to 8 s.
-That would explain 81 of 981, if the leader had just changed there. No operation failed. Placement waits for the grace period whatever the status says, so only the status is wrong.
+That would explain 81 of 981, if the leader had just changed there. No operation failed. Placement waits for the grace period whatever the status says, so only the status was wrong. It now says of such a node that the catalogue has yet to hear from it.
 
 **Rolling restarts.** With room to spare, 19 rounds failed none of 479,573 operations, and the slowest search or fix took 1.5 s. Saturated, the nodes completed 2,769 of the 3,000 a second, so the client's queue grew, and the slowest took 45 s.
 One operation [failed](bugs/patience-spent-in-the-queue.md), and none with 504. The client keeps as few as two requests under way to a node that takes over 80 ms, so a backlog drains slowly. That was left as it is.
