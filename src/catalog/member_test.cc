@@ -58,6 +58,17 @@ TEST_F(TestCluster, AHostWithThousandsOfChangesUnderWayIsSentWhatItLacksOnce) {
   EXPECT_LT(bytes / kPins, 3000);
 }
 
+TEST_F(TestCluster, ANewLeaderSaysOfASilentNodeThatItHasYetToHearFromIt) {
+  found(6);
+  world_.run_for(5s);
+  nodes_[6]->env.pause(true);
+  crash(node_of(status().catalog_leader));
+  EXPECT_TRUE(within(10s, [](const ClusterStatus& now) {
+    return !now.nodes.back().up && now.nodes.back().trouble == "the catalogue has yet to hear from it";
+  }));
+  EXPECT_TRUE(within(10s, [](const ClusterStatus& now) { return now.nodes.back().trouble.empty(); }));
+}
+
 TEST_F(TestCluster, ACommandTakesEffectOnceOnANetworkThatLosesAndRepeats) {
   found(5);
   world_.run_for(2s);
