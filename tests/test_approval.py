@@ -351,3 +351,23 @@ def test_history_names_no_approver_for_a_write_that_was_not_shown(staff, history
     assert approvers_of(saved) == []
     assert approvers_of(changed) == ["ola"]
     assert staff.kari.get(f"/commits/{commit}")["approvers"] == ["ola"]
+
+
+def test_a_revert_of_a_spelling_names_its_approver(staff):
+    deeds = staff.kari.collection()
+    (id,) = staff.kari.add(deeds, point(1, 1, a=None))
+    commit = staff.kari.commit(update(deeds, id, a=None))["commit"]
+    undo = staff.kari.visit(Service("/" + staff.kari.post(f"/commits/{commit}/revert", {}, 201)["id"]))
+    undo.call("PATCH", "", 200, json={"reviewers": ["ola"]})
+    ola = staff.ola.visit(undo)
+    ola.post("/approval", {"shown": ola.get("/changes")["shown"]})
+    undo.post("/commit")
+    assert staff.kari.get(f"/collections/{deeds}/items/{id}/history")["versions"][0]["approver"] == "ola"
+
+
+def test_a_name_that_was_made_and_deleted_needs_no_approval(staff):
+    deeds, edit = staff.kari.collection(ids="client", requireApproval=True), staff.kari.workspace()
+    edit.add(deeds, point(1, 1) | {"id": "a"})
+    edit.commit(delete(deeds, "a"))
+    edit.post("/commit")
+    assert staff.kari.ids(deeds) == []

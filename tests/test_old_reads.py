@@ -5,13 +5,18 @@ from datetime import UTC, datetime
 
 import pytest
 from cluster import wait_until
-from history_helpers import outlast_window
-from service import Service, delete, insert, next_link, point, update
+from history_helpers import old_versions, outlast_window
+from service import Service, delete, insert, line, next_link, point, update
 
 
 @pytest.fixture
 def own(make_cluster):
     return Service(make_cluster(nodes=1, recent_window="6s").url)
+
+
+def key_at(*position):
+    x, y = (2**30 + degrees * 2**21 for degrees in position)
+    return f"{sum((x >> i & 1) << 2 * i | (y >> i & 1) << 2 * i + 1 for i in range(31)):016x}"
 
 
 def horizon(live):
@@ -109,3 +114,28 @@ def test_an_old_receipt_names_what_its_answer_gained(own, harmless, gained):
         refusal = own.commit(update(wells, new[0], depth=3), reads=[receipt], status=409)
         assert sorted(conflict["id"] for conflict in refusal["conflicts"]) == sorted(new)
         assert not refusal.get("incomplete")
+
+
+def test_a_long_search_of_a_workspace_finds_a_large_feature_that_it_moved(make_cluster):
+    live = Service(make_cluster(nodes=1, recent_window="4s", shard_features=150).url)
+    water = live.collection()
+    live.call("POST", "/cluster/splits", 204, json={"keys": [key_at(12, 60), key_at(16, 60)]})
+    west = live.add(water, *(point(10.1 + n / 1000, 60.1) for n in range(120)))
+    live.add(water, *(point((14.1 if n < 40 else 15.5) + n / 1000, 60.1) for n in range(120)))
+
+    def course(x):
+        return line(*((x + n / 100_003, 60.5 + n * n % 997 / 1_000_003) for n in range(6000)))
+
+    (river,) = live.add(water, course(10.5))
+    edit = live.workspace()
+    edit.commit({**update(water, river), "patch": {"geometry": course(14.5)["geometry"]}})
+    pages = [edit.search(water, bbox="14,60,15,61", limit=1, track="false")]
+    edit.commit(update(water, river, name="Glomma"))
+    for n in range(5):  # Work for the clean-up.
+        live.commit(*(update(water, id, n=n) for id in west))
+    while next_link(pages[-1]):
+        if old_versions(live) >= len(west) or len(pages) < 10:
+            time.sleep(0.5)
+        pages.append(live.get(next_link(pages[-1])))
+    ids = [one["id"] for page in pages for one in page["features"]]
+    assert (len(ids), ids[-1]) == (41, river)

@@ -5,4 +5,4 @@
 - **Cause:** A feature with neither a base nor an image lost its edit, and the edit is what a review compares.
 - **Fix:** From format 3 the edit stays if anyone could take the id. Any answer to the clash keeps the colleague's feature, since the workspace has no difference from its base.
 - **Test:** `test_a_name_that_was_written_and_deleted_clashes_with_a_colleagues_feature`.
-- **Cost:** A note for each such id. It counts as a write where approval is required.
+- **Cost:** A note for each such id. It is marked, since at first it made the workspace need approval.

@@ -8,11 +8,12 @@
   them to the live map, so it all happens or none does. Leaders of format 2 do not expect such writes, so this begins at format 3. A merge that would
   alter approved changes is refused with a 409 that lists no clash, which every client answers with a rebase.
   Merges that do not fit one log entry (over 8,192 features, or 4 MB in several) are staged, and land as a second overlay at the same timestamp. Its
-  notes cover the live version and the workspace's, so it hides both, and its review finds a later change wherever the feature has moved.
+  notes hide the live version and the workspace's, and its review finds a later change wherever the feature has moved.
 - **Test:** `tests/test_workspace_merging.py`, `src/sim/landing_test.cc`, and `test_only_a_rebase_that_alters_the_changes_ends_the_approval`.
-- **Cost:** Each attempt reads the merged features again. Where approval is required, a merge takes an explicit rebase. A feature
-  that moved far has its staged note in every shard between.
-- **What failed:** Until the format is 3, merges still take a rebase. It comes after every check, so only a clash that arrives in that moment,
+- **Cost:** Each attempt reads the merged features again. Where approval is required, a merge takes an explicit rebase.
+- **What failed:** A tester broke the first staged version twice. A feature's two images had one id and one time, so a search that paused between them lost
+  it; the hidden one is now skipped. And one note around both versions of a feature that had gained a geometry went to most shards; there are now two.
+  Until the format is 3, merges still take a rebase. It comes after every check, so only a clash that arrives in that moment,
   or a timeout, leaves the base moved.
   The first version reviewed only since its last review. That missed a second change to a feature that the first had moved away, as seed 1099
   of `--rules` showed. A commit with merges now reviews from its base each time.

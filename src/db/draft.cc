@@ -134,7 +134,7 @@ void Draft::write(const FeatureKey& key, const Lookup& was, const std::optional<
                   std::optional<Bytes> image, const FieldSet& fields, bool new_id) {
   Edit edit = next_edit(was, fields, image, format_);
   if (record.older_edits && was.edit) edit.older = decode_trusted<Edit>(was.edit->feature().payload()).older;
-  put(key, was, base, std::move(image), edit, new_id);
+  put(key, was, base, std::move(image), std::move(edit), new_id);
 }
 
 void Draft::write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
@@ -146,12 +146,13 @@ void Draft::write_back(const FeatureKey& key, const Lookup& was, std::optional<B
 }
 
 void Draft::put(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
-                std::optional<Bytes> image, const Edit& edit, bool new_id) {
+                std::optional<Bytes> image, Edit edit, bool new_id) {
   ++record.edition;
   written_.insert(key.collection);
   // Anyone may take a name, and the workspace has then deleted what they made.
   const bool is_a_name = key.id.home >= kOffMap && !new_id && format_ >= 3;
-  if (!base && !image && !is_a_name) return unwrite(key, was);
+  edit.is_void = !base && !image;
+  if (edit.is_void && !is_a_name) return unwrite(key, was);
   if (base) keep_history_of(key.id, base);
   const GridBox box = base ? base->feature().box() : box_of(key.id.home);
   change(

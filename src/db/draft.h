@@ -102,7 +102,7 @@ class Draft {
 
  private:
   void put(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
-           std::optional<Bytes> image, const Edit& edit, bool new_id);
+           std::optional<Bytes> image, Edit edit, bool new_id);
   void change(Change change);
   void keep_history_in(const GridBox& area);
 

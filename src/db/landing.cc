@@ -531,11 +531,12 @@ Task<Status> Lander::stage(std::vector<Merge> merges, Plan& plan) {
     co_await meter.pace();
     charge(500ns);
     if (std::exchange(staged_[merge.key], merge.theirs.version) == merge.theirs.version) continue;
-    // It replaces the workspace's version too, wherever that lies.
-    const GridBox replaced = merge.theirs.feature().box().merged(merge.mine.image->feature().box());
-    changes.push_back({{live_layer(merge.key.collection), merge.key.id},
-                       Row{make_note(merge.key.id, replaced, {})},
-                       std::move(merge.image)});
+    // The note over their version hides the workspace's too, unless that lies elsewhere.
+    if (!merge.theirs.feature().box().contains(merge.mine.image->feature().box()))
+      changes.push_back(
+          {{image_layer(id_, merge.key.collection), merge.key.id}, std::move(merge.mine.image)});
+    changes.push_back(
+        {{live_layer(merge.key.collection), merge.key.id}, std::move(merge.theirs), std::move(merge.image)});
   }
   Status stored = co_await staging_->add(std::move(changes));
   if (stored) stored = co_await staging_->complete(plan);

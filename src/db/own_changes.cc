@@ -66,10 +66,7 @@ class Lister {
     OwnChanges page;
     size_t unchanged = 0, unchanged_bytes = 0;
     const auto add = [&](const FeatureKey& key, Lookup lookup) {
-      if (!lookup.base && !lookup.image) {
-        ++unchanged;
-        return;
-      }
+      if (!lookup.base && !lookup.image) return;
       if (lookup.base && lookup.image && is_no_change(lookup.base->feature(), lookup.image->feature()) &&
           !decode_trusted<Edit>(lookup.edit->feature().payload()).restores) {
         ++unchanged;

@@ -51,7 +51,10 @@ void Staging::translate(Change change) {
     if (change.before) put({removals_of(space()), layer.kind, layer.collection}, id, make_note(id, old, {}));
   } else if (!change.new_id) {
     const Edit whole{.fields = {.all = true}, .mergeable = false};
-    put(edit_layer(space(), layer.collection), id, make_note(id, old, encode(whole)));
+    const bool is_live = layer.space == kLiveMap;
+    put(edit_layer(is_live ? space() : removals_of(space()), layer.collection), id,
+        make_note(id, old, encode(whole)));
+    if (!is_live) return;
   }
   if (change.after || revising_) put({space(), layer.kind, layer.collection}, id, std::move(change.after));
 }

@@ -19,7 +19,7 @@ class Staging {
   Staging(const Context& context, Committer& committer, WorkspaceId into, Instant deadline);
 
   // Changes to the live map's features, or to the workspace's images and edits. Nothing checks their
-  // `before`.
+  // `before`. Among the former may be removals of the images of a workspace that lands with them.
   Task<Status> add(std::vector<Change> changes);
   // From now on, the changes that are added replace staged ones. Only for the live map.
   void revise() { revising_ = true; }

@@ -59,7 +59,7 @@ struct Staged {
 
 // A workspace's id is odd. A space that stages rows is a multiple of four.
 inline bool is_staging(WorkspaceId space) { return space != kLiveMap && space % 2 == 0; }
-// Where a delivery has a note over each row that it replaces.
+// Where there is a note over each row of a workspace that the staged ones replace.
 inline WorkspaceId removals_of(WorkspaceId staging) { return staging + 2; }
 
 // What shards record of a commit beside its versions: see stamps.h.
@@ -103,11 +103,11 @@ struct Part {
     return residue == 0 ? least : Timestamp{raw(least) + (residue - raw(least)) % kResidues};
   }
   [[nodiscard]] bool delivers() const { return staged && staged->into != kLiveMap; }
-  // Those that it lands, lowest first. The second hides whatever the first has of its features.
-  [[nodiscard]] boost::container::static_vector<WorkspaceId, 2> overlays() const {
+  // Those that it lands, lowest first. Staged merges come with notes that hide the workspace's own versions.
+  [[nodiscard]] boost::container::static_vector<WorkspaceId, 3> overlays() const {
     if (!landing) return {};
     if (!staged || staged->space == landing->space) return {landing->space};
-    return {landing->space, staged->space};
+    return {landing->space, removals_of(staged->space), staged->space};
   }
 };
 

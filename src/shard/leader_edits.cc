@@ -3,6 +3,13 @@
 #include "shard/walk.h"
 
 namespace varde {
+namespace {
+
+bool is_void(Feature edit) {
+  return edit.box().touches(kOffMapBox) && decode_trusted<Edit>(edit.payload()).is_void;
+}
+
+}  // namespace
 
 Task<Result<EditsRequest::Reply>> Leader::serve(const EditsRequest& request) {
   constexpr Duration kMark = 200ns;
@@ -29,7 +36,7 @@ Task<Result<EditsRequest::Reply>> Leader::serve(const EditsRequest& request) {
     const Key end = marks.size() == request.limit ? marks.back().position.key + 1 : reply.end;
     const auto visit = [&, collection = layer.collection](const Version& note) {
       const EditMark mark{{first_key(note.feature.box()), note.feature.id()}, collection};
-      if (mark >= from) marks.push_back(mark);
+      if (mark >= from && !is_void(note.feature)) marks.push_back(mark);
       return std::ssize(marks) < earlier + request.limit;
     };
     for (Walk walk(kEverywhere, from.position, end);;) {

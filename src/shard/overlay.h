@@ -40,6 +40,7 @@ struct Edit {
   // Around the states that were too many to keep. Before format 3, those ended `mergeable` instead.
   std::optional<GridBox> forgotten;
   bool restores = false;  // It is a revert's, so even another spelling of the same values is a change.
+  bool is_void = false;   // It has deleted a feature that it made, so it may clash but changes nothing.
   static constexpr std::tuple kAdded{Added{2, &Edit::older}, Added{3, &Edit::forgotten}};
 };
 

@@ -28,7 +28,7 @@ class Stack {
   [[nodiscard]] bool flat() const { return overlays_.empty(); }
   [[nodiscard]] Layer bottom() const { return bottom_; }
 
-  // Calls visit(version, level), also for what is hidden.
+  // Calls visit(version, level), also for most of what is hidden.
   template <class Visit>
   void scan(const KeyRange& keys, Visit visit) const {
     scan(area_, keys, visit, nullptr);
@@ -38,9 +38,13 @@ class Stack {
   void scan(const GridBox& area, const KeyRange& keys, Visit visit, const Ranking* ranking) const {
     for (size_t level = overlays_.size(); level > 0; --level) {
       const Level& overlay = overlays_[level - 1];
+      const bool has_merges =
+          overlay.landed && level < overlays_.size() && overlays_[level].landed == overlay.landed;
       store_.scan(
           image_layer(overlay.space, bottom_.collection), area, Lifetimes::visible_at(overlay.at), keys,
           [&](Version image) {
+            // It has the id and the time of its merged version, and a walk could not tell the two apart.
+            if (has_merges && is_edited_above(image.feature.id(), level)) return true;
             image.begin = overlay.landed.value_or(image.begin);
             visit(image, level);
             return true;

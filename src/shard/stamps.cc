@@ -97,12 +97,14 @@ void stamp_part(Store& store, const Part& part, Timestamp at) {
   if (part.landing && part.signature) note_landing(store, part, at);
 }
 
-void stamp_feature(Store& store, const Signature* signature, const RowKey& row, bool exists, Timestamp at) {
+void stamp_feature(Store& store, const Signature* signature, const RowKey& row, bool exists, Timestamp at,
+                   std::optional<Feature> edit) {
   const CollectionId collection = row.layer.collection;
   if (has_lasting_stamps(store, collection)) store.erase(stamp_layer(collection), row.id, at);
   if (signature == nullptr) return;
   Signature unapproved;  // An approver was not shown such a write.
-  if (!signature->approver.empty() && changed_nothing(store, row, at)) {
+  if (!signature->approver.empty() && changed_nothing(store, row, at) &&
+      !(edit && decode_trusted<Edit>(edit->payload()).restores)) {
     unapproved = *signature;
     unapproved.approver.clear();
     signature = &unapproved;

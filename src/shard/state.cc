@@ -391,18 +391,19 @@ void ShardState::fold_landed(const RowKey& row) {
     const Layer edits = edit_layer(space, row.layer.collection);
     // An overlay keeps its history, for a backup that began before it landed. None has staged rows.
     const std::optional<Timestamp> ended = is_staging(space) ? std::nullopt : std::optional(at);
-    const bool edited = take(*store_, edits, row.id, at, ended).has_value();
+    const auto edited = take(*store_, edits, row.id, at, ended);
     const auto image = take(*store_, image_layer(space, row.layer.collection), row.id, at, ended);
     // Only a landing's merged features give a row two changes at one time.
-    if (next != folding_.end() && next->first == at &&
-        Overlay(*store_, next->second).has_row_of(row.layer.collection, row.id))
-      continue;
+    const auto merges_it = [&](const auto& later) {
+      return later.first == at && Overlay(*store_, later.second).has_row_of(row.layer.collection, row.id);
+    };
+    if (std::any_of(next, folding_.end(), merges_it)) continue;
     if (edited || (image && !is_staging(space))) store_->erase(row.layer, row.id, at);
     if (image) store_->insert(row.layer, Feature(*image), at);
     if ((!edited && !image) || !ledger_.keys.contains(row.id.home)) continue;
     const auto signature = ledger_.signatures.find(space);
     stamp_feature(*store_, signature == ledger_.signatures.end() ? nullptr : &signature->second, row,
-                  image.has_value(), at);
+                  image.has_value(), at, edited ? std::optional(Feature(*edited)) : std::nullopt);
   }
 }
 

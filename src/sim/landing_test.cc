@@ -1,6 +1,8 @@
 // A colleague writes between a merging commit's review and its votes.
 #include <gtest/gtest.h>
 
+#include "replica/protocol.h"
+#include "shard/ledger.h"
 #include "shard/messages.h"
 #include "sim/stage.h"
 
@@ -82,6 +84,41 @@ TEST_P(MergingCommit, KeepsALateChangeToAnotherField) {
     }
   }
   EXPECT_EQ(base(), base_);
+}
+
+TEST_P(MergingCommit, WritesNothingBetweenWhereAFeatureWasAndIs) {
+  const GroupId between = stage_.shard_of(kTowns / 2).id;
+  bool written = false;
+  stage_.world.watch = [&](HostId /*from*/, HostId /*to*/, BytesView frame) {
+    Decoder decoder(frame);
+    if (decoder.read<FrameHead>().verb != replica::RaftMessage::kVerb) return;
+    const auto sent = decoder.read<replica::RaftMessage>();
+    const auto* append = std::get_if<raft::Append>(&sent.message.body);
+    if (sent.group != between || append == nullptr) return;
+    for (const raft::EntryView& entry : append->entries) {
+      written |= entry.kind == raft::Kind::command &&
+                 std::holds_alternative<command::Accept>(decode_command(entry.data, kFormat));
+    }
+  };
+  EXPECT_EQ(stage_.ask(1, check::post(root_ + "/commit")).status, 200);
+  stage_.world.watch = nullptr;
+  EXPECT_FALSE(written);
+}
+
+TEST(StagedMerges, AreAllFoundBeforeTheyAreFolded) {
+  constexpr size_t kHouses = 8000;
+  Stage stage({.nodes = 3, .largest_commit = 2000});
+  const std::vector<std::string> ids = stage.commit(1, std::vector(kHouses, house_in(town(0)))).document.ids;
+  const std::string root = stage.open_workspace();
+  for (const auto& [place, field] : {std::pair(root, kFirstField), std::pair(std::string(), kSecondField)}) {
+    std::vector<check::Write> patches;
+    for (const std::string& id : ids)
+      patches.push_back({check::Write::Op::update, {check::Layer::roads, id}, {{}, {5, 5, 5}}, field});
+    ASSERT_EQ(stage.ask(1, check::post(place + "/transactions", check::transaction_body({}, patches))).status,
+              200);
+  }
+  ASSERT_EQ(stage.ask(1, check::post(root + "/commit")).status, 200);
+  EXPECT_EQ(stage.search(1, town(0)).document.features.size(), kHouses);
 }
 
 INSTANTIATE_TEST_SUITE_P(WrittenOrStaged, MergingCommit, testing::Values(kLargestCommit, 1));

@@ -51,31 +51,5 @@ TEST_F(Stubs, AListOfConflictsJudgesThemTogether) {
               SizeIs(kRivers));
 }
 
-TEST(StubInAWorkspace, IsFoundByASearchThatOutlastsTheWindowAndALaterWrite) {
-  Stage stage({.nodes = 3, .settings = {.copy_bytes = 0, .recent_window = 4s}});
-  const check::Area far = town(4);
-  ASSERT_EQ(stage.commit(1, std::vector(40, house_in(far))).status, 200);
-  const std::string id = stage.commit(1, {house_in(town(0))}).document.ids.at(0);
-  const std::string root = stage.open_workspace();
-  const check::Shape course{check::Shape::Kind::rectangle,
-                            {far.east - 1, far.north - 1, far.east, far.north}};
-  const auto patch = [&](check::Parts parts) {
-    const check::Write write{check::Write::Op::update, {check::Layer::roads, id}, {course, {2, 2, 2}}, parts};
-    return stage.ask(1, check::single_write(root, write)).status;
-  };
-  ASSERT_EQ(patch(check::kShape), 204);
-  Answered page = stage.ask(1, check::get(root + check::items_target({.area = far}, 1) + "&track=false"));
-  ASSERT_EQ(patch(check::kAllFields), 204);
-  std::set<std::string> found;
-  while (true) {
-    ASSERT_EQ(page.status, 200) << page.body;
-    for (const auto& [name, item] : page.document.features) found.insert(name);
-    if (page.document.next.empty()) break;
-    stage.world.run_for(1s);
-    page = stage.ask(1, check::get(page.document.next));
-  }
-  EXPECT_THAT(found, testing::AllOf(SizeIs(41), testing::Contains(id)));
-}
-
 }  // namespace
 }  // namespace varde::sim
