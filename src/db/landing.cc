@@ -50,6 +50,14 @@ Lander::Own own_version(Lookup found) {
   return mine;
 }
 
+// A listing's time may become the base, which must be fresh wherever the workspace can be read.
+std::vector<GridBox> reach_of(const WorkspaceRecord& record) {
+  if (!record.pinned) return {kEverywhere};
+  std::vector<GridBox> areas = record.extent;
+  areas.push_back(*record.pinned);
+  return areas;
+}
+
 using Answers = std::map<FeatureKey, Rebase::Keep>;
 
 Answers answers_of(const Rebase& rebase) {
@@ -106,7 +114,7 @@ Status carry_over(Draft& draft, const FeatureKey& key, const Lookup& mine, const
 }  // namespace
 
 void Lander::allow_time_for(const WorkspaceRecord& record) {
-  if (time_for_shards_ == 0s) allow(time_for_shards_ = time_for_shards(context_, record.extent));
+  if (time_for_shards_ == 0s) allow(time_for_shards_ = time_for_shards(context_, reach_of(record)));
 }
 
 void Lander::allow(Duration more) {
@@ -160,7 +168,7 @@ Task<Result<Conflicts>> Lander::conflicts(uint32_t limit, std::string cursor) {
   Listing listing{id_};
   if (cursor.empty()) {
     context_.clock.observe(draft.at());
-    listing.up_to = CO_TRY(co_await Reader(context_, deadline_).fresh_time(draft.record.extent));
+    listing.up_to = CO_TRY(co_await Reader(context_, deadline_).fresh_time(reach_of(draft.record)));
   } else {
     listing = CO_TRY(verify<Listing>(context_, cursor));
     if (listing.workspace != id_) co_return Error{Errc::invalid, "the cursor belongs to another workspace"};
