@@ -7,3 +7,6 @@
 - **Test.** `NarrowDisksOfFormerMembers.*`; the seeds now roll back all drained nodes at once.
 - **Cost.** After a reboot of all of a shard's nodes, it returns 2 s later.
 - **What failed, or is left.** Asking all known nodes is not enough, since the old three know only each other. Nodes that were removed are never called, and behind a partition nobody is heard: their disks and messages are those of a power cut.
+
+**Removed nodes** are now called too. From format 3 the catalogue keeps the last addresses of 256, and its leader sends 32 of them a hello twice a second that says they are barred. They exit while they
+still listen. `test_removed_nodes_that_return_from_images_are_stopped` shows it. It costs those connection attempts for good. Those that nobody reaches remain an expected failure, by the argument above.

@@ -7,3 +7,6 @@
 - **Test.** `test_found_starts_no_second_cluster_where_the_first_calls`.
 - **Cost.** A first start with `--found` takes 2 s longer.
 - **What failed, or is left.** If no peer reaches it in that time, it still founds.
+
+A founder now also leaves a mark outside its folder that names the folder, and `--found` refuses an empty one with that mark: `test_found_starts_no_second_cluster_in_the_folder_of_the_first`.
+A new machine that nobody calls has the options, files and messages of a first start, and `--found` names no address to ask. That is an expected failure in `test_open_old_disks.py`.

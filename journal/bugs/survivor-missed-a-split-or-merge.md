@@ -17,3 +17,6 @@ asks every host what it holds. It cuts off the keys that live elsewhere and recl
 a replaced disk forked again looked like a holder, and placement moved a shard before it had reclaimed its keys.
 
 **Left.** Features that a missed merge brought from a shard with no copy left are lost, and their area goes on empty. A survivor's copy of a merged shard is still deleted if another replica has its tombstone.
+
+Such an area is now kept in the shard's ledger, and `varde status` names it. `RecoveryOfSeven` demands that a house is missing exactly if its area is named. Serving the deleted copy was not tried: its group's id is dead
+wherever a tombstone is, so it would have to be re-formed under another from one replica. Nor was it tried whether a snapshot of a parent can replace a survivor's last copy of a lost child's keys.

@@ -18,3 +18,7 @@ so that every cache takes a whole image. Skipped collections count as deleted. A
 **Rejected.** Leaping alone would revive revoked tokens and deleted collections. Leaping whenever a cache is ahead of the leader would let a catalogue that old images have revived overwrite the true one's caches.
 
 **Left.** An override is known only while an overruled process runs. If all of them stop before `Resume` is logged, a second or two after the election, it is never logged.
+
+That is closed: the catalogue's replicas store the override with their ballots, and pass it on with their messages, until `Resume` is applied. Before format 3, a leader that a cache is ahead of waits until every node's program
+is upgraded, and then raises the format. Any other leaps when the format rises. The command is refused while one of the catalogue's nodes runs 0.2.0. Tests: `AnOverrideOutlastsTheProcessesThatGotIt`, `RecoveryInAnUpgrade.*` and
+`test_an_override_waits_until_the_catalogues_nodes_are_upgraded`. A node that was down during such an override can show another map until the upgrade ends.

@@ -1,0 +1,9 @@
+# Losing one node stalled a shard whose other replicas had lost nothing
+
+- **Found by** the list of known bugs, and by `--destroy` once it overruled only nodes that had rebooted: 2 of 631 seeds.
+- **How it showed.** A child of a split had one sound replica, and a blank one that stayed in doubt.
+- **Cause.** The blank one's host had restarted, and a barrier in the parent then made the fork look older than the doubt, though the note held. Or the parent had merged away, and nobody could name its forks.
+- **Fix.** A barrier keeps the parent's freshness if the note holds. News of forks waits until it can be used. A dissolved group's tombstone keeps its forks, and a leftover replica inquires before it goes.
+- **Test.** `Forks.ThatANodeMissedGoOnThoughItsProcessHasRestarted` and `...ThoughTheirParentIsDissolved`; `--destroy`.
+- **Cost.** A few bytes in those tombstones for each fork.
+- **Left.** A host that restarts between hearing of the fork and copying the child waits as after a reboot.

@@ -1,0 +1,9 @@
+# A cluster that had shrunk to one joiner never returned from a reboot
+
+- **Found by** an independent tester (a model), on the operator's tools.
+- **How it showed.** It answered 503, and waited for another node to call.
+- **Cause.** Its `--join` still named the removed founder.
+- **Fix.** The catalogue keeps the URLs of removed nodes. A node does not wait if all that it has met, and all that its options name, are removed.
+- **Test.** `test_a_cluster_that_has_shrunk_to_a_joiner_returns_after_a_reboot`.
+- **Cost.** None.
+- **Left.** It still waits, and says what to do, if `--join` spells the URL otherwise, if the removal was before format 3, or if the machine reboots before its caches have saved the removal.
