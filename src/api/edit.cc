@@ -136,15 +136,16 @@ std::set<Edit::Dialects> Edit::earlier_dialects() const {
 
 Task<Status> Edit::check_not_for_predecessors(FunctionRef<Task<Status>(Edit&)> read) {
   Call& call = *call_;
-  const std::set<Dialects> readings = earlier_dialects();
-  if (readings.empty()) co_return Done{};
-  for (const Dialects& dialects : readings) {
+  bool misfitted = false;
+  for (const Dialects& dialects : earlier_dialects()) {
     Edit earlier(call);
     earlier.transaction = {.workspace = call.workspace, .retry_key = transaction.retry_key};
     earlier.former_dialects_ = dialects;
     if (co_await read(earlier))
       CO_TRY(co_await call.database.check_not_for_predecessor(call.session, earlier.transaction, deadline_));
+    misfitted |= earlier.misfit_.has_value();
   }
+  if (!misfitted) co_return Done{};
   co_return co_await call.database.keys().check_no_misfit(co_await digest_of(call), deadline_);
 }
 

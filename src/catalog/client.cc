@@ -393,7 +393,7 @@ Task<Result<Submit::Reply>> CatalogClient::send_while_awaited(Submit request, Un
     Result<Submit::Reply> reply = co_await link_.call(request, deadline);
     if (reply) co_return std::move(reply);
     in_doubt |= reply.is(Errc::outcome_unknown);
-    if (!has_lapsed(request.expiry, rpc_.clock()) || env_.now() >= deadline)
+    if (rpc_.clock().now() <= request.expiry.value_or(kForever) || env_.now() >= deadline)
       co_return Error{in_doubt ? Errc::outcome_unknown : reply.error().code, reply.error().detail};
   }
 }

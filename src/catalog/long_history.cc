@@ -75,12 +75,12 @@ std::optional<Era> LongHistory::missed_era(std::span<const ClusterClock::Leap> l
     const auto next = std::ranges::upper_bound(eras, leap->from, {}, &Era::from);
     if (next == eras.end() || next->from <= leap->to + kSkew || length_of(*leap) <= kSkew) continue;
     const Era before = next == eras.begin() ? Era{} : *std::prev(next);
-    // A clock that has only stood still leaps too. Its leaps do not add up to what the next era has gained.
+    // A clock that was behind leaps too, when it catches up. Its leaps then add up to more than the eras have
+    // gained.
     Duration gained{};
-    for (const ClusterClock::Leap& each : leaps) {
-      if (before.from < each.from && each.from < next->from) gained += length_of(each);
-    }
-    if (is_alike(before.lead + gained, next->lead))
+    for (const ClusterClock::Leap& later : std::span(leap, leaps.end())) gained += length_of(later);
+    if (is_alike(before.lead + gained, last_era().lead) &&
+        before.lead + length_of(*leap) <= next->lead + kSkew)
       return Era{start_of_era(*leap), before.lead + length_of(*leap)};
   }
   return std::nullopt;

@@ -100,6 +100,18 @@ TEST_F(Dates, AreNotMendedByAHostWhoseClockStoodStill) {
   EXPECT_FALSE(history_.missed_era(leaps_));
 }
 
+TEST_F(Dates, AreNotMendedByAHostThatHeardOfLeapsLate) {
+  std::vector<ClusterClock::Leap> heard;
+  for (int round = 0; round < 2; ++round) {
+    leap(4s);
+    tick();
+    commit_for(6s);
+    heard.push_back({now_ - 4s, now_, at_});
+    commit_for(20s);
+  }
+  EXPECT_FALSE(history_.missed_era(heard));
+}
+
 TEST_F(Dates, StayTrueThroughHundredsOfLeaps) {
   for (int round = 0; round < 300; ++round) {
     commit_for(2s);

@@ -132,6 +132,7 @@ class ShortTransaction {
       if (may_be_wide) areas.push_back(Predicate::area_of(receipts_.back().query));
     }
     reader_.allow_time_for(areas);
+    if (session_.unkeyed) session_.unkeyed->extend(reader_.deadline() - deadline_);
     rewriter_.set_deadline(deadline_ = reader_.deadline());
     co_return Done{};
   }

@@ -36,8 +36,14 @@ class UnkeyedChange {
   Duration allowance_ = 500ms;
 };
 
+// For the leader. A leap of its clock just before the expiry took no time.
 inline bool has_lapsed(std::optional<Timestamp> expiry, ClusterClock& clock) {
-  return expiry && clock.now() > *expiry;
+  if (!expiry || clock.now() <= *expiry) return false;
+  for (const ClusterClock::Leap& leap : clock.leaps()) {
+    if (leap.from <= *expiry && *expiry < std::min(leap.to, leap.from + 1s))
+      expiry = leap.to + Duration(raw(*expiry) - raw(leap.from));
+  }
+  return clock.now() > *expiry;
 }
 
 }  // namespace varde
