@@ -81,7 +81,7 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
                          .load = census_.load()};
   if (census_.hosts().size() > kMostDirectHosts && state_.view.format >= 2 && from != rpc_.self())
     reply.deputy = census_.relay_for(from);
-  if (listed && state_.view.format >= 3 && !new_nodes_.contains(node_of(from)))
+  if (listed && rpc_.cluster_format() >= 3 && !new_nodes_.contains(node_of(from)))
     reply.listed_in = editions_.edition();
   return reply;
 }
