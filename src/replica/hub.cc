@@ -109,6 +109,7 @@ Status Hub::read_and_resume() {
   const bool refilling = TRY(env.disk().has(kRefillingMark));
   const bool has_all_files = TRY(open_files(recovery, named));
 
+  rpc.learn_format(last.format);
   wal.resume();
   if (found.lossy) spdlog::error("part of the log is corrupt: every replica here needs its peers to go on");
   disk_was_empty_ = found.last == 0 && !found.lossy;

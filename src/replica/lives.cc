@@ -96,6 +96,12 @@ void Lives::write_records() {
   for (const auto& [peer, run] : peers_) wal_.append(PeerRecord{peer, run.heard});
 }
 
+void Lives::note_format(Format format) {
+  if (format < 3 || format <= current_.format) return;
+  current_.format = format;
+  wal_.append(current_);
+}
+
 void Lives::note(BatchNumber durable) {
   if (durable < first_batch_) return;
   VARDE_CHECK(note_.life != current_.life.nonce || durable > note_.durable);

@@ -23,6 +23,9 @@ class Lives {
   // `known_loss`: the disk is known to lack something that this host once had.
   void start(const Recovery& recovery, const Wal::Found& found, bool known_loss, uint64_t cluster);
   void write_records();
+  // The cached catalogue may be older than the log, and messages must not name an older format than they
+  // hold.
+  void note_format(Format format);
   void note(BatchNumber durable);  // Before anybody is told of that batch.
   void hear(HostId from, const Ping& ping);
   void note_company(HostId peer);

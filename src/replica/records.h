@@ -36,6 +36,7 @@ struct LifeRecord {
   // The runs before this one, back to the last in which every replica was sound. A peer may yet show that
   // the disk lacks a part of one.
   std::vector<RunEnd> unproven;
+  Format format = 0;  // The cluster's, before any entry or base that may use it. Zero before format 3.
   static constexpr std::tuple kAdded{Added{2, &LifeRecord::run}, Added{3, &LifeRecord::cluster}};
 };
 

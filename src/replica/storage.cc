@@ -25,6 +25,7 @@ void Replica::write_entries(raft::Index first) {
   while (!batches_.empty() && batches_.back().first >= first) batches_.pop_back();
   const BatchNumber batch = hub_.wal.open_batch();
   if (batches_.empty() || batches_.back().second != batch) batches_.emplace_back(first, batch);
+  hub_.lives.note_format(hub_.rpc.cluster_format());
   hub_.wal.append(EntriesRecord{id_, core_.log().id(first - 1), core_.log().read(first)});
 }
 
@@ -36,6 +37,7 @@ void Replica::write_base() {
     record.checkpoint = {base_.checkpoint->state};
     for (const FileHandle& file : base_.checkpoint->files) record.checkpoint->files.push_back(file->id);
   }
+  hub_.lives.note_format(hub_.rpc.cluster_format());
   hub_.wal.append(std::move(record));
   write_ballot();
   hub_.wal.hurry();  // Files and log space wait for it.

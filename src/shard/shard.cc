@@ -18,13 +18,6 @@ Shard::~Shard() {
   shards_.remove(*this);
 }
 
-// The cached catalogue may be older than the log. A node that is too old for the entry ignores this host only
-// if its messages name the later format.
-Command Shard::decode(BytesView entry) const {
-  context_.rpc.learn_format(static_cast<Format>(Decoder(entry).read<uint32_t>()));
-  return decode_command(entry, context_.catalog.release().format);
-}
-
 void Shard::apply(BytesView command) { apply(decode(command)); }
 
 std::optional<Task<Status>> Shard::try_apply(BytesView command) {

@@ -41,7 +41,9 @@ class Shard : public Machine {
   [[nodiscard]] GroupId id() const { return id_; }
 
  private:
-  [[nodiscard]] Command decode(BytesView entry) const;
+  [[nodiscard]] Command decode(BytesView entry) const {
+    return decode_command(entry, context_.catalog.release().format);
+  }
   void apply(const Command& command);
   Task<> go_if_replaced();
 

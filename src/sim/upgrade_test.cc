@@ -170,9 +170,15 @@ TEST_F(Upgrade, ANodeOnAnImageOfTheOldReleaseIsNotSentWhatItCannotApply) {
     node.restore(image);
   }
   stage_.cluster.node(3).install(kOldRelease);
+  std::set<Format> named;  // From the first message on, since a leader may send what it has not applied.
+  stage_.world.watch = [&](HostId from, HostId /*to*/, BytesView message) {
+    if (node_of(from) != 3) named.insert(Decoder(message).read<FrameHead>().format);
+  };
   for (const NodeId id : {3, 1, 2, 4}) stage_.cluster.node(id).start();
   EXPECT_LT(stage_.time_until_writable(1, kValley), 10s);
   EXPECT_THAT(stage_.search(3, kValley).body, HasSubstr("node 3 is too old"));
+  stage_.world.watch = nullptr;
+  EXPECT_THAT(named, ElementsAre(kNewRelease.format));
 }
 
 TEST_F(Upgrade, ARestoreWaitsUntilEveryNodeKnowsTheFormatOfTheBackup) {
