@@ -113,6 +113,14 @@ Pin cursor_pin(const Context& context, uint64_t owner, Timestamp at, GridBox are
 }
 
 Task<Status> add_cursor_pin(const Context& context, Pin pin) {
+  // Any reader can cause these, and they must leave room for snapshots and workspaces.
+  constexpr ptrdiff_t kMostOfCursors = 10'000;
+  const auto& pins = context.catalog.view().pins;
+  if (std::ssize(pins) >= kMostOfCursors && !context.catalog.pin_of(Pin::Kind::cursor, pin.owner)) {
+    charge(10ns * pins.size());
+    if (std::ranges::count(std::views::values(pins), Pin::Kind::cursor, &Pin::kind) >= kMostOfCursors)
+      co_return Error{Errc::overloaded, "too many searches are keeping old snapshots"};
+  }
   co_return co_await context.catalog.add_pin(std::move(pin), context.env.now() + 1s);
 }
 
