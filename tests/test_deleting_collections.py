@@ -118,7 +118,8 @@ def test_history_and_undo_do_not_reach_a_successor(live: Service) -> None:
     replace(live, wells, ids="client", historySeconds=3600)
     live.add(wells, {**point(2, 2), "id": 1})
     assert len(live.get(f"/collections/{wells}/items/1/history")["versions"]) == 1
-    undo = live.post(f"/commits/{both['commit']}/revert", status=201)
+    (only,) = live.post(f"/commits/{both['commit']}/revert", status=409)["commits"]
+    undo = live.post(f"/commits/{both['commit']}/revert?pick={only['id']}", status=201)
     live.post(f"/workspaces/{undo['id']}/commit")
     assert (live.ids(wells), live.ids(rivers)) == ([1], [])
 

@@ -286,6 +286,27 @@ def test_reverting_an_expired_commit_does_not_revert_another(own_map):
     assert [one["id"] for one in revert(live, kept["commit"]).get("/changes")["changes"]] == kept["ids"]
 
 
+def test_reverting_a_deleted_collections_commit_does_not_revert_another(live):
+    scratch, roads = live.collection(), live.collection()
+
+    def shared_timestamp():
+        marks = live.collection()
+        receipt = live.search(marks, bbox="0,0,0.01,0.01")["receipt"]
+        live.add(marks, point(0.005, 0.005))
+        mine, other = (
+            live.commit(*(insert(name, point(0.005, 0.005)) for name in names), reads=[receipt], status=None)
+            for names in ([scratch], [scratch, roads])
+        )
+        return mine.get("commit") == other.get("commit") and mine.get("commit")
+
+    def is_forgotten():
+        return len(live.post(f"/commits/{shared}/revert", status=409)["commits"]) == 1
+
+    shared = wait_until(shared_timestamp)
+    live.call("DELETE", f"/collections/{scratch}", 204)
+    wait_until(is_forgotten)
+
+
 def test_a_revert_that_only_brings_back_a_null_lists_it(live, roads):
     (road,) = live.add(roads, point(1, 1, name=None))
     undo = revert(live, live.commit(update(roads, road, name=None))["commit"])

@@ -9,4 +9,8 @@
 - **Cost:** A timestamp is up to a microsecond later, a part has a few more bytes, and a commit cannot go into a gap in the past that is narrower than that.
 - **Rejected:** A note for every expired commit would have to stay as long as the longest history. Timestamps that are unique would need a host's id in them, and so steps of 65 µs.
   Asking for `pick` on every old revert would break the documented command.
-- **Left:** Commits from before format 3, collections whose ids differ by a multiple of 511, and a commit whose only collections have been deleted.
+- **Later:** An independent tester (a model), in the part edits, deleted the common collection, and the other's trace with it. A commit whose first collection has been deleted
+  now gets the 409 too, and takes `pick`, although it was nearly always alone: `test_reverting_a_deleted_collections_commit_does_not_revert_another`.
+  A hash of all its collections in the timestamp would have spared that step, but would let one pair of commits in 511 through.
+- **Left:** Commits from before format 3 (`tests/test_open_workspaces.py`), collections whose ids differ by a multiple of 511, and two workspaces that have only a collection
+  in common in which they took back every write, once the others of one are deleted.

@@ -133,9 +133,10 @@ Reply revert_commit(Call& call) {
   for (const auto& [commit, trace] : reverted.candidates) {
     if (listed.size() < kCandidatesListed) listed.push_back(describe(call, commit, trace));
   }
-  co_return problem(409, "ambiguous",
-                    "several commits have that timestamp: repeat the request with pick= and one of these ids",
-                    {{"commits", listed}});
+  co_return problem(
+      409, "ambiguous",
+      "several commits may have that timestamp: repeat the request with pick= and one of these ids",
+      {{"commits", listed}});
 }
 
 }  // namespace varde::api

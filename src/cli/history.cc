@@ -69,7 +69,7 @@ Error list_candidates(simdjson::dom::array commits) {
                uint64_t(commit["changes"]), simdjson::minify(commit["example"]["id"]),
                text_or_empty(commit["example"]["collection"]), people_of(commit));
   }
-  return {Errc::conflict, "several commits have that timestamp; add one of the options above"};
+  return {Errc::conflict, "several commits may have that timestamp; add one of the options above"};
 }
 
 Status revert(const Options& options) {

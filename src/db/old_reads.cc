@@ -1,5 +1,7 @@
 #include "db/old_reads.h"
 
+#include <re2/re2.h>
+
 #include <cmath>
 
 #include "feature/filter.h"
@@ -19,8 +21,15 @@ bool has_converted_vertices(const Query& read) {
 
 bool has_traced_box(const Query& read) { return read.filter.find("MULTIPOLYGON(((") != std::string::npos; }
 
-bool is_inexact(const Query& read) {
-  return !read.filter_frame && (has_converted_vertices(read) || has_traced_box(read));
+// It spelled these as users do, so only a read's age tells that they may have been converted.
+bool has_heights(const Query& read) {
+  static const RE2 vertex(R"([(,]\s*(?:-?[\d.][-+.\deE]*\s+){2}-?[\d.])");
+  return RE2::PartialMatch(read.filter, vertex);
+}
+
+bool is_inexact(const Query& read, bool may_be_old) {
+  return !read.filter_frame &&
+         (has_converted_vertices(read) || has_traced_box(read) || (may_be_old && has_heights(read)));
 }
 
 Result<Query> widened(const Query& read) {
@@ -33,7 +42,8 @@ Result<Query> widened(const Query& read) {
   // In degrees, an edge that is straight in Web Mercator stays within the box of its ends.
   if (std::optional<Box>& box = wider.bbox; box && !Box{-180, -90, 180, 90}.contains(*box)) {
     const double diagonal = std::hypot(box->max_x - box->min_x, box->max_y - box->min_y);
-    box = box->grown(diagonal * (has_converted_vertices(read) ? kUntracedMargin : kTracedMargin));
+    box = box->grown(diagonal *
+                     (has_converted_vertices(read) || has_heights(read) ? kUntracedMargin : kTracedMargin));
   }
   (wider.bbox ? wider.second_bbox : wider.bbox) = read.bbox;
   return wider;
@@ -42,7 +52,7 @@ Result<Query> widened(const Query& read) {
 Task<Result<std::map<RowKey, Query>>> inexact_reads(const Context& context, const Draft& draft,
                                                     Instant deadline) {
   std::map<RowKey, Query> reads = CO_TRY(co_await draft.reads(context, deadline));
-  std::erase_if(reads, [](const auto& note) { return !is_inexact(note.second); });
+  std::erase_if(reads, [](const auto& note) { return !is_inexact(note.second, /*may_be_old=*/true); });
   co_return reads;
 }
 
@@ -51,22 +61,26 @@ Task<Result<std::map<RowKey, Query>>> inexact_reads(const Context& context, cons
 Task<Status> widen_old_reads(const Context& context, Workspaces& workspaces, Session& session,
                              WorkspaceId id) {
   // Only an upgrade from format 1 or a backup can have brought any.
-  if (context.catalog.view().history.stamped_from == kNever && !context.catalog.view().restore)
-    co_return Done{};
+  const CatalogView& view = context.catalog.view();
+  const Timestamp old_until = std::max(view.history.stamped_from, view.restore ? view.restore->at : kNever);
+  if (old_until == kNever) co_return Done{};
   const Instant deadline = context.deadline();
   Reader reader(context, deadline);
   const auto widen = [&](Draft& draft) -> Task<Status> {
     std::vector<FetchRequest::Wanted> wanted;
-    std::vector<Query> wider;
-    for (const auto& [row, read] : CO_TRY(co_await inexact_reads(context, draft, deadline))) {
-      wanted.push_back({row});
-      wider.push_back(CO_TRY(widened(read)));
-    }
+    const std::map<RowKey, Query> reads = CO_TRY(co_await inexact_reads(context, draft, deadline));
+    for (const auto& [row, read] : reads) wanted.push_back({row});
     if (wanted.empty()) co_return Done{};
     FetchRequest::Reply notes = CO_TRY(co_await reader.fetch(wanted, draft.view().time));
+    std::vector<Query> wider;
     for (size_t i = 0; i < wanted.size(); ++i) {
-      if (notes.found[i].row) draft.erase(wanted[i].row, *std::move(notes.found[i].row));
+      std::optional<Row>& note = notes.found[i].row;
+      const Query& read = reads.at(wanted[i].row);
+      if (!note || !is_inexact(read, note->version <= old_until)) continue;
+      wider.push_back(CO_TRY(widened(read)));
+      draft.erase(wanted[i].row, *std::move(note));
     }
+    if (wider.empty()) co_return Done{};
     co_return co_await draft.depend_on(reader, std::move(wider));
   };
   Session own{.token = session.token, .user = session.user, .admin = session.admin};

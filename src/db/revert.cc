@@ -97,7 +97,10 @@ class Reverter {
     if (commits.empty())
       co_return Error{Errc::not_found,
                       pick ? "no commit at that time has that id" : "no commit changed the map at that time"};
-    if (commits.size() + lost > 1) co_return std::move(commits);
+    // Another commit would have left its trace in the first collection: see residue_of().
+    const bool may_hide_another =
+        !pick && view.definitions.is_deleted(*commits.begin()->second.collections.begin());
+    if (commits.size() + lost > 1 || may_hide_another) co_return std::move(commits);
     std::tie(commit_, trace_) = *commits.begin();
     homes_ = std::move(traces.homes);
     deadline_ += kTimePerChange * trace_.changes;
