@@ -46,6 +46,18 @@ TEST(Hold, OutlastsAChangeOfItsShardsLeader) {
   }
 }
 
+// See tests/test_open_workspaces.py.
+TEST(Hold, DISABLED_OutlastsARestartOfItsShardsLeader) {
+  Stage stage;
+  ASSERT_EQ(stage.ask(1, check::post(watcher_of(stage, town(0)) + "/hold")).status, 200);
+  stage.world.run_for(100ms);
+  for (NodeId node = 1; node <= stage.cluster.nodes(); ++node) stage.cluster.node(node).crash(Crash::process);
+  stage.for_each_env([](SimEnv& env) { env.wall_clock_error += 20s; });
+  for (NodeId node = 1; node <= stage.cluster.nodes(); ++node) stage.cluster.node(node).start();
+  stage.world.run_for(1s);
+  EXPECT_GT(time_to_build_in(stage, town(0)), 3s) << "known issue";
+}
+
 TEST(Recovery, AsksByWayOfAThirdNodeWhenTwoLeadersAreCutApart) {
   Stage stage({.nodes = 3});
   const auto leader_of = [&](int32_t index) { return stage.shard_of(index).leader; };

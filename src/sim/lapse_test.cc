@@ -82,6 +82,23 @@ class SlowClock : public testing::Test {
     stage_.cluster.node(node).for_each_env([error](SimEnv& env) { env.wall_clock_error = error; });
   }
 
+  Answered search_after_a_restart_apart() {
+    for (const NodeId node : apart_) stage_.cluster.node(node).crash(Crash::process);
+    stage_.world.run_for(4 * kLongerWindow);
+    for (const NodeId node : apart_) {
+      for (NodeId other = 1; other <= 6; ++other) {
+        if (is_apart(other)) continue;
+        stage_.world.cut(node, other);
+        stage_.world.cut(other, node);
+      }
+      stage_.cluster.node(node).start();
+    }
+    stage_.world.run_for(5s);
+    Answered search = stage_.search(apart_[0], town(0));
+    stage_.world.heal();
+    return search;
+  }
+
   void expect_to_last(const Answered& search) {
     ASSERT_EQ(search.status, 200) << search.body;
     stage_.world.run_for(kLongerWindow / 2);
@@ -128,20 +145,17 @@ TEST_F(SlowClock, OfNodesThatRestartedOutOfTheCataloguesReach) {
   stage_.world.run_for(kLongerWindow);
   set_wall_clock(1, 0h);
   stage_.world.run_for(4 * kLongerWindow);
-  for (const NodeId node : apart_) stage_.cluster.node(node).crash(Crash::process);
-  stage_.world.run_for(4 * kLongerWindow);
-  for (const NodeId node : apart_) {
-    for (NodeId other = 1; other <= 6; ++other) {
-      if (is_apart(other)) continue;
-      stage_.world.cut(node, other);
-      stage_.world.cut(other, node);
-    }
-    stage_.cluster.node(node).start();
-  }
-  stage_.world.run_for(5s);
-  const Answered search = stage_.search(apart_[0], town(0));
-  stage_.world.heal();
-  expect_to_last(search);
+  expect_to_last(search_after_a_restart_apart());
+}
+
+// See tests/test_open_workspaces.py.
+TEST_F(SlowClock, DISABLED_OfNodesThatRestartedApartWithSlowWallClocks) {
+  for (const NodeId node : apart_) set_wall_clock(node, -1h);
+  const Answered search = search_after_a_restart_apart();
+  ASSERT_EQ(search.status, 200) << search.body;
+  stage_.world.run_for(kLongerWindow / 2);
+  const std::string at = "&snapshot=" + format_timestamp(*search.document.snapshot);
+  EXPECT_EQ(stage_.search(apart_[0], town(0), at).status, 200) << "known issue";
 }
 
 // With a session token, the node takes the time of a search of several shards from its own clock.

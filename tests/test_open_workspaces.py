@@ -1,0 +1,108 @@
+"""Known issues of workspaces, receipts and history. Only `pytest.fail` is excused, not a failed set-up."""
+
+import subprocess
+import time
+
+import pytest
+from cluster import ROOT
+from history_helpers import outlast_window
+from service import Service, line, point, update
+from staff import Staff
+from test_kept_reads import restored
+from test_old_reads import key_at
+from test_workspace_tracking import UTM, clashes
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+
+
+def demand(holds, otherwise):
+    if not holds:
+        pytest.fail(otherwise)
+
+
+@known("nothing is left of an expired commit, and format 2 let any commits share a timestamp")
+def test_reverting_an_expired_commit_of_format_2_does_not_revert_another(make_cluster, tmp_path):
+    """kept/ties is a backup by 0.2.0 after two such commits. Only that to "lasting" has been kept."""
+    live = restored(make_cluster, tmp_path, "ties/0.2.0.tar.xz")
+    (road,) = live.ids("lasting")
+    commit = live.call("GET", f"/collections/lasting/items/{road}", 200).headers["ETag"].strip('"')
+    reply = live.call("POST", f"/commits/{commit}/revert", None)
+    assert reply.status_code in (201, 409, 410)
+    demand(reply.status_code != 201, "it took the commit to 'lasting' for the only one")
+
+
+@known("a listing takes two spellings of a value for equal")
+def test_a_write_that_only_respells_is_listed_or_does_not_land(make_cluster):
+    staff = Staff(make_cluster(nodes=1, tls=True))
+    deeds = staff.kari.collection()
+    (id,) = staff.kari.add(deeds, point(1, 1, a=1))
+    staff.kari.call("PATCH", f"/collections/{deeds}", 200, json={"requireApproval": True})
+    edit = staff.kari.workspace(reviewers=["ola"])
+    edit.call("PUT", f"/collections/{deeds}/items/{id}", 204, json=point(1, 1, a=1, b=None))
+    ola = staff.ola.visit(edit)
+    listing = ola.get("/changes")
+    ola.post("/approval", {"shown": listing["shown"]})
+    edit.post("/commit")
+    demand(listing["changes"] or staff.kari.item(deeds, id)["properties"] == {"a": 1}, "it landed unlisted")
+
+
+@known("the area counts as the box of degrees around it")
+def test_a_tracked_area_is_exact_in_a_second_projection(own_map):
+    live, area = own_map, [-50_000, 6_700_000, 0, 6_800_000]
+    roads = live.collection(storageCrs=UTM.replace("25833", "25832"))
+    tracked = {"name": "edit", "track": {"area": area}}
+    opened = live.post("/workspaces", tracked, 201, params={"bbox-crs": UTM})
+    edit = Service(f"{live.url}/workspaces/{opened['id']}")
+    assert edit.ids(roads, bbox="4,59,7,62") == []
+    inside, _outside = live.add(roads, point(5.4, 60.5), point(4.9, 60.2))
+    assert inside in clashes(edit)
+    demand(clashes(edit) == [inside], "a change outside the area clashes")
+
+
+@known("a receipt's digest depends on the order of fields")
+def test_an_old_receipt_stands_after_a_field_is_cleared_and_set_back(own_map):
+    live = own_map
+    (road,) = live.add("roads", point(1, 1, speed=50, name="Storgata"))
+    page = live.search("roads", bbox="0,0,2,2")
+    for speed in (None, 50):
+        live.commit(update("roads", road, speed=speed))
+    outlast_window(live)
+    assert live.features("roads") == page["features"]
+    reply = live.commit(update("roads", road, lanes=2), reads=[page["receipt"]], status=None)
+    assert "commit" in reply or reply["status"] == 409
+    demand("commit" in reply, "the same answer clashes")
+
+
+@known("a landing does not say which fields of a stub it changes")
+def test_a_hold_does_not_delay_a_workspaces_harmless_change_to_a_large_feature(live):
+    rivers = live.collection(ids="client")
+    live.call("POST", "/cluster/splits", 204, json={"keys": [key_at(11, 60), key_at(12, 60)]})
+    vertices = ((10 + n * 1e-4, 60 + n * n % 997 * 1e-6) for n in range(30_000))
+    live.add(rivers, line(*vertices, name="old", width=1) | {"id": 1})
+    holder, other = live.workspace(track={"fields": ["width"]}), live.workspace()
+    assert holder.ids(rivers, bbox="9,59,14,61") == [1]
+    other.commit(update(rivers, 1, name="new"))
+    began = time.monotonic()
+    seconds = holder.post("/hold")["seconds"]
+    other.post("/commit")
+    demand(time.monotonic() - began < seconds - 0.5, "it waited out the hold")
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        pytest.param("Hold.DISABLED_OutlastsARestartOfItsShardsLeader", marks=known("it forgets past leaps")),
+        pytest.param(
+            "SlowClock.DISABLED_OfNodesThatRestartedApartWithSlowWallClocks",
+            marks=known("the horizon cannot know how far behind they are"),
+        ),
+    ],
+)
+def test_simulated(script):
+    command = [ROOT / "build/bin/sim_test", "--gtest_also_run_disabled_tests", f"--gtest_filter={script}"]
+    said = subprocess.run(command, capture_output=True, text=True, check=False).stdout
+    assert "1 test from 1 test suite ran" in said
+    assert said.count(": Failure") == said.count("known issue"), said
+    demand("known issue" not in said, said)
