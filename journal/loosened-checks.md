@@ -1,27 +1,33 @@
 # Checks that had been loosened
 
-A review of 0.2.0 listed nine places where a test had been made to accept more, and three followed with the first fixes of 0.3.0.
+A review of 0.2.0 listed nine places where a test had been made to accept more, and more followed with the fixes of 0.3.0.
 
 | The check | Now |
 | --- | --- |
 | The simulator steered around old disks and lost nodes | See [the restart rule](restart-rule.md) and [testing.md](../docs/testing.md#the-simulator) for what it plays |
 | "Sent a new field too early" could not fire, and upgrade seeds were never calm | It judges format 3. Without faults, three or more nodes are upgraded by planned stops, and no request may fail. Those seeds also count, search by distance, review and approve |
-| Any 429 was accepted | In calm seeds with 64 MB a node, only after a wait of 5 s. With less memory a node rightly says at once that its disk is behind |
+| Any 429 was accepted | In calm seeds with 64 MB a node, which are a third of them, only after a wait of 5 s. With less memory a node rightly says at once that its disk is behind. `varde check --calm` on real processes still takes any |
 | A 410 was excused after half the window | Only after the whole window, or two thirds of it between a cursor's pages |
-| A test of features larger than the memory had more memory, and a loader repeated without a key | Both are as they were |
-| Nulls had left the workload | Whole features store nulls and leave fields out. Reads and receipts must tell the two apart; merges and reverts take them for equal, as documented |
+| A test of features larger than the memory had more memory, and a loader repeated without a key | That case runs at 64 MB again, as a test of its own, and the rest of its file at 256 MB. The loader has a key, and repeats only a 429 |
+| Nulls had left the workload | Whole features store nulls and leave fields out. Reads, receipts and, from format 3, reverts must tell the two apart; merges take them for equal, as documented |
 | A retried search by distance in a workspace need not be complete | It must be. Only the edit is then given up, since a late try may record a wider circle |
-| Never played under faults | Seeds play `track`, receipts in workspaces, and approval with history, reverts and upgrades. A test on real processes has import, a projection and a role |
-| Skipped tests were silent | A skip fails the run, unless it is for outside data, QGIS, a guest image, namespaces or PROJ's grids |
+| Never played under faults | Seeds play `track`, receipts in workspaces, and approval with history, reverts and upgrades. A test on real processes has import, a projection and a role, but no search or workspace in another CRS meets a fault |
+| Skipped tests were silent | A skip fails the run, unless it is for outside data, QGIS, a guest image, namespaces or PROJ's grids. So a machine without namespaces still skips the partitions and full disks in silence |
 | Any 410 for a deleted collection's workspace, or any `collection-deleted` during an upgrade | Only if a deletion overlapped the workspace. A 200 is wrong if one was acknowledged before the commit |
 | Any 409 without a clash, under approval | Only if a feature that the workspace wrote has changed since its base |
+| A name that a workspace made and deleted was allowed to clash | From format 3 it must, also after a rebase |
+| What format 3 promises was not demanded anywhere in an upgrade seed | It is once every node works by it, in seeds without faults. `varde check` demands it if the cluster has that format at its start |
 
 ## Rightly so
 
 - **A run with an outcome that was never learned is not replayed.** The replay needs every commit. The run fails for "progress", so nothing passes by it.
 - **Recovery is timed only from the last fault.** While faults overlap no time is promised. `River.*` and `LeaderDeath.*` time single faults.
 - **Two test files repeat a 429.** `test_rules.py` does so only for "as fast as its disk allows", after its own huge commits on 256 MB nodes. `test_neighbours.py`
-  overloads its nodes on purpose. Both refusals are documented, write nothing and ask for a repeat.
+  overloads its nodes on purpose, and repeats for a minute at most. Both refusals are documented, write nothing and ask for a repeat.
+
+## Still loose
+
+- A lone editor's 409 for a receipt is excused after any later step of the workspace, whether or not that changed the answer.
 
 ## What the stricter checks found
 

@@ -10,8 +10,10 @@ from cluster import wait_until
 
 
 def patiently(method, url, **options):
-    """Repeats a request for as long as a busy node asks for that."""
+    """Repeats a request while a busy node asks for that, for a minute at most."""
+    deadline = time.monotonic() + 60
     while (reply := requests.request(method, url, **options)).status_code == 429:
+        assert time.monotonic() < deadline, reply.text
         time.sleep(0.1)
     return reply
 

@@ -140,6 +140,30 @@ TEST_F(Checker, ARebaseMustShowEveryClash) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Checker, ANameThatWasMadeAndDeletedClashesAlsoAfterARebase) {
+  const Write make{Write::Op::insert, {Layer::parcels, "p"}, point_in(kWest)};
+  commit(5, {make});
+  Edit& landed = edit(1, {make, Write{Write::Op::erase, make.ref}}, 10);
+  EXPECT_THAT(broken(), ElementsAre("serializable"));
+  landed.steps.emplace_back(Edit::Rebase{.base = Timestamp{3}});
+  EXPECT_THAT(broken(), ElementsAre("serializable"));
+  landed.steps.emplace_back(Edit::Rebase{.base = Timestamp{6}});
+  EXPECT_THAT(broken(), ElementsAre("conflicts"));
+  std::get<Edit::Rebase>(landed.steps.back()).listed[make.ref] = {
+      .change = "inserted", .theirs = make.item, .merged = make.item};
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Checker, ARevertMustListANullThatItBringsBack) {
+  const Item with_null = point_in(kWest, kNull), without = point_in(kWest, 0);
+  commit(1, {insert("w", with_null)});
+  commit(5, {{Write::Op::replace, {Layer::roads, "w"}, without}});
+  Undo& undo = history_.undos.emplace_back(Undo{call(), Timestamp{5}, Timestamp{6}});
+  EXPECT_THAT(broken(), ElementsAre("undo"));
+  undo.changes[{Layer::roads, "w"}] = {.base = without, .mine = with_null};
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
 TEST_F(Checker, AVersionIsTheTimestampOfTheLastCommit) {
   commit(10, {insert("w", point_in(kWest))});
   search(call(), kWest, 12, {{"w", point_in(kWest)}});

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace varde::check {
 namespace {
@@ -61,7 +62,9 @@ class Workspace {
 
   void operator()(const Edit::Rebase& rebase) {
     if (rebase.base < base_) report("session", "it was rebased back to " + describe(rebase.base));
-    for (const Ref& ref : clashes(rebase.base)) {
+    std::set<Ref> due = clashes(rebase.base);
+    due.merge(taken_names(rebase.base));
+    for (const Ref& ref : due) {
       if (!rebase.listed.contains(ref))
         report("conflicts", "a rebase passed over " + change_of(ref, rebase.base));
     }
@@ -81,11 +84,8 @@ class Workspace {
       }
     }
     // What the workspace made and then deleted again clashes once with another's feature of that name.
-    for (const auto& [ref, writes] : writes_) {
-      if (cancels_out(ref)) cancelled_.insert(ref);
-    }
+    set_cancelled_aside();
     for (const auto& [ref, clash] : rebase.listed) cancelled_.erase(ref);
-    std::erase_if(writes_, [&](const auto& entry) { return cancels_out(entry.first); });
     base_ = rebase.base;
     std::erase_if(writes_, [&](const auto& entry) { return cancels_out(entry.first); });
   }
@@ -134,7 +134,10 @@ class Workspace {
   void commit(Timestamp at, Timeline& timeline) {
     if (edit_.needs_approval && (!approval_ || approval_->changes != changes(kLatest)))
       report("approval", fmt::format("what it committed at {} had not been approved", describe(at)));
-    std::erase_if(writes_, [&](const auto& entry) { return cancels_out(entry.first); });
+    for (const Ref& ref : taken_names(kLatest))
+      report("serializable",
+             fmt::format("it committed at {} beside {}", describe(at), change_of(ref, kLatest)));
+    set_cancelled_aside();
     if (writes_.empty()) return;
     if (at <= base_) report("serializable", "it committed below its base");
     for (const Ref& ref : clashes(kLatest)) {
@@ -193,6 +196,24 @@ class Workspace {
 
   [[nodiscard]] bool cancels_out(const Ref& ref) const {
     return !timeline_.life(ref).at(base_) && !view(ref, base_);
+  }
+
+  void set_cancelled_aside() {
+    for (const auto& [ref, writes] : writes_) {
+      if (cancels_out(ref)) cancelled_.insert(ref);
+    }
+    std::erase_if(writes_, [&](const auto& entry) { return cancels_out(entry.first); });
+  }
+
+  // The names that it made and deleted again, and that another has taken. From format 3 each is a clash.
+  [[nodiscard]] std::set<Ref> taken_names(Timestamp at) const {
+    if (!edit_.upgraded) return {};
+    std::set<Ref> refs = cancelled_;
+    std::ranges::copy(std::views::keys(writes_), std::inserter(refs, refs.end()));
+    std::erase_if(refs, [&](const Ref& ref) {
+      return ref.layer != Layer::parcels || !cancels_out(ref) || !timeline_.life(ref).at(at);
+    });
+    return refs;
   }
 
   [[nodiscard]] std::set<Ref> candidates(const Query& query) const {

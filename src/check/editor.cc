@@ -101,6 +101,7 @@ Task<bool> Editor::open() {
   open_.edit.id = reply.document.id;
   open_.edit.needs_approval = shared;
   open_.edit.opened = reply.call.sent;
+  open_.edit.upgraded = user_.recorder().options.is_upgraded_by(reply.call.sent);
   open_.edit.base = reply.document.base.value_or(kNever);
   user_.recorder().history.pins.push_back({reply.call, open_.edit.bbox, open_.edit.base});
   co_return true;
@@ -363,7 +364,7 @@ Task<> Editor::land() {
     const Reply about = co_await user_.ask(get(path()), {200});
     if (about.status == 0) co_return;
     // At format 2, the commit may have moved the base past changes that merge before it met the clash.
-    if (about.document.base != base_of(open_.edit) && !recorder.options.deleted_since)
+    if (about.document.base != base_of(open_.edit) && open_.edit.upgraded)
       user_.complain("refusal", path("/commit") + " was refused, and moved the base");
     open_.edit.steps.emplace_back(Edit::Rebase{.base = about.document.base.value_or(kNever)});
     if (reply.status == 403) open_.edit.steps.emplace_back(Edit::Denial{});

@@ -101,6 +101,7 @@ struct Edit {
   bool needs_approval = false;
   Duration opened{};  // When that was first asked for.
   Tracking tracking;
+  bool upgraded = true;  // It was opened at format 3.
 };
 
 // What a cluster held when it had been restored from a backup.
@@ -132,6 +133,7 @@ struct Undo {
   std::map<Ref, Clash> changes, clashes;
   bool refused = false;  // As if no commit had that time, or as gone although it had to be kept.
   Timestamp restored = kLatest;
+  bool upgraded = true;  // It was asked for at format 3.
 };
 
 struct Violation {

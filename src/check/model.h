@@ -56,7 +56,7 @@ struct Item {
   bool operator==(const Item&) const = default;
 };
 using Image = std::optional<Item>;  // Empty where the feature does not exist.
-Image without_nulls(Image image);   // To merges and reverts, a null equals an absent field.
+Image without_nulls(Image image);   // To merges, a null equals an absent field.
 using Answer = std::map<std::string, Item>;
 
 // In degrees. Lattice points are exact in binary, so touching is exact too.

@@ -73,17 +73,21 @@ std::vector<Refs> commits_at(const Timeline& timeline, Timestamp at) {
 std::string fault_of(const Undo& undo, const Refs& changed, const Timeline& timeline) {
   const Timestamp base = std::min(undo.base, undo.restored);
   size_t listed = 0;
+  std::map<Ref, Clash> unwritten = undo.clashes;
   for (const Ref& ref : changed) {
     const Life& life = timeline.life(ref);
     const Image &before = life.at(undo.commit - 1ns), &after = life.at(undo.commit), &present = life.at(base);
-    if (without_nulls(before) == without_nulls(after) || without_nulls(before) == without_nulls(present))
+    if (before == after || before == present) continue;
+    const auto change = undo.changes.find(ref), clash = undo.clashes.find(ref);
+    unwritten.erase(ref);
+    // Format 2 does not list what differs only by a null.
+    if (!undo.upgraded && change == undo.changes.end() && without_nulls(before) == without_nulls(present))
       continue;
     ++listed;
-    const auto change = undo.changes.find(ref), clash = undo.clashes.find(ref);
     if (change == undo.changes.end() || change->second.mine != before || change->second.base != present)
       return fmt::format("it does not take {} from {} back to {}", describe(ref), describe(present),
                          describe(before));
-    if (clash == undo.clashes.end() ? without_nulls(present) != without_nulls(after)
+    if (clash == undo.clashes.end() ? present != after
                                     : clash->second.base != after || clash->second.mine != before)
       return fmt::format("it has no clash, or a wrong one, for {}, which went from {} to {}", describe(ref),
                          describe(after), describe(present));
@@ -93,9 +97,7 @@ std::string fault_of(const Undo& undo, const Refs& changed, const Timeline& time
       return "it needlessly lists a clash for " + describe(ref);
   }
   if (listed < undo.changes.size()) return "it changes features that the commit did not";
-  const auto unwritten = [&](const auto& clash) { return !undo.changes.contains(clash.first); };
-  return std::ranges::any_of(undo.clashes, unwritten) ? "it lists a clash for a feature that it leaves alone"
-                                                      : "";
+  return unwritten.empty() ? "" : "it lists a clash for a feature that it leaves alone";
 }
 
 std::string fault_of(const Undo& undo, const Timeline& timeline) {

@@ -87,7 +87,7 @@ class Succession final : public SideShow {
     });
     if (reply.status == 410 && (reply.document.code != "collection-deleted" || !has_deleted_since(opened)))
       user.complain("deleted", fmt::format("{} got {}", root, reply.response.body));
-    if (reply.status == 200 && is_gone && !recorder_.options.deleted_since)
+    if (reply.status == 200 && is_gone && recorder_.options.is_upgraded_by(opened))
       user.complain("deleted", root + " landed without a word about its deleted collection");
     co_return reply.status == 200;
   }

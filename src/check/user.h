@@ -24,6 +24,8 @@ struct WorkloadOptions {
   bool has_room = false;  // The nodes are never overloaded, so a calm run's 429 must be for contention.
   // Only during an upgrade from format 2: whether another workload has been deleting a collection since then.
   std::function<bool(Duration)> deleted_since;
+  // Whether every node has surely worked by format 3 since then. Some promises begin with that.
+  std::function<bool(Duration)> is_upgraded_by = [](Duration /*time*/) { return true; };
   Duration history{};    // If any, a historian has it kept for so long, reads it, and reverts commits.
   bool deletes = false;  // Its collections are deleted, after which a repeat may get another answer.
   bool confined =

@@ -10,6 +10,7 @@
 #include "check/inspector.h"
 #include "check/workload.h"
 #include "cli/commands.h"
+#include "cli/remote.h"
 #include "client/client.h"
 #include "env/promises.h"
 
@@ -42,10 +43,20 @@ Duration time_for_all_shards(const std::vector<std::string>& urls) {
   return std::min<Duration>(kTimePerShard * static_cast<int64_t>(beyond), kMostTimeForShards);
 }
 
+bool is_before_format_3(check::HttpGateway& gateway) {
+  for (size_t node = 0; node < gateway.nodes(); ++node) {
+    const Result<HttpResponse> reply = gateway.run(gateway.send(node, {"GET", "/cluster"}, 5s));
+    if (!reply || reply->status != 200) continue;
+    if (const Result<Json> cluster = Json::parse(reply->body)) return uint64_t((*cluster)["format"]) < 3;
+  }
+  return false;
+}
+
 Result<check::History> record(CheckOptions options) {
   if (!options.workload.confined) options.workload.time_for_shards = time_for_all_shards(options.urls);
   options.workload.think_time = std::chrono::duration_cast<Duration>(options.think_ms * 1ms);
   check::HttpGateway gateway(options.urls);
+  if (is_before_format_3(gateway)) options.workload.is_upgraded_by = [](Duration /*time*/) { return false; };
   check::Workload workload(gateway, options.workload);
   if (!gateway.run(workload.set_up())) {
     const std::vector<check::Violation>& complaints = workload.history().complaints;

@@ -130,6 +130,8 @@ Task<> Host::retire() {
 
 FollowerStats Host::follower_stats() const { return parts_->shards.follower_stats(); }
 
+Format Host::format() const { return parts_->member.catalog().format(); }
+
 ReplicaStats Host::stats() const { return parts_->member.replicas().stats(); }
 
 }  // namespace varde

@@ -47,6 +47,7 @@ class Host {
 
   [[nodiscard]] ReplicaStats stats() const;
   [[nodiscard]] FollowerStats follower_stats() const;
+  [[nodiscard]] Format format() const;  // The one that it works by.
 
  private:
   struct Parts;
