@@ -23,4 +23,4 @@ One operation [failed](bugs/patience-spent-in-the-queue.md), and none with 504. 
 | --- | --- |
 | A box in another CRS beside 200 lines of 2,000 vertices; `near=0,90` over 2,000 long lines | Answered in under 0.1 s and in 4.9 s. `/health` waited 0.02 s at most |
 | Deleting 8,000 country-wide polygons | 413 on 300 shards. On 100 it took 2.1 s and 260 MB, and `/health` waited 0.6 s |
-| `noOverlap` over 100,000 points at one position | Still checking after 60 s, since it meets every pair. The node served meanwhile |
+| `noOverlap` over 100,000 points at one position | Still checking after 60 s, since it met every pair. [Fixed](bugs/pile-compared-in-pairs.md) |

@@ -2,6 +2,8 @@
 
 import random
 
+import pytest
+from cluster import wait_until
 from service import Service, feature, insert, line, point
 
 BUILDING = feature(
@@ -45,6 +47,17 @@ def test_new_rules_are_checked_against_such_a_track(live):
     rules = {"enforce": True, "notCrossedBy": [tracks]}
     reply = live.call("PATCH", f"/collections/{buildings}", 422, json=rules).json()
     assert [violation["rule"] for violation in reply["violations"]] == ["notCrossedBy"]
+
+
+@pytest.mark.parametrize("alike", [point(10.0005, 60.0005), line([10, 59], [10.001, 59.001])])
+def test_a_pile_that_cannot_overlap_is_not_compared_in_pairs(make_cluster, alike):
+    live = Service(make_cluster(nodes=1).url)
+    pile = live.collection(enforce=True, noOverlap=True)
+    live.add(pile, BUILDING, *[alike] * 30_000)
+    live.commit(insert(pile, BUILDING), status=422)
+    live.call("PATCH", f"/collections/{pile}", 200, json={"noOverlap": False})
+    live.call("PATCH", f"/collections/{pile}", None, json={"noOverlap": True})
+    wait_until(lambda: live.get(f"/collections/{pile}").get("noOverlap"))
 
 
 def test_a_polygon_past_the_limit_is_refused_by_name(live):

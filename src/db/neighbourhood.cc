@@ -22,6 +22,14 @@ uint64_t digest_of(const FeatureKey& key, const SharedSuspect& written) {
   return hash64(geometry, hash64(encode(std::pair(key.collection, key.id))));
 }
 
+// The others break no rule about neighbours, however many of them lie at one place.
+bool can_clash(const Suspect& written) {
+  const Ruling& ruling = *written.ruling;
+  return ((ruling.no_overlap || !ruling.crossers.empty()) &&
+          may_contain(written.feature(), GeometryType::polygon)) ||
+         (!ruling.obstacles.empty() && may_contain(written.feature(), GeometryType::line_string));
+}
+
 Query search_of(CollectionId collection, const GridBox& box) {
   return {.collection = collection, .bbox = from_grid(box)};
 }
@@ -58,7 +66,7 @@ Task<> Neighbourhood::prepare() {
   for (const auto& [key, written] : written_) {
     if (meter.spent()) co_await meter.refill();
     charge(50ns);
-    if (written) order.emplace_back(first_key(written->feature().box()), key);
+    if (written && can_clash(*written)) order.emplace_back(first_key(written->feature().box()), key);
   }
   co_await sort_in_slices(meter, order);
   subjects_.clear();
@@ -140,6 +148,8 @@ std::vector<uint32_t> Neighbourhood::near(Feature feature, size_t end) const {
 void Neighbourhood::meet(CollectionId collection, Feature neighbour, Encounters& encounters) {
   const FeatureKey key{collection, neighbour.id()};
   charge(100ns);
+  if (!may_contain(neighbour, GeometryType::polygon) && !may_contain(neighbour, GeometryType::line_string))
+    return;
   if (written_.contains(key) || !encounters.is_first_sight_of(key)) return;
   SharedSuspect other;
   for (const uint32_t subject : near(neighbour, subjects_.size())) {
@@ -162,7 +172,7 @@ Task<Result<Violations>> Neighbourhood::check(Timestamp at, Instant deadline) {
       const Zone* zone = unread.front().first;
       unread.pop_front();
       if (page.next) unread.emplace_back(zone, *page.next);
-      for (BytesView rows = page.rows; !rows.empty();) {
+      for (BytesView rows = page.rows; !rows.empty() && !encounters.has_enough();) {
         meet(zone->collection, take_row(rows).first, encounters);
         if (encounters.needs_a_pause()) CO_TRY(co_await encounters.pause());
       }

@@ -4,11 +4,18 @@
 
 #include "feature/json.h"
 #include "feature/layout.h"
+#include "feature/packed_geometry.h"
 #include "feature/traits.h"
 
 namespace varde {
 
 BytesView packed_geometry_of(Feature feature) { return layout::split(feature).shape.geometry; }
+
+bool may_contain(Feature feature, GeometryType primitive) {
+  if (!feature.has_geometry()) return false;
+  const GeometryType type = packed::Reader(packed_geometry_of(feature)).node().type;
+  return type == GeometryType::collection || primitive == (has_parts(type) ? part_type(type) : type);
+}
 
 std::string geometry_format_of(uint32_t kinds) {
   for (uint8_t number = 1; number < Traits::kHeights; ++number) {
