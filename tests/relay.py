@@ -1,6 +1,7 @@
 """A proxy in front of one node, which loses replies or answers by itself when a test says so."""
 
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -20,6 +21,7 @@ class Relay(ThreadingHTTPServer):
         self.script: list[int] = []
         self.otherwise: int | None = None
         self.sent: list[requests.PreparedRequest] = []
+        self.stalls: list[float] = []  # For each request but a health check: how long it is held up.
 
 
 class _Handler(BaseHTTPRequestHandler):
@@ -28,6 +30,8 @@ class _Handler(BaseHTTPRequestHandler):
     def relay(self) -> None:
         server = self.server
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if server.stalls and self.path != "/health":
+            time.sleep(server.stalls.pop(0))
         step = None
         if self.command != "GET":
             step = server.script.pop(0) if server.script else server.otherwise

@@ -45,6 +45,15 @@ def test_a_commit_stays_in_doubt_until_the_cluster_has_answered(relay, hasty, db
     assert tx.commit().ids == [found.id for found in db.search(roads)]
 
 
+def test_a_stalled_first_try_is_left_and_a_slow_second_awaited(relay, db, roads, monkeypatch):
+    monkeypatch.setattr("varde.transport._REPLY_SECONDS", 0.5)
+    tx = varde.Client(relay.url, route=False).begin()
+    tx.insert(roads, PLACE)
+    relay.stalls = [3600, 2.5]
+    assert tx.commit().ids == [found.id for found in db.search(roads)]
+    assert len(relay.sent) == 1
+
+
 def test_a_workspaces_commit_stays_in_doubt(relay, hasty, db, roads, monkeypatch):
     monkeypatch.setattr("varde.workspace._COMMIT_PATIENCE_SECONDS", 0)
     edit = hasty.open_workspace("doubt")

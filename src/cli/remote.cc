@@ -7,8 +7,9 @@
 namespace varde {
 namespace {
 
-// A large commit, revert or count takes its time. A node that fails its health check is left sooner.
-constexpr Duration kLongestTry = 1h;
+// A large commit, revert or count takes its time. A node that fails its health check is left sooner. But
+// behind a balancer that check may reach another node, so a first try is shorter.
+constexpr Duration kFirstRead = 20s, kLongestRead = 2min, kFirstChange = 2min, kLongestChange = 1h;
 constexpr Duration kTimeToFindOut = 30s, kPause = 500ms;
 
 }  // namespace
@@ -53,15 +54,21 @@ void Remote::add_options(CLI::App& command) {
 Result<HttpResponse> Remote::send(HttpRequest& request) const {
   boost::asio::io_context io(1);
   Client client(io, {.urls = {url}, .route = false, .session = false, .patience = 0s, .http = http});
-  const auto try_once = [&] { return block_on(io, client.send(request, {.timeout = kLongestTry})); };
-  if (request.method == "GET") return try_once();
+  const auto try_for = [&](Duration limit) { return block_on(io, client.send(request, {.timeout = limit})); };
+  if (request.method == "GET") {
+    const Instant began = std::chrono::steady_clock::now();
+    Result<HttpResponse> reply = try_for(kFirstRead);
+    const bool ran_out = !reply && std::chrono::steady_clock::now() >= began + kFirstRead;
+    return ran_out ? try_for(kLongestRead) : std::move(reply);
+  }
   if (find_header(request.headers, "idempotency-key").empty())
     request.headers.emplace_back("idempotency-key", client.new_retry_key());
-  Result<HttpResponse> reply = try_once();
+  Result<HttpResponse> reply = try_for(kFirstChange);
   if (!reply.is(Errc::outcome_unknown)) return reply;
   const Error doubt = reply.error();
   for (const Instant until = std::chrono::steady_clock::now() + kTimeToFindOut;
-       !reply && !reply.is(Errc::invalid) && std::chrono::steady_clock::now() < until; reply = try_once())
+       !reply && !reply.is(Errc::invalid) && std::chrono::steady_clock::now() < until;
+       reply = try_for(kLongestChange))
     std::this_thread::sleep_for(kPause);
   if (reply && was_let_in(*reply)) return reply;
   return fail(Errc::outcome_unknown, "it is unknown whether this has been done: {}", doubt.detail);

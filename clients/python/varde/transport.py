@@ -21,7 +21,8 @@ from .values import Json
 
 _CONNECT_SECONDS = 2.0
 _STALL_SECONDS = 12.0
-_REPLY_SECONDS = 120.0  # A node answers within 10, or 110 if it must ask very many shards.
+_REPLY_SECONDS = 12.0  # A node answers within 10,
+_WIDE_REPLY_SECONDS = 120.0  # or 110 if it must ask very many shards.
 _SILENCE_SECONDS = 1.0
 _PIECE_BYTES = 64 << 10
 _SLOWEST_BYTES_PER_SECOND = 16 << 10  # As a node allows. What has been sent may still be in a buffer.
@@ -126,13 +127,15 @@ class Transport:
         given = {name: value for name, value in (query or {}).items() if value is not None}
         target = f"{path}?{urlencode(given)}" if given else path
         payload = b"" if body is None else (body if isinstance(body, str) else encoded(body)).encode()
-        deadline = time.monotonic() + (self._patience if patience is None else patience)
+        began = time.monotonic()
+        deadline = began + (self._patience if patience is None else patience)
         headers = dict(headers or {})
         if self._route and near is not None:
             headers["Varde-Near"] = f"{near:016x}"
         if method != "GET":
             tries = tries or Tries()
             headers["Idempotency-Key"] = tries.key
+        upload = len(payload) / _SLOWEST_BYTES_PER_SECOND
         attempt = 0
         while True:
             self._refresh_nodes()
@@ -142,8 +145,11 @@ class Transport:
             was_in_doubt = tries is not None and tries.in_doubt
             if tries:
                 tries.in_doubt = True  # It stays so if this is interrupted.
+            # Behind a balancer, a frozen node passes its health checks. So early tries leave time for another.
+            is_early = time.monotonic() < min(began + _REPLY_SECONDS, deadline - 2 * _REPLY_SECONDS - upload)
+            seconds = upload + (_REPLY_SECONDS if is_early else _WIDE_REPLY_SECONDS)
             try:
-                reply = self._try(url, method, target, payload, aimed)
+                reply = self._try(url, method, target, payload, aimed, seconds)
             except VardeError as error:
                 in_doubt = was_in_doubt or isinstance(error, OutcomeUnknown)
                 if tries:
@@ -168,7 +174,7 @@ class Transport:
         if not self._route or time.monotonic() < self._nodes_due:
             return
         with suppress(VardeError):
-            reply = self._try(self.routes.choose(None), "GET", "/cluster/nodes", b"", {})
+            reply = self._try(self.routes.choose(None), "GET", "/cluster/nodes", b"", {}, _REPLY_SECONDS)
             self._nodes_due = time.monotonic() + _NODES_SECONDS
             if self.routes.learn_nodes(reply.checked()) < 3:
                 self._nodes_due = time.monotonic() + _FEW_NODES_SECONDS
@@ -180,6 +186,7 @@ class Transport:
         target: str,
         payload: bytes,
         headers: Mapping[str, str],
+        seconds: float,
     ) -> Reply:
         """Raises Unavailable if the node did nothing, and OutcomeUnknown if it may have."""
         connection = self._connect(url)
@@ -194,7 +201,7 @@ class Transport:
             # In pieces, so that the socket's timeout bounds a stall and not the whole upload.
             pieces = (payload[at : at + _PIECE_BYTES] for at in range(0, len(payload), _PIECE_BYTES))
             connection.request(method, urlsplit(url).path + target, pieces, headers)
-            self._await_reply(url, connection, _REPLY_SECONDS + len(payload) / _SLOWEST_BYTES_PER_SECOND)
+            self._await_reply(url, connection, seconds)
             response = connection.getresponse()
             text = response.read()
         except (OSError, http.client.HTTPException) as error:
