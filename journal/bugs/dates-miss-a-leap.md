@@ -6,4 +6,4 @@
 - **Fix:** After a read by date, the host compares its clock with the era that it used. If they differ it refreshes and reads again, or answers 503. Any host that kept time through a leap reports it, if its leaps since add up to what the eras have gained, and the catalogue inserts the era. Summing only up to the next era failed: an independent tester (a model) showed that a host which heard of two like leaps late then reported a false one.
 - **Tests:** `Dates.*`, in `src/sim/history_test.cc` and `src/catalog/long_history_test.cc`.
 - **Cost:** Reads by date and histories get 503 while the catalogue is down after a leap, or at a node with a wrong clock. One new command, in format 3.
-- **Left:** If one side of a partition leaps and both commit, their timestamps interleave, so no era is right for both. A leap stays late if every node that saw it restarts before the catalogue is back.
+- **Left:** If one side of a partition leaps and both commit, their timestamps interleave, so no era is right for both. A leap stays late if every node that saw it restarts before the catalogue is back. `OpenDates.*` shows both.

@@ -5,5 +5,5 @@
 - **Cause:** The catalogue dropped its oldest records and tombstones to bound its size, whatever their age.
 - **Fix:** Shards store the older records, as [keyed-requests.md](../keyed-requests.md) describes, and backups have them. Tombstones last for the retry window. Where room runs out, the new request is refused.
 - **Tests:** `StoredRequests.*`, `KeyedRequests.*` and `Tombstones.LastForTheRetryWindow`.
-- **Cost:** Once a kind has had over 10,000 keyed requests within the window, each new one reads a shard first, and gets 503 while that is down. Over 65,536 deletions within the window get 429. Recording no longer passes over all the records.
+- **Cost:** Once a kind has had over 10,000 keyed requests within the window, each new one reads a shard first, and gets 503 while that is down (`OpenStoredRequests.*`). Over 65,536 deletions within the window get 429. Recording no longer passes over all the records.
 - **Left:** Each keyed write to a missing collection is still one command of the catalogue, since only that can order it before the collection's creation.

@@ -10,6 +10,6 @@
 - **Tests.** `WideRequests.*`, `LongReads.GdalIsGivenNoEmptyPageBeforeTheLast` and `RouterTest.ALeaderThatAnswersIsNotMissed`. The catalogue's wording has none.
   On 24 nodes with about 24,000 shards, `varde check --calm --seconds 60` without `--confined` then found that every promise held, in 2,748 requests. It had first to be given the longer time too.
   On six nodes, with 12,000 replicas to a thread, the same load saturated the nodes and cost leaderships.
-- **Cost.** Such a request may take 110 s, and one that is contended waits longer for its 429. The Python client waits 120 s for a node that passes its health check, instead of 12.
+- **Cost.** Such a request may take 110 s, and one that is contended waits longer for its 429. Clients [wait longer](frozen-node-behind-a-balancer.md).
 - **What failed.** More time alone was not enough for the search by distance, whose last rounds were narrow. Once late, it asks full waves.
-- **Left.** A count whose filter takes longer than that still gets 503. A change without an `Idempotency-Key` keeps its 8 s, and all votes of a commit must come within 3 s.
+- **Left.** A count whose filter takes longer than that still gets 503. All votes of a commit must come within 3 s.

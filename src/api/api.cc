@@ -4,6 +4,7 @@
 
 #include "api/access.h"
 #include "api/compression.h"
+#include "api/dataset.h"
 #include "api/dates.h"
 #include "api/keys.h"
 #include "api/preconditions.h"
@@ -52,6 +53,7 @@ Result<std::string_view> enter_workspace(Call& call, std::string_view path) {
   const std::string_view id = path.substr(0, path.find('/'));
   call.workspace = parse_hex(id).value_or(kLiveMap);
   if (call.workspace == kLiveMap) return fail(Errc::not_found, "there is no workspace '{}'", id);
+  call.session.has_projected = [&catalog = call.catalog] { return has_projected_collection(catalog.view()); };
   return path.substr(id.size());
 }
 

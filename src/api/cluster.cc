@@ -17,9 +17,7 @@ JsonText node_id(HostId host) { return host == kNoHost ? JsonText(nullptr) : nod
 // Where features can be. Degrees and metres share one plane, which is far larger than the world.
 Box inhabited_plane(const CatalogView& view) {
   constexpr double kReach = 1 << 25;
-  const bool projected = std::ranges::any_of(
-      view.collections, [](const auto& named) { return !Dataset::of(named.second).storage.geographic; });
-  return projected ? Box{-kReach, -kReach, kReach, kReach} : kWorld;
+  return has_projected_collection(view) ? Box{-kReach, -kReach, kReach, kReach} : kWorld;
 }
 
 JsonText clipped_box(const GridBox& cells, const Box& plane) {

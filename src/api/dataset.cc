@@ -49,14 +49,19 @@ bool describes_properties(simdjson::dom::element properties) {
   return described;
 }
 
+bool has_projected_collection(const CatalogView& view) {
+  return std::ranges::any_of(view.collections,
+                             [](const auto& named) { return !Dataset::of(named.second).storage.geographic; });
+}
+
 Task<Result<PinScope>> pin_scope(Call& call, std::optional<Box> degrees) {
   constexpr double kMargin = 0.01;  // So that its cover holds those of the searches within it.
   PinScope scope{degrees};
   if (!degrees) co_return scope;
+  scope.projected = has_projected_collection(call.catalog.view());
   std::set<uint32_t> distinct;
   for (const auto& [name, collection] : call.catalog.view().collections) {
     const Crs storage = Dataset::of(collection).storage;
-    scope.projected |= !storage.geographic;
     if (storage.epsg != kWgs84) distinct.insert(storage.epsg);
   }
   const std::vector systems(distinct.begin(), distinct.end());

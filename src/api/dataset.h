@@ -26,6 +26,8 @@ struct Description {
 
 bool describes_properties(simdjson::dom::element properties);  // As those of a JSON Schema do.
 
+bool has_projected_collection(const CatalogView& view);
+
 // What keeps the history of every collection in a box of CRS84, or everywhere.
 Task<Result<PinScope>> pin_scope(Call& call, std::optional<Box> degrees);
 

@@ -22,6 +22,7 @@ struct Session {
   std::shared_ptr<Reservation> reserved;  // For a large page. The caller keeps it until the reply has left.
   std::optional<FeatureId> record;        // Of a keyed change to a workspace, to join its commit. See keys.h.
   std::optional<UnkeyedChange> unkeyed;
+  std::function<bool()> has_projected;  // If set: PinScope::projected, for a request in a workspace.
 };
 
 // Which replicas may answer a search of the live map. A follower's snapshot may be a little older.

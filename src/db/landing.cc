@@ -51,8 +51,8 @@ Lander::Own own_version(Lookup found) {
 }
 
 // A listing's time may become the base, which must be fresh wherever the workspace can be read.
-std::vector<GridBox> reach_of(const WorkspaceRecord& record) {
-  if (!record.pinned) return {kEverywhere};
+std::vector<GridBox> reach_of(const WorkspaceRecord& record, const Session& session) {
+  if (!record.pinned || (session.has_projected && session.has_projected())) return {kEverywhere};
   std::vector<GridBox> areas = record.extent;
   areas.push_back(*record.pinned);
   return areas;
@@ -114,7 +114,7 @@ Status carry_over(Draft& draft, const FeatureKey& key, const Lookup& mine, const
 }  // namespace
 
 void Lander::allow_time_for(const WorkspaceRecord& record) {
-  if (time_for_shards_ == 0s) allow(time_for_shards_ = time_for_shards(context_, reach_of(record)));
+  if (time_for_shards_ == 0s) allow(time_for_shards_ = time_for_shards(context_, reach_of(record, session_)));
 }
 
 void Lander::allow(Duration more) {
@@ -168,7 +168,7 @@ Task<Result<Conflicts>> Lander::conflicts(uint32_t limit, std::string cursor) {
   Listing listing{id_};
   if (cursor.empty()) {
     context_.clock.observe(draft.at());
-    listing.up_to = CO_TRY(co_await Reader(context_, deadline_).fresh_time(reach_of(draft.record)));
+    listing.up_to = CO_TRY(co_await Reader(context_, deadline_).fresh_time(reach_of(draft.record, session_)));
   } else {
     listing = CO_TRY(verify<Listing>(context_, cursor));
     if (listing.workspace != id_) co_return Error{Errc::invalid, "the cursor belongs to another workspace"};

@@ -1,6 +1,7 @@
 // Long history and undo as days pass and clocks leap.
 #include <fmt/chrono.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "check/timeline.h"
 #include "sim/backup.h"
@@ -154,19 +155,36 @@ struct MissedLeap {
   }
 
   void play(const std::set<NodeId>& down, int32_t place, Duration outage) {
-    const NodeId witness = survey.shards.at(place).leader;
     for (const NodeId id : down) stage.cluster.node(id).crash(Crash::process);
+    leap_and_build(place);
+    stage.world.run_for(outage);
+    for (const NodeId id : down) stage.cluster.node(id).start();
+  }
+
+  void leap_and_build(int32_t place, Duration leap = 1h) {
+    const NodeId witness = survey.shards.at(place).leader;
     stage.world.run_for(2s);
-    for (const Duration error : {1h, 0h}) {
+    for (const Duration error : {leap, Duration()}) {
       stage.cluster.node(witness).for_each_env([&](SimEnv& env) { env.wall_clock_error = error; });
       stage.world.run_for(1s);
     }
     ASSERT_EQ(stage.commit(witness, {house_in(town(place))}).status, 200);
     stage.world.run_for(3s);
+    date = today();
+  }
+
+  std::string today() {
     const Duration now(raw(stage.cluster.clients().wall_clock()));
-    date = fmt::format("&snapshot={:%FT%T}Z", fmt::gmtime(static_cast<time_t>(now / 1s)));
-    stage.world.run_for(outage);
-    for (const NodeId id : down) stage.cluster.node(id).start();
+    return fmt::format("&snapshot={:%FT%T}Z", fmt::gmtime(static_cast<time_t>(now / 1s)));
+  }
+
+  // A shard that has its leader and its majority without the catalogue's nodes.
+  [[nodiscard]] int32_t place_apart() const {
+    const auto in_catalogue = [&](NodeId id) { return survey.catalogue.contains(id); };
+    const auto is_apart = [&](const ShardState& shard) {
+      return !in_catalogue(shard.leader) && std::ranges::count_if(shard.replicas, in_catalogue) < 2;
+    };
+    return static_cast<int32_t>(std::ranges::find_if(survey.shards, is_apart) - survey.shards.begin());
   }
 
   Stage stage{{.nodes = 9, .settings = {.repair_after = 1h}}};
@@ -186,18 +204,62 @@ TEST(Dates, AreTrueAtANodeThatWasDownForALeap) {
 
 TEST(Dates, AreTrueAfterALeapThatTheCatalogueWasDownFor) {
   MissedLeap leap;
-  const std::set<NodeId>& catalogue = leap.survey.catalogue;
-  const auto survives = [&](const ShardState& shard) {
-    return !catalogue.contains(shard.leader) &&
-           std::ranges::count_if(shard.replicas, [&](NodeId id) { return catalogue.contains(id); }) < 2;
-  };
-  const auto place =
-      static_cast<int32_t>(std::ranges::find_if(leap.survey.shards, survives) - leap.survey.shards.begin());
+  const int32_t place = leap.place_apart();
   ASSERT_LT(place, kTowns);
-  leap.play(catalogue, place, 2min);
+  leap.play(leap.survey.catalogue, place, 2min);
   leap.stage.world.run_for(20s);
   const Answered found = leap.stage.search(1, town(place), leap.date);
   EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
+}
+
+TEST(OpenDates, AreTrueAfterALeapWhoseWitnessesHaveRestarted) {
+  MissedLeap leap;
+  const int32_t place = leap.place_apart();
+  ASSERT_LT(place, kTowns);
+  Cluster& cluster = leap.stage.cluster;
+  for (const NodeId id : leap.survey.catalogue) cluster.node(id).crash(Crash::process);
+  leap.leap_and_build(place);
+  leap.stage.world.run_for(2min);
+  for (NodeId id = 1; id <= cluster.nodes(); ++id) cluster.node(id).crash(Crash::process);
+  for (NodeId id = 1; id <= cluster.nodes(); ++id) cluster.node(id).start();
+  leap.stage.world.run_for(20s);
+  const Answered found = leap.stage.search(1, town(place), leap.date);
+  ASSERT_EQ(found.status, 200) << found.body;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, SizeIs(1)), "");
+}
+
+TEST(OpenDates, AreTrueAfterALeapOnOneSideOfAPartition) {
+  MissedLeap leap;
+  const int32_t place = leap.place_apart();
+  ASSERT_LT(place, kTowns);
+  World& world = leap.stage.world;
+  for (const NodeId one : leap.survey.catalogue) {
+    for (NodeId other = 1; other <= leap.stage.cluster.nodes(); ++other) {
+      if (leap.survey.catalogue.contains(other)) continue;
+      world.cut(one, other);
+      world.cut(other, one);
+    }
+  }
+  leap.leap_and_build(place, 10s);
+  world.run_for(15s);
+  const std::string before_the_second = leap.today();
+  world.run_for(3s);
+  const auto beside = std::ranges::find_if(leap.survey.shards, [&](const ShardState& shard) {
+    return leap.survey.catalogue == std::set(shard.replicas.begin(), shard.replicas.end());
+  });
+  ASSERT_LT(beside - leap.survey.shards.begin(), kTowns);
+  const check::Area other = town(static_cast<int32_t>(beside - leap.survey.shards.begin()));
+  ASSERT_EQ(leap.stage.commit(beside->leader, {house_in(other)}).status, 200);
+  world.run_for(15s);
+  world.heal();
+  world.run_for(20s);
+  std::vector<size_t> houses;
+  for (const std::string& date : {leap.date, before_the_second}) {
+    const Answered found = leap.stage.search(1, kValley, date);
+    ASSERT_EQ(found.status, 200) << found.body;
+    houses.push_back(found.document.features.size());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(houses, testing::Each(1)), "");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // A change without a retry key is under way when its node is paused or cut off, and its client goes on.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim/stage.h"
@@ -65,6 +66,19 @@ TEST_P(LateChange, LapsesOnItsWayToTheLeader) {
     change.stage.world.run_for(15s);
     EXPECT_EQ(change.has_taken_effect(), seen);
   }
+}
+
+// As behind a proxy that keeps the connection open.
+TEST(OpenLateChange, UndoesNoLaterOneIfItsClientOnlyStopsWaiting) {
+  Abandoned change(/*of_a_feature=*/true, 0ms);
+  Stage& stage = change.stage;
+  stage.cluster.node(6).pause(true);
+  stage.world.run_for(2s);
+  ASSERT_LT(stage.cluster.call(1, change.entitle("kept"))->status, 300);
+  stage.cluster.node(6).pause(false);
+  stage.world.run_for(12s);
+  const bool undone = change.has_taken_effect();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(undone), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(OfAFeatureOrACollection, LateChange, testing::Bool());

@@ -1,5 +1,6 @@
 // Searches by distance, and counts, that reach from one shard into others.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/stage.h"
 
@@ -18,7 +19,7 @@ class NearestAcross : public testing::Test {
   static check::Write house_at(int32_t x) { return house_in({x, 3, x, 3}); }
 
   // With a clock that is ahead, in a shard whose majority can no longer reach these replicas.
-  void commit_unheard_by(const ShardState& deaf) {
+  void commit_unheard_by(const ShardState& deaf, Duration lead = 1min) {
     const auto outside = [&](NodeId node) { return std::ranges::count(deaf.replicas, node) == 0; };
     const auto is_apart = [&](const ShardState& shard) {
       return outside(shard.leader) && std::ranges::count_if(shard.replicas, outside) >= 2;
@@ -26,18 +27,19 @@ class NearestAcross : public testing::Test {
     int32_t index = 0;
     while (index < kTowns && !is_apart(stage_.shard_of(index))) ++index;
     ASSERT_LT(index, kTowns) << "the placement has no two shards with separate majorities";
-    const NodeId fast = stage_.shard_of(index).leader;
+    fast_ = stage_.shard_of(index).leader;
     World& world = stage_.world;
     for (NodeId from = 1; from <= 6; ++from) {
       for (const NodeId to : deaf.replicas) {
         if (outside(from)) world.cut(from, to);
       }
     }
-    world.host(host_id(fast, 0)).wall_clock_error = 1min;
-    ASSERT_EQ(stage_.commit(fast, {house_at(town(index).west + 1)}).status, 200);
+    world.host(host_id(fast_, 0)).wall_clock_error = lead;
+    ASSERT_EQ(stage_.commit(fast_, {house_at(town(index).west + 1)}).status, 200);
   }
 
   Stage stage_{{.nodes = 6}};
+  NodeId fast_ = 0;
 };
 
 // The first shard that is asked chooses a time by its own clock, which is below another's last commit.
@@ -80,6 +82,84 @@ TEST_F(NearestAcross, NorDoesTheBaseOfARebase) {
             200);
   const Answered found = stage_.ask(1, check::get(root + check::items_target({.area = kValley}, 10)));
   EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
+}
+
+// The box is in degrees, and says nothing of where a collection in metres lies.
+TEST(RebaseWithABox, IsFreshForAProjectedCollection) {
+  Stage stage({.nodes = 9});
+  ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells","storageCrs":"EPSG:25832"})")).status,
+            201);
+  const Key place = key_of({to_grid(500'000.0), to_grid(6'650'000.0)});
+  ASSERT_EQ(stage.ask(1, split_request({place - (1 << 20)})).status, 204);
+  stage.world.run_for(20s);
+  const std::vector<ShardState> shards = stage.cluster.shards(1);
+  const ShardState &wells = shards.at(kTowns), &record = shards.back();
+  const auto has_wells = [&](NodeId node) { return std::ranges::count(wells.replicas, node) > 0; };
+  ASSERT_TRUE(std::ranges::none_of(record.replicas, has_wells) &&
+              std::ranges::none_of(shards[0].replicas, has_wells))
+      << "the placement does not keep the wells apart";
+  const std::string opening =
+      fmt::format(R"({{"name":"w","bbox":[{0},{1},{0},{1}]}})", check::longitude(2), check::latitude(2));
+  const std::string root = "/workspaces/" + stage.ask(1, check::post("/workspaces", opening)).document.id;
+
+  for (const NodeId from : wells.replicas) {
+    for (NodeId to = 1; to <= stage.cluster.nodes(); ++to) {
+      if (!has_wells(to)) stage.world.cut(from, to);
+    }
+  }
+  stage.world.host(host_id(wells.leader, 0)).wall_clock_error = 1min;
+  HttpRequest insert = check::post(
+      "/collections/wells/items",
+      R"({"type":"Feature","geometry":{"type":"Point","coordinates":[500000,6650000]},"properties":{}})");
+  insert.headers.emplace_back("content-crs", "EPSG:25832");
+  const Result<HttpResponse> inserted = stage.cluster.call(wells.leader, insert);
+  ASSERT_EQ(inserted->status, 201) << inserted->body;
+  stage.world.after(50ms, [&] { stage.world.heal(); });
+  const std::string up_to = stage.ask(record.leader, check::get(root + "/conflicts")).document.up_to;
+  ASSERT_EQ(stage.ask(1, check::post(root + "/rebase", fmt::format(R"({{"upTo":"{}"}})", up_to))).status,
+            200);
+  EXPECT_THAT(stage.cluster.call(1, check::get(root + "/collections/wells/items"))->body,
+              testing::HasSubstr("Point"));
+}
+
+class OpenNearest : public NearestAcross {
+ protected:
+  void SetUp() override { ASSERT_EQ(stage_.commit(1, {house_at(kFar), house_at(kFar + 1)}).status, 200); }
+
+  // Whether the rest of a search has the commit, or is refused.
+  bool is_fresh_after_a_leap_of(Duration lead, bool at_the_fast_node) {
+    commit_unheard_by(deaf_, lead);
+    Answered page = nearest(deaf_.leader, kFar, 1);
+    stage_.world.heal();
+    size_t found = page.document.features.size();
+    for (; !page.document.next.empty(); found += page.document.features.size())
+      page = stage_.ask(at_the_fast_node ? fast_ : deaf_.leader, check::get(page.document.next));
+    EXPECT_THAT(page.status, testing::AnyOf(200, 410)) << page.body;
+    return page.status == 410 || found == 3;
+  }
+
+  static constexpr int32_t kFar = town(kTowns - 1).west + 3;
+  ShardState deaf_ = stage_.shard_of(kTowns - 1);
+};
+
+TEST_F(OpenNearest, ALaterPageHasACommitFromAShortLeap) {
+  const bool is_fresh = is_fresh_after_a_leap_of(90ms, /*at_the_fast_node=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_fresh), "");
+}
+
+TEST_F(OpenNearest, ALaterPageHasACommitAtANodeWithAFastClock) {
+  const bool is_fresh = is_fresh_after_a_leap_of(1min, /*at_the_fast_node=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_fresh), "");
+}
+
+TEST_F(OpenNearest, ALeapAfterTheFirstPageDoesNotEndTheSearch) {
+  Answered page = nearest(deaf_.leader, kFar, 1);
+  ASSERT_EQ(stage_.commit(1, {house_at(2)}).status, 200);
+  stage_.for_each_env([](SimEnv& env) { env.wall_clock_error = 1min; });
+  stage_.world.run_for(1s);
+  stage_.for_each_env([](SimEnv& env) { env.wall_clock_error = 0s; });
+  while (!page.document.next.empty()) page = stage_.ask(deaf_.leader, check::get(page.document.next));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(page.status, 200), "410");
 }
 
 TEST_F(NearestAcross, AShardBeyondTheCircleNeedNotAnswer) {

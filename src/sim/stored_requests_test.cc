@@ -1,4 +1,5 @@
 // The catalogue keeps only the newest records of keyed requests, and shards have the others.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "api/binary.h"
@@ -66,6 +67,21 @@ TEST(StoredRequests, KeepAWriteToAMissingCollectionRefused) {
   ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells"})")).status, 201);
   EXPECT_EQ(stage.ask(2, write).status, 404);
   EXPECT_EQ(stage.ask(2, with_retry_key(check::post(write.target, write.body), 2)).status, 201);
+}
+
+TEST(OpenStoredRequests, ANewOneNeedsOnlyTheCatalogue) {
+  Stage stage({.nodes = 9, .settings = {.repair_after = 1h}});
+  flood(stage.cluster, "/collections/none");
+  const Survey survey = *stage.cluster.run(stage.cluster.survey(1, 10s)).value();
+  for (NodeId id = 1; id <= stage.cluster.nodes(); ++id) {
+    if (!survey.catalogue.contains(id)) stage.cluster.node(id).crash(Crash::process);
+  }
+  stage.world.run_for(3s);
+  const NodeId asked = *survey.catalogue.begin();
+  const HttpRequest deletion{"DELETE", "/collections/none"};
+  ASSERT_EQ(stage.ask(asked, deletion).status, 404);
+  const int status = stage.ask(asked, with_retry_key(deletion, 1)).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 404), "503");
 }
 
 }  // namespace
