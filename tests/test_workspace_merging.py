@@ -165,3 +165,22 @@ def test_a_search_that_saw_one_of_very_many_states_is_protected(live, roads):
         edit.commit(move(roads, id, 2, n / 100))
     live.commit(update(roads, id, b=1))
     assert [one["id"] for one in edit.post("/commit", status=409)["conflicts"]] == [id]
+
+
+def test_reads_right_after_thousands_of_merges_in_place_find_every_feature(own_map):
+    """They come while the shard still has two images of each, with the same place and time."""
+    live, size = own_map, 20_000
+    ids = live.add("roads", *(point(5 + n % 199 / 10, 58 + n / 2000) for n in range(size)))
+
+    def count():
+        return live.get("/collections/roads/count")["count"]
+
+    def search():
+        return len(live.features("roads", bbox="0,50,30,75", properties=""))
+
+    for turn, read in enumerate([count, search]):
+        edit = live.workspace()
+        edit.commit(*(update("roads", id, mine=turn) for id in ids))
+        live.commit(*(update("roads", id, theirs=turn) for id in ids))
+        edit.post("/commit")
+        assert read() == size

@@ -23,7 +23,7 @@ constexpr Duration kLease = 5s, kShortestRenewal = 1s;
 constexpr Format kMergingFormat = 3;  // From then on, a landing may have writes to the live map.
 constexpr int kMostReviews = 4;
 constexpr int kMergesWithoutHold = 2;    // Each leaves less for the next, so the hold is short.
-constexpr Duration kTimePerRow = 100us;  // What a large workspace's commit may take beyond other requests.
+constexpr Duration kTimePerRow = 100us;  // What a large workspace may take beyond other requests.
 
 std::optional<Bytes> bytes_of(const std::optional<Row>& row) {
   return row ? std::optional(row->bytes) : std::nullopt;
@@ -114,10 +114,8 @@ Status carry_over(Draft& draft, const FeatureKey& key, const Lookup& mine, const
 }  // namespace
 
 void Lander::allow_time_for(const WorkspaceRecord& record) {
-  if (time_for_shards_ == 0s) allow(time_for_shards_ = time_for_shards(context_, reach_of(record, session_)));
-}
-
-void Lander::allow(Duration more) {
+  if (std::exchange(has_more_time_, true)) return;
+  const Duration more = kTimePerRow * record.rows + time_for_shards(context_, reach_of(record, session_));
   deadline_ += more;
   if (session_.unkeyed) session_.unkeyed->extend(more);
 }
@@ -315,11 +313,8 @@ Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
 Task<Result<Outcome>> Lander::rebase(Rebase rebase) {
   const Listing listing = CO_TRY(verify<Listing>(context_, rebase.up_to));
   if (listing.workspace != id_) co_return Error{Errc::invalid, "that upTo belongs to another workspace"};
-  if (time_for_shards(context_, kEverywhere) > 0s) {
-    const Result<Draft> draft =
-        co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_));
-    if (draft) allow_time_for(draft->record);
-  }
+  allow_time_for(
+      CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_))).record);
   const uint64_t digest = digest_of(rebase);
   Outcome outcome;
   const auto edit = [&](Draft& draft) -> Task<Status> {
@@ -639,7 +634,6 @@ Task<Result<Outcome>> Lander::land(std::string retry_key) {
   const WorkspaceRecord record =
       CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_))).record;
   CO_TRY(check_in_charge(record.about, session_));
-  allow(kTimePerRow * record.rows);
   allow_time_for(record);
   const Committer::Planner planner = [this](auto refusal) {
     outrun_ = refusal == Vote::Kind::clashed || (refusal == Vote::Kind::mismatched && !to_merge_.empty());

@@ -39,8 +39,7 @@ class Lander {
     Bytes image;
   };
 
-  void allow_time_for(const WorkspaceRecord& record);
-  void allow(Duration more);
+  void allow_time_for(const WorkspaceRecord& record);  // For its rows and its shards, once.
   Task<Result<Findings>> review(const Draft& draft, Timestamp since, Timestamp up_to) {
     return review_changes(context_, draft, since, up_to, deadline_);
   }
@@ -79,7 +78,7 @@ class Lander {
   Session& session_;
   WorkspaceId id_;
   Instant deadline_;
-  Duration time_for_shards_{};  // Part of that.
+  bool has_more_time_ = false;
 
   // The progress of land().
   std::string retry_key_;

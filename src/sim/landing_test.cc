@@ -121,6 +121,28 @@ TEST(StagedMerges, AreAllFoundBeforeTheyAreFolded) {
   EXPECT_EQ(stage.search(1, town(0)).document.features.size(), kHouses);
 }
 
+TEST(LargeRebase, HasAsMuchTimeAsItsCommit) {
+  Stage stage({.nodes = 3});
+  const std::string id = stage.commit(1, {house_in(town(0))}).document.ids.at(0);
+  const std::string root = stage.open_workspace();
+  const std::string houses = check::transaction_body({}, std::vector(8000, house_in(town(1))));
+  for (int batch = 0; batch < 6; ++batch)
+    ASSERT_EQ(stage.ask(1, check::post(root + "/transactions", houses)).status, 200);
+  for (const auto& [place, value] : {std::pair(root, 5U), std::pair(std::string(), 6U)}) {
+    const check::Write patch{check::Write::Op::update, {check::Layer::roads, id}, {{}, {value}}, kFirstField};
+    ASSERT_EQ(stage.ask(1, check::single_write(place, patch)).status, 204);
+  }
+  const std::string up_to = stage.ask(1, check::get(root + "/conflicts")).document.up_to;
+
+  // Work takes no time here, so slow messages stand in for it.
+  stage.for_each_env([](SimEnv& env) { env.send_delay = 200ms; });
+  const Duration began = stage.world.now();
+  const HttpRequest rebase = check::post(root + "/rebase", check::rebase_body(up_to, {}, "mine"));
+  const Result<HttpResponse> reply = *stage.cluster.run(stage.cluster.send(0, rebase, 1min));
+  EXPECT_EQ(reply->status, 200) << reply->body;
+  EXPECT_GT(stage.world.now() - began, 8s);
+}
+
 INSTANTIATE_TEST_SUITE_P(WrittenOrStaged, MergingCommit, testing::Values(kLargestCommit, 1));
 
 }  // namespace
