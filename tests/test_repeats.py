@@ -40,6 +40,15 @@ def test_a_refused_deletion_spares_a_later_collection(live, other):
     live.search("late")
 
 
+def test_what_cannot_be_withdrawn_is_not_carried_out_instead(live, roads):
+    edit = live.workspace()
+    edit.add(roads, point(1, 1))
+    headers = {"Idempotency-Key": uuid4().hex, "Varde-Withdraw": "true"}
+    edit.call("POST", "/commit", 400, headers=headers)
+    live.call("DELETE", f"/collections/{roads}", 400, headers=headers)
+    assert live.ids(roads) == []
+
+
 def test_neither_of_two_deletions_at_once_deletes_the_successor(live, cluster):
     for _ in range(5):
         name = live.collection()

@@ -37,8 +37,7 @@ JsonText operation(const Route& route, std::string_view path) {
   names.insert(names.end(), route.parameters.begin(), route.parameters.end());
   names.emplace_back("Varde-Session");
   if (route.handler == search_items) names.emplace_back("Varde-Read");
-  if (route.method != "GET" &&
-      (route.path == "/transactions" || route.path.find("/items") != std::string::npos)) {
+  if (route.writes_features()) {
     names.insert(names.end(), {"Idempotency-Key", "Varde-Withdraw"});
     if (route.method != "DELETE") names.emplace_back("Content-Crs");
     if (route.method != "POST") names.insert(names.end(), {"If-Match", "If-None-Match"});

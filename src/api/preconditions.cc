@@ -44,6 +44,11 @@ std::optional<std::vector<Timestamp>> if_none_match(const Call& call) {
 
 Status check_preconditions(const Call& call, const Route& route) {
   if (route.method == "GET") return Done{};
+  if (call.header("varde-withdraw") && !route.writes_features()) {
+    return Error{Errc::invalid,
+                 "only a write of features can be withdrawn, so an earlier try of this may still take "
+                 "effect; repeat it without Varde-Withdraw to learn its result"};
+  }
   const auto wanted = if_match(call);
   if (!wanted && call.header("if-unmodified-since"))
     return Error{Errc::invalid, "If-Unmodified-Since is not supported: send a feature's ETag as If-Match"};

@@ -20,6 +20,9 @@ struct Route {
   int status = 200;
   std::string_view reply;
 
+  [[nodiscard]] bool writes_features() const {
+    return method != "GET" && (path == "/transactions" || path.find("/items") != std::string_view::npos);
+  }
   [[nodiscard]] bool serves(WorkspaceId workspace) const {
     return root != (workspace == kLiveMap ? Root::workspace : Root::live);
   }
