@@ -1,10 +1,8 @@
 """Known issues of workspaces, receipts and history. Only `pytest.fail` is excused, not a failed set-up."""
 
-import subprocess
 import time
 
 import pytest
-from cluster import ROOT
 from history_helpers import outlast_window
 from service import Service, line, point, update
 from staff import Staff
@@ -88,21 +86,3 @@ def test_a_hold_does_not_delay_a_workspaces_harmless_change_to_a_large_feature(l
     seconds = holder.post("/hold")["seconds"]
     other.post("/commit")
     demand(time.monotonic() - began < seconds - 0.5, "it waited out the hold")
-
-
-@pytest.mark.parametrize(
-    "script",
-    [
-        pytest.param("Hold.DISABLED_OutlastsARestartOfItsShardsLeader", marks=known("it forgets past leaps")),
-        pytest.param(
-            "SlowClock.DISABLED_OfNodesThatRestartedApartWithSlowWallClocks",
-            marks=known("the horizon cannot know how far behind they are"),
-        ),
-    ],
-)
-def test_simulated(script):
-    command = [ROOT / "build/bin/sim_test", "--gtest_also_run_disabled_tests", f"--gtest_filter={script}"]
-    said = subprocess.run(command, capture_output=True, text=True, check=False).stdout
-    assert "1 test from 1 test suite ran" in said
-    assert said.count(": Failure") == said.count("known issue"), said
-    demand("known issue" not in said, said)

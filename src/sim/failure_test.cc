@@ -1,5 +1,6 @@
 // What users see when machines and disks fail. Times are simulated, so their limits are exact.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/stage.h"
 
@@ -279,6 +280,17 @@ TEST(BadDisk, AFullOneRefusesWritesUntilSpaceReturns) {
   stage.for_each_env([](SimEnv& env) { env.disk().faults = {}; });
   EXPECT_LT(stage.time_until_writable(1, town(0)), 10s);
   EXPECT_THAT(stage.search(1, town(0)).document.features, SizeIs(1));
+}
+
+TEST(OpenBadDisk, TwoFullOnesStopNoSearchOfSeveralShards) {
+  Stage stage;
+  ASSERT_EQ(stage.commit(1, {house_in(town(0))}).status, 200);
+  for (const NodeId node : {2, 3}) {
+    stage.cluster.node(node).for_each_env([](SimEnv& env) { env.disk().faults.capacity = 1; });
+  }
+  stage.world.run_for(1min);
+  const int status = stage.search(1, kValley).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
 }
 
 // An operator who sees nothing waiting may take the next disk away.

@@ -1,4 +1,5 @@
 // Commits on hundreds of shards, whose cost must be linear in them.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "shard/messages.h"
@@ -86,6 +87,29 @@ TEST_F(WideCommit, IsUndoneSoonThoughItsAnchorHasRefused) {
   uint64_t prepared = 0;
   for (const ShardState& shard : stage_.cluster.shards(2)) prepared += shard.prepared;
   EXPECT_EQ(prepared, 0);
+}
+
+using OpenWideCommit = WideCommit;
+
+TEST_F(OpenWideCommit, OfVeryManyReceiptsLandsAmongChangesThatAlterNoAnswer) {
+  std::string filter = "&filter=a%3D7";
+  for (int other = 0; other < 20; ++other) filter += "+OR+a%3D'" + std::string(200, 'x') + "'";
+  const Answered none = stage_.search(1, {0, 0, 80, 44}, filter);
+  ASSERT_EQ(none.status, 200) << none.body;
+  const std::vector receipts(200, none.document.receipt);
+  stage_.for_each_env([](SimEnv& env) { env.send_delay = 20ms; });
+  ASSERT_EQ(stage_.commit(1, {house_in(town(0))}, receipts).status, 200);
+
+  const auto keep_building = [&]() -> Task<> {
+    for (const HttpRequest build =
+             check::post("/transactions", check::transaction_body({}, {house_in(town(1))}));
+         ;)
+      std::ignore = co_await stage_.cluster.send(1, build, 11s);
+  };
+  Scope builders;
+  for (int builder = 0; builder < 8; ++builder) builders.spawn(keep_building());
+  const Answered commit = stage_.commit(1, {house_in(town(0))}, receipts);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(commit.status, 200), "429");
 }
 
 }  // namespace

@@ -145,7 +145,7 @@ class Transport:
             was_in_doubt = tries is not None and tries.in_doubt
             if tries:
                 tries.in_doubt = True  # It stays so if this is interrupted.
-            # Behind a balancer, a frozen node passes its health checks. So early tries leave time for another.
+            # Behind a balancer, a frozen node passes health checks. So early tries leave time for another.
             is_early = time.monotonic() < min(began + _REPLY_SECONDS, deadline - 2 * _REPLY_SECONDS - upload)
             seconds = upload + (_REPLY_SECONDS if is_early else _WIDE_REPLY_SECONDS)
             try:
