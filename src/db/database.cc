@@ -135,11 +135,11 @@ Timestamp Database::wall_time_of(Timestamp at) const { return at - parts_->conte
 Task<Result<Page>> Database::search(Session& session, Search search) {
   const Context& context = parts_->context;
   const bool begins_in_workspace = search.workspace != kLiveMap && search.cursor.empty();
-  const Timestamp began = context.clock.now();
-  Result<Page> page = co_await search_page(context, parts_->workspaces, session, std::move(search));
-  // What has gone may be only the workspace's state of when this began. Its base is pinned.
+  Instant tried_at = context.env.now();
+  Result<Page> page = co_await search_page(context, parts_->workspaces, session, std::move(search), tried_at);
+  // What has gone may be only the workspace's state of that time. Its base is pinned.
   if (page.is(Errc::history_gone) && begins_in_workspace &&
-      began + context.catalog.view().settings.recent_window / 2 < context.clock.now())
+      tried_at + context.catalog.view().settings.recent_window / 2 < context.env.now())
     co_return Error{Errc::unavailable, "the search took too long"};
   co_return std::move(page);
 }

@@ -142,7 +142,7 @@ Task<Status> await_snapshot(const Context& context, Timestamp snapshot) {
 }
 
 Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, Session& session,
-                               Search search) {
+                               Search search, Instant& tried_at) {
   Reader reader(context, context.deadline(), &session);
   const Predicate read = CO_TRY(co_await reader.compile(std::move(search.query)));
   const Instant last_for_room = reader.deadline();
@@ -173,7 +173,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   bool unsure_of_clock = view.time.mode == ReadTime::Mode::current;
   Answer answer;
   Query covered = read.query();
-  for (bool again = true; std::exchange(again, false);) {
+  for (bool again = true; std::exchange(again, false); tried_at = context.env.now()) {
     std::optional<Draft> draft;
     if (search.workspace != kLiveMap) {
       const ReadTime time = search.snapshot && search.cursor.empty() ? view.time : present_for(session);
