@@ -3,7 +3,9 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "db/cells.h"
 #include "db/counts.h"
+#include "db/feed.h"
 #include "db/nearest.h"
 #include "db/receipts.h"
 
@@ -78,14 +80,38 @@ Task<bool> was_behind(const Context& context, const Answer& answer, Instant dead
 // The first page by distance is fresh only within its circle. A shard beyond it may have been ahead in time,
 // as behind a cut, and have acknowledged commits above the snapshot. Cluster time runs no slower than the
 // wall clock, so its present bounds what it was when the search began.
-Task<Status> check_was_fresh(Reader& reader, Receipt receipt, Timestamp began_on_the_wall) {
-  const Timestamp now = CO_TRY(co_await reader.fresh_time({Predicate::area_of(receipt.query)}));
+Task<Result<Timestamp>> latest_beginning(Reader& reader, GridBox area, Timestamp began_on_the_wall) {
+  const Timestamp now = CO_TRY(co_await reader.fresh_time({area}));
   const Timestamp wall = std::max(reader.env().wall_clock(), began_on_the_wall);
-  const Timestamp then = now - Duration(raw(wall) - raw(began_on_the_wall));
+  co_return now - Duration(raw(wall) - raw(began_on_the_wall));
+}
+
+Task<Status> check_was_fresh(Reader& reader, Receipt receipt, Timestamp began_on_the_wall) {
+  const Timestamp then =
+      CO_TRY(co_await latest_beginning(reader, Predicate::area_of(receipt.query), began_on_the_wall));
   if (then <= receipt.at + kHarmlessLeap) co_return Done{};
   if (!CO_TRY(co_await renew(reader, {&receipt, 1}, {ReadTime::exactly(then)}))) co_return Done{};
   co_return Error{Errc::history_gone,
                   "this search may have begun before a commit was heard of: search again"};
+}
+
+// No pin keeps the time that each page is checked at. So a long search tries to settle it for all its pages.
+Task<bool> was_fresh_everywhere(const Context& context, Reader& reader, const Predicate& read, Timestamp at,
+                                Timestamp began_on_the_wall) {
+  const auto ask = [&]() -> Task<Result<bool>> {
+    const Timestamp then = CO_TRY(co_await latest_beginning(reader, read.area(), began_on_the_wall));
+    if (then <= at + kHarmlessLeap) co_return true;
+    Feed leap{.queries = {read.query()}, .since = at, .until = then, .net = true, .limit = 1};
+    leap.queries.front().near.reset();
+    Session session;
+    const FeedPage missed = CO_TRY(co_await read_feed(context, session, std::move(leap)));
+    co_return missed.changes.empty() && missed.next.empty();
+  };
+  // The page does not need the far shards, so it does not wait long for one that is down.
+  const Duration patience =
+      std::min<Duration>(1s + time_for_shards(context, read.area()), reader.deadline() - context.env.now());
+  const Result<bool> was_fresh = co_await within(context.env, patience, ask(), Error{Errc::unavailable});
+  co_return was_fresh && *was_fresh;
 }
 
 Task<Result<Answer>> read_page(Reader& reader, const Predicate& read, View view, Position from,
@@ -152,11 +178,13 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
 
   Cursor cursor;
   View view{present_for(session)};
+  bool is_ageing = false;
   if (!search.cursor.empty()) {
     cursor = CO_TRY(verify<Cursor>(context, search.cursor));
     if (cursor.query_hash != query_hash())
       co_return Error{Errc::invalid, "the cursor belongs to another search"};
     view = {ReadTime::exactly(cursor.at), cursor.overlay};
+    is_ageing = needs_pinning(context, cursor.pinned);
     co_await renew_pin(context, read, cursor);
   } else if (search.snapshot) {
     CO_TRY(co_await await_snapshot(context, *search.snapshot));
@@ -228,6 +256,8 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     // The last page also says that nothing lies beyond it.
     const Receipt shown{answer.next ? receipt.query : read.query(), answer.at, {}, cursor.digest};
     CO_TRY(co_await check_was_fresh(reader, shown, *cursor.began));
+    if (is_ageing && answer.next && co_await was_fresh_everywhere(context, reader, read, answer.at, *began))
+      began.reset();
   }
   if (search.cursor.empty()) receipt.roster = take_roster(read, answer);
   Page page{std::move(answer.rows), answer.count, view.overlay ? view.overlay->base : answer.at,

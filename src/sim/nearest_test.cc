@@ -72,6 +72,36 @@ TEST_F(NearestAcross, ALaterPageDoesNotLackACommitFromBehindACut) {
   EXPECT_EQ(last_page_after(first).status, 410);
 }
 
+TEST(LongSearchByDistance, OutlastsALeapEarlyOrLate) {
+  for (const int leap_after : {0, 15}) {
+    Stage stage({.settings = {.recent_window = 30s}});
+    ASSERT_EQ(stage.commit(1, std::vector(20, house_in(town(0)))).status, 200);
+    std::string target = check::items_target({}, 1) + "&near=0,0";
+    for (int number = 0; !target.empty(); ++number) {
+      const Answered page = stage.ask(1, check::get(target));
+      ASSERT_EQ(page.status, 200) << "page " << number << ": " << page.body;
+      target = page.document.next;
+      if (number == leap_after) stage.for_each_env([](SimEnv& env) { env.wall_clock_error = 2s; });
+      stage.world.run_for(1s);
+      stage.for_each_env([](SimEnv& env) { env.wall_clock_error = 0s; });
+      stage.world.run_for(3s);
+    }
+  }
+}
+
+TEST_F(NearestAcross, AnOldSearchStillLacksNoCommitFromBehindACut) {
+  const ShardState deaf = stage_.shard_of(kTowns - 1);
+  const int32_t x = town(kTowns - 1).west + 3;
+  ASSERT_EQ(stage_.commit(1, std::vector(5, house_at(x))).status, 200);
+  ASSERT_NO_FATAL_FAILURE(commit_unheard_by(deaf));
+  Answered page = nearest(deaf.leader, x, 1);
+  stage_.world.heal();
+  stage_.for_each_env([](SimEnv& env) { env.wall_clock_error = 0s; });
+  stage_.world.run_for(Settings().recent_window / 2);
+  while (!page.document.next.empty()) page = stage_.ask(deaf.leader, check::get(page.document.next));
+  EXPECT_THAT(page.body, testing::HasSubstr("before a commit was heard of"));
+}
+
 TEST_F(NearestAcross, NorDoesTheBaseOfARebase) {
   const std::string root = stage_.open_workspace();
   const ShardState deaf = stage_.cluster.shards(1).back();  // It has the workspace's record.
