@@ -184,7 +184,7 @@ def test_status_names_a_disk_with_a_corrupt_log(machines, tmp_path):
     machines.kill(2)
     log = min(tmp_path.glob("2/lane-0/*.log"))
     with log.open("r+b") as file:
-        file.seek(500)
+        file.seek(4096 + 100)  # The first block holds only a header.
         file.write(b"?" * 8)
     machines.start(2, *machines.join)
     wait_until(lambda: "Node 3: a part of its log was corrupt" in status(machines.urls[0]).stdout)
