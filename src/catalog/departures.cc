@@ -15,6 +15,21 @@ bool adds_a_leaver(const CatalogState& state, const Move& move, const std::vecto
   });
 }
 
+bool keeps_five(const CatalogState& state) {
+  return state.catalog_replicas.size() >= 5 ||
+         std::ranges::any_of(state.shards.cells(),
+                             [](const auto& cell) { return cell.second.shard.replicas.size() >= 5; });
+}
+
+uint32_t replicas_to_place(const CatalogState& state, const Census& census) {
+  const uint32_t due = replica_count(state);
+  if (due < 5 || keeps_five(state)) return due;
+  const auto up = std::ranges::count_if(state.nodes, [&](const auto& node) {
+    return node.second.state == NodeInfo::State::active && !census.is_down(node.first);
+  });
+  return up >= 5 ? due : 3;
+}
+
 Status check_successors(const CatalogState& state, const Census& census, NodeId node) {
   if (!state.nodes.contains(node) || is_draining(state, node) || census.is_down(node)) return Done{};
   uint32_t left = 0;

@@ -20,6 +20,13 @@ Status check_successors(const CatalogState& state, const Census& census, NodeId 
 std::optional<GroupId> shard_that_may_need(const CatalogState& state, const Census& census, NodeId node,
                                            uint64_t edition);
 
+// Whether some group has the five replicas that bear two lost disks. No drain takes that away.
+bool keeps_five(const CatalogState& state);
+
+// As replica_count(), but groups begin to grow to five only while five nodes are up. Otherwise the successor
+// of a dead node would make that node indispensable.
+uint32_t replicas_to_place(const CatalogState& state, const Census& census);
+
 bool is_on_node(const std::vector<HostId>& hosts, NodeId node);
 
 }  // namespace varde::catalog

@@ -28,7 +28,7 @@ Task<> Dispatcher::run(bool changed) {
   allowance_.refill(now - std::exchange(planned_at_, now), census_.hosts().size());
 
   const auto cluster = std::make_shared<placement::Cluster>(
-      placement::Cluster{survey_hosts(), survey_groups(), replica_count(state_), allowance_});
+      placement::Cluster{survey_hosts(), survey_groups(), replicas_to_place(state_, census_), allowance_});
   std::map<GroupId, UnderWay> going_on;
   for (placement::Group& group : cluster->groups) {
     auto entry = under_way_.extract(group.id);

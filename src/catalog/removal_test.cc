@@ -66,6 +66,17 @@ TEST_F(Removal, ADeadNodeGoesAlthoughItsSuccessorHasRaisedTheReplicasThatAreDue)
   EXPECT_EQ(status().replicas_due, 3);
 }
 
+TEST_F(Removal, ADeadNodeOfFiveReplicasStaysUntilItHasASuccessor) {
+  found(5, {.replicas = 5});
+  world_.run_for(3s);
+  crash(5);
+  world_.run_for(3s);
+  EXPECT_TRUE(remove(5).is(Errc::unprocessable));
+  join();
+  ASSERT_TRUE(remove(5));
+  EXPECT_EQ(status().replicas_due, 5);
+}
+
 TEST_F(Removal, ADeadNodeStaysIfThatWouldLeaveOneReplica) {
   found(3);
   world_.run_for(3s);
