@@ -33,8 +33,8 @@ class Machines:
     """Three nodes that are started one by one, as on machines of their own."""
 
     def __init__(self, root, stack):
-        self.root, self.stack, self.base, self.running = root, stack, free_ports(8), {}
-        self.urls = [f"http://127.0.0.1:{self.base + 2 * index}" for index in range(4)]
+        self.root, self.stack, self.base, self.running = root, stack, free_ports(10), {}
+        self.urls = [f"http://127.0.0.1:{self.base + 2 * index}" for index in range(5)]
         self.join = ("--join", ",".join(self.urls[:3]))
         varde("init", "--data", root / "0")
 

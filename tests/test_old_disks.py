@@ -62,7 +62,8 @@ def test_removed_nodes_that_return_from_images_are_stopped(make_cluster):
             data = images / node.data.relative_to(cluster.dir)
             listen = [f"--listen={node.url.removeprefix('http://')}", f"--peer-listen={node.peer}"]
             command = [VARDE, "node", f"--data={data}", *listen]
-            processes.append(stack.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE, text=True)))
+            process = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+            processes.append(stack.enter_context(process))
             stack.callback(processes[-1].kill)
         for process in processes:
             assert "has been removed from its cluster" in process.communicate(timeout=30)[1]
@@ -203,8 +204,7 @@ def test_a_twin_on_the_same_machine_does_not_share_the_note(machines, tmp_path):
 def test_a_hung_node_can_be_replaced_and_stops_when_it_wakes(machines):
     start_three(machines)
     machines.running[2].send_signal(signal.SIGSTOP)
-    wait_until(lambda: not requests.get(f"{machines.urls[0]}/cluster").json()["nodes"][2]["up"])
-    machines.start(3, "--join", machines.urls[0], "--replace=3")
+    replace(machines, 2, by=3)
     wait_until(lambda: varde("status", "--url", machines.urls[0], check=False).returncode == 0)
     assert names(machines.urls[3]) == {"first"}
 
@@ -214,7 +214,71 @@ def test_a_hung_node_can_be_replaced_and_stops_when_it_wakes(machines):
     assert requests.get(f"{machines.urls[0]}/cluster").json()["nodes"][2]["url"] == machines.urls[3]
     machines.kill(0)
     wait_until(lambda: put(machines.urls[3], "second") in (201, 409))
-    assert "has diverged" in refusal(machines.root / "2", machines.base + 4)
+    assert "node 3 now runs at" in refusal(machines.root / "2", machines.base + 4)
+
+
+def replace(machines, index, by):
+    cluster = f"{machines.urls[0]}/cluster"
+    wait_until(lambda: not requests.get(cluster).json()["nodes"][index]["up"])
+    machines.start(by, "--join", machines.urls[0], f"--replace={index + 1}")
+
+
+def test_a_replaced_machine_that_boots_stops_unless_its_replacement_has(machines):
+    start_three(machines)
+    machines.kill(2, reboot=True)
+    replace(machines, 2, by=3)
+    wait_until(lambda: status(machines.urls[0]).returncode == 0)
+    machines.kill(1)
+    wait_until(lambda: put(machines.urls[3], "second") in (201, 409))
+    assert "node 3 now runs at" in refusal(machines.root / "2", machines.base + 4)
+    wait_until(lambda: put(machines.urls[3], "third") in (201, 409))
+
+    machines.kill(3)
+    for index in (1, 2):
+        machines.start(index, *machines.join)
+    wait_until(lambda: status(machines.urls[0]).returncode == 0)
+    assert names(machines.urls[2]) == {"first", "second", "third"}
+
+
+def give_up_two_nodes(machines):
+    """Leaves the second and third killed, and replaced at other addresses. Returns their notes."""
+    start_three(machines)
+    notes = [note for index in (1, 2) for note in notes_of(machines.running[index].pid)]
+    for index in (1, 2):
+        machines.kill(index)
+    kept = {note: note.read_bytes() for note in notes}
+    for index in (1, 2):
+        replace(machines, index, by=index + 2)
+
+    def overrule():
+        for node in (1, 2, 3):
+            varde("admin", "trust-disk", node, "--accept-loss", "--url", machines.urls[0], check=False)
+        return status(machines.urls[0]).returncode == 0
+
+    wait_until(overrule)
+    wait_until(lambda: put(machines.urls[0], "second") in (201, 409))
+    return kept
+
+
+def test_nodes_that_an_override_gave_up_are_stopped_by_their_replacements(machines):
+    give_up_two_nodes(machines)
+    machines.kill(0)  # The only one that the old ones know.
+    for index in (1, 2):
+        assert "now runs at" in refusal(machines.root / str(index), machines.base + 2 * index)
+    for index in (3, 4):
+        wait_until(lambda index=index: names(machines.urls[index]) == {"first", "second"})
+
+
+def test_the_folder_that_a_node_has_moved_from_does_not_stop_it(machines, tmp_path):
+    start_three(machines)
+    machines.kill(2, reboot=True)
+    shutil.copytree(tmp_path / "2", tmp_path / "3")
+    machines.start(3, *machines.join)
+    wait_until(lambda: machines.urls[3] in requests.get(f"{machines.urls[0]}/cluster").text)
+    wait_until(lambda: status(machines.urls[0]).returncode == 0)
+    assert "node 3 now runs at" in refusal(tmp_path / "2", machines.base + 4)
+    machines.kill(0)
+    wait_until(lambda: put(machines.urls[3], "second") in (201, 409))
 
 
 def test_a_lane_of_another_cluster_is_refused(tmp_path):

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 import pytest
 from cluster import varde, wait_until
 from test_lost_disks import Machines, make_collection, names, put
-from test_old_disks import remove_all_members, start_three
+from test_old_disks import give_up_two_nodes, remove_all_members, start_three
 
 
 @pytest.fixture
@@ -93,7 +93,8 @@ def test_found_on_a_new_machine_that_no_peer_reaches(machines, tmp_path, state_h
     shutil.rmtree(tmp_path / "0")
     shutil.rmtree(state_home)
     machines.start(0, "--found")
-    if wait_until(lambda: make_collection(machines.urls[0]) in (201, 409)) and names(machines.urls[0]) == set():
+    wait_until(lambda: make_collection(machines.urls[0]) in (201, 409))
+    if names(machines.urls[0]) == set():
         raise OldMapError
 
 
@@ -104,3 +105,15 @@ def test_an_override_on_a_founders_whole_machine_from_its_days_alone(machines, s
     machines.start(0, *machines.join)
     varde("admin", "trust-disk", 1, "--accept-loss", "--url", machines.urls[0])
     expect(machines.urls[0], {"alone", "grown"})
+
+
+@pytest.mark.xfail(strict=True, raises=OldMapError, reason="to them, the third node has merely died")
+def test_nodes_that_an_override_gave_up_return_while_nobody_reaches_them(machines):
+    notes = give_up_two_nodes(machines)
+    for index in (0, 3, 4):
+        machines.kill(index)
+    for note, kept in notes.items():  # As on machines of their own.
+        note.write_bytes(kept)
+    for index in (1, 2):
+        machines.start(index, *machines.join)
+    expect(machines.urls[1], {"first", "second"})

@@ -7,6 +7,4 @@
 - **Test.** `test_a_hung_node_can_be_replaced`.
 - **Cost.** None.
 
-**When it woke**, as an independent tester (a model) found, the two outbid each other's runs without end. The catalogue now ignores the address of a process that it had listed and no longer does. That process sees the
-other address in its cache, diverges and exits. A displaced link is closed, and peers fall back on the listed address. The same test, now `test_a_hung_node_can_be_replaced_and_stops_when_it_wakes`, shows it.
-It needs format 3 and a catalogue with a leader. A twin that is started by mistake stops the original in the same way.
+**When it woke**, as an independent tester (a model) found, the two outbid each other's runs without end. See [the next bug](old-machine-stops-its-replacement.md) for the fix; `test_a_hung_node_can_be_replaced_and_stops_when_it_wakes` shows it.

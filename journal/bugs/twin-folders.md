@@ -8,4 +8,4 @@
 - **Cost.** A few bytes in each Raft message, and one more entry when a replica rejoins.
 - **What failed, or is left.** Twins cloned with their memory share a run, and twins of an only replica have no peer to tell them apart. The simulator runs no twins side by side.
 
-The older twin now also [stops](hung-node-cannot-be-replaced.md). Twins of a single node exchange no message with anything that has seen the other, so each has the history of a node that has moved: `test_twins_of_a_single_node` is an expected failure.
+One twin now also [stops](old-machine-stops-its-replacement.md). Twins of a single node exchange no message with anything that has seen the other, so each has the history of a node that has moved: `test_twins_of_a_single_node` is an expected failure.

@@ -166,6 +166,7 @@ Reply get_cluster(Call& call) {
   JsonText rest = JsonText::object(
       {{"name", cluster_name(view.secret)},
        {"format", status.format},
+       {"edition", view.edition},
        {"nodes", nodes},
        {"shards", shards},
        {"catalogue", catalogue},

@@ -6,7 +6,6 @@
 
 #include "base/hash.h"
 #include "base/rules.h"
-#include "catalog/resumption.h"
 
 namespace varde::catalog {
 namespace {
@@ -125,28 +124,13 @@ void CatalogClient::act_on(const Editions::News& news) {
   for (const NodeInfo& node : news.nodes) {
     if (!node.peer_address.empty()) env_.network().set_address(node.id, node.peer_address);
   }
-  if (news.more_than_time) {
-    env_.network().bar(view().barred);
-    yield_if_replaced();
-  }
+  if (news.more_than_time) env_.network().bar(view().barred);
   for (const ShardInfo& shard : news.shards) router_.learn(shard);
   router_.set_cluster_size(state().nodes.size());
   // Ticks too, so that a restart sets this host's clock back by only a part of the recent window.
   if (reports_ && news.any)
     file_.save_within(news.more_than_time ? 0s : std::min(kSavingDelay, view().settings.recent_window / 5));
   updated_.notify();
-}
-
-// A node's address changes only when it starts, so another process has started under this one's id. Each
-// would keep putting the other in doubt.
-void CatalogClient::yield_if_replaced() {
-  if (is_resumed_since(state(), listed_in_)) listed_in_ = 0;  // The address may be an earlier one.
-  const auto listed = state().nodes.find(node_.id);
-  if (listed_in_ == 0 || view().edition <= listed_in_ || listed == state().nodes.end() ||
-      listed->second.peer_address == node_.peer_address)
-    return;
-  replicas_.diverge(fmt::format("node {} has been replaced by the one at {}", node_.id, listed->second.url));
-  env_.network().leave();
 }
 
 std::optional<Pin> CatalogClient::pin_of(Pin::Kind kind, uint64_t owner) const {
@@ -254,8 +238,7 @@ Task<> CatalogClient::beat(bool urgent) {
                       .waiting = waiting(),
                       .clock = rpc_.clock().now(),
                       .host = host_,
-                      .warning = format() >= kRollCallFormat ? replicas_.warning() : "",
-                      .listed = listed_in_ != 0};
+                      .warning = format() >= kRollCallFormat ? replicas_.warning() : ""};
   Digests digests = add_reports(heartbeat);
   active_ = !heartbeat.shards.empty();
   const bool quiet = !active_ && heartbeat.trouble.empty() && heartbeat.waiting.empty() &&
@@ -279,7 +262,6 @@ Task<> CatalogClient::beat(bool urgent) {
   period_ = reply->period;
   rest_ = reply->rest;
   cluster_load_ = reply->load;
-  if (listed_in_ == 0) listed_in_ = reply->listed_in;
   reported_ = std::move(digests);
   if (std::exchange(roll_call_, reply->term) != reply->term) {
     reported_.clear();

@@ -93,7 +93,6 @@ class CatalogClient final : public Catalog {
   Task<> report_missed_era();
   Task<Result<Submit::Reply>> send_while_awaited(Submit request, UnkeyedChange change, Instant deadline);
   std::vector<GroupId> waiting();
-  void yield_if_replaced();
   Task<Result<WhatWaits::Reply>> answer(WhatWaits request);
   Task<Status> answer(Announce announce);
   // Adds the reports that the leader lacks, and returns the digests of all.
@@ -120,7 +119,6 @@ class CatalogClient final : public Catalog {
   std::function<std::vector<ShardReport>()> reports_;
   std::function<bool(GroupId)> regrouping_;  // As in Mover.
   uint64_t roll_call_ = 0;
-  uint64_t listed_in_ = 0;                // As in Heartbeat::Reply.
   std::optional<Instant> in_step_since_;  // Later leaps of this host's clock are no catching up.
   Digests reported_;                      // In that roll call.
   Duration period_ = kShortestHeartbeatPeriod, rest_{};

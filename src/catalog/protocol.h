@@ -39,7 +39,6 @@ struct Heartbeat {
   Timestamp clock{};
   HostReport host;
   std::string warning;  // As in Replicas.
-  bool listed = false;  // In this life, the catalogue has had the node at the address that it gives.
   static constexpr std::tuple kAdded{Added{2, &Heartbeat::clock}, Added{3, &Heartbeat::warning}};
 
   struct Reply {
@@ -51,8 +50,7 @@ struct Heartbeat {
     std::variant<CatalogUpdate, HostAddress> update;
     HostId deputy = kNoHost;  // Who is to carry its next heartbeats.
     ClusterLoad load;
-    uint64_t listed_in = 0;  // The leader's edition, if that has the node at the address that it gave.
-    static constexpr std::tuple kAdded{Added{2, &Reply::deputy}, Added{3, &Reply::listed_in}};
+    static constexpr std::tuple kAdded{Added{2, &Reply::deputy}};
   };
 };
 

@@ -41,10 +41,6 @@ command::Resume plan_resumption(std::set<uint64_t> overrides, const CatalogState
   return command::Resume{std::move(overrides), adopts ? pieces_of(newest_cache) : Pieces()};
 }
 
-bool is_resumed_since(const CatalogState& state, uint64_t edition) {
-  return state.view.edition >= edition + kEditionLeap / 2;
-}
-
 Result<uint64_t> run(CatalogState& state, const command::Resume& resume) {
   if (!resume.newest.empty()) {
     CatalogState newest = TRY(state_of(resume.newest));

@@ -18,8 +18,6 @@ inline constexpr Format kResumeFormat = 3;
 command::Resume plan_resumption(std::set<uint64_t> overrides, const CatalogState& replica,
                                 const CatalogState& newest_cache);
 
-bool is_resumed_since(const CatalogState& state, uint64_t edition);
-
 Result<uint64_t> run(CatalogState& state, const command::Resume& resume);
 
 }  // namespace varde::catalog

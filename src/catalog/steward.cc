@@ -50,11 +50,6 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
   }
   if (const Format known = heartbeat.node.release.format; known < state_.view.format)
     return Error{Errc::forbidden, needs_newer("the cluster", state_.view.format, known)};
-  const auto known = state_.nodes.find(node_of(from));
-  const bool listed =
-      known != state_.nodes.end() && known->second.peer_address == heartbeat.node.peer_address;
-  // Another process has taken its id. The update will tell it so.
-  if (heartbeat.listed && !listed) return Heartbeat::Reply{.period = census_.heartbeat_period()};
   if (rpc_.clock().leaps().back().to != last_leap_) leapt_.notify();
   slowest_clock_.hear(from, heartbeat.clock, env_.now());
   if (census_.hear(from, heartbeat, env_.now())) look_again();
@@ -62,6 +57,7 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
     distress_ = true;
     alarmed_.notify();
   }
+  const auto known = state_.nodes.find(node_of(from));
   // One start without TLS is no renewal, which would revoke the node's certificate.
   if (known != state_.nodes.end() && heartbeat.node.certificate == 0)
     heartbeat.node.certificate = known->second.certificate;
@@ -81,8 +77,6 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
                          .load = census_.load()};
   if (census_.hosts().size() > kMostDirectHosts && state_.view.format >= 2 && from != rpc_.self())
     reply.deputy = census_.relay_for(from);
-  if (listed && rpc_.cluster_format() >= 3 && !new_nodes_.contains(node_of(from)))
-    reply.listed_in = editions_.edition();
   return reply;
 }
 
@@ -113,7 +107,7 @@ Result<Heartbeat::Reply> Steward::hear(HostId from, Heartbeat heartbeat) {
 
 Status Steward::vet(Command& command) {
   if (auto* drain = std::get_if<command::DrainNode>(&command); drain != nullptr && drain->drain) {
-    drain->down = state_.view.format >= 3 && census_.is_down(drain->node);
+    drain->down = state_.view.format >= 3 && census_.is_down(drain->node) && !keeps_five(state_);
     return check_successors(state_, census_, drain->node);
   }
   const auto* remove = std::get_if<command::RemoveNode>(&command);

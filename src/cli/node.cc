@@ -136,6 +136,11 @@ Status run(const NodeOptions& options) {
   setup.peers.cluster = identity.cluster;
   setup.peers.node = identity.node;
   setup.peers.address = config.peer_address;
+  setup.peers.succession = identity.succession;
+  for (const NodeAddress& seed : identity.seeds) {
+    if (identity.succession != 0 && seed.id == identity.node && seed.peer != config.peer_address)
+      setup.peers.predecessor = seed.peer;
+  }
   setup.limits = lane_limits(options, config);
   for (uint8_t lane = 0; lane < identity.lanes; ++lane) setup.lane_folders.push_back(folder.lane(lane));
   setup.open = [&](Env& env, uint8_t lane) {

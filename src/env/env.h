@@ -98,8 +98,6 @@ class Network {
   virtual void bar(const Barred& /*barred*/) {}
   // If that barred node runs at the address, it stops. Likewise nothing in simulation.
   virtual void dismiss(NodeId /*node*/, const std::string& /*address*/) {}
-  // Stops this node, since another process answers for it. The same.
-  virtual void leave() {}
 };
 
 enum class Work : uint8_t {

@@ -13,6 +13,9 @@ struct Identity {
   NodeId node = 0;
   uint8_t lanes = 1;
   std::vector<NodeAddress> seeds;
+  // Orders the folders that have held this node: the catalogue's edition at `--replace`, or zero.
+  uint64_t succession = 0;
+  static constexpr std::tuple kAdded{Added{3, &Identity::succession}};
 };
 
 // A node's data folder: the file `identity`, and a subfolder for each lane. One process at a time holds it.

@@ -27,6 +27,7 @@ void Link::dial(Task<Result<Connection>> connecting) { tasks_.spawn(run_dialled(
 
 void Link::accept(Connection connection, const Hello& theirs) {
   address = theirs.address;
+  succession = theirs.succession;
   owner_.greeted(theirs);
   stream_.emplace(loop_, std::move(connection));
   open_ = true;
@@ -48,8 +49,9 @@ Task<> Link::run_dialled(Task<Result<Connection>> connecting) {
   if (!hello) co_return end(hello.is(Errc::io) ? Io::failed : Io::closed);
   if (hello->from != peer()) co_return end(Io::closed);
   address = hello->address;
+  succession = hello->succession;
   owner_.greeted(*hello);
-  if (hello->barred) co_return end(Io::closed);
+  if (hello->refuses()) co_return end(Io::closed);
   co_await read_frames();
 }
 

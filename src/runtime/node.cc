@@ -69,15 +69,20 @@ class Node {
   std::deque<Running> lanes_;
   size_t next_lane_ = 0;
   HttpLanes http_{std::vector<HttpServer*>(setup_.lane_folders.size())};
-  std::atomic<bool> expelled_ = false, left_ = false;
+  std::atomic<bool> expelled_ = false;
   std::atomic<size_t> stopped_lanes_ = 0;
   std::optional<Scope> http_port_{std::in_place};
   Scope tasks_;
 };
 
 Status Node::start() {
-  setup_.peers.leave = [this] {
-    if (!left_.exchange(true) && !http_.stopping) kill(getpid(), SIGQUIT);
+  // At once, since with other old processes it may make a majority that acknowledges commits.
+  setup_.peers.displaced = [node = setup_.peers.node](const std::string& rival) {
+    spdlog::error(
+        "node {} now runs at {}, so this process stops. Its data folder is as it was. To use it instead, "
+        "first stop that one for good",
+        node, rival);
+    exit_stopped();
   };
   setup_.peers.expelled = [this] {
     if (expelled_.exchange(true)) return;
@@ -86,7 +91,7 @@ Status Node::start() {
         "member, keep its data and give it a new certificate from `varde certs`. To join again after a "
         "removal "
         "it also needs an empty data folder");
-    setup_.peers.leave();
+    if (!http_.stopping) kill(getpid(), SIGQUIT);
   };
   accepting_ = Fd(fcntl(setup_.http_socket.get(), F_DUPFD_CLOEXEC, 0));
   if (!accepting_) return system_failure("listen for", "clients");

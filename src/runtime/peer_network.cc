@@ -18,10 +18,15 @@ constexpr Duration kRedialPause = 25ms;
 constexpr Duration kUnacknowledged = 4s;
 constexpr Duration kSilenceBeforeMoving = 1s;
 constexpr Duration kGreetingTime = 10s;
+constexpr Duration kDismissalPause = 250ms;
 
 void log_refusal(const std::string& why) {
   thread_local Throttle throttle;
   if (throttle.allow()) spdlog::warn("refused a connection to the peer port: {}", why);
+}
+
+Task<> say_last(Stream& stream, Bytes hello) {
+  if (co_await stream.write(hello, 1s) == Io::ok) co_await stream.linger(Loop::now() + 1s);
 }
 
 }  // namespace
@@ -34,6 +39,7 @@ PeerNetwork::PeerNetwork(Env& env, Loop& loop, Metrics& metrics, const PeerConte
       self_(host_id(context.node, lane)),
       idle_timer_(env) {
   close_idle_links();
+  if (lane == 0 && !context.predecessor.empty()) dismissals_.spawn(dismiss_the_predecessor());
 }
 
 void PeerNetwork::set_address(NodeId node, const std::string& address) {
@@ -98,41 +104,83 @@ bool PeerNetwork::bars(HostId peer, CertificateId certificate) const {
   return barred_.covers(node_of(peer), certificate);
 }
 
-Task<> PeerNetwork::turn_away(HostId peer, Connection connection) {
-  log_refusal(fmt::format("node {} has been removed, or its certificate revoked", node_of(peer)));
-  Stream stream(loop_, std::move(connection));
-  co_await say_barred(peer, stream);
+Hello PeerNetwork::hello_to(HostId peer) const {
+  return {.cluster = context_.cluster,
+          .from = self_,
+          .to = peer,
+          .address = context_.address,
+          .succession = context_.succession};
 }
 
-Task<> PeerNetwork::say_barred(HostId peer, Stream& stream) {
-  const Bytes hello = encode_hello({.cluster = context_.cluster, .from = self_, .to = peer, .barred = true});
-  if (co_await stream.write(hello, 1s) == Io::ok) co_await stream.linger(Loop::now() + 1s);
+Hello PeerNetwork::refusal_of(HostId peer, std::string rival) const {
+  Hello hello = hello_to(peer);
+  hello.barred = rival.empty();
+  hello.rival = std::move(rival);
+  return hello;
+}
+
+void PeerNetwork::obey(const Hello& refusal) {
+  if (refusal.barred) return context_.expelled();
+  // An earlier successor still calls this address if it was once its own predecessor's.
+  if (node_of(refusal.from) != context_.node || refusal.succession > context_.succession)
+    context_.displaced(refusal.rival);
+}
+
+Task<> PeerNetwork::turn_away(Hello refusal, Connection connection) {
+  log_refusal(refusal.barred
+                  ? fmt::format("node {} has been removed, or its certificate revoked", node_of(refusal.to))
+                  : fmt::format("node {} already runs at {}", node_of(refusal.to), refusal.rival));
+  Stream stream(loop_, std::move(connection));
+  co_await say_last(stream, encode_hello(refusal));
 }
 
 void PeerNetwork::dismiss(NodeId node, const std::string& address) {
-  if (dismissing_.insert(node).second) dismissals_.spawn(call_to_dismiss(node, address));
+  if (dismissing_.insert(node).second)
+    dismissals_.spawn(call_to_refuse(address, refusal_of(host_id(node, 0))));
 }
 
-Task<> PeerNetwork::call_to_dismiss(NodeId node, std::string address) {
+Task<> PeerNetwork::call_to_refuse(std::string address, Hello refusal) {
   if (Result<Connection> connection = co_await connect(std::move(address), resolver_of_barred_)) {
     Stream stream(loop_, *std::move(connection));
-    if (co_await stream.handshake(Loop::now() + 1s) == Io::ok) co_await say_barred(host_id(node, 0), stream);
+    if (co_await stream.handshake(Loop::now() + 1s) == Io::ok)
+      co_await say_last(stream, encode_hello(refusal));
   }
-  dismissing_.erase(node);
+  dismissing_.erase(node_of(refusal.to));
 }
 
-void PeerNetwork::greeted(const Hello& theirs) {
-  if (theirs.barred) return context_.expelled();
-  const NodeId node = node_of(theirs.from);
-  const std::string known = std::exchange(addresses_[node], theirs.address);
-  if (!known.empty() && known != theirs.address) {
+// Replaced nodes may reach only each other, and would revive the groups that they once had.
+Task<> PeerNetwork::dismiss_the_predecessor() {
+  for (;;) {
+    co_await sleep(env_, kDismissalPause);
+    co_await call_to_refuse(context_.predecessor, refusal_of(self_, context_.address));
+  }
+}
+
+bool PeerNetwork::note_address(NodeId node, const std::string& address) {
+  const std::string known = std::exchange(addresses_[node], address);
+  const bool moved = !known.empty() && known != address;
+  if (moved) {
     if (moved_.size() >= kMostMoved) moved_.erase(moved_.begin());
-    moved_[node] = theirs.address;
+    moved_[node] = address;
   }
   hearsay_.erase(node);
   // The caller may be an older process of that node, which is about to stop.
-  if (const auto listed = listed_.find(node); listed != listed_.end() && listed->second != theirs.address)
+  if (const auto listed = listed_.find(node); listed != listed_.end() && listed->second != address)
     hearsay_[node] = listed->second;
+  return moved;
+}
+
+void PeerNetwork::greeted(const Hello& theirs) {
+  if (theirs.refuses()) return obey(theirs);
+  const NodeId node = node_of(theirs.from);
+  // While the catalogue is down, nothing else tells the lanes that the node has no reason to call.
+  if (note_address(node, theirs.address)) {
+    for (PeerNetwork* lane : context_.lanes) {
+      if (lane != this)
+        lane->loop_.post_from_any_thread(
+            [=, address = theirs.address] { lane->note_address(node, address); });
+    }
+  }
   for (const auto& [other, address] : theirs.moved) {
     if (address != addresses_[other]) hearsay_[other] = address;
   }
@@ -145,8 +193,10 @@ void PeerNetwork::deliver(HostId from, BytesView message) {
 
 Link& PeerNetwork::add_link(HostId to, bool express) {
   Link::Owner& owner = *this;
-  auto link = std::make_unique<Link>(loop_, metrics_, owner,
-                                     Hello{context_.cluster, self_, to, context_.address, express, moved_});
+  Hello hello = hello_to(to);
+  hello.express = express;
+  hello.moved = moved_;
+  auto link = std::make_unique<Link>(loop_, metrics_, owner, std::move(hello));
   Link* key = link.get();
   return *(links_[key] = std::move(link));
 }
@@ -196,7 +246,7 @@ Task<> PeerNetwork::admit(Loop& loop, const PeerContext& context, Fd socket) {
   }
   const Result<Hello> hello = co_await read_hello(stream, context.cluster, deadline);
   if (hello.is(Errc::forbidden)) log_refusal(hello.error().detail);
-  if (!hello || (hello->barred && node_of(hello->to) != context.node)) co_return;
+  if (!hello || (hello->refuses() && node_of(hello->to) != context.node)) co_return;
   if (node_of(hello->to) != context.node || lane_of(hello->to) >= context.lanes.size()) {
     co_return log_refusal(fmt::format("node {} asked for lane {} of node {}", node_of(hello->from),
                                       lane_of(hello->to), node_of(hello->to)));
@@ -208,12 +258,37 @@ Task<> PeerNetwork::admit(Loop& loop, const PeerContext& context, Fd socket) {
       });
 }
 
+const Link* PeerNetwork::rival_of(const Hello& caller) const {
+  const auto peer = peers_.find(caller.from);
+  const Link* link = peer == peers_.end() ? nullptr : peer->second.main;
+  if (!link || !link->usable() || !link->succession || link->address == caller.address) return nullptr;
+  if (*link->succession != caller.succession) return *link->succession > caller.succession ? link : nullptr;
+  const auto listed = listed_.find(node_of(caller.from));
+  const bool is_listed = listed != listed_.end() && listed->second == link->address;
+  return is_listed && link->silence() < kSilenceBeforeMoving ? link : nullptr;
+}
+
 void PeerNetwork::adopt(const Hello& hello, Connection connection) {
-  if (bars(hello.from, connection.peer_certificate())) {
-    if (tasks_.size() < kMostTurnedAway) tasks_.spawn(turn_away(hello.from, std::move(connection)));
-    return;
+  const bool barred = bars(hello.from, connection.peer_certificate());
+  if (!barred && hello.refuses()) return obey(hello);
+  if (!barred && !rival_of(hello)) return link_up(hello, std::move(connection));
+  if (tasks_.size() >= kMostTurnedAway) return;
+  tasks_.spawn(barred ? turn_away(refusal_of(hello.from), std::move(connection))
+                      : contest(hello, std::move(connection)));
+}
+
+// A rival of the same succession must speak after the caller has, or it may be the caller before a move.
+Task<> PeerNetwork::contest(Hello hello, Connection connection) {
+  const Link* rival = rival_of(hello);
+  if (rival && rival->succession == hello.succession) {
+    co_await sleep(env_, 2 * kSilenceBeforeMoving);
+    rival = rival_of(hello);
   }
-  if (hello.barred) return context_.expelled();
+  if (!rival) co_return link_up(hello, std::move(connection));
+  co_await turn_away(refusal_of(hello.from, rival->address), std::move(connection));
+}
+
+void PeerNetwork::link_up(const Hello& hello, Connection connection) {
   Link& link = add_link(hello.from, hello.express);
   Peer& peer = peers_[hello.from];
   Link*& slot = hello.express ? peer.express : peer.main;
@@ -234,7 +309,8 @@ void PeerNetwork::ended(Link& link, Io status) {
                  addresses_[node_of(link.peer())],
                  status == Io::closed ? "was closed or refused" : "failed or timed out");
   }
-  if (const auto other = hearsay_.find(node_of(link.peer())); status != Io::ok && other != hearsay_.end()) {
+  if (const auto other = hearsay_.find(node_of(link.peer()));
+      status != Io::ok && other != hearsay_.end() && other->second != link.address) {
     std::swap(addresses_[other->first], other->second);
   }
   // A live link in its place shows that the peer is there, whatever became of this one.
@@ -259,7 +335,7 @@ std::optional<Hello> await_a_call(const Fd& bound, const std::optional<Tls>& tls
     Stream stream(loop, {std::move(socket), std::move(session)});
     if (co_await stream.handshake(deadline) != Io::ok) co_return;
     const Result<Hello> hello = co_await read_hello(stream, "", deadline);
-    if (!hello || hello->barred) co_return;
+    if (!hello || hello->refuses()) co_return;
     caller = *hello;
     loop.stop();
   };

@@ -14,19 +14,24 @@ class PeerNetwork;
 struct PeerContext {
   std::string cluster, address;
   NodeId node = 0;
+  uint64_t succession = 0;  // As in Identity.
+  std::string predecessor;  // The address of the process that this folder has replaced, if any.
   std::optional<Tls> tls;
   Duration idle = 30s;  // A link closes after one to two of these without a message.
   // For this long after a node is barred, the links that it has stay open, so that it can finish its
   // requests.
   Duration grace = 5s;
   std::function<void()> expelled = [] {};  // This node is barred. Any lane may call it, and more than once.
-  std::function<void()> leave = [] {};     // The same, for any other reason to stop.
+  std::function<void(const std::string&)> displaced = [](auto) {};  // Likewise, by the process at an address.
   std::vector<PeerNetwork*> lanes;
 };
 
 // One host's Network. It dials a peer at the first message, or answers on the link that the peer dialled.
 // Messages to a peer keep their order, except that small ones take a second link while the first has a
 // long backlog, so that a snapshot in transit does not look like a dead node.
+//
+// Of two processes of one node, the later in succession stays. Of equals, the one at the listed address does,
+// if it still speaks. The other is told to stop, and leaves no mark: once its rival is gone it may return.
 class PeerNetwork final : public Network, Link::Owner {
  public:
   PeerNetwork(Env& env, Loop& loop, Metrics& metrics, const PeerContext& context, uint8_t lane);
@@ -36,7 +41,6 @@ class PeerNetwork final : public Network, Link::Owner {
   void send(HostId to, Bytes message) override;
   void bar(const Barred& barred) override;
   void dismiss(NodeId node, const std::string& address) override;
-  void leave() override { context_.leave(); }
 
   // Greets a connection to the node's peer port on `loop`, and hands it to the lane that it asks for.
   static Task<> admit(Loop& loop, const PeerContext& context, Fd socket);
@@ -59,10 +63,18 @@ class PeerNetwork final : public Network, Link::Owner {
   Link& dialled(Link*& slot, HostId to, bool express);
   Task<Result<Connection>> connect(HostId to);
   Task<Result<Connection>> connect(std::string address, std::optional<Workers>& resolver);
-  Task<> call_to_dismiss(NodeId node, std::string address);
-  Task<> say_barred(HostId peer, Stream& stream);
+  [[nodiscard]] Hello hello_to(HostId peer) const;
+  [[nodiscard]] Hello refusal_of(HostId peer,
+                                 std::string rival = "") const;  // Without a rival, it is barred.
+  bool note_address(NodeId node, const std::string& address);    // Returns whether it has moved.
+  void obey(const Hello& refusal);
+  Task<> call_to_refuse(std::string address, Hello refusal);
+  Task<> dismiss_the_predecessor();
+  [[nodiscard]] const Link* rival_of(const Hello& caller) const;
   void adopt(const Hello& hello, Connection connection);
-  Task<> turn_away(HostId peer, Connection connection);
+  void link_up(const Hello& hello, Connection connection);
+  Task<> contest(Hello hello, Connection connection);
+  Task<> turn_away(Hello refusal, Connection connection);
   void flush();
   void hand_to_lane(uint8_t lane, std::vector<Bytes> messages);
   void close_idle_links();

@@ -97,6 +97,37 @@ TEST(PeerNetwork, CutsOffABarredNodeAndTellsItSo) {
   EXPECT_THAT(one.inboxes[0].messages, IsEmpty());
 }
 
+// Returns once the hub has the message, or has had the caller stop for the rival that it returns.
+std::string call(TestNode& caller, TestNode& hub, TestNode& other, bool other_speaks) {
+  std::string rival;
+  caller.context.displaced = [&](const std::string& address) { rival = address; };
+  caller.know(hub);
+  caller.network().send(kOne, caller.context.address);
+  run_until({&caller, &hub, &other}, [&] {
+    if (other_speaks) other.network().send(kOne, "");
+    return !rival.empty() || std::ranges::count(hub.inboxes[0].messages, caller.context.address) > 0;
+  });
+  caller.context.displaced = [](auto) {};
+  return rival;
+}
+
+TEST(PeerNetwork, ASuccessorDisplacesItsPredecessorAndNotTheReverse) {
+  TestNode hub(1), first(2), successor(2), returned(2);
+  successor.context.succession = 7;
+  hub.know(first);
+  EXPECT_EQ(call(first, hub, successor, false), "");
+  EXPECT_EQ(call(successor, hub, first, false), "");
+  EXPECT_EQ(call(returned, hub, successor, false), successor.context.address);
+}
+
+TEST(PeerNetwork, ATwinTakesOverOnlyFromOneThatHasFallenSilent) {
+  TestNode hub(1), listed(2), twin(2), moved(2);
+  hub.know(listed);
+  EXPECT_EQ(call(listed, hub, twin, false), "");
+  EXPECT_EQ(call(twin, hub, listed, true), listed.context.address);
+  EXPECT_EQ(call(moved, hub, listed, false), "");
+}
+
 TEST(PeerNetwork, DeliversWithinANodeWithoutSockets) {
   TestNode one(1);
   one.network().send(kOne, "self");
@@ -195,6 +226,17 @@ TEST(PeerNetwork, LearnsFromAThirdNodeWhereAPeerHasMoved) {
     return !one.inboxes[0].messages.empty();
   });
   EXPECT_EQ(one.inboxes[0].senders.front(), kTwo);
+}
+
+TEST(PeerNetwork, EveryLaneLearnsWhereAPeerHasMoved) {
+  TestNode one(1), two(2);
+  for (const uint8_t lane : {0, 1}) one.network(lane).set_address(2, "127.0.0.1:1");
+  two.know(one);
+  two.network().send(kOne, "here");
+  run_until({&one, &two}, [&] {
+    one.network(1).send(kTwo, "found");
+    return !two.inboxes[0].messages.empty();
+  });
 }
 
 TEST(PeerNetwork, ResolvesNames) {

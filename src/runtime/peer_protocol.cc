@@ -41,8 +41,8 @@ Task<Result<Hello>> read_hello(Stream& stream, std::string cluster, Instant dead
   if (!hello) co_return Error{Errc::forbidden, "its hello is malformed"};
   if (!cluster.empty() && hello->cluster != cluster) {
     // A cluster may look for a node that it has removed from this address.
-    co_return fail(hello->barred ? Errc::unavailable : Errc::forbidden, "node {} belongs to another cluster",
-                   node_of(hello->from));
+    co_return fail(hello->refuses() ? Errc::unavailable : Errc::forbidden,
+                   "node {} belongs to another cluster", node_of(hello->from));
   }
   co_return hello;
 }

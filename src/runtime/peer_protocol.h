@@ -20,7 +20,12 @@ struct Hello {
   // Nodes that have lately greeted the sender from a new address. Two nodes that moved while the catalogue
   // was down could not find each other otherwise.
   std::map<NodeId, std::string> moved;
-  bool barred = false;  // The receiver is out of the cluster for good, and no frames follow.
+  bool barred = false;      // The receiver is out of the cluster for good, and no frames follow.
+  uint64_t succession = 0;  // The sender's, as in Identity.
+  std::string rival;        // The receiver is to stop, since its node runs at this address. No frames follow.
+  static constexpr std::tuple kAdded{Added{3, &Hello::succession}};
+
+  [[nodiscard]] bool refuses() const { return barred || !rival.empty(); }
 };
 
 // The magic and the version lead in every version of the protocol.
