@@ -101,7 +101,7 @@ def test_an_interrupted_import_says_how_to_resume(cluster, tmp_path):
     assert len(exported(cluster, "interrupted")) == 1
 
 
-def test_another_files_resume_point_is_not_taken_for_success(cluster):
+def test_a_resume_point_that_no_import_printed_is_refused(cluster):
     done = load(cluster, "skipped", "-", "--resume=abc-5", input=json.dumps(point(1, 1)), check=False)
     assert done.returncode == 1 and "not a value that an import printed" in done.stderr
 
@@ -301,6 +301,22 @@ def contents(features):
     )
 
 
+def check_against_gdal(stored, converted, layer):
+    """GDAL drops the relations without a shape, some outlines of areas, and some tags of areas."""
+    dropped = re.compile(r'"(area|created_by|note)"=>"[^"]*",?')
+
+    def plain(feature):
+        tags = feature["properties"]
+        if "osm_way_id" in tags:
+            tags = tags | {"other_tags": dropped.sub("", tags.get("other_tags", "")).rstrip(",") or None}
+        return feature | {"properties": tags}
+
+    outlines = ("246", "2619") if layer == "multipolygons" else ()
+    more = [one for one in stored if not one["geometry"] or one["properties"].get("osm_way_id") in outlines]
+    assert len(more) == {"multilinestrings": 3, "multipolygons": 30, "other_relations": 8}.get(layer, 0)
+    assert contents([plain(one) for one in stored if one not in more]) == contents(converted)
+
+
 OSM, FINLAND, RIVERS = "liechtenstein-2013.osm.pbf", "nls-finland-L4132R.shp.zip", "ne_50m_rivers.geojson"
 
 
@@ -327,7 +343,10 @@ def test_real_data_makes_the_round_trip(cluster, tmp_path, name, layer, ending):
         (tmp_path / "osm.ini").write_text(re.sub(r"(?m)^(ignore|unsignificant)=", "#", settings))
         convert += ["-oo", f"CONFIG_FILE={tmp_path / 'osm.ini'}"]
     original = source.read_bytes() if name == RIVERS else subprocess.check_output(convert)
-    assert contents(stored) == contents(json.loads(original)["features"])
+    if name == OSM:
+        check_against_gdal(stored, json.loads(original)["features"], layer)
+    else:
+        assert contents(stored) == contents(json.loads(original)["features"])
 
     varde("export", "--url", cluster.url, "--collection", layer, tmp_path / f"out.{ending}")
     load(cluster, f"{layer}_again", tmp_path / f"out.{ending}")

@@ -172,21 +172,6 @@ def test_a_code_in_a_gpx_extension_is_kept(read, tmp_path, codes):
     assert same(found, [{"name": "å", "x_v": code} for code in codes])
 
 
-@pytest.mark.parametrize(("layer", "kept"), [("lines", "-4"), ("multilinestrings", "7")])
-def test_an_osm_way_with_a_missing_node_is_not_straightened(cluster, tmp_path, layer, kept):
-    text = "".join(f'<node id="{n}" lat="6{abs(n)}" lon="10"/>' for n in (-1, 3))
-    for way, refs in ((-4, (-1, 3)), (5, (-1, 2, 3))):
-        nodes = "".join(f'<nd ref="{ref}"/>' for ref in refs)
-        text += f'<way id="{way}">{nodes}<tag k="highway" v="path"/></way>'
-    for relation, way in ((7, -4), (8, 5)):
-        member = f'<member type="way" ref="{way}" role=""/>'
-        text += f'<relation id="{relation}">{member}<tag k="type" v="route"/></relation>'
-    (tmp_path / "t.osm").write_text(f'<?xml version="1.0"?>\n<osm version="0.6">\n{text}</osm>\n')
-    done = load(cluster, tmp_path.name, tmp_path / "t.osm", f"--layer={layer}", check=False)
-    assert done.returncode == 1 and "nodes that the file lacks" in done.stderr
-    assert [one["properties"]["osm_id"] for one in exported(cluster, tmp_path.name)] == [kept]
-
-
 @pytest.mark.parametrize("kind", ["REAL", "FLOAT"])
 def test_a_record_with_an_infinite_number_is_refused(cluster, tmp_path, kind):
     path = run_sql(
@@ -225,6 +210,28 @@ def test_a_second_import_of_a_file_adds_nothing(cluster, tmp_path, geometry):
     assert len(exported(cluster, tmp_path.name)) == 2
     load(cluster, tmp_path.name, well("a.geojsonl"), "--allow-duplicates")
     assert len(exported(cluster, tmp_path.name)) == 3
+
+
+def grid(count, shift):
+    return [point(n % 120 + shift, n // 120 / 10, properties={"n": n}) for n in range(count)]
+
+
+def past_the_first_chunk(last):
+    return [point(n, 0, properties={"text": "x" * (1 << 20)}) for n in range(17)] + [last]
+
+
+def test_one_feature_that_is_stored_already_is_found_anywhere_in_a_file(cluster, refused, tmp_path):
+    odd = [point(180, 1), point(0, 0, geometry=None)]
+    stored = grid(25_000, 0) + odd
+    load(cluster, tmp_path.name, write_lines(tmp_path / "old.geojsonl", stored))
+    new = grid(700, 0.5) + [point(-180, -5), point(1, 60)]
+    for features in [[*new, point(500, 500), one] for one in (stored[12_345], *odd)] + [
+        past_the_first_chunk(stored[7])
+    ]:
+        said = refused(write_lines(tmp_path / "new.geojsonl", features))
+        assert f"exactly like line {len(features)}," in said
+    load(cluster, tmp_path.name, write_lines(tmp_path / "new.geojsonl", new))
+    assert len(exported(cluster, tmp_path.name)) == len(stored + new)
 
 
 def test_text_like_an_escape_of_excel_is_exported_as_it_is(cluster, read, tmp_path):

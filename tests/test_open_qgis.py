@@ -2,11 +2,14 @@
 
 import json
 import subprocess
+from pathlib import Path
 
 import pytest
-from gis import qgis_layer
-from service import line, point, update
-from test_qgis_saves import save
+import test_api_qgis
+from gis import gdal_layer, qgis_layer
+from history_helpers import outlast_window
+from service import Service, line, point, update
+from test_qgis_saves import CUT, A, B, C, draw, rounded, save
 
 
 def known(reason):
@@ -30,6 +33,99 @@ def test_a_feature_that_is_changed_after_an_unseen_failure_is_stored_once(live, 
     assert save(layer, point(1, 1, n=1)) == 201
     if save(layer, point(1, 1, n=2), point(2, 2)) == 201 and len(live.ids(roads)) > 2:
         pytest.fail("both forms are stored")
+
+
+@known("the requests are those of a save that broke off unseen, and is repeated")
+def test_a_lone_copy_that_is_saved_again_after_its_refusal_is_stored_or_refused(live, roads):
+    layer = qgis_layer(live, roads)
+    assert [save(layer, point(1, 1)) for _ in range(2)] == [201, 409]
+    if save(layer, point(1, 1)) == 201 and len(live.ids(roads)) == 1:
+        pytest.fail("the copy is lost")
+
+
+@known("the requests are those of an insert whose reply was lost")
+def test_equal_features_that_a_script_does_not_read_back_are_both_stored(live, roads):
+    layer = qgis_layer(live, roads)
+    if draw(layer, point(1, 1)) == draw(layer, point(1, 1)):
+        pytest.fail("one is lost")
+
+
+@known("the old shape is found through the shortened feature, which is elsewhere")
+def test_a_far_piece_of_a_split_keeps_its_vertices_when_history_has_lost_them(make_cluster):
+    live = Service(make_cluster(nodes=1).url)
+    roads = live.collection()
+    [road] = live.add(roads, line(A[0], B[0], C[0]))
+    layer = qgis_layer(live, roads)
+    layer.call("PATCH", f"/items/{road}", 204, json={"geometry": line(A[0], CUT)["geometry"]})
+    outlast_window(live)
+    piece = live.item(roads, draw(layer, line(*rounded([[9.1, 47.05], C[0]], 1e6))))
+    if piece["geometry"]["coordinates"][-1] != C[0]:
+        pytest.fail("it is rounded")
+
+
+@known("QGIS sends a field of several types as text")
+def test_a_number_that_is_copied_in_a_field_with_text_stays_a_number(live, roads):
+    live.add(roads, point(1, 1, code=2), point(2, 2, code="A"))
+    copy = draw(qgis_layer(live, roads), point(9, 9, code="2"))
+    if live.item(roads, copy)["properties"] != {"code": 2}:
+        pytest.fail("it is text")
+
+
+KEYWORD = {"type": "integer"}, "end"
+DATE = {"type": "string", "format": "date"}, "built"
+
+
+def roads_with(live, kind, name):
+    roads = live.collection(schema={"properties": {name: kind}})
+    values = {name: 1} if name == "end" else {name: "2020-01-01"}
+    live.add(roads, *(point(n, 1, n=n, ref=ref, **values) for n, ref in enumerate(["E50", "P", "x"], 1)))
+    return roads
+
+
+@known("QGIS's request is that of a right filter, and without CQL2 it would get other filters wrong")
+@pytest.mark.parametrize(
+    ("field", "sent", "meant"),
+    [
+        (DATE, "TRUE", [2]),  # "n" = 2 AND TRUE
+        (KEYWORD, "(n > 0)", [1]),  # "n" > 0 AND abs("n") = 1
+        (KEYWORD, "((n / 2) = 1)", [2, 3]),  # "n" // 2 = 1
+    ],
+)
+def test_what_qgis_sends_of_a_filter_gets_the_right_rows_or_a_refusal(live, field, sent, meant):
+    layer = qgis_layer(live, roads_with(live, *field))
+    layer.get("")
+    assert "cql2" in str(layer.get(layer.url.split("/collections")[0] + "/conformance"))
+    reply = layer.call("GET", "/items", None, params={"filter": sent, "filter-lang": "cql2-text"})
+    if reply.ok and sorted(one["properties"]["n"] for one in reply.json()["features"]) != meant:
+        pytest.fail("it shows other rows")
+
+
+@test_api_qgis.pytestmark
+@known("QGIS sends another filter, or cannot read its own")
+@pytest.mark.parametrize(
+    ("field", "expression"),
+    [
+        (DATE, '"n" = 2 AND TRUE'),
+        (KEYWORD, '"n" > 0 AND abs("n") = 1'),
+        (KEYWORD, '"n" // 2 = 1'),
+        (KEYWORD, 'abs("end") = 1'),
+        (KEYWORD, "\"ref\" ILIKE '%50'"),
+    ],
+)
+def test_real_qgis_shows_the_rows_of_a_filter(live, tmp_path, field, expression):
+    script, roads = Path(__file__).with_name("qgis_filters.py"), roads_with(live, *field)
+    remote, local = json.loads(test_api_qgis.python(tmp_path, script, live.url, roads, expression))[
+        expression
+    ]
+    if remote != local:
+        pytest.fail(f"it shows {remote}, not {local}")
+
+
+@known("a refusal by a proxy never reaches Varde")
+def test_gdal_gets_no_features_without_having_got_their_schema(live, roads):
+    live.add(roads, point(1, 1, lanes=1))
+    if gdal_layer(live, roads).call("GET", "/items?limit=1000", None).ok:
+        pytest.fail("it goes on without the fields")
 
 
 @known("GDAL types each page by itself")

@@ -11,6 +11,7 @@ import pytest
 import requests
 from cluster import varde, wait_until
 from gis import QGIS, client, qgis_layer
+from history_helpers import outlast_window
 from service import Service, feature, line, point, update
 
 
@@ -54,6 +55,19 @@ def test_a_save_from_before_a_rebase_keeps_what_that_brought(live, roads):
     patch(layer, untouched, lanes=7)
     patch(layer, own, lanes=8)
     patch(qgis_layer(edit, roads), fixed, lanes=3)
+
+
+def test_a_rebase_makes_only_what_it_changes_stale(live, roads):
+    kept, merged = live.add(roads, point(1, 1, lanes=1), point(2, 2, lanes=1))
+    edit = live.workspace(track={"collections": []})
+    [new] = edit.add(roads, point(3, 3))
+    edit.commit(update(roads, kept, lanes=2), update(roads, merged, lanes=2))
+    live.commit(update(roads, merged, name="new"))
+    layer = qgis_layer(edit, roads)
+    edit.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"], "others": "merge"})
+    patch(layer, kept, lanes=3)
+    patch(layer, new, lanes=3)
+    patch(layer, merged, 412, name="mine")
 
 
 def test_a_colleague_who_restores_an_own_value_is_not_overwritten(live, roads):
@@ -233,6 +247,51 @@ def test_a_half_that_is_changed_before_it_is_saved_keeps_the_rest(live, roads, i
     assert half["properties"] == values | {"speed": 30, "lit": False}
     side_road = place.item(roads, draw(layer, line(*rounded([cut, [9, 48]], 1e6), speed=20)))
     assert side_road["properties"] == {"speed": 20}
+
+
+def near(x, y, *steps):
+    """Vertices that QGIS would round to one."""
+    return [[x + step * 1e-7, y + 2e-7] for step in steps]
+
+
+A, B, C, D = near(9, 47, 1, 3), near(9.1, 47, -2, 1, 4), near(9.1, 47.1, 2, -1), near(9, 47.1, 3, 1)
+CUT, OTHER_CUT = near(9.05, 47, 2)[0], near(9.05, 47.1, 2)[0]
+NEAR_CUT = near(9.1, 47, 2)[0]
+
+
+@pytest.mark.parametrize(
+    ("whole", "shortened", "piece"),
+    [
+        ([*A, *B, *C], [*A, CUT], [CUT, *B, *C]),
+        ([*A, *B, *C], [CUT, *B, *C], [*A, CUT]),
+        ([*A, *B, *C], [*A, *B[:2], NEAR_CUT], [NEAR_CUT, B[2], *C]),
+        ([*A, *B, *C], [*A, *B[:2]], [*B[1:], *C]),
+        ([*A, *B, *C, *D, A[0]], [*A, CUT, OTHER_CUT, *D, A[0]], [C[0], *B[::-1], CUT, OTHER_CUT, *C[::-1]]),
+    ],
+)
+def test_a_split_tells_close_vertices_apart(live, roads, whole, shortened, piece):
+    def shape(path):
+        return feature({"type": "Polygon", "coordinates": [path]}) if path[0] == path[-1] else line(*path)
+
+    [road] = live.add(roads, shape(whole))
+    layer = qgis_layer(live, roads)
+    layer.call("PATCH", f"/items/{road}", 204, json={"geometry": shape(shortened)["geometry"]})
+    assert live.item(roads, draw(layer, shape(rounded(piece, 1e6))))["geometry"] == shape(piece)["geometry"]
+
+
+def test_a_split_keeps_its_vertices_when_history_has_lost_them(make_cluster, tmp_path):
+    live = Service(make_cluster(nodes=1).url)
+    roads = live.collection()
+    [road] = live.add(roads, line(A[0], B[0], C[0], unseen="kept"))
+    layer = qgis_layer(live, roads)
+    layer.call("PATCH", f"/items/{road}", 204, json={"geometry": line(A[0], CUT)["geometry"]})
+    patch(layer, road, lanes=2)
+    outlast_window(live)
+    piece = live.item(roads, draw(layer, line(*rounded([CUT, B[0], C[0]], 1e6), lanes=1)))
+    assert piece["geometry"]["coordinates"] == [CUT, B[0], C[0]]
+    assert piece["properties"] == {"unseen": "kept", "lanes": 1}
+    varde("backup", "--url", live.url, tmp_path / "backup")
+    varde("backup", "verify", tmp_path / "backup")
 
 
 def test_text_is_json_only_in_a_field_that_has_such_values(live):

@@ -6,4 +6,4 @@
 - **Fix:** pyosmium finds incomplete ways, which are refused with their relations. GPX codes are marked as text. The `.map` file's count of shapes must agree. A record with an infinite number is refused. KML is mended or refused before GDAL reads it. Those columns are read through SQL. Exported text is escaped.
 - **Test:** `tests/test_bulk_dialects.py`.
 - **Cost:** OSM needs `python3-pyosmium` and a second pass, with the file in memory. An edited MapInfo table that also has rows without geometry may be refused until it is packed. GDAL shows an exported `_x005F_` as it is.
-- **What failed:** A search by box in a MapInfo table, meant to find the shapes without the `.id` file, found only those that it lists. An OSM way with fewer than two nodes in the file, and an area that lacks a member, are still left out with only a note.
+- **What failed:** A search by box in a MapInfo table, meant to find the shapes without the `.id` file, found only those that it lists. What OSM still lost is in [import-osm-left-things-out.md](import-osm-left-things-out.md).

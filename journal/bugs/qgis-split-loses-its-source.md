@@ -6,4 +6,4 @@
 - **Fix:** The layer's map is read as it was at up to four moments since its opening. The source is the feature that this layer has changed and that has given up the half's vertices.
 - **Test:** `test_a_half_that_is_changed_before_it_is_saved_keeps_the_rest`.
 - **Cost:** Up to three more searches for each new feature.
-- **What failed:** Two old vertices within the same 10 cm both get the first one's place. A split that is finished over four minutes after it began may be rounded.
+- **What failed:** It left [close vertices](qgis-split-confuses-close-vertices.md) and [late saves](qgis-late-split-is-rounded.md).

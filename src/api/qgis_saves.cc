@@ -1,5 +1,7 @@
 #include "api/qgis_saves.h"
 
+#include <ranges>
+
 #include "api/field_types.h"
 #include "api/qgis.h"
 #include "api/qgis_values.h"
@@ -17,6 +19,16 @@ constexpr uint32_t kMostNeighbours = 2000;
 // A split shortens the old feature first, so its other vertices are only in the past: before the save
 // began, but after the one before it.
 constexpr std::array<Duration, 4> kAgesOfSave{2s, 10s, 1min, 4min};
+// A save may be finished much later than that, so the old shape is kept too, within these bounds.
+constexpr size_t kMostKeptShapeBytes = 1 << 20, kMostKeptShapes = 32;
+
+Bytes shape_of(Feature feature) { return with_id(Feature(with_properties(feature, "null")), {}, ""); }
+
+// Nothing that the user has asked for has been written yet.
+Status before_writing(const Status& noted) {
+  if (noted || noted.is(Errc::exists)) return Done{};
+  return noted.is(Errc::outcome_unknown) ? Error{Errc::unavailable, noted.error().detail} : noted.error();
+}
 
 class Values {
  public:
@@ -78,11 +90,9 @@ Task<Result<Outcome>> QgisSave::commit(Edit& edit) {
   // A repeat. Its result is settled already, so a second commit would have no note to fall back on.
   if (own_ && with_id(Feature(result), {}, "") == with_id(Feature(old_), {}, ""))
     co_return Outcome{*own_, {id_}};
-  const Status noted =
-      co_await call_.database.keys().note(note_of(Stage::sent, Feature(result)), id_.home, deadline_);
-  if (!noted && !noted.is(Errc::exists))
-    co_return noted.is(Errc::outcome_unknown) ? Error{Errc::unavailable, noted.error().detail}
-                                              : noted.error();
+  if (write.op == Op::update) CO_TRY(before_writing(co_await keep_former_shape(Feature(result))));
+  CO_TRY(before_writing(
+      co_await call_.database.keys().note(note_of(Stage::sent, Feature(result)), id_.home, deadline_)));
   Result<Outcome> outcome = co_await edit.commit();
   if (outcome.is(Errc::outcome_unknown)) co_return std::move(outcome);
   const bool is_written = outcome && !outcome->refused;
@@ -105,16 +115,33 @@ Bytes QgisSave::note_of(Stage stage, Feature result) const {
                      format_id(id_), static_cast<int>(stage), hash64(with_id(result, {}, "")));
 }
 
+Bytes QgisSave::name_of_shape_before(Feature result) const {
+  charge(per_kilobyte(1us, result.bytes().size()));
+  return fmt::format("{} {} {} {} before {:x}", call_.opening->token, call_.workspace, dataset_.id,
+                     format_id(result.id()), hash64(shape_of(result)));
+}
+
+Task<Status> QgisSave::keep_former_shape(Feature result) {
+  const Bytes former = shape_of(Feature(old_));
+  const GridBox box = Feature(old_).box();
+  const bool may_be_split = Feature(old_).has_geometry() && first_key(box) != last_key(box);
+  if (!may_be_split || former.size() > kMostKeptShapeBytes || former == shape_of(result)) co_return Done{};
+  co_return co_await call_.database.keys().keep_shape(name_of_shape_before(result), id_.home, former,
+                                                      deadline_);
+}
+
 Task<> QgisSave::note_refusal() {
   if (is_from_qgis_layer(call_) && call_.request.method == "POST")
     co_await tries_.note_refusal(std::min(deadline_, call_.env.now() + kCatalogPatience));
 }
 
-Task<Result<Page>> QgisSave::read(FeatureId id) {
+Task<Result<Page>> QgisSave::read(FeatureId id, bool at_base) {
   Session fresh = call_.session;
   fresh.token.reset();
-  co_return co_await call_.database.search(
-      fresh, {.workspace = call_.workspace, .query = {.collection = dataset_.id, .id = id}, .track = false});
+  co_return co_await call_.database.search(fresh, {.workspace = at_base ? kLiveMap : call_.workspace,
+                                                   .query = {.collection = dataset_.id, .id = id},
+                                                   .snapshot = at_base ? std::optional(base_) : std::nullopt,
+                                                   .track = false});
 }
 
 Bytes QgisSave::note_of(Deed deed, FeatureId id, Timestamp version) const {
@@ -131,12 +158,21 @@ Task<Result<bool>> QgisSave::wrote(FeatureId id, Timestamp version) {
   co_return co_await has(Deed::inserted, id, version);
 }
 
+// A rebase brings in versions from before the opening, but only where the live map has changed.
+Task<Result<bool>> QgisSave::was_shown(Timestamp version) {
+  const Opening& opening = *call_.opening;
+  if (version > opening.at) co_return false;
+  if (base_ == opening.base || version <= opening.base) co_return true;
+  const Result<Page> theirs = co_await read(id_, true);
+  if (theirs.is(Errc::history_gone)) co_return false;
+  if (!theirs) co_return theirs.error();
+  BytesView rows = theirs->rows;
+  co_return rows.empty() || take_row(rows).second <= opening.base;
+}
+
 // A later read proves nothing: QGIS keeps the feature that it fetched first, and edits made to that.
 Task<Status> QgisSave::check_seen(Feature old, Timestamp version) {
-  const Opening& opening = *call_.opening;
-  // A rebase brings in versions from before the opening.
-  const Timestamp seen = base_ == opening.base ? opening.at : std::min(opening.at, opening.base);
-  if (version <= seen) co_return Done{};
+  if (CO_TRY(co_await was_shown(version))) co_return Done{};
   own_ = version;
   if (CO_TRY(co_await wrote(id_, version))) co_return Done{};
   Keys& keys = call_.database.keys();
@@ -290,11 +326,26 @@ Task<Result<Bytes>> QgisSave::rows_around(Feature sent, std::optional<Timestamp>
   co_return std::move(CO_TRY(std::move(page)).rows);
 }
 
+// The shapes that this layer has replaced with the present rows', under the present values.
+Task<Result<Bytes>> QgisSave::kept_rows_before(BytesView present) {
+  std::multimap<Timestamp, Feature, std::greater<>> changed;
+  for_each_row(present, [&](Feature feature, Timestamp version) {
+    if (version > call_.opening->at) changed.emplace(version, feature);
+  });
+  Bytes rows;
+  for (const auto& [version, feature] : changed | std::views::take(kMostKeptShapes)) {
+    const std::optional<Bytes> shape = CO_TRY(co_await call_.database.keys().kept_shape(
+        name_of_shape_before(feature), feature.id().home, deadline_));
+    if (shape) append_row(rows, Feature(CO_TRY(with_geometry(feature, Feature(*shape).geometry()))), version);
+  }
+  co_return rows;
+}
+
 // The versions that are not among the present rows, the newest first.
 Task<Result<Bytes>> QgisSave::former_rows_around(Feature sent, BytesView present) {
   std::set<std::pair<FeatureId, Timestamp>> known;
   for_each_row(present, [&](Feature feature, Timestamp version) { known.emplace(feature.id(), version); });
-  Bytes former;
+  Bytes former = CO_TRY(co_await kept_rows_before(present));
   const auto add = [&](Feature feature, Timestamp version) {
     if (known.emplace(feature.id(), version).second) append_row(former, feature, version);
   };

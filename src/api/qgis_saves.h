@@ -25,17 +25,21 @@ class QgisSave {
   enum class Deed : uint8_t { inserted, changed };
   enum class Stage : uint8_t { sent, settled };
 
-  Task<Result<Page>> read(FeatureId id);
+  Task<Result<Page>> read(FeatureId id, bool at_base = false);
   [[nodiscard]] Bytes note_of(Deed deed, FeatureId id, Timestamp version) const;
   Task<Result<bool>> has(Deed deed, FeatureId id, Timestamp version);
   Task<Result<bool>> wrote(FeatureId id, Timestamp version);
   [[nodiscard]] Bytes note_of(Stage stage, Feature result) const;
   Task<> note_outcome(Feature result, std::optional<Timestamp> version);
+  [[nodiscard]] Bytes name_of_shape_before(Feature result) const;
+  Task<Status> keep_former_shape(Feature result);
+  Task<Result<bool>> was_shown(Timestamp version);
   Task<Status> check_seen(Feature old, Timestamp version);
   Task<Status> prepare_change(Stated& stated);
   Task<Status> choose_id(Stated& stated);
   Task<Status> prepare_insert(Stated& stated);
   Task<Result<Bytes>> rows_around(Feature sent, std::optional<Timestamp> past = {}, bool at_base = false);
+  Task<Result<Bytes>> kept_rows_before(BytesView present);
   Task<Result<Bytes>> former_rows_around(Feature sent, BytesView present);
   Task<Result<bool>> has_changed(FeatureId id);
   Task<Result<std::vector<SharedVertices>>> restore_vertices(Bytes& sent, double scale, Bytes known);

@@ -3,43 +3,110 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 
+#include "api/qgis_trails.h"
+
 namespace varde::api {
+namespace {
 
-Result<Unrounded> unround(Feature sent, double scale, BytesView known, Crs stored, Crs crs) {
-  const auto rounded = [scale](double number) { return std::round(number * scale) / scale; };
-  const Conversion showing = TRY(Conversion::between(stored, crs));
-  Geometry geometry = sent.geometry();
-  boost::unordered_flat_map<std::pair<double, double>, std::optional<Vertex>> originals;
-  for_each_vertex(geometry, [&](const Vertex& vertex) { originals[{vertex.x, vertex.y}]; });
+double rounded(double number, double scale) { return std::round(number * scale) / scale; }
 
-  std::vector<SharedVertices> shared;
-  for_each_row(known, [&](Feature feature, Timestamp /*version*/) {
-    const Geometry shape = feature.geometry();
-    const bool is_first = shared.empty();
-    shared.emplace_back();
-    for_each_vertex(shape, [&](const Vertex& vertex) {
-      const Result<Vertex> shown = showing.apply(vertex);
-      if (!shown) return;
-      for (const bool exact : {true, false}) {
-        const auto found = originals.find(exact ? std::pair(shown->x, shown->y)
-                                                : std::pair(rounded(shown->x), rounded(shown->y)));
-        if (found == originals.end()) continue;
-        if (!found->second || (exact && is_first)) found->second = *shown;
-        shared.back().insert(found->first);
+// A patch has 262000 as 262000.00000000003.
+double as_typed(double number, double scale) {
+  const double typed = std::round(number * 1e7) / 1e7;
+  return rounded(typed, scale) == number ? typed : number;
+}
+
+Vertex restored(const Vertex& sent, const std::optional<Vertex>& original, double scale) {
+  const double z = original && rounded(original->z, scale) == sent.z ? original->z : as_typed(sent.z, scale);
+  return original ? Vertex{original->x, original->y, z}
+                  : Vertex{as_typed(sent.x, scale), as_typed(sent.y, scale), z};
+}
+
+// The known vertices of which QGIS may have sent a geometry's.
+class Originals {
+ public:
+  Originals(const Geometry& sent, double scale, const Conversion& showing)
+      : scale_(scale), showing_(showing) {
+    for_each_vertex(sent, [&](const Vertex& vertex) { by_cell_[{vertex.x, vertex.y}]; });
+  }
+
+  SharedVertices add(Feature feature, bool is_first) {
+    SharedVertices shared;
+    for_each_shown(feature, [&](const Path& path) {
+      for (const Vertex& vertex : path) {
+        for (const bool exact : {true, false}) {
+          const auto found = by_cell_.find(exact ? Cell(vertex.x, vertex.y) : cell_of(vertex));
+          if (found == by_cell_.end()) continue;
+          is_crowded_ |= found->second && *found->second != vertex;
+          if (!found->second || (exact && is_first)) found->second = vertex;
+          shared.insert(found->first);
+        }
       }
     });
-  });
+    return shared;
+  }
 
-  // A patch has 262000 as 262000.00000000003.
-  const auto as_typed = [&](double number) {
-    const double typed = std::round(number * 1e7) / 1e7;
-    return rounded(typed) == number ? typed : number;
-  };
-  for_each_vertex(geometry, [&](Vertex& vertex) {
-    const std::optional<Vertex>& original = originals.at({vertex.x, vertex.y});
-    const double z = original && rounded(original->z) == vertex.z ? original->z : as_typed(vertex.z);
-    vertex =
-        original ? Vertex{original->x, original->y, z} : Vertex{as_typed(vertex.x), as_typed(vertex.y), z};
+  [[nodiscard]] const std::optional<Vertex>& of(const Vertex& sent) const {
+    return by_cell_.at({sent.x, sent.y});
+  }
+  [[nodiscard]] bool is_crowded() const { return is_crowded_; }  // Whether some vertex has several.
+
+  void add_to(Trails& trails, Feature feature) const {
+    std::vector<Trails::KnownPath> shape;
+    for_each_shown(feature, [&](const Path& path) {
+      shape.emplace_back(path.size());
+      for (size_t at = 0; at < path.size(); ++at) {
+        if (const Cell cell = cell_of(path[at]); by_cell_.contains(cell)) shape.back()[at] = {cell, path[at]};
+      }
+    });
+    trails.add(feature.id(), shape);
+  }
+
+ private:
+  [[nodiscard]] Cell cell_of(const Vertex& shown) const {
+    return {rounded(shown.x, scale_), rounded(shown.y, scale_)};
+  }
+
+  void for_each_shown(Feature feature, FunctionRef<void(const Path&)> visit) const {
+    const Geometry shape = feature.geometry();
+    for_each_primitive(shape, [&](const Geometry& primitive) {
+      for (const Path& stored : primitive.paths) {
+        Path path;
+        for (const Vertex& vertex : stored) {
+          if (const Result<Vertex> shown = showing_.apply(vertex)) path.push_back(*shown);
+        }
+        visit(path);
+      }
+    });
+  }
+
+  double scale_;
+  const Conversion& showing_;
+  boost::unordered_flat_map<Cell, std::optional<Vertex>> by_cell_;
+  bool is_crowded_ = false;
+};
+
+}  // namespace
+
+Result<Unrounded> unround(Feature sent, double scale, BytesView known, Crs stored, Crs crs) {
+  const Conversion showing = TRY(Conversion::between(stored, crs));
+  Geometry geometry = sent.geometry();
+  Originals originals(geometry, scale, showing);
+  std::vector<SharedVertices> shared;
+  for_each_row(known, [&](Feature feature, Timestamp /*version*/) {
+    shared.push_back(originals.add(feature, shared.empty()));
+  });
+  Trails trails;
+  // The vertices that a patch confuses differ by a last bit, and there the feature's own go first.
+  if (originals.is_crowded() && scale == kScaleOfInserts)
+    for_each_row(known, [&](Feature feature, Timestamp /*version*/) { originals.add_to(trails, feature); });
+
+  for_each_primitive(geometry, [&](Geometry& primitive) {
+    for (Path& path : primitive.paths) {
+      const auto followed = trails.follow(path, primitive.type == GeometryType::polygon);
+      for (size_t at = 0; at < path.size(); ++at)
+        path[at] = restored(path[at], followed[at] ? followed[at] : originals.of(path[at]), scale);
+    }
   });
   return Unrounded{TRY(with_geometry(sent, geometry)), std::move(shared)};
 }

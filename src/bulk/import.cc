@@ -256,19 +256,46 @@ class Import {
 
   Status check_not_stored(boost::asio::io_context& io, Client& client) const {
     if (collection_.client_ids || !options_.resume.empty() || options_.duplicates) return Done{};
-    std::vector<LoadRecord> added;
-    for (const RecordChunk::Record& record : first_chunk_->records) {
-      Result<Bytes> feature = parse_record(first_chunk_->text_of(record));
-      if (feature && Feature(*feature).id() == FeatureId{})
-        added.push_back({record.number, *std::move(feature)});
+    RepeatFinder finder(client, workspace_, options_.collection);
+    if (TRY(block_on(io, finder.is_collection_empty()))) return Done{};
+    add_new_records(*first_chunk_, finder);
+    RepeatFinder::Found stored = TRY(block_on(io, finder.find()));
+    if (!stored && first_chunk_->text.size() >= kChunkBytes) {
+      TRY(add_later_chunks(finder));
+      stored = TRY(block_on(io, finder.find()));
     }
-    const auto stored = TRY(block_on(io, find_stored_record(client, workspace_, options_.collection, added)));
     if (!stored) return Done{};
     return fail(
         Errc::exists,
         "the collection already has a feature exactly like {} {}, so nothing was stored. To finish an "
         "import that stopped, pass the --resume that it printed; to add them again, --allow-duplicates",
         reader_.by_line() ? "line" : "feature", *stored);
+  }
+
+  void add_new_records(const RecordChunk& chunk, RepeatFinder& finder) const {
+    for (const RecordChunk::Record& record : chunk.records) {
+      const Result<Bytes> feature = parse_record(chunk.text_of(record));
+      if (feature && Feature(*feature).id() == FeatureId{}) finder.add(record.number, Feature(*feature));
+    }
+  }
+
+  // It reads the input once more, which a pipe does not allow. The import itself tells of any damage.
+  Status add_later_chunks(RepeatFinder& finder) const {
+    if (options_.conversion.empty() && (file_bytes_ == 0 || options_.path == "-")) return Done{};
+    const auto add_from = [&](std::FILE* file) -> Status {
+      RecordReader reader(file);
+      std::ignore = reader.next(kChunkBytes);
+      for (Result<RecordChunk> chunk = reader.next(kChunkBytes); chunk && !chunk->records.empty();
+           chunk = reader.next(kChunkBytes))
+        add_new_records(*chunk, finder);
+      return Done{};
+    };
+    if (options_.conversion.empty()) {
+      const Stream again = TRY(open_stream(options_.path, "r"));
+      return add_from(again.get());
+    }
+    const Converter again = TRY(Converter::start(options_.conversion));
+    return add_from(again.output());
   }
 
   // --crs may only say what the file leaves unsaid. A `crs` member that is no name, such as a link, says

@@ -11,6 +11,12 @@ Change record_of_misfit(const RequestDigest& request, Error why = {}) {
                            encode(Refusal{.error = std::move(why)}));
 }
 
+Change record_of_shape(BytesView name, Key home, BytesView shape = {}) {
+  Change record = make_retry_record(name, home, shape);
+  record.row.layer = kKeptShapesLayer;
+  return record;
+}
+
 }  // namespace
 
 FeatureId Keys::record_of(WorkspaceId workspace, const RequestDigest& request) {
@@ -66,9 +72,23 @@ Task<Status> Keys::check_no_misfit(RequestDigest request, Instant deadline) {
 
 // It has the form of a transaction's record, which backups know.
 Task<Status> Keys::note(Bytes fact, Key home, Instant deadline) {
+  return insert(make_retry_record(fact, home, encode(uint64_t{0})), deadline);
+}
+
+Task<Status> Keys::keep_shape(Bytes name, Key home, Bytes shape, Instant deadline) {
+  return insert(record_of_shape(name, home, shape), deadline);
+}
+
+Task<Result<std::optional<Bytes>>> Keys::kept_shape(Bytes name, Key home, Instant deadline) {
+  const RowKey row = record_of_shape(name, home).row;
+  const std::optional<Row> record = CO_TRY(harmless(co_await find_retry_record(context_, row, deadline)));
+  co_return record ? std::optional(Bytes(record->feature().payload())) : std::nullopt;
+}
+
+Task<Status> Keys::insert(Change record, Instant deadline) {
   const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
     if (refusal == Vote::Kind::mismatched) co_return Error{Errc::exists};
-    co_return Plan{.changes = {make_retry_record(fact, home, encode(uint64_t{0}))}};
+    co_return Plan{.changes = {record}};
   };
   CO_TRY(co_await committer_.commit(plan, deadline));
   co_return Done{};

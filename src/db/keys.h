@@ -39,8 +39,13 @@ class Keys {
   // A fact that is kept as long as a retry record, at the shard of `home`.
   Task<Status> note(Bytes fact, Key home, Instant deadline);
   Task<Result<bool>> is_noted(Bytes fact, Key home, Instant deadline);
+  // Likewise a shape, under a name. Errc::exists if that has one.
+  Task<Status> keep_shape(Bytes name, Key home, Bytes shape, Instant deadline);
+  Task<Result<std::optional<Bytes>>> kept_shape(Bytes name, Key home, Instant deadline);
 
  private:
+  Task<Status> insert(Change record, Instant deadline);
+
   const Context& context_;
   Committer& committer_;
   Workspaces& workspaces_;

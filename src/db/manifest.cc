@@ -108,6 +108,7 @@ bool is_remembered(const LayerVersion& version) {
   const Feature note(version.feature);
   if (version.layer == kAuthorsLayer) return sound(std::string(note.payload()));
   if (version.layer == committed_row(note.id().tag).layer) return is_record(note, version.begin);
+  if (version.layer == kKeptShapesLayer) return is_feature(note.payload());
   if (version.layer == kStoredRequestsLayer) {
     const auto request = decode<KeyedRequest>(note.payload());
     return request && sound(*request);

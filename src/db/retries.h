@@ -38,6 +38,9 @@ inline constexpr Layer kRefusedLandingsLayer{kLiveMap, Layer::Kind::retries, 3};
 // Each holds a KeyedRequest: see stored_requests.h.
 inline constexpr Layer kStoredRequestsLayer{kLiveMap, Layer::Kind::retries, 4};
 
+// Each holds a feature: see Keys::keep_shape(). From format 3.
+inline constexpr Layer kKeptShapesLayer{kLiveMap, Layer::Kind::retries, 5};
+
 inline bool invites_a_retry(const Error& error) {
   return error.code == Errc::unavailable || error.code == Errc::overloaded || error.code == Errc::disk_full ||
          error.code == Errc::deleted;

@@ -32,8 +32,8 @@ def run(command: str, *arguments: str) -> str:
             from varde_converter.writer import write
 
             write(*arguments)
-    except (library.Refusal, OSError) as error:
-        return str(error)
+    except Exception as error:  # The libraries have no one kind for bad input.
+        return library.reason_for(error)
     return ""
 
 

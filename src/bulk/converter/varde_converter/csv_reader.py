@@ -9,9 +9,10 @@ from itertools import islice
 
 from osgeo import osr
 
+from .archives import open_file
 from .fields import without_nan
 from .layers import Contents
-from .library import Refusal, beside, check, from_json, note, open_file
+from .library import Refusal, beside, check, from_json, note
 from .tables import TOP_ROWS, Parser, Row, filled, find_header, header_without_geometry, read_table
 
 SEPARATORS = ",;\t|"
@@ -103,6 +104,7 @@ def _declared_crs(path: str) -> osr.SpatialReference | None:
     if not (text := _text_beside(path, ".prj")):
         return None
     declared = osr.SpatialReference()
+    text = text.replace("\0", " ")  # Some programs pad the file.
     declared.ImportFromWkt(text)
     check("the .prj file beside the table cannot be read")
     return declared

@@ -9,7 +9,8 @@ from datetime import date, datetime, time, timedelta
 from typing import IO, Any
 from xml.etree.ElementTree import iterparse
 
-from .library import Json, Refusal, open_file
+from .archives import open_file
+from .library import Json, Refusal
 from .tables import Row
 
 _LITERAL = re.compile(r'"[^"]*"|[\\_*].|\[(?![hms]+\])[^]]*\]', re.IGNORECASE)

@@ -2,13 +2,15 @@
 
 import os
 import shutil
-from xml.etree.ElementTree import iterparse
+from collections.abc import Iterator
 
 from osgeo import gdal, osr
 
 from . import crs
+from .archives import ARCHIVE, open_file
 from .fields import fields_of
-from .library import ARCHIVE, Refusal, beside, note, open_file, trying
+from .gml_survey import Survey, survey_of
+from .library import Refusal, beside, excerpt, note, trying
 from .opened import Opened, open_dataset
 
 
@@ -22,7 +24,32 @@ def _alone(path: str) -> str:
     return f"/proc/self/fd/{copy}"
 
 
+def _systems(names: set[str]) -> Iterator[osr.SpatialReference]:
+    for text in sorted(names):
+        system = osr.SpatialReference()
+        code = text.replace("http://www.opengis.net/gml/srs/epsg.xml#", "EPSG:")
+        # Other text might be taken for a file or an address to read.
+        is_code = code.startswith(("EPSG:", "urn:", "http://www.opengis.net/def/crs/"))
+        with trying():
+            is_known = is_code and system.SetFromUserInput(code) == 0
+        if is_known:
+            yield system
+
+
+def _dimension(survey: Survey) -> int:
+    """Of the lists that state none. In a CRS with heights they should have triples, but GDAL writes pairs."""
+    if not survey.remainders or all(system.GetAxesCount() < 3 for system in _systems(survey.crs_names)):
+        return 2
+    are_pairs, are_triples = survey.remainders <= {0, 2, 4}, survey.remainders <= {0, 3}
+    if are_pairs == are_triples:
+        raise Refusal("the CRS has heights, which the positions may lack; give each posList an srsDimension")
+    return 2 if are_pairs else 3
+
+
 def open_gml(path: str) -> gdal.Dataset:
+    survey = survey_of(path)
+    gdal.SetConfigOption("GML_SRS_DIMENSION_IF_MISSING", str(_dimension(survey)))
+    gdal.SetConfigOption("GML_ATTRIBUTES_TO_OGR_FIELDS", "YES" if survey.has_links else None)
     # A code such as 0301 is no number, and only a schema can tell.
     gdal.SetConfigOption("GML_FIELDTYPES", "ALWAYS_STRING")
     alone = _alone(path)
@@ -42,37 +69,18 @@ def _fields(dataset: gdal.Dataset) -> set[tuple[str, str]]:
     return {(layer, name) for layer, name in found if name not in ("fid", "gml_id")}
 
 
-def _crs_names(path: str, layer: str) -> set[str]:
-    """Those of the layer's geometries."""
-    names, parents, within = set(), [], 0
-    with open_file(path) as file:
-        for event, element in iterparse(file, ("start", "end")):
-            tag = element.tag.rpartition("}")[2]
-            if event == "start":
-                parents.append(element)
-                within += tag == layer
-                if within and tag not in ("Envelope", "Box") and (name := element.get("srsName")):
-                    names.add(name)
-            else:
-                parents.pop()
-                within -= tag == layer
-                if parents:
-                    parents[-1].remove(element)
-    return names
-
-
 def open_layer(dataset: gdal.Dataset, path: str, name: str) -> Opened:
-    layer = dataset.GetLayerByName(name)
+    layer, survey = dataset.GetLayerByName(name), survey_of(path)
+    contents = survey.by_name[name]
+    if contents.most_shapes > max(layer.GetLayerDefn().GetGeomFieldCount(), 1):
+        raise Refusal(
+            "a feature has several geometries, of which GDAL would keep one; put an .xsd file that has them "
+            "all beside the file, or remove the others"
+        )
+    if shared := contents.local_links & survey.shape_ids:
+        raise Refusal(f"a feature only links to the geometry {excerpt(min(shared))}; give each its own")
     systems = [own] if (own := layer.GetSpatialRef()) else []
-    for text in sorted(_crs_names(path, name)):
-        system = osr.SpatialReference()
-        code = text.replace("http://www.opengis.net/gml/srs/epsg.xml#", "EPSG:")
-        with trying():  # Other text might be taken for a file or an address to read.
-            if (
-                code.startswith(("EPSG:", "urn:", "http://www.opengis.net/def/crs/"))
-                and system.SetFromUserInput(code) == 0
-            ):
-                systems.append(system)
+    systems += _systems(contents.crs_names)
     if len(codes := {crs.flat_code(system) for system in systems} - {None}) > 1:
         listed = " and ".join(sorted(f"EPSG:{code}" for code in codes))
         raise Refusal(f"the geometries are in {listed}; convert them to one CRS, or part the file")

@@ -2,17 +2,21 @@
 that makes them text."""
 
 import re
+from itertools import chain
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
 from osgeo import gdal, ogr
 
 from . import markup
-from .library import Json, note, open_file
+from .archives import open_file
+from .library import Json, Refusal, excerpt, note
 from .opened import Opened, open_dataset
 
 _MARK = "\ue000"
 _LIKE_A_NUMBER = re.compile(r"\s*[-+.\d][-+.\deEdD]*\s*")
+_NUMBER = re.compile(r"\s*[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?\s*", re.ASCII)
+_MEASURES = {"ele", "course", "speed", "magvar", "geoidheight", "hdop", "vdop", "pdop", "ageofdgpsdata"}
 _PLAIN_NUMBER = re.compile(r"\s*-?((0|[1-9]\d{0,8})|(0|[1-9]\d*)\.\d+)\s*", re.ASCII)
 
 
@@ -28,6 +32,20 @@ def _unmark(_: ogr.Feature, properties: Json) -> None:
             properties[name] = value.removeprefix(_MARK)
 
 
+def _check_numbers(root: Element) -> None:
+    """GDAL reads as much of a number as it can, so 59,9 is 59, and it leaves out a point that has none."""
+    for point in chain.from_iterable(map(root.iter, ("wpt", "rtept", "trkpt"))):
+        texts = {name: point.get(name, "") for name in ("lat", "lon")}
+        texts |= {
+            one.tag: one.text for one in point if one.tag in _MEASURES and one.text and one.text.strip()
+        }
+        for name, text in texts.items():
+            if not _NUMBER.fullmatch(text):
+                raise Refusal(
+                    f"a <{point.tag}> has {excerpt(text)} as its {name}, which is not written like 59.9"
+                )
+
+
 def _choose_heights(root: Element, layer: str) -> None:
     """GDAL would give 0 to a point without one."""
     tag = {"tracks": "trkpt", "routes": "rtept"}.get(layer)
@@ -40,6 +58,7 @@ def _choose_heights(root: Element, layer: str) -> None:
 def open_layer(path: str, name: str) -> Opened:
     with open_file(path) as file:
         root = markup.parse(file.read())
+    _check_numbers(root)
     _choose_heights(root, name)
     marked = [
         one for one in root.iterfind(".//extensions/*") if len(one) == 0 and _needs_mark(one.text or "")

@@ -12,8 +12,9 @@ from xml.etree.ElementTree import Element
 from osgeo import ogr
 
 from . import markup
+from .archives import open_file
 from .fields import without_nan
-from .library import Json, Refusal, excerpt, note, open_file
+from .library import Json, Refusal, excerpt, note
 from .opened import Opened
 
 _PLACE = "varde_placemark"  # The one field that is left: where the others are in the list.
@@ -72,6 +73,32 @@ def _mend_shapes(placemark: Element) -> Refusal | None:
     return None
 
 
+def _mend_tracks(placemark: Element) -> Refusal | None:
+    """GDAL puts a position that it cannot read at (0, 0), and crashes on one without a time."""
+    tracks = list(placemark.iter("gx:Track"))
+    for track in tracks:
+        places, times = ([one for one in track if one.tag == tag] for tag in ("gx:coord", "when"))
+        if times and len(times) != len(places):
+            return Refusal(f"its track has {len(places)} positions but {len(times)} times")
+        gaps = set()
+        for at, place in enumerate(places):
+            if not (text := (place.text or "").strip()):
+                note("a track's gaps, which have a time but no position, are left out")
+                gaps |= {place, *times[at : at + 1]}
+            elif "," in text or not _is_position(",".join(text.split())):
+                return Refusal(f"its position {excerpt(text)} cannot be read")
+        track[:] = [one for one in track if one not in gaps]
+    if all(track.find("when") is not None for track in tracks):
+        return None
+    for several in placemark.iter("gx:MultiTrack"):
+        several.tag = "MultiGeometry"
+    for track in tracks:
+        text = " ".join(",".join((one.text or "").split()) for one in track.iter("gx:coord"))
+        track.tag, track[:] = "LineString", track.findall("ExtendedData")
+        ElementTree.SubElement(track, "coordinates").text = text
+    return None
+
+
 def _take_unread(placemark: Element) -> list[tuple[str, Json]]:
     """What GDAL drops, and dates, to which it adds a day and a time."""
     fields = [(one.tag, one.text) for one in placemark if one.tag in ("address", "phoneNumber")]
@@ -85,14 +112,17 @@ def _take_unread(placemark: Element) -> list[tuple[str, Json]]:
 
 
 def _fields(placemark: Element, types: dict[tuple[str, str], str]) -> Fields:
-    if refusal := _mend_shapes(placemark):
+    if refusal := _mend_shapes(placemark) or _mend_tracks(placemark):
         placemark.clear()
         return refusal
     for path in placemark.iterfind(".//coordinates"):
         positions = (path.text or "").split()
         if not all(map(_is_position, positions)):  # Then the spaces beside commas are within positions.
             positions = re.sub(r"\s*,\s*", ",", path.text or "").split()
-        if len(positions) == 1 and path not in placemark.iterfind(".//Point/coordinates"):
+        is_point = path in placemark.iterfind(".//Point/coordinates")
+        if is_point and len(set(positions)) > 1:
+            return Refusal(f"its point has several positions, or decimal commas: {excerpt(path.text or '')}")
+        if len(positions) == 1 and not is_point:
             positions = _parted(positions[0])
         for position in positions:
             if not _is_position(position):
@@ -103,7 +133,7 @@ def _fields(placemark: Element, types: dict[tuple[str, str], str]) -> Fields:
         for one in placemark:
             if (kind := types.get((placemark.tag, one.tag))) is not None:
                 fields.append((one.tag, _typed(one.text or "", kind)))
-    for data in placemark.iterfind("ExtendedData/*"):
+    for data in placemark.iterfind(".//ExtendedData/*"):
         tag = data.tag
         if tag == "SchemaData":
             schema = data.get("schemaUrl", "").rpartition("#")[2]
@@ -142,8 +172,8 @@ def _stripped(text: bytes, taken: list[Fields]) -> bytes:
     for placemark in dict.fromkeys(root.findall(".//Placemark") + kinds):
         taken.append(_fields(placemark, types))
         placemark.tag = "Placemark"
-        for data in placemark.findall("ExtendedData"):
-            placemark.remove(data)
+        for parent in placemark.findall(".//ExtendedData/.."):
+            parent[:] = [one for one in parent if one.tag != "ExtendedData"]
         data = ElementTree.SubElement(ElementTree.SubElement(placemark, "ExtendedData"), "Data", name=_PLACE)
         ElementTree.SubElement(data, "value").text = str(len(taken) - 1)
     return bytes(ElementTree.tostring(root, encoding="utf-8"))

@@ -94,6 +94,7 @@ def _features(opened: Opened, id_property: str) -> Iterator[Json | Refusal]:
         check(DAMAGED)
         yield record
     check(DAMAGED)
+    yield from opened.left_out()
     if driver in COUNTED and count < layer.GetFeatureCount(force=False):
         raise Refusal(f"{DAMAGED}: it ends after {count} of its {layer.GetFeatureCount()} features")
 

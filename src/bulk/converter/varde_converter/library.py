@@ -1,21 +1,19 @@
 """GDAL's errors and warnings. It goes on past what it cannot read or write, so only these tell."""
 
+import ctypes
 import io
 import json
 import os
 import re
 import sys
-import zipfile
 from collections.abc import Iterator
 from contextlib import contextmanager, redirect_stderr
 from functools import cache
-from typing import IO, Any
+from typing import Any
 
-from osgeo import gdal
+from osgeo import _gdal, gdal
 
 Json = Any
-
-ARCHIVE = "/vsizip/{"
 
 # Few formats keep ids of every kind, so exported files carry them in this field.
 ID_FIELD = "varde_id"
@@ -39,6 +37,21 @@ class Refusal(Exception):
     """Why a record or a file cannot be converted, in words for the user."""
 
 
+def reason_for(error: Exception) -> str:
+    if isinstance(error, Refusal | OSError):
+        return str(error)
+    if isinstance(error, MemoryError):
+        return "the converter has run out of memory"
+    return f"the file cannot be converted: {error} ({type(error).__name__})"
+
+
+def checked_name(name: str) -> str:
+    """GDAL gives out names that it will not take back."""
+    if any("\ud800" <= letter <= "\udfff" for letter in name):
+        raise Refusal(f"the name '{name}' is not UTF-8; rename it")
+    return name
+
+
 def _refuse_constant(name: str) -> None:
     raise ValueError(name)
 
@@ -53,13 +66,6 @@ def beside(path: str, ending: str) -> str | None:
     """The file that has the same name and this ending, if there is one."""
     names = (os.path.splitext(path)[0] + case for case in (ending, ending.upper()))
     return next((name for name in names if gdal.VSIStatL(name)), None)
-
-
-def open_file(path: str) -> IO[bytes]:
-    if not path.startswith(ARCHIVE):
-        return open(path, "rb")
-    archive, _, member = path.removeprefix(ARCHIVE).partition("}/")
-    return zipfile.ZipFile(archive).open(member)
 
 
 def excerpt(text: str) -> str:
@@ -102,7 +108,9 @@ def distrust_warnings() -> None:
     _strict = True
 
 
-def _hear(level: int, _number: int, message: str) -> None:
+@ctypes.CFUNCTYPE(None, ctypes.c_int, ctypes.c_int, ctypes.c_char_p)
+def _hear(level: int, _number: int, said: bytes) -> None:
+    message = said.decode(errors="replace")
     if level < gdal.CE_Warning or (level == gdal.CE_Warning and _HARMLESS.search(message)):
         return
     if level >= gdal.CE_Failure or _strict:
@@ -113,4 +121,5 @@ def _hear(level: int, _number: int, message: str) -> None:
 
 gdal.SetConfigOption("OSR_USE_NON_DEPRECATED", "NO")  # A code's successor may be another projection.
 gdal.DontUseExceptions()
-gdal.PushErrorHandler(_hear)
+# Not through GDAL's module, which loses a message that is not UTF-8.
+ctypes.CDLL(_gdal.__file__).CPLPushErrorHandler(_hear)

@@ -4,7 +4,8 @@ import struct
 
 from osgeo import gdal, ogr
 
-from .library import Refusal, beside, open_file
+from .archives import open_file
+from .library import Refusal, beside
 
 _COUNTS, _COUNTS_AT = struct.Struct("<4i"), 0x13C  # Of points, lines, regions and texts, in the .map file.
 

@@ -6,9 +6,10 @@ from collections.abc import Iterator
 from datetime import timedelta
 from xml.etree.ElementTree import Element, iterparse
 
+from .archives import open_file
 from .excel import duration_text, plain_number
 from .fields import without_nan
-from .library import Json, Refusal, open_file
+from .library import Json, Refusal
 from .tables import Row
 
 OFFICE, TABLE, TEXT = (

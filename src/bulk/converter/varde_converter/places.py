@@ -37,6 +37,8 @@ def _text(cell: Json) -> str:
 
 def _from_wkt(text: str) -> ogr.Geometry | None:
     """GDAL ignores whatever follows the first geometry or a number, and makes up missing heights."""
+    if "\0" in text:
+        return None
     for path in _PATH.findall(text):
         positions = [position.split() for position in path.split(",") if "EMPTY" not in position.upper()]
         if not all(_NUMBER.fullmatch(number) for position in positions for number in position):

@@ -9,9 +9,10 @@ from xml.etree.ElementTree import ParseError
 from xml.parsers.expat import ExpatError
 
 from . import crs
+from .archives import check_sums, open_file
 from .csv_reader import read_csv
 from .layers import Contents, read_layer
-from .library import Json, Refusal, distrust_warnings, open_file, to_json
+from .library import Json, Refusal, distrust_warnings, to_json
 from .opened import DAMAGED
 from .sheets import read_sheet
 from .sources import SPREADSHEETS, TEXT_TABLES, Source, choose, ending_of
@@ -55,6 +56,8 @@ def read(path: str, layer: str, crs_name: str, id_property: str) -> None:
     distrust_warnings()
     try:
         # GDAL cannot mistake an absolute path for a connection string.
-        _print(choose(os.path.abspath(path), layer), crs.code_in(crs_name), id_property)
-    except (zipfile.BadZipFile, zlib.error, ParseError, ExpatError) as error:
+        source = choose(os.path.abspath(path), layer)
+        check_sums(source.path)
+        _print(source, crs.code_in(crs_name), id_property)
+    except (zipfile.BadZipFile, zlib.error, EOFError, ParseError, ExpatError) as error:
         raise Refusal(f"{DAMAGED}: {error}") from None

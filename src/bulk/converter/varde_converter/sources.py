@@ -8,8 +8,9 @@ from pathlib import PurePath
 
 from osgeo import gdal
 
+from .archives import ARCHIVE, open_file
 from .formats import open_any
-from .library import ARCHIVE, Refusal, note, open_file, trying
+from .library import Refusal, checked_name, note, trying
 from .opened import layer_names
 
 TEXT_TABLES = {".csv", ".tsv", ".psv", ".txt"}
@@ -50,11 +51,13 @@ def _holds_features(path: str) -> bool:
 
 def _datasets(path: str) -> list[str]:
     if ending_of(path) == ".zip":
-        root, names = f"{ARCHIVE}{path}}}", zipfile.ZipFile(path).namelist()
+        zipfile.ZipFile(path).close()  # GDAL takes a damaged one for an empty one.
+        root = f"{ARCHIVE}{path}}}"
     elif os.path.isdir(path) and ending_of(path) != ".gdb":
-        root, names = path, gdal.ReadDirRecursive(path) or []
+        root = path
     else:
         return [path]
+    names = gdal.ReadDirRecursive(root) or []
     files = [PurePath(name) for name in names if not name.endswith("/")]
     files = [file for file in files if not any(part.startswith((".", "__MACOSX")) for part in file.parts)]
     found = {file.parent if ending_of(str(file.parent)) == ".gdb" else file for file in files}
@@ -63,7 +66,7 @@ def _datasets(path: str) -> list[str]:
 
 
 def _sources(path: str) -> list[Source]:
-    stem = PurePath(path).stem
+    stem = PurePath(checked_name(path)).stem
     if ending_of(path) in {*GEOJSON, ".json"} or (ending_of(path) != ".csv" and _is_geojson(path)):
         return [Source(path, stem, is_geojson=True)]
     if ending_of(path) in TEXT_TABLES:
@@ -72,7 +75,7 @@ def _sources(path: str) -> list[Source]:
 
 
 def choose(path: str, layer: str) -> Source:
-    sources = [source for dataset in _datasets(path) for source in _sources(dataset)]
+    sources = [source for dataset in _datasets(checked_name(path)) for source in _sources(dataset)]
     if not sources:
         raise Refusal(f"{path} holds no layer of features")
     by_name = {source.layer: source for source in sources}

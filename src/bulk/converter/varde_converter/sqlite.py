@@ -7,7 +7,7 @@ from datetime import datetime, timedelta
 from osgeo import gdal, ogr
 
 from .fields import fields_of, json_or_text, shortest_single, without_nan
-from .library import Json, Refusal, check, excerpt, note
+from .library import Json, Refusal, check, checked_name, excerpt, note
 from .opened import DAMAGED, Opened
 
 _NO_INTEGER = "typeof({0}) IN ('real','text','blob')"
@@ -26,7 +26,7 @@ _MOMENT = re.compile(
 
 
 def _quoted(name: str) -> str:
-    return '"' + name.replace('"', '""') + '"'
+    return '"' + checked_name(name).replace('"', '""') + '"'
 
 
 def _select(dataset: gdal.Dataset, query: str) -> Iterator[ogr.Feature]:

@@ -11,7 +11,7 @@ from osgeo import _ogr, gdal, ogr, osr
 from . import crs, geometry, shapefile
 from .columns import Field, as_text, free_name, note_renamed, plan_fields, renamed
 from .csv_writer import SEPARATORS, write_csv
-from .library import NAMES_ITEM, Json, Refusal, check, errors, note, to_json
+from .library import NAMES_ITEM, Json, Refusal, check, checked_name, errors, note, to_json
 from .proof import compare
 from .survey import Column, Kind, Survey
 
@@ -107,6 +107,8 @@ class Writer:
     def write(self, path: Path, name: str, system: osr.SpatialReference) -> None:
         trouble = f"GDAL could not write {path.name}"
         dataset = gdal.GetDriverByName(self.form.driver).Create(str(path), 0, 0, 0, gdal.GDT_Unknown)
+        if dataset is None:
+            errors.append("the format cannot be made from features alone")
         check(trouble)
         if self.form is GEOPACKAGE and name.lower().startswith(("gpkg", "sqlite_")):  # Those are reserved.
             name = f"layer_{name}"
@@ -183,7 +185,7 @@ class Writer:
 
 
 def write(lines: str, target: str, name: str, crs_name: str) -> None:
-    path, code = Path(target), crs.code_in(crs_name) or crs.WGS84
+    path, code = Path(checked_name(target)), crs.code_in(crs_name) or crs.WGS84
     system = crs.system(code)
     if path.suffix.lower() in SEPARATORS:
         survey = Survey(lines)

@@ -1,0 +1,86 @@
+"""Import keeps the geometry of GML, KML and GPX files as it is written, or refuses it."""
+
+import pytest
+import test_bulk_values
+from test_bulk_dialects import kml
+
+read, refused = test_bulk_values.read, test_bulk_values.refused
+
+
+def gml(folder, *features):
+    spaces = (
+        'xmlns:a="urn:a" xmlns:gml="http://www.opengis.net/gml/3.2" xmlns:x="http://www.w3.org/1999/xlink"'
+    )
+    members = "".join(f"<gml:featureMember><a:t>{one}</a:t></gml:featureMember>" for one in features)
+    (folder / "t.gml").write_text(f"<gml:FeatureCollection {spaces}>{members}</gml:FeatureCollection>")
+    return folder / "t.gml"
+
+
+def line(numbers, code=25833, name="g"):
+    shape = f'gml:id="{name}" srsName="urn:ogc:def:crs:EPSG::{code}"><gml:posList>{numbers}</gml:posList>'
+    return f"<a:{name}><gml:LineString {shape}</gml:LineString></a:{name}>"
+
+
+@pytest.mark.parametrize(
+    ("features", "cause"),
+    [
+        ([line("1 2 3 4") + line("5 6 7 8", name="label")], "several geometries"),
+        ([line("1 2 3 4"), '<a:g x:href="#g"/>'], 'only links to the geometry "#g"'),
+        ([line("1,5 2,5 3,5 4,5")], "have commas"),
+        ([line("1 2 3 4 5 6", 5973)], "give each posList an srsDimension"),
+    ],
+)
+def test_gml_that_gdal_would_misread_is_refused(refused, tmp_path, features, cause):
+    assert cause in refused(gml(tmp_path, *features))
+
+
+@pytest.mark.parametrize("positions", [[[1, 2], [3, 4]], [[1, 2, 3], [4, 5, 6], [7, 8, 9]]])
+def test_gml_in_a_crs_with_heights_keeps_its_positions_and_links(read, tmp_path, positions):
+    numbers = " ".join(str(number) for position in positions for number in position)
+    [one] = read(gml(tmp_path, line(numbers, 5973) + '<a:kind x:href="urn:a:road"/>'))
+    assert one["geometry"]["coordinates"] == positions
+    assert one["properties"]["kind_href"] == "urn:a:road"
+
+
+def track(folder, places, times, more=""):
+    inside = "".join(f"<when>2020-01-01T10:0{n}:00Z</when>" for n in range(times))
+    inside += "".join(f"<gx:coord>{place}</gx:coord>" for place in places)
+    (folder / "t.kml").write_text(kml(f"<Placemark><gx:Track>{inside}{more}</gx:Track></Placemark>"))
+    return folder / "t.kml"
+
+
+@pytest.mark.parametrize("times", [0, 3])
+def test_a_track_keeps_its_values_and_gets_no_place_for_a_gap(read, tmp_path, times):
+    depths = '<gx:SimpleArrayData name="depth"><gx:value>17</gx:value></gx:SimpleArrayData>'
+    more = f"<ExtendedData><SchemaData>{depths}</SchemaData></ExtendedData>"
+    [one] = read(track(tmp_path, ["10 59 3", "", "11 60 4"], times, more))
+    assert one["geometry"]["coordinates"] == [[10, 59, 3], [11, 60, 4]]
+    assert one["properties"]["depth"] == ["17"]
+
+
+@pytest.mark.parametrize(
+    ("place", "times", "cause"), [("10,59,3", 2, "cannot be read"), ("1 2", 1, "1 times")]
+)
+def test_a_flawed_track_is_refused(refused, tmp_path, place, times, cause):
+    assert cause in refused(track(tmp_path, [place, "11 60 4"], times))
+
+
+@pytest.mark.parametrize(
+    ("place", "inside", "cause"),
+    [
+        ('lat="59,9" lon="10"', "", '"59,9" as its lat'),
+        ('lat="59" lon=""', "", '"" as its lon'),
+        ('lat="59" lon="10"', "<ele>12,5</ele>", '"12,5" as its ele'),
+    ],
+)
+def test_gpx_with_a_number_that_would_be_cut_is_refused(refused, tmp_path, place, inside, cause):
+    (tmp_path / "t.gpx").write_text(
+        f'<?xml version="1.0"?><gpx version="1.1"><wpt {place}>{inside}</wpt></gpx>'
+    )
+    assert cause in refused(tmp_path / "t.gpx", "--layer=waypoints")
+
+
+def test_a_kml_point_with_decimal_commas_is_refused(refused, tmp_path):
+    shape = "<Point><coordinates>10,75 59,91</coordinates></Point>"
+    (tmp_path / "t.kml").write_text(kml(f"<Placemark>{shape}</Placemark>"))
+    assert "decimal commas" in refused(tmp_path / "t.kml")
