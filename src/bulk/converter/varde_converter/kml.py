@@ -172,8 +172,8 @@ def _stripped(text: bytes, taken: list[Fields]) -> bytes:
     for placemark in dict.fromkeys(root.findall(".//Placemark") + kinds):
         taken.append(_fields(placemark, types))
         placemark.tag = "Placemark"
-        for parent in placemark.findall(".//ExtendedData/.."):
-            parent[:] = [one for one in parent if one.tag != "ExtendedData"]
+        for holder in placemark.findall(".//ExtendedData/.."):
+            holder[:] = [one for one in holder if one.tag != "ExtendedData"]
         data = ElementTree.SubElement(ElementTree.SubElement(placemark, "ExtendedData"), "Data", name=_PLACE)
         ElementTree.SubElement(data, "value").text = str(len(taken) - 1)
     return bytes(ElementTree.tostring(root, encoding="utf-8"))

@@ -108,7 +108,6 @@ def distrust_warnings() -> None:
     _strict = True
 
 
-@ctypes.CFUNCTYPE(None, ctypes.c_int, ctypes.c_int, ctypes.c_char_p)
 def _hear(level: int, _number: int, said: bytes) -> None:
     message = said.decode(errors="replace")
     if level < gdal.CE_Warning or (level == gdal.CE_Warning and _HARMLESS.search(message)):
@@ -122,4 +121,5 @@ def _hear(level: int, _number: int, said: bytes) -> None:
 gdal.SetConfigOption("OSR_USE_NON_DEPRECATED", "NO")  # A code's successor may be another projection.
 gdal.DontUseExceptions()
 # Not through GDAL's module, which loses a message that is not UTF-8.
-ctypes.CDLL(_gdal.__file__).CPLPushErrorHandler(_hear)
+_HANDLER = ctypes.CFUNCTYPE(None, ctypes.c_int, ctypes.c_int, ctypes.c_char_p)(_hear)
+ctypes.CDLL(_gdal.__file__).CPLPushErrorHandler(_HANDLER)
