@@ -10,6 +10,7 @@
 #include "db/receipts.h"
 #include "db/retries.h"
 #include "feature/merge.h"
+#include "shard/history.h"
 #include "shard/overlay.h"
 
 namespace varde {
@@ -24,6 +25,8 @@ constexpr Format kMergingFormat = 3;  // From then on, a landing may have writes
 constexpr int kMostReviews = 4;
 constexpr int kMergesWithoutHold = 2;    // Each leaves less for the next, so the hold is short.
 constexpr Duration kTimePerRow = 100us;  // What a large workspace may take beyond other requests.
+
+Error listing_too_old() { return {Errc::history_gone, "that upTo is too old: list the conflicts again"}; }
 
 std::optional<Bytes> bytes_of(const std::optional<Row>& row) {
   return row ? std::optional(row->bytes) : std::nullopt;
@@ -97,7 +100,7 @@ Status carry_over(Draft& draft, const FeatureKey& key, const Lookup& mine, const
                   bool give_up) {
   if (theirs.base) draft.keep_history_of(key.id, theirs.base);
   if (!mine.edit) return Done{};
-  if (theirs.unknown) return Error{Errc::history_gone, "that upTo is too old: list the conflicts again"};
+  if (theirs.unknown) return listing_too_old();
   std::optional<Bytes> image;
   if (!give_up) image = TRY(merged_image(mine, theirs));
   if (give_up || (!mine.image && !(mine.base && theirs.base))) {
@@ -144,6 +147,7 @@ Task<Result<Conflicts>> Lander::describe(const Draft& draft, Timestamp up_to,
   const auto fill = [&](size_t& bytes) -> Task<Result<Conflicts>> {
     Conflicts page{.up_to = sign(context_, Listing{id_, up_to})};
     const auto list = [&](const Finding& clash, const Own& mine, const Lookup& theirs) -> Result<bool> {
+      if (theirs.unknown) return listing_too_old();
       const Conflict& conflict = page.list.emplace_back(conflict_of(key_of(clash), mine, theirs));
       for (const auto* image : {&conflict.mine, &conflict.base, &conflict.theirs})
         bytes += *image ? (*image)->size() : 0;
@@ -181,7 +185,11 @@ Task<Result<Conflicts>> Lander::list(Listing listing, uint32_t limit, bool pin) 
   advance(session_, listing.up_to);
   const Draft draft = CO_TRY(
       co_await Draft::read_open({context_, deadline_}, session_, id_, ReadTime::exactly(listing.up_to)));
-  Recent<Findings>::Kept clashes = context_.listings.find(id_, listing.up_to);
+  // Otherwise only a review tells whether the shards still have all that the listing shows.
+  const CatalogView& view = context_.catalog.view();
+  const bool is_kept = context_.clock.now() < listing.up_to + view.settings.recent_window ||
+                       is_pinned_for(view, id_, listing.up_to);
+  Recent<Findings>::Kept clashes = is_kept ? context_.listings.find(id_, listing.up_to) : nullptr;
   if (!clashes) {
     Findings findings = CO_TRY(co_await review(draft, draft.record.about.base, listing.up_to));
     if (pin) CO_TRY(co_await pin_review(draft, listing.up_to, findings));

@@ -69,6 +69,14 @@ bool history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, c
   });
 }
 
+bool is_pinned_for(const CatalogView& view, WorkspaceId space, Timestamp at) {
+  const auto [first, last] = view.pins.equal_range(at);
+  return std::any_of(first, last, [&](const auto& held) {
+    const Pin& pin = held.second;
+    return pin.owner == space && (pin.kind == Pin::Kind::workspace || pin.kind == Pin::Kind::review);
+  });
+}
+
 bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, const RowKey& row) {
   const Timestamp whole_from =
       std::max(state.store().cleaned_horizon(), view.restore ? view.restore->at : kNever);

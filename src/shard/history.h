@@ -28,7 +28,10 @@ LongRetention long_retention_for(const CatalogView& view, const Store& store);
 // layer. With `until`, it needs every moment up to then.
 bool history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, const GridBox& area,
                   std::optional<Layer> only = {}, Timestamp until = kNever);
-// Likewise. Whether clean-up, here or before a backup, may have taken the version of that time.
+// Whether it is that workspace's base or newest listing. Only such a pin is sure to reach as far as it does.
+bool is_pinned_for(const CatalogView& view, WorkspaceId space, Timestamp at);
+// Requires a view that is not behind_clean_up(). Whether clean-up, here or before a backup, may have taken
+// the version of that time.
 bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, const RowKey& row);
 // Whether the shard may have removed something of that time on the word of a newer catalogue than this,
 // or may have more of it from a restore than this one knows.

@@ -87,6 +87,7 @@ class Leader {
   Task<Status> admit(Key key, Timestamp at, Blocks blocks, FunctionRef<bool()> fold);
   Task<Status> next_slice(Key key, Judge& judge);
   Status check_history(Timestamp at, std::optional<GridBox> area, std::optional<Layer> only = {});
+  Status check_history_of(WorkspaceId space, Timestamp at);  // Wherever it has read or written.
   [[nodiscard]] Status check_open(WorkspaceId space) const;
 
   // leader_grants.cc

@@ -67,7 +67,7 @@ Task<Status> Leader::next_slice(Key key, Judge& judge) {
   co_return tenure_.owns(key);
 }
 
-// Without an area, any pin at that time will do.
+// Without an area, any pin over that time will do, so the caller must learn otherwise what it has not kept.
 Status Leader::check_history(Timestamp at, std::optional<GridBox> area, std::optional<Layer> only) {
   const CatalogView& view = catalog_.view();
   if (behind_clean_up(view, state_, at)) {
@@ -79,6 +79,11 @@ Status Leader::check_history(Timestamp at, std::optional<GridBox> area, std::opt
   const GridBox wanted = area.value_or(box_of(off_map_key(0)));  // Every pin covers that.
   if (!history_kept(view, ledger(), at, wanted, only)) return history_gone();
   return Done{};
+}
+
+Status Leader::check_history_of(WorkspaceId space, Timestamp at) {
+  return check_history(at,
+                       is_pinned_for(catalog_.view(), space, at) ? std::nullopt : std::optional(kEverywhere));
 }
 
 Status Leader::check_open(WorkspaceId space) const {
@@ -230,7 +235,7 @@ Task<Result<ReviewRequest::Reply>> Leader::serve(const ReviewRequest& request) {
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     CO_TRY(check_open(request.space));
     for (const Timestamp at : {request.since, request.up_to, request.overlay_at}) {
-      CO_TRY(check_history(at, std::nullopt));
+      CO_TRY(check_history_of(request.space, at));
     }
     if (review.step()) co_return std::move(review).reply();
   }
@@ -241,7 +246,7 @@ Task<Result<DependenciesRequest::Reply>> Leader::serve(const DependenciesRequest
   const auto writes_overlay = [&](const Pending& pending) { return pending.writes_to(request.space); };
   CO_TRY(co_await admit(request.key, request.at, writes_overlay,
                         [&] { return state_.deliver_some(request.space); }));
-  CO_TRY(check_history(request.at, std::nullopt));
+  CO_TRY(check_history_of(request.space, request.at));
   DependenciesRequest::Reply reply{.end = ledger().keys.end};
   for (const auto& [layer, info] : Overlay(state_.store(), request.space).layers()) {
     if (layer.kind != Layer::Kind::dependencies && layer.kind != Layer::Kind::lookups) continue;
@@ -350,7 +355,7 @@ Task<Result<SurveyRequest::Reply>> Leader::serve(const SurveyRequest& request) {
   if (request.overlay) {
     CO_TRY(check_open(space));
     // Where the base is not pinned, the workspace cannot read what has changed either.
-    for (const Timestamp at : {view.base.at, request.at}) CO_TRY(check_history(at, std::nullopt));
+    for (const Timestamp at : {view.base.at, request.at}) CO_TRY(check_history_of(space, at));
   }
   const Key end = ledger().keys.end;
   co_return SurveyRequest::Reply{CO_TRY(co_await surveyor_.survey(state_.store(), view)), end};

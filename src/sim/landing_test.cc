@@ -143,6 +143,29 @@ TEST(LargeRebase, HasAsMuchTimeAsItsCommit) {
   EXPECT_GT(stage.world.now() - began, 8s);
 }
 
+TEST(OldListing, IsNotKeptByThePinOfAFeedElsewhere) {
+  constexpr Duration kWindow = 30s;
+  Stage stage({.nodes = 3, .settings = {.recent_window = kWindow}});
+  const Timestamp since = stage.search(1, town(4)).document.snapshot.value();
+  for (int i = 0; i < 3; ++i) ASSERT_EQ(stage.commit(1, {house_in(town(4))}).status, 200);
+  const std::string root = stage.open_workspace();
+  ASSERT_EQ(stage.ask(1, check::get(root + check::items_target({.area = town(0)}, 10))).status, 200);
+  ASSERT_EQ(stage.commit(1, std::vector(3, house_in(town(0)))).status, 200);
+  const auto second_page = [&] {
+    return stage.ask(1, check::get(root + "/conflicts?limit=1")).document.next;
+  };
+  const std::string replaced = second_page(), newest = second_page();
+
+  stage.world.run_for(kWindow * 9 / 10);
+  ASSERT_NE(stage.ask(1, check::get(check::changes_target({.area = town(4)}, since, 1))).document.next, "");
+  ASSERT_EQ(stage.ask(1, check::get(replaced)).status, 200);
+  stage.world.run_for(kWindow * 8 / 10);
+  for (const NodeId node : {1, 2}) {
+    EXPECT_EQ(stage.ask(node, check::get(replaced)).status, 410);
+    EXPECT_EQ(stage.ask(node, check::get(newest)).document.conflicts.size(), 1);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(WrittenOrStaged, MergingCommit, testing::Values(kLargestCommit, 1));
 
 }  // namespace
