@@ -51,7 +51,7 @@ void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_
   }
   recovered_ = {current_.life, current_.run, found.last};
   for (const auto& [peer, run] : recovery.peers) peers_[peer] = {run, run};
-  first_batch_ = wal_.open_batch();
+  run_batch_ = first_batch_ = wal_.open_batch();
   load_note();
   if (!enforced("exact-note")) note_.durable = 0;
   // A life numbers its batches only once, so the same life and as many batches are the same log.
@@ -88,6 +88,7 @@ void Lives::begin_run(uint64_t after, BatchNumber reached) {
   if (unproven.size() == kMostUnproven) unproven.clear();
   unproven.push_back({current_.run, reached});
   current_.run = {after + 1, env_.random().next()};
+  run_batch_ = wal_.open_batch();
   if (enforced("note-only-for-sound")) current_.unbroken_since = current_.life.ordinal;
 }
 
@@ -121,6 +122,11 @@ void Lives::renew_disk() {
   current_.unproven.clear();
   current_.disk = DiskId{static_cast<uint32_t>(env_.random().next()) | 1};
   announce_change();
+}
+
+// A crash may yet erase the run. Batches that a peer remembered of it would then pass for lost ones.
+LifeSeen Lives::to_tell(BatchNumber durable) const {
+  return {current_.life, current_.run, durable >= run_batch_ ? durable : 0};
 }
 
 Run Lives::run_of(HostId peer) const {

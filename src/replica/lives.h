@@ -36,6 +36,7 @@ class Lives {
   // What shows that this life's disk lacked something, for a person; empty if nothing does.
   [[nodiscard]] std::string_view finding() const { return finding_; }
   [[nodiscard]] const LifeRecord& current() const { return current_; }
+  [[nodiscard]] LifeSeen to_tell(BatchNumber durable) const;  // In a ping.
   // Whether the note has shown the disk to be whole at every restart since the life of that ordinal.
   [[nodiscard]] bool unbroken_since(uint64_t ordinal) const { return ordinal >= current_.unbroken_since; }
   // The peer's newest run that is on this disk.
@@ -74,6 +75,7 @@ class Lives {
   std::string_view finding_;
   Note note_;
   BatchNumber first_batch_ = 0;  // Of this life.
+  BatchNumber run_batch_ = 0;    // The first of this life that names the present run.
   std::map<HostId, PeerRun> peers_;
 };
 

@@ -207,6 +207,22 @@ TEST(Disks, ThatAreOldAreStillFoundOutAfterASecondRestart) {
   for (const bool heard : {false, true}) restart_old_disks_twice(heard);
 }
 
+TEST(Disks, AreNotAccusedForARunThatNeverReachedThem) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write());
+  cluster.crash(3, Crash::power);
+  for (const double sync_failure : {0, 1, 0}) {
+    for (const NodeId node : {1, 2}) cluster.crash(node, Crash::power);
+    for (const NodeId node : {1, 2}) {
+      cluster.disk(node).faults.sync_failure = sync_failure;
+      cluster.start(node);
+    }
+    if (sync_failure > 0) cluster.start(3);
+    cluster.world.run_for(1500ms);
+  }
+  EXPECT_NE(cluster.await_leader(kGroup, 30s), 0) << cluster.describe(kGroup);
+}
+
 // Node 1 is told of a later run of node 3, as by a twin that has since gone elsewhere.
 TEST(Disks, TheOlderTwinCountsForNothingUntilItHasCaughtUpAgain) {
   Cluster cluster;

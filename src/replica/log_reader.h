@@ -14,6 +14,7 @@ class LogReader {
   Result<uint64_t> read(Disk& disk, SegmentName name, FunctionRef<void(Record)> visit);
 
   [[nodiscard]] Batch last() const { return {last_, oldest_, records_}; }  // Number 0 if there was none.
+  [[nodiscard]] BatchNumber last_missing() const { return last_missing_; }
   // Batches are missing that are needed, and that had been synced, since later ones exist.
   [[nodiscard]] bool lossy() const { return last_missing_ >= oldest_; }
   // Some of those were in a file that is gone or empty, which no bad block explains.

@@ -177,7 +177,7 @@ void Peers::closed(HostId host) {
 }
 
 void Peers::send_ping(HostId to, const Peer& peer) {
-  rpc_.send(to, Ping{.self = {lives_.current().life, lives_.current().run, durable_},
+  rpc_.send(to, Ping{.self = lives_.to_tell(durable_),
                      .fitness = fitness_,
                      .overruled = overruled_,
                      .watching = peer.shared.has_value(),

@@ -48,6 +48,8 @@ Result<Wal::Found> Wal::recover(FunctionRef<void(Record)> visit) {
     const std::optional<SegmentName> name = SegmentName::parse(file_name);
     if (!name) continue;
     if (const uint64_t bytes = TRY(reader.read(env_.disk(), *name, visit)); bytes > 0) {
+      // A file whose corrupt end held needed batches must stay too, or the next start would miss it.
+      if (!segments_.empty()) segments_.back().last = std::max(segments_.back().last, reader.last_missing());
       segments_.push_back({*name, reader.last().number, bytes});
       disk_bytes_ += bytes;
     } else {

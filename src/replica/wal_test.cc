@@ -66,6 +66,23 @@ TEST_F(WalTest, ABadBatchBeforeAGoodOneIsCorruption) {
   EXPECT_THAT(groups_, ElementsAre(1, 3));
 }
 
+TEST_F(WalTest, AFileWithACorruptEndStaysWhileThatEndIsNeeded) {
+  reopen();
+  ASSERT_TRUE(write(1));
+  wal_->release(2);
+  for (const GroupId group : {2, 3}) ASSERT_TRUE(write(group));
+  reopen();
+  ASSERT_TRUE(write(4));
+  for (const BatchNumber batch : {2, 3}) garble(batch);
+  ASSERT_TRUE(reopen().lossy);
+  ASSERT_TRUE(write(5));
+  world_.run_for(1s);
+  ASSERT_TRUE(env_.disk().sync());
+  const Result<Wal::Found> found = Wal(env_, 1 << 20, [] {}).recover([](const Record&) {});
+  ASSERT_TRUE(found) << found.error().detail;
+  EXPECT_TRUE(found->lossy);
+}
+
 TEST_F(WalTest, ASealExposesDamageToTheLastBatch) {
   reopen();
   ASSERT_TRUE(write(1));
