@@ -33,3 +33,6 @@ A review of 0.2.0 listed nine places where a test had been made to accept more, 
 
 The whole window, the causes of 429 and calm upgrades held at once, in 4,000 seeds. The wider workload moved every seed, and five then failed:
 a page by distance without its `next` link, a revert that landed a change which it had not listed, and three stalls after lost disks. `bugs/` has them.
+
+One later seed blamed a right merge. Both sides had made a feature, one with a null where the other had a value, and the value stayed, as documented. The model had counted the null as a change.
+It still demands one exact result: `Checker.ANullForAnAbsentFieldGivesWayToTheirValue`.

@@ -154,6 +154,18 @@ TEST_F(Checker, ANameThatWasMadeAndDeletedClashesAlsoAfterARebase) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Checker, ANullForAnAbsentFieldGivesWayToTheirValue) {
+  const Write mine = insert("w", point_in(kWest, 2, kNull)), theirs = insert("w", point_in(kWest, 3, 4));
+  commit(5, {theirs});
+  Edit& landed = edit(1, {mine, Edit::Rebase{.base = Timestamp{6}}}, 10);
+  Clash& clash = std::get<Edit::Rebase>(landed.steps.back()).listed[mine.ref] = {
+      .change = "inserted", .mine = mine.item, .theirs = theirs.item, .merged = mine.item, .contested = true};
+  EXPECT_THAT(broken(), ElementsAre("conflicts"));
+  clash.merged = point_in(kWest, 2, 4);
+  search(call(), kWest, 10, {{"w", *clash.merged}});
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
 TEST_F(Checker, ARevertMustListANullThatItBringsBack) {
   const Item with_null = point_in(kWest, kNull), without = point_in(kWest, 0);
   commit(1, {insert("w", with_null)});

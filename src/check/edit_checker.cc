@@ -8,10 +8,14 @@
 namespace varde::check {
 namespace {
 
-// My differences from the base, laid over theirs.
+// My differences from the base, laid over theirs. A null for an absent field, or the reverse, gives way to
+// any change of theirs.
 Image merged(const Image& base, const Image& mine, const Image& theirs) {
   if (mine == base) return theirs;
-  return mine && theirs ? theirs->overlaid(*mine, base.value_or(Item{}).differences(*mine)) : mine;
+  if (!mine || !theirs) return theirs != base && without_nulls(mine) == without_nulls(base) ? theirs : mine;
+  const Item was = base.value_or(Item{}), own = *without_nulls(mine);
+  const Parts news = own.differences(*without_nulls(was)) & own.differences(*without_nulls(theirs));
+  return theirs->overlaid(*mine, was.differences(*mine) & (news | ~was.differences(*theirs)));
 }
 
 bool contested(const Image& base, const Image& mine, const Image& theirs) {
