@@ -191,6 +191,33 @@ def test_a_write_to_a_deleted_collection_does_not_reach_a_successor_of_another_k
     assert live.ids(roads) == []
 
 
+@pytest.mark.parametrize(
+    ("first", "between", "more"),
+    [
+        ({"ids": "client"}, {}, {"id": 7}),
+        ({}, {"ids": "client"}, {}),
+        ({"ids": "client", "storageCrs": "EPSG:25833"}, {"storageCrs": "EPSG:25833"}, {"id": 7}),
+        ({}, {"storageCrs": "EPSG:25833"}, {}),
+    ],
+)
+def test_a_write_keeps_its_result_when_a_successor_of_another_kind_is_deleted_too(live, other, roads, first, between, more):
+    wells = live.collection(**first)
+    body = {"writes": [insert(roads, point(10, 60)), insert(wells, point(10, 60) | more)]}
+    committed = Keyed(live, "POST", "/transactions", 200, body)
+    live.call("DELETE", f"/collections/{wells}", 204)
+    live.collection(id=wells, **between)
+    live.call("DELETE", f"/collections/{wells}", 204)
+    assert committed.repeat(other).json() == committed.first.json()
+    assert len(live.ids(roads)) == 1
+
+
+def test_a_withdrawn_write_to_a_deleted_collection_is_answered_again(live, roads):
+    live.call("DELETE", f"/collections/{roads}", 204)
+    headers = {"Idempotency-Key": uuid4().hex, "Varde-Withdraw": "true"}
+    for _ in range(2):
+        live.commit(insert(roads, point(1, 1)), status=412, headers=headers)
+
+
 def test_a_write_applies_once_although_its_collections_were_made_anew_before_and_after(live, other, roads):
     def make_anew(name):
         live.call("DELETE", f"/collections/{name}", 204)

@@ -106,14 +106,22 @@ Task<Result<Edit>> Edit::of(Call& call, FunctionRef<Task<Status>(Edit&)> read) {
         CO_TRY(co_await call.database.reserve(kMemoryPerByte * bytes, call.env.now() + kRequestTime / 2));
   }
   Status was_read = co_await read(edit);
-  if (!edit.transaction.retry_key.empty()) was_read = co_await edit.settle(std::move(was_read));
+  if (edit.transaction.retry_key.empty()) {
+    CO_TRY(was_read);
+    co_return std::move(edit);
+  }
+  CO_TRY(co_await check_not_refused(call, edit.topics_));
+  if (was_read || edit.misfit_) {
+    std::optional<Edit> first = CO_TRY(co_await edit.find_first_reading(read));
+    if (first) co_return *std::move(first);
+  }
+  was_read = co_await edit.settle(std::move(was_read));
   if (edit.missing_ && was_read.is(Errc::stale)) {  // That collection has just been made.
     edit.reserved_.reset();
     co_return co_await of(call, read);
   }
-  const bool misfits = edit.misfit_ && !edit.missing_ && !edit.transaction.retry_key.empty();
-  if (was_read || misfits) CO_TRY(co_await edit.check_not_for_predecessors(read));
-  if (misfits) CO_TRY(co_await remember_misfit(call, *edit.misfit_, was_read.error(), edit.deadline_));
+  if (edit.misfit_ && !edit.missing_)
+    CO_TRY(co_await remember_misfit(call, *edit.misfit_, was_read.error(), edit.deadline_));
   CO_TRY(was_read);
   co_return std::move(edit);
 }
@@ -122,7 +130,7 @@ Task<Result<Edit>> Edit::of(Call& call, FunctionRef<Task<Status>(Edit&)> read) {
 std::set<Edit::Dialects> Edit::earlier_dialects() const {
   const CatalogView& view = call_->catalog.view();
   std::set<Dialects> earlier;
-  if (dialects_.empty() || transaction.successors.since < view.retries_horizon) return earlier;
+  if (dialects_.empty() || (!missing_ && transaction.successors.since < view.retries_horizon)) return earlier;
   Dialects then = dialects_;
   for (const Tombstone& tombstone : std::views::reverse(view.tombstones)) {
     const auto named = then.find(tombstone.name);
@@ -134,24 +142,30 @@ std::set<Edit::Dialects> Edit::earlier_dialects() const {
   return earlier;
 }
 
-Task<Status> Edit::check_not_for_predecessors(FunctionRef<Task<Status>(Edit&)> read) {
+Task<Result<std::optional<Edit>>> Edit::find_first_reading(FunctionRef<Task<Status>(Edit&)> read) {
   Call& call = *call_;
   bool misfitted = false;
   for (const Dialects& dialects : earlier_dialects()) {
     Edit earlier(call);
     earlier.transaction = {.workspace = call.workspace, .retry_key = transaction.retry_key};
     earlier.former_dialects_ = dialects;
-    if (co_await read(earlier))
-      CO_TRY(co_await call.database.check_not_for_predecessor(call.session, earlier.transaction, deadline_));
+    if (co_await read(earlier)) {
+      const bool was_tried =
+          CO_TRY(co_await call.database.was_tried(call.session, earlier.transaction, deadline_));
+      if (was_tried && earlier.missing_) {
+        earlier.deadline_ = deadline_;
+        earlier.reserved_ = std::move(reserved_);
+        co_return std::optional(std::move(earlier));
+      }
+    }
     misfitted |= earlier.misfit_.has_value();
   }
-  if (!misfitted) co_return Done{};
-  co_return co_await call.database.keys().check_no_misfit(co_await digest_of(call), deadline_);
+  if (misfitted) CO_TRY(co_await call.database.keys().check_no_misfit(co_await digest_of(call), deadline_));
+  co_return std::optional<Edit>();
 }
 
 Task<Status> Edit::settle(Status read) {
   Call& call = *call_;
-  CO_TRY(co_await check_not_refused(call, topics_));
   if (read && converts_) transaction.retry.as_sent = co_await digest_of(call);
   if (read || !missing_ || read.is(Errc::unavailable)) co_return read;
   const Error refusal = read.is(Errc::not_found) ? read.error() : missing_->second;
@@ -166,6 +180,7 @@ Result<Dataset> Edit::deleted_dataset(std::string_view collection, Error missing
   const Tombstone* tombstone = call_->catalog.view().last_tombstone(collection);
   if (tombstone == nullptr || transaction.retry_key.empty()) return missing;
   if (!transaction.retry.refusal) transaction.retry.refusal = std::move(missing);
+  dialects_.try_emplace(std::string(collection), tombstone->dialect);
   Dataset dataset{.id = tombstone->lineage};
   std::tie(dataset.client_ids, dataset.storage) = TRY((decode<std::pair<bool, Crs>>(tombstone->dialect)));
   return dataset;

@@ -45,7 +45,8 @@ class Edit {
 
   // Gives the error with which `read` ended, unless the request has had another result.
   Task<Status> settle(Status read);
-  Task<Status> check_not_for_predecessors(FunctionRef<Task<Status>(Edit&)> read);
+  // Fails if a predecessor has had the request. While a name is free, gives the request as it was read then.
+  Task<Result<std::optional<Edit>>> find_first_reading(FunctionRef<Task<Status>(Edit&)> read);
   [[nodiscard]] std::set<Dialects> earlier_dialects() const;
   Task<Status> heed_succession(Succession succession);
   Result<Dataset> deleted_dataset(std::string_view collection, Error missing);
@@ -55,7 +56,7 @@ class Edit {
   Instant deadline_;
   std::unique_ptr<Reservation> reserved_;
   std::optional<std::pair<std::string, Target>> last_target_;
-  Dialects dialects_;                                     // Of the successors that a keyed request names.
+  Dialects dialects_;                                     // Of a keyed request's successors and free names.
   Dialects former_dialects_;                              // In place of those.
   std::optional<std::pair<std::string, Error>> missing_;  // The last collection that was not found.
   std::set<uint16_t> topics_;                             // Of those that a keyed request names.

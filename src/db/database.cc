@@ -156,15 +156,15 @@ Task<Result<Outcome>> Database::commit(Session& session, Transaction transaction
                          std::move(transaction), deadline);
 }
 
-Task<Status> Database::check_not_for_predecessor(const Session& session, const Transaction& transaction,
-                                                 Instant deadline) {
+Task<Result<bool>> Database::was_tried(const Session& session, const Transaction& transaction,
+                                       Instant deadline) {
   const Context& context = parts_->context;
   const RowKey row = make_retry_record(co_await fingerprint(context.env, transaction, session.user),
                                        first_home(transaction), {})
                          .row;
   const std::optional<Row> record = CO_TRY(co_await find_retry_record(context, row, deadline));
   if (record && record->version <= transaction.successors.since) co_return key_of_predecessor();
-  co_return Done{};
+  co_return record.has_value();
 }
 
 Task<Result<FeedPage>> Database::changes(Session& session, Feed feed) {

@@ -237,9 +237,9 @@ class Database {
   // Memory for reading a large request. It comes from that of pages.
   Task<Result<std::unique_ptr<Reservation>>> reserve(size_t bytes, Instant deadline);
   Task<Result<Outcome>> commit(Session& session, Transaction transaction, Instant deadline);
-  // Errc::deleted if a predecessor of one of its collections has had this request, which has a retry key.
-  Task<Status> check_not_for_predecessor(const Session& session, const Transaction& transaction,
-                                         Instant deadline);
+  // Whether its retry key has a record. Errc::deleted if that is from a predecessor of one of its
+  // collections.
+  Task<Result<bool>> was_tried(const Session& session, const Transaction& transaction, Instant deadline);
   Task<Result<FeedPage>> changes(Session& session, Feed feed);
   // Remembered as long as retry keys are, or with the history of a collection that it changed. It asks every
   // shard.
