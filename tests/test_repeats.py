@@ -200,7 +200,9 @@ def test_a_write_to_a_deleted_collection_does_not_reach_a_successor_of_another_k
         ({}, {"storageCrs": "EPSG:25833"}, {}),
     ],
 )
-def test_a_write_keeps_its_result_when_a_successor_of_another_kind_is_deleted_too(live, other, roads, first, between, more):
+def test_a_write_keeps_its_result_when_a_successor_of_another_kind_is_deleted_too(
+    live, other, roads, first, between, more
+):
     wells = live.collection(**first)
     body = {"writes": [insert(roads, point(10, 60)), insert(wells, point(10, 60) | more)]}
     committed = Keyed(live, "POST", "/transactions", 200, body)
