@@ -11,3 +11,6 @@
 **Test.** `test_a_node_rejoins_after_the_others_have_changed_address` in `tests/test_recovery.py`.
 
 **Cost.** The leader dials each dead host twice a second. The cache reaches the disk up to half a second late, so changes must still be seconds apart.
+
+**With a large catalogue**, as an independent tester (a model) found, the last node to move was still stranded: after each save the cache rests 20 µs a byte, which was 22 s. A changed address, a removal or a revoked
+certificate now ends that rest. `ViewFile.ALargeCatalogueIsSavedAtOnceWhenANodeMovesOrLeaves` shows it. It costs one more save for each such change.

@@ -94,6 +94,14 @@ bool ViewFile::lags_far() const {
   return changed > std::max(kLeastLag, all / 8);
 }
 
+// A restart would look for nodes where they no longer are.
+bool ViewFile::would_strand() const {
+  return barred_ != state_.view.barred || std::ranges::any_of(addresses_, [&](const auto& saved) {
+           const auto node = state_.nodes.find(saved.first);
+           return node == state_.nodes.end() || node->second.peer_address != saved.second;
+         });
+}
+
 Task<> ViewFile::keep() {
   for (;;) {
     while (!due_ || env_.now() < *due_) co_await wanted_.wait_until(due_.value_or(env_.now() + 1h));
@@ -102,13 +110,18 @@ Task<> ViewFile::keep() {
     if (!co_await save(rest)) save_within(10s);
     for (const Instant rested = env_.now() + rest; env_.now() < rested;) {
       co_await sleep(env_, std::min(kLeastRest, rested - env_.now()));
-      if (due_ && lags_far()) break;
+      if (due_ && (lags_far() || would_strand())) break;
     }
   }
 }
 
 Task<Status> ViewFile::save(Duration& rest) {
   Disk& disk = env_.disk();
+  barred_ = state_.view.barred;
+  addresses_.clear();
+  for (const auto& [id, node] : state_.nodes) {
+    if (!node.peer_address.empty()) addresses_[id] = node.peer_address;
+  }
   Pieces descriptions = pieces_of(state_);
   const SharedBytes outline = descriptions.front();
   descriptions.erase(descriptions.begin());

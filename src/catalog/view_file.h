@@ -25,12 +25,15 @@ class ViewFile {
 
   Result<CatalogState> read();  // Errc::invalid if it is damaged.
   [[nodiscard]] bool lags_far() const;
+  [[nodiscard]] bool would_strand() const;
   Task<> keep();
   Task<Status> save(Duration& rest);  // Adds the rest that its work has earned.
 
   Env& env_;
   const CatalogState& state_;
   Saved saved_;
+  std::map<NodeId, std::string> addresses_;  // These two are as of the last save.
+  Barred barred_;
   std::optional<Instant> due_;
   Signal wanted_;
   Scope scope_;
