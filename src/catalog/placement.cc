@@ -196,8 +196,10 @@ class Planner {
     if (!within_budgets(shard, team)) return;
     const int copies = copies_for(shard, team);
     const bool any_open = std::ranges::any_of(team, &Seat::open);
-    const bool stays = shard.group.id == kCatalogGroup && has(team, shard.leader);
+    const bool yields = must_yield(shard.leader, team);
+    const bool stays = shard.group.id == kCatalogGroup && has(team, shard.leader) && !yields;
     for (Seat* leader : team) {
+      if (leader == shard.leader && yields) continue;
       if (leader != shard.leader && (stays || !(any_open ? leader->open : leader->up))) continue;
       const double cost =
           cost_->of_team(shard.weight, team, leader) + cost_->of_move(shard.weight, *shard.leader, copies);
@@ -241,6 +243,11 @@ class Planner {
 
   static bool is_unfit(const Seat* seat) { return seat->up && !seat->open && !seat->leaving; }
 
+  // A leader on a full disk refuses writes that the others could take.
+  static bool must_yield(const Seat* leader, const Team& team) {
+    return is_unfit(leader) && 2 * std::ranges::count_if(team, &Seat::open) > std::ssize(team);
+  }
+
   // As when most of its disks are full. Its writes have stopped or soon will, however even the hosts are.
   static bool is_stuck(const Team& team) {
     return team.size() > 1 && 2 * std::ranges::count_if(team, is_unfit) > std::ssize(team);
@@ -248,7 +255,7 @@ class Planner {
 
   [[nodiscard]] bool may_need_repair(const Shard& shard) const {
     return shard.group.has_learners || shard.team.size() != replicas_ || shares_a_node(shard.team) ||
-           is_stuck(shard.team) || ring_.crowded(shard.team) ||
+           is_stuck(shard.team) || must_yield(shard.leader, shard.team) || ring_.crowded(shard.team) ||
            std::ranges::any_of(shard.team, &Seat::leaving);
   }
 
@@ -277,7 +284,8 @@ class Planner {
       if (team.size() % 2 == 0) team = shard.team;
     }
     Option best;
-    if (shard.group.has_learners || !std::ranges::is_permutation(team, shard.team))
+    if (shard.group.has_learners || must_yield(shard.leader, team) ||
+        !std::ranges::is_permutation(team, shard.team))
       consider(shard, team, best);
     return best;
   }

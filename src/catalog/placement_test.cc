@@ -311,6 +311,15 @@ TEST_F(PlacementTest, AShardLeavesFullDisksAlthoughNoHostHasMore) {
   EXPECT_TRUE(host(shard.leader).fit);
 }
 
+TEST_F(PlacementTest, OneFullDiskOfThreeLeadsNothing) {
+  add_nodes(3, 1);
+  add_shards(9);
+  settle();
+  host(host_id(1, 0)).fit = false;
+  settle();
+  for (const Group& group : cluster_.groups) EXPECT_TRUE(host(group.leader).fit);
+}
+
 TEST_F(PlacementTest, LargeShardsAreCopiedFewAtATimeAndNeverToAFullDisk) {
   add_nodes(5, 1);
   add_shards(50);
