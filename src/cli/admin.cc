@@ -67,9 +67,11 @@ Status trust_disk(const Options& options) {
       TRY(options.remote.call("POST", options.node_path() + "/trust-disk", R"({"acceptLoss":true})"));
   fmt::print("{} replicas of node {} were waiting, and now go on.\n", uint64_t(reply["replicas"]),
              options.node);
-  fmt::print(
-      stderr,
-      "Commits that only other disks held are lost. `varde status` names any area that goes on empty.\n");
+  fmt::print(stderr,
+             "Commits that only other disks held are lost, some perhaps in part. `varde status` names any "
+             "area that goes on empty.\n"
+             "If a majority of disks was lost, see \"After an override\" in operations.md: back up, and "
+             "restore to a new cluster.\n");
   return Done{};
 }
 

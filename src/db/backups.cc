@@ -1,5 +1,7 @@
 #include "db/backups.h"
 
+#include <fmt/format.h>
+
 #include "catalog/state.h"
 #include "db/cells.h"
 #include "db/draft.h"
@@ -49,18 +51,36 @@ Task<Result<Manifest>> Backups::begin() {
   const Status pinned = harmless(co_await context_.catalog.add_pins(std::move(first), deadline));
   if (pinned.is(Errc::history_gone)) co_return Error{Errc::unavailable, "this node's clock was behind"};
   CO_TRY(pinned);
-  while (true) {
-    Result<Manifest> manifest = harmless(co_await try_to_pin(id, deadline));
+  for (Unpinned unpinned;;) {
+    Result<Manifest> manifest = harmless(co_await try_to_pin(id, deadline, unpinned));
     if (!manifest.is(Errc::history_gone)) co_return std::move(manifest);
     if (context_.env.now() + 1s > deadline)
       co_return Error{Errc::unavailable, "the pins in use or the collections keep changing"};
   }
 }
 
+// A base is released only after its record has changed. So a record that still names it afterwards is no
+// race.
+Status Backups::check_bases(const Manifest& manifest, Unpinned& unpinned) const {
+  constexpr size_t kMostNamed = 20;
+  std::vector<std::string> lost;
+  for (const Pin& base : manifest.pins) {
+    const auto [first, last] = context_.catalog.view().pins.equal_range(base.at);
+    const auto holds_it = [&](const auto& held) { return held.second.owner == base.owner; };
+    if (base.kind != Pin::Kind::workspace || std::any_of(first, last, holds_it)) continue;
+    const Timestamp seen = unpinned.try_emplace({base.owner, base.at}, context_.clock.now()).first->second;
+    if (seen < manifest.at && lost.size() < kMostNamed) lost.push_back(fmt::format("{:016x}", base.owner));
+  }
+  if (lost.empty()) return Done{};
+  return fail(Errc::conflict,
+              "these workspaces have lost their bases, as after an override, and must first be discarded: {}",
+              fmt::join(lost, ", "));
+}
+
 // Errc::history_gone if an old pin was released between the reading and the pinning, or a collection was
 // redefined: its features at that time need not obey its new rules. Likewise if records of keyed requests
 // have gone from the catalogue to shards since that time.
-Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline) {
+Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline, Unpinned& unpinned) {
   Reader reader(context_, deadline);
   Catalog& catalog = context_.catalog;
   const uint64_t revision = catalog.view().definitions.revision;
@@ -78,7 +98,9 @@ Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline) {
 
   std::vector<Pin> own{{Pin::Kind::backup, id, manifest.at, std::nullopt, kPinLifetime}};
   for (const Pin& pin : manifest.pins) own.push_back({Pin::Kind::backup, id, pin.at, pin.area, kPinLifetime});
-  CO_TRY(co_await catalog.add_pins(std::move(own), deadline));
+  const Status pinned = co_await catalog.add_pins(std::move(own), deadline);
+  if (pinned.is(Errc::history_gone)) CO_TRY(check_bases(manifest, unpinned));
+  CO_TRY(pinned);
 
   const CatalogView& view = catalog.view();
   const auto stored_since = [&](const auto& one) {

@@ -23,7 +23,11 @@ class Backups {
   Task<Status> finish_restore(Manifest manifest);
 
  private:
-  Task<Result<Manifest>> try_to_pin(uint64_t id, Instant deadline);
+  // Workspaces and their bases that the catalogue was seen not to hold, and when.
+  using Unpinned = std::map<std::pair<uint64_t, Timestamp>, Timestamp>;
+
+  Status check_bases(const Manifest& manifest, Unpinned& unpinned) const;
+  Task<Result<Manifest>> try_to_pin(uint64_t id, Instant deadline, Unpinned& unpinned);
 
   const Context& context_;
 };

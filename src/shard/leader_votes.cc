@@ -4,6 +4,7 @@
 #include "shard/coded_part.h"
 #include "shard/history.h"
 #include "shard/leader.h"
+#include "shard/outcome.h"
 #include "shard/outline.h"
 
 namespace varde {
@@ -172,8 +173,10 @@ Task<Result<Vote>> Leader::cast(VoteKey key, Vote vote, std::optional<Pending> p
 Task<Status> Leader::serve(const FinishRequest& request) {
   const Pending* pending = concurrency_.find(request.txn);
   if (pending == nullptr || pending->part->keys.begin != request.key) co_return Done{};
-  VARDE_CHECK(!pending->alone() && (!request.commit || pending->window.contains(*request.commit)));
-  co_return co_await tenure_.replicate(command::Finish{request.txn, request.commit});
+  VARDE_CHECK(!pending->alone());
+  const bool torn = request.commit && !pending->window.contains(*request.commit);
+  if (torn) report_torn_commit();
+  co_return co_await tenure_.replicate(command::Finish{request.txn, torn ? std::nullopt : request.commit});
 }
 
 Task<Result<HoldRequest::Reply>> Leader::serve(const HoldRequest& request) {

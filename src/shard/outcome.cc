@@ -1,5 +1,7 @@
 #include "shard/outcome.h"
 
+#include <spdlog/spdlog.h>
+
 #include "env/fan_out.h"
 
 namespace varde {
@@ -22,6 +24,10 @@ bool all_allow(std::span<const Result<Vote>> votes, Timestamp commit) {
 
 }  // namespace
 
+void report_torn_commit() {
+  spdlog::error("the shards of a commit disagree on its outcome: see \"After an override\" in operations.md");
+}
+
 Result<Vote> decide(std::span<const Result<Vote>> votes) {
   using enum Vote::Kind;
   Window window;
@@ -32,7 +38,7 @@ Result<Vote> decide(std::span<const Result<Vote>> votes) {
     if (!vote) {
       if (!silence || !vote.is(Errc::outcome_unknown)) silence = &vote.error();
     } else if (vote->kind == committed) {
-      VARDE_CHECK(all_allow(votes, vote->window.earliest));
+      if (!all_allow(votes, vote->window.earliest)) report_torn_commit();
       return *vote;
     } else if (vote->kind == accepted) {
       window = {std::max(window.earliest, vote->window.earliest),

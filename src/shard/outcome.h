@@ -16,6 +16,10 @@ namespace varde {
 // are missing could still decide it. Errc::unavailable in `votes` means that the part will never accept.
 Result<Vote> decide(std::span<const Result<Vote>> votes);
 
+// Parts can disagree only once an override has cost a shard its vote. That is in their logs, so a node that
+// stopped for it would stop at every start.
+void report_torn_commit();
+
 // Tells the parts the outcome. One that it fails to reach will ask.
 Task<> announce(Router& router, Env& env, TxnId txn, std::vector<Key> parts, std::optional<Timestamp> commit);
 

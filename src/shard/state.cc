@@ -149,8 +149,9 @@ void ShardState::apply(const command::Finish& finish) {
   VARDE_CHECK(found != ledger_.votes.end());
   VoteRecord& vote = found->second;
   if (!prepared) {  // All who finish a transaction reach the same outcome.
-    VARDE_CHECK(finish.commit ==
-                (vote.kind == Vote::Kind::committed ? std::optional(vote.window.earliest) : std::nullopt));
+    if (finish.commit !=
+        (vote.kind == Vote::Kind::committed ? std::optional(vote.window.earliest) : std::nullopt))
+      report_torn_commit();
     return;
   }
   const Part& part = *prepared.mapped();

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <simdjson.h>
 
+#include "sim/backup.h"
 #include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
 
@@ -288,6 +289,45 @@ TEST_F(RecoveryOfThree, ALeftoverReplicaGoesOnceItsHeirVouchesForItsKeys) {
 }
 
 // Neighbouring shards have other nodes, so some successors of the survivor's shards live, and some are lost.
+TEST_F(RecoveryOfThree, ABackupNamesAWorkspaceThatHasReturnedWithoutItsBase) {
+  const std::string workspace = stage_.open_workspace();
+  world_.run_for(2s);
+  node(1).crash(Crash::process);
+  world_.run_for(2s);
+  ASSERT_EQ(stage_.ask(2, {"DELETE", workspace}).status, 204);
+  world_.run_for(6min);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  const Answered refused = stage_.ask(1, {"POST", "/cluster/backups"});
+  EXPECT_EQ(refused.status, 409);
+  EXPECT_THAT(refused.body, HasSubstr(workspace.substr(workspace.rfind('/') + 1)));
+  ASSERT_EQ(stage_.ask(1, {"DELETE", workspace}).status, 204);
+  EXPECT_TRUE(stage_.cluster.run(take_backup(stage_.cluster)).value());
+}
+
+// The survivor has some commits finished in one shard, prepared in a second, and unknown in a third.
+class RecoveryMidCommit : public RecoveryOfThree, public testing::WithParamInterface<int> {};
+
+TEST_P(RecoveryMidCommit, LeavesEveryTownWritable) {
+  const auto commit_rivers = [&]() -> Task<> {
+    for (;;)
+      std::ignore = co_await stage_.cluster.send(
+          3, check::post("/transactions", check::transaction_body({}, {river()})), 1s);
+  };
+  std::optional<Scope> clients(std::in_place);
+  for (int count = 0; count < 4; ++count) clients->spawn(commit_rivers());
+  world_.cut(3, 1);
+  world_.run_for(300ms + GetParam() * 20ms);
+  clients.reset();
+  world_.heal();
+  node(1).crash(Crash::process);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  for (int32_t index = 0; index < kTowns; ++index) EXPECT_LT(stage_.time_until_writable(1, town(index)), 1s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Moments, RecoveryMidCommit, testing::Range(0, 5));
+
 class RecoveryOfSeven : public Recovery, public testing::WithParamInterface<int> {
  protected:
   RecoveryOfSeven() : Recovery({.nodes = 7, .settings = {.repair_after = 24h}}, GetParam()) {}
