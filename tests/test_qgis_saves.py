@@ -5,6 +5,7 @@ import math
 import socket
 from contextlib import ExitStack
 from functools import partial
+from itertools import product
 from urllib.parse import urlsplit
 
 import pytest
@@ -79,15 +80,19 @@ def test_a_colleague_who_restores_an_own_value_is_not_overwritten(live, roads):
     patch(layer, road, 412, lanes=4)
 
 
-def test_a_save_can_be_repeated_after_its_node_has_crashed(make_cluster):
+@pytest.mark.parametrize(("earlier", "values"), [([], range(1, 200)), ([2, 3, 1], [2, 3] * 100)])
+def test_a_save_can_be_repeated_after_its_node_has_crashed(make_cluster, earlier, values):
     cluster = make_cluster()
     live, doomed = Service(cluster.node(1).url), cluster.node(3)
     roads = live.collection()
     ids = live.add(roads, *(point(1, 1, n=0) for _ in range(32)))
-    url = urlsplit(qgis_layer(Service(doomed.url), roads).url)
+    layer = qgis_layer(Service(doomed.url), roads)
+    for n, id in product(earlier, ids):
+        patch(layer, id, n=n)
+    url = urlsplit(layer.url)
     with ExitStack() as connections:
         for id in ids:  # They are sent ahead, so that the node is in the midst of a write to each feature.
-            bodies = (json.dumps({"properties": {"n": n}}) for n in range(1, 200))
+            bodies = (json.dumps({"properties": {"n": n}}) for n in values)
             head = f"PATCH {url.path}/items/{id} HTTP/1.1\r\nHost: a\r\nUser-Agent: {QGIS['User-Agent']}\r\n"
             text = "".join(f"{head}Content-Length: {len(body)}\r\n\r\n{body}" for body in bodies)
             connections.enter_context(socket.create_connection((url.hostname, url.port))).sendall(

@@ -91,28 +91,39 @@ Task<Result<Outcome>> QgisSave::commit(Edit& edit) {
   if (own_ && with_id(Feature(result), {}, "") == with_id(Feature(old_), {}, ""))
     co_return Outcome{*own_, {id_}};
   if (write.op == Op::update) CO_TRY(before_writing(co_await keep_former_shape(Feature(result))));
-  CO_TRY(before_writing(
-      co_await call_.database.keys().note(note_of(Stage::sent, Feature(result)), id_.home, deadline_)));
+  const Turn turn = CO_TRY(co_await open_turn(Feature(result)));
+  CO_TRY(
+      before_writing(co_await call_.database.keys().note(note_of(Stage::sent, turn), id_.home, deadline_)));
   Result<Outcome> outcome = co_await edit.commit();
   if (outcome.is(Errc::outcome_unknown)) co_return std::move(outcome);
   const bool is_written = outcome && !outcome->refused;
   if (is_written || outcome.is(Errc::stale))
-    co_await note_outcome(Feature(result), is_written ? std::optional(outcome->at) : std::nullopt);
+    co_await note_outcome(turn, is_written ? std::optional(outcome->at) : std::nullopt);
   if (is_written && deed_ == Deed::inserted) co_await tries_.note_insert();
   co_return std::move(outcome);
 }
 
-Task<> QgisSave::note_outcome(Feature result, std::optional<Timestamp> version) {
+Task<> QgisSave::note_outcome(Turn turn, std::optional<Timestamp> version) {
   const Instant deadline = call_.env.now() + kCatalogPatience;
   Keys& keys = call_.database.keys();
   if (version && !co_await keys.note(note_of(deed_, id_, *version), id_.home, deadline)) co_return;
-  std::ignore = co_await keys.note(note_of(Stage::settled, result), id_.home, deadline);
+  std::ignore = co_await keys.note(note_of(Stage::settled, turn), id_.home, deadline);
 }
 
-Bytes QgisSave::note_of(Stage stage, Feature result) const {
+Bytes QgisSave::note_of(Stage stage, Turn turn) const {
+  return fmt::format("{} {} {} {} stage {} {:x} {}", call_.opening->token, call_.workspace, dataset_.id,
+                     format_id(id_), static_cast<int>(stage), turn.content, turn.number);
+}
+
+// The first that is not settled.
+Task<Result<QgisSave::Turn>> QgisSave::open_turn(Feature result) {
   charge(per_kilobyte(1us, result.bytes().size()));
-  return fmt::format("{} {} {} {} stage {} {:x}", call_.opening->token, call_.workspace, dataset_.id,
-                     format_id(id_), static_cast<int>(stage), hash64(with_id(result, {}, "")));
+  const uint64_t content = hash64(with_id(result, {}, ""));
+  const auto is_settled = [&](uint64_t number) {
+    return call_.database.keys().is_noted(note_of(Stage::settled, {content, number}), id_.home, deadline_);
+  };
+  const uint64_t settled = CO_TRY(co_await count_notes(is_settled));
+  co_return Turn{content, settled + 1};
 }
 
 Bytes QgisSave::name_of_shape_before(Feature result) const {
@@ -175,10 +186,9 @@ Task<Status> QgisSave::check_seen(Feature old, Timestamp version) {
   if (CO_TRY(co_await was_shown(version))) co_return Done{};
   own_ = version;
   if (CO_TRY(co_await wrote(id_, version))) co_return Done{};
-  Keys& keys = call_.database.keys();
-  if (CO_TRY(co_await keys.is_noted(note_of(Stage::sent, old), id_.home, deadline_)) &&
-      !CO_TRY(co_await keys.is_noted(note_of(Stage::settled, old), id_.home, deadline_))) {
-    co_await note_outcome(old, version);
+  const Turn turn = CO_TRY(co_await open_turn(old));
+  if (CO_TRY(co_await call_.database.keys().is_noted(note_of(Stage::sent, turn), id_.home, deadline_))) {
+    co_await note_outcome(turn, version);
     co_return Done{};
   }
   co_return fail(Errc::stale, "'{}' has been changed since this layer was opened: add the layer again",

@@ -24,13 +24,18 @@ class QgisSave {
  private:
   enum class Deed : uint8_t { inserted, changed };
   enum class Stage : uint8_t { sent, settled };
+  // One of this layer's writes that give the feature the same content.
+  struct Turn {
+    uint64_t content = 0, number = 0;
+  };
 
   Task<Result<Page>> read(FeatureId id, bool at_base = false);
   [[nodiscard]] Bytes note_of(Deed deed, FeatureId id, Timestamp version) const;
   Task<Result<bool>> has(Deed deed, FeatureId id, Timestamp version);
   Task<Result<bool>> wrote(FeatureId id, Timestamp version);
-  [[nodiscard]] Bytes note_of(Stage stage, Feature result) const;
-  Task<> note_outcome(Feature result, std::optional<Timestamp> version);
+  [[nodiscard]] Bytes note_of(Stage stage, Turn turn) const;
+  Task<Result<Turn>> open_turn(Feature result);
+  Task<> note_outcome(Turn turn, std::optional<Timestamp> version);
   [[nodiscard]] Bytes name_of_shape_before(Feature result) const;
   Task<Status> keep_former_shape(Feature result);
   Task<Result<bool>> was_shown(Timestamp version);

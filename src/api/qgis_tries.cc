@@ -16,6 +16,16 @@ constexpr std::string_view kArrival = "arrival";
 
 }  // namespace
 
+// The step doubles until it passes the last, and then halves.
+Task<Result<uint64_t>> count_notes(std::function<Task<Result<bool>>(uint64_t)> is_noted) {
+  uint64_t count = 0, step = 1;
+  for (; CO_TRY(co_await is_noted(count + step)); step *= 2) count += step;
+  while ((step /= 2) > 0) {
+    if (CO_TRY(co_await is_noted(count + step))) count += step;
+  }
+  co_return count;
+}
+
 Task<Status> InsertTries::admit(Feature sent, std::optional<FeatureId> stored) {
   charge(per_kilobyte(1us, sent.bytes().size()));
   const Bytes bare = with_id(Feature(with_properties(sent, "null")), {}, "");
@@ -75,15 +85,9 @@ Task<> InsertTries::note_arrival(FeatureId id) {
   co_await note(kAnyTry, kArrival, deadline);
 }
 
-// Tries are numbered without gaps, so the step doubles until it passes the last, and then halves.
 Task<Status> InsertTries::find_present(Instant deadline) {
-  if (present_) co_return Done{};
-  uint64_t begun = 0, step = 1;
-  for (; CO_TRY(co_await knows(begun + step, kBegun, deadline)); step *= 2) begun += step;
-  while ((step /= 2) > 0) {
-    if (CO_TRY(co_await knows(begun + step, kBegun, deadline))) begun += step;
-  }
-  present_ = begun;
+  const auto has_begun = [&](uint64_t number) { return knows(number, kBegun, deadline); };
+  if (!present_) present_ = CO_TRY(co_await count_notes(has_begun));
   co_return Done{};
 }
 

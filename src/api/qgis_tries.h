@@ -9,6 +9,9 @@
 
 namespace varde::api {
 
+// Of a series that is numbered from 1, without gaps.
+Task<Result<uint64_t>> count_notes(std::function<Task<Result<bool>>(uint64_t)> is_noted);
+
 // One request's part in its layer's tries to insert. Each refusal begins another try. The past is kept in
 // notes, and the loss of one that tells of a refusal costs only another refusal.
 class InsertTries {
