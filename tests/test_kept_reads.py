@@ -40,3 +40,15 @@ def test_a_new_search_with_heights_stays_exact(make_cluster, tmp_path):
     assert edit.ids(roads, filter="S_INTERSECTS(geometry,POLYGON Z((0 0 1,4 0 1,0 4 1,0 0 1)))") == []
     inside, _beside = live.add(roads, point(1, 1), point(3, 3))
     assert [one["id"] for one in edit.get("/conflicts")["conflicts"]] == [inside]
+
+
+def test_a_read_that_is_widened_beyond_the_workspaces_box_does_not_stop_it(make_cluster, tmp_path):
+    """kept/boxed has searched a box within its own, with a filter in Web Mercator that reaches far east."""
+    live = restored(make_cluster, tmp_path, "boxed/0.1.0.tar.xz")
+    inside, _beyond = live.add("wells", point(10.7, 60.5), point(12, 60.5))
+    (workspace,) = live.get("/workspaces")["workspaces"]
+    edit = Service(f"{live.url}/workspaces/{workspace['id']}")
+    refusal = edit.post("/commit", status=409)
+    assert [one["id"] for one in refusal["conflicts"]] == [inside]
+    edit.post("/rebase", {"upTo": refusal["upTo"], "others": "merge"})
+    edit.post("/commit")

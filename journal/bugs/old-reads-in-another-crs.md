@@ -8,3 +8,5 @@
 - **Cost:** The wider read has no filter, so it clashes with more. On a cluster that once ran 0.1.0 or was restored, each of those requests first reads the workspace's dependencies.
 - **Heights:** A filter's shape whose vertices all have heights was spelled as a user would spell it. It is widened if it was recorded before the upgrade from 0.1.0, or before
   a restore. A restored cluster does not know which release made its backup, so such a read from a later one is widened needlessly.
+- **What failed:** The wider read at first asked for history beyond the workspace's box, so every commit got 410. An independent tester (a model) saw that in the code. The pin now stays as it was,
+  so a feature that is deleted beyond it may be no clash. No search had shown one.

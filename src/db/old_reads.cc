@@ -81,7 +81,11 @@ Task<Status> widen_old_reads(const Context& context, Workspaces& workspaces, Ses
       draft.erase(wanted[i].row, *std::move(note));
     }
     if (wider.empty()) co_return Done{};
-    co_return co_await draft.depend_on(reader, std::move(wider));
+    // It is too late to keep more of the base, and the searches showed nothing of the rest.
+    const std::optional<GridBox> pinned = draft.record.pinned;
+    CO_TRY(co_await draft.depend_on(reader, std::move(wider)));
+    draft.record.pinned = pinned;
+    co_return Done{};
   };
   Session own{.token = session.token, .user = session.user, .admin = session.admin};
   const Result<Timestamp> done = harmless(co_await workspaces.amend(own, id, deadline, widen));
