@@ -213,6 +213,20 @@ def test_a_write_keeps_its_result_when_a_successor_of_another_kind_is_deleted_to
     assert len(live.ids(roads)) == 1
 
 
+def test_a_committed_write_is_not_told_that_it_does_not_fit_two_successors(live, other):
+    names = [live.collection(), live.collection()]
+    options = {"headers": {"Idempotency-Key": uuid4().hex}}
+    writes = [insert(name, point(1, 1)) for name in names]
+    first = live.commit(*writes, **options)
+    for name in names:
+        live.call("DELETE", f"/collections/{name}", 204)
+        live.collection(id=name, ids="client")
+    other.commit(*writes, status=410, **options)
+    for name in names:
+        live.call("DELETE", f"/collections/{name}", 204)
+    assert other.commit(*writes, **options) == first
+
+
 def test_a_withdrawn_write_to_a_deleted_collection_is_answered_again(live, roads):
     live.call("DELETE", f"/collections/{roads}", 204)
     headers = {"Idempotency-Key": uuid4().hex, "Varde-Withdraw": "true"}

@@ -15,7 +15,8 @@
 **Fix.** The manifest carries tombstones, keyed requests and every gap. A token that this cluster did not sign is lost if it is later than the backup or in a gap, which needs no luck.
 A restore leaps from the wall clock plus the source's lead. A restored cluster's clocks keep that lead, which they read from the era that the restore began, so clusters that 0.2.0 restored keep it too.
 
-**Cost.** Format 3. A backup that was taken at format 2 lists no gaps or tombstones.
+**Cost.** Format 3. A backup that was taken at format 2 lists no gaps or tombstones. So a keyed write to a collection that had been deleted can apply again to a successor (`OpenRestore.*`), as an independent tester (a model) pointed out.
+Its record is named by a hash of the request as the deleted collection read it, and such a backup has neither that collection's name nor its CRS.
 
 **What is left.** A bare timestamp does not name its cluster. One from a cluster that ran beside this one, sent without a session token, is taken for this cluster's own if it falls in history that is kept.
 `tests/test_open_restores.py` shows it. No fix is possible while a timestamp has 64 bits, which the API, ETags and binary rows promise:

@@ -145,10 +145,12 @@ std::set<Edit::Dialects> Edit::earlier_dialects() const {
 Task<Result<std::optional<Edit>>> Edit::find_first_reading(FunctionRef<Task<Status>(Edit&)> read) {
   Call& call = *call_;
   bool misfitted = false;
-  for (const Dialects& dialects : earlier_dialects()) {
+  std::set<Dialects> untried = earlier_dialects();
+  while (!untried.empty()) {
+    Dialects dialects = std::move(untried.extract(untried.begin()).value());
     Edit earlier(call);
     earlier.transaction = {.workspace = call.workspace, .retry_key = transaction.retry_key};
-    earlier.former_dialects_ = dialects;
+    earlier.former_dialects_ = std::move(dialects);
     if (co_await read(earlier)) {
       const bool was_tried =
           CO_TRY(co_await call.database.was_tried(call.session, earlier.transaction, deadline_));
@@ -159,6 +161,10 @@ Task<Result<std::optional<Edit>>> Edit::find_first_reading(FunctionRef<Task<Stat
       }
     }
     misfitted |= earlier.misfit_.has_value();
+    // A reading ends at the first write that does not fit, so this one may have met further collections.
+    const size_t known = dialects_.size();
+    dialects_.merge(earlier.dialects_);
+    if (dialects_.size() > known) untried = earlier_dialects();
   }
   if (misfitted) CO_TRY(co_await call.database.keys().check_no_misfit(co_await digest_of(call), deadline_));
   co_return std::optional<Edit>();
