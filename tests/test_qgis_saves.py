@@ -3,6 +3,7 @@
 import json
 import math
 import socket
+import time
 from contextlib import ExitStack
 from functools import partial
 from itertools import product
@@ -92,6 +93,7 @@ def test_a_save_can_be_repeated_after_its_node_has_crashed(make_cluster, earlier
     url = urlsplit(layer.url)
     with ExitStack() as connections:
         for id in ids:  # They are sent ahead, so that the node is in the midst of a write to each feature.
+            time.sleep(0.001)  # Or all are at the same step of it.
             bodies = (json.dumps({"properties": {"n": n}}) for n in values)
             head = f"PATCH {url.path}/items/{id} HTTP/1.1\r\nHost: a\r\nUser-Agent: {QGIS['User-Agent']}\r\n"
             text = "".join(f"{head}Content-Length: {len(body)}\r\n\r\n{body}" for body in bodies)
