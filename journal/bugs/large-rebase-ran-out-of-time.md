@@ -6,3 +6,5 @@
 - **Fix:** A listing of conflicts, a rebase and a commit get their time from one place: 0.1 ms for each row.
 - **Test:** `LargeRebase.HasAsMuchTimeAsItsCommit`.
 - **Cost:** A rebase reads the workspace's record once more.
+- **Left:** The time goes by the workspace's own rows, not by what others have changed. After an import of two million roads into an area that it had searched, every rebase got 503 on a busy machine.
+  Dropping that dependency lets it go on: `OpenRebase.HasTimeForALargeImportIntoWhatItRead`. No fix was tried. The review that would count the changes has the same 8 s.

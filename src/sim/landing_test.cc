@@ -1,4 +1,5 @@
 // A colleague writes between a merging commit's review and its votes.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "replica/protocol.h"
@@ -141,6 +142,26 @@ TEST(LargeRebase, HasAsMuchTimeAsItsCommit) {
   const Result<HttpResponse> reply = *stage.cluster.run(stage.cluster.send(0, rebase, 1min));
   EXPECT_EQ(reply->status, 200) << reply->body;
   EXPECT_GT(stage.world.now() - began, 8s);
+}
+
+TEST(OpenRebase, HasTimeForALargeImportIntoWhatItRead) {
+  Stage stage({.nodes = 3});
+  const std::string root = stage.open_workspace();
+  ASSERT_EQ(stage.ask(1, check::get(root + check::items_target({.area = town(1)}, 10))).status, 200);
+  for (int batch = 0; batch < 6; ++batch)
+    ASSERT_EQ(stage.commit(1, std::vector(8000, house_in(town(1)))).status, 200);
+  const std::string up_to = stage.ask(1, check::get(root + "/conflicts?limit=1")).document.up_to;
+  const NodeId far = stage.shard_of(1).leader % 3 + 1;
+  const auto rebase = [&] {
+    const HttpRequest request = check::post(root + "/rebase", check::rebase_body(up_to, {}, "mine"));
+    return (*stage.cluster.run(stage.cluster.send(far - 1, request, 1min)))->status;
+  };
+
+  stage.for_each_env([](SimEnv& env) { env.send_delay = 100ms; });
+  const int status = rebase();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
+  ASSERT_EQ(stage.ask(1, {"DELETE", root + "/dependencies"}).status / 100, 2);
+  EXPECT_EQ(rebase(), 200);
 }
 
 TEST(OldListing, IsNotKeptByThePinOfAFeedElsewhere) {
