@@ -6,4 +6,6 @@
 - **Fix.** A barrier keeps the parent's freshness if the note holds. News of forks waits until it can be used. A dissolved group's tombstone keeps its forks, and a leftover replica inquires before it goes.
 - **Test.** `Forks.ThatANodeMissedGoOnThoughItsProcessHasRestarted` and `...ThoughTheirParentIsDissolved`; `--destroy`.
 - **Cost.** A few bytes in those tombstones for each fork.
-- **Left.** A host that restarts between hearing of the fork and copying the child waits as after a reboot.
+- **Three more ways** showed in 6 of some 2,400 further seeds. A leader that removed a lagging member did not name its forks. A host that had copied the child before it applied the fork left it in doubt. And news of a fork
+  stopped at a child whose doubt a barrier had just ended, short of the grandchild. Tests: `Forks.ThatANodeMissedGoOnThoughTheParentHasLeftIt`, `...ReachesAfterItHasCopiedTheChildGoOn` and `...ThoughABarrierHasEndedOneDoubt`.
+- **Left.** A rule that covers all: the fork's entry could name each member's run, which would prove the child younger than that run. It was not tried. A host that restarts between hearing of the fork and copying the child waits as after a reboot.

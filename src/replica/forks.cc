@@ -21,6 +21,8 @@ void Replica::fork(GroupId child, const std::function<std::unique_ptr<Machine>(G
     Replica unused(hub_, child);
     make(unused);
     if (has_state && !existing->has_committed()) existing->parent_token_ = dependants_;
+    if (has_state && existing->is_new_here_ && !existing->core_.sound())
+      missed_forks_.emplace(applied_ + 1, child);
     return;
   }
   replay_due_ = applied_ + 1;
@@ -98,8 +100,22 @@ void Replica::trust_missed_forks() {
     // Only once: a blank replica is not recovered, so the terms that it has seen would be forgotten.
     core_.use_up_freshness(index);
     write_ballot();
-    Replica& missed = hub_.find_or_add(child);
-    if (missed.is_new_here_ && missed.trust()) missed.learn(Forks{child, missed.forks_});
+    hub_.find_or_add(child).trust_as_young();
+  }
+}
+
+// Its children are younger still, also if a barrier has since ended its own doubt.
+void Replica::trust_as_young() {
+  if (!is_new_here_) return;
+  if (trust()) learn(Forks{id_, forks_});
+  for (const auto& [index, id] : forks_) {
+    Replica* child = hub_.find(id);
+    if (child == nullptr) continue;
+    if (!child->core_.sound()) {
+      core_.use_up_freshness(index);
+      write_ballot();
+    }
+    child->trust_as_young();
   }
 }
 

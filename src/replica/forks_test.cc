@@ -182,6 +182,52 @@ TEST(Forks, ThatANodeMissedInAChainGoOnToo) {
   }
 }
 
+TEST(Forks, ThatANodeMissedGoOnThoughTheParentHasLeftIt) {
+  Cluster cluster(3, 4);
+  leave_node_3_far_behind(cluster);
+  ASSERT_TRUE(cluster.write(kGroup, 0, kChild));
+  cluster.world.run_for(1s);
+  cluster.world.heal();
+  for (const NodeId node : {1, 2, 4}) cluster.world.cut(3, node);
+  ASSERT_TRUE(cluster.finish(cluster.replicas(1).find(kGroup)->reconfigure({host(1), host(2), host(4)})));
+  cluster.world.run_for(100ms);
+  ASSERT_EQ(cluster.replicas(3).find(kGroup), nullptr);
+  cluster.crash(1);
+  cluster.world.heal();
+  cluster.world.run_for(10s);
+  EXPECT_TRUE(cluster.write(kChild)) << cluster.describe(kChild);
+}
+
+TEST(Forks, ThatANodeReachesAfterItHasCopiedTheChildGoOn) {
+  Cluster cluster(3, 3, 1, {});
+  ASSERT_TRUE(cluster.write());
+  cluster.world.isolate(3);
+  ASSERT_TRUE(cluster.write(kGroup, 0, kChild));
+  cluster.world.run_for(2s);
+  ASSERT_TRUE(cluster.finish(cluster.replicas(1).find(kChild)->hand_over(host(2))));
+  cluster.world.heal();
+  cluster.world.cut(1, 3);
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.machine(3, kChild) != nullptr; }, 10s));
+  cluster.crash(2);
+  cluster.world.heal();
+  cluster.world.run_for(10s);
+  EXPECT_TRUE(cluster.write(kChild)) << cluster.describe(kChild);
+}
+
+TEST(Forks, ThatANodeMissedInAChainGoOnThoughABarrierHasEndedOneDoubt) {
+  constexpr GroupId kGrandchild = kChild + 1;
+  Cluster cluster(3, 4);
+  cluster.crash(4);
+  for (const NodeId node : {1, 2}) cluster.replicas(node).found(kChild, {host(1), host(2), host(3)}, {});
+  cluster.replicas(1).found(kGrandchild, {host(1), host(3), host(4)}, {});
+  ASSERT_TRUE(cluster.write(kChild));
+  cluster.world.run_for(3s);
+  cluster.rpc(1).send(host(3), Forks{kChild, {{raft::Index{1}, kGrandchild}}});
+  ASSERT_EQ(cluster.await_leader(kGrandchild, 3s), 0);
+  cluster.rpc(1).send(host(3), Forks{kGroup, {{raft::Index{1000}, kChild}}});
+  EXPECT_TRUE(cluster.write(kGrandchild)) << cluster.describe(kGrandchild);
+}
+
 TEST(Forks, ThatARolledBackNodeMayHaveKnownStayInDoubt) {
   Cluster cluster(3, 4);
   ASSERT_TRUE(cluster.write());

@@ -86,7 +86,9 @@ Result<std::optional<Membership>> Replica::next_members(const Leading& leading) 
 void Replica::adopt_members(const Membership& members) {
   if (core_.leading()) {
     for (const HostId host : members_.others(hub_.self)) {
-      if (!members.has(host)) hub_.rpc.send(host, Roster{id_, members});
+      if (members.has(host)) continue;
+      tell_forks(host);
+      hub_.rpc.send(host, Roster{id_, members});
     }
     core_.announce();
   }

@@ -193,6 +193,7 @@ class Replica final : public Group {
   [[nodiscard]] bool has_committed() const { return core_.commit() > raft::kGenesis.index; }
   void release_parent();
   void trust_missed_forks();
+  void trust_as_young();
   void remember_fork(raft::Index index, GroupId child);
 
   // leadership.cc
