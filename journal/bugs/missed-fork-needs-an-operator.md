@@ -9,3 +9,5 @@
 - **Three more ways** showed in 6 of some 2,400 further seeds. A leader that removed a lagging member did not name its forks. A host that had copied the child before it applied the fork left it in doubt. And news of a fork
   stopped at a child whose doubt a barrier had just ended, short of the grandchild. Tests: `Forks.ThatANodeMissedGoOnThoughTheParentHasLeftIt`, `...ReachesAfterItHasCopiedTheChildGoOn` and `...ThoughABarrierHasEndedOneDoubt`.
 - **Left.** A rule that covers all: the fork's entry could name each member's run, which would prove the child younger than that run. It was not tried. A host that restarts between hearing of the fork and copying the child waits as after a reboot.
+  Of seeds 1 to 9,000 with `--destroy`, 3260, 5406 and 6531 stall that way. In 6963 a restarted host with an outdated membership does not use its note, since it does not know the voter that is absent.
+  `trust-disk` on that host ends such a wait, and loses nothing.
