@@ -36,3 +36,6 @@ a page by distance without its `next` link, a revert that landed a change which 
 
 One later seed blamed a right merge. Both sides had made a feature, one with a null where the other had a value, and the value stayed, as documented. The model had counted the null as a change.
 It still demands one exact result: `Checker.ANullForAnAbsentFieldGivesWayToTheirValue`.
+
+Seed 48,753 at `2facd02` blamed a commit for standing still, although each of its tries had been refused at once, with the documented 429 of a node with 128 KiB of memory.
+That wait is now counted from the last such refusal.

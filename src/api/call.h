@@ -56,7 +56,7 @@ struct Call : Services {
   // Both are empty without an Idempotency-Key.
   [[nodiscard]] Result<std::string> retry_key() const;
   [[nodiscard]] Result<std::string> retry_key_with_body() const;
-  [[nodiscard]] Instant deadline() const { return env.now() + kRequestTime; }
+  [[nodiscard]] Instant deadline() const { return env.now() + kRequestTime - session.spent; }
   // For the one command by which the request changes the catalogue. The note is for its repeats.
   [[nodiscard]] Errand errand(Instant until, Bytes note = {}) {
     if (keyed) keyed->note = std::move(note);

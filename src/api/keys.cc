@@ -58,6 +58,12 @@ Reply run_if_awaited(Call& call, const Route& route) {
   co_return co_await route.handler(call);
 }
 
+// As run_if_awaited(), in the time that the search for an earlier try has left.
+Reply run_as_first_try(Call& call, const Route& route, Instant began) {
+  call.session.spent = call.env.now() - began;
+  return run_if_awaited(call, route);
+}
+
 Reply run_without_key(Call& call, const Route& route) {
   if (!call.session.unkeyed)
     call.session.unkeyed.emplace(call.deadline() - (call.request.age ? call.request.age() : 0s),
@@ -91,14 +97,14 @@ Reply replay(Call& call, const Route& route, KeyedRequest record) {
 }
 
 Reply run_once_in_the_catalogue(Call& call, const Route& route) {
-  const Instant deadline = call.deadline() + kTimeToRecord;
+  const Instant began = call.env.now(), deadline = call.deadline() + kTimeToRecord;
   CO_TRY(co_await call.catalog.refresh(call.env.now() + kCatalogPatience));
-  if (call.catalog.format() < kKeyedRequestsFormat) co_return co_await run_if_awaited(call, route);
+  if (call.catalog.format() < kKeyedRequestsFormat) co_return co_await run_as_first_try(call, route, began);
   call.keyed = co_await new_record(call, is_about_a_pin(route));
   const auto find = [&] { return call.database.keys().find(*call.keyed, unless_overrun(call, deadline)); };
   std::optional<KeyedRequest> record = CO_TRY(harmless(co_await find()));
   if (!record) {
-    Result<HttpResponse> response = co_await run_if_awaited(call, route);
+    Result<HttpResponse> response = co_await run_as_first_try(call, route, began);
     if (const KeyedRequest* made = call.catalog.view().request_with(call.keyed->digest)) {
       record = *made;
     } else if (response || is_final(response.error())) {
@@ -131,12 +137,12 @@ Reply replay(Call& call, const Route& route, Keys::Settled settled) {
 }
 
 Reply run_once_in_a_workspace(Call& call, const Route& route) {
-  const Instant deadline = call.deadline() + kTimeToRecord;
+  const Instant began = call.env.now(), deadline = call.deadline() + kTimeToRecord;
   Keys& keys = call.database.keys();
   call.session.record = Keys::record_of(call.workspace, co_await digest_of(call));
   std::optional<Keys::Settled> first = CO_TRY(co_await keys.find(call.session, call.deadline()));
   if (!first) {
-    Result<HttpResponse> response = co_await run_if_awaited(call, route);
+    Result<HttpResponse> response = co_await run_as_first_try(call, route, began);
     if (response ? response->status < 400 : !is_final(response.error())) co_return std::move(response);
     const Error why = response ? Error{Errc::conflict, "nothing was written: some clashes had no answer"}
                                : as_recorded(response.error());

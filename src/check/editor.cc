@@ -27,8 +27,9 @@ bool only_starved_writes_clash(const Document& refusal, const Call& hold, Timest
 constexpr Duration kHoldLease = 5s;
 
 // Without faults, only another editor's hold keeps a commit waiting for nearly a lease.
-bool waited_without_cause(const Recorder& recorder, const std::string& workspace, const Call& commit) {
-  return commit.answered - commit.sent > kHoldLease - 500ms &&
+bool waited_without_cause(const Recorder& recorder, const std::string& workspace, const Reply& reply) {
+  const Call& commit = reply.call;
+  return commit.answered - std::max(commit.sent, reply.last_shed) > kHoldLease - 500ms &&
          std::ranges::none_of(recorder.holds, [&](const auto& hold) {
            return hold.first != workspace && hold.second > commit.sent;
          });
@@ -335,7 +336,7 @@ Task<> Editor::land() {
     const HttpRequest commit = with_retry_key(post(path("/commit")), random.next());
     const bool began_calm = recorder.options.calm;
     const Reply reply = co_await user_.commit(commit, open_.edit);
-    if (reply.status != 0 && began_calm && waited_without_cause(recorder, open_.edit.id, reply.call))
+    if (reply.status != 0 && began_calm && waited_without_cause(recorder, open_.edit.id, reply))
       user_.complain("hold", path("/commit") + " stood still, although no other editor had a hold");
     while (colleague.size() > 0) co_await recorder.gateway.sleep(1ms);
     if (open_.edit.steps.size() > steps_before_race) co_await note_base_before(steps_before_race);

@@ -140,6 +140,8 @@ Task<Reply> User::insist(HttpRequest request, std::vector<int> expected, Repeat 
       break;
     }
     reply.in_doubt |= response.is(Errc::outcome_unknown);
+    if (response.error().detail.find("as fast as its disk allows") != std::string::npos)
+      reply.last_shed = gateway.now();
     if (gateway.now() - reply.call.sent >
             (recorder_.options.calm ? kTimeout : patience) + recorder_.options.time_for_shards ||
         (reply.in_doubt && repeat != Repeat::always))

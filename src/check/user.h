@@ -58,6 +58,7 @@ struct Reply {
   bool in_doubt = false;  // Some try went unanswered, and may have taken effect or still do so.
   Call call;              // From the first try.
   Duration last_sent{};
+  Duration last_shed{};  // When a try was last refused because a disk could not keep up.
   Document document;
   HttpResponse response;
 

@@ -23,6 +23,7 @@ struct Session {
   std::optional<FeatureId> record;        // Of a keyed change to a workspace, to join its commit. See keys.h.
   std::optional<UnkeyedChange> unkeyed;
   std::function<bool()> has_projected;  // If set: PinScope::projected, for a request in a workspace.
+  Duration spent{};                     // Of the request's time, on looking for an earlier try.
 };
 
 // Which replicas may answer a search of the live map. A follower's snapshot may be a little older.

@@ -22,7 +22,7 @@ class Lander {
         workspaces_(workspaces),
         session_(session),
         id_(id),
-        deadline_(context.deadline()) {}
+        deadline_(context.deadline() - session.spent) {}
 
   Task<Result<Conflicts>> conflicts(uint32_t limit, std::string cursor);
   Task<Result<Outcome>> rebase(Rebase rebase);

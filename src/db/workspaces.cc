@@ -188,7 +188,7 @@ Task<Result<Workspace>> Workspaces::revise_record(Session& session, WorkspaceId 
     revised = draft.record.about;
     co_return Done{};
   };
-  const Instant deadline = context_.deadline();
+  const Instant deadline = context_.deadline() - session.spent;
   // If it seems that nothing is to be changed, no vote would notice that the record was out of date.
   const Draft latest =
       CO_TRY(co_await Draft::read({context_, deadline}, session, id, {ReadTime::Mode::fresh}));
@@ -198,7 +198,7 @@ Task<Result<Workspace>> Workspaces::revise_record(Session& session, WorkspaceId 
 }
 
 Task<Status> Workspaces::discard(Session& session, WorkspaceId id) {
-  const Instant deadline = context_.deadline();
+  const Instant deadline = context_.deadline() - session.spent;
   WorkspaceRecord record;
   const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
     if (refusal) CO_TRY(co_await check_unsettled(context_, session, deadline));
@@ -333,7 +333,7 @@ Task<Result<std::vector<Dependency>>> Workspaces::dependencies(Session& session,
 }
 
 Task<Status> Workspaces::drop_dependencies(Session& session, WorkspaceId id, std::optional<FeatureId> only) {
-  const Instant deadline = context_.deadline();
+  const Instant deadline = context_.deadline() - session.spent;
   const auto drop = [&](Draft& draft) -> Task<Status> {
     const std::map<RowKey, Query> reads = CO_TRY(co_await draft.reads(context_, deadline));
     std::vector<FetchRequest::Wanted> wanted;

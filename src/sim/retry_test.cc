@@ -102,5 +102,24 @@ TEST_P(OverlappingTries, OpenEditAndLandOneWorkspace) {
 
 INSTANTIATE_TEST_SUITE_P(Apart, OverlappingTries, testing::Values(0, 50, 150, 400, 1000, 2500));
 
+// The node is cut off while it looks for an earlier try, hears a few messages, and is then cut off again.
+TEST(SlowFirstTry, IsAnsweredWithinTenSeconds) {
+  for (int messages = 1; messages < 40; messages += 2) {
+    Stage stage({.nodes = 5});
+    const HttpRequest discard = check::with_retry_key({"DELETE", stage.open_workspace()}, 1);
+    stage.world.isolate(5);
+    const Duration began = stage.world.now();
+    Scope scope;
+    const auto reply = start(stage.cluster.clients(), scope, stage.cluster.send(4, discard, 1min));
+    stage.world.run_for(5s);
+    stage.world.heal();
+    stage.world.watch = [&, left = messages](HostId /*from*/, HostId to, BytesView /*message*/) mutable {
+      if (node_of(to) == 5 && --left == 0) stage.world.isolate(5);
+    };
+    ASSERT_TRUE(*stage.world.run(reply));
+    EXPECT_LT(stage.world.now() - began, 10s) << messages;
+  }
+}
+
 }  // namespace
 }  // namespace varde::sim
