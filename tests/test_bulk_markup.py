@@ -42,6 +42,23 @@ def test_gml_in_a_crs_with_heights_keeps_its_positions_and_links(read, tmp_path,
     assert one["properties"]["kind_href"] == "urn:a:road"
 
 
+@pytest.mark.parametrize("stated_by", ["LineString", "Envelope"])
+def test_gml_may_state_its_dimension_outside_the_list(read, tmp_path, stated_by):
+    corners = "<gml:lowerCorner>1 2 3</gml:lowerCorner><gml:upperCorner>7 8 9</gml:upperCorner>"
+    feature = f"<gml:boundedBy><gml:Envelope>{corners}</gml:Envelope></gml:boundedBy>"
+    feature += line("1 2 3 4 5 6 7 8 9")
+    [one] = read(gml(tmp_path, feature.replace(f"<gml:{stated_by}", f'<gml:{stated_by} srsDimension="3"')))
+    assert one["geometry"]["coordinates"] == [[1, 2, 3], [4, 5, 6], [7, 8, 9]]
+
+
+def test_nan_in_gpx_is_no_value(read, tmp_path):
+    points = "".join(f'<trkpt lat="5" lon="{n}"><ele>{z}</ele></trkpt>' for n, z in enumerate(("NaN", 3)))
+    path = tmp_path / "t.gpx"
+    path.write_text(f'<?xml version="1.0"?><gpx version="1.1"><trk><trkseg>{points}</trkseg></trk></gpx>')
+    assert read(path, "--layer=tracks")[0]["geometry"]["coordinates"] == [[[0, 5], [1, 5]]]
+    assert [one["properties"]["ele"] for one in read(path, "--layer=track_points")] == [None, 3]
+
+
 def track(folder, places, times, more=""):
     inside = "".join(f"<when>2020-01-01T10:0{n}:00Z</when>" for n in range(times))
     inside += "".join(f"<gx:coord>{place}</gx:coord>" for place in places)

@@ -7,3 +7,5 @@
 - **Test:** `tests/test_bulk_markup.py`.
 - **Cost:** GML with several geometries in a feature needs an `.xsd` file. A GML file with links is read as text if its `.xsd` file gives GDAL no fields for them.
 - **What failed:** A CRS with heights does not settle the dimension, since files with pairs name one too.
+  A tester broke the first version three ways. Telling GDAL of two dimensions overruled those that a list inherits, and CityGML's, so it is now told only of three.
+  A NaN refused a GPX file. And a placemark of 20,000 parts took 31 s, since each part searched them all.

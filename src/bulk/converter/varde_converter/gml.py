@@ -36,19 +36,23 @@ def _systems(names: set[str]) -> Iterator[osr.SpatialReference]:
             yield system
 
 
-def _dimension(survey: Survey) -> int:
-    """Of the lists that state none. In a CRS with heights they should have triples, but GDAL writes pairs."""
-    if not survey.remainders or all(system.GetAxesCount() < 3 for system in _systems(survey.crs_names)):
-        return 2
+def _has_unstated_heights(survey: Survey) -> bool:
+    """With heights a list should have triples, but GDAL reads and writes pairs, except in CityGML."""
+    if not survey.remainders or "CityModel" in survey.by_name:
+        return False
+    only_envelopes_say = "3" in survey.of_envelopes - survey.own - survey.inherited
+    if not only_envelopes_say and all(system.GetAxesCount() < 3 for system in _systems(survey.crs_names)):
+        return False
     are_pairs, are_triples = survey.remainders <= {0, 2, 4}, survey.remainders <= {0, 3}
-    if are_pairs == are_triples:
-        raise Refusal("the CRS has heights, which the positions may lack; give each posList an srsDimension")
-    return 2 if are_pairs else 3
+    if are_pairs == are_triples or (are_triples and survey.inherited - {"3"}):
+        raise Refusal("the positions may be pairs or triples; give each posList an srsDimension")
+    return are_triples
 
 
 def open_gml(path: str) -> gdal.Dataset:
     survey = survey_of(path)
-    gdal.SetConfigOption("GML_SRS_DIMENSION_IF_MISSING", str(_dimension(survey)))
+    # This also overrules the dimension that a list inherits.
+    gdal.SetConfigOption("GML_SRS_DIMENSION_IF_MISSING", "3" if _has_unstated_heights(survey) else None)
     gdal.SetConfigOption("GML_ATTRIBUTES_TO_OGR_FIELDS", "YES" if survey.has_links else None)
     # A code such as 0301 is no number, and only a schema can tell.
     gdal.SetConfigOption("GML_FIELDTYPES", "ALWAYS_STRING")

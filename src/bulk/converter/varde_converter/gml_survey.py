@@ -38,6 +38,10 @@ class Survey:
         self.has_links = False
         self.shape_ids: set[str] = set()  # As links name them.
         self.remainders: set[int] = set()  # The lengths of the lists that state no dimension, modulo 6.
+        # The dimensions that lists state, that they inherit from a geometry, and that envelopes state.
+        self.own: set[str] = set()
+        self.inherited: set[str] = set()
+        self.of_envelopes: set[str] = set()
         self._open: list[_Open] = []
         with open_file(path) as file:
             for event, element in iterparse(file, ("start", "end")):
@@ -64,12 +68,20 @@ class Survey:
         if tag in ("pos", "posList") and self._open[-1].is_in_shape:
             if "," in (text := element.text or ""):
                 raise Refusal(f"the positions {excerpt(text.strip())} have commas; write them like 10.5 59.9")
-            if tag == "posList" and not any(one.element.get("srsDimension") for one in self._open):
-                self.remainders.add(len(text.split()) % 6)
+            if tag == "posList":
+                self._take_list(element, text)
+        elif tag == "Envelope" and (dimension := element.get("srsDimension")):
+            self.of_envelopes.add(dimension)
         ended = self._open.pop()
         ended.contents.most_shapes = max(ended.contents.most_shapes, ended.shapes)
         if self._open:
             self._open[-1].element.remove(element)
+
+    def _take_list(self, element: Element, text: str) -> None:
+        if stated := [dimension for one in self._open if (dimension := one.element.get("srsDimension"))]:
+            (self.own if element.get("srsDimension") else self.inherited).add(stated[-1])
+        else:
+            self.remainders.add(len(text.split()) % 6)
 
 
 survey_of = cache(Survey)

@@ -2,7 +2,6 @@
 that makes them text."""
 
 import re
-from itertools import chain
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
@@ -16,6 +15,8 @@ from .opened import Opened, open_dataset
 _MARK = "\ue000"
 _LIKE_A_NUMBER = re.compile(r"\s*[-+.\d][-+.\deEdD]*\s*")
 _NUMBER = re.compile(r"\s*[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?\s*", re.ASCII)
+_POINTS = {"waypoints": "wpt", "routes": "rtept", "route_points": "rtept"}
+_POINTS |= {"tracks": "trkpt", "track_points": "trkpt"}
 _MEASURES = {"ele", "course", "speed", "magvar", "geoidheight", "hdop", "vdop", "pdop", "ageofdgpsdata"}
 _PLAIN_NUMBER = re.compile(r"\s*-?((0|[1-9]\d{0,8})|(0|[1-9]\d*)\.\d+)\s*", re.ASCII)
 
@@ -32,13 +33,16 @@ def _unmark(_: ogr.Feature, properties: Json) -> None:
             properties[name] = value.removeprefix(_MARK)
 
 
-def _check_numbers(root: Element) -> None:
+def _has_value(text: str | None) -> bool:
+    return (text or "").strip().lower() not in ("", "nan")
+
+
+def _check_numbers(root: Element, layer: str) -> None:
     """GDAL reads as much of a number as it can, so 59,9 is 59, and it leaves out a point that has none."""
-    for point in chain.from_iterable(map(root.iter, ("wpt", "rtept", "trkpt"))):
+    measures = _MEASURES if layer.endswith("points") else {"ele"}
+    for point in root.iter(_POINTS[layer]):
         texts = {name: point.get(name, "") for name in ("lat", "lon")}
-        texts |= {
-            one.tag: one.text for one in point if one.tag in _MEASURES and one.text and one.text.strip()
-        }
+        texts |= {one.tag: one.text or "" for one in point if one.tag in measures and _has_value(one.text)}
         for name, text in texts.items():
             if not _NUMBER.fullmatch(text):
                 raise Refusal(
@@ -48,8 +52,8 @@ def _check_numbers(root: Element) -> None:
 
 def _choose_heights(root: Element, layer: str) -> None:
     """GDAL would give 0 to a point without one."""
-    tag = {"tracks": "trkpt", "routes": "rtept"}.get(layer)
-    raised = [bool(one.findtext("ele", "").strip()) for one in root.iter(tag)] if tag else []
+    points = () if layer.endswith("points") else root.iter(_POINTS[layer])
+    raised = [_has_value(one.findtext("ele")) for one in points]
     gdal.SetConfigOption("GPX_ELE_AS_25D", "YES" if raised and all(raised) else "NO")
     if any(raised) and not all(raised):
         note(f"only some points have heights, so the lines get none; see the layer {layer[:-1]}_points")
@@ -58,7 +62,7 @@ def _choose_heights(root: Element, layer: str) -> None:
 def open_layer(path: str, name: str) -> Opened:
     with open_file(path) as file:
         root = markup.parse(file.read())
-    _check_numbers(root)
+    _check_numbers(root, name)
     _choose_heights(root, name)
     marked = [
         one for one in root.iterfind(".//extensions/*") if len(one) == 0 and _needs_mark(one.text or "")

@@ -115,11 +115,12 @@ def _fields(placemark: Element, types: dict[tuple[str, str], str]) -> Fields:
     if refusal := _mend_shapes(placemark) or _mend_tracks(placemark):
         placemark.clear()
         return refusal
+    of_points = set(placemark.iterfind(".//Point/coordinates"))
     for path in placemark.iterfind(".//coordinates"):
         positions = (path.text or "").split()
         if not all(map(_is_position, positions)):  # Then the spaces beside commas are within positions.
             positions = re.sub(r"\s*,\s*", ",", path.text or "").split()
-        is_point = path in placemark.iterfind(".//Point/coordinates")
+        is_point = path in of_points
         if is_point and len(set(positions)) > 1:
             return Refusal(f"its point has several positions, or decimal commas: {excerpt(path.text or '')}")
         if len(positions) == 1 and not is_point:
