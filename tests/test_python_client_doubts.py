@@ -49,7 +49,7 @@ def test_a_stalled_first_try_is_left_and_a_slow_second_awaited(relay, db, roads,
     monkeypatch.setattr("varde.transport._REPLY_SECONDS", 0.5)
     tx = varde.Client(relay.url, route=False).begin()
     tx.insert(roads, PLACE)
-    relay.stalls = [3600, 2.5]
+    relay.stalls = [3600, 2.5, *[3600] * 100]
     assert tx.commit().ids == [found.id for found in db.search(roads)]
     assert len(relay.sent) == 1
 
