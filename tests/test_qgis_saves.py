@@ -289,14 +289,14 @@ def test_a_split_tells_close_vertices_apart(live, roads, whole, shortened, piece
 def test_a_split_keeps_its_vertices_when_history_has_lost_them(make_cluster, tmp_path):
     live = Service(make_cluster(nodes=1).url)
     roads = live.collection()
-    [road] = live.add(roads, line(A[0], B[0], C[0], unseen="kept"))
+    [road] = live.add(roads, line(A[0], B[0], C[0], unseen="kept", width=3))
     layer = qgis_layer(live, roads)
     layer.call("PATCH", f"/items/{road}", 204, json={"geometry": line(A[0], CUT)["geometry"]})
-    patch(layer, road, lanes=2)
+    patch(layer, road, lanes=2, width=2.5)
     outlast_window(live)
-    piece = live.item(roads, draw(layer, line(*rounded([CUT, B[0], C[0]], 1e6), lanes=1)))
+    piece = live.item(roads, draw(layer, line(*rounded([CUT, B[0], C[0]], 1e6), lanes=1, width=3.0)))
     assert piece["geometry"]["coordinates"] == [CUT, B[0], C[0]]
-    assert piece["properties"] == {"unseen": "kept", "lanes": 1}
+    assert repr(piece["properties"]) == repr({"unseen": "kept", "width": 3, "lanes": 1})
     varde("backup", "--url", live.url, tmp_path / "backup")
     varde("backup", "verify", tmp_path / "backup")
 

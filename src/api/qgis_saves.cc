@@ -133,11 +133,11 @@ Bytes QgisSave::name_of_shape_before(Feature result) const {
 }
 
 Task<Status> QgisSave::keep_former_shape(Feature result) {
-  const Bytes former = shape_of(Feature(old_));
   const GridBox box = Feature(old_).box();
   const bool may_be_split = Feature(old_).has_geometry() && first_key(box) != last_key(box);
-  if (!may_be_split || former.size() > kMostKeptShapeBytes || former == shape_of(result)) co_return Done{};
-  co_return co_await call_.database.keys().keep_shape(name_of_shape_before(result), id_.home, former,
+  if (!may_be_split || old_.size() > kMostKeptShapeBytes || shape_of(Feature(old_)) == shape_of(result))
+    co_return Done{};
+  co_return co_await call_.database.keys().keep_shape(name_of_shape_before(result), id_.home, old_,
                                                       deadline_);
 }
 
@@ -336,7 +336,7 @@ Task<Result<Bytes>> QgisSave::rows_around(Feature sent, std::optional<Timestamp>
   co_return std::move(CO_TRY(std::move(page)).rows);
 }
 
-// The shapes that this layer has replaced with the present rows', under the present values.
+// The shapes that this layer has replaced with the present rows', and the values that they had then.
 Task<Result<Bytes>> QgisSave::kept_rows_before(BytesView present) {
   std::multimap<Timestamp, Feature, std::greater<>> changed;
   for_each_row(present, [&](Feature feature, Timestamp version) {
@@ -346,7 +346,7 @@ Task<Result<Bytes>> QgisSave::kept_rows_before(BytesView present) {
   for (const auto& [version, feature] : changed | std::views::take(kMostKeptShapes)) {
     const std::optional<Bytes> shape = CO_TRY(co_await call_.database.keys().kept_shape(
         name_of_shape_before(feature), feature.id().home, deadline_));
-    if (shape) append_row(rows, Feature(CO_TRY(with_geometry(feature, Feature(*shape).geometry()))), version);
+    if (shape) append_row(rows, Feature(*shape), version);
   }
   co_return rows;
 }
