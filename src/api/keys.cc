@@ -96,6 +96,30 @@ Reply replay(Call& call, const Route& route, KeyedRequest record) {
   co_return record.note.empty() ? no_content() : respond(route.status, kJson, std::move(record.note));
 }
 
+Reply replay(Call& call, const Route& route, Keys::Settled settled) {
+  if (const Error* refusal = std::get_if<Error>(&settled)) {
+    if (route.handler != rebase_workspace || refusal->code != Errc::conflict) co_return *refusal;
+    // A new listing takes the pin of the editor's last one.
+    if (call.session.gone && call.session.gone()) co_return *refusal;
+    const Result<Conflicts> now =
+        co_await call.database.conflicts(call.session, call.workspace, kConflictsInRefusal, "");
+    if (!now) co_return *refusal;
+    co_return co_await refuse(call, *now, refusal->detail);
+  }
+  const Workspace& workspace = std::get<Workspace>(settled);
+  if (route.status == 204) co_return no_content();
+  if (route.handler == rebase_workspace) co_return respond(200, JsonText::object({{"base", workspace.base}}));
+  const auto describe = [&] { return respond_with_new(call, workspace); };
+  co_return respond(200, kJson, CO_TRY(co_await look_up(call, describe)).body);
+}
+
+// This try may have used up its own time before it learnt of the other.
+template <class Record>
+Reply replay_in_time(Call& call, const Route& route, Record record, Instant began) {
+  call.session.spent = std::clamp<Duration>(call.env.now() - began - kTimeToRecord, 0s, kRequestTime - 250ms);
+  return replay(call, route, std::move(record));
+}
+
 Reply run_once_in_the_catalogue(Call& call, const Route& route) {
   const Instant began = call.env.now(), deadline = call.deadline() + kTimeToRecord;
   CO_TRY(co_await call.catalog.refresh(call.env.now() + kCatalogPatience));
@@ -116,24 +140,7 @@ Reply run_once_in_the_catalogue(Call& call, const Route& route) {
     }
     if (!record || record->attempt == call.keyed->attempt) co_return std::move(response);
   }
-  co_return co_await replay(call, route, *std::move(record));
-}
-
-Reply replay(Call& call, const Route& route, Keys::Settled settled) {
-  if (const Error* refusal = std::get_if<Error>(&settled)) {
-    if (route.handler != rebase_workspace || refusal->code != Errc::conflict) co_return *refusal;
-    // A new listing takes the pin of the editor's last one.
-    if (call.session.gone && call.session.gone()) co_return *refusal;
-    const Result<Conflicts> now =
-        co_await call.database.conflicts(call.session, call.workspace, kConflictsInRefusal, "");
-    if (!now) co_return *refusal;
-    co_return co_await refuse(call, *now, refusal->detail);
-  }
-  const Workspace& workspace = std::get<Workspace>(settled);
-  if (route.status == 204) co_return no_content();
-  if (route.handler == rebase_workspace) co_return respond(200, JsonText::object({{"base", workspace.base}}));
-  const auto describe = [&] { return respond_with_new(call, workspace); };
-  co_return respond(200, kJson, CO_TRY(co_await look_up(call, describe)).body);
+  co_return co_await replay_in_time(call, route, *std::move(record), began);
 }
 
 Reply run_once_in_a_workspace(Call& call, const Route& route) {
@@ -149,7 +156,7 @@ Reply run_once_in_a_workspace(Call& call, const Route& route) {
     first = CO_TRY(co_await keys.refuse(call.session, why, unless_overrun(call, deadline)));
     if (!first) co_return std::move(response);
   }
-  co_return co_await replay(call, route, *std::move(first));
+  co_return co_await replay_in_time(call, route, *std::move(first), began);
 }
 
 Reply open_once(Call& call, const Route& route) {
