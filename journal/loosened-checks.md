@@ -39,3 +39,6 @@ It still demands one exact result: `Checker.ANullForAnAbsentFieldGivesWayToTheir
 
 Seed 48,753 at `2facd02` blamed a commit for standing still, although each of its tries had been refused at once, with the documented 429 of a node with 128 KiB of memory.
 That wait is now counted from the last such refusal.
+
+Two tests failed on a machine with a load of 90. The tests' `add`, which sets up features, now repeats the one 429 that says that the disk cannot keep up. And `pause` waits until the node
+has stopped: it had read a request that was meant to lie in its socket.

@@ -11,7 +11,7 @@ import subprocess
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -46,6 +46,14 @@ def wait_until(condition: Callable[[], T], timeout: float = 30) -> T:
         assert time.monotonic() < deadline, f"still not true after {timeout} s"
         time.sleep(0.05)
     return value
+
+
+def thread_states(pid: int) -> list[str]:
+    states = []
+    for stat in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            states.append(stat.read_text().rpartition(")")[2].split()[0])
+    return states
 
 
 def free_ports(count: int) -> int:
@@ -132,7 +140,9 @@ class Node:
         varde("cluster", "start", "--dir", self.cluster.dir, "--node", self.id)
 
     def pause(self) -> None:
+        """Returns once every thread has stopped, which on a busy machine is well after the signal."""
         os.kill(self.pid, signal.SIGSTOP)
+        wait_until(lambda: all(state in "TtZ" for state in thread_states(self.pid)))
 
     def resume(self) -> None:
         os.kill(self.pid, signal.SIGCONT)

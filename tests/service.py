@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import requests
+from cluster import wait_until
 
 Json = Any
 
@@ -103,9 +104,21 @@ class Service:
     def commit(self, *writes: Json, reads: Iterable[str] = (), status: int = 200, **options: Any) -> Json:
         return self.post("/transactions", {"reads": list(reads), "writes": list(writes)}, status, **options)
 
+    def commit_when_admitted(self, *writes: Json) -> Json:
+        """Just after large writes, a node with a slow disk refuses more. No other refusal is repeated."""
+
+        def admitted() -> Json:
+            reply = self.call("POST", "/transactions", None, json={"reads": [], "writes": list(writes)})
+            if reply.status_code == 429 and "as fast as its disk allows" in reply.text:
+                return None
+            assert reply.status_code == 200, f"{reply.status_code} {reply.text[:2000]}"
+            return reply.json()
+
+        return wait_until(admitted)
+
     def add(self, collection: str, *features: Json) -> Json:
         """Their ids."""
-        return self.commit(*(insert(collection, new) for new in features))["ids"]
+        return self.commit_when_admitted(*(insert(collection, new) for new in features))["ids"]
 
     def workspace(self, **options: Json) -> "Service":
         opened = self.post("/workspaces", {"name": "edit", **options}, 201)

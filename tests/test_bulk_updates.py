@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import VARDE, varde, wait_until
-from service import insert, point, update
+from service import point, update
 
 PADDING = "x" * 4000  # So that a few thousand features fill one of the chunks in which a file is read.
 
@@ -130,21 +130,10 @@ def test_one_bad_record_undoes_an_atomic_import(live, roads, load, last):
     assert live.features(roads) == [] and open_workspaces(live) == before
 
 
-def commit_when_admitted(live, write):
-    """During and just after a large import a node may answer 429, which says that it has done nothing."""
-
-    def is_admitted():
-        reply = live.call("POST", "/transactions", None, json={"writes": [write]})
-        assert reply.status_code in (200, 429), reply.text
-        return reply.ok
-
-    wait_until(is_admitted)
-
-
 @pytest.mark.parametrize("trouble", ["interrupt", "clash"])
 def test_an_atomic_import_that_cannot_finish_names_its_workspace(cluster, live, trouble):
     parcels = live.collection(ids="client")
-    commit_when_admitted(live, insert(parcels, *numbered([0], v=0)))
+    live.add(parcels, *numbered([0], v=0))
     before = open_workspaces(live)
     command = [VARDE, "import", "--url", cluster.url, "--collection", parcels, "-", "--atomic", "--upsert"]
     command = ["env", "--default-signal=INT", *command]  # A shell's background jobs inherit it ignored.
@@ -157,7 +146,7 @@ def test_an_atomic_import_that_cannot_finish_names_its_workspace(cluster, live, 
             running.send_signal(signal.SIGINT)
             running.wait()
         else:
-            commit_when_admitted(live, update(parcels, 0, v=2))
+            live.commit_when_admitted(update(parcels, 0, v=2))
         said = running.communicate()[1]
     assert running.returncode != 0 and len(values(live, parcels)) == 1
     assert f"varde workspace {'discard' if trouble == 'interrupt' else 'commit'} {id}" in said
