@@ -97,3 +97,18 @@ def test_every_change_has_a_retry_key_that_only_its_repeat_shares(own_map, proxy
     assert [name for name, _ in sent] == ["commit", "rebase", "rebase", "commit"]
     first, rebase, repeat, last = (key for _, key in sent)
     assert rebase == repeat and len({None, first, rebase, last}) == 4
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_open_after_a_lost_reply_leads_to_one_open_workspace(own_map, proxy, page, has_ended):
+    page.visit(proxy.url)
+    proxy.fault = Fault("POST", "^/workspaces$", "garble")
+    page.find("#open input").send_keys("town")
+    page.click("#open button", then="You are still")
+    proxy.fault = None
+    (first,) = own_map.get("/workspaces")["workspaces"]
+    if has_ended:
+        own_map.call("POST", f"/workspaces/{first['id']}/commit", None)
+    page.click("#open button", then="private")
+    (listed,) = own_map.get("/workspaces")["workspaces"]
+    assert page.value("#workspace") == listed["id"] and (listed["id"] != first["id"]) == has_ended

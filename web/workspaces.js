@@ -107,22 +107,34 @@ export class Workspaces {
     this.onDescribe();
   }
 
-  // Makes a workspace by a POST, and enters it. False if the user would rather stay with their unsaved work.
+  // Makes a workspace by a POST, and enters it. False if the page is not in it, as when the user would rather
+  // stay with their unsaved work.
   async make(path, body) {
     if (!this.#askToLeave()) return false;
-    if (!this.#retryKeys.has(path)) this.#retryKeys.set(path, newRetryKey());
-    const headers = { "Idempotency-Key": this.#retryKeys.get(path) };
-    const { json } = await this.editor.waitFor(request("POST", path, { body, headers })).catch((error) => {
+    const made = await this.editor.waitFor(this.#post(path, body)).catch((error) => {
       if (!isPassing(error)) this.#retryKeys.delete(path);
       const place = this.#id ? "in the same workspace" : "on the live map";
       error.message = `You are still ${place}: ${error.message}`;
       throw error;
     });
     this.#retryKeys.delete(path);
-    this.#known.set(json.id, json);
-    if (!this.enter(json.id)) return false;
+    this.#known.set(made.id, made);
+    if (!this.enter(made.id)) return false;
     await this.layers.load();
-    return true;
+    return this.#id === made.id;
+  }
+
+  // A repeat gets the workspace that the first try made, even if that has ended since.
+  async #post(path, body) {
+    const send = async () =>
+      (await request("POST", path, { body, headers: { "Idempotency-Key": this.#retryKeys.get(path) } })).json;
+    if (this.#retryKeys.has(path)) {
+      const made = await send();
+      const { workspaces } = await get("/workspaces", { isUrgent: true });
+      if (workspaces.some((one) => one.id === made.id)) return made;
+    }
+    this.#retryKeys.set(path, newRetryKey());
+    return send();
   }
 
   async #open(form) {
