@@ -195,45 +195,6 @@ def test_a_mapinfo_table_whose_id_file_has_lost_shapes_is_refused(read, refused,
     assert "counts 39 shapes" in refused(path)
 
 
-@pytest.mark.parametrize("geometry", [{"type": "Point", "coordinates": [10.1, 60.1]}, None])
-def test_a_second_import_of_a_file_adds_nothing(cluster, tmp_path, geometry):
-    def well(name):
-        return write_lines(
-            tmp_path / name, [{"type": "Feature", "geometry": geometry, "properties": {"v": name}}]
-        )
-
-    for name in ("a.geojsonl", "b.geojsonl"):
-        load(cluster, tmp_path.name, well(name))
-    for options in ([], ["--atomic"]):
-        done = load(cluster, tmp_path.name, well("a.geojsonl"), *options, check=False)
-        assert done.returncode == 1 and "already has a feature exactly like" in done.stderr
-    assert len(exported(cluster, tmp_path.name)) == 2
-    load(cluster, tmp_path.name, well("a.geojsonl"), "--allow-duplicates")
-    assert len(exported(cluster, tmp_path.name)) == 3
-
-
-def grid(count, shift):
-    return [point(n % 120 + shift, n // 120 / 10, properties={"n": n}) for n in range(count)]
-
-
-def past_the_first_chunk(last):
-    return [point(n, 0, properties={"text": "x" * (1 << 20)}) for n in range(17)] + [last]
-
-
-def test_one_feature_that_is_stored_already_is_found_anywhere_in_a_file(cluster, refused, tmp_path):
-    odd = [point(180, 1), point(0, 0, geometry=None)]
-    stored = grid(25_000, 0) + odd
-    load(cluster, tmp_path.name, write_lines(tmp_path / "old.geojsonl", stored))
-    new = grid(700, 0.5) + [point(-180, -5), point(1, 60)]
-    for features in [[*new, point(500, 500), one] for one in (stored[12_345], *odd)] + [
-        past_the_first_chunk(stored[7])
-    ]:
-        said = refused(write_lines(tmp_path / "new.geojsonl", features))
-        assert f"exactly like line {len(features)}," in said
-    load(cluster, tmp_path.name, write_lines(tmp_path / "new.geojsonl", new))
-    assert len(exported(cluster, tmp_path.name)) == len(stored + new)
-
-
 def test_text_like_an_escape_of_excel_is_exported_as_it_is(cluster, read, tmp_path):
     properties = {"a_x0041_": "tile_x1024_x2048_ _x005F_"}
     load(cluster, "escapes", write_lines(tmp_path / "t.geojsonl", [point(10, 60, properties=properties)]))

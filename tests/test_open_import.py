@@ -3,9 +3,12 @@
 import json
 
 import pytest
+import test_bulk_repeats
 from test_bulk import exported, load, point, write_lines
-from test_bulk_dialects import past_the_first_chunk
+from test_bulk_repeats import past_the_first_chunk
 from test_open_qgis import known
+
+crowded = test_bulk_repeats.crowded
 
 
 @known("a pipe cannot be read twice")
@@ -27,3 +30,11 @@ def test_two_imports_that_overlap_in_time_add_a_feature_once(cluster, live, road
     edit.call("POST", "/commit", None)
     if len(live.ids(roads)) > 1:
         pytest.fail("it is there twice")
+
+
+@known("no index leads from a feature's content to it, and one that has lost its geometry may lie anywhere")
+def test_a_record_without_geometry_takes_no_scan_of_the_collection(crowded):
+    searches = []
+    assert crowded(searches.append, [point(0, 0, geometry=None)]).returncode == 0
+    if any("filter=" in target and "bbox=" not in target for target in searches):
+        pytest.fail("it filtered every feature")

@@ -1,18 +1,25 @@
 #include "bulk/repeats.h"
 
+#include <boost/asio/experimental/awaitable_operators.hpp>
 #include <ranges>
 
 #include "api/url.h"
 #include "base/hash.h"
+#include "bulk/progress.h"
 
 namespace varde {
 namespace {
 
-// A search at each of so few places costs less than one full page.
-constexpr size_t kFewPlaces = 32;
+constexpr size_t kPageRows = 10'000;
+constexpr size_t kRowsPerSearch = 32;  // So many cost about as much as one more search.
+constexpr size_t kSearchesAtOnce = 32;
+constexpr Duration kLongestSilence = 5s;
+
+// Not `geometry IS NULL`, which tests a property of that name if there is one.
+constexpr std::string_view kPlaceless = "(S_INTERSECTS(geometry, BBOX(0, 0, 0, 0))) IS NULL";
 
 std::string within(const Box& box) {
-  return "limit=10000&bbox=" +
+  return "bbox=" +
          api::percent_encode(fmt::format("{},{},{},{}", box.min_x, box.min_y, box.max_x, box.max_y));
 }
 
@@ -20,6 +27,7 @@ std::string within(const Box& box) {
 
 RepeatFinder::RepeatFinder(Client& client, const std::string& workspace, const std::string& collection)
     : client_(client),
+      in_workspace_(!workspace.empty()),
       target_(fmt::format("{}/collections/{}/items?track=false&",
                           workspace.empty() ? "" : "/workspaces/" + workspace,
                           api::percent_encode(collection))) {}
@@ -46,49 +54,84 @@ Async<Result<RepeatFinder::Found>> RepeatFinder::find() {
   std::vector<Place> places = std::exchange(places_, {});
   std::ranges::sort(places);
   places.erase(std::ranges::unique(places).begin(), places.end());
-  const Found found = CO_TRY(co_await find_at(places));
-  if (found || !std::exchange(has_placeless_, false)) co_return found;
-  co_return CO_TRY(co_await search("limit=10000&filter=geometry%20IS%20NULL", true)).found;
+  places_left_ = places.size();
+  if (!places.empty()) later_.emplace_back(places);
+  while (!later_.empty() && !is_settled()) {
+    due_ = std::exchange(later_, {});
+    co_await look_side_by_side(std::min(due_.size(), kSearchesAtOnce));
+  }
+  // A feature that has lost its geometry stays where it was made, so this must look everywhere.
+  if (!is_settled() && std::exchange(has_placeless_, false))
+    co_await search("filter=" + api::percent_encode(kPlaceless), kPageRows, true);
+  co_return outcome_;
 }
 
-// Halves the places until one page has all that lies among them. So the cost follows the smaller of the
-// input and the collection.
-Async<Result<RepeatFinder::Found>> RepeatFinder::find_at(std::span<Place> places) {
-  if (places.size() <= kFewPlaces) {
-    for (const auto& [x, y] : places) {
-      if (const Found found = CO_TRY(co_await search(within({x, y, x, y}), true)).found) co_return found;
-    }
-    co_return std::nullopt;
+Async<> RepeatFinder::look_side_by_side(size_t at_once) {
+  using boost::asio::experimental::awaitable_operators::operator&&;
+  if (at_once > 1)
+    co_return co_await (look_side_by_side(at_once / 2) && look_side_by_side((at_once + 1) / 2));
+  while (!due_.empty() && !is_settled()) {
+    const std::span<Place> places = due_.back();
+    due_.pop_back();
+    co_await look_among(places);
   }
+}
+
+// Halves the places until one page has all that lies among them, or until a search at each is cheaper. So the
+// cost follows the smaller of the input and the collection.
+Async<> RepeatFinder::look_among(std::span<Place> places) {
   const auto [west, east] = std::ranges::minmax(places | std::views::keys);
   const auto [south, north] = std::ranges::minmax(places | std::views::values);
-  const Seen seen = CO_TRY(co_await search(within({west, south, east, north}), false));
-  if (seen.found || seen.is_whole) co_return seen.found;
-  const bool is_wide = east - west > north - south;
-  const size_t half = places.size() / 2;
-  std::ranges::nth_element(places, places.begin() + static_cast<ptrdiff_t>(half), {},
-                           is_wide ? &Place::first : &Place::second);
-  if (const Found found = CO_TRY(co_await find_at(places.first(half)))) co_return found;
-  co_return co_await find_at(places.subspan(half));
+  const bool is_one = places.size() == 1;
+  const size_t rows = is_one ? kPageRows : std::min(kPageRows, kRowsPerSearch * places.size());
+  const bool saw_all = co_await search(within({west, south, east, north}), rows, is_one);
+  if (saw_all || is_one) {
+    places_left_ -= places.size();
+  } else if (rows < kPageRows) {
+    for (Place& place : places) later_.emplace_back(&place, 1);
+  } else {
+    const size_t half = places.size() / 2;
+    std::ranges::nth_element(places, places.begin() + static_cast<ptrdiff_t>(half), {},
+                             east - west > north - south ? &Place::first : &Place::second);
+    later_.insert(later_.end(), {places.first(half), places.subspan(half)});
+  }
 }
 
-Async<Result<RepeatFinder::Seen>> RepeatFinder::search(std::string parameters, bool to_the_end) {
+Async<bool> RepeatFinder::search(std::string condition, size_t rows, bool to_the_end) {
+  const std::string parameters = fmt::format("limit={}&{}", rows, condition);
   std::string cursor;
   do {
     const Result<Bytes> body =
         co_await client_.fetch(request_for(cursor.empty() ? parameters : parameters + "&cursor=" + cursor));
     // A record with such a place is refused by itself, and a workspace may have no history there.
-    if (body.is(Errc::invalid) || body.is(Errc::unprocessable) || body.is(Errc::history_gone))
-      co_return Seen{};
-    if (!body) co_return body.error();
-    const binary::Page page = CO_TRY(binary::read_page(*body));
-    for (BytesView rows = page.rows; !rows.empty();) {
-      const auto equal = numbers_.find(hash64(with_id(take_row(rows).first, {}, {})));
-      if (equal != numbers_.end()) co_return Seen{equal->second};
-    }
-    cursor = page.header.next;
+    if (is_settled() || body.is(Errc::invalid) || body.is(Errc::unprocessable) ||
+        (body.is(Errc::history_gone) && in_workspace_))
+      co_return false;
+    const Result<binary::Page> page = body ? binary::read_page(*body) : body.error();
+    outcome_ = page ? Result<Found>(equal_in(page->rows)) : page.error();
+    if (is_settled()) co_return false;
+    tell_what_is_left();
+    cursor = page->header.next;
   } while (to_the_end && !cursor.empty());
-  co_return Seen{.is_whole = cursor.empty()};
+  const bool saw_all = cursor.empty();
+  co_return saw_all;
+}
+
+RepeatFinder::Found RepeatFinder::equal_in(BytesView rows) const {
+  while (!rows.empty()) {
+    const auto equal = numbers_.find(hash64(with_id(take_row(rows).first, {}, {})));
+    if (equal != numbers_.end()) return equal->second;
+  }
+  return std::nullopt;
+}
+
+void RepeatFinder::tell_what_is_left() {
+  const Instant now = std::chrono::steady_clock::now();
+  if (now - told_ < kLongestSilence) return;
+  told_ = now;
+  print_note(fmt::format("checking that the features are new, which --allow-duplicates skips: {}",
+                         places_left_ > 0 ? fmt::format("{} places are left", places_left_)
+                                          : "those without geometry take a scan of the collection"));
 }
 
 HttpRequest RepeatFinder::request_for(const std::string& parameters) const {

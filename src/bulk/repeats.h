@@ -21,20 +21,28 @@ class RepeatFinder {
 
  private:
   using Place = std::pair<double, double>;
-  struct Seen {
-    Found found;
-    bool is_whole = false;  // Whether it was all that the search has.
-  };
 
+  [[nodiscard]] bool is_settled() const { return !outcome_ || outcome_->has_value(); }
+  Async<> look_side_by_side(size_t at_once);  // Among all that is due.
+  Async<> look_among(std::span<Place> places);
+  // Whether it saw all that the search has, and no equal feature. It sets the outcome, unless that is
+  // settled.
+  Async<bool> search(std::string condition, size_t rows, bool to_the_end);
   [[nodiscard]] HttpRequest request_for(const std::string& parameters) const;
-  Async<Result<Seen>> search(std::string parameters, bool to_the_end);
-  Async<Result<Found>> find_at(std::span<Place> places);
+  [[nodiscard]] Found equal_in(BytesView rows) const;
+  void tell_what_is_left();
 
   Client& client_;
+  bool in_workspace_;
   std::string target_;
   boost::unordered_flat_map<uint64_t, uint64_t> numbers_;  // By the record's hash.
   std::vector<Place> places_;                              // A vertex of each record.
   bool has_placeless_ = false;
+
+  Result<Found> outcome_ = Found();            // The first equal feature or error is final.
+  std::vector<std::span<Place>> due_, later_;  // The searches of this round and of the next.
+  size_t places_left_ = 0;
+  Instant told_ = std::chrono::steady_clock::now();
 };
 
 }  // namespace varde

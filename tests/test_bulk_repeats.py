@@ -1,0 +1,131 @@
+"""Import looks for a file's features in the collection before it stores any."""
+
+import threading
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+import requests
+import test_bulk_values
+from cluster import varde
+from test_bulk import exported, load, point, write_lines
+
+refused = test_bulk_values.refused
+
+
+@pytest.mark.parametrize("geometry", [{"type": "Point", "coordinates": [10.1, 60.1]}, None])
+def test_a_second_import_of_a_file_adds_nothing(cluster, tmp_path, geometry):
+    def well(name):
+        return write_lines(
+            tmp_path / name, [{"type": "Feature", "geometry": geometry, "properties": {"v": name}}]
+        )
+
+    for name in ("a.geojsonl", "b.geojsonl"):
+        load(cluster, tmp_path.name, well(name))
+    for options in ([], ["--atomic"]):
+        done = load(cluster, tmp_path.name, well("a.geojsonl"), *options, check=False)
+        assert done.returncode == 1 and "already has a feature exactly like" in done.stderr
+    assert len(exported(cluster, tmp_path.name)) == 2
+    load(cluster, tmp_path.name, well("a.geojsonl"), "--allow-duplicates")
+    assert len(exported(cluster, tmp_path.name)) == 3
+
+
+def grid(count, shift):
+    return [point(n % 120 + shift, n // 120 / 10, properties={"n": n}) for n in range(count)]
+
+
+def past_the_first_chunk(last):
+    return [point(n, 0, properties={"text": "x" * (1 << 20)}) for n in range(17)] + [last]
+
+
+def test_one_feature_that_is_stored_already_is_found_anywhere_in_a_file(cluster, refused, tmp_path):
+    odd = [point(180, 1), point(0, 0, geometry=None)]
+    stored = grid(25_000, 0) + odd
+    load(cluster, tmp_path.name, write_lines(tmp_path / "old.geojsonl", stored))
+    new = grid(700, 0.5) + [point(-180, -5), point(1, 60)]
+    for features in [[*new, point(500, 500), one] for one in (stored[12_345], *odd)] + [
+        past_the_first_chunk(stored[7])
+    ]:
+        said = refused(write_lines(tmp_path / "new.geojsonl", features))
+        assert f"exactly like line {len(features)}," in said
+    load(cluster, tmp_path.name, write_lines(tmp_path / "new.geojsonl", new))
+    assert len(exported(cluster, tmp_path.name)) == len(stored + new)
+
+
+@pytest.mark.parametrize("geometry", [None, {"type": "LineString", "coordinates": []}])
+@pytest.mark.parametrize("crs", ["EPSG:4326", "EPSG:31467"])
+def test_a_property_named_geometry_hides_no_second_import(cluster, refused, tmp_path, geometry, crs):
+    one = point(0, 0, geometry=geometry, properties={"geometry": "unknown"})
+    path = write_lines(tmp_path / "t.geojsonl", [one])
+    load(cluster, tmp_path.name, path, "--crs", crs)
+    assert "exactly like line 1," in refused(path, "--crs", crs)
+
+
+@contextmanager
+def proxy(url, meddle):
+    """`meddle` hears the target of each search, and may give a status to answer with."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = self.rfile.read(int(self.headers.get("content-length", 0)))
+            status = meddle(self.path) if "/items?" in self.path else None
+            reply = requests.request(self.command, url + self.path, headers=self.headers, data=body)
+            content = b"" if status else reply.content.replace(url.encode(), own.encode())
+            self.send_response(status or reply.status_code)
+            headers = {key: reply.headers[key] for key in ("Varde-Session", "ETag") if key in reply.headers}
+            for name, value in {**headers, "Content-Length": len(content), "Connection": "close"}.items():
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(content)
+
+        do_POST = do_GET
+
+        def log_message(self, *_):
+            pass
+
+    class Server(ThreadingHTTPServer):
+        request_queue_size = 128
+
+    with Server(("127.0.0.1", 0), Handler) as server:
+        own = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield own
+        server.shutdown()
+
+
+@pytest.fixture(scope="module")
+def crowded(make_module_cluster, tmp_path_factory):
+    """Runs an import of 20 places and `more`, among far more features, through a proxy."""
+    url, folder = make_module_cluster(nodes=1).url, tmp_path_factory.mktemp("crowded")
+
+    def run(url, features):
+        path = write_lines(folder / "t.geojsonl", features)
+        return varde("import", "--url", url, "--collection", "crowded", path, check=False)
+
+    def run_through(meddle, more):
+        with proxy(url, meddle) as front:
+            return run(front, [point(6 * n + 0.5, n) for n in range(20)] + more)
+
+    assert run(url, grid(25_000, 0)).returncode == 0
+    return run_through
+
+
+def test_the_searches_for_a_small_import_go_side_by_side(crowded):
+    waiting, met = threading.Semaphore(), threading.Event()
+
+    def hold_one_until_another_comes(target):
+        if "%2C" not in target or len(set(target.split("bbox=")[1].split("%2C"))) > 2:
+            return None
+        if waiting.acquire(blocking=False):
+            return None if met.wait(10) else 403
+        return met.set()
+
+    done = crowded(hold_one_until_another_comes, [grid(25_000, 0)[-1]])
+    assert "exactly like line 21," in done.stderr and met.is_set()
+
+
+@pytest.mark.parametrize("word", ["bbox=60.5%2C10%2C60.5", "filter="])
+@pytest.mark.parametrize("status", [403, 410])
+def test_a_search_that_fails_is_not_taken_for_an_empty_one(crowded, word, status):
+    done = crowded(lambda target: status if word in target else None, [point(0, 0, geometry=None)])
+    assert done.returncode == 1 and str(status) in done.stderr and "imported" not in done.stderr
