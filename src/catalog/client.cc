@@ -70,9 +70,11 @@ Task<Result<WhatWaits::Reply>> CatalogClient::answer(WhatWaits /*request*/) {
 }
 
 Task<Status> CatalogClient::answer(Announce announce) {
+  const Instant deadline = env_.now() + kRelayTime;
   if (announce.backlog.edition > view().edition &&
-      !co_await accept_in_full({.backlog = announce.backlog}, env_.now() + kRelayTime))
+      !co_await accept_in_full({.backlog = announce.backlog}, deadline))
     co_return still_behind();
+  if (!co_await file_.await_revocations(deadline)) co_return Error{Errc::io, "this node has not saved it"};
   co_return Done{};
 }
 

@@ -82,6 +82,15 @@ void ViewFile::save_within(Duration delay) {
   wanted_.notify();
 }
 
+Task<bool> ViewFile::await_revocations(Instant deadline) {
+  const uint64_t edition = state_.view.edition;
+  while (durable_edition_ < edition && (durable_edition_ == 0 || would_revive_a_token())) {
+    save_within(0s);
+    if (!co_await written_.wait_until(deadline)) co_return false;
+  }
+  co_return true;
+}
+
 // A restart holds the saved descriptions beside their successors.
 bool ViewFile::lags_far() const {
   const std::set<SharedBytes::Identity, std::owner_less<>> saved(saved_.descriptions.begin(),
@@ -102,15 +111,32 @@ bool ViewFile::would_strand() const {
          });
 }
 
+bool ViewFile::would_revive_a_token() const {
+  return std::ranges::any_of(tokens_, [&](const auto& saved) {
+    const auto account = state_.view.accounts.find(saved.first);
+    return account == state_.view.accounts.end() || account->second.digest != saved.second;
+  });
+}
+
 Task<> ViewFile::keep() {
   for (;;) {
     while (!due_ || env_.now() < *due_) co_await wanted_.wait_until(due_.value_or(env_.now() + 1h));
     due_.reset();
     Duration rest = kLeastRest;
-    if (!co_await save(rest)) save_within(10s);
+    const uint64_t edition = state_.view.edition;
+    Tokens tokens;
+    for (const auto& [name, account] : state_.view.accounts) tokens.emplace(name, account.digest);
+    tokens_.insert(tokens.begin(), tokens.end());
+    if (co_await save(rest)) {
+      durable_edition_ = edition;
+      tokens_ = std::move(tokens);
+      written_.notify();
+    } else {
+      save_within(10s);
+    }
     for (const Instant rested = env_.now() + rest; env_.now() < rested;) {
       co_await sleep(env_, std::min(kLeastRest, rested - env_.now()));
-      if (due_ && (lags_far() || would_strand())) break;
+      if (due_ && (lags_far() || would_strand() || would_revive_a_token())) break;
     }
   }
 }
