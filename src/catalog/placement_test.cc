@@ -311,6 +311,19 @@ TEST_F(PlacementTest, AShardLeavesFullDisksAlthoughNoHostHasMore) {
   EXPECT_TRUE(host(shard.leader).fit);
 }
 
+TEST_F(PlacementTest, AFullSingleNodeGivesItsShardsToASecondAndNotToItsOwnThreads) {
+  cluster_.replicas = 1;
+  add_nodes(1, 1, 2);
+  add_shards(1, 1);
+  host(host_id(1, 0)).fit = false;
+  EXPECT_EQ(settle(), 0);
+  host(host_id(1, 1)).fit = false;
+  add_nodes(1, 1, 2);
+  settle();
+  ASSERT_EQ(cluster_.groups.front().replicas.size(), 1);
+  EXPECT_EQ(node_of(cluster_.groups.front().leader), 2);
+}
+
 TEST_F(PlacementTest, OneFullDiskOfThreeLeadsNothing) {
   add_nodes(3, 1);
   add_shards(9);
@@ -318,6 +331,15 @@ TEST_F(PlacementTest, OneFullDiskOfThreeLeadsNothing) {
   host(host_id(1, 0)).fit = false;
   settle();
   for (const Group& group : cluster_.groups) EXPECT_TRUE(host(group.leader).fit);
+}
+
+TEST_F(PlacementTest, OneFullDiskOfThreeLeadsNothingWhileAnotherNodeIsDown) {
+  add_nodes(3, 1);
+  add_shards(9);
+  host(host_id(1, 0)).fit = false;
+  host(host_id(2, 0)).up = false;
+  settle();
+  for (const Group& group : cluster_.groups) EXPECT_EQ(group.leader, host_id(3, 0));
 }
 
 TEST_F(PlacementTest, LargeShardsAreCopiedFewAtATimeAndNeverToAFullDisk) {
