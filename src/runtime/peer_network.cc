@@ -17,6 +17,7 @@ constexpr Duration kRedialPause = 25ms;
 // After a partition a new connection works at once, while an old one may back off for minutes.
 constexpr Duration kUnacknowledged = 4s;
 constexpr Duration kSilenceBeforeMoving = 1s;
+constexpr Duration kTimeToAnswerForItself = 2s;
 constexpr Duration kGreetingTime = 10s;
 constexpr Duration kDismissalPause = 250ms;
 
@@ -156,7 +157,8 @@ Task<> PeerNetwork::dismiss_the_predecessor() {
   }
 }
 
-bool PeerNetwork::note_address(NodeId node, const std::string& address) {
+bool PeerNetwork::note_process(NodeId node, const Process& process) {
+  const std::string& address = process.address;
   const std::string known = std::exchange(addresses_[node], address);
   const bool moved = !known.empty() && known != address;
   if (moved) {
@@ -167,18 +169,16 @@ bool PeerNetwork::note_address(NodeId node, const std::string& address) {
   // The caller may be an older process of that node, which is about to stop.
   if (const auto listed = listed_.find(node); listed != listed_.end() && listed->second != address)
     hearsay_[node] = listed->second;
-  return moved;
+  return std::exchange(processes_[node], process) != process || moved;
 }
 
 void PeerNetwork::greeted(const Hello& theirs) {
   if (theirs.refuses()) return obey(theirs);
   const NodeId node = node_of(theirs.from);
   // While the catalogue is down, nothing else tells the lanes that the node has no reason to call.
-  if (note_address(node, theirs.address)) {
+  if (const Process process{theirs.address, theirs.succession}; note_process(node, process)) {
     for (PeerNetwork* lane : context_.lanes) {
-      if (lane != this)
-        lane->loop_.post_from_any_thread(
-            [=, address = theirs.address] { lane->note_address(node, address); });
+      if (lane != this) lane->loop_.post_from_any_thread([=] { lane->note_process(node, process); });
     }
   }
   for (const auto& [other, address] : theirs.moved) {
@@ -203,8 +203,12 @@ Link& PeerNetwork::add_link(HostId to, bool express) {
 
 Link& PeerNetwork::dialled(Link*& slot, HostId to, bool express) {
   // The kernel of a hung process goes on acknowledging, so nothing else would end a link to it.
-  if (slot && slot->silence() > kSilenceBeforeMoving && slot->address != addresses_[node_of(to)])
-    slot->abandon();
+  if (slot && slot->silence() > kSilenceBeforeMoving) {
+    const auto known = processes_.find(node_of(to));
+    const bool is_replaced =
+        known != processes_.end() && slot->succession && *slot->succession != known->second.succession;
+    if (is_replaced || slot->address != addresses_[node_of(to)]) slot->abandon();
+  }
   if (slot && slot->usable()) return *slot;
   Link& link = add_link(to, express);
   link.address = addresses_[node_of(to)];
@@ -258,33 +262,40 @@ Task<> PeerNetwork::admit(Loop& loop, const PeerContext& context, Fd socket) {
       });
 }
 
-const Link* PeerNetwork::rival_of(const Hello& caller) const {
-  const auto peer = peers_.find(caller.from);
-  const Link* link = peer == peers_.end() ? nullptr : peer->second.main;
-  if (!link || !link->usable() || !link->succession || link->address == caller.address) return nullptr;
-  if (*link->succession != caller.succession) return *link->succession > caller.succession ? link : nullptr;
+bool PeerNetwork::outranks(const Process& process, const Hello& caller) const {
+  if (process.succession != caller.succession) return process.succession > caller.succession;
   const auto listed = listed_.find(node_of(caller.from));
-  const bool is_listed = listed != listed_.end() && listed->second == link->address;
-  return is_listed && link->silence() < kSilenceBeforeMoving ? link : nullptr;
+  return process.address != caller.address && listed != listed_.end() && listed->second == process.address;
 }
 
 void PeerNetwork::adopt(const Hello& hello, Connection connection) {
   const bool barred = bars(hello.from, connection.peer_certificate());
   if (!barred && hello.refuses()) return obey(hello);
-  if (!barred && !rival_of(hello)) return link_up(hello, std::move(connection));
+  const auto known = processes_.find(node_of(hello.from));
+  if (!barred && (known == processes_.end() || !outranks(known->second, hello)))
+    return link_up(hello, std::move(connection));
   if (tasks_.size() >= kMostTurnedAway) return;
   tasks_.spawn(barred ? turn_away(refusal_of(hello.from), std::move(connection))
                       : contest(hello, std::move(connection)));
 }
 
-// A rival of the same succession must speak after the caller has, or it may be the caller before a move.
-Task<> PeerNetwork::contest(Hello hello, Connection connection) {
-  const Link* rival = rival_of(hello);
-  if (rival && rival->succession == hello.succession) {
-    co_await sleep(env_, 2 * kSilenceBeforeMoving);
-    rival = rival_of(hello);
+// Who answers there now. An older link shows nothing: it may be idle, or its process may since have moved.
+Task<std::optional<PeerNetwork::Process>> PeerNetwork::find_process(HostId host, std::string address) {
+  Link* link = &add_link(host, /*express=*/false);
+  link->address = address;
+  link->dial(connect(address, resolver_));
+  for (const Instant deadline = Loop::now() + kTimeToAnswerForItself; Loop::now() < deadline;) {
+    co_await sleep(env_, kRedialPause);
+    if (!links_.contains(link) || link->peer() != host || !link->usable()) break;
+    if (link->succession) co_return Process{link->address, *link->succession};
   }
-  if (!rival) co_return link_up(hello, std::move(connection));
+  co_return std::nullopt;
+}
+
+Task<> PeerNetwork::contest(Hello hello, Connection connection) {
+  const std::optional<Process> rival =
+      co_await find_process(hello.from, processes_.at(node_of(hello.from)).address);
+  if (!rival || !outranks(*rival, hello)) co_return link_up(hello, std::move(connection));
   co_await turn_away(refusal_of(hello.from, rival->address), std::move(connection));
 }
 
@@ -292,8 +303,10 @@ void PeerNetwork::link_up(const Hello& hello, Connection connection) {
   Link& link = add_link(hello.from, hello.express);
   Peer& peer = peers_[hello.from];
   Link*& slot = hello.express ? peer.express : peer.main;
-  // Whoever is at the other address would never again be answered on that link, and must dial anew.
-  if (slot && slot->usable() && slot->address != hello.address) slot->abandon();
+  // The other process would never again be answered on that link, and must dial anew.
+  if (slot && slot->usable() &&
+      (slot->address != hello.address || slot->succession.value_or(hello.succession) != hello.succession))
+    slot->abandon();
   if (!slot || !slot->usable()) slot = &link;
   link.accept(std::move(connection), hello);
 }

@@ -31,7 +31,7 @@ struct PeerContext {
 // long backlog, so that a snapshot in transit does not look like a dead node.
 //
 // Of two processes of one node, the later in succession stays. Of equals, the one at the listed address does,
-// if it still speaks. The other is told to stop, and leaves no mark: once its rival is gone it may return.
+// if it still answers. The other is told to stop, and leaves no mark: once its rival is gone it may return.
 class PeerNetwork final : public Network, Link::Owner {
  public:
   PeerNetwork(Env& env, Loop& loop, Metrics& metrics, const PeerContext& context, uint8_t lane);
@@ -54,6 +54,13 @@ class PeerNetwork final : public Network, Link::Owner {
     bool lost = false;  // The log says so.
   };
 
+  // An address is only a name, which a replacement may take over.
+  struct Process {
+    std::string address;
+    uint64_t succession = 0;
+    bool operator==(const Process&) const = default;
+  };
+
   [[nodiscard]] bool bars(HostId peer, CertificateId certificate) const override;
   void greeted(const Hello& theirs) override;
   void deliver(HostId from, BytesView message) override;
@@ -66,11 +73,12 @@ class PeerNetwork final : public Network, Link::Owner {
   [[nodiscard]] Hello hello_to(HostId peer) const;
   [[nodiscard]] Hello refusal_of(HostId peer,
                                  std::string rival = "") const;  // Without a rival, it is barred.
-  bool note_address(NodeId node, const std::string& address);    // Returns whether it has moved.
+  bool note_process(NodeId node, const Process& process);        // Returns whether that is news.
   void obey(const Hello& refusal);
   Task<> call_to_refuse(std::string address, Hello refusal);
   Task<> dismiss_the_predecessor();
-  [[nodiscard]] const Link* rival_of(const Hello& caller) const;
+  [[nodiscard]] bool outranks(const Process& process, const Hello& caller) const;
+  Task<std::optional<Process>> find_process(HostId host, std::string address);
   void adopt(const Hello& hello, Connection connection);
   void link_up(const Hello& hello, Connection connection);
   Task<> contest(Hello hello, Connection connection);
@@ -90,6 +98,7 @@ class PeerNetwork final : public Network, Link::Owner {
   std::map<NodeId, std::string> listed_;   // By set_address(), whereas a hello changes `addresses_` too.
   std::map<NodeId, std::string> moved_;    // As in Hello.
   std::map<NodeId, std::string> hearsay_;  // Tried in turn with the known address, while that fails.
+  std::map<NodeId, Process> processes_;    // The last of each node to have greeted any lane.
   std::map<HostId, Peer> peers_;
   std::vector<HostId> unflushed_;
   std::atomic<size_t> inbox_bytes_ = 0;  // Sent by this node's lanes, and not yet delivered here.

@@ -120,12 +120,40 @@ TEST(PeerNetwork, ASuccessorDisplacesItsPredecessorAndNotTheReverse) {
   EXPECT_EQ(call(returned, hub, successor, false), successor.context.address);
 }
 
-TEST(PeerNetwork, ATwinTakesOverOnlyFromOneThatHasFallenSilent) {
-  TestNode hub(1), listed(2), twin(2), moved(2);
+TEST(PeerNetwork, ATwinTakesOverOnlyFromOneThatDoesNotAnswer) {
+  TestNode hub(1), listed(2), twin(2), idle(2), moved(2);
   hub.know(listed);
   EXPECT_EQ(call(listed, hub, twin, false), "");
   EXPECT_EQ(call(twin, hub, listed, true), listed.context.address);
-  EXPECT_EQ(call(moved, hub, listed, false), "");
+  EXPECT_EQ(call(idle, hub, listed, false), listed.context.address);
+  EXPECT_EQ(call(moved, hub, hub, false), "");  // The listed one hangs.
+}
+
+TEST(PeerNetwork, ATwinIsTurnedAwayByALaneThatHasNoLinkToItsRival) {
+  TestNode hub(1), listed(2), twin(2);
+  hub.know(listed);
+  hub.network(1).set_address(2, listed.context.address);
+  ASSERT_EQ(call(listed, hub, twin, false), "");
+  std::string rival;
+  twin.context.displaced = [&](const std::string& address) { rival = address; };
+  twin.know(hub);
+  twin.network().send(host_id(1, 1), "twin");
+  run_until({&hub, &listed, &twin}, [&] { return !rival.empty() || !hub.inboxes[1].messages.empty(); });
+  EXPECT_EQ(rival, listed.context.address);
+}
+
+TEST(PeerNetwork, ASuccessorUnderTheNameOfItsHungPredecessorIsAnswered) {
+  TestNode hub(1), first(2), successor(2);
+  hub.know(first);
+  ASSERT_EQ(call(first, hub, successor, false), "");
+  const std::string name = first.context.address;
+  successor.context.succession = 7;
+  successor.context.address = name;
+  successor.know(hub);
+  successor.network().send(kOne, "successor");
+  run_until({&hub, &successor}, [&] { return hub.inboxes[0].messages.back() == "successor"; });
+  hub.network().send(kTwo, "answer");
+  run_until({&hub, &successor}, [&] { return !successor.inboxes[0].messages.empty(); });
 }
 
 TEST(PeerNetwork, DeliversWithinANodeWithoutSockets) {
