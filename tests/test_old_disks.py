@@ -1,10 +1,14 @@
 """Nodes that meet another history than their own. test_lost_disks.py has the restarts and reboots."""
 
+import json
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from contextlib import ExitStack
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 import requests
@@ -215,6 +219,22 @@ def test_a_hung_node_can_be_replaced_and_stops_when_it_wakes(machines):
     machines.kill(0)
     wait_until(lambda: put(machines.urls[3], "second") in (201, 409))
     assert "node 3 now runs at" in refusal(machines.root / "2", machines.base + 4)
+
+
+def test_a_running_node_is_not_replaced_on_the_word_of_one_that_is_cut_off(machines):
+    start_three(machines)
+    told = requests.get(f"{machines.urls[0]}/cluster").json()
+    told["catalogue"]["trouble"] = "it does not answer"
+    told["nodes"][2]["up"] = False
+    (machines.root / "cluster").write_text(json.dumps(told))
+    with ThreadingHTTPServer(
+        ("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=machines.root)
+    ) as cut_off:
+        threading.Thread(target=cut_off.serve_forever, daemon=True).start()
+        join = f"--join=http://127.0.0.1:{cut_off.server_port}"
+        said = refusal(machines.root / "3", machines.base + 6, join, "--replace=3")
+        cut_off.shutdown()
+    assert "node 3 is still running" in said
 
 
 def replace(machines, index, by):

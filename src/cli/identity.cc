@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kJoinPatience = 2min;
 constexpr Duration kListeningTime = 2s;  // A cluster that misses a node calls it several times in this span.
+constexpr Duration kTimeToSayThatItIsUp = 2s;
 
 uint8_t lanes_wanted(const NodeOptions& options) {
   return options.threads != 0 ? options.threads : std::min(machine_cores(), 64U);
@@ -39,6 +40,19 @@ Result<Identity> admitted(const NodeOptions& options, const Remote& remote) {
   return identity;
 }
 
+// By its own word. A node that is cut off takes all the others for dead.
+bool says_that_it_is_up(const std::string& url, const Identity& identity, HttpOptions http) {
+  http.timeout = kTimeToSayThatItIsUp;
+  const Result<HttpResponse> reply = http_call(url, {"GET", "/cluster"}, std::move(http));
+  if (!reply || reply->status != 200) return false;
+  const Result<Json> cluster = Json::parse(reply->body);
+  if (!cluster || text_or_empty((*cluster)["name"]) != identity.cluster) return false;
+  for (const auto node : (*cluster)["nodes"]) {
+    if (uint64_t(node["id"]) == identity.node) return bool(node["up"]);
+  }
+  return false;
+}
+
 // Needs only the other node's cache, so it works when the catalogue has lost its majority.
 Result<Identity> taken_over(const NodeOptions& options, const Remote& remote) {
   const Json cluster = TRY(remote.call("GET", "/cluster"));
@@ -49,8 +63,11 @@ Result<Identity> taken_over(const NodeOptions& options, const Remote& remote) {
     const auto id = NodeId(uint64_t(node["id"]));
     if (!std::string_view(node["peer"]).empty()) identity.seeds.push_back({id, std::string(node["peer"])});
     if (id != options.replace) continue;
-    if (bool(node["up"])) return fail(Errc::exists, "node {} is still running", id);
     identity.node = id;
+    const bool is_unsure = !text_or_empty(cluster["catalogue"]["trouble"]).empty();
+    if (bool(node["up"]) ||
+        (is_unsure && says_that_it_is_up(std::string(text_or_empty(node["url"])), identity, remote.http)))
+      return fail(Errc::exists, "node {} is still running", id);
     identity.lanes = uint64_t(node["threads"]);
   }
   if (identity.node == 0) return fail(Errc::not_found, "the cluster has no node {}", options.replace);
