@@ -8,6 +8,10 @@
 - **Cost.** A few bytes in those tombstones for each fork.
 - **Three more ways** showed in 6 of some 2,400 further seeds. A leader that removed a lagging member did not name its forks. A host that had copied the child before it applied the fork left it in doubt. And news of a fork
   stopped at a child whose doubt a barrier had just ended, short of the grandchild. Tests: `Forks.ThatANodeMissedGoOnThoughTheParentHasLeftIt`, `...ReachesAfterItHasCopiedTheChildGoOn` and `...ThoughABarrierHasEndedOneDoubt`.
-- **Left.** A rule that covers all: the fork's entry could name each member's run, which would prove the child younger than that run. It was not tried. A host that restarts between hearing of the fork and copying the child waits as after a reboot.
-  Of seeds 1 to 9,000 with `--destroy`, 3260, 5406 and 6531 stall that way. In 6963 a restarted host with an outdated membership does not use its note, since it does not know the voter that is absent.
-  `trust-disk` on that host ends such a wait, and loses nothing.
+- **A restart before the copy.** Of seeds 1 to 9,000 with `--destroy`, 3260, 5406 and 6531 stalled since a blank child's soundness was never recovered, nor then that of its descendants. Its ballot now names its parent's voters as
+  sponsors, and is kept. After a restart the note speaks for it as for any replica, once a majority of the sponsors has spoken. It costs a field in format 3, and a record for each such child until it has a state or the machine reboots.
+  Tests: `Forks.ThatANodeHasHeardOf*`, and `Forks.DoNotVouchAgainForAChildThatARolledBackDiskHasAsBlank` for safety.
+- **A restart that missed a promotion.** In 6963 a host with an outdated membership never used its note, since it did not know the voter that was absent. It now does, once a majority of the present voters has spoken too.
+  Test: `MissedPromotion.DoesNotKeepARestartedVoterFromUsingItsNote`.
+- **Left.** Before an upgrade from 0.2.0 has ended, no sponsors are written, since that release must still read the log. So 6531 still stalls, and `OpenForks.*` shows it. Taking the sponsors from the catalogue would need no field, but would
+  trust the soundness in 0.2.0's blank ballots. That release never reads it back, so nothing shows that it is kept true. `trust-disk` on the restarted host ends the wait, and loses nothing.

@@ -117,6 +117,7 @@ Status run(const NodeOptions& options) {
   TRY(claim_addresses(options, setup, config));
   const Identity identity = TRY(identify(options, folder, setup, config));
   config.records.cluster = hash64(identity.cluster);
+  config.records.succession = identity.succession;
   // Any other node's first disk already knows of others.
   if (identity.seeds.size() == 1 && identity.seeds.front().id == identity.node) {
     const GrowthMark mark(identity);

@@ -47,8 +47,13 @@ void Replica::weigh_doubt() {
                        .is_whole = note_holds()});
 }
 
+// Those who would know of a later run of this host.
+const Membership& Replica::witnesses() const { return core_.blank() ? sponsors_ : core_.log().members(); }
+
+bool Replica::has_spoken(HostId voter) const { return voter == hub_.self || hub_.peers.has_spoken(voter); }
+
 bool Replica::note_covers() const {
-  return !core_.blank() && sound_in_ != 0 && hub_.lives.unbroken_since(sound_in_);
+  return !witnesses().voters.empty() && sound_in_ != 0 && hub_.lives.unbroken_since(sound_in_);
 }
 
 // All its voters may have come back from old images, and know none of the nodes that the group has gone to.
@@ -63,8 +68,8 @@ bool Replica::is_absent(HostId voter) const {
 // Every voter that can speak against it has had its say.
 bool Replica::note_holds() const {
   if (!note_covers()) return false;
-  const Membership& members = core_.log().members();
-  const auto spoke = [&](HostId voter) { return voter == hub_.self || hub_.peers.has_spoken(voter); };
+  const Membership& members = witnesses();
+  const auto spoke = [&](HostId voter) { return has_spoken(voter); };
   return members.is_majority(spoke) &&
          std::ranges::all_of(members.voters, [&](HostId voter) { return spoke(voter) || is_absent(voter); });
 }
@@ -72,9 +77,13 @@ bool Replica::note_holds() const {
 // A barrier or a unanimous election is preferred, since it needs nothing of this machine.
 bool Replica::note_suffices() const {
   if (lone()) return note_covers();
-  const bool overdue = hub_.env.now() > doubted_at_ + kPatienceBeforeTheNote && !outdated();
-  return note_holds() && (overdue || std::ranges::any_of(core_.log().members().voters,
-                                                         [&](HostId voter) { return is_absent(voter); }));
+  // Members that it has missed may know of a later run, so a majority of the present ones must have spoken.
+  const bool heard_the_present =
+      !outdated() || (later_members_.version >= newest_version_ && later_members_.votes(hub_.self) &&
+                      later_members_.is_majority([&](HostId voter) { return has_spoken(voter); }));
+  const bool overdue = hub_.env.now() > doubted_at_ + kPatienceBeforeTheNote && heard_the_present;
+  return note_holds() &&
+         (overdue || std::ranges::any_of(witnesses().voters, [&](HostId voter) { return is_absent(voter); }));
 }
 
 void Replica::reconsider() {
@@ -106,6 +115,7 @@ bool Replica::overrule() {
 
 void Replica::distrust() {
   sound_in_ = 0;
+  sponsors_ = {};
   if (lone()) return;  // No peer could end its doubt.
   core_.distrust();
   doubted_at_ = hub_.env.now();

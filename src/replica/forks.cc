@@ -18,7 +18,7 @@ void Replica::fork(GroupId child, const std::function<std::unique_ptr<Machine>(G
       existing != nullptr && (existing->base_.checkpoint || existing->machine_ ||
                               existing->applied_ > raft::kGenesis.index || existing->is<Leaving>());
   if (has_state || hub_.tombstone(child) != nullptr || !members_.has(hub_.self)) {
-    Replica unused(hub_, child);
+    Replica unused(hub_, BallotRecord{child});
     make(unused);
     if (has_state && !existing->has_committed()) existing->parent_token_ = dependants_;
     if (has_state && existing->is_new_here_ && !existing->core_.sound())
@@ -97,17 +97,21 @@ void Replica::trust_missed_forks() {
   if (missed_forks_.empty() || !(core_.sound() || note_holds())) return;
   for (const auto& [index, child] : std::exchange(missed_forks_, {})) {
     if (index <= core_.ballot().fresh_after || hub_.tombstone(child) != nullptr) continue;
-    // Only once: a blank replica is not recovered, so the terms that it has seen would be forgotten.
+    // Only once: from now on the child may make promises, and only the note can speak for those.
     core_.use_up_freshness(index);
     write_ballot();
-    hub_.find_or_add(child).trust_as_young();
+    hub_.find_or_add(child).trust_as_young(*this);
   }
 }
 
 // Its children are younger still, also if a barrier has since ended its own doubt.
-void Replica::trust_as_young() {
+void Replica::trust_as_young(const Replica& parent) {
   if (!is_new_here_) return;
-  if (trust()) learn(Forks{id_, forks_});
+  if (trust()) {
+    if (core_.blank()) sponsors_.voters = parent.witnesses().voters;
+    write_ballot();  // In one batch with the parent's, which has used up its freshness.
+    learn(Forks{id_, forks_});
+  }
   for (const auto& [index, id] : forks_) {
     Replica* child = hub_.find(id);
     if (child == nullptr) continue;
@@ -115,7 +119,7 @@ void Replica::trust_as_young() {
       core_.use_up_freshness(index);
       write_ballot();
     }
-    child->trust_as_young();
+    child->trust_as_young(*this);
   }
 }
 

@@ -1,5 +1,6 @@
 // Until a child has a majority of its own, its parent's log is part of what makes it durable.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "replica/protocol.h"
 #include "replica/test_cluster.h"
@@ -267,6 +268,62 @@ TEST(Forks, VouchForAChildOnlyOnce) {
   cluster.start(3);
   cluster.replicas(3).trust_disk();
   EXPECT_EQ(trouble_after_news_of_a_fork(cluster), "it has none");
+}
+
+// Node 3 hears of a child that it cannot yet copy. It restarts, and then the child needs its vote.
+void restart_before_copying_the_child(Cluster& cluster, sim::Crash how, Format format = kFormat) {
+  for (const NodeId node : {1, 2, 3}) cluster.rpc(node).learn_format(format);
+  ASSERT_TRUE(cluster.write());
+  ASSERT_EQ(trouble_after_news_of_a_fork(cluster), "waiting for a snapshot from a peer");
+  fill(cluster);
+  cluster.world.run_for(1s);
+  cluster.crash(3, how);
+  cluster.start(3);
+  cluster.world.run_for(3s);
+  cluster.crash(2);
+  cluster.replicas(1).found(kChild, {host(1), host(2), host(3)}, {});
+}
+
+TEST(Forks, ThatANodeHasHeardOfGoOnThoughItsProcessRestartsBeforeItCopiesTheChild) {
+  Cluster cluster;
+  ASSERT_NO_FATAL_FAILURE(restart_before_copying_the_child(cluster, sim::Crash::process));
+  EXPECT_TRUE(cluster.write(kChild)) << cluster.describe(kChild);
+}
+
+TEST(OpenForks, GoOnThoughANodeRestartsBeforeItCopiesTheChildDuringAnUpgrade) {
+  Cluster cluster;
+  ASSERT_NO_FATAL_FAILURE(restart_before_copying_the_child(cluster, sim::Crash::process, 2));
+  const bool written = static_cast<bool>(cluster.write(kChild));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(written), "written");
+}
+
+TEST(Forks, ThatANodeHasHeardOfAreInDoubtAfterItsReboot) {
+  Cluster cluster;
+  ASSERT_NO_FATAL_FAILURE(restart_before_copying_the_child(cluster, sim::Crash::power));
+  EXPECT_EQ(cluster.await_leader(kChild, 30s), 0);
+}
+
+TEST(Forks, DoNotVouchAgainForAChildThatARolledBackDiskHasAsBlank) {
+  Cluster cluster;
+  for (const NodeId node : {1, 2, 3}) cluster.rpc(node).learn_format(kFormat);
+  ASSERT_TRUE(cluster.write());
+  ASSERT_EQ(trouble_after_news_of_a_fork(cluster), "waiting for a snapshot from a peer");
+  cluster.world.run_for(1s);
+  const sim::SimDisk::Image blank = cluster.disk(3).image();
+  for (const NodeId node : {1, 2}) cluster.replicas(node).found(kChild, {host(1), host(2), host(3)}, {});
+  ASSERT_TRUE(cluster.write(kChild));
+  cluster.world.run_for(2s);
+  cluster.world.isolate(2);
+  ASSERT_TRUE(cluster.write(kChild));  // On nodes 1 and 3 alone.
+  cluster.crash(1);
+  cluster.crash(3);
+  cluster.disk(3).restore(blank);
+  for (int life = 0; life < 2; ++life) {  // The second matches its note.
+    cluster.start(3);
+    cluster.world.heal();
+    EXPECT_EQ(cluster.await_leader(kChild, 15s), 0);
+    cluster.crash(3);
+  }
 }
 
 TEST(Forks, VouchForAChildHoweverLongItsPeersAreAway) {

@@ -31,7 +31,7 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
       wal(
           env, this->options.log_bytes / 16, [this] { log_written(); },
           [this] { lives.note(wal.durable()); }),
-      lives(env, self, wal,
+      lives(env, self, this->options.node.succession, wal,
             {.changed =
                  [this] {
                    peers.ping_all();
@@ -116,13 +116,18 @@ Status Hub::read_and_resume() {
   bool known_loss = found.lossy || (disk_was_empty_ && options.replaces_a_disk);
   for (auto& [id, stored] : recovery.groups) {
     known_loss |= std::exchange(stored.ballot.ballot.lossy, false);
-    if (!stored.base && stored.ballot.ballot.vote != kNoHost) keep_blank_ballot(id, stored.ballot.ballot);
   }
   if (refilling) {
     known_loss = true;
     wal.when_durable([this] { std::ignore = env.disk().remove(kRefillingMark); });
   }
   lives.start(recovery, found, known_loss, options.node.cluster);
+  for (auto& [id, stored] : recovery.groups) {
+    if (stored.base) continue;
+    if (found.lossy || !lives.unbroken_since(stored.ballot.sound_in)) stored.ballot.sponsors.clear();
+    if (stored.ballot.ballot.vote != kNoHost || !stored.ballot.sponsors.empty())
+      keep_blank_ballot(stored.ballot);
+  }
   if (options.node.on_first_sync)
     wal.when_durable([this] { env.offload(Work::log, options.node.on_first_sync, [] {}); });
   tombstones_ = std::move(recovery.tombstones);
@@ -165,7 +170,7 @@ BatchNumber Hub::rewrite_own_records(BatchNumber keep_from) {
   if (own_batch_ >= keep_from) return own_batch_;
   lives.write_records();
   for (const auto& [group, record] : tombstones_) wal.append(record);
-  for (const auto& [group, ballot] : blank_ballots_) wal.append(BallotRecord{group, ballot});
+  for (const auto& [group, record] : blank_ballots_) wal.append(record);
   return own_batch_ = wal.open_batch();
 }
 
@@ -192,6 +197,11 @@ void Hub::tell_of_company() {
 
 void Hub::doubt_again() {
   sound_when_abandoned_.clear();
+  for (auto& [group, record] : blank_ballots_) {
+    if (record.sponsors.empty()) continue;
+    record = {group, record.ballot};
+    wal.append(record);
+  }
   for (const auto& [id, replica] : replicas_) replica->distrust();
 }
 
@@ -221,11 +231,15 @@ Replica* Hub::find(GroupId group) const {
 Replica& Hub::find_or_add(GroupId group) {
   std::unique_ptr<Replica>& replica = replicas_[group];
   if (replica) return *replica;
-  const auto ballot = blank_ballots_.find(group);
-  replica = std::make_unique<Replica>(*this, group,
-                                      ballot == blank_ballots_.end() ? raft::Ballot{} : ballot->second);
+  const auto kept = blank_ballots_.find(group);
+  replica =
+      std::make_unique<Replica>(*this, kept == blank_ballots_.end() ? BallotRecord{group} : kept->second);
   if (sound_when_abandoned_.erase(group) > 0) replica->trust();
   return *replica;
+}
+
+void Hub::keep_blank_ballot(const BallotRecord& record) {
+  blank_ballots_[record.group] = record.sponsors.empty() ? BallotRecord{record.group, record.ballot} : record;
 }
 
 const Membership* Hub::tombstone(GroupId group) const {
@@ -484,7 +498,7 @@ void Hub::tick() {
     if (replica == nullptr) continue;
     if (replica->abandoned()) {
       if (replica->core().sound()) {
-        keep_blank_ballot(id, replica->core().ballot());
+        keep_blank_ballot(replica->ballot_record());
         sound_when_abandoned_.insert(id);
       }
       replicas_.erase(id);
@@ -507,6 +521,11 @@ void Hub::survey() {
     for (const HostId host : core.log().members().others(self)) {
       shared[host].led ^= core.leading() ? mark : 0;
       if (core.leading()) in_digests_[host].push_back(id);
+    }
+    if (!core.sound()) {
+      for (const HostId sponsor : replica->sponsors()) {
+        if (sponsor != self) shared.try_emplace(sponsor);
+      }
     }
     if (core.leader() != kNoHost && !core.leading()) {
       shared[core.leader()].followed ^= mark;

@@ -28,8 +28,8 @@ class Hub {
   Replica& find_or_add(GroupId group);
   [[nodiscard]] const Membership* tombstone(GroupId group) const;
   void revive(GroupId group);  // It has a state now. Its new BaseRecord says the same on disk.
-  // A blank replica is not recovered, but its vote must be.
-  void keep_blank_ballot(GroupId group, const raft::Ballot& ballot) { blank_ballots_[group] = ballot; }
+  // A blank replica is not recovered, but its vote must be, and so is its soundness if it has sponsors.
+  void keep_blank_ballot(const BallotRecord& record);
   // By this host's tombstone or replica. Null if it has neither.
   [[nodiscard]] const Membership* committed_members(GroupId group) const;
   // As Directory::newer.
@@ -102,7 +102,7 @@ class Hub {
   void survey();
 
   std::vector<FileHandle> recovered_files_;
-  std::map<GroupId, raft::Ballot> blank_ballots_;
+  std::map<GroupId, BallotRecord> blank_ballots_;
   std::set<GroupId> sound_when_abandoned_;
   std::map<GroupId, TombstoneRecord> tombstones_;
   BatchNumber own_batch_ = 0;

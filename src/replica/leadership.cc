@@ -183,6 +183,9 @@ void Replica::dissolve() {
 
 void Replica::learn(const Membership& roster) {
   if (is<Leaving>() || roster.version < core_.log().members().version) return;
+  if (roster.has(hub_.self) &&
+      roster.version > std::max(later_members_.version, core_.log().members().version))
+    later_members_ = roster;
   hear_of(roster.version);
   if (!hub_.solitude.divergence().empty()) return;  // What it holds is the only copy.
   if (!roster.has(hub_.self)) {

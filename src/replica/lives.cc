@@ -24,8 +24,8 @@ struct Checked {
 
 }  // namespace
 
-Lives::Lives(Env& env, HostId self, Wal& wal, Listener listener)
-    : env_(env), wal_(wal), listener_(std::move(listener)), current_{self} {}
+Lives::Lives(Env& env, HostId self, uint64_t succession, Wal& wal, Listener listener)
+    : env_(env), wal_(wal), listener_(std::move(listener)), succession_(succession), current_{self} {}
 
 void Lives::load_note() {
   static_assert(sizeof(Checked<Note>) <= kNoteBytes);
@@ -126,7 +126,7 @@ void Lives::renew_disk() {
 
 // A crash may yet erase the run. Batches that a peer remembered of it would then pass for lost ones.
 LifeSeen Lives::to_tell(BatchNumber durable) const {
-  return {current_.life, current_.run, durable >= run_batch_ ? durable : 0};
+  return {current_.life, current_.run, durable >= run_batch_ ? durable : 0, succession_};
 }
 
 Run Lives::run_of(HostId peer) const {
@@ -150,6 +150,9 @@ std::set<NodeId> Lives::nodes_met() const {
 // A peer that has been away may remember a loss that has long been repaired. That was before the runs that
 // are unproven.
 bool Lives::lacks(const LifeSeen& seen) const {
+  // A folder that this one has replaced counts the batches of another log. If it has been sound since, the
+  // memberships name its disk, and not this one.
+  if (seen.succession < succession_) return false;
   const std::vector<RunEnd>& unproven = current_.unproven;
   const auto own = std::ranges::find(unproven, seen.run, &RunEnd::run);
   if (seen.run.number >= recovered_.run.number && seen.durable > recovered_.durable) return true;

@@ -18,7 +18,7 @@ class Lives {
     std::function<void()> superseded;      // Another copy of this disk may have run in the meantime.
   };
 
-  Lives(Env& env, HostId self, Wal& wal, Listener listener);
+  Lives(Env& env, HostId self, uint64_t succession, Wal& wal, Listener listener);
 
   // `known_loss`: the disk is known to lack something that this host once had.
   void start(const Recovery& recovery, const Wal::Found& found, bool known_loss, uint64_t cluster);
@@ -69,6 +69,7 @@ class Lives {
   Env& env_;
   Wal& wal_;
   Listener listener_;
+  uint64_t succession_;  // As in NodeRecords.
   LifeRecord current_;
   LifeSeen recovered_;  // How the disk says that the last life ended.
   bool renewed_ = false;

@@ -223,6 +223,36 @@ TEST(Disks, AreNotAccusedForARunThatNeverReachedThem) {
   EXPECT_NE(cluster.await_leader(kGroup, 30s), 0) << cluster.describe(kGroup);
 }
 
+TEST(Disks, AreNotAccusedOfLackingWhatThoseThatTheyReplacedHave) {
+  Cluster cluster;
+  for (int i = 0; i < 300; ++i) ASSERT_TRUE(cluster.write());
+  std::map<NodeId, sim::SimDisk::Image> old, present;
+  for (const NodeId node : {1, 2}) {
+    cluster.crash(node, Crash::power);
+    old[node] = cluster.disk(node).image();
+    cluster.successions[node] = 7;
+    cluster.replace(node);
+    cluster.world.run_for(5s);
+    ASSERT_THAT(cluster.replicas(node).waiting(), IsEmpty());
+  }
+  for (const NodeId node : {1, 2, 3}) cluster.crash(node, Crash::power);
+  cluster.start(3);
+  for (const NodeId node : {1, 2}) {
+    present[node] = cluster.disk(node).image();
+    cluster.disk(node).restore(old[node]);
+    cluster.successions[node] = 0;
+    cluster.start(node);
+  }
+  ASSERT_EQ(cluster.await_leader(kGroup, 5s), 0);
+  for (const NodeId node : {1, 2}) cluster.crash(node, Crash::power);
+  for (const NodeId node : {1, 2}) {
+    cluster.disk(node).restore(present[node]);
+    cluster.successions[node] = 7;
+    cluster.start(node);
+  }
+  EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+}
+
 // Node 1 is told of a later run of node 3, as by a twin that has since gone elsewhere.
 TEST(Disks, TheOlderTwinCountsForNothingUntilItHasCaughtUpAgain) {
   Cluster cluster;

@@ -52,5 +52,22 @@ TEST_F(Promotion, ThatNeverHappenedDoesNotHoldUpAnElectionAfterABlackout) {
   ASSERT_TRUE(cluster_.write());
 }
 
+// Four voters need three. Node 3 knows neither that there is a fourth, nor that it is gone.
+TEST(MissedPromotion, DoesNotKeepARestartedVoterFromUsingItsNote) {
+  Cluster cluster(3, 4);
+  ASSERT_TRUE(cluster.write());
+  cluster.world.run_for(1s);
+  ASSERT_EQ(cluster.await_leader(), 1);
+  cluster.crash(3);
+  ASSERT_TRUE(
+      cluster.finish(cluster.replicas(1).find(kGroup)->reconfigure({host(1), host(2), host(3), host(4)})));
+  ASSERT_TRUE(cluster.write());
+  cluster.crash(4);
+  cluster.world.run_for(3s);
+  cluster.start(3);
+  cluster.world.run_for(5s);
+  EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+}
+
 }  // namespace
 }  // namespace varde::replica::test

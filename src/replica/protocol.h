@@ -24,6 +24,8 @@ struct LifeSeen {
   Life life;
   Run run;
   BatchNumber durable = 0;
+  uint64_t succession = 0;  // As in NodeRecords.
+  static constexpr std::tuple kAdded{Added{3, &LifeSeen::succession}};
 };
 
 enum class Fitness : uint8_t { fit, retiring, bad_disk };

@@ -54,6 +54,9 @@ struct BallotRecord {
   // entry, so as not to hold up its parent.
   raft::Index replay_to{};
   std::vector<uint64_t> overrides;  // As in Group.
+  // Of a blank replica that a fork has made sound: its parent's voters, who stand in for its own when the
+  // note is weighed.
+  std::vector<HostId> sponsors;
   static constexpr std::tuple kAdded{Added{3, &BallotRecord::overrides}};
 };
 

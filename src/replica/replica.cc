@@ -25,13 +25,16 @@ raft::Core make_core(Hub& hub, raft::Ballot ballot, raft::Log log) {
 
 }  // namespace
 
-Replica::Replica(Hub& hub, GroupId id, const raft::Ballot& ballot)
+Replica::Replica(Hub& hub, const BallotRecord& kept)
     : hub_(hub),
-      id_(id),
-      core_(make_core(hub, ballot, {})),
+      id_(kept.group),
+      core_(make_core(hub, kept.ballot, {})),
       heard_at_(hub.env.now()),
       doubted_at_(heard_at_),
-      is_new_here_(hub.tombstone(id) == nullptr) {}
+      sponsors_{.voters = kept.sponsors},
+      overrides_(kept.overrides),
+      sound_in_(kept.sound_in),
+      is_new_here_(hub.tombstone(id_) == nullptr) {}
 
 Replica::Replica(Hub& hub, Recovery::Stored& stored, BatchNumber oldest)
     : hub_(hub),

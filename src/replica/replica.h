@@ -26,7 +26,7 @@ class Replica final : public Group {
     bool lacks_files = false;  // Its record names files that were missing at the start.
   };
 
-  Replica(Hub& hub, GroupId id, const raft::Ballot& ballot = {});  // Blank.
+  Replica(Hub& hub, const BallotRecord& kept);  // Blank.
   Replica(Hub& hub, Recovery::Stored& stored, BatchNumber oldest);
   ~Replica() override;
 
@@ -110,6 +110,8 @@ class Replica final : public Group {
   [[nodiscard]] bool abandoned() const;  // Blank, and nobody has spoken to it for a long time.
 
   [[nodiscard]] const Base& base() const { return base_; }
+  [[nodiscard]] BallotRecord ballot_record() const;
+  [[nodiscard]] const std::vector<HostId>& sponsors() const { return sponsors_.voters; }
   [[nodiscard]] raft::Index applied() const { return applied_; }
   [[nodiscard]] BatchNumber oldest_batch() const { return oldest_batch_; }
   [[nodiscard]] uint64_t unflushed_bytes() const { return unflushed_bytes_; }
@@ -170,6 +172,8 @@ class Replica final : public Group {
 
   // doubt.cc
   void weigh_doubt();
+  [[nodiscard]] const Membership& witnesses() const;
+  [[nodiscard]] bool has_spoken(HostId voter) const;
   [[nodiscard]] bool note_covers() const;
   [[nodiscard]] bool note_holds() const;
   [[nodiscard]] bool note_suffices() const;
@@ -193,7 +197,7 @@ class Replica final : public Group {
   [[nodiscard]] bool has_committed() const { return core_.commit() > raft::kGenesis.index; }
   void release_parent();
   void trust_missed_forks();
-  void trust_as_young();
+  void trust_as_young(const Replica& parent);
   void remember_fork(raft::Index index, GroupId child);
 
   // leadership.cc
@@ -218,6 +222,8 @@ class Replica final : public Group {
   uint64_t newest_version_ = 0;  // Of a committed membership that it has heard of.
   uint64_t grown_to_ = 0;        // The same, of one that has another node, or by another node's word.
   uint64_t given_up_ = 0;        // The newest that was known when an operator overruled it as a lone voter.
+  Membership later_members_;     // The newest committed one that it has been shown, and that has this host.
+  Membership sponsors_;          // As in BallotRecord. It has no voters once the replica has a state.
   std::vector<uint64_t> overrides_;
   Phase phase_;
   Fate fate_;

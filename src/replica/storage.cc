@@ -16,8 +16,16 @@ void Replica::write_ballot() {
   VARDE_CHECK(before.term <= core_.term());
   VARDE_CHECK(before.term < core_.term() || before.vote == kNoHost || before.vote == core_.ballot().vote);
   if (core_.sound()) sound_in_ = hub_.lives.current().life.ordinal;
-  if (core_.blank() && core_.ballot().vote != kNoHost) hub_.keep_blank_ballot(id_, core_.ballot());
-  hub_.wal.append(BallotRecord{id_, core_.ballot(), sound_in_, replay_to_, overrides_});
+  BallotRecord record = ballot_record();
+  if (core_.blank() && (record.ballot.vote != kNoHost || !sponsors().empty())) hub_.keep_blank_ballot(record);
+  if (!record.sponsors.empty()) hub_.lives.note_format(hub_.rpc.cluster_format());
+  hub_.wal.append(std::move(record));
+}
+
+BallotRecord Replica::ballot_record() const {
+  BallotRecord record{id_, core_.ballot(), sound_in_, replay_to_, overrides_};
+  if (hub_.rpc.cluster_format() >= 3) record.sponsors = sponsors();
+  return record;
 }
 
 void Replica::write_entries(raft::Index first) {
@@ -63,6 +71,7 @@ void Replica::adopt(Base base) {
   core_.install(base_.at, base_.members);
   applied_ = base_.at.index;
   members_ = base_.members;
+  sponsors_ = {};
   if (is<Repairing>()) fate_ = Staying{};
   hub_.revive(id_);
   rewrite();
