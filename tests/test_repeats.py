@@ -174,6 +174,7 @@ def test_a_write_that_did_not_fit_its_collection_does_not_reach_a_successor(
     for service in (live, other):
         service.commit(upsert, status=status, headers=keyed)
     live.call("DELETE", f"/collections/{wells}", 204)
+    other.commit(upsert, status=status, headers=keyed)
     live.collection(id=wells, **successor)
     other.commit(upsert, status=status, headers=keyed)
     assert live.ids(wells) == []
@@ -225,6 +226,19 @@ def test_a_committed_write_is_not_told_that_it_does_not_fit_two_successors(live,
     for name in names:
         live.call("DELETE", f"/collections/{name}", 204)
     assert other.commit(*writes, **options) == first
+
+
+@pytest.mark.parametrize("withdraw", [{}, {"Varde-Withdraw": "true"}])
+def test_a_node_that_has_not_heard_of_a_successor_gives_the_first_result(live, other, roads, withdraw):
+    for _ in range(3):
+        wells = live.collection(storageCrs="EPSG:25833", ids="client")
+        other.search(wells)
+        live.call("DELETE", f"/collections/{wells}", 204)
+        live.collection(id=wells, storageCrs="EPSG:25833")
+        writes = [insert(roads, point(10, 60)), insert(wells, point(10, 60) | {"id": 7})]
+        keyed = {"Idempotency-Key": uuid4().hex}
+        first = live.commit(*writes, headers=keyed)
+        assert other.commit(*writes, headers=keyed | withdraw) == first
 
 
 def test_a_withdrawn_write_to_a_deleted_collection_is_answered_again(live, roads):

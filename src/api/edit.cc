@@ -113,7 +113,10 @@ Task<Result<Edit>> Edit::of(Call& call, FunctionRef<Task<Status>(Edit&)> read) {
   CO_TRY(co_await check_not_refused(call, edit.topics_));
   if (was_read || edit.misfit_) {
     std::optional<Edit> first = CO_TRY(co_await edit.find_first_reading(read));
-    if (first) co_return *std::move(first);
+    if (first) {
+      first->reserved_ = std::move(edit.reserved_);
+      co_return *std::move(first);
+    }
   }
   was_read = co_await edit.settle(std::move(was_read));
   if (edit.missing_ && was_read.is(Errc::stale)) {  // That collection has just been made.
@@ -144,30 +147,36 @@ std::set<Edit::Dialects> Edit::earlier_dialects() const {
 
 Task<Result<std::optional<Edit>>> Edit::find_first_reading(FunctionRef<Task<Status>(Edit&)> read) {
   Call& call = *call_;
-  bool misfitted = false;
+  using enum Database::Tried;
+  bool misfitted = misfit_ && missing_;
+  // A refusal may have been recorded and never told, since the name was taken just then. So any other result
+  // wins.
+  std::optional<Edit> first;
   std::set<Dialects> untried = earlier_dialects();
   while (!untried.empty()) {
     Dialects dialects = std::move(untried.extract(untried.begin()).value());
     Edit earlier(call);
     earlier.transaction = {.workspace = call.workspace, .retry_key = transaction.retry_key};
     earlier.former_dialects_ = std::move(dialects);
+    earlier.deadline_ = deadline_;
+    Database::Tried tried = never;
     if (co_await read(earlier)) {
-      const bool was_tried =
-          CO_TRY(co_await call.database.was_tried(call.session, earlier.transaction, deadline_));
-      if (was_tried && earlier.missing_) {
-        earlier.deadline_ = deadline_;
-        earlier.reserved_ = std::move(reserved_);
-        co_return std::optional(std::move(earlier));
-      }
+      tried = CO_TRY(co_await call.database.was_tried(call.session, earlier.transaction, deadline_));
     }
     misfitted |= earlier.misfit_.has_value();
     // A reading ends at the first write that does not fit, so this one may have met further collections.
     const size_t known = dialects_.size();
     dialects_.merge(earlier.dialects_);
     if (dialects_.size() > known) untried = earlier_dialects();
+    if (tried == never || !earlier.missing_) continue;
+    if (tried == committed) co_return std::optional(std::move(earlier));
+    if (!first) first = std::move(earlier);
   }
+  if (first && !misfit_ &&
+      CO_TRY(co_await call.database.was_tried(call.session, transaction, deadline_)) != never)
+    co_return std::optional<Edit>();
   if (misfitted) CO_TRY(co_await call.database.keys().check_no_misfit(co_await digest_of(call), deadline_));
-  co_return std::optional<Edit>();
+  co_return std::move(first);
 }
 
 Task<Status> Edit::settle(Status read) {
@@ -186,6 +195,7 @@ Result<Dataset> Edit::deleted_dataset(std::string_view collection, Error missing
   const Tombstone* tombstone = call_->catalog.view().last_tombstone(collection);
   if (tombstone == nullptr || transaction.retry_key.empty()) return missing;
   if (!transaction.retry.refusal) transaction.retry.refusal = std::move(missing);
+  transaction.retry.names_a_missing_collection = true;
   dialects_.try_emplace(std::string(collection), tombstone->dialect);
   Dataset dataset{.id = tombstone->lineage};
   std::tie(dataset.client_ids, dataset.storage) = TRY((decode<std::pair<bool, Crs>>(tombstone->dialect)));

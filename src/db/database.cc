@@ -156,15 +156,16 @@ Task<Result<Outcome>> Database::commit(Session& session, Transaction transaction
                          std::move(transaction), deadline);
 }
 
-Task<Result<bool>> Database::was_tried(const Session& session, const Transaction& transaction,
-                                       Instant deadline) {
+Task<Result<Database::Tried>> Database::was_tried(const Session& session, const Transaction& transaction,
+                                                  Instant deadline) {
   const Context& context = parts_->context;
   const RowKey row = make_retry_record(co_await fingerprint(context.env, transaction, session.user),
                                        first_home(transaction), {})
                          .row;
   const std::optional<Row> record = CO_TRY(co_await find_retry_record(context, row, deadline));
-  if (record && record->version <= transaction.successors.since) co_return key_of_predecessor();
-  co_return record.has_value();
+  if (!record) co_return Tried::never;
+  if (record->version <= transaction.successors.since) co_return key_of_predecessor();
+  co_return Refusal::from(record->feature().payload()) ? Tried::refused : Tried::committed;
 }
 
 Task<Result<FeedPage>> Database::changes(Session& session, Feed feed) {
@@ -201,7 +202,7 @@ Task<Result<Snapshot>> Database::pin_snapshot(Session& session, PinScope scope, 
                                               std::string retry_key, std::optional<KeyedRequest>& keyed,
                                               const std::optional<KeyedRequest>& earlier) {
   const Context& context = parts_->context;
-  const Instant deadline = context.deadline() + time_for_shards(context, scope);
+  const Instant deadline = context.deadline() - session.spent + time_for_shards(context, scope);
   Pin pin{.kind = Pin::Kind::snapshot, .owner = context.env.random().next(), .lifetime = lifetime};
   if (!retry_key.empty()) {
     pin.owner = hash128(retry_key + session.user)[0];

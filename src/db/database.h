@@ -238,9 +238,10 @@ class Database {
   // Memory for reading a large request. It comes from that of pages.
   Task<Result<std::unique_ptr<Reservation>>> reserve(size_t bytes, Instant deadline);
   Task<Result<Outcome>> commit(Session& session, Transaction transaction, Instant deadline);
-  // Whether its retry key has a record. Errc::deleted if that is from a predecessor of one of its
+  // What the record of its retry key says. Errc::deleted if that is from a predecessor of one of its
   // collections.
-  Task<Result<bool>> was_tried(const Session& session, const Transaction& transaction, Instant deadline);
+  enum class Tried : uint8_t { never, refused, committed };
+  Task<Result<Tried>> was_tried(const Session& session, const Transaction& transaction, Instant deadline);
   Task<Result<FeedPage>> changes(Session& session, Feed feed);
   // Remembered as long as retry keys are, or with the history of a collection that it changed. It asks every
   // shard.

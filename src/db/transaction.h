@@ -66,7 +66,8 @@ struct Transaction {
     static constexpr bool kLeftOutOfEncoding = true;
     // A digest of the request, if a geometry was converted. Nodes need not convert alike to the last bit.
     std::optional<std::array<uint64_t, 2>> as_sent;
-    std::optional<Error> refusal;  // Its result, unless an earlier try has had another.
+    std::optional<Error> refusal;             // Its result, unless an earlier try has had another.
+    bool names_a_missing_collection = false;  // The catalogue then records its refusal too.
   } retry;
   // In a workspace: whether `if_match` holds until its commit. A retry is recognised without it.
   struct Conditions {

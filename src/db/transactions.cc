@@ -137,6 +137,23 @@ class ShortTransaction {
     co_return Done{};
   }
 
+  // None if one is known to be missing, since the catalogue then has the last word on a refusal.
+  [[nodiscard]] std::vector<CollectionId> cached_collections() const {
+    return transaction_.retry.names_a_missing_collection ? std::vector<CollectionId>()
+                                                         : rewriter_.collections();
+  }
+
+  // By the fence at the home of `id`, which needs no catalogue.
+  Task<Status> check_collections_exist(FeatureId id, Instant deadline) {
+    std::vector<FetchRequest::Wanted> wanted;
+    for (const CollectionId collection : cached_collections())
+      wanted.push_back({{live_layer(collection), id}});
+    if (wanted.empty()) co_return Done{};
+    const auto reply = co_await Reader(context_, deadline).fetch(std::move(wanted), {ReadTime::Mode::fresh});
+    if (reply) co_return Done{};
+    co_return reply.is(Errc::deleted) ? reply.error() : Error{Errc::outcome_unknown, reply.error().detail};
+  }
+
   // Fails, to stop the planning, if an earlier try has settled the request or cannot be ruled out.
   Task<Status> find_earlier_try(Instant deadline) {
     std::optional<Row> record;
@@ -145,6 +162,9 @@ class ShortTransaction {
     }
     if (!record) co_return Done{};
     const BytesView result = record->feature().payload();
+    // A successor of another kind may have had the request too, or have made the record of it as it was sent.
+    if (Refusal::from(result) || record->feature().id() != retry_records_.front().row.id)
+      CO_TRY(co_await check_collections_exist(record->feature().id(), deadline));
     if (record->version <= transaction_.successors.since) {
       error_ = key_of_predecessor();
       outcome_.refused.reset();
@@ -169,6 +189,10 @@ class ShortTransaction {
       const Bytes result = encode(Refusal{0, *error_, outcome_.refused});
       Plan plan{.after = transaction_.successors.since};
       for (const Change& own : retry_records_) plan.changes.push_back(make_retry_record(own.row.id, result));
+      // A successor must find the record to be older than itself, so that goes under the collections' fences.
+      const FeatureId id = retry_records_.front().row.id;
+      for (const CollectionId collection : cached_collections())
+        plan.premises.push_back({{.collection = collection, .id = id}, context_.clock.now()});
       const auto refuse = [&](std::optional<Vote::Kind> refusal) -> Task<Result<Plan>> {
         if (refusal == Vote::Kind::mismatched) CO_TRY(co_await find_earlier_try(deadline));
         co_return plan;

@@ -1,0 +1,85 @@
+// A try of a keyed write stalls at each of its steps, while its collection is deleted or made anew with other
+// ids.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+class KeyRace : public testing::Test {
+ protected:
+  static constexpr NodeId kStalling = 6;
+
+  // Each round has a collection and a key of its own.
+  void for_each_step(FunctionRef<void()> round) {
+    for (delay_ = 0us; delay_ < 4ms; delay_ += 100us) {
+      name_ = fmt::format("wells{}", delay_ / 1us);
+      SCOPED_TRACE(name_);
+      make("server");
+      stage_.world.run_for(3s);
+      round();
+    }
+  }
+  void make(std::string_view ids) {
+    const std::string body = fmt::format(R"({{"id":"{}","ids":"{}"}})", name_, ids);
+    ASSERT_EQ(status_of(check::post("/collections", body)), 201);
+  }
+  void drop() { ASSERT_EQ(status_of({"DELETE", "/collections/" + name_}), 204); }
+  [[nodiscard]] HttpRequest write() const {
+    HttpRequest request = check::post("/collections/" + name_ + "/items",
+                                      R"({"type":"Feature","id":7,"geometry":null,"properties":{}})");
+    request.headers.emplace_back("idempotency-key", name_);
+    return request;
+  }
+  int status_of(HttpRequest request) { return stage_.cluster.call(1, std::move(request))->status; }
+
+  int stalled(HttpRequest request, FunctionRef<void()> meanwhile) {
+    Cluster& cluster = stage_.cluster;
+    Scope scope;
+    const auto reply = start(cluster.clients(), scope, cluster.send(kStalling - 1, std::move(request), 1min));
+    stage_.world.run_for(delay_);
+    cluster.node(kStalling).pause(true);
+    meanwhile();
+    cluster.node(kStalling).pause(false);
+    return (*cluster.run(status_in(reply)));
+  }
+
+ private:
+  static Task<int> status_in(Future<Result<HttpResponse>> reply) { co_return (co_await reply)->status; }
+
+  Stage stage_{{.nodes = 6}};
+  Duration delay_{};
+  std::string name_;
+};
+
+TEST_F(KeyRace, ARefusalThatWasNeverToldDoesNotHideTheCommit) {
+  int commits = 0;
+  for_each_step([&] {
+    drop();
+    const int first = stalled(write(), [&] { make("client"); });
+    drop();
+    commits += first == 201;
+    if (first < 500) EXPECT_EQ(status_of(write()), first);
+  });
+  EXPECT_GT(commits, 0);
+}
+
+TEST_F(KeyRace, AWithdrawalBesideADeletionIsFinal) {
+  int withdrawals = 0;
+  for_each_step([&] {
+    HttpRequest withdrawal = write();
+    withdrawal.headers.emplace_back("varde-withdraw", "true");
+    const int first = stalled(withdrawal, [&] {
+      drop();
+      make("client");
+    });
+    withdrawals += first == 412;
+    if (first < 500) EXPECT_THAT(status_of(write()), testing::AnyOf(410, 412));
+  });
+  EXPECT_GT(withdrawals, 0);
+}
+
+}  // namespace
+}  // namespace varde::sim
