@@ -139,3 +139,30 @@ def test_a_long_search_of_a_workspace_finds_a_large_feature_that_it_moved(make_c
         pages.append(live.get(next_link(pages[-1])))
     ids = [one["id"] for page in pages for one in page["features"]]
     assert (len(ids), ids[-1]) == (41, river)
+
+
+@pytest.mark.parametrize("net", ["false", "true"])
+def test_a_slow_feed_of_a_box_tells_deleted_from_left(own, net):
+    roads = own.collection()
+    litter = own.add(roads, *(point(-50, -50) for _ in range(5000)))
+    deleted, left = own.add(roads, point(50, 50), point(50, 50))
+    own.commit(
+        *({"op": "replace", "collection": roads, "id": id, "feature": point(1, 1)} for id in (deleted, left))
+    )
+    since = own.search(roads)["snapshot"]
+    own.add(roads, *(point(1, 1) for _ in range(200)))
+    own.commit(delete(roads, deleted))
+    last = own.commit({"op": "replace", "collection": roads, "id": left, "feature": point(60, 60)})["commit"]
+    feed = {"collections": roads, "bbox": "0,0,2,2", "since": since, "until": last, "net": net}
+    own.commit(*(delete(roads, id) for id in [left, *litter]))
+    pages = [own.get("/changes", **feed, limit=1)]
+    for littered in (False, True):  # Until the clean-up has had work, and has done it.
+        while (old_versions(own) >= len(litter)) == littered:
+            time.sleep(0.3)
+            pages.append(own.get(next_link(pages[-1])))
+    while next_link(pages[-1]):
+        pages.append(own.get(next_link(pages[-1])))
+    changes = {
+        one["id"]: one["change"] for page in pages for commit in page["commits"] for one in commit["changes"]
+    }
+    assert (changes[deleted], changes[left]) == ("deleted", "left")

@@ -7,6 +7,7 @@
 #include "db/searches.h"
 #include "db/tokens.h"
 #include "shard/changes.h"
+#include "shard/history.h"
 #include "shard/overlay.h"
 
 namespace varde {
@@ -14,6 +15,7 @@ namespace {
 
 constexpr size_t kBytesPerChange = 256;  // Its marks here and at the leaders, before any feature is read.
 constexpr size_t kMarksAhead = 64 << 10, kMarksAheadInAShard = 16 << 10;
+constexpr Duration kTimeToLookAhead = 300ms;
 
 using Reads = std::map<CollectionId, std::shared_ptr<const Predicate>>;
 using Marks = std::span<const ChangeMarks::value_type>;
@@ -27,32 +29,6 @@ struct FeedCursor {
   std::optional<Timestamp> pinned;  // When its times were last pinned.
   static constexpr std::tuple kAdded{Added{3, &FeedCursor::pinned}};
 };
-
-// A net feed compares two moments. Any other needs all the commits from its cursor on.
-Task<> renew_pins(const Context& context, const Feed& feed, const Reads& reads, FeedCursor& cursor) {
-  const Timestamp since = feed.net ? feed.since : cursor.from.at - 1ns;
-  if (!needs_pinning(context, std::max(since, cursor.pinned.value_or(kNever))) ||
-      (!feed.net && context.catalog.format() < 3))
-    co_return;
-  const Timestamp now = context.clock.now();
-  GridBox area = reads.begin()->second->area();
-  std::set<CollectionId> collections;
-  for (const auto& [collection, read] : reads) {
-    area = area.merged(read->area());
-    collections.insert(collection);
-  }
-  Pin first = cursor_pin(context, cursor.feed_hash, since, area, collections);
-  if (!feed.net) first.until = cursor.until;
-  std::vector<Task<Status>> pins;
-  pins.push_back(add_cursor_pin(context, std::move(first)));
-  if (feed.net)
-    pins.push_back(
-        add_cursor_pin(context, cursor_pin(context, cursor.feed_hash, cursor.until, area, collections)));
-  for (const Status& pinned : co_await all(context.env, std::move(pins))) {
-    if (!pinned && !pinned.is(Errc::history_gone)) co_return;
-  }
-  if (context.catalog.format() >= 3) cursor.pinned = now;
-}
 
 Task<Result<FeedCursor>> starting_point(const Context& context, Reader& reader, const Feed& feed,
                                         std::vector<GridBox> areas) {
@@ -119,6 +95,58 @@ Task<Result<Recent<ChangeRun>::Kept>> find_marks(const Context& context, const F
   if (!feed.cursor.empty() && run->marks.size() > feed.limit)
     context.feeds.keep(cursor.feed_hash, cursor.until, run);
   co_return run;
+}
+
+// Only its home knows whether a feature was deleted or has left. So this widens the feed's area to the homes
+// of the changes to come, as the next page will find them.
+Task<GridBox> with_homes(const Context& context, Feed feed, const FeedCursor& cursor,
+                         const std::vector<GridBox>& areas, GridBox area) {
+  if (pin_covers(area, kEverywhere)) co_return area;
+  feed.cursor = sign(context, cursor);
+  Reader reader(context, context.env.now() + kTimeToLookAhead);
+  const auto run = co_await reader.while_wanted(find_marks(context, feed, cursor, areas, reader.deadline()));
+  if (!run || !(*run)->ends) co_return kEverywhere;
+  for (const auto& [mark, client_id] : rest_of(**run, cursor.from)) {
+    if (!pin_covers(area, box_of(mark.id.home))) area = area.merged(box_of(mark.id.home));
+  }
+  co_return area;
+}
+
+// The time may be kept only in the pin's own area.
+Task<Status> add_widened_pin(const Context& context, Pin pin, GridBox wider) {
+  Pin widened = pin;
+  widened.area = wider;
+  const Status added = co_await add_cursor_pin(context, std::move(widened));
+  if (!added.is(Errc::history_gone) || pin.area == wider) co_return added;
+  co_return co_await add_cursor_pin(context, std::move(pin));
+}
+
+// A net feed compares two moments. Any other needs all the commits from its cursor on.
+Task<> renew_pins(const Context& context, const Feed& feed, const Reads& reads,
+                  const std::vector<GridBox>& areas, FeedCursor& cursor) {
+  const Timestamp since = feed.net ? feed.since : cursor.from.at - 1ns;
+  if (!needs_pinning(context, std::max(since, cursor.pinned.value_or(kNever))) ||
+      (!feed.net && context.catalog.format() < 3))
+    co_return;
+  const Timestamp now = context.clock.now();
+  GridBox area = reads.begin()->second->area();
+  std::set<CollectionId> collections;
+  for (const auto& [collection, read] : reads) {
+    area = area.merged(read->area());
+    collections.insert(collection);
+  }
+  const GridBox wider = co_await with_homes(context, feed, cursor, areas, area);
+  Pin first = cursor_pin(context, cursor.feed_hash, since, area, collections);
+  if (!feed.net) first.until = cursor.until;
+  std::vector<Task<Status>> pins;
+  pins.push_back(add_widened_pin(context, std::move(first), feed.net ? area : wider));
+  if (feed.net)
+    pins.push_back(add_widened_pin(
+        context, cursor_pin(context, cursor.feed_hash, cursor.until, area, collections), wider));
+  for (const Status& pinned : co_await all(context.env, std::move(pins))) {
+    if (!pinned && !pinned.is(Errc::history_gone)) co_return;
+  }
+  if (context.catalog.format() >= 3) cursor.pinned = now;
 }
 
 // Looks up what became of the marked features, from the front, until a page's bytes are used.
@@ -189,7 +217,7 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
   std::set<Timestamp> commits;
   for (const FeedEntry& change : page.changes) commits.insert(change.commit);
   if (!feed.net && !session.user.empty()) {
-    page.authors = CO_TRY(co_await find_authors(context, std::move(areas), std::move(commits), deadline));
+    page.authors = CO_TRY(co_await find_authors(context, areas, std::move(commits), deadline));
     CO_TRY(co_await add_lasting_authors(context, page, deadline));
   }
   advance(session, cursor.until);
@@ -202,7 +230,7 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
   }
   cursor.from = marks[page.changes.size()].first;
   page.up_to = feed.net ? feed.since : unfinished - 1ns;
-  co_await renew_pins(context, feed, reads, cursor);
+  co_await renew_pins(context, feed, reads, areas, cursor);
   page.next = sign(context, cursor);
   co_return std::move(page);
 }
