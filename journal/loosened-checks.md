@@ -27,6 +27,7 @@ A review of 0.2.0 listed nine places where a test had been made to accept more, 
 
 ## Still loose
 
+- Above 256 shards, `varde check` gives every request the time for all shards, though only wide ones are promised it. The simulator and `--confined` do not.
 - A lone editor's 409 for a receipt is excused after any later step of the workspace, whether or not that changed the answer.
 
 ## What the stricter checks found

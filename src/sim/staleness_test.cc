@@ -1,5 +1,6 @@
 // A node that has just started or woken must not take its own clock, or its old term, for the present.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/stage.h"
 
@@ -62,6 +63,18 @@ TEST(Staleness, AWokenLeaderOfALargeClusterAsksItsMajority) {
   stage.cluster.node(leader).pause(false);
   stage.world.after(500ms, [&] { stage.world.heal(); });
   EXPECT_EQ(stage.ask(leader, search).document.features.size(), 1);
+}
+
+TEST(OpenDescription, IsNotAnOldOneAtANodeThatIsCutOff) {
+  Stage stage({.nodes = 3});
+  const std::string path = "/collections/" + check::collection_name("roads");
+  const NodeId away = 3;
+  stage.world.isolate(away);
+  stage.world.run_for(5s);
+  ASSERT_EQ(stage.cluster.call(1, {"PATCH", path, {}, R"({"title":"renamed"})"})->status, 200);
+  const HttpResponse reply = *stage.cluster.call(away, check::get(path));
+  const bool is_old = reply.status == 200 && reply.body.find("renamed") == Bytes::npos;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_old), "");
 }
 
 }  // namespace
