@@ -178,3 +178,22 @@ def test_tracked_fields_that_are_reordered_beside_another_change_do_not_clash(li
     for lanes in (None, 2):
         live.commit(update(roads, road, lanes=lanes, name="Storgata"))
     assert edit.get("/conflicts")["conflicts"] == []
+
+
+def test_a_rebase_over_an_import_carries_every_edit(live):
+    wells = live.collection(ids="client")
+    live.add(wells, *(point(1, 1, depth=1) | {"id": id} for id in ("merged", "contested")))
+    edit = live.workspace()
+    edit.search(wells, bbox="0,0,2,2")
+    edit.commit(update(wells, "merged", name="a"), update(wells, "contested", depth=2))
+    edit.add(wells, point(1, 1) | {"id": "cancelled"})
+    edit.commit(delete(wells, "cancelled"))
+    live.add(wells, *(point(1, 1, depth=0) | {"id": id} for id in ["cancelled", *range(2000)]))
+    live.commit(update(wells, "merged", depth=3), update(wells, "contested", depth=3))
+    listing = edit.get("/conflicts", limit=1)
+    assert "contested" in [one["id"] for one in rebase(edit, listing, 409, others="merge")["conflicts"]]
+    rebase(edit, listing, others="theirs")
+    assert edit.get(f"/collections/{wells}/items/cancelled")["properties"] == {"depth": 0}
+    assert edit.get(f"/collections/{wells}/items/contested")["properties"] == {"depth": 3}
+    assert edit.get(f"/collections/{wells}/items/merged")["properties"]["depth"] == 3
+    edit.post("/commit")

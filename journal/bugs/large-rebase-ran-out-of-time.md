@@ -7,4 +7,4 @@
 - **Test:** `LargeRebase.HasAsMuchTimeAsItsCommit`.
 - **Cost:** A rebase reads the workspace's record once more.
 - **Left:** The time goes by the workspace's own rows, not by what others have changed. After an import of two million roads into an area that it had searched, every rebase got 503 on a busy machine.
-  Dropping that dependency lets it go on: `OpenRebase.HasTimeForALargeImportIntoWhatItRead`. No fix was tried. The review that would count the changes has the same 8 s.
+  That has [its own entry](rebase-over-an-import.md).

@@ -130,6 +130,30 @@ Task<Result<std::map<RowKey, Query>>> Draft::reads(const Context& context, Insta
   co_return reads;
 }
 
+Task<Status> Draft::for_each_edit(const Context& context, Instant deadline,
+                                  FunctionRef<Task<Status>(std::span<const EditMark>)> take,
+                                  bool with_void) const {
+  constexpr uint32_t kFirstPage = 128, kLaterPage = 4096;
+  const EditsRequest first{.space = id(), .at = at(), .limit = kFirstPage, .with_void = with_void};
+  for (EditsRequest::Reply& reply : CO_TRY(co_await sweep(context, record.extent, first, deadline))) {
+    const Key end = reply.end;
+    for (EditsRequest request = first;;
+         reply = CO_TRY(harmless(co_await context.router.call(request, deadline)))) {
+      CO_TRY(co_await take(reply.marks));
+      if (reply.marks.size() == request.limit) {
+        request.from = {reply.marks.back().position, reply.marks.back().collection + 1};
+        request.key = request.from.position.key;
+      } else if (reply.end < end) {
+        request.key = reply.end;
+      } else {
+        break;
+      }
+      request.limit = kLaterPage;
+    }
+  }
+  co_return Done{};
+}
+
 void Draft::write(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
                   std::optional<Bytes> image, const FieldSet& fields, bool new_id) {
   Edit edit = next_edit(was, fields, image, format_);

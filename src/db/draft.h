@@ -7,6 +7,7 @@
 
 #include "db/reader.h"
 #include "db/staging.h"
+#include "shard/edits.h"
 #include "shard/overlay.h"
 
 namespace varde {
@@ -67,6 +68,10 @@ class Draft {
 
   // Its dependencies, by their notes.
   Task<Result<std::map<RowKey, Query>>> reads(const Context& context, Instant deadline) const;
+  // Calls take() with all its edits, a shard's page at a time. Some may come twice.
+  Task<Status> for_each_edit(const Context& context, Instant deadline,
+                             FunctionRef<Task<Status>(std::span<const EditMark>)> take,
+                             bool with_void = false) const;
 
   // Makes `image` the workspace's version of a feature whose base is `base`; `was` is from this draft's view.
   void write(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,

@@ -23,30 +23,6 @@ bool moves(const Inspection::Item& item) {
   return !item.before || !item.after || packed_geometry_of(*item.before) != packed_geometry_of(*item.after);
 }
 
-// Calls take() with all of a workspace's edits, a shard's page at a time. Some may come twice.
-Task<Status> for_each_edit(const Context& context, const Draft& draft, Instant deadline,
-                           FunctionRef<Task<Status>(std::span<const EditMark>)> take) {
-  constexpr uint32_t kFirstPage = 128, kLaterPage = 4096;
-  const EditsRequest first{.space = draft.id(), .at = draft.at(), .limit = kFirstPage};
-  for (EditsRequest::Reply& reply : CO_TRY(co_await sweep(context, draft.record.extent, first, deadline))) {
-    const Key end = reply.end;
-    for (EditsRequest request = first;;
-         reply = CO_TRY(harmless(co_await context.router.call(request, deadline)))) {
-      CO_TRY(co_await take(reply.marks));
-      if (reply.marks.size() == request.limit) {
-        request.from = {reply.marks.back().position, reply.marks.back().collection + 1};
-        request.key = request.from.position.key;
-      } else if (reply.end < end) {
-        request.key = reply.end;
-      } else {
-        break;
-      }
-      request.limit = kLaterPage;
-    }
-  }
-  co_return Done{};
-}
-
 }  // namespace
 
 void Inspection::restart() {
@@ -114,7 +90,7 @@ Task<Status> Inspection::add_edits_of(const Draft& draft, std::span<const Item> 
     CO_TRY(co_await reader.in_batches(keys.size(), inspect));
     co_return keys.empty() ? Status(Done{}) : co_await reader.pause();
   };
-  CO_TRY(co_await for_each_edit(context_, draft, deadline, take));
+  CO_TRY(co_await draft.for_each_edit(context_, deadline, take));
   edits_added_ = draft.revision();
   co_return co_await add(merged, deadline);
 }

@@ -22,6 +22,7 @@ constexpr size_t kCopiesOfConflicts = 5;  // The features, and their text with t
 constexpr Duration kLease = 5s, kShortestRenewal = 1s;
 
 constexpr Format kMergingFormat = 3;  // From then on, a landing may have writes to the live map.
+constexpr size_t kFewFindings = 1024;
 constexpr int kMostReviews = 4;
 constexpr int kMergesWithoutHold = 2;    // Each leaves less for the next, so the hold is short.
 constexpr Duration kTimePerRow = 100us;  // What a large workspace may take beyond other requests.
@@ -210,6 +211,29 @@ Task<Status> Lander::pin_review(Draft draft, Timestamp up_to, const Findings& fi
   co_return pinned.is(Errc::overloaded) ? pinned : Done{};
 }
 
+// A rebase has nothing to do for a feature that the workspace has not edited, and whose history its pin
+// keeps. Others may have changed far more of those than there is time to look up.
+Task<Result<Findings>> Lander::needing_work(const Draft& draft, Findings findings) {
+  if (findings.size() <= kFewFindings || context_.catalog.format() < 3) co_return std::move(findings);
+  std::set<FeatureKey> edited;
+  Meter meter(context_.env);
+  const auto note = [&](std::span<const EditMark> marks) -> Task<Status> {
+    co_await meter.pace();
+    charge(Duration(200ns) * marks.size());
+    for (const EditMark& mark : marks) edited.insert({mark.collection, mark.position.id});
+    co_return Done{};
+  };
+  CO_TRY(co_await draft.for_each_edit(context_, deadline_, note, /*with_void=*/true));
+  Findings needed;
+  for (const Finding& finding : findings) {
+    if (meter.spent()) co_await meter.refill();
+    charge(100ns);
+    if (edited.contains(key_of(finding)) || !pin_covers(draft.record.pinned, box_of(finding.id.home)))
+      needed.push_back(finding);
+  }
+  co_return std::move(needed);
+}
+
 Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& findings,
                                const std::set<FeatureKey>& given_up) {
   // Without a list of its collections, a deletion counts only while the base is before it.
@@ -225,7 +249,8 @@ Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& fi
     idle &= !mine.edit || bytes_of(mine.base) == bytes_of(mine.image);
     return true;
   };
-  CO_TRY(co_await compare(draft, up_to, findings, carry));
+  const Findings needed = CO_TRY(co_await needing_work(draft, findings));
+  CO_TRY(co_await compare(draft, up_to, needed, carry));
   draft.record.about.base = up_to;
   ++draft.record.edition;
   if (idle) draft.record.idle_editions = draft.record.edition - content;
@@ -308,7 +333,10 @@ Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
     if (answer_to(clash) == merge && !merge_of(own, live).contested.empty()) unanswered.push_back(clash);
     return !unseen;
   };
-  if (!unseen) CO_TRY(co_await compare(draft, up_to, conditional, check));
+  if (!unseen) {
+    conditional = CO_TRY(co_await needing_work(draft, std::move(conditional)));
+    CO_TRY(co_await compare(draft, up_to, conditional, check));
+  }
   if (!unseen && !rewritten.empty()) unseen = CO_TRY(co_await contests_more(*then, draft, up_to, rewritten));
   if (unseen) co_return co_await refuse_with_new_listing(refused);
   if (unanswered.empty()) co_return co_await move_base(draft, up_to, findings, given_up);

@@ -50,6 +50,7 @@ class Lander {
   Task<Result<Conflicts>> describe(const Draft& draft, Timestamp up_to, std::span<const Finding> clashes,
                                    uint32_t limit);
   Task<Status> pin_review(Draft draft, Timestamp up_to, const Findings& findings);
+  Task<Result<Findings>> needing_work(const Draft& draft, Findings findings);
   // Moves the draft's base, laying its edits over each finding except those that it gives up.
   Task<Status> move_base(Draft& draft, Timestamp up_to, const Findings& findings,
                          const std::set<FeatureKey>& given_up);

@@ -32,6 +32,8 @@ struct EditsRequest {
   EditMark from;
   uint32_t limit = 0;
   std::optional<std::set<CollectionId>> only;
+  bool with_void = false;  // Also the names that it has made and deleted again.
+  static constexpr std::tuple kAdded{Added{3, &EditsRequest::with_void}};
 };
 
 }  // namespace varde

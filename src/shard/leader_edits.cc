@@ -36,7 +36,7 @@ Task<Result<EditsRequest::Reply>> Leader::serve(const EditsRequest& request) {
     const Key end = marks.size() == request.limit ? marks.back().position.key + 1 : reply.end;
     const auto visit = [&, collection = layer.collection](const Version& note) {
       const EditMark mark{{first_key(note.feature.box()), note.feature.id()}, collection};
-      if (mark >= from && !is_void(note.feature)) marks.push_back(mark);
+      if (mark >= from && (request.with_void || !is_void(note.feature))) marks.push_back(mark);
       return std::ssize(marks) < earlier + request.limit;
     };
     for (Walk walk(kEverywhere, from.position, end);;) {

@@ -1,5 +1,4 @@
 // A colleague writes between a merging commit's review and its votes.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "replica/protocol.h"
@@ -144,7 +143,7 @@ TEST(LargeRebase, HasAsMuchTimeAsItsCommit) {
   EXPECT_GT(stage.world.now() - began, 8s);
 }
 
-TEST(OpenRebase, HasTimeForALargeImportIntoWhatItRead) {
+TEST(LargeRebase, HasTimeForALargeImportIntoWhatItRead) {
   Stage stage({.nodes = 3});
   const std::string root = stage.open_workspace();
   ASSERT_EQ(stage.ask(1, check::get(root + check::items_target({.area = town(1)}, 10))).status, 200);
@@ -158,9 +157,6 @@ TEST(OpenRebase, HasTimeForALargeImportIntoWhatItRead) {
   };
 
   stage.for_each_env([](SimEnv& env) { env.send_delay = 100ms; });
-  const int status = rebase();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
-  ASSERT_EQ(stage.ask(1, {"DELETE", root + "/dependencies"}).status / 100, 2);
   EXPECT_EQ(rebase(), 200);
 }
 
