@@ -54,6 +54,17 @@ def test_a_stalled_first_try_is_left_and_a_slow_second_awaited(relay, db, roads,
     assert len(relay.sent) == 1
 
 
+def test_a_large_write_gets_a_second_try_although_its_first_outlasts_the_patience(
+    relay, db, roads, monkeypatch
+):
+    monkeypatch.setattr("varde.transport._REPLY_SECONDS", 0.5)
+    monkeypatch.setattr("varde.transport._WIDE_REPLY_SECONDS", 15)
+    tx = varde.Client(relay.url, route=False, patience=2).begin()
+    tx.insert(roads, PLACE, {"text": "x" * 32_000})
+    relay.stalls = [3600]
+    assert tx.commit().ids == [found.id for found in db.search(roads)]
+
+
 def test_a_workspaces_commit_stays_in_doubt(relay, hasty, db, roads, monkeypatch):
     monkeypatch.setattr("varde.workspace._COMMIT_PATIENCE_SECONDS", 0)
     edit = hasty.open_workspace("doubt")

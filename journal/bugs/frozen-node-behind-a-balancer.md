@@ -4,6 +4,7 @@
 - **It showed** as `varde status` silent for 60 s, and by the code for an hour, where 0.2.0 gave up after 15 s. The tester also found that Python gave up on a count of 20 s; the fix for that made it wait 120 s for a frozen node, and then fail.
 - **Cause.** [Long tries](command-waits-an-hour.md) relied on a health check to end them. That opens a new connection, which a balancer gives to a healthy node.
 - **Fix.** The first try is short, and the next has the time of the widest request. Commands repeat a read after 20 s and a change after two minutes. Python repeats either after 12 s, if its patience leaves room for that.
+- **Later.** A tester showed that from 96 KB the time allowed for the upload left no such room, so the only try took two minutes. A short try is now always followed by another (`test_a_large_write_gets_a_second_try_although_its_first_outlasts_the_patience`).
 - **Tests.** `test_a_read_is_repeated_when_a_balancer_has_given_it_to_a_frozen_node` and `test_a_stalled_first_try_is_left_and_a_slow_second_awaited`.
 - **Cost.** A request that needs longer than its first try is begun twice.
 - **Left.** If the balancer also gives the second try to the frozen node, that takes two minutes, or an hour for a command's change.

@@ -145,8 +145,8 @@ class Transport:
             was_in_doubt = tries is not None and tries.in_doubt
             if tries:
                 tries.in_doubt = True  # It stays so if this is interrupted.
-            # Behind a balancer, a frozen node passes health checks. So early tries leave time for another.
-            is_early = time.monotonic() < min(began + _REPLY_SECONDS, deadline - 2 * _REPLY_SECONDS - upload)
+            # Behind a balancer, a frozen node passes health checks. So a short try comes before the last.
+            is_early = time.monotonic() < min(began + _REPLY_SECONDS, deadline - 2 * _REPLY_SECONDS)
             seconds = upload + (_REPLY_SECONDS if is_early else _WIDE_REPLY_SECONDS)
             try:
                 reply = self._try(url, method, target, payload, aimed, seconds)
@@ -155,7 +155,7 @@ class Transport:
                 if tries:
                     tries.in_doubt = in_doubt
                 passes = isinstance(error, Unavailable | OutcomeUnknown)
-                if not passes or time.monotonic() >= deadline:
+                if not passes or (time.monotonic() >= deadline and not is_early):
                     if tries and in_doubt:
                         raise OutcomeUnknown("outcome-unknown", error.detail) from error
                     if not passes:
