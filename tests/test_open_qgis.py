@@ -9,7 +9,7 @@ import test_api_qgis
 from gis import gdal_layer, qgis_layer
 from history_helpers import outlast_window
 from service import Service, line, point, update
-from test_qgis_saves import CUT, A, B, C, draw, rounded, save
+from test_qgis_saves import BESIDE_JOINT, CUT, A, B, C, add_joined_lines, draw, reshape, rounded, save
 
 
 def known(reason):
@@ -48,6 +48,14 @@ def test_equal_features_that_a_script_does_not_read_back_are_both_stored(live, r
     layer = qgis_layer(live, roads)
     if draw(layer, point(1, 1)) == draw(layer, point(1, 1)):
         pytest.fail("one is lost")
+
+
+@known("the requests are those of a joint that was drawn there, and is untouched")
+def test_an_added_joint_can_be_moved_by_less_than_the_rounding_along_with_another_vertex(live, roads):
+    layer = qgis_layer(live, roads)
+    first, _ = add_joined_lines(layer)
+    if reshape(live, roads, layer, first, [8, 47], BESIDE_JOINT)[-1] != BESIDE_JOINT:
+        pytest.fail("it has stayed")
 
 
 @known("the old shape is found through the shortened feature, which is elsewhere")

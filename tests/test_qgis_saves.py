@@ -227,6 +227,52 @@ def test_a_patch_moves_no_vertex_by_rounding(live):
     assert live.item(parcels, own, crs="EPSG:3067")["geometry"]["coordinates"] == edge
 
 
+JOINT, BESIDE_JOINT, LOOSE_END = [9.0010004, 47.0000003], [9.0010002, 47.0000001], [9.0000004, 47]
+
+
+def add_joined_lines(layer):
+    """Gives their ids. The layer goes on holding the vertices unrounded."""
+    ids = [draw(layer, line(*rounded(path, 1e6))) for path in ([LOOSE_END, JOINT], [JOINT, [9.002, 47]])]
+    return [layer.get(f"/items/{id}")["id"] for id in ids]
+
+
+def reshape(place, roads, layer, id, *path):
+    layer.call("PATCH", f"/items/{id}", 204, json={"geometry": line(*path)["geometry"]})
+    return place.item(roads, id)["geometry"]["coordinates"]
+
+
+@pytest.mark.parametrize("in_workspace", [False, True])
+def test_a_vertex_that_the_layer_has_added_stays_shared(live, roads, in_workspace):
+    [old] = live.add(roads, line([9, 48], [9, 49]))
+    place = live.workspace() if in_workspace else live
+    layer = qgis_layer(place, roads)
+    first, second = add_joined_lines(layer)
+    stored = [9.001, 47]
+    for y in (47.1, 47.1, 47.2):  # A save, its repeat, and another.
+        assert reshape(place, roads, layer, first, LOOSE_END, [9, y], JOINT) == [LOOSE_END, [9, y], stored]
+    assert reshape(place, roads, layer, old, [9, 48], JOINT) == [[9, 48], stored]
+    layer.call("DELETE", f"/items/{first}", 204)
+    assert reshape(place, roads, layer, second, JOINT, [9.003, 47]) == [stored, [9.003, 47]]
+    assert reshape(place, roads, layer, second, stored, BESIDE_JOINT) == [stored, BESIDE_JOINT]
+
+
+@pytest.mark.parametrize("start", [LOOSE_END, [8, 47]])
+def test_a_joint_can_be_moved_by_less_than_the_rounding(live, roads, start):
+    layer = qgis_layer(live, roads)
+    first, second = add_joined_lines(layer)
+    if start != LOOSE_END:
+        reshape(live, roads, layer, first, start, JOINT)
+    for id, path in ((first, [start, BESIDE_JOINT]), (second, [BESIDE_JOINT, [9.002, 47]])):
+        assert reshape(live, roads, layer, id, *path) == path
+
+
+def test_a_joint_that_another_has_added_holds_no_vertex(live, roads):
+    [old] = live.add(roads, line([9, 48], [9, 49]))
+    layer = qgis_layer(live, roads)
+    add_joined_lines(qgis_layer(live, roads))
+    assert reshape(live, roads, layer, old, [9, 48], JOINT) == [[9, 48], JOINT]
+
+
 @pytest.mark.parametrize("in_workspace", [False, True])
 def test_a_split_keeps_vertices_values_and_unseen_fields(live, roads, in_workspace):
     start, cut, end = [9.123456789, 47.1], [9.223456789, 47.2], [9.323456789, 47.312345678]

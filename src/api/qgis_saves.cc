@@ -220,6 +220,7 @@ Task<Status> QgisSave::prepare_change(Stated& stated) {
   if (stated.patch.geometry) {
     const Bytes around = CO_TRY(co_await rows_around(Feature(*stated.patch.geometry)));
     CO_TRY(co_await restore_vertices(*stated.patch.geometry, kScaleOfPatches, page.rows + around));
+    CO_TRY(co_await keep_added_joints(*stated.patch.geometry, page.rows + around));
   }
   if (!stated.patch.properties.empty())
     stated.patch.properties = CO_TRY(co_await restore_values(stated.patch.properties, old.properties()));
@@ -379,6 +380,56 @@ Task<Result<std::vector<SharedVertices>>> QgisSave::restore_vertices(Bytes& sent
   Unrounded restored = CO_TRY(co_await run_whole(call_.env, cost, std::move(job)));
   sent = std::move(restored.feature);
   co_return std::move(restored.shared);
+}
+
+// A vertex that this layer has added was stored rounded. If another feature has it too, it stays so.
+Task<Status> QgisSave::keep_added_joints(Bytes& patch, Bytes known) {
+  std::set<FeatureId> recent;
+  for_each_row(known, [&](Feature feature, Timestamp written) {
+    if (written > call_.opening->at) recent.insert(feature.id());
+  });
+  if (recent.empty() || !Feature(patch).has_geometry()) co_return Done{};
+  const Crs stored = dataset_.storage.as_stored();
+  const Duration cost = cost_to_convert(patch.size() + known.size());
+  auto find = [patch, known = std::move(known), stored, crs = crs_] {
+    return find_roundings(Feature(patch), known, stored, crs);
+  };
+  const Roundings roundings = CO_TRY(co_await run_whole(call_.env, cost, std::move(find)));
+  std::map<FeatureId, bool> is_added;
+  SharedVertices joints;
+  Meter meter(call_.env);
+  for (const auto& [vertex, holders] : roundings) {
+    co_await meter.pace();
+    charge(Duration(200ns) * holders.size());
+    if (holders == std::set{id_}) continue;
+    for (const FeatureId id : holders) {
+      if (!recent.contains(id)) continue;
+      if (!is_added.contains(id)) is_added[id] = CO_TRY(co_await tries_.has_arrived(id, deadline_));
+      if (is_added[id]) joints.insert(vertex);
+    }
+  }
+  if (joints.empty()) co_return Done{};
+  const auto rounded = [&](SharedVertices vertices) {
+    auto job = [patch, vertices = std::move(vertices)] {
+      return round_as_inserted(Feature(patch), vertices);
+    };
+    return run_whole(call_.env, cost, std::move(job));
+  };
+  // A patch that changes nothing but for rounding is a repeat, or moves a vertex by less than that.
+  const auto all = std::views::keys(roundings);
+  const Bytes coarse = CO_TRY(co_await rounded(SharedVertices(all.begin(), all.end())));
+  const Conversion storing = CO_TRY(Conversion::between(crs_, stored));
+  const Bytes result = CO_TRY(co_await storing.apply(call_.env, Feature(coarse)));
+  const Bytes note = fmt::format("{} {} {} {} joined {:x}", call_.opening->token, call_.workspace,
+                                 dataset_.id, format_id(id_), hash64(patch));
+  Keys& keys = call_.database.keys();
+  if (shape_of(Feature(result)) != shape_of(Feature(old_))) {
+    CO_TRY(before_writing(co_await keys.note(note, id_.home, deadline_)));
+  } else if (!CO_TRY(co_await keys.is_noted(note, id_.home, deadline_))) {
+    co_return Done{};
+  }
+  patch = CO_TRY(co_await rounded(std::move(joints)));
+  co_return Done{};
 }
 
 // What `source` does not settle, the field's other values do.

@@ -48,6 +48,7 @@ class QgisSave {
   Task<Result<Bytes>> former_rows_around(Feature sent, BytesView present);
   Task<Result<bool>> has_changed(FeatureId id);
   Task<Result<std::vector<SharedVertices>>> restore_vertices(Bytes& sent, double scale, Bytes known);
+  Task<Status> keep_added_joints(Bytes& patch, Bytes known);
   Task<Result<Bytes>> values_of_piece(BytesView sent, BytesView whole);
   Task<Result<Bytes>> restore_values(BytesView sent, BytesView source);
 

@@ -48,7 +48,12 @@ Task<Status> InsertTries::admit(Feature sent, std::optional<FeatureId> stored) {
 Task<Result<bool>> InsertTries::may_be_a_second(FeatureId id, Instant deadline) {
   if (CO_TRY(co_await knows(*present_, format_id(id), deadline))) co_return true;
   if (!CO_TRY(co_await knows(*present_, kPastRepeats, deadline))) co_return false;
-  for (uint64_t number = *present_; number > 0; --number) {
+  co_return co_await has_arrived(id, deadline);
+}
+
+Task<Result<bool>> InsertTries::has_arrived(FeatureId id, Instant deadline) {
+  CO_TRY(co_await find_present(deadline));
+  for (uint64_t number = *present_ + 1; number > 0; --number) {
     if (CO_TRY(co_await knows(number - 1, format_id(id), deadline))) co_return true;
   }
   co_return false;

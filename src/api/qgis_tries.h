@@ -24,6 +24,7 @@ class InsertTries {
   Task<> note_refusal(Instant deadline);
   // QGIS reads a feature by id when it has got the reply to its insert, and at no other time.
   Task<> note_arrival(FeatureId id);
+  Task<Result<bool>> has_arrived(FeatureId id, Instant deadline);  // In any try.
 
  private:
   [[nodiscard]] Bytes fact(uint64_t number, std::string_view what) const;

@@ -22,6 +22,23 @@ Vertex restored(const Vertex& sent, const std::optional<Vertex>& original, doubl
                   : Vertex{as_typed(sent.x, scale), as_typed(sent.y, scale), z};
 }
 
+void for_each_shown(Feature feature, const Conversion& showing, FunctionRef<void(const Path&)> visit) {
+  const Geometry shape = feature.geometry();
+  for_each_primitive(shape, [&](const Geometry& primitive) {
+    for (const Path& stored : primitive.paths) {
+      Path path;
+      for (const Vertex& vertex : stored) {
+        if (const Result<Vertex> shown = showing.apply(vertex)) path.push_back(*shown);
+      }
+      visit(path);
+    }
+  });
+}
+
+Cell as_inserted(const Vertex& vertex) {
+  return {rounded(vertex.x, kScaleOfInserts), rounded(vertex.y, kScaleOfInserts)};
+}
+
 // The known vertices of which QGIS may have sent a geometry's.
 class Originals {
  public:
@@ -32,7 +49,7 @@ class Originals {
 
   SharedVertices add(Feature feature, bool is_first) {
     SharedVertices shared;
-    for_each_shown(feature, [&](const Path& path) {
+    for_each_shown(feature, showing_, [&](const Path& path) {
       for (const Vertex& vertex : path) {
         for (const bool exact : {true, false}) {
           const auto found = by_cell_.find(exact ? Cell(vertex.x, vertex.y) : cell_of(vertex));
@@ -53,7 +70,7 @@ class Originals {
 
   void add_to(Trails& trails, Feature feature) const {
     std::vector<Trails::KnownPath> shape;
-    for_each_shown(feature, [&](const Path& path) {
+    for_each_shown(feature, showing_, [&](const Path& path) {
       shape.emplace_back(path.size());
       for (size_t at = 0; at < path.size(); ++at) {
         if (const Cell cell = cell_of(path[at]); by_cell_.contains(cell)) shape.back()[at] = {cell, path[at]};
@@ -65,19 +82,6 @@ class Originals {
  private:
   [[nodiscard]] Cell cell_of(const Vertex& shown) const {
     return {rounded(shown.x, scale_), rounded(shown.y, scale_)};
-  }
-
-  void for_each_shown(Feature feature, FunctionRef<void(const Path&)> visit) const {
-    const Geometry shape = feature.geometry();
-    for_each_primitive(shape, [&](const Geometry& primitive) {
-      for (const Path& stored : primitive.paths) {
-        Path path;
-        for (const Vertex& vertex : stored) {
-          if (const Result<Vertex> shown = showing_.apply(vertex)) path.push_back(*shown);
-        }
-        visit(path);
-      }
-    });
   }
 
   double scale_;
@@ -109,6 +113,46 @@ Result<Unrounded> unround(Feature sent, double scale, BytesView known, Crs store
     }
   });
   return Unrounded{TRY(with_geometry(sent, geometry)), std::move(shared)};
+}
+
+Result<Roundings> find_roundings(Feature patch, BytesView known, Crs stored, Crs crs) {
+  const Conversion showing = TRY(Conversion::between(stored, crs));
+  const Geometry geometry = patch.geometry();
+  boost::unordered_flat_map<Cell, std::set<FeatureId>> holders;
+  for_each_vertex(geometry, [&](const Vertex& vertex) {
+    holders[{vertex.x, vertex.y}];
+    holders[as_inserted(vertex)];
+  });
+  for_each_row(known, [&](Feature feature, Timestamp /*version*/) {
+    for_each_shown(feature, showing, [&](const Path& path) {
+      for (const Vertex& vertex : path) {
+        if (const auto found = holders.find(Cell(vertex.x, vertex.y)); found != holders.end())
+          found->second.insert(feature.id());
+      }
+    });
+  });
+  // A patch that has the rounded vertex itself means another by the one beside it.
+  for_each_vertex(geometry, [&](const Vertex& vertex) {
+    if (const Cell cell = as_inserted(vertex); cell == Cell(vertex.x, vertex.y)) holders.at(cell).clear();
+  });
+  Roundings roundings;
+  for_each_vertex(geometry, [&](const Vertex& vertex) {
+    const std::set<FeatureId>& rows = holders.at(as_inserted(vertex));
+    if (!rows.empty() && holders.at({vertex.x, vertex.y}).empty()) roundings[{vertex.x, vertex.y}] = rows;
+  });
+  return roundings;
+}
+
+Result<Bytes> round_as_inserted(Feature patch, const SharedVertices& vertices) {
+  Geometry geometry = patch.geometry();
+  for_each_primitive(geometry, [&](Geometry& primitive) {
+    for (Path& path : primitive.paths) {
+      for (Vertex& vertex : path) {
+        if (vertices.contains({vertex.x, vertex.y})) std::tie(vertex.x, vertex.y) = as_inserted(vertex);
+      }
+    }
+  });
+  return with_geometry(patch, geometry);
 }
 
 }  // namespace varde::api

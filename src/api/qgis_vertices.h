@@ -2,6 +2,7 @@
 // edges, so a vertex that is the rounding of a known one is taken for that one.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "api/crs.h"
@@ -20,5 +21,11 @@ struct Unrounded {
 
 // `sent` is in `crs`, and the known rows are in `stored`. An earlier row goes before a later one.
 Result<Unrounded> unround(Feature sent, double scale, BytesView known, Crs stored, Crs crs);
+
+// A layer keeps the unrounded shapes of the features that it has added, and its patches have those vertices.
+// For each vertex of a patch that no known row has, this gives the rows that have it as an insert rounds it.
+using Roundings = std::map<std::pair<double, double>, std::set<FeatureId>>;
+Result<Roundings> find_roundings(Feature patch, BytesView known, Crs stored, Crs crs);
+Result<Bytes> round_as_inserted(Feature patch, const SharedVertices& vertices);
 
 }  // namespace varde::api
