@@ -11,8 +11,8 @@ namespace varde {
 namespace {
 
 constexpr size_t kPageRows = 10'000;
-constexpr size_t kRowsPerSearch = 32;  // So many cost about as much as one more search.
-constexpr size_t kSearchesAtOnce = 32;
+constexpr size_t kRowsPerSearch = 32;                   // So many cost about as much as one more search.
+constexpr size_t kBoxesAtOnce = 4, kPointsAtOnce = 32;  // A box may bring a large page.
 constexpr Duration kLongestSilence = 5s;
 
 // Not `geometry IS NULL`, which tests a property of that name if there is one.
@@ -58,8 +58,10 @@ Async<Result<RepeatFinder::Found>> RepeatFinder::find() {
   if (!places.empty()) later_.emplace_back(places);
   while (!later_.empty() && !is_settled()) {
     due_ = std::exchange(later_, {});
-    co_await look_side_by_side(std::min(due_.size(), kSearchesAtOnce));
+    co_await look_side_by_side(kBoxesAtOnce);
   }
+  due_ = std::exchange(points_, {});
+  co_await look_side_by_side(kPointsAtOnce);
   // A feature that has lost its geometry stays where it was made, so this must look everywhere.
   if (!is_settled() && std::exchange(has_placeless_, false))
     co_await search("filter=" + api::percent_encode(kPlaceless), kPageRows, true);
@@ -88,7 +90,7 @@ Async<> RepeatFinder::look_among(std::span<Place> places) {
   if (saw_all || is_one) {
     places_left_ -= places.size();
   } else if (rows < kPageRows) {
-    for (Place& place : places) later_.emplace_back(&place, 1);
+    for (Place& place : places) points_.emplace_back(&place, 1);
   } else {
     const size_t half = places.size() / 2;
     std::ranges::nth_element(places, places.begin() + static_cast<ptrdiff_t>(half), {},

@@ -39,8 +39,8 @@ class RepeatFinder {
   std::vector<Place> places_;                              // A vertex of each record.
   bool has_placeless_ = false;
 
-  Result<Found> outcome_ = Found();            // The first equal feature or error is final.
-  std::vector<std::span<Place>> due_, later_;  // The searches of this round and of the next.
+  Result<Found> outcome_ = Found();                     // The first equal feature or error is final.
+  std::vector<std::span<Place>> due_, later_, points_;  // The searches of this round, the next and the last.
   size_t places_left_ = 0;
   Instant told_ = std::chrono::steady_clock::now();
 };

@@ -44,7 +44,7 @@ void add_import_command(CLI::App& app) {
   command.add_flag("--atomic", options->atomic, "All at once or nothing, through a workspace of its own")
       ->excludes(workspace, resume);
   command.callback([options, remote] {
-    options->cluster = {.urls = {remote->url}, .http = remote->http};
+    options->cluster = {.urls = {remote->url}, .http = remote->http.for_slow_links()};
     exit_on_error(import_features(*options));
   });
 }
@@ -65,7 +65,7 @@ void add_export_command(CLI::App& app) {
   command.add_option("--workspace", options->workspace, "Export the map as this workspace sees it")
       ->excludes(snapshot);
   command.callback([options, remote] {
-    options->cluster = {.urls = {remote->url}, .http = remote->http};
+    options->cluster = {.urls = {remote->url}, .http = remote->http.for_slow_links()};
     for (const char* ending : {".ndjson", ".geojsonl", ".geojsons"})
       options->by_line |= options->path.ends_with(ending);
     exit_on_error(export_features(*options));

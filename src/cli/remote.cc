@@ -53,7 +53,8 @@ void Remote::add_options(CLI::App& command) {
 
 Result<HttpResponse> Remote::send(HttpRequest& request) const {
   boost::asio::io_context io(1);
-  Client client(io, {.urls = {url}, .route = false, .session = false, .patience = 0s, .http = http});
+  Client client(
+      io, {.urls = {url}, .route = false, .session = false, .patience = 0s, .http = http.for_slow_links()});
   const auto try_for = [&](Duration limit) { return block_on(io, client.send(request, {.timeout = limit})); };
   if (request.method == "GET") {
     const Instant began = std::chrono::steady_clock::now();

@@ -185,6 +185,37 @@ TEST(HttpClient, NoticesThatAConnectionWasClosedWhileItStalled) {
   for (int i = 0; i < 2; ++i) EXPECT_TRUE(block_on(io, client.send(url, request)));
 }
 
+// The reply takes longer than the timeout, in pieces that come a hundred times as often. Or it breaks off.
+TEST(HttpClient, AwaitsASlowReplyOnlyIfAskedAndWhileItArrives) {
+  constexpr size_t kPieces = 150;
+  asio::io_context io(1);
+  tcp::acceptor door(io, tcp::endpoint(asio::ip::address_v4::loopback(), 0));
+  const std::string url = fmt::format("http://127.0.0.1:{}", door.local_endpoint().port());
+  const auto trickle = [](tcp::socket socket) -> Async<> {
+    std::string head;
+    co_await asio::async_read_until(socket, asio::dynamic_buffer(head), "\r\n\r\n", asio::use_awaitable);
+    const size_t promised = kPieces + (head.starts_with("GET /stall") ? 1 : 0);
+    asio::write(socket, asio::buffer(fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", promised)));
+    for (size_t piece = 0; piece < kPieces; ++piece) {
+      co_await sleep_for(20ms);
+      co_await asio::async_write(socket, asio::buffer("x", 1), asio::use_awaitable);
+    }
+    co_await sleep_for(1h);
+  };
+  const auto accept = [&]() -> Async<> {
+    for (;;) asio::co_spawn(io, trickle(co_await door.async_accept(asio::use_awaitable)), asio::detached);
+  };
+  asio::co_spawn(io, accept, asio::detached);
+  const HttpOptions options{.timeout = 2s};
+  HttpClient hasty(io, options), patient(io, options.for_slow_links());
+  const HttpRequest whole{"GET", "/"}, stalling{"GET", "/stall"};
+  EXPECT_TRUE(block_on(io, hasty.send(url, whole)).is(Errc::outcome_unknown));
+  EXPECT_TRUE(block_on(io, patient.send(url, stalling)).is(Errc::outcome_unknown));
+  const Result<HttpResponse> reply = block_on(io, patient.send(url, whole));
+  ASSERT_TRUE(reply);
+  EXPECT_EQ(reply->body, std::string(kPieces, 'x'));
+}
+
 // Node 0 leads every key, and node 1 follows. Each answers with its number.
 class TwoReplicas : public testing::Test {
  protected:

@@ -164,7 +164,8 @@ Error withdrawal() { return {Errc::unavailable, "the request was withdrawn"}; }
 
 class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
  public:
-  explicit Connection(asio::io_context& io) : socket_(io), timer_(io) {}
+  Connection(asio::io_context& io, bool awaits_slow_replies)
+      : socket_(io), timer_(io), awaits_slow_replies_(awaits_slow_replies) {}
 
   Async<error_code> open(const tcp::resolver::results_type& endpoints, Duration timeout) {
     close_after(timeout);
@@ -195,7 +196,12 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
     const std::array<asio::const_buffer, 2> parts{asio::buffer(head), asio::buffer(body)};
     const auto [unsent, sent] = co_await asio::async_write(stream, parts, kAwait);
     // A server may answer and close before it has read a body that it refuses.
-    const auto [unread, read] = co_await http::async_read(stream, buffer, parser, kAwait);
+    error_code unread;
+    parser.eager(true);
+    while (!unread && !parser.is_done()) {
+      unread = std::get<error_code>(co_await http::async_read_some(stream, buffer, parser, kAwait));
+      if (awaits_slow_replies_ && !parser.is_done()) start_timer(timeout);
+    }
     if (unsent || unread || !parser.keep_alive()) close();
     co_return finish(unread);
   }
@@ -223,6 +229,10 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
  private:
   void close_after(Duration timeout) {
     began_at_ = std::chrono::steady_clock::now();
+    start_timer(timeout);
+  }
+
+  void start_timer(Duration timeout) {
     timer_.expires_after(timeout);
     timer_.async_wait([weak = weak_from_this(), use = uses_](error_code cancelled) {
       if (const auto self = weak.lock(); self && !cancelled && self->uses_ == use) {
@@ -242,6 +252,7 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
   tcp::socket socket_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_;
   asio::steady_timer timer_;
+  bool awaits_slow_replies_;
   Instant began_at_, finished_at_;  // Of the last use.
   uint64_t uses_ = 0;
   bool timed_out_ = false;
@@ -365,7 +376,7 @@ Async<Result<HttpResponse>> HttpClient::Origin::exchange(const HttpRequest& requ
       std::tie(error, found) = co_await resolver.async_resolve(address.host, address.port, kAwait);
     }
     if (withdrawn()) error = asio::error::operation_aborted;
-    connection = std::make_shared<Connection>(io);
+    connection = std::make_shared<Connection>(io, options.awaits_slow_replies);
     *entry = connection.get();
     if (!error) error = co_await connection->open(found, std::min(limit, options.connect_timeout));
     if (!error && tls) error = co_await connection->secure(*tls, address.host, limit);

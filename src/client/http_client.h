@@ -29,6 +29,14 @@ struct HttpOptions {
   // Ask for compressed JSON. It takes a quarter of the bytes and a quarter more CPU, so it is for
   // slow or costly networks (journal/plain-clients.md).
   bool gzip = false;
+  // Whether each piece of a reply begins the timeout anew, so that a slow link can bring a large one.
+  bool awaits_slow_replies = false;
+
+  [[nodiscard]] HttpOptions for_slow_links() const {
+    HttpOptions patient = *this;
+    patient.awaits_slow_replies = true;
+    return patient;
+  }
 };
 
 class HttpClient {
