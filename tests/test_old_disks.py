@@ -237,10 +237,28 @@ def test_a_running_node_is_not_replaced_on_the_word_of_one_that_is_cut_off(machi
     assert "node 3 is still running" in said
 
 
-def replace(machines, index, by):
-    cluster = f"{machines.urls[0]}/cluster"
+def test_a_replacement_through_a_node_that_was_down_outranks_the_last(machines):
+    start_three(machines)
+    machines.kill(0)
+    wait_until(
+        lambda: (
+            requests.post(f"{machines.urls[1]}/collections", json={"id": "later"}).status_code in (201, 409)
+        )
+    )
+    machines.kill(2, reboot=True)
+    replace(machines, 2, by=3, through=1)
+    for index in (3, 1):
+        machines.kill(index, reboot=True)
+    machines.start(0, *machines.join)
+    replace(machines, 2, by=4)
+    wait_until(lambda: requests.get(f"{machines.urls[0]}/cluster").json()["nodes"][2]["up"])
+    assert "node 3 now runs at" in refusal(machines.root / "3", machines.base + 6)
+
+
+def replace(machines, index, by, through=0):
+    cluster = f"{machines.urls[through]}/cluster"
     wait_until(lambda: not requests.get(cluster).json()["nodes"][index]["up"])
-    machines.start(by, "--join", machines.urls[0], f"--replace={index + 1}")
+    machines.start(by, "--join", machines.urls[through], f"--replace={index + 1}")
 
 
 def test_a_replaced_machine_that_boots_stops_unless_its_replacement_has(machines):

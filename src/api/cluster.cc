@@ -167,6 +167,7 @@ Reply get_cluster(Call& call) {
       {{"name", cluster_name(view.secret)},
        {"format", status.format},
        {"edition", view.edition},
+       {"clock", call.admin.clock()},
        {"nodes", nodes},
        {"shards", shards},
        {"catalogue", catalogue},

@@ -75,6 +75,7 @@ class Admin {
   virtual Task<ClusterStatus> status(Instant deadline) = 0;
   // These three are from this host's cache, so they work while the catalogue is down.
   [[nodiscard]] virtual std::vector<NodeInfo> known_nodes() const = 0;
+  [[nodiscard]] virtual Timestamp clock() const = 0;  // The cluster's, as this host has it.
   [[nodiscard]] virtual std::vector<ShardInfo> known_shards() const = 0;  // In key order.
   // Nothing if it is not known who leads the key's shard. Nor if this host does, unless `even_here`.
   [[nodiscard]] virtual std::optional<Lead> route_of(Key key, bool even_here) const = 0;

@@ -11,6 +11,7 @@ class ClusterAdmin final : public Admin {
 
   Task<ClusterStatus> status(Instant deadline) override;
   [[nodiscard]] std::vector<NodeInfo> known_nodes() const override;
+  [[nodiscard]] Timestamp clock() const override { return rpc_.clock().now(); }
   [[nodiscard]] std::vector<ShardInfo> known_shards() const override { return router_.map().shards(); }
   [[nodiscard]] std::optional<Lead> route_of(Key key, bool even_here) const override;
   Task<Result<Admission>> admit_node(Instant deadline) override;

@@ -58,7 +58,9 @@ Result<Identity> taken_over(const NodeOptions& options, const Remote& remote) {
   const Json cluster = TRY(remote.call("GET", "/cluster"));
   TRY(check_format(cluster));
   Identity identity{std::string(cluster["name"])};
-  if (uint64_t(cluster["format"]) >= 3) identity.succession = uint64_t(cluster["edition"]);
+  // Unlike its copy of the catalogue, that goes on while the node is down or cut off.
+  if (uint64_t(cluster["format"]) >= 3)
+    identity.succession = static_cast<uint64_t>(timestamp_in(cluster["clock"]));
   for (const auto node : cluster["nodes"]) {
     const auto id = NodeId(uint64_t(node["id"]));
     if (!std::string_view(node["peer"]).empty()) identity.seeds.push_back({id, std::string(node["peer"])});

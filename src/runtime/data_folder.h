@@ -13,7 +13,7 @@ struct Identity {
   NodeId node = 0;
   uint8_t lanes = 1;
   std::vector<NodeAddress> seeds;
-  // Orders the folders that have held this node: the catalogue's edition at `--replace`, or zero.
+  // Orders the folders that have held this node: the cluster's clock at `--replace`, or zero.
   uint64_t succession = 0;
   static constexpr std::tuple kAdded{Added{3, &Identity::succession}};
 };
