@@ -288,6 +288,26 @@ def test_commits_that_share_a_timestamp_are_offered(own_map, page):
     assert {title for (title, _), _ in cards(page, "#changes")} == {f"roads {one}" for one in ids}
 
 
+def test_an_offer_whose_collection_has_been_deleted_since_says_so(own_map, page):
+    (id,) = own_map.add("paths", point(*HERE))
+    page.visit(own_map.url)
+    page.wait_for("#layers", "paths")
+    page.find("#place").send_keys(f"paths/{id}\n")
+    page.wait_for("#versions", "added")
+    answer_reverts_with = """
+        const real = fetch, reply = JSON.stringify(arguments[0]);
+        fetch = async (url, how) =>
+          url.endsWith("/revert") ? new Response(reply, {status: 409}) : real(url, how);
+    """
+    commit = {"id": "1", "changes": 1, "example": {"id": "a"}}
+    page.browser.execute_script(
+        answer_reverts_with, {"code": "ambiguous", "detail": "-", "commits": [commit]}
+    )
+    page.click("#versions .undo")
+    page.wait_for("#versions", "such as")
+    assert "such as a deleted collection's a" in page.find("#versions").text
+
+
 def parcel(west, east, **properties):
     ring = [[west, 47.135], [east, 47.135], [east, 47.14], [west, 47.14], [west, 47.135]]
     return feature({"type": "Polygon", "coordinates": [ring]}, **properties)

@@ -113,7 +113,8 @@ export class History {
     } catch (error) {
       if (!error.problem?.commits) throw error;
       const offer = (one) => {
-        const example = `such as ${one.example.collection} ${idText(one.example.id)}`;
+        const { collection = "a deleted collection's", id } = one.example;
+        const example = `such as ${collection} ${idText(id)}`;
         const text = [counted(one.changes, "change"), peopleText(one), example].filter(Boolean).join(", ");
         return button(text, () => this.#undo(commit, choices, one.id), "link");
       };
