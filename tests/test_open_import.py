@@ -6,6 +6,7 @@ import pytest
 import test_bulk_repeats
 from test_bulk import exported, load, point, write_lines
 from test_bulk_repeats import past_the_first_chunk
+from test_bulk_values import packed
 from test_open_qgis import known
 
 crowded = test_bulk_repeats.crowded
@@ -38,3 +39,10 @@ def test_a_record_without_geometry_takes_no_scan_of_the_collection(crowded):
     assert crowded(searches.append, [point(0, 0, geometry=None)]).returncode == 0
     if any("filter=" in target and "bbox=" not in target for target in searches):
         pytest.fail("it filtered every feature")
+
+
+@known("GDAL lists no such member")
+def test_a_zip_whose_member_has_an_absolute_name_is_read(cluster, tmp_path):
+    path = packed(tmp_path / "t.zip", {"/t.csv": "lon,lat\n10,60\n"})
+    if load(cluster, tmp_path.name, path, check=False).returncode != 0:
+        pytest.fail("it is refused")
