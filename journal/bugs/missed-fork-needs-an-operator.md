@@ -15,3 +15,5 @@
   Test: `MissedPromotion.DoesNotKeepARestartedVoterFromUsingItsNote`.
 - **Left.** Before an upgrade from 0.2.0 has ended, no sponsors are written, since that release must still read the log. So 6531 still stalls, and `OpenForks.*` shows it. Taking the sponsors from the catalogue would need no field, but would
   trust the soundness in 0.2.0's blank ballots. That release never reads it back, so nothing shows that it is kept true. `trust-disk` on the restarted host ends the wait, and loses nothing.
+  Of seeds 1 to 6,000 after these fixes, 4052 stalls that way too, and 5777 in another, which has no test. There a barrier ended the parent's doubt 2 ms after a restart, and the child that it forked next stayed in doubt.
+  By the trace, not every voter had spoken yet, so the note did not hold and the barrier used up the parent's freshness. No fix was tried.
