@@ -1,9 +1,23 @@
-# After an override, the copies of a feature can disagree (open)
+# After an override, the copies of a feature disagreed for good
 
 - **Found by** an independent tester (a model), on the operator's tools.
 - **How it showed.** Two of three disks were lost while clients moved features. After `trust-disk`, a search listed 12 ids twice and lacked 18. Deleting every feature left 21 that searches found.
 - **Cause.** Each shard goes on from its own point in the survivor's log, so a feature's home and its copies keep different versions. A write removes only the copies that the home's version implies.
-- **Not fixed.** The lost part of a commit is on no disk, so it cannot be completed. Going back to a time that all shards have would drop commits from shards that lost nothing, and need history that may be gone.
-  What is possible, and was not tried, is a pass that compares every copy with its home and rewrites those that differ.
-- **Meanwhile** a backup, which reads only homes, and a restore do that. `trust-disk` and the documents say so.
-- **Tests.** `tests/test_open_overrides.py` has the expected failure, and shows the remedy.
+- **Fix.** A replica keeps the name of an override until the catalogue has it, and its leader reports it. The catalogue's leader then compares every copy with its home and every home with its copies, and
+  writes again what differs, by ordinary commits (`src/db/mender.h`). It does the same for the rows of open workspaces, and widens the extent of a record that is older than its rows. Until the catalogue has
+  recorded the end, `GET /cluster` has `mending` and `varde status` exits with 2.
+- **Choices.**
+  - The home wins, since reads by id, writes and backups already go by it. The newest copy would save more, but a missed insertion looks like a deletion once history is gone.
+    Only where the home's area went on empty does a whole copy win, since it may be the last.
+  - The home is written again too. A copy with another version than its home would give searches an ETag that no write accepts.
+  - Comparisons are at one exact time, or a concurrent write would look like a tear, and a harmless override would change ETags.
+  - The names are in `LongHistory`, since `CatalogView` already had fields of format 3 on disks, and could take no more.
+  - Going back to a time that all shards have would drop commits from shards that lost nothing, and need history that may be gone.
+- **Cannot be fixed.** The lost part of a commit is on no disk. So a commit can stay in some of its features, against a rule, and its retry record may or may not be there.
+- **Not covered.** Reads of the time before the pass. A workspace that has landed in some shards and is open again. An override before the cluster has format 3, unless it reaches the catalogue's group.
+  By the code, a huge commit before the pass has come can leave a shard two live versions of a feature that it had a stray copy of.
+- **Tests.** `TornCommits` in `src/sim/recovery_test.cc`: the map, a workspace, lost areas, and crashes and writes during the pass. With the pass's commits switched off, the 30 runs of the three
+  without lost areas all failed. `AnOverrideThatLostNothingWritesNothing`, and `tests/test_overrides.py` on real processes. A build that ran the pass without end, with no override,
+  found nothing to mend in 3,921 passes over 150 seeds with faults.
+- **Cost.** After any override, also one that lost nothing: a read of every row, during which shards do not merge, and which starts again if the catalogue's leader changes. Its speed on a large map was not measured.
+  Otherwise one look at the cached catalogue a second on each host.

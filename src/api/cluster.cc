@@ -173,6 +173,7 @@ Reply get_cluster(Call& call) {
        {"catalogue", catalogue},
        {"replicasDue", status.replicas_due},
        {"moves", status.moves},
+       {"mending", status.mending},
        {"settings", describe(view.settings)},
        {"horizon", view.horizon},
        {"readableFrom", std::max(view.horizon, view.restore ? view.restore->resumed : kNever)}});

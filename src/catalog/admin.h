@@ -42,6 +42,8 @@ struct ClusterStatus {
   Format format = kFirstFormat;  // As in CatalogView.
   // Empty if the catalogue answered. Otherwise why not: the rest is then this host's cache, without counts.
   std::string catalog_trouble;
+  bool mending = false;  // After an override, copies of features may still disagree.
+  static constexpr std::tuple kAdded{Added{3, &ClusterStatus::mending}};
 };
 
 // What a client needs to go straight to leaders. Leaders are hints: any host serves any request.

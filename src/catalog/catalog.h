@@ -24,8 +24,9 @@ struct ShardReport {
   uint32_t prepared = 0;
   double load = 0;  // The share of one core that it used lately.
   Timestamp cleaned_horizon{};
-  uint64_t dead_bytes = 0;     // As in StoreStats. A copy of the shard would carry them.
-  std::vector<KeyRange> lost;  // After an override, no disk had the rows of these.
+  uint64_t dead_bytes = 0;       // As in StoreStats. A copy of the shard would carry them.
+  std::vector<KeyRange> lost;    // After an override, no disk had the rows of these.
+  std::set<uint64_t> overrides;  // As in Group: those that its host has yet to see in the catalogue.
   static constexpr std::tuple kAdded{Added{3, &ShardReport::lost}};
 };
 
@@ -88,6 +89,8 @@ class Catalog {
                                             Instant deadline) = 0;
   // Every shard had that revision's fence by `at`.
   virtual Task<Status> confirm_fence(uint64_t revision, Timestamp at, Instant deadline) = 0;
+  // A pass of ../db/mender.h that began after these overrides has ended.
+  virtual Task<Status> confirm_mended(std::set<uint64_t> overrides, Instant deadline) = 0;
   // Errc::history_gone unless it is above the horizon or a pin at the same time contains its area. Adding
   // one again renews it. A review pin replaces its owner's older review pins, and a user's snapshot keeps the
   // first pin that it was given.

@@ -180,7 +180,8 @@ HostId Census::relay_for(HostId host) const {
 ClusterStatus describe_cluster(const CatalogState& state, const ShardMap& map, const Census& census) {
   ClusterStatus status{.catalog_replicas = state.catalog_replicas,
                        .replicas_due = replica_count(state),
-                       .format = state.view.format};
+                       .format = state.view.format,
+                       .mending = !state.view.history.unmended().empty()};
   std::map<NodeId, NodeStatus> nodes;
   for (const auto& [id, info] : state.nodes) {
     NodeStatus& node = nodes[id] = {.info = info, .up = true};
@@ -198,6 +199,8 @@ ClusterStatus describe_cluster(const CatalogState& state, const ShardMap& map, c
     const Census::ShardRecord* record = census.shard(info.id);
     ShardReport& shard = status.shards.emplace_back(record ? record->last.report : ShardReport{});
     shard.info = std::move(info);
+    for (const uint64_t name : shard.overrides)
+      status.mending |= !state.view.history.overrides.contains(name);
     // Only leaders report, so the map keeps the last one when no other can be elected.
     const auto waits = [&](HostId host) { return census.waits(host, shard.info.id); };
     const auto is_out = [&](HostId host) { return waits(host) || census.is_down(node_of(host)); };

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "base/rules.h"
+#include "catalog/resumption.h"
 
 namespace varde::catalog {
 namespace {
@@ -176,9 +177,13 @@ CatalogClient::Digests CatalogClient::add_reports(Heartbeat& heartbeat) {
     const Group* group = replicas_.find(id);
     if (!group) continue;
     report.info.replicas = group->members().voters;
+    if (format() >= kResumeFormat) report.overrides = group->overrides();
     LedShard led{std::move(report), !group->members().learners.empty() || regrouping_(id)};
     Digest& digest = digests[id] = {
-        .urgent = digest_of({{.info = led.report.info, .load = led.report.load}, led.has_learners}, 25),
+        .urgent =
+            digest_of({{.info = led.report.info, .load = led.report.load, .overrides = led.report.overrides},
+                       led.has_learners},
+                      25),
         .whole = digest_of(led, 100)};
     if (const auto sent = reported_.find(id);
         sent != reported_.end() && sent->second.urgent == digest.urgent) {
@@ -419,6 +424,10 @@ Task<Status> CatalogClient::drop_stored_requests(std::map<RequestDigest, uint64_
 
 Task<Status> CatalogClient::confirm_fence(uint64_t revision, Timestamp at, Instant deadline) {
   return change(command::ConfirmFence{revision, at}, deadline);
+}
+
+Task<Status> CatalogClient::confirm_mended(std::set<uint64_t> overrides, Instant deadline) {
+  return change(command::ConfirmMended{std::move(overrides)}, deadline);
 }
 
 Task<Status> CatalogClient::add_pin(Pin pin, Errand errand) {

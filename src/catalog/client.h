@@ -67,6 +67,7 @@ class CatalogClient final : public Catalog {
   Task<Status> drop_stored_requests(std::map<RequestDigest, uint64_t> attempts, Timestamp at,
                                     Instant deadline) override;
   Task<Status> confirm_fence(uint64_t revision, Timestamp at, Instant deadline) override;
+  Task<Status> confirm_mended(std::set<uint64_t> overrides, Instant deadline) override;
   Task<Status> add_pin(Pin pin, Errand errand) override;
   Task<Status> release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Errand errand) override;
   Task<Status> add_pins(std::vector<Pin> pins, Instant deadline) override;

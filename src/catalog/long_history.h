@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -35,7 +36,17 @@ struct LongHistory {
   Timestamp stamped_from{};  // An earlier commit may come from a node that did not stamp yet: see
                              // ../shard/stamps.h.
   std::vector<Era> eras;     // In order. Before the first there was no lead.
+  // Operators' overrides, which may have torn commits, and whether each is mended: see ../db/mender.h.
+  std::map<uint64_t, bool> overrides;
+  static constexpr std::tuple kAdded{Added{3, &LongHistory::overrides}};
 
+  [[nodiscard]] std::set<uint64_t> unmended() const {
+    std::set<uint64_t> names;
+    for (const auto& [name, mended] : overrides) {
+      if (!mended) names.insert(name);
+    }
+    return names;
+  }
   [[nodiscard]] Era last_era() const { return eras.empty() ? Era{} : eras.back(); }
   // Dates are readings of a wall clock.
   [[nodiscard]] Timestamp date_of(Timestamp at) const;

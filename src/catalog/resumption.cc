@@ -50,6 +50,8 @@ Result<uint64_t> run(CatalogState& state, const command::Resume& resume) {
   }
   if (state.view.format < kResumeFormat) TRY(take_all_for_upgraded(state));
   state.overrides.insert(resume.overrides.begin(), resume.overrides.end());
+  // The lost commands may have been the only record of a shard's override.
+  for (const uint64_t name : resume.overrides) state.view.history.overrides.emplace(name, false);
   state.view.edition += kEditionLeap;
   state.last_node = std::min(state.last_node + kNodeLeap, kMaxNodeId);
   // A cluster that has never had a collection must stay fit for a restore.

@@ -279,6 +279,12 @@ Made run(CatalogState& state, const Observe& observe) {
     state.catalog_version = observe.catalog_version;
   }
   state.view.forming = state.view.forming && !is_replicated(state);
+  for (const uint64_t name : observe.overrides) state.view.history.overrides.emplace(name, false);
+  return 0;
+}
+
+Made run(CatalogState& state, const ConfirmMended& confirm) {
+  for (const uint64_t name : confirm.overrides) state.view.history.overrides[name] = true;
   return 0;
 }
 

@@ -53,7 +53,8 @@ struct Observe {
   std::vector<ShardInfo> shards;
   std::vector<HostId> catalog_replicas;  // Empty if unchanged.
   uint64_t catalog_version = 0;
-  static constexpr std::tuple kAdded{Added{2, &Observe::catalog_version}};
+  std::set<uint64_t> overrides;  // As in ShardReport.
+  static constexpr std::tuple kAdded{Added{2, &Observe::catalog_version}, Added{3, &Observe::overrides}};
 };
 // At least `elapsed` has really passed since the last tick, and the hosts' clocks have reached `now`.
 struct Tick {
@@ -123,15 +124,18 @@ struct DropStoredRequests {
 struct InsertEra {
   Era missed;
 };
+struct ConfirmMended {
+  std::set<uint64_t> overrides;
+};
 }  // namespace command
 
-using Command =
-    std::variant<command::CreateCollection, command::DescribeCollection, command::AddPin,
-                 command::ReleasePins, command::ChangeSettings, command::AdmitNode, command::DrainNode,
-                 command::RemoveNode, command::Observe, command::Tick, command::SetAccount, command::AddPins,
-                 command::RenewPins, command::BeginRestore, command::FinishRestore,
-                 command::RedefineCollection, command::DeleteCollection, command::ConfirmFence,
-                 command::Remember, command::Resume, command::DropStoredRequests, command::InsertEra>;
+using Command = std::variant<command::CreateCollection, command::DescribeCollection, command::AddPin,
+                             command::ReleasePins, command::ChangeSettings, command::AdmitNode,
+                             command::DrainNode, command::RemoveNode, command::Observe, command::Tick,
+                             command::SetAccount, command::AddPins, command::RenewPins, command::BeginRestore,
+                             command::FinishRestore, command::RedefineCollection, command::DeleteCollection,
+                             command::ConfirmFence, command::Remember, command::Resume,
+                             command::DropStoredRequests, command::InsertEra, command::ConfirmMended>;
 
 // Names one submission, however often it is sent.
 struct Ticket {

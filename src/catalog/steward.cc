@@ -68,6 +68,7 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
   for (const LedShard& led : heartbeat.shards) {
     const ShardInfo& newest = census_.shard(led.report.info.id)->last.report.info;
     if (state_.shards.is_news(newest)) new_shards_[newest.id] = newest;
+    new_overrides_.insert(led.report.overrides.begin(), led.report.overrides.end());
   }
   if (!new_nodes_.empty() || !new_shards_.empty()) observed_.notify();
 
@@ -184,7 +185,12 @@ Task<> Steward::log_observations() {
       observe.catalog_replicas = members.voters;
       observe.catalog_version = members.version;
     }
-    if (observe.nodes.empty() && observe.shards.empty() && observe.catalog_replicas.empty()) continue;
+    std::erase_if(new_overrides_,
+                  [&](uint64_t name) { return state_.view.history.overrides.contains(name); });
+    observe.overrides = new_overrides_;
+    if (observe.nodes.empty() && observe.shards.empty() && observe.catalog_replicas.empty() &&
+        observe.overrides.empty())
+      continue;
     if (!co_await propose_(observe)) {
       // Nodes describe themselves in every heartbeat, but a shard is reported once.
       for (ShardInfo& shard : observe.shards) new_shards_.try_emplace(shard.id, std::move(shard));

@@ -46,6 +46,7 @@ class Steward {
   // Heard, and not yet in the log.
   std::map<NodeId, NodeInfo> new_nodes_;
   std::map<GroupId, ShardInfo> new_shards_;
+  std::set<uint64_t> new_overrides_;
   std::map<NodeId, uint64_t>
       drained_in_;  // Of nodes to be removed: an edition since which they have drained.
   uint64_t roll_calls_ = 0;

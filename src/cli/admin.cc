@@ -70,8 +70,8 @@ Status trust_disk(const Options& options) {
   fmt::print(stderr,
              "Commits that only other disks held are lost, some perhaps in part. `varde status` names any "
              "area that goes on empty.\n"
-             "If a majority of disks was lost, see \"After an override\" in operations.md: back up, and "
-             "restore to a new cluster.\n");
+             "Searches can be wrong until it no longer says that copies are being compared. If a majority of "
+             "disks was lost, see \"After an override\" in operations.md.\n");
   return Done{};
 }
 

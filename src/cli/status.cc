@@ -247,6 +247,11 @@ std::vector<std::string> diagnose(const Json& cluster) {
   for (const auto& [why, shards] : leaderless) note(shards, "have a majority but no leader. " + why);
   note(weakened, "lack a replica. It is rebuilt by itself if there is a spare node.");
   note(growing, fmt::format("have yet to get {} replicas. Stop no node until they have.", due));
+  if (bool mending = false; cluster["mending"].get(mending) == simdjson::SUCCESS && mending) {
+    problems.emplace_back(
+        "After an override, the copies of every feature are being compared, which needs every shard. Until "
+        "that has ended, a search may list a feature twice, miss it, or find it after its deletion.");
+  }
   return problems;
 }
 

@@ -112,6 +112,7 @@ Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline, Unpinn
   manifest.edition = view.edition;
   manifest.format = view.format;
   manifest.history = view.history;
+  manifest.history.overrides.clear();
   if (view.format >= kLineageFormat) {
     manifest.tombstones = view.tombstones;
     manifest.requests = view.requests;

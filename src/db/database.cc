@@ -9,6 +9,7 @@
 #include "db/fence.h"
 #include "db/keys.h"
 #include "db/landing.h"
+#include "db/mender.h"
 #include "db/old_reads.h"
 #include "db/own_changes.h"
 #include "db/proposals.h"
@@ -28,6 +29,7 @@ struct Database::Parts {
   Keys keys{context, committer, workspaces};
   Proposals proposals{context};
   std::map<CollectionId, std::pair<Instant, CollectionSummary>> summaries;  // With their expiry.
+  Scope mender;
 
   template <class T, class... Args>
   Task<T> with_lander(Session& session, WorkspaceId id, Task<T> (Lander::*step)(Args...), Args... args) {
@@ -44,7 +46,9 @@ Database::Database(Rpc& rpc, Router& router, Catalog& catalog, size_t reply_byte
                         catalog,
                         std::make_shared<ReplyMemory>(rpc.env(), reply_bytes),
                         {rpc, router, catalog},
-                        largest_commit}}) {}
+                        largest_commit}}) {
+  parts_->mender.spawn(mend_after_overrides(parts_->context, parts_->committer));
+}
 
 Database::~Database() = default;
 

@@ -180,6 +180,19 @@ class Divider {
     return cells;
   }
 
+  std::vector<KeyRange> cells_with_old_copies(const Change& change, KeyRange home) {
+    std::vector<KeyRange> cells;
+    if (change.before) cells = cells_with_copies(change.before->feature(), home);
+    if (!change.stray) return cells;
+    const std::ptrdiff_t known = std::ssize(cells);
+    cells_of(*change.stray, {}, [&](KeyRange cell) {
+      if (cell != home &&
+          !std::ranges::binary_search(cells.begin(), cells.begin() + known, cell.begin, {}, &KeyRange::begin))
+        cells.push_back(cell);
+    });
+    return cells;
+  }
+
   // So that a hold need not take every change to a stub for a clash.
   void note_altered_fields(const Change& change, std::span<const KeyRange> cells) {
     constexpr size_t kFewFields = 16, kShortName = 256;
@@ -211,12 +224,10 @@ class Divider {
       if (!cells.empty() && change.before && (stub || change.before->bytes.size() > largest_copy))
         note_altered_fields(change, cells);
     }
-    if (change.before) {
-      for (const KeyRange cell : cells_with_copies(change.before->feature(), home)) {
-        if (std::ranges::binary_search(cells, cell.begin, {}, &KeyRange::begin)) continue;
-        if ((bytes_ += kRemovalBytes) > kMostWrittenBytes) return writes_too_much();
-        part_of(cell).writes.push_back(write);
-      }
+    for (const KeyRange cell : cells_with_old_copies(change, home)) {
+      if (std::ranges::binary_search(cells, cell.begin, {}, &KeyRange::begin)) continue;
+      if ((bytes_ += kRemovalBytes) > kMostWrittenBytes) return writes_too_much();
+      part_of(cell).writes.push_back(write);
     }
     write.image = std::move(change.after);
     part_of(home).writes.push_back(std::move(write));

@@ -10,7 +10,8 @@ struct Change {
   RowKey row;
   std::optional<Row> before;  // The version that it was computed from. The row's home checks that.
   std::optional<Bytes> after;
-  bool new_id = false;  // Nobody else can have used the id, so there is nothing to check.
+  bool new_id = false;           // Nobody else can have used the id, so there is nothing to check.
+  std::optional<GridBox> stray;  // Of a copy that `before` does not account for: see mender.h.
 };
 
 inline size_t bytes_of(const Change& change) {

@@ -4,6 +4,7 @@
 #include "shard/archive.h"
 #include "shard/changes.h"
 #include "shard/compiler.h"
+#include "shard/copies.h"
 #include "shard/edits.h"
 #include "shard/past.h"
 #include "shard/reshaper.h"
@@ -42,6 +43,10 @@ class Leader {
   Task<Result<SurveyRequest::Reply>> serve(const SurveyRequest& request);
   Task<Result<ChangesRequest::Reply>> serve(const ChangesRequest& request);
   Task<Result<AuthorsRequest::Reply>> serve(const AuthorsRequest& request);
+  // leader_copies.cc
+  Task<Result<InventoryRequest::Reply>> serve(const InventoryRequest& request);
+  Task<Result<SharedRowsRequest::Reply>> serve(const SharedRowsRequest& request);
+  Task<Result<CopiesRequest::Reply>> serve(const CopiesRequest& request);
   // leader_past.cc
   Task<Result<VersionsRequest::Reply>> serve(const VersionsRequest& request);
   Task<Result<CommitRequest::Reply>> serve(const CommitRequest& request);
@@ -89,6 +94,10 @@ class Leader {
   Status check_history(Timestamp at, std::optional<GridBox> area, std::optional<Layer> only = {});
   Status check_history_of(WorkspaceId space, Timestamp at);  // Wherever it has read or written.
   [[nodiscard]] Status check_open(WorkspaceId space) const;
+
+  // leader_copies.cc
+  Task<Status> admit_to_layer(Key key, Layer layer, Timestamp at);
+  Status check_layer(uint64_t epoch, Layer layer, Timestamp at);
 
   // leader_grants.cc
   std::optional<Grant> grant();

@@ -248,6 +248,7 @@ Task<> Reshaper::offer_merge() {
 Task<Result<bool>> Reshaper::serve(const MergeOffer& offer) {
   CO_TRY(co_await tenure_.await(group_.confirm()));
   CO_TRY(tenure_.owns(offer.key));
+  if (!catalog_.view().history.unmended().empty()) co_return false;  // See ../db/mender.h.
   const Settings& settings = catalog_.view().settings;
   const StoreStats stats = state_.store().stats();
   co_return concurrency_.pending().empty() && demand_.load() < kHotLoad / 4 &&

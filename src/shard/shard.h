@@ -30,6 +30,9 @@ class Shard : public Machine {
   [[nodiscard]] std::optional<Claim> claim() const override {
     return Claim{ledger().keys.begin, ledger().epoch};
   }
+  [[nodiscard]] bool has_settled(uint64_t override_name) const override {
+    return context_.catalog.format() < 3 || context_.catalog.view().history.overrides.contains(override_name);
+  }
 
   void tick(Timestamp long_ago);
   [[nodiscard]] bool folding() const { return state_.folding() && !damaged_; }

@@ -51,12 +51,12 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Store
       rest_of_round_(rpc.env()) {
   [&]<class... Requests>(std::type_identity<std::variant<Requests...>>) {
     (router.serve<Requests>([this](const Requests& request) { return dispatch(request); }), ...);
-  }(std::type_identity<
-      std::variant<GrantRequest, FetchRequest, StampRequest, VoteRequest, TurnRequest, ClearanceRequest,
-                   FinishRequest, OldestPreparedRequest, ReviewRequest, DependenciesRequest, HoldRequest,
-                   FenceRequest, ZoneHoldRequest, SummaryRequest, SurveyRequest, ChangesRequest,
-                   AuthorsRequest, VersionsRequest, CommitRequest, ArchiveRequest, RestoreRequest,
-                   SplitRequest, MergeOffer, AbsorbRequest, EditsRequest, OwnerRequest>>{});
+  }(std::type_identity<std::variant<
+        GrantRequest, FetchRequest, StampRequest, VoteRequest, TurnRequest, ClearanceRequest, FinishRequest,
+        OldestPreparedRequest, ReviewRequest, DependenciesRequest, HoldRequest, FenceRequest, ZoneHoldRequest,
+        SummaryRequest, SurveyRequest, ChangesRequest, AuthorsRequest, VersionsRequest, CommitRequest,
+        ArchiveRequest, RestoreRequest, SplitRequest, MergeOffer, AbsorbRequest, EditsRequest, OwnerRequest,
+        InventoryRequest, SharedRowsRequest, CopiesRequest>>{});
   rpc.serve<HoldingsRequest>(
       [this](HostId /*from*/, HoldingsRequest request) { return holdings(request.keys); });
   router.serve<SearchRequest>([this](const SearchRequest& request) { return search(request); });

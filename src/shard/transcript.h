@@ -41,6 +41,7 @@ class QuietCatalog : public Catalog {
   MOCK_METHOD(Task<Status>, drop_stored_requests, ((std::map<RequestDigest, uint64_t>), Timestamp, Instant),
               (override));
   MOCK_METHOD(Task<Status>, confirm_fence, (uint64_t, Timestamp, Instant), (override));
+  MOCK_METHOD(Task<Status>, confirm_mended, (std::set<uint64_t>, Instant), (override));
   MOCK_METHOD(Task<Status>, add_pin, (Pin, Errand), (override));
   MOCK_METHOD(Task<Status>, release_pins, (Pin::Kind, uint64_t, Timestamp, Errand), (override));
   MOCK_METHOD(Task<Status>, add_pins, (std::vector<Pin>, Instant), (override));

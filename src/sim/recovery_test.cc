@@ -365,5 +365,159 @@ TEST_P(RecoveryOfSeven, EveryKeyIsServedWithWhatTheSurvivorHeld) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryOfSeven, testing::Range(1, 61));
 
+// The shards of one team fall back to before some commits, and the others keep their parts of them.
+class TornCommits : public Recovery, public testing::WithParamInterface<int> {
+ protected:
+  using Op = check::Write::Op;
+  static constexpr int32_t kFeatures = 30;
+
+  // Features are stubs away from their homes, in every other run.
+  TornCommits()
+      : Recovery({.nodes = 7,
+                  .settings = {.copy_bytes = GetParam() % 2 == 0 ? 64U << 10 : 1, .repair_after = 24h}},
+                 GetParam()) {
+    const std::string parcels =
+        fmt::format(R"({{"id":"{}","ids":"client"}})", check::collection_name("parcels"));
+    EXPECT_EQ(stage_.ask(1, check::post("/collections", parcels)).status, 201);
+    for (int32_t index = 0; index < kFeatures; ++index) insert(1, index);
+    world_.run_for(2s);
+    team_ = stage_.shard_of(GetParam() % kTowns).replicas;
+  }
+
+  // In one town, or across two.
+  static check::Item item(int32_t index, int32_t step) {
+    const int32_t west = town((index + step) % (kTowns - 1) + index % 2).west + 1;
+    const int32_t east = index % 2 == 0 ? west + 17 : west + 1;
+    return {check::Shape{check::Shape::Kind::rectangle, {west, 1, east, 2}}, {uint64_t(step) + 1, 1, 1}};
+  }
+  Answered write(NodeId at, const check::Write& write, const std::string& root = {}) {
+    return stage_.ask(at, check::post(root + "/transactions", check::transaction_body({}, {write})));
+  }
+  void insert(NodeId at, int32_t index, const std::string& root = {}) {
+    check::Ref ref = index % 3 == 0 ? check::Ref{check::Layer::parcels, std::to_string(index)} : check::Ref{};
+    const Answered made = write(at, {Op::insert, ref, item(index, 0)}, root);
+    ASSERT_EQ(made.status, 200) << made.body;
+    ref.id = made.document.ids.at(0);
+    refs_.push_back(ref);
+  }
+  void tear(const std::string& root = {}) {
+    node(team_[0]).crash(Crash::process);
+    world_.run_for(5s);
+    for (int32_t index = 0; index < kFeatures; ++index) {
+      const Op op = index % 7 == 0 ? Op::erase : Op::replace;
+      ASSERT_EQ(write(team_[1], {op, refs_[index], item(index, 2)}, root).status, 200);
+    }
+    for (int32_t index = kFeatures; index < kFeatures + 10; ++index) insert(team_[1], index, root);
+    world_.run_for(2s);
+    lose_disks({team_[1], team_[2]});
+  }
+  bool is_mending() {
+    return stage_.ask(team_[0], check::get("/cluster")).body.find(R"("mending":true)") != std::string::npos;
+  }
+  void expect_searches_to_agree_with_reads(const std::string& root = {}) {
+    std::map<check::Ref, check::Item> read;
+    for (const check::Ref& ref : refs_) {
+      const Answered found =
+          stage_.ask(team_[0], check::get(root + check::items_target({.layer = ref.layer, .id = ref.id}, 1)));
+      ASSERT_THAT(found.status, testing::AnyOf(200, 404)) << found.body;
+      if (found.status == 200) read.emplace(ref, found.document.features.at(0).second);
+    }
+    for (const check::Area& area : {kValley, town(0), town(1), town(2), town(3), town(4)}) {
+      std::multimap<check::Ref, check::Item> found, expected;
+      for (const auto& [ref, item] : read) {
+        if (item.shape->touches(area)) expected.emplace(ref, item);
+      }
+      for (const check::Layer layer : {check::Layer::roads, check::Layer::parcels}) {
+        const Answered page = stage_.ask(
+            team_[0], check::get(root + check::items_target({.layer = layer, .area = area}, 1000)));
+        ASSERT_EQ(page.status, 200) << page.body;
+        for (const auto& [id, item] : page.document.features) found.emplace(check::Ref{layer, id}, item);
+      }
+      EXPECT_TRUE(found == expected) << found.size() << " found of " << expected.size() << " from "
+                                     << area.west;
+    }
+  }
+
+  std::vector<check::Ref> refs_;
+  std::vector<NodeId> team_;
+};
+
+TEST_P(TornCommits, AreMendedAndLeaveNoGhosts) {
+  tear();
+  start_and_overrule(team_);
+  EXPECT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads();
+  for (const check::Ref& ref : refs_)
+    EXPECT_THAT(stage_.commit(team_[0], {{Op::erase, ref}}).status, testing::AnyOf(200, 404));
+  expect_searches_to_agree_with_reads();
+}
+
+TEST_P(TornCommits, AreMendedInAWorkspace) {
+  const std::string workspace = stage_.open_workspace();
+  world_.run_for(2s);
+  tear(workspace);
+  start_and_overrule(team_);
+  EXPECT_FALSE(is_mending());
+  if (GetParam() % 3 == 0) expect_searches_to_agree_with_reads(workspace);  // That widens its extent.
+  const Answered landed = stage_.ask(team_[0], {"POST", workspace + "/commit"});
+  ASSERT_EQ(landed.status, 200) << landed.body;
+  expect_searches_to_agree_with_reads();
+}
+
+// The survivor misses merges, so some areas go on empty, with the homes of features that reach beyond them.
+TEST_P(TornCommits, AreMendedAroundLostAreas) {
+  team_ = stage_.shard_of(0).replicas;  // That shard takes in the others.
+  for (int32_t index = 0; index < kFeatures; ++index)
+    ASSERT_EQ(write(1, {Op::replace, refs_[index], item(index, index / 8)}).status, 200);
+  world_.run_for(2s);
+  node(team_[0]).crash(Crash::process);
+  world_.run_for(10min);
+  for (int32_t index = 0; index < kTowns; ++index) {
+    const Key key = key_at({town(index).west + 3, 3});
+    while (stage_.ask(team_[1], split_request({key})).status != 204) world_.run_for(1s);
+  }
+  world_.run_for(30s);
+  lose_disks({team_[1], team_[2]});
+  start_and_overrule(team_);
+  EXPECT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads();
+}
+
+TEST_P(TornCommits, AreMendedThroughCrashesAndWrites) {
+  tear();
+  for (const NodeId id : team_) node(id).start();
+  world_.run_for(10s);
+  for (const NodeId id : team_) ASSERT_EQ(overrule(id), 200);
+  for (int tries = 0; !is_mending(); ++tries) {
+    ASSERT_LT(tries, 1000);
+    world_.run_for(20ms);
+  }
+  world_.run_for(GetParam() * 100ms);
+  for (NodeId id = 1; id <= 7; ++id) node(id).crash(Crash::process);
+  for (NodeId id = 1; id <= 7; ++id) node(id).start();
+  for (int32_t step = 0; step < 200; ++step) {
+    if (step % 20 == 0) std::ranges::for_each(team_, [&](NodeId id) { overrule(id); });
+    const int32_t index = step % (kFeatures / 2);
+    stage_.commit(team_[0], {{Op::replace, refs_[index], item(index, step)}});
+    world_.run_for(50ms);
+  }
+  world_.run_for(10s);
+  EXPECT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TornCommits, testing::Range(1, 11));
+
+TEST_F(RecoveryOfThree, AnOverrideThatLostNothingWritesNothing) {
+  const Timestamp before = stage_.search(4, kValley).document.snapshot.value();
+  ASSERT_EQ(stage_.commit(4, {river()}).status, 200);
+  world_.run_for(2s);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  EXPECT_THAT(stage_.ask(1, check::get("/cluster")).body, HasSubstr(R"("mending":false)"));
+  const Answered feed = stage_.ask(1, check::get(check::changes_target({.area = kValley}, before, 10)));
+  EXPECT_EQ(feed.document.commits.size(), 1) << feed.body;
+}
+
 }  // namespace
 }  // namespace varde::sim

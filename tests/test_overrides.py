@@ -8,10 +8,6 @@ from test_lost_disks import ITEMS, make_collection
 IDS = [str(number) for number in range(100)]
 
 
-class TornCommitError(Exception):
-    """The wrong answer itself, so that a failed set-up is no expected failure."""
-
-
 def point(name, step):
     return {"type": "Point", "coordinates": [5 + (int(name) + step) % 100 / 5, 60]}
 
@@ -64,12 +60,8 @@ def overruled(make_module_cluster):
     return url
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TornCommitError, reason="nothing compares a feature's copies with its home"
-)
 def test_searches_agree_with_reads_by_id(overruled):
-    if not searches_agree_with_reads(overruled):
-        raise TornCommitError
+    assert searches_agree_with_reads(overruled)
 
 
 def test_they_agree_in_a_cluster_that_is_restored_from_it(overruled, make_cluster, tmp_path):
