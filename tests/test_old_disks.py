@@ -149,10 +149,11 @@ def test_found_starts_no_second_cluster_in_the_folder_of_the_first(machines, tmp
     assert make_collection(machines.urls[0]) == 201
 
 
-def test_a_cluster_that_has_shrunk_to_a_joiner_returns_after_a_reboot(machines):
+def shrink_to_a_joiner_and_reboot(machines, founder):
+    """Returns the URL of the joiner, whose --join is `founder`."""
     machines.start(0)
     assert make_collection(machines.urls[0]) == put(machines.urls[0], "first") == 201
-    url, join = machines.urls[1], ("--join", machines.urls[0])
+    url, join = machines.urls[1], ("--join", founder)
     machines.start(1, *join)
     wait_until(lambda: varde("admin", "remove", 1, "--url", url, check=False).returncode == 0)
     machines.running[0].wait(timeout=30)
@@ -163,6 +164,11 @@ def test_a_cluster_that_has_shrunk_to_a_joiner_returns_after_a_reboot(machines):
         wait_until(lambda lane=lane: b"afterwards" in (lane / "catalog.view").read_bytes())
     machines.kill(1, reboot=True)
     machines.start(1, *join)
+    return url
+
+
+def test_a_cluster_that_has_shrunk_to_a_joiner_returns_after_a_reboot(machines):
+    url = shrink_to_a_joiner_and_reboot(machines, machines.urls[0])
     wait_until(lambda: names(url) == {"first", "second"})
 
 

@@ -5,6 +5,7 @@ import json
 import pytest
 import test_bulk_repeats
 from test_bulk import exported, load, point, write_lines
+from test_bulk_markup import gml, line
 from test_bulk_repeats import past_the_first_chunk
 from test_bulk_values import packed
 from test_open_qgis import known
@@ -46,3 +47,12 @@ def test_a_zip_whose_member_has_an_absolute_name_is_read(cluster, tmp_path):
     path = packed(tmp_path / "t.zip", {"/t.csv": "lon,lat\n10,60\n"})
     if load(cluster, tmp_path.name, path, check=False).returncode != 0:
         pytest.fail("it is refused")
+
+
+@known("without a schema, GDAL keeps only one of them")
+def test_gml_with_several_geometries_in_a_feature_is_read_without_a_schema(cluster, tmp_path):
+    path = gml(tmp_path, line("1 2 3 4") + line("5 6 7 8", name="label"))
+    done = load(cluster, tmp_path.name, path, check=False)
+    if "several geometries" in done.stderr and done.returncode != 0:
+        pytest.fail("it is refused")
+    assert done.returncode == 0, done.stderr

@@ -9,7 +9,20 @@ import test_api_qgis
 from gis import gdal_layer, qgis_layer
 from history_helpers import outlast_window
 from service import Service, line, point, update
-from test_qgis_saves import BESIDE_JOINT, CUT, A, B, C, add_joined_lines, draw, reshape, rounded, save
+from test_qgis_saves import (
+    BESIDE_JOINT,
+    CUT,
+    JOINT,
+    LOOSE_END,
+    A,
+    B,
+    C,
+    add_joined_lines,
+    draw,
+    reshape,
+    rounded,
+    save,
+)
 
 
 def known(reason):
@@ -56,6 +69,17 @@ def test_an_added_joint_can_be_moved_by_less_than_the_rounding_along_with_anothe
     first, _ = add_joined_lines(layer)
     if reshape(live, roads, layer, first, [8, 47], BESIDE_JOINT)[-1] != BESIDE_JOINT:
         pytest.fail("it has stayed")
+
+
+@known("a layer's own features are known by its reading them back, which FastInsert leaves out")
+def test_a_vertex_that_a_script_has_added_without_reading_it_back_stays_shared(live, roads):
+    layer = qgis_layer(live, roads)
+    paths = [LOOSE_END, JOINT], [JOINT, [9.002, 47]]
+    first, second = (draw(layer, line(*rounded(path, 1e6))) for path in paths)
+    joint = live.item(roads, second)["geometry"]["coordinates"][0]
+    assert live.item(roads, first)["geometry"]["coordinates"][-1] == joint
+    if reshape(live, roads, layer, first, [8, 47], JOINT)[-1] != joint:
+        pytest.fail("the lines have parted")
 
 
 @known("the old shape is found through the shortened feature, which is elsewhere")

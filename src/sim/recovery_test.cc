@@ -1,5 +1,6 @@
 // Coming back from the loss of a majority of disks, as docs/operations.md describes it, and from lost touch.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <simdjson.h>
 
 #include "sim/backup.h"
@@ -102,6 +103,18 @@ class RecoveryOfThree : public Recovery {
       EXPECT_THAT(count(id, "lakes"), HasSubstr(of_the_lakes)) << id;
       EXPECT_THAT(count(id, "rivers"), HasSubstr(R"("count":1)")) << id;
     }
+  }
+  // Returns the path of the workspace, whose end the survivor has missed.
+  std::string override_after_a_discard() {
+    std::string workspace = stage_.open_workspace();
+    world_.run_for(2s);
+    node(1).crash(Crash::process);
+    world_.run_for(2s);
+    EXPECT_EQ(stage_.ask(2, {"DELETE", workspace}).status, 204);
+    world_.run_for(6min);
+    lose_disks({2, 3});
+    start_and_overrule({1, 2, 3});
+    return workspace;
   }
   void await_merges() {
     const size_t shards = stage_.cluster.shards(4).size();
@@ -290,14 +303,7 @@ TEST_F(RecoveryOfThree, ALeftoverReplicaGoesOnceItsHeirVouchesForItsKeys) {
 
 // Neighbouring shards have other nodes, so some successors of the survivor's shards live, and some are lost.
 TEST_F(RecoveryOfThree, ABackupNamesAWorkspaceThatHasReturnedWithoutItsBase) {
-  const std::string workspace = stage_.open_workspace();
-  world_.run_for(2s);
-  node(1).crash(Crash::process);
-  world_.run_for(2s);
-  ASSERT_EQ(stage_.ask(2, {"DELETE", workspace}).status, 204);
-  world_.run_for(6min);
-  lose_disks({2, 3});
-  start_and_overrule({1, 2, 3});
+  const std::string workspace = override_after_a_discard();
   const Answered refused = stage_.ask(1, {"POST", "/cluster/backups"});
   EXPECT_EQ(refused.status, 409);
   EXPECT_THAT(refused.body, HasSubstr(workspace.substr(workspace.rfind('/') + 1)));
@@ -517,6 +523,58 @@ TEST_F(RecoveryOfThree, AnOverrideThatLostNothingWritesNothing) {
   EXPECT_THAT(stage_.ask(1, check::get("/cluster")).body, HasSubstr(R"("mending":false)"));
   const Answered feed = stage_.ask(1, check::get(check::changes_target({.area = kValley}, before, 10)));
   EXPECT_EQ(feed.document.commits.size(), 1) << feed.body;
+}
+
+// Known issues.
+class OpenOverride : public Recovery {
+ protected:
+  OpenOverride() : Recovery({.nodes = 7, .settings = {.repair_after = 24h}}) {}
+
+  // The first town's team. Its first node falls behind, and the others lose their disks.
+  const std::vector<NodeId> team_ = stage_.shard_of(0).replicas;
+};
+
+TEST_F(OpenOverride, KeepsAllOfACommitOrNone) {
+  node(team_[0]).crash(Crash::process);
+  world_.run_for(5s);
+  std::vector<check::Write> houses;
+  for (int32_t index = 0; index < kTowns; ++index) houses.push_back(house_in(town(index)));
+  ASSERT_EQ(stage_.commit(team_[1], houses).status, 200);
+  world_.run_for(2s);
+  lose_disks({team_[1], team_[2]});
+  start_and_overrule(team_);
+  const Answered found = stage_.search(team_[0], kValley);
+  ASSERT_EQ(found.status, 200) << found.body;
+  const size_t kept = found.document.features.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(kept, testing::AnyOf(0U, houses.size())), "");
+}
+
+TEST_F(OpenOverride, KeepsTheAreaOfAMergeThatTheSurvivorMissed) {
+  build_in_every_town();
+  const size_t shards = stage_.cluster.shards(1).size();
+  node(team_[0]).crash(Crash::process);
+  world_.run_for(10min);
+  ASSERT_LT(stage_.cluster.shards(team_[1]).size(), shards);
+  ASSERT_THAT(stage_.shard_of(0, team_[1]).replicas, testing::UnorderedElementsAreArray(team_));
+  lose_disks({team_[1], team_[2]});
+  start_and_overrule(team_);
+  int32_t emptied = 0;
+  for (int32_t index = 0; index < kTowns; ++index) {
+    const Answered found = stage_.search(team_[0], town(index));
+    ASSERT_EQ(found.status, 200) << found.body;
+    if (!found.document.features.empty()) continue;
+    ASSERT_TRUE(is_named_as_lost(key_at({town(index).west, town(index).south})));
+    ++emptied;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(emptied, 0), "");
+}
+
+using OpenOverrideOfThree = RecoveryOfThree;
+
+TEST_F(OpenOverrideOfThree, LeavesADiscardedWorkspaceOutOfTheWayOfBackups) {
+  override_after_a_discard();
+  const Answered begun = stage_.ask(1, {"POST", "/cluster/backups"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(begun.status / 100, 2) << "status " << begun.status, "status 409");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // A cluster whose nodes run different releases.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "api/binary.h"
 #include "check/timeline.h"
@@ -89,6 +90,21 @@ TEST_F(Upgrade, ARebaseHidesNoDeletionFromAnOlderWorkspace) {
         200);
     EXPECT_EQ(stage_.ask(1, check::post(roots[node] + "/commit")).status, 410) << "at node " << node;
   }
+}
+
+using OpenUpgrade = Upgrade;
+
+// An older workspace has no list of the collections that it wrote to.
+TEST_F(OpenUpgrade, AnOlderWorkspaceLandsAfterTheDeletionOfAnotherCollection) {
+  for (const char* body : {R"({"id":"scratch"})", R"({"id":"wells"})"})
+    ASSERT_EQ(stage_.ask(1, check::post("/collections", body)).status, 201);
+  const std::string root = stage_.open_workspace();
+  const std::string feature = R"({"type":"Feature","geometry":null,"properties":{}})";
+  ASSERT_EQ(stage_.ask(1, check::post(root + "/collections/wells/items", feature)).status, 201);
+  for (const NodeId id : {1, 2, 3, 4}) run_release(id, kNewRelease);
+  ASSERT_EQ(stage_.ask(1, {"DELETE", "/collections/scratch"}).status, 204);
+  const Answered landed = stage_.ask(1, check::post(root + "/commit"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(landed.status, 200) << landed.body, "'scratch' has been deleted");
 }
 
 TEST_F(FirstUpgrade, HistoryAndUndoWaitForItAndRevertNoPartOfAnOlderCommit) {
