@@ -279,3 +279,21 @@ def test_from_python(live: Service, roads: str) -> None:
         assert roads not in client.collections()
         with pytest.raises(NotFound):
             client.delete_collection(roads)
+
+
+def test_an_answer_names_the_successor_at_a_node_that_has_not_heard_of_it(
+    live: Service, cluster: Cluster
+) -> None:
+    other = Service(cluster.nodes[-1].url)
+    for _ in range(3):
+        name = live.collection()
+        other.search(name)
+        live.call("DELETE", f"/collections/{name}", 204)
+        live.collection(id=name)
+        (road,) = live.add(name, point(1, 1))
+        edit = live.workspace()
+        edit.commit(update(name, road, lanes=1))
+        live.commit(update(name, road, lanes=2))
+        answers = [{"collection": name, "id": road, "keep": "theirs"}]
+        body = {"upTo": edit.get("/conflicts")["upTo"], "resolve": answers}
+        other.post(edit.url.removeprefix(live.url) + "/rebase", body)

@@ -277,7 +277,15 @@ Reply list_conflicts(Call& call) {
 
 Reply rebase_workspace(Call& call) {
   CO_TRY(crs_of_conflicts(call));
+  const Instant began = call.env.now();
+  const uint64_t revision = call.catalog.view().definitions.revision;
   Rebase rebase = CO_TRY(co_await look_up(call, [&call] { return parse_rebase(call); }));
+  // Answers name their collections, and meet no fence that would tell of a successor.
+  if (!rebase.answers.empty()) {
+    co_await refresh_if_possible(call);
+    if (call.catalog.view().definitions.revision != revision) rebase = CO_TRY(parse_rebase(call));
+    call.session.spent += call.env.now() - began;
+  }
   const Outcome outcome =
       CO_TRY(co_await call.database.rebase(call.session, call.workspace, std::move(rebase)));
   if (!outcome.refused) co_return respond(200, JsonText::object({{"base", outcome.at}}));
