@@ -159,6 +159,7 @@ Task<Result<std::optional<Edit>>> Edit::find_first_reading(FunctionRef<Task<Stat
     earlier.transaction = {.workspace = call.workspace, .retry_key = transaction.retry_key};
     earlier.former_dialects_ = std::move(dialects);
     earlier.deadline_ = deadline_;
+    earlier.revision_ = revision_;
     Database::Tried tried = never;
     if (co_await read(earlier)) {
       tried = CO_TRY(co_await call.database.was_tried(call.session, earlier.transaction, deadline_));
@@ -184,7 +185,7 @@ Task<Status> Edit::settle(Status read) {
   if (read && converts_) transaction.retry.as_sent = co_await digest_of(call);
   if (read || !missing_ || read.is(Errc::unavailable)) co_return read;
   const Error refusal = read.is(Errc::not_found) ? read.error() : missing_->second;
-  const Status remembered = co_await remember_missing(call, missing_->first, refusal);
+  const Status remembered = co_await remember_missing(call, missing_->first, revision_, refusal);
   co_return remembered ? refusal : remembered.error();
 }
 
@@ -268,8 +269,8 @@ Task<Result<Outcome>> Edit::commit() {
       co_await call_->database.commit(call_->session, std::move(transaction), deadline_);
   if (!missing_ || outcome || !is_final(outcome.error())) co_return std::move(outcome);
   // A successor may read the request otherwise, and then not find that record.
-  const Status remembered = co_await remember_missing(*call_, missing_->first, outcome.error());
-  if (remembered.is(Errc::stale)) co_return collection_deleted();  // It has one now, so it is run again.
+  const Status remembered = co_await remember_missing(*call_, missing_->first, revision_, outcome.error());
+  if (remembered.is(Errc::stale)) co_return collection_deleted();  // It has had one, so it is run again.
   co_return remembered ? outcome.error() : remembered.error();
 }
 

@@ -41,7 +41,8 @@ class Edit {
  private:
   using Dialects = std::map<std::string, Bytes, std::less<>>;  // By the name of the collection.
 
-  explicit Edit(Call& call) : call_(&call), deadline_(call.deadline()) {}
+  explicit Edit(Call& call)
+      : call_(&call), deadline_(call.deadline()), revision_(call.catalog.view().definitions.revision) {}
 
   // Gives the error with which `read` ended, unless the request has had another result.
   Task<Status> settle(Status read);
@@ -54,6 +55,7 @@ class Edit {
 
   Call* call_;
   Instant deadline_;
+  uint64_t revision_;  // Of the definitions, before it was read.
   std::unique_ptr<Reservation> reserved_;
   std::optional<std::pair<std::string, Target>> last_target_;
   Dialects dialects_;                                     // Of a keyed request's successors and free names.

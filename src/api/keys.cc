@@ -196,17 +196,17 @@ Task<RequestDigest> digest_of(const Call& call) {
 
 Task<Status> remember(Call& call, Instant deadline) {
   if (!call.keyed) co_return Done{};
-  const Status remembered = co_await call.catalog.remember(*call.keyed, "", deadline);
+  const Status remembered = co_await call.catalog.remember(*call.keyed, "", std::nullopt, deadline);
   if (remembered) co_return Done{};
   co_return Error{Errc::unavailable, remembered.error().detail};
 }
 
-Task<Status> remember_missing(Call& call, std::string collection, Error refusal) {
+Task<Status> remember_missing(Call& call, std::string collection, uint64_t revision, Error refusal) {
   if (call.catalog.format() < kKeyedRequestsFormat) co_return Done{};
   KeyedRequest record = co_await new_record(call, /*frequent=*/true);
   const uint16_t topic = record.topic = topic_of(collection);
   record.refusal = as_recorded(std::move(refusal));
-  const Status remembered = co_await call.catalog.remember(std::move(record), std::move(collection),
+  const Status remembered = co_await call.catalog.remember(std::move(record), std::move(collection), revision,
                                                            call.env.now() + kCatalogPatience);
   if (remembered || remembered.is(Errc::stale)) co_return remembered;
   CO_TRY(co_await check_not_refused(call, {topic}));

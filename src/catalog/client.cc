@@ -413,8 +413,9 @@ Task<Status> CatalogClient::delete_collection(CollectionId id, uint64_t request,
   return change(command::DeleteCollection{id, request, std::move(dialect)}, std::move(errand));
 }
 
-Task<Status> CatalogClient::remember(KeyedRequest request, std::string absent, Instant deadline) {
-  return change(command::Remember{std::move(request), std::move(absent)}, deadline);
+Task<Status> CatalogClient::remember(KeyedRequest request, std::string absent, std::optional<uint64_t> since,
+                                     Instant deadline) {
+  return change(command::Remember{std::move(request), std::move(absent), since}, deadline);
 }
 
 Task<Status> CatalogClient::drop_stored_requests(std::map<RequestDigest, uint64_t> attempts, Timestamp at,

@@ -63,7 +63,8 @@ class CatalogClient final : public Catalog {
   Task<Status> describe_collection(const Collection& was, SharedBytes description, Errand errand) override;
   Task<Status> redefine_collection(Collection was, Collection wanted, Errand errand) override;
   Task<Status> delete_collection(CollectionId id, uint64_t request, Bytes dialect, Errand errand) override;
-  Task<Status> remember(KeyedRequest request, std::string absent, Instant deadline) override;
+  Task<Status> remember(KeyedRequest request, std::string absent, std::optional<uint64_t> since,
+                        Instant deadline) override;
   Task<Status> drop_stored_requests(std::map<RequestDigest, uint64_t> attempts, Timestamp at,
                                     Instant deadline) override;
   Task<Status> confirm_fence(uint64_t revision, Timestamp at, Instant deadline) override;

@@ -150,7 +150,9 @@ Status check_recordable(const CatalogView& view, const KeyedRequest& request) {
 Result<uint64_t> run(CatalogState& state, const command::Remember& remember) {
   CatalogView& view = state.view;
   TRY(check_recordable(view, remember.request));
-  if (view.collections.contains(remember.absent)) return Error{Errc::stale};
+  const Tombstone* last = remember.since ? view.last_tombstone(remember.absent) : nullptr;
+  if (view.collections.contains(remember.absent) || (last != nullptr && last->revision > *remember.since))
+    return Error{Errc::stale};
   (view.requests[remember.request.digest] = remember.request).edition = view.edition + 1;
   return 0;
 }

@@ -110,7 +110,9 @@ struct ConfirmFence {
 };
 struct Remember {
   KeyedRequest request;
-  std::string absent;  // Errc::stale if a collection has this name.
+  std::string absent;             // Errc::stale if a collection has this name,
+  std::optional<uint64_t> since;  // or has had it after this revision of the definitions.
+  static constexpr std::tuple kAdded{Added{3, &Remember::since}};
 };
 // After an operator's override: see resumption.h.
 struct Resume {

@@ -37,7 +37,8 @@ class QuietCatalog : public Catalog {
   MOCK_METHOD(Task<Status>, describe_collection, (const Collection&, SharedBytes, Errand), (override));
   MOCK_METHOD(Task<Status>, redefine_collection, (Collection, Collection, Errand), (override));
   MOCK_METHOD(Task<Status>, delete_collection, (CollectionId, uint64_t, Bytes, Errand), (override));
-  MOCK_METHOD(Task<Status>, remember, (KeyedRequest, std::string, Instant), (override));
+  MOCK_METHOD(Task<Status>, remember, (KeyedRequest, std::string, std::optional<uint64_t>, Instant),
+              (override));
   MOCK_METHOD(Task<Status>, drop_stored_requests, ((std::map<RequestDigest, uint64_t>), Timestamp, Instant),
               (override));
   MOCK_METHOD(Task<Status>, confirm_fence, (uint64_t, Timestamp, Instant), (override));

@@ -81,5 +81,23 @@ TEST_F(KeyRace, AWithdrawalBesideADeletionIsFinal) {
   EXPECT_GT(withdrawals, 0);
 }
 
+TEST_F(KeyRace, ATryThatFoundTheNameFreeDoesNotRefuseWhatASuccessorTook) {
+  int commits = 0;
+  for_each_step([&] {
+    drop();
+    int second = 0;
+    const int first = stalled(write(), [&] {
+      make("client");
+      second = status_of(write());
+      drop();
+    });
+    commits += second == 201;
+    if (second != 201) return;
+    EXPECT_NE(first, 404);
+    EXPECT_EQ(status_of(write()), 201);
+  });
+  EXPECT_GT(commits, 0);
+}
+
 }  // namespace
 }  // namespace varde::sim
