@@ -245,13 +245,12 @@ class Planner {
 
   // A leader on a full disk refuses writes that the others could take.
   static bool must_yield(const Seat* leader, const Team& team) {
-    return is_unfit(leader) && 2 * std::ranges::count_if(team, is_unfit) < std::ssize(team) &&
-           std::ranges::any_of(team, &Seat::open);
+    return is_unfit(leader) && 2 * std::ranges::count_if(team, &Seat::open) > std::ssize(team);
   }
 
   // As when most of its disks are full. Its writes have stopped or soon will, however even the hosts are.
   static bool is_stuck(const Team& team) {
-    return 2 * std::ranges::count_if(team, is_unfit) > std::ssize(team);
+    return team.size() > 1 && 2 * std::ranges::count_if(team, is_unfit) > std::ssize(team);
   }
 
   [[nodiscard]] bool may_need_repair(const Shard& shard) const {
@@ -269,9 +268,7 @@ class Planner {
     if (team.size() == replicas_ && is_stuck(team)) {
       const bool leader_first = is_unfit(shard.leader) && has(team, shard.leader);
       const Team rest = without(team, leader_first ? shard.leader : *std::ranges::find_if(team, is_unfit));
-      Seat* in = recruit(shard, rest, /*to_lead=*/rest.empty());
-      // A node's other threads may not yet have reported the disk that they share.
-      if (in && (!rest.empty() || node_of(in->id) != node_of(team.front()->id))) team = with(rest, in);
+      if (Seat* in = recruit(shard, rest, /*to_lead=*/false)) team = with(rest, in);
     } else if (team.size() == replicas_ && ring_.crowded(team)) {
       Seat* out = most_dispensable(shard, team);
       const Team rest = without(team, out);
