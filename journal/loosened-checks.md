@@ -39,7 +39,7 @@ One later seed blamed a right merge. Both sides had made a feature, one with a n
 It still demands one exact result: `Checker.ANullForAnAbsentFieldGivesWayToTheirValue`.
 
 Seed 48,753 at `2facd02` blamed a commit for standing still, although each of its tries had been refused at once, with the documented 429 of a node with 128 KiB of memory.
-That wait is now counted from the last such refusal.
+Such tries, if they took under a second, and the pauses after them no longer count. That is the form that a checking tester (a model) asked for.
 
 Two tests failed on a machine with a load of 90. The tests' `add`, which sets up features, now repeats the one 429 that says that the disk cannot keep up. And `pause` waits until the node
 has stopped: it had read a request that was meant to lie in its socket.

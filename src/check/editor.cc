@@ -29,7 +29,7 @@ constexpr Duration kHoldLease = 5s;
 // Without faults, only another editor's hold keeps a commit waiting for nearly a lease.
 bool waited_without_cause(const Recorder& recorder, const std::string& workspace, const Reply& reply) {
   const Call& commit = reply.call;
-  return commit.answered - std::max(commit.sent, reply.last_shed) > kHoldLease - 500ms &&
+  return commit.answered - commit.sent - reply.shed > kHoldLease - 500ms &&
          std::ranges::none_of(recorder.holds, [&](const auto& hold) {
            return hold.first != workspace && hold.second > commit.sent;
          });

@@ -140,14 +140,15 @@ Task<Reply> User::insist(HttpRequest request, std::vector<int> expected, Repeat 
       break;
     }
     reply.in_doubt |= response.is(Errc::outcome_unknown);
-    if (response.error().detail.find("as fast as its disk allows") != std::string::npos)
-      reply.last_shed = gateway.now();
+    const bool was_shed = response.error().detail.find("as fast as its disk allows") != std::string::npos &&
+                          gateway.now() - reply.last_sent < 1s;
     if (gateway.now() - reply.call.sent >
             (recorder_.options.calm ? kTimeout : patience) + recorder_.options.time_for_shards ||
         (reply.in_doubt && repeat != Repeat::always))
       co_return reply;
     co_await gateway.sleep(
         random_.between(0ns, 1ms + std::min<Duration>(gateway.now() - reply.call.sent, 400ms)));
+    if (was_shed) reply.shed += gateway.now() - reply.last_sent;
   }
 
   Result<Document> document = parse_reply(request, reply.response);

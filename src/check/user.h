@@ -58,7 +58,8 @@ struct Reply {
   bool in_doubt = false;  // Some try went unanswered, and may have taken effect or still do so.
   Call call;              // From the first try.
   Duration last_sent{};
-  Duration last_shed{};  // When a try was last refused because a disk could not keep up.
+  Duration shed{};  // Spent on tries that were quickly refused because a disk could not keep up, and on
+                    // pauses after them.
   Document document;
   HttpResponse response;
 
