@@ -51,8 +51,42 @@ def test_gml_may_state_its_dimension_outside_the_list(read, tmp_path, stated_by)
     assert one["geometry"]["coordinates"] == [[1, 2, 3], [4, 5, 6], [7, 8, 9]]
 
 
-def test_nan_in_gpx_is_no_value(read, tmp_path):
-    points = "".join(f'<trkpt lat="5" lon="{n}"><ele>{z}</ele></trkpt>' for n, z in enumerate(("NaN", 3)))
+def bounded(corner, stated=""):
+    corners = f"<gml:lowerCorner>{corner}</gml:lowerCorner><gml:upperCorner>{corner}</gml:upperCorner>"
+    return f"<gml:boundedBy><gml:Envelope {stated}>{corners}</gml:Envelope></gml:boundedBy>"
+
+
+RAISED, FLAT = bounded("1 2 3", 'srsDimension="3"'), bounded("1 2")
+
+
+def raised_gml(folder, *features):
+    path = gml(folder, *features)
+    path.write_text(path.read_text().replace("<gml:featureMember>", RAISED + "<gml:featureMember>", 1))
+    return path
+
+
+def test_a_height_of_one_gml_feature_leaves_a_flat_one_flat(read, tmp_path):
+    point = line("1 2 3").replace("LineString", "Point").replace("posList", "pos")
+    found = read(raised_gml(tmp_path, RAISED + point, FLAT + line("1 2 3 4 5 6")))
+    shapes = {one["geometry"]["type"]: one["geometry"]["coordinates"] for one in found}
+    assert shapes == {"Point": [1, 2, 3], "LineString": [[1, 2], [3, 4], [5, 6]]}
+
+
+def test_a_gml_list_that_states_its_dimension_settles_no_other(read, refused, tmp_path):
+    stated = line("1 2 3 4 5 6").replace("<gml:posList", '<gml:posList srsDimension="3"')
+    assert "pairs or triples" in refused(raised_gml(tmp_path, stated, line("1 2 3 4 5 6")))
+    found = read(raised_gml(tmp_path, stated, line("1 2 3 4 5 6 7 8 9")))
+    assert sorted(one["geometry"]["coordinates"][-1] for one in found) == [[4, 5, 6], [7, 8, 9]]
+
+
+def test_gml_triples_beside_a_flat_list_are_refused(refused, tmp_path):
+    path = raised_gml(tmp_path, line("1 2 3 4 5 6 7 8 9"), FLAT + line("1 2 3 4 5 6"))
+    assert "pairs or triples" in refused(path)
+
+
+@pytest.mark.parametrize("nan", ["NaN", "-nan"])
+def test_nan_in_gpx_is_no_value(read, tmp_path, nan):
+    points = "".join(f'<trkpt lat="5" lon="{n}"><ele>{z}</ele></trkpt>' for n, z in enumerate((nan, 3)))
     path = tmp_path / "t.gpx"
     path.write_text(f'<?xml version="1.0"?><gpx version="1.1"><trk><trkseg>{points}</trkseg></trk></gpx>')
     assert read(path, "--layer=tracks")[0]["geometry"]["coordinates"] == [[[0, 5], [1, 5]]]

@@ -56,3 +56,29 @@ def test_gml_with_several_geometries_in_a_feature_is_read_without_a_schema(clust
     if "several geometries" in done.stderr and done.returncode != 0:
         pytest.fail("it is refused")
     assert done.returncode == 0, done.stderr
+
+
+@known("GDAL heeds neither, and the survey does not look for them")
+@pytest.mark.parametrize(
+    "shape",
+    [
+        '<gml:LineString><gml:posList count="2">1 2 3 4 5 6</gml:posList></gml:LineString>',
+        '<gml:OrientableCurve srsDimension="3"><gml:baseCurve><gml:LineString><gml:posList>1 2 3 4 5 6'
+        "</gml:posList></gml:LineString></gml:baseCurve></gml:OrientableCurve>",
+    ],
+    ids=["count", "orientable"],
+)
+def test_gml_triples_that_are_stated_in_a_rare_way_are_kept_or_refused(cluster, tmp_path, shape):
+    path = gml(tmp_path, f"<a:g>{shape}</a:g>".replace(">", ' srsName="EPSG:4326">', 2))
+    if load(cluster, tmp_path.name, path, check=False).returncode == 0:
+        [one] = exported(cluster, tmp_path.name)
+        if len(one["geometry"]["coordinates"]) != 2:
+            pytest.fail("they are read as pairs")
+
+
+@known("GDAL gives each geometry the type of its layer")
+def test_a_flat_gml_line_beside_one_with_heights_stays_flat(cluster, tmp_path):
+    raised = line("1 2 3 4 5 6").replace("<gml:posList", '<gml:posList srsDimension="3"')
+    load(cluster, tmp_path.name, gml(tmp_path, raised, line("1 2 3 4")))
+    if sorted(len(one["geometry"]["coordinates"][0]) for one in exported(cluster, tmp_path.name)) != [2, 3]:
+        pytest.fail("it has got the height 0")

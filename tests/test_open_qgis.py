@@ -71,6 +71,24 @@ def test_an_added_joint_can_be_moved_by_less_than_the_rounding_along_with_anothe
         pytest.fail("it has stayed")
 
 
+@known("Varde cannot tell which vertex a small move is of, so it stores all as they are sent")
+def test_a_small_move_of_another_vertex_leaves_an_added_joint_shared(live, roads):
+    layer = qgis_layer(live, roads)
+    first, second = add_joined_lines(layer)
+    joint = live.item(roads, second)["geometry"]["coordinates"][0]
+    if reshape(live, roads, layer, first, [9.0000002, 47], JOINT)[-1] != joint:
+        pytest.fail("the lines have parted")
+
+
+@known("the small move is dropped from the first patch, and is all that the second has")
+def test_a_small_move_of_an_added_joint_in_both_features_leaves_it_shared(live, roads):
+    layer = qgis_layer(live, roads)
+    first, second = add_joined_lines(layer)
+    joint = reshape(live, roads, layer, first, [8, 47], BESIDE_JOINT)[-1]
+    if reshape(live, roads, layer, second, BESIDE_JOINT, [9.002, 47])[0] != joint:
+        pytest.fail("the lines have parted")
+
+
 @known("a layer's own features are known by its reading them back, which FastInsert leaves out")
 def test_a_vertex_that_a_script_has_added_without_reading_it_back_stays_shared(live, roads):
     layer = qgis_layer(live, roads)

@@ -9,3 +9,8 @@
 - **What failed:** A CRS with heights does not settle the dimension, since files with pairs name one too.
   A tester broke the first version three ways. Telling GDAL of two dimensions overruled those that a list inherits, and CityGML's, so it is now told only of three.
   A NaN refused a GPX file. And a placemark of 20,000 parts took 31 s, since each part searched them all.
+  A tester broke the second version too. It looked at the whole file's envelopes, so one point with a height had flat lines refused, also in an export,
+  and one list that stated its dimension had another's triples read as pairs. Now a point explains an envelope as a list does, and a list's nearest envelope always counts.
+  So a list that may be either, and whose nearest envelope has heights, is refused even if another list explains that envelope. `-nan` in GPX is no value, like `NaN`.
+- **Open:** Triples that only a `count` or an `OrientableCurve` tells of are read as pairs. And a flat line beside one with heights gets the height 0,
+  which showed while testing this. Both are in `tests/test_open_import.py`. No fix was tried.

@@ -10,3 +10,6 @@
 - **What failed:** Varde never sees where the vertex was drawn. So a move of it within its six decimals, in a patch that also changes another vertex, looks
   like no move and is dropped (`tests/test_open_qgis.py`). Features that a script adds without reading them back, or in another projection than the
   collection's, still part as before.
+- **Open:** A tester found two more, both in `tests/test_open_qgis.py`. A small move is stored with all its joints unrounded, so one of an unshared vertex parts them.
+  And where a joint's small move is dropped from one feature's patch, it is stored from the other's; before this fix both got it. No fix was tried.
+  Keeping the joints rounded whenever an unshared vertex differs within its six decimals might mend the first for most shapes.

@@ -1,6 +1,7 @@
 // A try of a keyed write stalls at each of its steps, while its collection is deleted or made anew with other
 // ids.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim/stage.h"
@@ -33,9 +34,21 @@ class KeyRace : public testing::Test {
     request.headers.emplace_back("idempotency-key", name_);
     return request;
   }
-  int status_of(HttpRequest request) { return stage_.cluster.call(1, std::move(request))->status; }
+  // Also has a geometry that is converted for the collection "utm".
+  [[nodiscard]] HttpRequest converted_write() const {
+    HttpRequest request = check::post(
+        "/transactions",
+        fmt::format(R"({{"writes":[
+        {{"op":"insert","collection":"utm","feature":{{"type":"Feature",{1}}}}},
+        {{"op":"insert","collection":"{0}","feature":{{"type":"Feature","id":7,{1}}}}}]}})",
+                    name_, R"("geometry":{"type":"Point","coordinates":[15,60]},"properties":{})"));
+    request.headers.emplace_back("idempotency-key", name_);
+    return request;
+  }
+  HttpResponse reply_to(HttpRequest request) { return *stage_.cluster.call(1, std::move(request)); }
+  int status_of(HttpRequest request) { return reply_to(std::move(request)).status; }
 
-  int stalled(HttpRequest request, FunctionRef<void()> meanwhile) {
+  HttpResponse stalled(HttpRequest request, FunctionRef<void()> meanwhile) {
     Cluster& cluster = stage_.cluster;
     Scope scope;
     const auto reply = start(cluster.clients(), scope, cluster.send(kStalling - 1, std::move(request), 1min));
@@ -43,11 +56,11 @@ class KeyRace : public testing::Test {
     cluster.node(kStalling).pause(true);
     meanwhile();
     cluster.node(kStalling).pause(false);
-    return (*cluster.run(status_in(reply)));
+    return (*cluster.run(awaited(reply)));
   }
 
  private:
-  static Task<int> status_in(Future<Result<HttpResponse>> reply) { co_return (co_await reply)->status; }
+  static Task<HttpResponse> awaited(Future<Result<HttpResponse>> reply) { co_return *(co_await reply); }
 
   Stage stage_{{.nodes = 6}};
   Duration delay_{};
@@ -58,7 +71,7 @@ TEST_F(KeyRace, ARefusalThatWasNeverToldDoesNotHideTheCommit) {
   int commits = 0;
   for_each_step([&] {
     drop();
-    const int first = stalled(write(), [&] { make("client"); });
+    const int first = stalled(write(), [&] { make("client"); }).status;
     drop();
     commits += first == 201;
     if (first < 500) EXPECT_EQ(status_of(write()), first);
@@ -72,9 +85,9 @@ TEST_F(KeyRace, AWithdrawalBesideADeletionIsFinal) {
     HttpRequest withdrawal = write();
     withdrawal.headers.emplace_back("varde-withdraw", "true");
     const int first = stalled(withdrawal, [&] {
-      drop();
-      make("client");
-    });
+                        drop();
+                        make("client");
+                      }).status;
     withdrawals += first == 412;
     if (first < 500) EXPECT_THAT(status_of(write()), testing::AnyOf(410, 412));
   });
@@ -87,16 +100,39 @@ TEST_F(KeyRace, ATryThatFoundTheNameFreeDoesNotRefuseWhatASuccessorTook) {
     drop();
     int second = 0;
     const int first = stalled(write(), [&] {
-      make("client");
-      second = status_of(write());
-      drop();
-    });
+                        make("client");
+                        second = status_of(write());
+                        drop();
+                      }).status;
     commits += second == 201;
     if (second != 201) return;
     EXPECT_NE(first, 404);
     EXPECT_EQ(status_of(write()), 201);
   });
   EXPECT_GT(commits, 0);
+}
+
+using OpenKeyRace = KeyRace;
+
+TEST_F(OpenKeyRace, ATryThatFoundTheNameFreeGivesTheIdsOfTheCommit) {
+  ASSERT_EQ(status_of(check::post("/collections", R"({"id":"utm","storageCrs":"EPSG:25833"})")), 201);
+  int commits = 0;
+  int other_results = 0;
+  for_each_step([&] {
+    drop();
+    make("client");
+    drop();
+    HttpResponse second;
+    const HttpResponse first = stalled(converted_write(), [&] {
+      make("server");
+      second = reply_to(converted_write());
+    });
+    if (first.status != 200 || second.status != 200) return;
+    ++commits;
+    other_results += first.body != second.body;
+  });
+  ASSERT_GT(commits, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(other_results, 0), "");
 }
 
 }  // namespace

@@ -40,11 +40,12 @@ def _has_unstated_heights(survey: Survey) -> bool:
     """With heights a list should have triples, but GDAL reads and writes pairs, except in CityGML."""
     if not survey.remainders or "CityModel" in survey.by_name:
         return False
-    only_envelopes_say = "3" in survey.of_envelopes - survey.own - survey.inherited
-    if not only_envelopes_say and all(system.GetAxesCount() < 3 for system in _systems(survey.crs_names)):
+    envelopes_say = "3" in survey.around | (survey.of_envelopes - survey.own - survey.inherited)
+    if not envelopes_say and all(system.GetAxesCount() < 3 for system in _systems(survey.crs_names)):
         return False
     are_pairs, are_triples = survey.remainders <= {0, 2, 4}, survey.remainders <= {0, 3}
-    if are_pairs == are_triples or (are_triples and survey.inherited - {"3"}):
+    some_are_flat = bool(survey.inherited - {"3"}) or survey.around >= {"2", "3"}
+    if are_pairs == are_triples or (are_triples and some_are_flat):
         raise Refusal("the positions may be pairs or triples; give each posList an srsDimension")
     return are_triples
 

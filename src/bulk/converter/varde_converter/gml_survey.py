@@ -3,6 +3,7 @@
 from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import cache
+from itertools import pairwise
 from xml.etree.ElementTree import Element, iterparse
 
 from .archives import open_file
@@ -29,6 +30,7 @@ class _Open:
     contents: Contents
     is_in_shape: bool
     shapes: int = 0
+    envelope: str = ""  # The dimension of the nearest one that tells it.
 
 
 class Survey:
@@ -38,10 +40,11 @@ class Survey:
         self.has_links = False
         self.shape_ids: set[str] = set()  # As links name them.
         self.remainders: set[int] = set()  # The lengths of the lists that state no dimension, modulo 6.
-        # The dimensions that lists state, that they inherit from a geometry, and that envelopes state.
+        # The dimensions that lists and points have, that lists inherit, and that envelopes state.
         self.own: set[str] = set()
         self.inherited: set[str] = set()
         self.of_envelopes: set[str] = set()
+        self.around: set[str] = set()  # Those of the envelopes nearest to the lists that state none.
         self._open: list[_Open] = []
         with open_file(path) as file:
             for event, element in iterparse(file, ("start", "end")):
@@ -62,7 +65,8 @@ class Survey:
                 parent.contents.crs_names.add(name)
             if link.startswith("#"):
                 parent.contents.local_links.add(link)
-        self._open.append(_Open(element, self.by_name[tag], is_shape or is_in_shape))
+        envelope = self._open[-1].envelope if self._open else ""
+        self._open.append(_Open(element, self.by_name[tag], is_shape or is_in_shape, envelope=envelope))
 
     def _end(self, element: Element, tag: str) -> None:
         if tag in ("pos", "posList") and self._open[-1].is_in_shape:
@@ -70,18 +74,29 @@ class Survey:
                 raise Refusal(f"the positions {excerpt(text.strip())} have commas; write them like 10.5 59.9")
             if tag == "posList":
                 self._take_list(element, text)
+            else:
+                self.own.add(str(len(text.split())))
+        elif tag == "lowerCorner" and len((element.text or "").split()) == 2:
+            self._take_envelope("2")
         elif tag == "Envelope" and (dimension := element.get("srsDimension")):
             self.of_envelopes.add(dimension)
+            self._take_envelope(dimension)
         ended = self._open.pop()
         ended.contents.most_shapes = max(ended.contents.most_shapes, ended.shapes)
         if self._open:
             self._open[-1].element.remove(element)
+
+    def _take_envelope(self, dimension: str) -> None:
+        for parent, child in pairwise(self._open):
+            if child.element.tag.endswith("}boundedBy"):
+                parent.envelope = dimension
 
     def _take_list(self, element: Element, text: str) -> None:
         if stated := [dimension for one in self._open if (dimension := one.element.get("srsDimension"))]:
             (self.own if element.get("srsDimension") else self.inherited).add(stated[-1])
         else:
             self.remainders.add(len(text.split()) % 6)
+            self.around.add(self._open[-1].envelope)
 
 
 survey_of = cache(Survey)

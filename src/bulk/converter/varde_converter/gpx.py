@@ -34,7 +34,7 @@ def _unmark(_: ogr.Feature, properties: Json) -> None:
 
 
 def _has_value(text: str | None) -> bool:
-    return (text or "").strip().lower() not in ("", "nan")
+    return (text or "").strip().lower() not in ("", "nan", "-nan", "+nan")
 
 
 def _check_numbers(root: Element, layer: str) -> None:
