@@ -41,5 +41,6 @@ It still demands one exact result: `Checker.ANullForAnAbsentFieldGivesWayToTheir
 Seed 48,753 at `2facd02` blamed a commit for standing still, although each of its tries had been refused at once, with the documented 429 of a node with 128 KiB of memory.
 Such tries, if they took under a second, and the pauses after them no longer count. That is the form that a checking tester (a model) asked for.
 
-Two tests failed on a machine with a load of 90. The tests' `add`, which sets up features, now repeats the one 429 that says that the disk cannot keep up. And `pause` waits until the node
+Three tests got a 429 just after large writes, while builds kept the disk busy. The tests' client now repeats, for up to 10 s, the one 429 that says that the disk cannot keep up,
+unless a test asks for any status or for 429. So those tests no longer show a node that sheds writes briefly without cause; the simulator's calm seeds with room do. And `pause` waits until the node
 has stopped: it had read a request that was meant to lie in its socket.

@@ -1,11 +1,11 @@
 """A thin HTTP client for tests: every call states the status that it expects."""
 
 import itertools
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import requests
-from cluster import wait_until
 
 Json = Any
 
@@ -44,6 +44,10 @@ def next_link(page: Json) -> str | None:
     return next((link["href"] for link in page["links"] if link["rel"] == "next"), None)
 
 
+def is_shed(reply: requests.Response) -> bool:
+    return reply.status_code == 429 and "as fast as its disk allows" in reply.text
+
+
 class Service:
     """The live map at one node, or a workspace."""
 
@@ -56,6 +60,11 @@ class Service:
         """With status None, any will do."""
         url = path if path.startswith("http") else self.url + path
         reply = self.http.request(method, url, timeout=60, **options)
+        # Just after large writes, a node with a slow disk refuses more. No other refusal is repeated.
+        patient_until = time.monotonic() + (0 if status in (None, 429) else 10)
+        while is_shed(reply) and time.monotonic() < patient_until:
+            time.sleep(0.05)
+            reply = self.http.request(method, url, timeout=60, **options)
         assert status in (None, reply.status_code), (
             f"{method} {path}: {reply.status_code} {reply.text[:2000]}"
         )
@@ -104,21 +113,9 @@ class Service:
     def commit(self, *writes: Json, reads: Iterable[str] = (), status: int = 200, **options: Any) -> Json:
         return self.post("/transactions", {"reads": list(reads), "writes": list(writes)}, status, **options)
 
-    def commit_when_admitted(self, *writes: Json) -> Json:
-        """Just after large writes, a node with a slow disk refuses more. No other refusal is repeated."""
-
-        def admitted() -> Json:
-            reply = self.call("POST", "/transactions", None, json={"reads": [], "writes": list(writes)})
-            if reply.status_code == 429 and "as fast as its disk allows" in reply.text:
-                return None
-            assert reply.status_code == 200, f"{reply.status_code} {reply.text[:2000]}"
-            return reply.json()
-
-        return wait_until(admitted)
-
     def add(self, collection: str, *features: Json) -> Json:
         """Their ids."""
-        return self.commit_when_admitted(*(insert(collection, new) for new in features))["ids"]
+        return self.commit(*(insert(collection, new) for new in features))["ids"]
 
     def workspace(self, **options: Json) -> "Service":
         opened = self.post("/workspaces", {"name": "edit", **options}, 201)

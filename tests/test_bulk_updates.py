@@ -146,7 +146,7 @@ def test_an_atomic_import_that_cannot_finish_names_its_workspace(cluster, live, 
             running.send_signal(signal.SIGINT)
             running.wait()
         else:
-            live.commit_when_admitted(update(parcels, 0, v=2))
+            live.commit(update(parcels, 0, v=2))
         said = running.communicate()[1]
     assert running.returncode != 0 and len(values(live, parcels)) == 1
     assert f"varde workspace {'discard' if trouble == 'interrupt' else 'commit'} {id}" in said

@@ -190,9 +190,10 @@ void Hub::recorded(HostId peer) {
   tell_of_company();
 }
 
+// In line with the log, so that no later batch is acknowledged before it.
 void Hub::tell_of_company() {
   if (options.node.on_company && lives.knows_another_node() && !std::exchange(told_of_company_, true))
-    env.offload(Work::background, options.node.on_company, [] {});
+    env.offload(Work::log, options.node.on_company, [] {});
 }
 
 void Hub::doubt_again() {
