@@ -8,3 +8,6 @@
 - **Test.** `test_a_slow_feed_of_a_box_tells_deleted_from_left`.
 - **Cost.** A page that pins takes up to 0.3 s more, and more old versions stay while the pages follow.
 - **Left.** If only a user's pin with a box keeps that time, the home's history is gone already, and the answer stays `left`. A copy drops the feature either way.
+- **Open.** A tester found that the pin can shrink again. One node sees the backlog's end and pins the homes. Another has not read that far and asks for the map, which is no longer kept,
+  so `add_widened_pin` falls back to the bare box. By reading, a look-ahead that times out does the same. It should first try the last pin's area; no fix was tried.
+  `OpenFeedPin.*` is the expected failure.

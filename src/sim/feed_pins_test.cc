@@ -1,0 +1,75 @@
+// What the cursor of a slowly paged feed keeps of the past.
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+#include <simdjson.h>
+
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+class OpenFeedPin : public testing::Test {
+ protected:
+  // Makes a backlog that is longer than a node reads ahead, and ends in the deletion of a feature from afar.
+  void SetUp() override {
+    ASSERT_EQ(stage_.ask(1, check::post("/collections", R"({"id":"r"})")).status, 201);
+    const std::vector<std::string> litter = add(50, 5000).ids;
+    far_ = add(50, 1).ids.at(0);
+    const Timestamp since = *commit({write("replace", far_, 1)}).commit;
+    for (int i = 0; i < 4; ++i) add(1, 5000);
+    commit({write("delete", far_)});
+    std::vector<std::string> deletions;
+    for (const std::string& id : litter) deletions.push_back(write("delete", id));
+    commit(deletions);
+    next_ = fmt::format("/changes?collections=r&bbox=0,0,2,2&limit=500&since={:016x}", raw(since));
+  }
+
+  void turn_pages(NodeId node, int most, Duration pause) {
+    for (int i = 0; i < most && !next_.empty(); ++i) {
+      const HttpResponse page = *stage_.cluster.call(node, check::get(std::exchange(next_, {})));
+      ASSERT_EQ(page.status, 200) << page.body;
+      last_page_ = page.body;
+      simdjson::dom::parser parser;
+      for (const simdjson::dom::element link : parser.parse(last_page_)["links"]) {
+        const std::string_view href = link["href"];
+        if (std::string_view(link["rel"]) == "next") next_ = href.substr(href.find("/changes"));
+      }
+      stage_.world.run_for(pause);
+    }
+  }
+
+  std::string far_, last_page_;
+
+ private:
+  static std::string write(std::string_view op, std::string_view id, int place = 0) {
+    std::string text = fmt::format(R"({{"op":"{}","collection":"r")", op);
+    if (!id.empty()) text += fmt::format(R"(,"id":"{}")", id);
+    if (op == "delete") return text + "}";
+    return text + fmt::format(R"(,"feature":{{"type":"Feature","properties":{{}},)"
+                              R"("geometry":{{"type":"Point","coordinates":[{0},{0}]}}}}}})",
+                              place);
+  }
+  check::Document commit(const std::vector<std::string>& writes) {
+    const std::string body = fmt::format(R"({{"writes":[{}]}})", fmt::join(writes, ","));
+    const Answered reply = stage_.ask(1, check::post("/transactions", body));
+    EXPECT_EQ(reply.status, 200) << reply.body;
+    return reply.document;
+  }
+  check::Document add(int place, size_t count) { return commit({count, write("insert", "", place)}); }
+
+  Stage stage_{{.settings = {.recent_window = 6s}, .memory_bytes = 512 << 20}};
+  std::string next_;
+};
+
+TEST_F(OpenFeedPin, KeepsTheHomesWhenThePagesReturnToANodeThatHasNotSeenTheEnd) {
+  turn_pages(1, 11, 0s);
+  turn_pages(2, 8, 1200ms);
+  turn_pages(1, 100, 1200ms);
+  ASSERT_THAT(last_page_, testing::HasSubstr(far_));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(last_page_, testing::HasSubstr(R"("change":"deleted")")), "");
+}
+
+}  // namespace
+}  // namespace varde::sim
