@@ -89,6 +89,17 @@ def test_a_small_move_of_an_added_joint_in_both_features_leaves_it_shared(live, 
         pytest.fail("the lines have parted")
 
 
+@known("a vertex is rounded only while a feature that the layer has added has it")
+def test_roads_that_are_snapped_to_an_added_vertex_meet_after_its_feature_is_deleted(live, roads):
+    first, second = live.add(roads, *(line([x, 48], [x, 49]) for x in (8, 9)))
+    layer = qgis_layer(live, roads)
+    added = layer.get(f"/items/{draw(layer, line(*rounded([LOOSE_END, JOINT], 1e6)))}")["id"]
+    joint = reshape(live, roads, layer, first, [8, 48], JOINT)[-1]
+    layer.call("DELETE", f"/items/{added}", 204)
+    if reshape(live, roads, layer, second, [9, 48], JOINT)[-1] != joint:
+        pytest.fail("there is a gap")
+
+
 @known("a layer's own features are known by its reading them back, which FastInsert leaves out")
 def test_a_vertex_that_a_script_has_added_without_reading_it_back_stays_shared(live, roads):
     layer = qgis_layer(live, roads)

@@ -13,3 +13,5 @@
 - **Open:** A tester found two more, both in `tests/test_open_qgis.py`. A small move is stored with all its joints unrounded, so one of an unshared vertex parts them.
   And where a joint's small move is dropped from one feature's patch, it is stored from the other's; before this fix both got it. No fix was tried.
   Keeping the joints rounded whenever an unshared vertex differs within its six decimals might mend the first for most shapes.
+  A third came with this fix, by reading, and is tested there too. An old road that is snapped to an added vertex is rounded. Once the added feature is deleted, the next
+  road that is snapped there is not, and misses it. A feature whose patch the layer had rounded should count like one that it added. No fix was tried.
