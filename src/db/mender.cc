@@ -165,8 +165,8 @@ class Pass {
     } else if (torn.home.stub) {
       // A shard has taken on the keys of its lost home, and had only a stub.
       change.before = Row{torn.row.bytes, torn.home.version};
-    } else if (key.layer.space == kLiveMap && torn.home.version == kNever &&
-               std::ranges::any_of(lost_, had_home) && !torn.row.feature().is_stub()) {
+    } else if (torn.home.version == kNever && std::ranges::any_of(lost_, had_home) &&
+               !torn.row.feature().is_stub()) {
       change.after = torn.row.bytes;  // Its home is empty because it was lost, so this may be the last copy.
     }
     return change;

@@ -417,6 +417,32 @@ class TornCommits : public Recovery, public testing::WithParamInterface<int> {
     world_.run_for(2s);
     lose_disks({team_[1], team_[2]});
   }
+  static check::Item edited(int32_t index) {
+    check::Item changed = item(index, index / 8);
+    changed.fields[1] = 2;
+    return changed;
+  }
+  // The survivor misses merges, so some areas go on empty, with the homes of features that reach beyond them.
+  void lose_areas(const std::string& workspace = {}) {
+    team_ = stage_.shard_of(0).replicas;  // That shard takes in the others.
+    for (int32_t index = 0; index < kFeatures; ++index) {
+      ASSERT_EQ(write(1, {Op::replace, refs_[index], item(index, index / 8)}).status, 200);
+      if (!workspace.empty()) {
+        ASSERT_EQ(write(1, {Op::replace, refs_[index], edited(index)}, workspace).status, 200);
+      }
+    }
+    world_.run_for(2s);
+    node(team_[0]).crash(Crash::process);
+    world_.run_for(10min);
+    for (int32_t index = 0; index < kTowns; ++index) {
+      const Key key = key_at({town(index).west + 3, 3});
+      while (stage_.ask(team_[1], split_request({key})).status != 204) world_.run_for(1s);
+    }
+    world_.run_for(30s);
+    lose_disks({team_[1], team_[2]});
+    start_and_overrule(team_);
+    EXPECT_FALSE(is_mending());
+  }
   bool is_mending() {
     return stage_.ask(team_[0], check::get("/cluster")).body.find(R"("mending":true)") != std::string::npos;
   }
@@ -470,23 +496,23 @@ TEST_P(TornCommits, AreMendedInAWorkspace) {
   expect_searches_to_agree_with_reads();
 }
 
-// The survivor misses merges, so some areas go on empty, with the homes of features that reach beyond them.
 TEST_P(TornCommits, AreMendedAroundLostAreas) {
-  team_ = stage_.shard_of(0).replicas;  // That shard takes in the others.
-  for (int32_t index = 0; index < kFeatures; ++index)
-    ASSERT_EQ(write(1, {Op::replace, refs_[index], item(index, index / 8)}).status, 200);
-  world_.run_for(2s);
-  node(team_[0]).crash(Crash::process);
-  world_.run_for(10min);
-  for (int32_t index = 0; index < kTowns; ++index) {
-    const Key key = key_at({town(index).west + 3, 3});
-    while (stage_.ask(team_[1], split_request({key})).status != 204) world_.run_for(1s);
-  }
-  world_.run_for(30s);
-  lose_disks({team_[1], team_[2]});
-  start_and_overrule(team_);
-  EXPECT_FALSE(is_mending());
+  lose_areas();
   expect_searches_to_agree_with_reads();
+}
+
+TEST_P(TornCommits, CostAWorkspaceNoEditThatSurvivedBesideALostArea) {
+  const std::string workspace = stage_.open_workspace();
+  lose_areas(workspace);
+  expect_searches_to_agree_with_reads(workspace);
+  // The workspace has the same shapes as the map, so the same copies have survived.
+  for (int32_t index = 0; index < kFeatures; ++index) {
+    const std::string target = check::items_target({.layer = refs_[index].layer, .id = refs_[index].id}, 1);
+    if (stage_.ask(team_[0], check::get(target)).status != 200) continue;
+    const Answered own = stage_.ask(team_[0], check::get(workspace + target));
+    ASSERT_EQ(own.status, 200) << index << own.body;
+    EXPECT_TRUE(own.document.features.at(0).second == edited(index)) << index;
+  }
 }
 
 TEST_P(TornCommits, AreMendedThroughCrashesAndWrites) {
