@@ -44,3 +44,5 @@ Such tries, if they took under a second, and the pauses after them no longer cou
 Three tests got a 429 just after large writes, while builds kept the disk busy. The tests' client now repeats, for up to 10 s, the one 429 that says that the disk cannot keep up,
 unless a test asks for any status or for 429. So those tests no longer show a node that sheds writes briefly without cause; the simulator's calm seeds with room do. And `pause` waits until the node
 has stopped: it had read a request that was meant to lie in its socket.
+
+Seed 15,962 at `28b494c` fails, and the check was left as it is. It counts a receipt's age from its request, 1.99 s in a window of 2 s, but the snapshot was 33 ms older than the request.

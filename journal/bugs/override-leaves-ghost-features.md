@@ -21,3 +21,4 @@
   found nothing to mend in 3,921 passes over 150 seeds with faults.
 - **Cost.** After any override, also one that lost nothing: a read of every row, during which shards do not merge, and which starts again if the catalogue's leader changes. Its speed on a large map was not measured.
   Otherwise one look at the cached catalogue a second on each host.
+- **Measured** by an independent tester (a model): a pass over 450,000 features with client ids, in 916 shards, took 50 s on a busy machine. At that rate the brief's map would take hours.
