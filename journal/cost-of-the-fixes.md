@@ -1,6 +1,6 @@
 # What the fixes of 0.3.0 cost on the mix
 
-0.2.0 and a late build of 0.3.0 ran in turn, three times each, on an idle 32-core machine. Each was a plain `make build`:
+0.2.0 and 0.3.0 at `2190258` ran in turn, three times each, on an idle 32-core machine. Each was a plain `make build`:
 
 ```sh
 varde cluster up --dir c --nodes 3 --threads 1
@@ -10,9 +10,9 @@ varde bench --cluster-dir c --clients 64 --seconds 20
 
 | | Operations per CPU-second | Search p99, ms | Fix p99, ms | Fixes refused for a conflict |
 | --- | --- | --- | --- | --- |
-| 0.2.0 | 8,902; 8,926; 9,232 | 5.4; 4.9; 4.8 | 22; 21; 21 | 82; 77; 83 |
-| 0.3.0 | 8,992; 9,033; 11,677 | 5.6; 4.8; 3.8 | 22; 21; 19 | 152; 96; 173 |
+| 0.2.0 | 11,122; 12,203; 11,337 | 3.9; 3.5; 4.5 | 19.2; 18.2; 20.0 | 38; 106; 386 |
+| 0.3.0 | 11,085; 11,558; 9,994 | 4.2; 3.6; 5.1 | 19.7; 18.4; 20.7 | 130; 100; 283 |
 
-The medians differ by 1%, which is within the spread. No answer was wrong. The 11,677 is unexplained, and so is the larger number of conflicts; the runs had different seeds.
-The build lacked the last few fixes, to pins of cursors, `trust-disk` and short pages. Clusters of five nodes or more, where leaders now confirm themselves more often, were not timed.
-What each fix costs otherwise is in its file in [bugs/](bugs).
+The median of 0.3.0 is 2% lower, and it was behind in each pair, but the runs of 0.2.0 spread by 10%. No answer was wrong. The runs had different seeds.
+An earlier build gave 9,033 against 8,926. Its larger number of conflicts did not recur.
+Clusters of five nodes or more, where leaders now confirm themselves more often, were not timed. What each fix costs otherwise is in its file in [bugs/](bugs).

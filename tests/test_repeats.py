@@ -222,6 +222,7 @@ def test_a_committed_write_is_not_told_that_it_does_not_fit_two_successors(live,
     for name in names:
         live.call("DELETE", f"/collections/{name}", 204)
         live.collection(id=name, ids="client")
+    other.get(f"/collections/{names[-1]}")  # Until it has heard of them, it gives the first result.
     other.commit(*writes, status=410, **options)
     for name in names:
         live.call("DELETE", f"/collections/{name}", 204)

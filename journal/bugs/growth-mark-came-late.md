@@ -1,8 +1,10 @@
 # A founder could acknowledge its cluster's commits before it had marked the growth
 
-- **Found by** `test_a_founders_folder_from_its_days_alone_waits_after_a_reboot`, which failed once on a busy machine.
+- **Found by** `test_a_founders_folder_from_its_days_alone_waits_after_a_reboot`, which failed now and then.
 - **How.** The founder rebooted a second after two nodes had joined, on its folder from before. It served the old map.
-- **Cause.** By the code: the mark outside its folder was written as background work, and nothing waited for it.
-- **Fix.** It is written in line with the log, so no later batch is acknowledged before it.
-- **Test.** That one. It shows the bug only when background work is starved.
+- **Cause.** The mark outside its folder follows the first ping of another node. Pings began only at the next tick, up to 250 ms after the catalogue had gained that member.
+- **Fix.** A founder without a mark pings a new member at once, and writes the mark in line with its log.
+- **Test.** That one. It failed in 3 of 24 runs without the pings, and in none of 80 with them.
+- **What failed.** Writing the mark in line with the log was tried first, and did not help by itself.
+- **Left.** By the code, only the first thread marks, so a shard of another thread can grow a moment before the catalogue does.
 - **Cost.** A founder without `--join` holds up its log once, for the syncs of two small files.

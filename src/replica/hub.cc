@@ -190,6 +190,15 @@ void Hub::recorded(HostId peer) {
   tell_of_company();
 }
 
+// The first ping would otherwise wait for a tick, by which time the group may have grown and committed.
+void Hub::greet_first_company(const Membership& members) {
+  const auto is_outsider = [&](HostId host) { return node_of(host) != node_of(self); };
+  if (!options.node.on_company || told_of_company_ || std::ranges::none_of(members.others(self), is_outsider))
+    return;
+  survey();
+  peers.ping_all();
+}
+
 // In line with the log, so that no later batch is acknowledged before it.
 void Hub::tell_of_company() {
   if (options.node.on_company && lives.knows_another_node() && !std::exchange(told_of_company_, true))

@@ -43,6 +43,7 @@ class Hub {
   // All groups ask the same follower first, so that one packet and one sync of its disk serve them all.
   void prefer(HostId follower);
   void survey_soon() { survey_due_ = true; }
+  void greet_first_company(const Membership& members);
 
   [[nodiscard]] Fitness fitness() const { return fitness_; }
   // Moves the records that belong to no replica to the log's end if they are before `keep_from`, and

@@ -427,6 +427,7 @@ void Replica::flush() {
                   node_of(standing.leader), version, fmt::underlying(core_.log().last().index),
                   fmt::underlying(core_.commit()), trouble());
     hub_.survey_soon();
+    hub_.greet_first_company(core_.log().members());
     if (standing.wants_snapshot) hub_.snapshots.fetch(id_);
   }
   account();
