@@ -52,10 +52,12 @@ class Machines:
         for note in notes if reboot else []:
             note.unlink()
 
-    def grow_and_restore_the_first_image(self, reboot):
+    def grow_and_restore_the_first_image(self, reboot, with_caches=False):
         """Leaves all three down, and the first with its folder from when it was alone."""
         self.start(0)
         assert make_collection(self.urls[0]) == put(self.urls[0], "alone") == 201
+        if with_caches:  # Without its copy of the catalogue, a node takes no override.
+            wait_until(lambda: len(list(self.root.glob("0/lane-*/catalog.view"))) == 2)
         self.kill(0)
         shutil.copytree(self.root / "0", self.root / "image")
         self.start(0)

@@ -101,7 +101,7 @@ def test_found_on_a_new_machine_that_no_peer_reaches(machines, tmp_path, state_h
 
 @pytest.mark.xfail(strict=True, raises=OldMapError, reason="only the operator can know that the disk is old")
 def test_an_override_on_a_founders_whole_machine_from_its_days_alone(machines, state_home):
-    machines.grow_and_restore_the_first_image(reboot=True)
+    machines.grow_and_restore_the_first_image(reboot=True, with_caches=True)
     shutil.rmtree(state_home)
     machines.start(0, *machines.join)
     varde("admin", "trust-disk", 1, "--accept-loss", "--url", machines.urls[0])
