@@ -27,7 +27,7 @@ A review of 0.2.0 listed nine places where a test had been made to accept more, 
 
 ## Still loose
 
-- Above 256 shards, `varde check` gives every request the time for all shards, though only wide ones are promised it. The simulator and `--confined` do not.
+- Above 256 shards, `varde check` gives a transaction the time for all shards, and a search with a box that for all of its own area, though each may ask fewer. The simulator and `--confined` give none.
 - A lone editor's 409 for a receipt is excused after any later step of the workspace, whether or not that changed the answer.
 
 ## What the stricter checks found
@@ -42,7 +42,8 @@ Seed 48,753 at `2facd02` blamed a commit for standing still, although each of it
 Such tries, if they took under a second, and the pauses after them no longer count. That is the form that a checking tester (a model) asked for.
 
 Three tests got a 429 just after large writes, while builds kept the disk busy. The tests' client now repeats, for up to 10 s, the one 429 that says that the disk cannot keep up,
-unless a test asks for any status or for 429. So those tests no longer show a node that sheds writes briefly without cause; the simulator's calm seeds with room do. And `pause` waits until the node
+unless a test asks for any status or for 429. A checking tester (a model) found that too wide, so it does so only within 30 s of a write of 100 kB, an import, a load or a restore. And `pause` waits until the node
 has stopped: it had read a request that was meant to lie in its socket.
 
-Seed 15,962 at `28b494c` fails, and the check was left as it is. It counts a receipt's age from its request, 1.99 s in a window of 2 s, but the snapshot was 33 ms older than the request.
+Seed 15,962 at `28b494c` blamed a right refusal. The check counted a receipt's age from its request, 1.99 s in a window of 2 s, but the window is promised from the snapshot, which was 33 ms older.
+A read with a token may be 250 ms old, so for those reads, and only for them, the check now counts from that much earlier.

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import requests
+from service import note_large_write
 
 ROOT = Path(__file__).resolve().parent.parent
 VARDE = Path(os.environ.get("VARDE", ROOT / "build/bin/varde"))
@@ -36,6 +37,8 @@ def varde(*arguments: object, check: bool = True, **options: Any) -> subprocess.
     command = [str(VARDE), *map(str, arguments)]
     done = subprocess.run(command, capture_output=True, text=True, check=False, **options)
     assert not check or done.returncode == 0, f"{' '.join(command)}\n{done.stdout}{done.stderr}"
+    if {"import", "generate", "restore"} & set(command[1:2]):
+        note_large_write()
     return done
 
 

@@ -1,6 +1,7 @@
 """A thin HTTP client for tests: every call states the status that it expects."""
 
 import itertools
+import math
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
@@ -9,7 +10,10 @@ import requests
 
 Json = Any
 
+LARGE_WRITE = 100_000
+
 _numbers = itertools.count()
+_large_write_at = -math.inf
 
 
 def point(*position: float, **properties: Json) -> Json:
@@ -44,8 +48,15 @@ def next_link(page: Json) -> str | None:
     return next((link["href"] for link in page["links"] if link["rel"] == "next"), None)
 
 
-def is_shed(reply: requests.Response) -> bool:
-    return reply.status_code == 429 and "as fast as its disk allows" in reply.text
+def note_large_write() -> None:
+    global _large_write_at
+    _large_write_at = time.monotonic()
+
+
+def is_rightly_shed(reply: requests.Response) -> bool:
+    """Just after large writes, a node with a slow disk refuses more."""
+    is_shed = reply.status_code == 429 and "as fast as its disk allows" in reply.text
+    return is_shed and time.monotonic() < _large_write_at + 30
 
 
 class Service:
@@ -60,9 +71,10 @@ class Service:
         """With status None, any will do."""
         url = path if path.startswith("http") else self.url + path
         reply = self.http.request(method, url, timeout=60, **options)
-        # Just after large writes, a node with a slow disk refuses more. No other refusal is repeated.
+        if reply.ok and int(reply.request.headers.get("Content-Length", 0)) >= LARGE_WRITE:
+            note_large_write()
         patient_until = time.monotonic() + (0 if status in (None, 429) else 10)
-        while is_shed(reply) and time.monotonic() < patient_until:
+        while is_rightly_shed(reply) and time.monotonic() < patient_until:
             time.sleep(0.05)
             reply = self.http.request(method, url, timeout=60, **options)
         assert status in (None, reply.status_code), (

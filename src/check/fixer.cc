@@ -8,6 +8,12 @@ namespace varde::check {
 namespace {
 
 const std::vector<int> kOutcomes{200, 201, 204, 404, 409, 412};
+constexpr Duration kStalestWithToken = 250ms;
+
+// The recent window runs from a read's snapshot, which a token allows to be older than the request.
+Duration earliest_snapshot(const Read& read) {
+  return read.call.sent - (read.call.token ? kStalestWithToken : 0ms);
+}
 
 // What is only written to the live map: absent shapes, and fields that are cleared, left out or null.
 // No box finds a feature without a shape, so a confined workload makes none.
@@ -120,8 +126,9 @@ void Fixer::record(Transaction transaction, const Reply& reply) {
         document.code == "conflict" ? Transaction::Outcome::conflict : Transaction::Outcome::rejected;
     for (const auto& [ref, clash] : document.conflicts) transaction.conflicts.insert(ref);
     transaction.incomplete = document.incomplete;
-    transaction.reads_expired = std::ranges::any_of(
-        transaction.reads, [&](const Read& read) { return !recorder.is_recent(read.call.sent, reply.call); });
+    transaction.reads_expired = std::ranges::any_of(transaction.reads, [&](const Read& read) {
+      return !recorder.is_recent(earliest_snapshot(read), reply.call);
+    });
   }
   recorder.history.transactions.push_back(std::move(transaction));
 }

@@ -12,6 +12,13 @@ namespace {
 constexpr Duration kTimeout = 11s;
 constexpr Duration kShortestCrowdedWait = 5s;  // Before a write is told that its turn has not come.
 
+// Every box that the workload draws lies on the lattice, and so does every feature.
+Duration extra_time(const HttpRequest& request, const WorkloadOptions& options) {
+  const auto has = [&](std::string_view part) { return request.target.find(part) != std::string::npos; };
+  return has("/items/") || (has("bbox=") && !has("near=")) ? options.time_for_own_shards
+                                                           : options.time_for_shards;
+}
+
 }  // namespace
 
 HttpRequest get(std::string target) { return {"GET", std::move(target)}; }
@@ -77,7 +84,7 @@ Task<Result<HttpResponse>> User::try_once(HttpRequest request, Repeat repeat) {
   const bool hasty = repeat == Repeat::always && random_.chance(0.03);
   const bool calm = recorder_.options.calm;
   const Duration timeout = hasty                         ? random_.between(100us, 5ms)
-                           : calm || random_.chance(0.1) ? kTimeout + recorder_.options.time_for_shards
+                           : calm || random_.chance(0.1) ? kTimeout + extra_time(request, recorder_.options)
                                                          : random_.between(200ms, 1500ms);
   const std::string summary = request.method + " " + request.target;
   const Duration sent = gateway.now();
@@ -143,7 +150,7 @@ Task<Reply> User::insist(HttpRequest request, std::vector<int> expected, Repeat 
     const bool was_shed = response.error().detail.find("as fast as its disk allows") != std::string::npos &&
                           gateway.now() - reply.last_sent < 1s;
     if (gateway.now() - reply.call.sent >
-            (recorder_.options.calm ? kTimeout : patience) + recorder_.options.time_for_shards ||
+            (recorder_.options.calm ? kTimeout : patience) + extra_time(request, recorder_.options) ||
         (reply.in_doubt && repeat != Repeat::always))
       co_return reply;
     co_await gateway.sleep(

@@ -18,9 +18,10 @@ struct WorkloadOptions {
   uint32_t crowd = 0;     // Roads to start with. Thousands make for long answers, conflict lists and edits.
   bool blanket = false;   // It starts with a feature that covers the map, and that everybody may change.
   Duration think_time = 50ms;
-  Duration recent_window = 5min;  // The cluster's setting.
-  Duration time_for_shards{};     // What a request may take beyond ten seconds, on a map of very many.
-  bool calm = false;              // No faults are planned, so no request may fail.
+  Duration recent_window = 5min;   // The cluster's setting.
+  Duration time_for_shards{};      // What a request may take beyond ten seconds, on a map of very many.
+  Duration time_for_own_shards{};  // Likewise, if it keeps to the lattice.
+  bool calm = false;               // No faults are planned, so no request may fail.
   bool has_room = false;  // The nodes are never overloaded, so a calm run's 429 must be for contention.
   // Only during an upgrade from format 2: whether another workload has been deleting a collection since then.
   std::function<bool(Duration)> deleted_since;

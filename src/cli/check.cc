@@ -8,11 +8,13 @@
 #include "check/draw.h"
 #include "check/http_gateway.h"
 #include "check/inspector.h"
+#include "check/wire.h"
 #include "check/workload.h"
 #include "cli/commands.h"
 #include "cli/remote.h"
 #include "client/client.h"
 #include "env/promises.h"
+#include "geo/grid.h"
 
 namespace varde {
 namespace {
@@ -35,12 +37,21 @@ Task<Done> wait_for_the_end(check::Gateway& gateway, Duration end) {
   co_return Done{};
 }
 
-Duration time_for_all_shards(const std::vector<std::string>& urls) {
+void allow_time_for_shards(const std::vector<std::string>& urls, check::WorkloadOptions& workload) {
   boost::asio::io_context io(1);
   Client client(io, {.urls = urls});
-  if (!block_on(io, client.refresh())) return 0s;
-  const size_t beyond = std::max(client.map().shards.size(), kOrdinaryShards) - kOrdinaryShards;
-  return std::min<Duration>(kTimePerShard * static_cast<int64_t>(beyond), kMostTimeForShards);
+  if (!block_on(io, client.refresh())) return;
+  const auto time_for = [&](const GridBox& box) {
+    const size_t shards = std::ranges::count_if(
+        client.map().shards, [&](const ClusterMap::Shard& shard) { return touches(box, shard.keys); });
+    const size_t beyond = std::max(shards, kOrdinaryShards) - kOrdinaryShards;
+    return std::min<Duration>(kTimePerShard * static_cast<int64_t>(beyond), kMostTimeForShards);
+  };
+  const check::Area map = check::whole_map(workload);
+  workload.time_for_shards = time_for(kEverywhere);
+  workload.time_for_own_shards =
+      time_for(to_grid(Box{check::longitude(map.west), check::latitude(map.south), check::longitude(map.east),
+                           check::latitude(map.north)}));
 }
 
 bool is_before_format_3(check::HttpGateway& gateway) {
@@ -53,7 +64,7 @@ bool is_before_format_3(check::HttpGateway& gateway) {
 }
 
 Result<check::History> record(CheckOptions options) {
-  if (!options.workload.confined) options.workload.time_for_shards = time_for_all_shards(options.urls);
+  if (!options.workload.confined) allow_time_for_shards(options.urls, options.workload);
   options.workload.think_time = std::chrono::duration_cast<Duration>(options.think_ms * 1ms);
   check::HttpGateway gateway(options.urls);
   if (is_before_format_3(gateway)) options.workload.is_upgraded_by = [](Duration /*time*/) { return false; };
