@@ -84,6 +84,69 @@ def test_gml_triples_beside_a_flat_list_are_refused(refused, tmp_path):
     assert "pairs or triples" in refused(path)
 
 
+SIX = "1 2 3 4 5 6"
+PAIRS, TRIPLES = [[1, 2], [3, 4], [5, 6]], [[1, 2, 3], [4, 5, 6]]
+
+
+def listed(stated, numbers=SIX, name="g"):
+    return line(numbers, name=name).replace("<gml:posList", f"<gml:posList {stated}")
+
+
+def wrapped(outer, stated, member, *features):
+    parts = "".join(f"<gml:{member}>{one[len('<a:g>') : -len('</a:g>')]}</gml:{member}>" for one in features)
+    return f'<a:g><gml:{outer} srsName="EPSG:25833" {stated}>{parts}</gml:{outer}></a:g>'
+
+
+def oriented(stated):
+    return wrapped("OrientableCurve", stated, "baseCurve", line(SIX))
+
+
+@pytest.mark.parametrize(
+    ("features", "shapes"),
+    [
+        ([listed('count="2"')], [TRIPLES]),
+        ([listed('count="3"'), listed('count="6"')], [PAIRS, PAIRS]),
+        ([oriented('srsDimension="3"')], [TRIPLES]),
+        ([line(SIX).replace("<a:g>", '<a:g srsDimension="3">')], [TRIPLES]),
+        ([listed('count="2"'), listed('srsDimension="2"')], [PAIRS, TRIPLES]),
+        ([listed('srsDimension="3"'), line(SIX)], [PAIRS, TRIPLES]),
+    ],
+)
+def test_each_gml_line_keeps_its_own_dimension(read, tmp_path, features, shapes):
+    assert sorted(one["geometry"]["coordinates"] for one in read(gml(tmp_path, *features))) == shapes
+
+
+@pytest.mark.parametrize(
+    ("features", "cause"),
+    [
+        ([listed('count="2"'), listed('count="3"')], "pairs or triples"),
+        ([listed('count="2"'), line(SIX)], "pairs or triples"),
+        ([listed('count="2"', SIX + " 7 8")], "pairs or triples"),
+        ([oriented('orientation="-"')], "is reversed"),
+        ([wrapped("MultiCurve", "", "curveMember", listed('srsDimension="3"'), line(SIX))], "the height 0"),
+        ([line("1 2</gml:posList><gml:posList>3 4 5").replace("posList", "pos")], "the height 0"),
+        ([line("1,2 3,4,5").replace("posList", "coordinates")], "the height 0"),
+    ],
+)
+def test_gml_whose_dimensions_gdal_cannot_keep_is_refused(refused, tmp_path, features, cause):
+    assert cause in refused(gml(tmp_path, *features))
+
+
+@pytest.mark.parametrize("names", [["g"], ["g", "label"]])
+@pytest.mark.parametrize("stated", ['srsDimension="3"', 'count="2"'])
+def test_a_gml_schema_neither_adds_nor_drops_heights(read, tmp_path, names, stated):
+    elements = "".join(f'<element name="{name}" type="gml:LineStringPropertyType"/>' for name in names)
+    (tmp_path / "t.xsd").write_text(
+        '<schema xmlns="http://www.w3.org/2001/XMLSchema" xmlns:gml="http://www.opengis.net/gml/3.2">'
+        '<element name="t" type="tType" substitutionGroup="gml:AbstractFeature"/><complexType name="tType">'
+        f'<complexContent><extension base="gml:AbstractFeatureType"><sequence>{elements}</sequence>'
+        "</extension></complexContent></complexType></schema>"
+    )
+    rest = "".join(listed('srsDimension="2"', name=name) for name in names[1:])
+    found = read(gml(tmp_path, listed(stated) + rest, listed("srsDimension='2'") + rest))
+    assert sorted(one["geometry"]["coordinates"] for one in found) == [PAIRS, TRIPLES]
+
+
 @pytest.mark.parametrize("nan", ["NaN", "-nan"])
 def test_nan_in_gpx_is_no_value(read, tmp_path, nan):
     points = "".join(f'<trkpt lat="5" lon="{n}"><ele>{z}</ele></trkpt>' for n, z in enumerate((nan, 3)))

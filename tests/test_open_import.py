@@ -7,7 +7,6 @@ import test_bulk_repeats
 from test_bulk import exported, load, point, write_lines
 from test_bulk_markup import gml, line
 from test_bulk_repeats import past_the_first_chunk
-from test_bulk_values import packed
 from test_open_qgis import known
 
 crowded = test_bulk_repeats.crowded
@@ -42,13 +41,6 @@ def test_a_record_without_geometry_takes_no_scan_of_the_collection(crowded):
         pytest.fail("it filtered every feature")
 
 
-@known("GDAL lists no such member")
-def test_a_zip_whose_member_has_an_absolute_name_is_read(cluster, tmp_path):
-    path = packed(tmp_path / "t.zip", {"/t.csv": "lon,lat\n10,60\n"})
-    if load(cluster, tmp_path.name, path, check=False).returncode != 0:
-        pytest.fail("it is refused")
-
-
 @known("without a schema, GDAL keeps only one of them")
 def test_gml_with_several_geometries_in_a_feature_is_read_without_a_schema(cluster, tmp_path):
     path = gml(tmp_path, line("1 2 3 4") + line("5 6 7 8", name="label"))
@@ -56,29 +48,3 @@ def test_gml_with_several_geometries_in_a_feature_is_read_without_a_schema(clust
     if "several geometries" in done.stderr and done.returncode != 0:
         pytest.fail("it is refused")
     assert done.returncode == 0, done.stderr
-
-
-@known("GDAL heeds neither, and the survey does not look for them")
-@pytest.mark.parametrize(
-    "shape",
-    [
-        '<gml:LineString><gml:posList count="2">1 2 3 4 5 6</gml:posList></gml:LineString>',
-        '<gml:OrientableCurve srsDimension="3"><gml:baseCurve><gml:LineString><gml:posList>1 2 3 4 5 6'
-        "</gml:posList></gml:LineString></gml:baseCurve></gml:OrientableCurve>",
-    ],
-    ids=["count", "orientable"],
-)
-def test_gml_triples_that_are_stated_in_a_rare_way_are_kept_or_refused(cluster, tmp_path, shape):
-    path = gml(tmp_path, f"<a:g>{shape}</a:g>".replace(">", ' srsName="EPSG:4326">', 2))
-    if load(cluster, tmp_path.name, path, check=False).returncode == 0:
-        [one] = exported(cluster, tmp_path.name)
-        if len(one["geometry"]["coordinates"]) != 2:
-            pytest.fail("they are read as pairs")
-
-
-@known("GDAL gives each geometry the type of its layer")
-def test_a_flat_gml_line_beside_one_with_heights_stays_flat(cluster, tmp_path):
-    raised = line("1 2 3 4 5 6").replace("<gml:posList", '<gml:posList srsDimension="3"')
-    load(cluster, tmp_path.name, gml(tmp_path, raised, line("1 2 3 4")))
-    if sorted(len(one["geometry"]["coordinates"][0]) for one in exported(cluster, tmp_path.name)) != [2, 3]:
-        pytest.fail("it has got the height 0")

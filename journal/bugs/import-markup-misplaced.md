@@ -12,5 +12,8 @@
   A tester broke the second version too. It looked at the whole file's envelopes, so one point with a height had flat lines refused, also in an export,
   and one list that stated its dimension had another's triples read as pairs. Now a point explains an envelope as a list does, and a list's nearest envelope always counts.
   So a list that may be either, and whose nearest envelope has heights, is refused even if another list explains that envelope. `-nan` in GPX is no value, like `NaN`.
-- **Open:** Triples that only a `count` or an `OrientableCurve` tells of are read as pairs. And a flat line beside one with heights gets the height 0,
-  which showed while testing this. Both are in `tests/test_open_import.py`. No fix was tried.
+  The third version still read triples as pairs if only a `count`, or an element outside the geometry that GDAL sees, told of them. The survey now knows which
+  statements GDAL heeds, tells it of the others, and refuses a file in which they differ.
+  GDAL also gives each geometry its field's type, which added the height 0 to flat lines, and with an `.xsd` file dropped heights. Where a layer has heights or several
+  geometries, the fields now have no type. There an empty geometry becomes none, and a single one is not made a multi-geometry as the schema says.
+  One geometry with heights in only some positions, and a reversed `OrientableCurve`, were changed in silence and are refused.

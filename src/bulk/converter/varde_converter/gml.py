@@ -4,7 +4,7 @@ import os
 import shutil
 from collections.abc import Iterator
 
-from osgeo import gdal, osr
+from osgeo import gdal, ogr, osr
 
 from . import crs
 from .archives import ARCHIVE, open_file
@@ -12,6 +12,8 @@ from .fields import fields_of
 from .gml_survey import Survey, survey_of
 from .library import Refusal, beside, excerpt, note, trying
 from .opened import Opened, open_dataset
+
+_UNCLEAR = "the positions may be pairs or triples; give each posList an srsDimension"
 
 
 def _alone(path: str) -> str:
@@ -46,26 +48,54 @@ def _has_unstated_heights(survey: Survey) -> bool:
     are_pairs, are_triples = survey.remainders <= {0, 2, 4}, survey.remainders <= {0, 3}
     some_are_flat = bool(survey.inherited - {"3"}) or survey.around >= {"2", "3"}
     if are_pairs == are_triples or (are_triples and some_are_flat):
-        raise Refusal("the positions may be pairs or triples; give each posList an srsDimension")
+        raise Refusal(_UNCLEAR)
     return are_triples
+
+
+def _lists_are_triples(survey: Survey) -> bool:
+    """GDAL can be told only of all the lists that have no srsDimension of their own."""
+    are_triples = _has_unstated_heights(survey) or "CityModel" in survey.by_name
+    if survey.unheeded and not survey.remainders:
+        are_triples = True
+    if (are_triples and survey.inherited - {"3"}) or (survey.unheeded and not are_triples):
+        raise Refusal(_UNCLEAR)
+    unstated = "3" if are_triples else "2"
+    if any(len({dimension or unstated for dimension in mix}) > 1 for mix in survey.mixes):
+        raise Refusal(
+            "only some positions of a geometry have heights, and GDAL would give the others the height 0; "
+            "give all or none a height, and each posList an srsDimension"
+        )
+    return are_triples
+
+
+def _keep_dimensions(dataset: gdal.Dataset, found: gdal.Dataset) -> gdal.Dataset:
+    """GDAL gives each geometry the type of its field, and so adds or drops heights. Only `found` has looked
+    at the geometries, and only at one of each feature."""
+    for layer in map(dataset.GetLayer, range(dataset.GetLayerCount())):
+        definition, seen = layer.GetLayerDefn(), found.GetLayerByName(layer.GetName()) or layer
+        fields = list(map(definition.GetGeomFieldDefn, range(definition.GetGeomFieldCount())))
+        if len(fields) > 1 or any(ogr.GT_HasZ(one.GetGeomType()) for one in (layer, seen)):
+            for field in fields:
+                field.SetType(ogr.wkbUnknown)
+    return dataset
 
 
 def open_gml(path: str) -> gdal.Dataset:
     survey = survey_of(path)
     # This also overrules the dimension that a list inherits.
-    gdal.SetConfigOption("GML_SRS_DIMENSION_IF_MISSING", "3" if _has_unstated_heights(survey) else None)
+    gdal.SetConfigOption("GML_SRS_DIMENSION_IF_MISSING", "3" if _lists_are_triples(survey) else None)
     gdal.SetConfigOption("GML_ATTRIBUTES_TO_OGR_FIELDS", "YES" if survey.has_links else None)
     # A code such as 0301 is no number, and only a schema can tell.
     gdal.SetConfigOption("GML_FIELDTYPES", "ALWAYS_STRING")
     alone = _alone(path)
     found = open_dataset(alone, "FORCE_SRS_DETECTION=YES")
     if not (schema := beside(path, ".xsd")):
-        return found
+        return _keep_dimensions(found, found)
     typed = open_dataset(alone, f"XSD={schema}", "FORCE_SRS_DETECTION=YES")
     if _fields(found) <= _fields(typed):
-        return typed
+        return _keep_dimensions(typed, found)
     note(f"{os.path.basename(schema)} lacks fields that the file has, so all are read as text")
-    return found
+    return _keep_dimensions(found, found)
 
 
 def _fields(dataset: gdal.Dataset) -> set[tuple[str, str]]:

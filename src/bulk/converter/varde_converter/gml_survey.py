@@ -13,6 +13,9 @@ _GML, _LINK = "{http://www.opengis.net/gml", "{http://www.w3.org/1999/xlink}href
 _SHAPES = {"Point", "LineString", "Curve", "Polygon", "Surface", "Solid", "Geometry"}
 _SHAPES = {f"{kind}{shape}" for kind in ("", "Multi", "Composite", "Orientable") for shape in _SHAPES}
 _SHAPES |= {"Tin", "TriangulatedSurface", "PolyhedralSurface"}
+# GDAL looks for a geometry inside these, and heeds none of their attributes.
+_WRAPPERS = {"OrientableCurve", "OrientableSurface", "MultiSolid", "CompositeSolid"}
+_USUAL_MARKS = {"cs": ",", "ts": " ", "decimal": "."}
 
 
 @dataclass
@@ -29,6 +32,7 @@ class _Open:
     element: Element
     contents: Contents
     is_in_shape: bool
+    is_heeded: bool  # It is a part of what GDAL reads as a geometry.
     shapes: int = 0
     envelope: str = ""  # The dimension of the nearest one that tells it.
 
@@ -40,11 +44,14 @@ class Survey:
         self.has_links = False
         self.shape_ids: set[str] = set()  # As links name them.
         self.remainders: set[int] = set()  # The lengths of the lists that state no dimension, modulo 6.
-        # The dimensions that lists and points have, that lists inherit, and that envelopes state.
+        # The dimensions that lists and points have, that lists inherit or count, and that envelopes state.
         self.own: set[str] = set()
         self.inherited: set[str] = set()
         self.of_envelopes: set[str] = set()
         self.around: set[str] = set()  # Those of the envelopes nearest to the lists that state none.
+        self.unheeded: set[str] = set()  # Those that lists inherit or count, where GDAL takes another.
+        self.mixes: set[frozenset[str]] = set()  # Those that meet in one geometry. An unstated one is "".
+        self._mix: set[str] = set()
         self._open: list[_Open] = []
         with open_file(path) as file:
             for event, element in iterparse(file, ("start", "end")):
@@ -66,7 +73,12 @@ class Survey:
             if link.startswith("#"):
                 parent.contents.local_links.add(link)
         envelope = self._open[-1].envelope if self._open else ""
-        self._open.append(_Open(element, self.by_name[tag], is_shape or is_in_shape, envelope=envelope))
+        is_heeded = (is_shape and tag not in _WRAPPERS) or (is_in_shape and self._open[-1].is_heeded)
+        if tag == "OrientableCurve" and element.get("orientation") == "-":
+            raise Refusal("an OrientableCurve is reversed, which GDAL would ignore; reverse its positions")
+        self._open.append(
+            _Open(element, self.by_name[tag], is_shape or is_in_shape, is_heeded, envelope=envelope)
+        )
 
     def _end(self, element: Element, tag: str) -> None:
         if tag in ("pos", "posList") and self._open[-1].is_in_shape:
@@ -74,8 +86,13 @@ class Survey:
                 raise Refusal(f"the positions {excerpt(text.strip())} have commas; write them like 10.5 59.9")
             if tag == "posList":
                 self._take_list(element, text)
-            else:
-                self.own.add(str(len(text.split())))
+            elif size := len(text.split()):
+                self.own.add(str(size))
+                self._mix.add(str(size))
+        elif tag == "coordinates" and self._open[-1].is_in_shape:
+            sizes = {str(position.count(",") + 1) for position in (element.text or "").split()}
+            if sizes <= {"2", "3"} and element.attrib.items() <= _USUAL_MARKS.items():
+                self._mix |= sizes
         elif tag == "lowerCorner" and len((element.text or "").split()) == 2:
             self._take_envelope("2")
         elif tag == "Envelope" and (dimension := element.get("srsDimension")):
@@ -85,6 +102,9 @@ class Survey:
         ended.contents.most_shapes = max(ended.contents.most_shapes, ended.shapes)
         if self._open:
             self._open[-1].element.remove(element)
+            if self._mix and not self._open[-1].is_in_shape:
+                self.mixes.add(frozenset(self._mix))
+                self._mix.clear()
 
     def _take_envelope(self, dimension: str) -> None:
         for parent, child in pairwise(self._open):
@@ -92,11 +112,20 @@ class Survey:
                 parent.envelope = dimension
 
     def _take_list(self, element: Element, text: str) -> None:
-        if stated := [dimension for one in self._open if (dimension := one.element.get("srsDimension"))]:
-            (self.own if element.get("srsDimension") else self.inherited).add(stated[-1])
+        length, count = len(text.split()), element.get("count", "").strip()
+        stating = [one for one in self._open if one.element.get("srsDimension")]
+        told = stating[-1].element.attrib["srsDimension"] if stating else ""
+        heeded = told if stating and stating[-1].is_heeded else "2"
+        if not told and count.isdecimal() and 0 < int(count) < length and length % int(count) == 0:
+            told = str(length // int(count))
+        if told:
+            (self.own if element.get("srsDimension") else self.inherited).add(told)
+            self.unheeded |= {told} - {heeded}
         else:
-            self.remainders.add(len(text.split()) % 6)
+            self.remainders.add(length % 6)
             self.around.add(self._open[-1].envelope)
+        if length:
+            self._mix.add(told)
 
 
 survey_of = cache(Survey)
