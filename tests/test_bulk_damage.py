@@ -84,6 +84,15 @@ def test_an_archive_from_windows_is_read_whole(cluster, read, tmp_path, named):
     assert "4230" in storage_crs(cluster, read.name)
 
 
+@pytest.mark.parametrize("start", ["/", "../", "a//"])
+def test_a_zip_whose_members_have_absolute_names_is_read(read, refused, tmp_path, start):
+    path, table = tmp_path / "t.zip", "lon,lat,k\n10,60,0\n"
+    [one] = read(packed(path, {f"{start}t{end}": part for end, part in shapefile_parts(tmp_path).items()}))
+    assert one["properties"] == {"k": 0}
+    assert "--layer: t, u" in refused(packed(path, {f"{start}t.csv": table, "u.csv": table}))
+    assert "twice" in refused(packed(path, {f"{start}t.csv": table, f"/{start}t.csv": table}))
+
+
 def test_a_zipped_geopackage_in_wal_mode_is_read_unless_its_log_has_changes(read, refused, tmp_path):
     path, archive = converted(tmp_path / "t.gpkg", "-lco", "SPATIAL_INDEX=NO"), tmp_path / "t.zip"
     with closing(sqlite3.connect(path)) as database:

@@ -7,3 +7,5 @@
 - **Test:** `tests/test_bulk_damage.py`.
 - **Cost:** None.
 - **What failed:** Reading members through GDAL lost the checksums of stored ones, and bzip2.
+- **Later:** GDAL lists no member whose name starts with `/` or `../`, or has `//`. Such a zip was called unreadable, or its other members were imported alone.
+  It is now copied to a nameless temporary file with plain names, which costs that room and time (`test_a_zip_whose_members_have_absolute_names_is_read`).

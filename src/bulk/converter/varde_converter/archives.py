@@ -1,6 +1,9 @@
 """Files that may lie in a zip archive, under the names that GDAL has for them."""
 
+import os
+import shutil
 import struct
+import tempfile
 import zipfile
 import zlib
 from contextlib import suppress
@@ -23,6 +26,27 @@ def _is_called(member: zipfile.ZipInfo, name: str) -> bool:
 
 def _member(archive: zipfile.ZipFile, name: str) -> zipfile.ZipInfo | None:
     return next((one for one in archive.infolist() if _is_called(one, name)), None)
+
+
+def _steps(member: zipfile.ZipInfo) -> list[str]:
+    return member.filename.replace("\\", "/").split("/")
+
+
+def root_of(path: str) -> str:
+    """GDAL lists no member with a name like /a or ../a, so such an archive is copied with plain names."""
+    with zipfile.ZipFile(path) as archive:  # GDAL takes a damaged one for an empty one.
+        files = [member for member in archive.infolist() if _steps(member)[-1]]
+        if not any({"", ".."} & set(_steps(member)) for member in files):
+            return f"{ARCHIVE}{path}}}"
+        with tempfile.TemporaryFile() as spool:
+            with zipfile.ZipFile(spool, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as copy:
+                for member in files:
+                    name = "/".join(step for step in _steps(member) if step not in ("", ".", ".."))
+                    if name in copy.NameToInfo:
+                        raise Refusal(f"the archive has {excerpt(name)} twice; unpack the one to import")
+                    with archive.open(member) as old, copy.open(name, "w", force_zip64=True) as new:
+                        shutil.copyfileobj(old, new)
+            return f"{ARCHIVE}/proc/self/fd/{os.dup(spool.fileno())}}}"
 
 
 def open_file(path: str) -> IO[bytes]:

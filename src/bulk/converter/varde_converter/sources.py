@@ -2,13 +2,12 @@
 
 import os
 import re
-import zipfile
 from dataclasses import dataclass
 from pathlib import PurePath
 
 from osgeo import gdal
 
-from .archives import ARCHIVE, open_file
+from .archives import open_file, root_of
 from .formats import open_any
 from .library import Refusal, checked_name, note, trying
 from .opened import layer_names
@@ -51,8 +50,7 @@ def _holds_features(path: str) -> bool:
 
 def _datasets(path: str) -> list[str]:
     if ending_of(path) == ".zip":
-        zipfile.ZipFile(path).close()  # GDAL takes a damaged one for an empty one.
-        root = f"{ARCHIVE}{path}}}"
+        root = root_of(path)
     elif os.path.isdir(path) and ending_of(path) != ".gdb":
         root = path
     else:
