@@ -1,5 +1,6 @@
 """A proxy in front of one node, which loses replies or answers by itself when a test says so."""
 
+import ssl
 import threading
 import time
 from collections.abc import Iterator
@@ -14,10 +15,12 @@ LOSE = 0
 class Relay(ThreadingHTTPServer):
     """For each request but a GET, `script` gives LOSE or a status in turn. After that `otherwise` does."""
 
-    def __init__(self, node: str) -> None:
+    def __init__(self, node: str, tls: ssl.SSLContext | None) -> None:
         super().__init__(("127.0.0.1", 0), _Handler)
+        if tls:
+            self.socket = tls.wrap_socket(self.socket, server_side=True, do_handshake_on_connect=False)
         self.node = node
-        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.url = f"{'https' if tls else 'http'}://127.0.0.1:{self.server_port}"
         self.script: list[int] = []
         self.otherwise: int | None = None
         self.sent: list[requests.PreparedRequest] = []
@@ -60,8 +63,8 @@ class _Handler(BaseHTTPRequestHandler):
 
 
 @contextmanager
-def relay_to(node: str) -> Iterator[Relay]:
-    with Relay(node) as relay:
+def relay_to(node: str, tls: ssl.SSLContext | None = None) -> Iterator[Relay]:
+    with Relay(node, tls) as relay:
         threading.Thread(target=relay.serve_forever, args=(0.02,), daemon=True).start()
         try:
             yield relay

@@ -1,11 +1,13 @@
 """The Python client writes what it was given, where it was told to, and says truly what became of it."""
 
 import multiprocessing
+import ssl
 import sys
 
 import pytest
 import requests
 from cluster import ROOT
+from cluster import varde as command
 from relay import LOSE, relay_to
 
 sys.path.insert(0, str(ROOT / "clients/python"))
@@ -52,6 +54,19 @@ def test_a_stalled_first_try_is_left_and_a_slow_second_awaited(relay, db, roads,
     relay.stalls = [3600, 2.5, *[3600] * 100]
     assert tx.commit().ids == [found.id for found in db.search(roads)]
     assert len(relay.sent) == 1
+
+
+def test_a_slow_reply_is_awaited_on_a_new_tls_connection(live, db, roads, tmp_path, monkeypatch):
+    """A server's session tickets come at once, and are not the start of its reply."""
+    monkeypatch.setattr("varde.transport._STALL_SECONDS", 1)
+    command("certs", "--dir", tmp_path, "127.0.0.1")
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(tmp_path / "127.0.0.1/node.crt", tmp_path / "127.0.0.1/node.key")
+    with relay_to(live.url, tls) as relay:
+        tx = varde.Client(relay.url, route=False, patience=5, ca_file=str(tmp_path / "ca.crt")).begin()
+        tx.insert(roads, PLACE)
+        relay.stalls = [2.5] * 100
+        assert tx.commit().ids == [found.id for found in db.search(roads)]
 
 
 def test_a_large_write_gets_a_second_try_although_its_first_outlasts_the_patience(

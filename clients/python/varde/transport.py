@@ -5,14 +5,17 @@ import json
 import os
 import random
 import selectors
+import socket
 import ssl
 import threading
 import time
 import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from email.message import Message
+from functools import partial
+from typing import cast
 from urllib.parse import parse_qs, urlencode, urlsplit
 
 from .errors import OutcomeUnknown, Unavailable, VardeError, error_of
@@ -54,6 +57,37 @@ class Tries:
 
     key: str = field(default_factory=lambda: uuid.uuid4().hex)
     in_doubt: bool = False  # One was never answered, and no later one has told what became of it.
+
+
+class _Response(http.client.HTTPResponse):
+    """Waits for its first byte for as long as `may_come` says so after each silence."""
+
+    def __init__(self, may_come: Callable[[], bool], link: socket.socket, method: str) -> None:
+        super().__init__(link, method=method)
+        self._may_come = may_come
+        self._link = link
+
+    def begin(self) -> None:
+        with selectors.DefaultSelector() as selector:
+            selector.register(self._link, selectors.EVENT_READ)
+            while True:
+                if not selector.select(_SILENCE_SECONDS):
+                    if not self._may_come():
+                        raise TimeoutError("the node is silent")
+                elif self._has_begun():
+                    break
+        super().begin()
+
+    def _has_begun(self) -> bool:
+        """What has come may be only TLS's own, such as session tickets."""
+        self._link.setblocking(False)
+        try:
+            self.fp.peek(1)
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            return False
+        finally:
+            self._link.settimeout(_STALL_SECONDS)
+        return True
 
 
 def encoded(value: object) -> str:
@@ -201,8 +235,7 @@ class Transport:
             # In pieces, so that the socket's timeout bounds a stall and not the whole upload.
             pieces = (payload[at : at + _PIECE_BYTES] for at in range(0, len(payload), _PIECE_BYTES))
             connection.request(method, urlsplit(url).path + target, pieces, headers)
-            self._await_reply(url, connection, seconds)
-            response = connection.getresponse()
+            response = self._await_reply(url, connection, seconds)
             text = response.read()
         except (OSError, http.client.HTTPException) as error:
             connection.close()
@@ -234,14 +267,17 @@ class Transport:
         elif token != sent:
             self.session = max(self.session, token)  # Tokens start with their timestamp.
 
-    def _await_reply(self, url: str, connection: http.client.HTTPConnection, seconds: float) -> None:
+    def _await_reply(
+        self, url: str, connection: http.client.HTTPConnection, seconds: float
+    ) -> http.client.HTTPResponse:
         """A machine without power closes no connection. A busy one still answers a health check."""
         deadline = time.monotonic() + seconds
-        with selectors.DefaultSelector() as selector:
-            selector.register(connection.sock, selectors.EVENT_READ)
-            while not selector.select(_SILENCE_SECONDS):
-                if time.monotonic() >= deadline or not self._is_alive(url):
-                    raise TimeoutError("the node is silent")
+
+        def may_come() -> bool:
+            return time.monotonic() < deadline and self._is_alive(url)
+
+        connection.response_class = cast(type[_Response], partial(_Response, may_come))
+        return connection.getresponse()
 
     def _is_alive(self, url: str) -> bool:
         try:
