@@ -12,8 +12,6 @@ from service import Service, line, point, update
 from test_qgis_saves import (
     BESIDE_JOINT,
     CUT,
-    JOINT,
-    LOOSE_END,
     A,
     B,
     C,
@@ -69,46 +67,6 @@ def test_an_added_joint_can_be_moved_by_less_than_the_rounding_along_with_anothe
     first, _ = add_joined_lines(layer)
     if reshape(live, roads, layer, first, [8, 47], BESIDE_JOINT)[-1] != BESIDE_JOINT:
         pytest.fail("it has stayed")
-
-
-@known("Varde cannot tell which vertex a small move is of, so it stores all as they are sent")
-def test_a_small_move_of_another_vertex_leaves_an_added_joint_shared(live, roads):
-    layer = qgis_layer(live, roads)
-    first, second = add_joined_lines(layer)
-    joint = live.item(roads, second)["geometry"]["coordinates"][0]
-    if reshape(live, roads, layer, first, [9.0000002, 47], JOINT)[-1] != joint:
-        pytest.fail("the lines have parted")
-
-
-@known("the small move is dropped from the first patch, and is all that the second has")
-def test_a_small_move_of_an_added_joint_in_both_features_leaves_it_shared(live, roads):
-    layer = qgis_layer(live, roads)
-    first, second = add_joined_lines(layer)
-    joint = reshape(live, roads, layer, first, [8, 47], BESIDE_JOINT)[-1]
-    if reshape(live, roads, layer, second, BESIDE_JOINT, [9.002, 47])[0] != joint:
-        pytest.fail("the lines have parted")
-
-
-@known("a vertex is rounded only while a feature that the layer has added has it")
-def test_roads_that_are_snapped_to_an_added_vertex_meet_after_its_feature_is_deleted(live, roads):
-    first, second = live.add(roads, *(line([x, 48], [x, 49]) for x in (8, 9)))
-    layer = qgis_layer(live, roads)
-    added = layer.get(f"/items/{draw(layer, line(*rounded([LOOSE_END, JOINT], 1e6)))}")["id"]
-    joint = reshape(live, roads, layer, first, [8, 48], JOINT)[-1]
-    layer.call("DELETE", f"/items/{added}", 204)
-    if reshape(live, roads, layer, second, [9, 48], JOINT)[-1] != joint:
-        pytest.fail("there is a gap")
-
-
-@known("a layer's own features are known by its reading them back, which FastInsert leaves out")
-def test_a_vertex_that_a_script_has_added_without_reading_it_back_stays_shared(live, roads):
-    layer = qgis_layer(live, roads)
-    paths = [LOOSE_END, JOINT], [JOINT, [9.002, 47]]
-    first, second = (draw(layer, line(*rounded(path, 1e6))) for path in paths)
-    joint = live.item(roads, second)["geometry"]["coordinates"][0]
-    assert live.item(roads, first)["geometry"]["coordinates"][-1] == joint
-    if reshape(live, roads, layer, first, [8, 47], JOINT)[-1] != joint:
-        pytest.fail("the lines have parted")
 
 
 @known("the old shape is found through the shortened feature, which is elsewhere")

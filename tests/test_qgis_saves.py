@@ -256,14 +256,62 @@ def test_a_vertex_that_the_layer_has_added_stays_shared(live, roads, in_workspac
     assert reshape(place, roads, layer, second, stored, BESIDE_JOINT) == [stored, BESIDE_JOINT]
 
 
-@pytest.mark.parametrize("start", [LOOSE_END, [8, 47]])
-def test_a_joint_can_be_moved_by_less_than_the_rounding(live, roads, start):
+def refuse_to_reshape(layer, id, *path):
+    reply = layer.call("PATCH", f"/items/{id}", 409, json={"geometry": line(*path)["geometry"]})
+    assert "add the layer again" in reply.text
+
+
+def test_a_joint_that_a_patch_has_shown_can_be_moved_by_less_than_the_rounding(live, roads):
     layer = qgis_layer(live, roads)
     first, second = add_joined_lines(layer)
-    if start != LOOSE_END:
-        reshape(live, roads, layer, first, start, JOINT)
-    for id, path in ((first, [start, BESIDE_JOINT]), (second, [BESIDE_JOINT, [9.002, 47]])):
+    assert reshape(live, roads, layer, first, [8, 47], JOINT)[-1] == [9.001, 47]
+    assert reshape(live, roads, layer, first, [8.0000001, 47], JOINT) == [[8.0000001, 47], [9.001, 47]]
+    for id, path in ((first, [[7, 47], BESIDE_JOINT]), (second, [BESIDE_JOINT, [9.002, 47]])):
         assert reshape(live, roads, layer, id, *path) == path
+
+
+@pytest.mark.parametrize("path", [[LOOSE_END, BESIDE_JOINT], [[9.0000002, 47], JOINT]])
+def test_a_small_move_that_may_be_of_an_added_joint_is_refused(live, roads, path):
+    layer = qgis_layer(live, roads)
+    first, _ = add_joined_lines(layer)
+    before = live.features(roads)
+    refuse_to_reshape(layer, first, *path)
+    assert live.features(roads) == before
+    assert reshape(live, roads, qgis_layer(live, roads), first, *path) == path
+
+
+def test_a_small_move_that_one_feature_has_not_got_is_refused_for_the_other(live, roads):
+    layer = qgis_layer(live, roads)
+    first, second = add_joined_lines(layer)
+    assert reshape(live, roads, layer, first, [8, 47], BESIDE_JOINT)[-1] == [9.001, 47]
+    refuse_to_reshape(layer, second, BESIDE_JOINT, [9.002, 47])
+
+
+def test_an_old_vertex_can_be_moved_a_little_after_a_new_feature_was_snapped_to_it(live, roads):
+    [old] = live.add(roads, line([9, 48], [9.001, 47]))
+    layer = qgis_layer(live, roads)
+    new = draw(layer, line([9, 47], [9.001, 47]))
+    for id, path in ((new, [LOOSE_END, JOINT]), (old, [[9, 48], JOINT])):
+        assert reshape(live, roads, layer, id, *path) == path
+
+
+def test_roads_that_are_snapped_to_an_added_vertex_meet_after_its_feature_is_deleted(live, roads):
+    first, second = live.add(roads, *(line([x, 48], [x, 49]) for x in (8, 9)))
+    layer = qgis_layer(live, roads)
+    added = draw(layer, line(*rounded([LOOSE_END, JOINT], 1e6)))
+    joint = reshape(live, roads, layer, first, [8, 48], JOINT)[-1]
+    layer.call("DELETE", f"/items/{added}", 204)
+    assert reshape(live, roads, layer, second, [9, 48], JOINT)[-1] == joint
+
+
+@pytest.mark.parametrize("crs", ["OGC:CRS84", "EPSG:25832"])
+def test_a_joint_stays_shared_without_being_read_back_and_in_another_projection(live, crs):
+    roads = live.collection(storageCrs=crs)
+    layer = qgis_layer(live, roads)
+    ids = [draw(layer, line(*rounded([start, JOINT], 1e6))) for start in (LOOSE_END, [9.002, 47])]
+    reshape(live, roads, layer, ids[0], [8, 47], JOINT)
+    ends = [live.item(roads, id, crs=crs)["geometry"]["coordinates"][-1] for id in ids]
+    assert ends[0] == ends[1]
 
 
 def test_a_joint_that_another_has_added_holds_no_vertex(live, roads):

@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "db/keys.h"
 #include "db/writes.h"
+#include "feature/converted.h"
 
 namespace varde::api {
 namespace {
@@ -85,12 +86,12 @@ Task<Result<Outcome>> QgisSave::commit(Edit& edit) {
   if (done_) co_return Outcome{*done_, {id_}};
   if (!is_from_qgis_layer(call_) || call_.request.method == "DELETE") co_return co_await edit.commit();
   const Write& write = edit.transaction.writes.front();
-  const Bytes result =
-      write.op == Op::update ? CO_TRY(apply_patch(Feature(old_), write.patch)) : write.feature;
+  const Bytes result = CO_TRY(co_await result_of(write));
   // A repeat. Its result is settled already, so a second commit would have no note to fall back on.
   if (own_ && with_id(Feature(result), {}, "") == with_id(Feature(old_), {}, ""))
     co_return Outcome{*own_, {id_}};
   if (write.op == Op::update) CO_TRY(before_writing(co_await keep_former_shape(Feature(result))));
+  CO_TRY(before_writing(co_await note_joints(with_id(Feature(result), id_, ""))));
   const Turn turn = CO_TRY(co_await open_turn(Feature(result)));
   CO_TRY(
       before_writing(co_await call_.database.keys().note(note_of(Stage::sent, turn), id_.home, deadline_)));
@@ -101,6 +102,20 @@ Task<Result<Outcome>> QgisSave::commit(Edit& edit) {
     co_await note_outcome(turn, is_written ? std::optional(outcome->at) : std::nullopt);
   if (is_written && deed_ == Deed::inserted) co_await tries_.note_insert();
   co_return std::move(outcome);
+}
+
+// As it will be stored, since the notes go by that.
+Task<Result<Bytes>> QgisSave::result_of(const Write& write) {
+  Bytes result = write.op == Op::update ? CO_TRY(apply_patch(Feature(old_), write.patch)) : write.feature;
+  if (!write.converted.geometry) co_return result;
+  const Duration cost = 2 * cost_to_convert(old_.size() + result.size());
+  auto settle = [result = std::move(result), old = old_, converted = write.converted.geometry] {
+    const auto before = old.empty() ? std::nullopt : std::optional(Feature(old));
+    ShownVertices shown(converted->frame());
+    if (before) shown.add(*before);
+    return with_geometry(Feature(result), converted->settled(before, shown));
+  };
+  co_return co_await run_whole(call_.env, cost, std::move(settle));
 }
 
 Task<> QgisSave::note_outcome(Turn turn, std::optional<Timestamp> version) {
@@ -126,10 +141,10 @@ Task<Result<QgisSave::Turn>> QgisSave::open_turn(Feature result) {
   co_return Turn{content, settled + 1};
 }
 
-Bytes QgisSave::name_of_shape_before(Feature result) const {
+Bytes QgisSave::name_of_shape(std::string_view relation, Feature result) const {
   charge(per_kilobyte(1us, result.bytes().size()));
-  return fmt::format("{} {} {} {} before {:x}", call_.opening->token, call_.workspace, dataset_.id,
-                     format_id(result.id()), hash64(shape_of(result)));
+  return fmt::format("{} {} {} {} {} {:x}", call_.opening->token, call_.workspace, dataset_.id,
+                     format_id(result.id()), relation, hash64(shape_of(result)));
 }
 
 Task<Status> QgisSave::keep_former_shape(Feature result) {
@@ -137,7 +152,7 @@ Task<Status> QgisSave::keep_former_shape(Feature result) {
   const bool may_be_split = Feature(old_).has_geometry() && first_key(box) != last_key(box);
   if (!may_be_split || old_.size() > kMostKeptShapeBytes || shape_of(Feature(old_)) == shape_of(result))
     co_return Done{};
-  co_return co_await call_.database.keys().keep_shape(name_of_shape_before(result), id_.home, old_,
+  co_return co_await call_.database.keys().keep_shape(name_of_shape("before", result), id_.home, old_,
                                                       deadline_);
 }
 
@@ -346,7 +361,7 @@ Task<Result<Bytes>> QgisSave::kept_rows_before(BytesView present) {
   Bytes rows;
   for (const auto& [version, feature] : changed | std::views::take(kMostKeptShapes)) {
     const std::optional<Bytes> shape = CO_TRY(co_await call_.database.keys().kept_shape(
-        name_of_shape_before(feature), feature.id().home, deadline_));
+        name_of_shape("before", feature), feature.id().home, deadline_));
     if (shape) append_row(rows, Feature(*shape), version);
   }
   co_return rows;
@@ -382,53 +397,64 @@ Task<Result<std::vector<SharedVertices>>> QgisSave::restore_vertices(Bytes& sent
   co_return std::move(restored.shared);
 }
 
+// With each shape that it writes rounded, a layer notes the vertices that it has in place of the rounded
+// ones. The note of an insert has none, since QGIS has not told them.
+Task<Status> QgisSave::note_joints(Bytes result) {
+  if (!Feature(result).has_geometry() || (deed_ != Deed::inserted && joints_.empty())) co_return Done{};
+  co_return co_await call_.database.keys().keep_shape(name_of_shape("joints", Feature(result)), id_.home,
+                                                      CO_TRY(as_points(joints_)), deadline_);
+}
+
+Task<Result<std::optional<SharedVertices>>> QgisSave::noted_joints(Feature feature) {
+  const std::optional<Bytes> points = CO_TRY(co_await call_.database.keys().kept_shape(
+      name_of_shape("joints", feature), feature.id().home, deadline_));
+  co_return points ? std::optional(vertices_of(Feature(*points))) : std::nullopt;
+}
+
 // A vertex that this layer has added was stored rounded. If another feature has it too, it stays so.
 Task<Status> QgisSave::keep_added_joints(Bytes& patch, Bytes known) {
-  std::set<FeatureId> recent;
+  std::map<FeatureId, Feature> recent;
   for_each_row(known, [&](Feature feature, Timestamp written) {
-    if (written > call_.opening->at) recent.insert(feature.id());
+    if (written > call_.opening->at) recent.emplace(feature.id(), feature);
   });
   if (recent.empty() || !Feature(patch).has_geometry()) co_return Done{};
-  const Crs stored = dataset_.storage.as_stored();
   const Duration cost = cost_to_convert(patch.size() + known.size());
-  auto find = [patch, known = std::move(known), stored, crs = crs_] {
+  auto find = [patch, known, stored = dataset_.storage.as_stored(), crs = crs_] {
     return find_roundings(Feature(patch), known, stored, crs);
   };
   const Roundings roundings = CO_TRY(co_await run_whole(call_.env, cost, std::move(find)));
-  std::map<FeatureId, bool> is_added;
-  SharedVertices joints;
+  std::map<FeatureId, std::optional<SharedVertices>> notes;
   Meter meter(call_.env);
-  for (const auto& [vertex, holders] : roundings) {
+  for (const auto& [vertex, holders] : roundings.holders) {
     co_await meter.pace();
     charge(Duration(200ns) * holders.size());
     if (holders == std::set{id_}) continue;
+    bool is_joint = false, may_be_joint = false, has_moved = false;
     for (const FeatureId id : holders) {
-      if (!recent.contains(id)) continue;
-      if (!is_added.contains(id)) is_added[id] = CO_TRY(co_await tries_.has_arrived(id, deadline_));
-      if (is_added[id]) joints.insert(vertex);
+      if (!notes.contains(id) && recent.contains(id))
+        notes[id] = CO_TRY(co_await noted_joints(recent.at(id)));
+      const std::optional<SharedVertices>& noted = notes[id];
+      if (noted && noted->contains(vertex)) {
+        is_joint = true;
+      } else if (noted && noted->empty()) {
+        may_be_joint = true;
+      } else if (noted || id == id_ || !recent.contains(id)) {
+        has_moved = true;  // The layer has another vertex there.
+      }
     }
+    const bool is_noticeable = is_rounded_noticeably(vertex, crs_);
+    if (!is_joint && (!may_be_joint || (has_moved && is_noticeable))) continue;
+    joints_.insert(vertex);
+    // Some vertex has moved by less than the rounding, and it may be this one.
+    if (roundings.is_all && is_noticeable && !(notes[id_] && notes[id_]->contains(vertex)))
+      co_return Error{
+          Errc::conflict,
+          "a move of under 10 cm cannot be told from the rounding of the vertices that this layer "
+          "has added: add the layer again, and repeat it there"};
   }
-  if (joints.empty()) co_return Done{};
-  const auto rounded = [&](SharedVertices vertices) {
-    auto job = [patch, vertices = std::move(vertices)] {
-      return round_as_inserted(Feature(patch), vertices);
-    };
-    return run_whole(call_.env, cost, std::move(job));
-  };
-  // A patch that changes nothing but for rounding is a repeat, or moves a vertex by less than that.
-  const auto all = std::views::keys(roundings);
-  const Bytes coarse = CO_TRY(co_await rounded(SharedVertices(all.begin(), all.end())));
-  const Conversion storing = CO_TRY(Conversion::between(crs_, stored));
-  const Bytes result = CO_TRY(co_await storing.apply(call_.env, Feature(coarse)));
-  const Bytes note = fmt::format("{} {} {} {} joined {:x}", call_.opening->token, call_.workspace,
-                                 dataset_.id, format_id(id_), hash64(patch));
-  Keys& keys = call_.database.keys();
-  if (shape_of(Feature(result)) != shape_of(Feature(old_))) {
-    CO_TRY(before_writing(co_await keys.note(note, id_.home, deadline_)));
-  } else if (!CO_TRY(co_await keys.is_noted(note, id_.home, deadline_))) {
-    co_return Done{};
-  }
-  patch = CO_TRY(co_await rounded(std::move(joints)));
+  if (joints_.empty()) co_return Done{};
+  auto round = [patch, joints = joints_] { return round_as_inserted(Feature(patch), joints); };
+  patch = CO_TRY(co_await run_whole(call_.env, cost, std::move(round)));
   co_return Done{};
 }
 

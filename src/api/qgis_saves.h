@@ -35,8 +35,9 @@ class QgisSave {
   Task<Result<bool>> wrote(FeatureId id, Timestamp version);
   [[nodiscard]] Bytes note_of(Stage stage, Turn turn) const;
   Task<Result<Turn>> open_turn(Feature result);
+  Task<Result<Bytes>> result_of(const Write& write);
   Task<> note_outcome(Turn turn, std::optional<Timestamp> version);
-  [[nodiscard]] Bytes name_of_shape_before(Feature result) const;
+  [[nodiscard]] Bytes name_of_shape(std::string_view relation, Feature result) const;
   Task<Status> keep_former_shape(Feature result);
   Task<Result<bool>> was_shown(Timestamp version);
   Task<Status> check_seen(Feature old, Timestamp version);
@@ -48,6 +49,8 @@ class QgisSave {
   Task<Result<Bytes>> former_rows_around(Feature sent, BytesView present);
   Task<Result<bool>> has_changed(FeatureId id);
   Task<Result<std::vector<SharedVertices>>> restore_vertices(Bytes& sent, double scale, Bytes known);
+  Task<Status> note_joints(Bytes result);
+  Task<Result<std::optional<SharedVertices>>> noted_joints(Feature feature);
   Task<Status> keep_added_joints(Bytes& patch, Bytes known);
   Task<Result<Bytes>> values_of_piece(BytesView sent, BytesView whole);
   Task<Result<Bytes>> restore_values(BytesView sent, BytesView source);
@@ -62,6 +65,7 @@ class QgisSave {
   Timestamp base_{};              // Of the workspace.
   std::optional<Timestamp> own_;  // The feature's version, if this layer has written that.
   Bytes old_;                     // The feature that is changed.
+  SharedVertices joints_;         // Those of the patch that are stored rounded.
   std::optional<Timestamp> done_;
 };
 

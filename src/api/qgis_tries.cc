@@ -52,7 +52,6 @@ Task<Result<bool>> InsertTries::may_be_a_second(FeatureId id, Instant deadline) 
 }
 
 Task<Result<bool>> InsertTries::has_arrived(FeatureId id, Instant deadline) {
-  CO_TRY(co_await find_present(deadline));
   for (uint64_t number = *present_ + 1; number > 0; --number) {
     if (CO_TRY(co_await knows(number - 1, format_id(id), deadline))) co_return true;
   }

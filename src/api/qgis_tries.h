@@ -24,7 +24,6 @@ class InsertTries {
   Task<> note_refusal(Instant deadline);
   // QGIS reads a feature by id when it has got the reply to its insert, and at no other time.
   Task<> note_arrival(FeatureId id);
-  Task<Result<bool>> has_arrived(FeatureId id, Instant deadline);  // In any try.
 
  private:
   [[nodiscard]] Bytes fact(uint64_t number, std::string_view what) const;
@@ -32,6 +31,7 @@ class InsertTries {
   Task<> note(uint64_t number, std::string_view what, Instant deadline);
   Task<Status> find_present(Instant deadline);
   Task<Result<bool>> may_be_a_second(FeatureId id, Instant deadline);
+  Task<Result<bool>> has_arrived(FeatureId id, Instant deadline);  // In any try.
   Task<Result<bool>> may_be_changed(Instant deadline);
 
   Call& call_;

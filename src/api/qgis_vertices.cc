@@ -8,6 +8,8 @@
 namespace varde::api {
 namespace {
 
+constexpr double kUnnoticedDegrees = 1e-9;
+
 double rounded(double number, double scale) { return std::round(number * scale) / scale; }
 
 // A patch has 262000 as 262000.00000000003.
@@ -37,6 +39,10 @@ void for_each_shown(Feature feature, const Conversion& showing, FunctionRef<void
 
 Cell as_inserted(const Vertex& vertex) {
   return {rounded(vertex.x, kScaleOfInserts), rounded(vertex.y, kScaleOfInserts)};
+}
+
+double distance(const Vertex& vertex, Cell cell) {
+  return std::hypot(vertex.x - cell.first, vertex.y - cell.second);
 }
 
 // The known vertices of which QGIS may have sent a geometry's.
@@ -117,30 +123,49 @@ Result<Unrounded> unround(Feature sent, double scale, BytesView known, Crs store
 
 Result<Roundings> find_roundings(Feature patch, BytesView known, Crs stored, Crs crs) {
   const Conversion showing = TRY(Conversion::between(stored, crs));
+  // A vertex that was inserted in another projection comes back only nearly.
+  const double slack = stored.epsg == crs.epsg ? 0 : crs.geographic ? kUnnoticedDegrees : 1e-7;
+  const auto is_at = [&](const Vertex& shown, Cell cell) { return distance(shown, cell) <= slack; };
   const Geometry geometry = patch.geometry();
+  Path sent, old;
   boost::unordered_flat_map<Cell, std::set<FeatureId>> holders;
   for_each_vertex(geometry, [&](const Vertex& vertex) {
+    sent.push_back(vertex);
     holders[{vertex.x, vertex.y}];
     holders[as_inserted(vertex)];
   });
+  size_t row = 0;
   for_each_row(known, [&](Feature feature, Timestamp /*version*/) {
     for_each_shown(feature, showing, [&](const Path& path) {
+      if (row == 0) old.insert(old.end(), path.begin(), path.end());
       for (const Vertex& vertex : path) {
-        if (const auto found = holders.find(Cell(vertex.x, vertex.y)); found != holders.end())
-          found->second.insert(feature.id());
+        const Cell cell = as_inserted(vertex);
+        const auto found = holders.find(is_at(vertex, cell) ? cell : Cell(vertex.x, vertex.y));
+        if (found != holders.end()) found->second.insert(feature.id());
       }
     });
+    ++row;
   });
   // A patch that has the rounded vertex itself means another by the one beside it.
-  for_each_vertex(geometry, [&](const Vertex& vertex) {
-    if (const Cell cell = as_inserted(vertex); cell == Cell(vertex.x, vertex.y)) holders.at(cell).clear();
-  });
+  for (const Vertex& vertex : sent) {
+    if (const Cell cell = as_inserted(vertex); is_at(vertex, cell)) holders.at(cell).clear();
+  }
   Roundings roundings;
-  for_each_vertex(geometry, [&](const Vertex& vertex) {
+  for (const Vertex& vertex : sent) {
     const std::set<FeatureId>& rows = holders.at(as_inserted(vertex));
-    if (!rows.empty() && holders.at({vertex.x, vertex.y}).empty()) roundings[{vertex.x, vertex.y}] = rows;
+    if (!rows.empty() && holders.at({vertex.x, vertex.y}).empty())
+      roundings.holders[{vertex.x, vertex.y}] = rows;
+  }
+  roundings.is_all = std::ranges::equal(old, sent, [&](const Vertex& shown, const Vertex& vertex) {
+    return (is_at(shown, {vertex.x, vertex.y}) || is_at(shown, as_inserted(vertex))) &&
+           shown.has_z() == vertex.has_z() && !(std::abs(shown.z - vertex.z) > 1 / kScaleOfInserts);
   });
   return roundings;
+}
+
+bool is_rounded_noticeably(Cell vertex, Crs crs) {
+  const Vertex exact{vertex.first, vertex.second};
+  return crs.geographic && distance(exact, as_inserted(exact)) > kUnnoticedDegrees;
 }
 
 Result<Bytes> round_as_inserted(Feature patch, const SharedVertices& vertices) {
@@ -153,6 +178,19 @@ Result<Bytes> round_as_inserted(Feature patch, const SharedVertices& vertices) {
     }
   });
   return with_geometry(patch, geometry);
+}
+
+Result<Bytes> as_points(const SharedVertices& vertices) {
+  Geometry points{GeometryType::multi_point, {}, {}};
+  for (const auto& [x, y] : vertices) points.parts.push_back(Geometry::point({x, y}));
+  return make_feature(points, "null");
+}
+
+SharedVertices vertices_of(Feature feature) {
+  SharedVertices vertices;
+  const Geometry geometry = feature.geometry();
+  for_each_vertex(geometry, [&](const Vertex& vertex) { vertices.emplace(vertex.x, vertex.y); });
+  return vertices;
 }
 
 }  // namespace varde::api

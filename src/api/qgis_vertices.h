@@ -23,9 +23,17 @@ struct Unrounded {
 Result<Unrounded> unround(Feature sent, double scale, BytesView known, Crs stored, Crs crs);
 
 // A layer keeps the unrounded shapes of the features that it has added, and its patches have those vertices.
-// For each vertex of a patch that no known row has, this gives the rows that have it as an insert rounds it.
-using Roundings = std::map<std::pair<double, double>, std::set<FeatureId>>;
+struct Roundings {
+  // For each vertex of a patch that no known row has, the rows that have it as an insert rounds it.
+  std::map<std::pair<double, double>, std::set<FeatureId>> holders;
+  bool is_all = false;  // The patch differs from the first row in nothing else.
+};
 Result<Roundings> find_roundings(Feature patch, BytesView known, Crs stored, Crs crs);
+// Whether rounding moves it by a tenth of a millimetre or more, as it can only in degrees.
+bool is_rounded_noticeably(std::pair<double, double> vertex, Crs crs);
 Result<Bytes> round_as_inserted(Feature patch, const SharedVertices& vertices);
+
+Result<Bytes> as_points(const SharedVertices& vertices);  // A feature.
+SharedVertices vertices_of(Feature feature);
 
 }  // namespace varde::api
