@@ -25,4 +25,5 @@ def qgis_layer(service: Service, collection: str) -> Service:
 def gdal_layer(service: Service, collection: str, headers: dict[str, str] = GDAL) -> Service:
     """Likewise."""
     described = service.call("GET", f"/collections/{collection}", 200, headers=headers).json()
+    client(service.url, headers).get(linked(described, "describedBy"))
     return client(linked(described, "items").removesuffix("/items"), headers)

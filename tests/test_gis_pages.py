@@ -4,7 +4,7 @@ import json
 import subprocess
 
 import pytest
-from gis import GDAL, QGIS, client, gdal_layer, linked, qgis_layer
+from gis import GDAL, QGIS, client, gdal_layer, linked, linked, qgis_layer
 from service import point
 
 
@@ -189,6 +189,18 @@ def test_gdal_gets_no_features_after_it_was_refused_their_fields(live, roads, re
     layer.call("GET", refused, 400)
     assert "open it again" in layer.get("/items", 400, limit=1000, bbox="0,0,2,2")["detail"]
     gdal_layer(live, roads).get("/items", limit=1000, bbox="0,0,2,2")
+
+
+def test_gdal_gets_features_at_any_node_only_if_one_has_served_their_schema(make_cluster):
+    first, second = (client(node.url, GDAL) for node in make_cluster(nodes=2).nodes)
+    roads = first.collection()
+    first.add(roads, point(1, 1, lanes=1))
+    for is_lost, status in ((True, 400), (False, 200)):
+        described = first.get(f"/collections/{roads}")
+        if not is_lost:
+            first.get(linked(described, "describedBy"))
+        for node in (first, second):
+            node.get(linked(described, "items").removeprefix(first.url), status, limit=10)
 
 
 def test_gdal_is_led_to_test_dates_itself(live, roads):

@@ -140,11 +140,11 @@ def test_real_qgis_shows_the_rows_of_a_filter(live, tmp_path, field, expression)
         pytest.fail(f"it shows {remote}, not {local}")
 
 
-@known("a refusal by a proxy never reaches Varde")
-def test_gdal_gets_no_features_without_having_got_their_schema(live, roads):
-    live.add(roads, point(1, 1, lanes=1))
+@known("a refusal by a proxy never reaches Varde, and the first page is asked for as the sample is")
+def test_gdal_gets_no_features_without_having_got_their_sample(live, roads):
+    live.add(roads, point(1, 1, **{"km/h": 1}))
     if gdal_layer(live, roads).call("GET", "/items?limit=1000", None).ok:
-        pytest.fail("it goes on without the fields")
+        pytest.fail("it goes on without the field")
 
 
 @known("GDAL types each page by itself")

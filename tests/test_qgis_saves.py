@@ -298,7 +298,7 @@ def test_an_old_vertex_can_be_moved_a_little_after_a_new_feature_was_snapped_to_
 def test_roads_that_are_snapped_to_an_added_vertex_meet_after_its_feature_is_deleted(live, roads):
     first, second = live.add(roads, *(line([x, 48], [x, 49]) for x in (8, 9)))
     layer = qgis_layer(live, roads)
-    added = draw(layer, line(*rounded([LOOSE_END, JOINT], 1e6)))
+    added = layer.get(f"/items/{draw(layer, line(*rounded([LOOSE_END, JOINT], 1e6)))}")["id"]
     joint = reshape(live, roads, layer, first, [8, 48], JOINT)[-1]
     layer.call("DELETE", f"/items/{added}", 204)
     assert reshape(live, roads, layer, second, [9, 48], JOINT)[-1] == joint

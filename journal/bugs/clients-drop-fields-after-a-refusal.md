@@ -6,4 +6,8 @@
 - **Fix:** QGIS's sample ends with a feature that has every field, and it opens no layer without a sample. The rest of GDAL's read is refused.
 - **Test:** `tests/test_gis_pages.py`.
 - **Cost:** Neither opens a layer while any shard lacks a majority.
-- **What failed:** A failure that Varde does not see, such as a proxy's own 503, still costs GDAL its fields (`tests/test_open_qgis.py`). Serving only reads whose schema the host remembers would refuse sound ones after every reconnection.
+- **Later:** A proxy's own 503, or a refusal by another host than the next request reaches, still cost GDAL its schema. So a first page now needs proof that the layer's schema was served:
+  the host's memory, or a note in the cluster. GDAL 3.6 and 3.12 exit with 1 when a proxy drops the schema's request, and read as before otherwise, also inside QGIS
+  (`test_gdal_gets_features_at_any_node_only_if_one_has_served_their_schema`). It costs a small commit for each layer that GDAL opens, and `-oo IGNORE_SCHEMA=YES` is refused.
+- **No fix is possible** for a sample that is lost in that way (`tests/test_open_qgis.py`). Its request is that of the first page, so Varde then sees just what `ogrinfo -so` sends.
+  GDAL then lacks the fields that a schema cannot give it.

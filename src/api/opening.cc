@@ -4,6 +4,7 @@
 #include "api/qgis.h"
 #include "api/routes.h"
 #include "base/hash.h"
+#include "db/keys.h"
 
 namespace varde::api {
 namespace {
@@ -24,6 +25,12 @@ Result<Opening> parse_opening(Call& call, std::string_view token) {
 
 bool is_where_qgis_begins(const Route& route) {
   return route.handler == get_landing_page || route.handler == get_workspace;
+}
+
+constexpr size_t kMostLayers = 4096;
+
+Bytes note_of_schema(const Call& call) {
+  return fmt::format("{} schema of {}", call.opening->token, call.collection);
 }
 
 }  // namespace
@@ -57,23 +64,43 @@ Task<Status> begin_opening(Call& call, const Route& route) {
   co_return Done{};
 }
 
-void SpoiltLayers::screen(const Call& call, Result<HttpResponse>& response) {
-  constexpr size_t kMostLayers = 4096, kLongestUrl = 1024;
-  if (!call.opening || !is_from_gdal(call)) return;
+Task<> SpoiltLayers::note_schema(Call& call) {
+  if (described_.size() == kMostLayers) described_.pop_front();
+  described_.push_back(hash64(note_of_schema(call)));
+  std::ignore = co_await call.database.keys().note(note_of_schema(call), call.opening->home(),
+                                                   call.env.now() + kRefreshPatience);
+}
+
+Task<Status> SpoiltLayers::check_schema(Call& call) {
+  const Bytes note = note_of_schema(call);
+  if (std::ranges::count(described_, hash64(note)) > 0) co_return Done{};
+  if (CO_TRY(co_await call.database.keys().is_noted(note, call.opening->home(), call.deadline())))
+    co_return Done{};
+  co_return Error{Errc::invalid,
+                  "GDAL did not get this layer's schema, and would drop fields: open it again, and without "
+                  "IGNORE_SCHEMA"};
+}
+
+Task<> SpoiltLayers::screen(Call& call, Result<HttpResponse>& response) {
+  constexpr size_t kLongestUrl = 1024;
   const std::string_view target = call.request.target;
   constexpr std::string_view kCollections = "/collections/";
   const size_t start = target.find(kCollections);
   const size_t end = start == std::string_view::npos ? start : target.find('/', start + kCollections.size());
-  if (end > kLongestUrl) return;
+  if (end > kLongestUrl) co_return;
   const std::string_view layer = target.substr(0, end), rest = target.substr(end);
   const auto known = std::ranges::find(layers_, layer, [](const auto& one) { return one.first; });
   if (known != layers_.end()) {
     response = fail(known->second.code, "GDAL did not get this layer's fields, so open it again: {}",
                     known->second.detail);
-    return;
+    co_return;
+  }
+  if (response && rest.starts_with("/schema")) co_await note_schema(call);
+  if (response && rest.starts_with("/items") && !call.parameter("cursor")) {
+    if (const Status served = co_await check_schema(call); !served) response = served.error();
   }
   const bool is_sample = rest.starts_with("/items?limit=") && rest.find('&') == std::string_view::npos;
-  if (response || !(is_sample || rest.starts_with("/schema"))) return;
+  if (response || !(is_sample || rest.starts_with("/schema"))) co_return;
   if (layers_.size() == kMostLayers) layers_.pop_front();
   layers_.emplace_back(layer, response.error());
 }
