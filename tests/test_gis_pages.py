@@ -4,7 +4,7 @@ import json
 import subprocess
 
 import pytest
-from gis import GDAL, QGIS, client, gdal_layer, linked, linked, qgis_layer
+from gis import GDAL, QGIS, client, gdal_layer, linked, qgis_layer
 from service import point
 
 
