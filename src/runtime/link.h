@@ -37,6 +37,7 @@ class Link {
   // Call it now and then. A link that has carried nothing since the last call says goodbye.
   void close_if_idle();
   void close_if_barred();
+  void say_goodbye();
   void abandon() { end(Io::timed_out); }
 
  private:
@@ -44,7 +45,6 @@ class Link {
   Task<> read_frames();
   bool deliver_frames(BytesView& input);
   Task<> write_queue();
-  void say_goodbye();
   void end(Io status);
 
   Loop& loop_;

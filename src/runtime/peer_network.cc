@@ -287,7 +287,10 @@ Task<std::optional<PeerNetwork::Process>> PeerNetwork::find_process(HostId host,
   for (const Instant deadline = Loop::now() + kTimeToAnswerForItself; Loop::now() < deadline;) {
     co_await sleep(env_, kRedialPause);
     if (!links_.contains(link) || link->peer() != host || !link->usable()) break;
-    if (link->succession) co_return Process{link->address, *link->succession};
+    if (!link->succession) continue;
+    const Process found{link->address, *link->succession};
+    link->say_goodbye();
+    co_return found;
   }
   co_return std::nullopt;
 }

@@ -120,6 +120,19 @@ TEST(PeerNetwork, ASuccessorDisplacesItsPredecessorAndNotTheReverse) {
   EXPECT_EQ(call(returned, hub, successor, false), successor.context.address);
 }
 
+TEST(PeerNetwork, APredecessorThatKeepsStartingLeavesNoLinks) {
+  TestNode hub(1), successor(2), idle(3);
+  successor.context.succession = 7;
+  ASSERT_EQ(call(successor, hub, idle, false), "");
+  for (int start = 0; start < 3; ++start) {
+    TestNode returned(2);
+    ASSERT_EQ(call(returned, hub, successor, false), successor.context.address);
+  }
+  run_until({&hub, &successor}, [&] { return hub.links() == 1 && successor.links() == 1; });
+  EXPECT_THAT(hub.inboxes[0].closed_peers, IsEmpty());
+  EXPECT_THAT(successor.inboxes[0].closed_peers, IsEmpty());
+}
+
 TEST(PeerNetwork, ATwinTakesOverOnlyFromOneThatDoesNotAnswer) {
   TestNode hub(1), listed(2), twin(2), idle(2), moved(2);
   hub.know(listed);
