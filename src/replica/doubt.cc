@@ -9,6 +9,8 @@ namespace {
 
 // For a barrier or an election. A voter that answers pings may yet be unable to help with either.
 constexpr Duration kPatienceBeforeTheNote = 1s;
+// For every voter to be pinged and to answer. It leaves a barrier the time to come before the note.
+constexpr Duration kTimeToSpeak = 600ms;
 
 }  // namespace
 
@@ -42,7 +44,9 @@ void Replica::weigh_doubt() {
   if (note_suffices()) return static_cast<void>(trust());
   revived_ |= !core_.blank() && !note_covers();
   if (lone()) hub_.solitude.ask();
-  core_.set_clearance({.may_end = lone() ? hub_.solitude.cleared() : run_is_known(),
+  // A barrier that came before the note holds would leave in doubt every child that this host has missed.
+  const bool early = note_covers() && !note_holds() && hub_.env.now() < doubted_at_ + kTimeToSpeak;
+  core_.set_clearance({.may_end = lone() ? hub_.solitude.cleared() : run_is_known() && !early,
                        .may_stand = !outdated() && (lone() || !must_listen()),
                        .is_whole = note_holds()});
 }

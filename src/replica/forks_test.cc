@@ -270,6 +270,27 @@ TEST(Forks, VouchForAChildOnlyOnce) {
   EXPECT_EQ(trouble_after_news_of_a_fork(cluster), "it has none");
 }
 
+// The others could commit a barrier at once, before node 3 knows whether node 5 speaks against its note.
+TEST(Forks, ThatARestartedProcessMissedAreVouchedForThoughAVoterIsSlowToSpeak) {
+  for (const sim::Crash how : {sim::Crash::process, sim::Crash::power}) {
+    Cluster cluster(5, 5);
+    ASSERT_TRUE(cluster.write());
+    cluster.world.run_for(1s);
+    cluster.crash(3, how);
+    for (int i = 0; i < 20; ++i) ASSERT_TRUE(cluster.write());
+    cluster.world.cut(3, 5);
+    cluster.world.cut(5, 3);
+    cluster.start(3);
+    cluster.world.run_for(200ms);
+    cluster.world.heal();
+    cluster.world.run_for(3s);
+    ASSERT_EQ(cluster.replicas(3).find(kGroup)->trouble(), "");
+    cluster.rpc(1).send(host(3), Forks{kGroup, {{raft::Index{15}, kChild}}});
+    cluster.world.run_for(100ms);
+    EXPECT_EQ(cluster.replicas(3).find(kChild) != nullptr, how == sim::Crash::process);
+  }
+}
+
 // Node 3 hears of a child that it cannot yet copy. It restarts, and then the child needs its vote.
 void restart_before_copying_the_child(Cluster& cluster, sim::Crash how, Format format = kFormat) {
   for (const NodeId node : {1, 2, 3}) cluster.rpc(node).learn_format(format);
