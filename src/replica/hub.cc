@@ -280,7 +280,10 @@ void Hub::receive(HostId from, const RaftMessage& message) {
   const auto& body = message.message.body;
   if (replica == nullptr || replica->core().blank()) {
     const Membership* gone = tombstone(message.group);
-    if (gone != nullptr && message.members_version <= gone->version) {
+    // A host that has lost the group names no membership when it says that it does not lead.
+    const bool frees =
+        replica != nullptr && replica->leader() == from && std::holds_alternative<raft::Resigned>(body);
+    if (gone != nullptr && message.members_version <= gone->version && !frees) {
       return tell_of_tombstone(from, message.group);
     }
     if (replica == nullptr && !std::holds_alternative<raft::Append>(body) &&

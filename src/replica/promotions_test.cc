@@ -52,6 +52,23 @@ TEST_F(Promotion, ThatNeverHappenedDoesNotHoldUpAnElectionAfterABlackout) {
   ASSERT_TRUE(cluster_.write());
 }
 
+// An even number of voters needs its learners for a unanimous election, and one that has a leader refuses.
+TEST(ReturningLearner, ThatIsStillBlankLetsGoOfALeaderThatLostItsDisk) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write(kGroup));
+  ASSERT_EQ(cluster.await_leader(), 1);
+  ASSERT_TRUE(cluster.finish(cluster.replicas(1).find(kGroup)->reconfigure({host(1), host(2)})));
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.replicas(3).find(kGroup) == nullptr; }, 10s));
+  cluster.disk(3).faults.capacity = cluster.disk(3).used_bytes() + 50'000;  // Too little for a snapshot.
+  cluster.replicas(1).find(kGroup)->reconfigure({host(1), host(2), host(3)});
+  cluster.world.run_for(1s);
+  ASSERT_EQ(cluster.replicas(3).find(kGroup)->leader(), host(1));
+  ASSERT_EQ(cluster.machine(3), nullptr);
+  cluster.replace(1);
+  cluster.world.run_for(5s);
+  EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+}
+
 // Four voters need three. Node 3 knows neither that there is a fourth, nor that it is gone.
 TEST(MissedPromotion, DoesNotKeepARestartedVoterFromUsingItsNote) {
   Cluster cluster(3, 4);
