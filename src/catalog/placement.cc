@@ -245,7 +245,8 @@ class Planner {
 
   // A leader on a full disk refuses writes that the others could take.
   static bool must_yield(const Seat* leader, const Team& team) {
-    return is_unfit(leader) && 2 * std::ranges::count_if(team, &Seat::open) > std::ssize(team);
+    return is_unfit(leader) && 2 * std::ranges::count_if(team, is_unfit) < std::ssize(team) &&
+           std::ranges::any_of(team, &Seat::open);
   }
 
   // As when most of its disks are full. Its writes have stopped or soon will, however even the hosts are.

@@ -337,14 +337,13 @@ TEST_F(PlacementTest, OneFullDiskOfThreeLeadsNothing) {
   for (const Group& group : cluster_.groups) EXPECT_TRUE(host(group.leader).fit);
 }
 
-TEST_F(OpenPlacement, OneFullDiskOfThreeLeadsNothingWhileAnotherNodeIsDown) {
+TEST_F(PlacementTest, OneFullDiskOfThreeLeadsNothingWhileAnotherNodeIsDown) {
   add_nodes(3, 1);
   add_shards(9);
   host(host_id(1, 0)).fit = false;
   host(host_id(2, 0)).up = false;
   settle();
-  const bool yielded = std::ranges::count(cluster_.groups, host_id(1, 0), &Group::leader) == 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(yielded), "yielded");
+  for (const Group& group : cluster_.groups) EXPECT_EQ(group.leader, host_id(3, 0));
 }
 
 TEST_F(PlacementTest, LargeShardsAreCopiedFewAtATimeAndNeverToAFullDisk) {

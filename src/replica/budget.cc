@@ -90,6 +90,8 @@ bool Budget::cramped(uint64_t entry_bytes) const {
   return free_bytes_ < reserve && free_bytes_ < kept + hub_.wal.backlog_bytes();
 }
 
+bool Budget::short_of_room() const { return free_bytes_ < hub_.options.reserve_bytes / 4; }
+
 void Budget::review() {
   scheduled_ = false;
   reviewed_disk_bytes_ = hub_.wal.disk_bytes();

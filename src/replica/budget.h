@@ -26,6 +26,8 @@ class Budget {
   [[nodiscard]] bool congested() const;          // Followers take no entries.
   // Nor do they here: what is left of the disk is for the records that let the host delete something.
   [[nodiscard]] bool cramped(uint64_t entry_bytes) const;
+  // Well before that, leaders take no new write that needs this host: the rest is for what reads must log.
+  [[nodiscard]] bool short_of_room() const;
   [[nodiscard]] std::optional<Error> disk_trouble() const;
   [[nodiscard]] bool disk_unfit() const;
   [[nodiscard]] uint64_t log_memory_bytes() const { return log_bytes_; }

@@ -39,6 +39,33 @@ TEST(FullDisk, OfAFollowerKeepsRoomToDeleteTheReplica) {
   EXPECT_TRUE(cluster.world.run_until([&] { return cluster.replicas(3).find(kGroup) == nullptr; }, 10s));
 }
 
+TEST(FullDisk, OfAFollowerBesideADeadOneRefusesWritesWhileReadsStillHaveRoom) {
+  constexpr uint64_t kReserve = 20 << 20;
+  Cluster cluster(3, 3, 1, {.memory_bytes = 256 << 20, .reserve_bytes = kReserve});
+  for (const NodeId node : {1, 2, 3}) cluster.rpc(node).learn_format(kFormat);
+  ASSERT_EQ(cluster.await_leader(), 1);
+  cluster.disk(3).faults.capacity = cluster.disk(3).used_bytes() + kReserve / 2;
+  cluster.crash(2);
+  cluster.world.run_for(1s);
+  Status written = Done{};
+  int taken = 0;
+  for (; written && taken < 1000; ++taken) written = cluster.write(kGroup, 40'000);
+  EXPECT_GT(taken, 50);
+  ASSERT_TRUE(written.is(Errc::disk_full));
+  EXPECT_THAT(written.error().detail, testing::HasSubstr("node 3"));
+  EXPECT_TRUE(cluster.finish(cluster.replicas(1).find(kGroup)->propose(encode(cluster.command()), true)));
+
+  cluster.start(2);
+  cluster.world.run_for(3s);
+  EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+  cluster.crash(2);
+  cluster.world.run_for(2s);
+  EXPECT_TRUE(cluster.write().is(Errc::disk_full));
+  cluster.disk(3).faults = {};
+  cluster.world.run_for(1s);
+  EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+}
+
 TEST(FullDisk, OfBothFollowersStillTakesSmallEntries) {
   Cluster cluster(3, 3, 1, {.memory_bytes = 256 << 20, .reserve_bytes = 256 << 20});
   ASSERT_TRUE(cluster.write());

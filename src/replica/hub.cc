@@ -222,7 +222,7 @@ void Hub::retire() {
 
 void Hub::update_fitness() {
   fitness_ = budget.disk_unfit() ? Fitness::bad_disk : retiring_ ? Fitness::retiring : Fitness::fit;
-  peers.set_fitness(fitness_);
+  peers.set_fitness(fitness_, budget.short_of_room());
 }
 
 void Hub::log_written() {

@@ -92,8 +92,11 @@ void Peers::set_durable(BatchNumber durable) {
   if (now - std::exchange(durable_at_, now) > kLongestUntoldRest) ping_all();
 }
 
-void Peers::set_fitness(Fitness fitness) {
-  if (std::exchange(fitness_, fitness) != fitness) ping_all();
+void Peers::set_fitness(Fitness fitness, bool short_of_room) {
+  if (fitness_ == fitness && short_of_room_ == short_of_room) return;
+  fitness_ = fitness;
+  short_of_room_ = short_of_room;
+  ping_all();
 }
 
 bool Peers::alive(HostId peer) const {
@@ -139,6 +142,11 @@ bool Peers::is_superseded(HostId peer) const {
 Fitness Peers::fitness(HostId peer) const {
   const Ping* ping = last_ping(peer);
   return ping != nullptr ? ping->fitness : Fitness::fit;
+}
+
+bool Peers::is_short_of_room(HostId peer) const {
+  const Ping* ping = last_ping(peer);
+  return ping != nullptr && ping->short_of_room;
 }
 
 void Peers::receive(HostId from, const Ping& ping) {
@@ -190,7 +198,8 @@ void Peers::send_ping(HostId to, const Peer& peer) {
                      .brisk = peer.brisk,
                      .echo = peer.ping ? std::optional(peer.ping->sent_at + (env_.now() - peer.pinged_at))
                                        : std::nullopt,
-                     .your_earlier_life = rpc_.cluster_format() >= 3 ? peer.earlier_life : std::nullopt});
+                     .your_earlier_life = rpc_.cluster_format() >= 3 ? peer.earlier_life : std::nullopt,
+                     .short_of_room = rpc_.cluster_format() >= 3 && short_of_room_});
 }
 
 void Peers::ping(HostId peer) {

@@ -26,7 +26,7 @@ class Peers {
   void tick();
   void heard(HostId from);
   void set_durable(BatchNumber durable);
-  void set_fitness(Fitness fitness);
+  void set_fitness(Fitness fitness, bool short_of_room);
   void set_overruled();
   void ping(HostId peer);
   void ping_all();
@@ -34,6 +34,7 @@ class Peers {
   // False if `peer` shares a group with this host and has fallen silent or closed its connection.
   [[nodiscard]] bool alive(HostId peer) const;
   [[nodiscard]] Fitness fitness(HostId peer) const;
+  [[nodiscard]] bool is_short_of_room(HostId peer) const;
   [[nodiscard]] uint64_t life_of(HostId host) const;  // The nonce of this host's, or of one that has pinged.
   [[nodiscard]] bool overruled(HostId host) const;    // As in Ping. Also of this host.
   [[nodiscard]] bool has_spoken(HostId peer) const;   // It has told this life what it knows of earlier ones.
@@ -69,7 +70,7 @@ class Peers {
   Vitals& vitals_;
   Listener listener_;
   std::map<HostId, Peer> peers_;
-  bool overruled_ = false;
+  bool overruled_ = false, short_of_room_ = false;
   uint64_t silences_ = 0;
   BatchNumber durable_ = 0;
   Fitness fitness_ = Fitness::fit;

@@ -47,6 +47,7 @@ struct Ping {
   std::optional<Duration> echo;
   // One before `your_last_life`, if no life since has heard from the sender.
   std::optional<LifeSeen> your_earlier_life;
+  bool short_of_room = false;  // As in Budget.
   static constexpr std::tuple kAdded{Added{2, &Ping::brisk}, Added{3, &Ping::your_earlier_life}};
 };
 

@@ -102,6 +102,7 @@ Status Replica::admit(size_t bytes, bool urgent) const {
   }
   if (urgent) return Done{};
   TRY(hub_.budget.admit(bytes >= kBulkCommandBytes));
+  TRY(check_room_of_followers());
   if (bytes < kBulkCommandBytes) return Done{};
   // A bulk load waits for its slowest follower, which would otherwise need snapshot after snapshot.
   for (const HostId voter : members_.voters) {
@@ -110,6 +111,19 @@ Status Replica::admit(size_t bytes, bool urgent) const {
     }
   }
   return Done{};
+}
+
+// A follower whose disk is written to its end stops reads too, unless there is a majority without it.
+Status Replica::check_room_of_followers() const {
+  const auto full = std::ranges::find_if(members_.voters, [&](HostId voter) {
+    return hub_.peers.is_short_of_room(voter) && hub_.peers.alive(voter);
+  });
+  const auto helps = [&](HostId voter) {
+    return voter == hub_.self || (core_.lag(voter) && !hub_.peers.is_short_of_room(voter));
+  };
+  if (full == members_.voters.end() || members_.is_majority(helps)) return Done{};
+  return fail(Errc::disk_full, "the disk of node {} is nearly full, and shard {} has no majority without it",
+              node_of(*full), id_);
 }
 
 Future<Status> Replica::propose(Bytes command, bool urgent) {

@@ -153,6 +153,7 @@ class Replica final : public Group {
   void check_invariants() const;
   [[nodiscard]] Error not_leader() const;
   [[nodiscard]] Status admit(size_t bytes, bool urgent) const;
+  [[nodiscard]] Status check_room_of_followers() const;
   Future<Status> append(Bytes command, bool urgent);
   void guarded(FunctionRef<void()> call);
   void brief_core();
