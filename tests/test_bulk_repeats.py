@@ -1,5 +1,6 @@
 """Import looks for a file's features in the collection before it stores any."""
 
+import json
 import threading
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -68,8 +69,8 @@ def proxy(url, meddle):
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
             body = self.rfile.read(int(self.headers.get("content-length", 0)))
-            status = meddle(self.path) if "/items?" in self.path else None
             reply = requests.request(self.command, url + self.path, headers=self.headers, data=body)
+            status = meddle(self.path) if "/items?" in self.path else None
             content = b"" if status else reply.content.replace(url.encode(), own.encode())
             self.send_response(status or reply.status_code)
             headers = {key: reply.headers[key] for key in ("Varde-Session", "ETag") if key in reply.headers}
@@ -78,7 +79,7 @@ def proxy(url, meddle):
             self.end_headers()
             self.wfile.write(content)
 
-        do_POST = do_GET
+        do_POST = do_DELETE = do_GET
 
         def log_message(self, *_):
             pass
@@ -91,6 +92,49 @@ def proxy(url, meddle):
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield own
         server.shutdown()
+
+
+def test_a_stored_feature_late_in_a_pipe_is_not_added_again(cluster, tmp_path):
+    def pipe(last):
+        text = "\n".join(map(json.dumps, [*past_the_first_chunk(point(1, 1)), *grid(20_000, 0.5), last]))
+        return load(cluster, tmp_path.name, "-", input=text, check=False)
+
+    load(cluster, tmp_path.name, write_lines(tmp_path / "t.geojsonl", [point(50, 50)]))
+    assert "exactly like line 20019," in pipe(point(50, 50)).stderr
+    assert pipe(point(51, 51)).returncode == 0
+    assert len(exported(cluster, tmp_path.name)) == 20_020
+
+
+def test_a_workspace_clashes_with_an_import_of_the_same_file(cluster, live, roads, tmp_path):
+    path, edit = write_lines(tmp_path / "t.geojsonl", [point(50, 50), point(51, 51)]), live.workspace()
+    load(cluster, roads, path, "--workspace", edit.url.rpartition("/")[2])
+    live.add(roads, point(50.5, 50.5))
+    assert edit.get("/conflicts")["conflicts"] == []
+    load(cluster, roads, path)
+    edit.post("/commit", None, 409)
+    assert len(live.ids(roads)) == 3
+
+
+@contextmanager
+def overtaken_by(cluster, folder, features):
+    """A lone node's proxy. Once an import through it has found nothing, another stores the same file."""
+    due = [write_lines(folder / "t.geojsonl", features)]
+
+    def overtake(_target):
+        while due:
+            load(cluster, folder.name, due.pop())
+
+    with proxy(cluster.url, overtake) as front:
+        yield front
+
+
+@pytest.mark.parametrize(("options", "said", "count"), [([], "twice", 4), (["--atomic"], "nothing was", 2)])
+def test_an_import_that_another_overtakes_fails(make_cluster, tmp_path, options, said, count):
+    cluster, path = make_cluster(nodes=1), tmp_path / "t.geojsonl"
+    with overtaken_by(cluster, tmp_path, [point(50, 50)] * 2) as front:
+        done = varde("import", "--url", front, "--collection", tmp_path.name, path, *options, check=False)
+    assert done.returncode == 1 and said in done.stderr
+    assert len(exported(cluster, tmp_path.name)) == count
 
 
 @pytest.fixture(scope="module")

@@ -1,35 +1,22 @@
 """Known issues of import. Only `pytest.fail` is excused."""
 
-import json
-
 import pytest
 import test_bulk_repeats
-from test_bulk import exported, load, point, write_lines
+from cluster import varde
+from test_bulk import exported, load, point
 from test_bulk_markup import gml, line
-from test_bulk_repeats import past_the_first_chunk
+from test_bulk_repeats import overtaken_by
 from test_open_qgis import known
 
 crowded = test_bulk_repeats.crowded
 
 
-@known("a pipe cannot be read twice")
-def test_a_stored_feature_late_in_a_pipe_is_not_added_again(cluster, tmp_path):
-    well = point(50, 50)
-    load(cluster, tmp_path.name, write_lines(tmp_path / "t.geojsonl", [well]))
-    load(
-        cluster, tmp_path.name, "-", input="\n".join(map(json.dumps, past_the_first_chunk(well))), check=False
-    )
-    if sum(one["geometry"] == well["geometry"] for one in exported(cluster, tmp_path.name)) > 1:
-        pytest.fail("it is there twice")
-
-
-@known("each looks only at its start, and neither sees into the other's workspace")
-def test_two_imports_that_overlap_in_time_add_a_feature_once(cluster, live, roads, tmp_path):
-    path, edit = write_lines(tmp_path / "t.geojsonl", [point(50, 50)]), live.workspace()
-    load(cluster, roads, path, "--workspace", edit.url.rpartition("/")[2])
-    load(cluster, roads, path, check=False)
-    edit.call("POST", "/commit", None)
-    if len(live.ids(roads)) > 1:
+@known("each looks only at its start, and its batches have no condition")
+def test_two_imports_that_overlap_in_time_add_a_feature_once(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1)
+    with overtaken_by(cluster, tmp_path, [point(50, 50)]) as front:
+        varde("import", "--url", front, "--collection", tmp_path.name, tmp_path / "t.geojsonl", check=False)
+    if len(exported(cluster, tmp_path.name)) > 1:
         pytest.fail("it is there twice")
 
 

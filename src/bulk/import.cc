@@ -22,6 +22,7 @@
 #include "bulk/stream.h"
 #include "feature/geojson.h"
 #include "feature/json.h"
+#include "runtime/posix.h"
 
 namespace varde {
 namespace {
@@ -191,6 +192,7 @@ class Import {
     }
     TRY(logbook_->end_input(chunks_read_));
     TRY(logbook_->check_collection(options_.collection));
+    TRY(check_witness());
     if (refused_ > 0)
       return fail(Errc::unprocessable, "{} of the records could not be stored", refused_.load());
     return Done{};
@@ -248,28 +250,70 @@ class Import {
     const Status spread =
         block_on(io, spread_shards(client, {sample_keys(file_), features, file_bytes_ / 2}, true));
     if (!spread) progress_.note("shards will split as the data arrives: " + spread.error().detail);
-    if (options_.own == nullptr) return Done{};
-    TRY(options_.own->open(cluster_, "import into " + options_.collection));
-    workspace_ = options_.own->id();
-    return Done{};
+    if (options_.own != nullptr) {
+      TRY(options_.own->open(cluster_, "import into " + options_.collection));
+      workspace_ = options_.own->id();
+    }
+    return choose_witness(io, client);
   }
 
-  Status check_not_stored(boost::asio::io_context& io, Client& client) const {
-    if (collection_.client_ids || !options_.resume.empty() || options_.duplicates) return Done{};
+  [[nodiscard]] bool looks_for_repeats() const {
+    return !collection_.client_ids && options_.resume.empty() && !options_.duplicates;
+  }
+
+  Status check_not_stored(boost::asio::io_context& io, Client& client) {
+    if (!looks_for_repeats()) return Done{};
     RepeatFinder finder(client, workspace_, options_.collection);
     if (TRY(block_on(io, finder.is_collection_empty()))) return Done{};
     add_new_records(*first_chunk_, finder);
-    RepeatFinder::Found stored = TRY(block_on(io, finder.find()));
-    if (!stored && first_chunk_->text.size() >= kChunkBytes) {
-      TRY(add_later_chunks(finder));
-      stored = TRY(block_on(io, finder.find()));
-    }
+    TRY(refuse_repeat(TRY(block_on(io, finder.find()))));
+    if (first_chunk_->text.size() < kChunkBytes) return Done{};
+    TRY(add_later_chunks(finder));
+    return refuse_repeat(TRY(block_on(io, finder.find())));
+  }
+
+  [[nodiscard]] Status refuse_repeat(RepeatFinder::Found stored) const {
     if (!stored) return Done{};
     return fail(
         Errc::exists,
         "the collection already has a feature exactly like {} {}, so nothing was stored. To finish an "
         "import that stopped, pass the --resume that it printed; to add them again, --allow-duplicates",
         reader_.by_line() ? "line" : "feature", *stored);
+  }
+
+  // Another import of the same input may pass its check meanwhile, and then stores the witness too. A
+  // workspace that has searched at its place clashes with that.
+  Status choose_witness(boost::asio::io_context& io, Client& client) {
+    if (!looks_for_repeats()) return Done{};
+    for (const RecordChunk::Record& record : first_chunk_->records) {
+      Result<Bytes> bytes = parse_record(first_chunk_->text_of(record));
+      if (!bytes || Feature(*bytes).id() != FeatureId{} || !Feature(*bytes).has_geometry()) continue;
+      witness_ = {record.number, *std::move(bytes)};
+      break;
+    }
+    if (!witness_ || workspace_.empty()) return Done{};
+    RepeatFinder finder(client, workspace_, options_.collection, /*tracked=*/true);
+    finder.add(witness_->number, Feature(witness_->feature));
+    return refuse_repeat(TRY(block_on(io, finder.find())));
+  }
+
+  // Of two imports into one map, at least the later to end sees what both have stored.
+  [[nodiscard]] Status check_witness() const {
+    if (!witness_ || options_.own != nullptr) return Done{};
+    boost::asio::io_context io(1);
+    Client client(io, cluster_);
+    RepeatFinder finder(client, workspace_, options_.collection);
+    finder.add(witness_->number, Feature(witness_->feature));
+    finder.pass_over(witnesses_read_);
+    const Result<RepeatFinder::Found> found = block_on(io, finder.find());
+    if (!found)
+      print_note("whether another import has stored the same is not known: " + found.error().detail);
+    if (!found || !*found) return Done{};
+    return fail(
+        Errc::exists,
+        "the import has ended, but {} {} has also been stored by somebody else meanwhile. If that was "
+        "an import of the same features, they are there twice",
+        reader_.by_line() ? "line" : "feature", witness_->number);
   }
 
   void add_new_records(const RecordChunk& chunk, RepeatFinder& finder) const {
@@ -279,23 +323,30 @@ class Import {
     }
   }
 
-  // It reads the input once more, which a pipe does not allow. The import itself tells of any damage.
-  Status add_later_chunks(RepeatFinder& finder) const {
-    if (options_.conversion.empty() && (file_bytes_ == 0 || options_.path == "-")) return Done{};
-    const auto add_from = [&](std::FILE* file) -> Status {
-      RecordReader reader(file);
-      std::ignore = reader.next(kChunkBytes);
+  // It reads the input once more, and so keeps a copy of a pipe. The import itself tells of any damage.
+  Status add_later_chunks(RepeatFinder& finder) {
+    const auto add_rest = [&](RecordReader reader) {
       for (Result<RecordChunk> chunk = reader.next(kChunkBytes); chunk && !chunk->records.empty();
            chunk = reader.next(kChunkBytes))
         add_new_records(*chunk, finder);
-      return Done{};
     };
-    if (options_.conversion.empty()) {
-      const Stream again = TRY(open_stream(options_.path, "r"));
-      return add_from(again.get());
+    if (!options_.conversion.empty()) {
+      const Converter again = TRY(Converter::start(options_.conversion));
+      RecordReader reader(again.output());
+      std::ignore = reader.next(kChunkBytes);
+      add_rest(std::move(reader));
+      return Done{};
     }
-    const Converter again = TRY(Converter::start(options_.conversion));
-    return add_from(again.output());
+    if (file_bytes_ == 0) {
+      print_note("copying the input to check that its features are new, which --allow-duplicates skips");
+      rest_of_pipe_ = TRY(copy_to_temporary_file(file_));
+      reader_.go_on_in(rest_of_pipe_->get());
+    }
+    std::FILE* const rest = rest_of_pipe_ ? rest_of_pipe_->get() : file_;
+    const off_t position = ftello(rest);
+    add_rest(reader_);
+    if (fseeko(rest, position, SEEK_SET) != 0) return system_failure("read", "the input again");
+    return Done{};
   }
 
   // --crs may only say what the file leaves unsaid. A `crs` member that is no name, such as a link, says
@@ -328,6 +379,7 @@ class Import {
       std::vector<LoadRecord> records = TRY(parse(taken.chunk));
       uint64_t content = 0;
       for (const LoadRecord& record : records) content = hash64(record.feature, content);
+      if (witness_) witnesses_read_ += std::ranges::count(records, witness_->feature, &LoadRecord::feature);
       if (!admission_.advance(taken.index, 0, kEndKey)) break;
       const bool stored_before = TRY(logbook_->begin_chunk(taken.index, content));
       admission_.leave(taken.index);
@@ -432,10 +484,12 @@ class Import {
   Procession admission_, procession_;  // To the logbook, and to the cluster.
   LateUpserts late_;
   Progress progress_{"imported"};
-  std::atomic<uint64_t> refused_ = 0;
+  std::optional<LoadRecord> witness_;  // The first new feature that has a place.
+  std::atomic<uint64_t> refused_ = 0, witnesses_read_ = 0;
   std::atomic<bool> stopped_ = false;
 
   std::mutex mutex_;  // Guards the rest.
+  std::optional<Stream> rest_of_pipe_;
   RecordReader reader_;
   std::optional<RecordChunk> first_chunk_;
   std::string crs_at_end_;

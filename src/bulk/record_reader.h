@@ -34,6 +34,8 @@ class RecordReader {
 
   // Records of about that many bytes in all, and none at the end of the input.
   Result<RecordChunk> next(size_t chunk_bytes);
+  // `rest` has what is left of the input. A copy of the reader can read ahead in it.
+  void go_on_in(std::FILE* rest) { input_ = rest; }
 
   // These hold once next() has been called. A `crs` that follows the features may come with a later chunk.
   [[nodiscard]] bool by_line() const { return by_line_; }

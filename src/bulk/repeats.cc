@@ -25,12 +25,12 @@ std::string within(const Box& box) {
 
 }  // namespace
 
-RepeatFinder::RepeatFinder(Client& client, const std::string& workspace, const std::string& collection)
+RepeatFinder::RepeatFinder(Client& client, const std::string& workspace, const std::string& collection,
+                           bool tracked)
     : client_(client),
       in_workspace_(!workspace.empty()),
-      target_(fmt::format("{}/collections/{}/items?track=false&",
-                          workspace.empty() ? "" : "/workspaces/" + workspace,
-                          api::percent_encode(collection))) {}
+      target_(fmt::format("{}/collections/{}/items?{}", workspace.empty() ? "" : "/workspaces/" + workspace,
+                          api::percent_encode(collection), tracked ? "" : "track=false&")) {}
 
 Async<Result<bool>> RepeatFinder::is_collection_empty() {
   const Result<Bytes> body = co_await client_.fetch(request_for("limit=1"));
@@ -119,10 +119,12 @@ Async<bool> RepeatFinder::search(std::string condition, size_t rows, bool to_the
   co_return saw_all;
 }
 
-RepeatFinder::Found RepeatFinder::equal_in(BytesView rows) const {
+RepeatFinder::Found RepeatFinder::equal_in(BytesView rows) {
   while (!rows.empty()) {
     const auto equal = numbers_.find(hash64(with_id(take_row(rows).first, {}, {})));
-    if (equal != numbers_.end()) return equal->second;
+    if (equal == numbers_.end()) continue;
+    if (spared_ == 0) return equal->second;
+    --spared_;
   }
   return std::nullopt;
 }

@@ -12,8 +12,11 @@ class RepeatFinder {
  public:
   using Found = std::optional<uint64_t>;  // The number of a record that has an equal feature.
 
-  // `workspace` is empty for the live map.
-  RepeatFinder(Client& client, const std::string& workspace, const std::string& collection);
+  // `workspace` is empty for the live map. If the searches are `tracked`, its commit depends on them.
+  RepeatFinder(Client& client, const std::string& workspace, const std::string& collection,
+               bool tracked = false);
+
+  void pass_over(uint64_t count) { spared_ = count; }  // So many equal features are no find.
 
   Async<Result<bool>> is_collection_empty();
   void add(uint64_t number, Feature feature);  // It has no id.
@@ -29,7 +32,7 @@ class RepeatFinder {
   // settled.
   Async<bool> search(std::string condition, size_t rows, bool to_the_end);
   [[nodiscard]] HttpRequest request_for(const std::string& parameters) const;
-  [[nodiscard]] Found equal_in(BytesView rows) const;
+  [[nodiscard]] Found equal_in(BytesView rows);
   void tell_what_is_left();
 
   Client& client_;
@@ -38,6 +41,7 @@ class RepeatFinder {
   boost::unordered_flat_map<uint64_t, uint64_t> numbers_;  // By the record's hash.
   std::vector<Place> places_;                              // A vertex of each record.
   bool has_placeless_ = false;
+  uint64_t spared_ = 0;
 
   Result<Found> outcome_ = Found();                     // The first equal feature or error is final.
   std::vector<std::span<Place>> due_, later_, points_;  // The searches of this round, the next and the last.

@@ -1,7 +1,10 @@
 #include "bulk/stream.h"
 
+#include <unistd.h>
+
 #include <array>
 #include <cstring>
+#include <filesystem>
 
 namespace varde {
 
@@ -18,6 +21,27 @@ Status write_stream(const Stream& stream, BytesView bytes) {
     return fail(Errc::io, "cannot write the output: {}", std::strerror(errno));
   }
   return Done{};
+}
+
+Result<Stream> copy_to_temporary_file(std::FILE* input) {
+  std::error_code error;
+  std::string path = std::filesystem::temp_directory_path(error) / "varde-XXXXXX";
+  const auto failure = [&] {
+    return fail(Errc::io, "cannot copy the input to a temporary file: {}; TMPDIR names its folder",
+                error ? error.message() : std::strerror(errno));
+  };
+  const int descriptor = error ? -1 : mkstemp(path.data());
+  if (descriptor < 0) return failure();
+  unlink(path.c_str());
+  Stream copy(fdopen(descriptor, "w+"), std::fclose);
+  if (!copy) return failure();
+  std::array<char, 64 << 10> block{};
+  while (std::feof(input) == 0 && std::ferror(input) == 0) {
+    const size_t read = std::fread(block.data(), 1, block.size(), input);
+    if (std::fwrite(block.data(), 1, read, copy.get()) != read) return failure();
+  }
+  if (std::ferror(input) != 0 || std::fseek(copy.get(), 0, SEEK_SET) != 0) return failure();
+  return copy;
 }
 
 Status check_first_bytes(BytesView start) {
