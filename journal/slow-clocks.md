@@ -16,3 +16,5 @@ Its first searches start over if the replies show that it was behind.
 A host that restarts out of the catalogue's reach also loses the time that it was down, as far as its wall clock is behind cluster time. So a silent host's reading
 runs on no further than the wall clock of the catalogue's leader. While a node is dead, clean-up then lags by cluster time's lead, and by ten minutes at most.
 `SlowClock.OfNodesThatRestartedOutOfTheCataloguesReach` shows it. What remains is a shard's majority whose own wall clocks are behind that leader's.
+
+Since [a host saves its clock](bugs/dates-wrong-after-restarts.md), a restart loses that time only if the file is lost or the wall clock is put back.

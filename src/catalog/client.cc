@@ -38,6 +38,7 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
       node_(std::move(config.node)),
       editions_(rpc.self()),
       file_(env_, editions_.state()),
+      clock_file_(env_, rpc.clock()),
       link_(rpc, replicas, editions_.state(), config.seeds, [&server] { return server.leading(); }),
       deputy_(rpc, link_, editions_,
               {.accept = [this](const CatalogUpdate& update) { accept(update); },
@@ -89,6 +90,7 @@ void CatalogClient::start(std::function<std::vector<ShardReport>()> reports,
   reports_ = std::move(reports);
   regrouping_ = std::move(regrouping);
   if (view().edition != 0) file_.save_within(0s);
+  clock_file_.start();
   scope_.spawn(keep_beating());
 }
 
@@ -264,8 +266,7 @@ Task<> CatalogClient::beat(bool urgent) {
     co_return;
   }
   trouble_.clear();
-  if (!in_step_since_) in_step_since_ = env_.now();
-  if (dater_.size() == 0) dater_.spawn(report_missed_era());
+  clock_file_.note_in_step();
   period_ = reply->period;
   rest_ = reply->rest;
   cluster_load_ = reply->load;
@@ -281,14 +282,14 @@ Task<> CatalogClient::beat(bool urgent) {
     co_await fetch_from(std::get<HostAddress>(reply->update));
   }
   for (const HostId host : state().catalog_replicas) replicas_.note_company(host);
+  if (dater_.size() == 0) dater_.spawn(report_missed_eras());
 }
 
-Task<> CatalogClient::report_missed_era() {
-  const std::vector<ClusterClock::Leap>& leaps = rpc_.clock().leaps();
-  const auto first = std::ranges::upper_bound(leaps, *in_step_since_, {}, &ClusterClock::Leap::at);
-  const std::optional<Era> missed = view().history.missed_era({first, leaps.end()});
-  if (missed && format() >= kMissedErasFormat)
-    std::ignore = co_await change(command::InsertEra{*missed}, env_.now() + kHeartbeatTime);
+Task<> CatalogClient::report_missed_eras() {
+  while (format() >= kMissedErasFormat) {
+    const std::optional<Era> missed = view().history.missed_era(clock_file_.witnessed());
+    if (!missed || !co_await change(command::InsertEra{*missed}, env_.now() + kHeartbeatTime)) co_return;
+  }
 }
 
 std::vector<HostId> CatalogClient::hosts() const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalog/catch_up.h"
+#include "catalog/clock_file.h"
 #include "catalog/deputy.h"
 #include "catalog/grain.h"
 #include "catalog/machine.h"
@@ -92,7 +93,7 @@ class CatalogClient final : public Catalog {
   Task<> keep_beating();
   Task<> beat(bool urgent);
   Task<> learn_elsewhere();
-  Task<> report_missed_era();
+  Task<> report_missed_eras();
   Task<Result<Submit::Reply>> send_while_awaited(Submit request, UnkeyedChange change, Instant deadline);
   std::vector<GroupId> waiting();
   Task<Result<WhatWaits::Reply>> answer(WhatWaits request);
@@ -112,6 +113,7 @@ class CatalogClient final : public Catalog {
   NodeInfo node_;
   Editions editions_;
   ViewFile file_;
+  ClockFile clock_file_;
   LeaderLink link_;
   Deputy deputy_;
   Signal updated_;
@@ -121,8 +123,7 @@ class CatalogClient final : public Catalog {
   std::function<std::vector<ShardReport>()> reports_;
   std::function<bool(GroupId)> regrouping_;  // As in Mover.
   uint64_t roll_call_ = 0;
-  std::optional<Instant> in_step_since_;  // Later leaps of this host's clock are no catching up.
-  Digests reported_;                      // In that roll call.
+  Digests reported_;  // In that roll call.
   Duration period_ = kShortestHeartbeatPeriod, rest_{};
   Instant rest_until_;   // Until then, a heartbeat that would say nothing is not sent.
   bool active_ = false;  // The last heartbeat had reports.

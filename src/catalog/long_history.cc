@@ -6,11 +6,14 @@
 namespace varde {
 namespace {
 
-constexpr Duration kSkew = 1s;            // Clocks that agree this well are taken for one.
+constexpr Duration kSkew = 1s;            // Two hosts' wall clocks that agree this well are taken for one.
+constexpr Duration kDrift = 250ms;        // An era ends when its lead is wrong by more.
 constexpr Duration kHeardWithin = 700ms;  // Hosts learn of a leap at about the same time.
 constexpr Duration kOldestLeap = 1min;
 
-bool is_alike(Duration a, Duration b) { return std::chrono::abs(a - b) <= kSkew; }
+constexpr Duration kEdgeOfEra = 2s;  // Commits that follow a leap may have times this far below its era.
+
+bool is_alike(Duration a, Duration b, Duration within) { return std::chrono::abs(a - b) <= within; }
 
 Duration length_of(const ClusterClock::Leap& leap) { return Duration(raw(leap.to) - raw(leap.from)); }
 
@@ -26,7 +29,7 @@ std::optional<Era> era_of_a_leap(const LongHistory::Clocks& clocks, Era last, Du
     if (lead > last.lead + kSkew) break;
     lead += length_of(leap);
     const Timestamp from = start_of_era(leap);
-    if (lead > last.lead + kSkew && from > last.from && clocks.at - leap.at < kOldestLeap)
+    if (lead > last.lead + kDrift && from > last.from && clocks.at - leap.at < kOldestLeap)
       return Era{from, lead};
   }
   return std::nullopt;
@@ -34,11 +37,15 @@ std::optional<Era> era_of_a_leap(const LongHistory::Clocks& clocks, Era last, Du
 
 }  // namespace
 
-bool Era::fits(Timestamp now, Timestamp wall) const { return is_alike(Duration(raw(now) - raw(wall)), lead); }
+bool Era::fits(Timestamp now, Timestamp wall) const {
+  return is_alike(Duration(raw(now) - raw(wall)), lead, 2 * kDrift);
+}
 
 Timestamp LongHistory::date_of(Timestamp at) const {
   const auto next = std::ranges::upper_bound(eras, at, {}, &Era::from);
-  return next == eras.begin() ? at : at - std::prev(next)->lead;
+  const Timestamp date = next == eras.begin() ? at : at - std::prev(next)->lead;
+  if (next == eras.end() || at + kEdgeOfEra < next->from) return date;
+  return std::min(date, next->from + kHeardWithin - next->lead);
 }
 
 Timestamp LongHistory::time_of(Timestamp date) const {
@@ -53,15 +60,15 @@ Timestamp LongHistory::time_of(Timestamp date) const {
 std::optional<Era> LongHistory::next_era(const Clocks& clocks) const {
   const Era last = last_era();
   const Duration lead(raw(clocks.now) - raw(clocks.wall));
-  if (is_alike(lead, last.lead)) return std::nullopt;
+  if (is_alike(lead, last.lead, kDrift)) return std::nullopt;
   if (const std::optional<Era> leapt = era_of_a_leap(clocks, last, lead)) return leapt;
   // Cluster time has run evenly through these eras, and the wall clock is back in step: it was wrong
   // meanwhile.
   for (size_t i = eras.size(); i > 0 && eras[i - 1].from > clocks.leaps.back().to; --i) {
     const Duration before = i > 1 ? eras[i - 2].lead : 0s;
-    if (is_alike(lead, before)) return Era{eras[i - 1].from, before};
+    if (is_alike(lead, before, kDrift)) return Era{eras[i - 1].from, before};
   }
-  return Era{clocks.now, lead <= kSkew ? 0s : lead};
+  return Era{clocks.now, lead <= kDrift ? 0s : lead};
 }
 
 void LongHistory::begin(Era era, Format format) {
@@ -73,15 +80,16 @@ void LongHistory::begin(Era era, Format format) {
 std::optional<Era> LongHistory::missed_era(std::span<const ClusterClock::Leap> leaps) const {
   for (auto leap = leaps.begin(); leap != leaps.end(); ++leap) {
     const auto next = std::ranges::upper_bound(eras, leap->from, {}, &Era::from);
-    if (next == eras.end() || next->from <= leap->to + kSkew || length_of(*leap) <= kSkew) continue;
+    const Duration length = length_of(*leap);
+    if (next == eras.end() || next->from <= start_of_era(*leap) + kSkew || length <= kDrift) continue;
     const Era before = next == eras.begin() ? Era{} : *std::prev(next);
     // A clock that was behind leaps too, when it catches up. Its leaps then add up to more than the eras have
     // gained.
     Duration gained{};
     for (const ClusterClock::Leap& later : std::span(leap, leaps.end())) gained += length_of(later);
-    if (is_alike(before.lead + gained, last_era().lead) &&
-        before.lead + length_of(*leap) <= next->lead + kSkew)
-      return Era{start_of_era(*leap), before.lead + length_of(*leap)};
+    if (is_alike(before.lead + gained, last_era().lead, std::min(kSkew, length / 2)) &&
+        before.lead + length <= next->lead + kSkew)
+      return Era{start_of_era(*leap), before.lead + length};
   }
   return std::nullopt;
 }
@@ -89,7 +97,7 @@ std::optional<Era> LongHistory::missed_era(std::span<const ClusterClock::Leap> l
 bool LongHistory::insert(Era missed) {
   const auto next = std::ranges::lower_bound(eras, missed.from, {}, &Era::from);
   const Duration lead_before = next == eras.begin() ? 0s : std::prev(next)->lead;
-  if (next == eras.end() || next->from <= missed.from + kSkew || missed.lead <= lead_before + kSkew ||
+  if (next == eras.end() || next->from <= missed.from + kSkew || missed.lead <= lead_before + kDrift ||
       missed.lead > next->lead + kSkew)
     return false;
   eras.insert(next, missed);

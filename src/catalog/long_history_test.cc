@@ -70,6 +70,23 @@ TEST_F(Dates, StayTrueThroughTwoLeapsBetweenTicks) {
   expect_true_dates();
 }
 
+TEST_F(Dates, StayWellWithinASecondThroughShortLeaps) {
+  for (const Duration length : {900ms, 400ms, 990ms}) {
+    leap(length);
+    commit_for(3s);
+    tick();
+    EXPECT_LE(distance(history_.date_of(now_), wall_), 250ms);
+  }
+  expect_true_dates();
+}
+
+TEST_F(Dates, AreTrueOfACommitThatGoesBackIntoALeap) {
+  commit_for(5s);
+  leap(8s);
+  tick();
+  EXPECT_LE(distance(history_.date_of(now_ - 1s), wall_), 1s);
+}
+
 TEST_F(Dates, AreTrueAgainOnceASlowWallClockIsPutRight) {
   commit_for(5s);
   set_wall_back(1h);

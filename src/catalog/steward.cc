@@ -50,7 +50,7 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
   }
   if (const Format known = heartbeat.node.release.format; known < state_.view.format)
     return Error{Errc::forbidden, needs_newer("the cluster", state_.view.format, known)};
-  if (rpc_.clock().leaps().back().to != last_leap_) leapt_.notify();
+  owes_an_era();
   slowest_clock_.hear(from, heartbeat.clock, env_.now());
   if (census_.hear(from, heartbeat, env_.now())) look_again();
   if (census_.in_distress(from)) {
@@ -199,15 +199,24 @@ Task<> Steward::log_observations() {
   }
 }
 
+std::optional<Era> Steward::next_era() {
+  if (state_.view.format < kHistoryFormat) return std::nullopt;
+  return state_.view.history.next_era(
+      {rpc_.clock().now(), env_.wall_clock(), env_.now(), rpc_.clock().leaps()});
+}
+
+bool Steward::owes_an_era() {
+  if (!next_era()) return false;
+  leapt_.notify();
+  return true;
+}
+
 Task<> Steward::keep_time() {
   for (Instant ticked_at = env_.now();;) {
     // Short naps, so that a change of settings takes effect soon.
     co_await leapt_.wait_until(env_.now() + std::min<Duration>(state_.view.settings.recent_window / 5, 1s));
-    last_leap_ = rpc_.clock().leaps().back().to;
     const Instant now = env_.now();
-    std::optional<Era> era;
-    if (state_.view.format >= kHistoryFormat)
-      era = state_.view.history.next_era({rpc_.clock().now(), env_.wall_clock(), now, rpc_.clock().leaps()});
+    const std::optional<Era> era = next_era();
     if (!era && now - ticked_at < std::min(kLongestTick, state_.view.settings.recent_window / 5)) continue;
     const Timestamp reached = std::min(rpc_.clock().now(), slowest_clock_.at(now, env_.wall_clock()));
     if (co_await propose_(command::Tick{now - ticked_at, reached, era})) ticked_at = now;

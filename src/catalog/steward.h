@@ -20,6 +20,8 @@ class Steward {
   Status vet(Command& command);
   void applied(const Command& command);
   [[nodiscard]] ClusterStatus status() const;
+  // Whether the eras lack what this host's clocks say. It then hurries to log that.
+  bool owes_an_era();
 
  private:
   Result<Heartbeat::Reply> record(HostId from, Heartbeat& heartbeat);
@@ -27,6 +29,7 @@ class Steward {
   void call_the_roll();
   void rouse_hosts();
   Task<> log_observations();
+  std::optional<Era> next_era();
   Task<> keep_time();
   Task<> place_replicas();
   void call_the_silent();
@@ -51,7 +54,6 @@ class Steward {
       drained_in_;  // Of nodes to be removed: an edition since which they have drained.
   uint64_t roll_calls_ = 0;
   Instant next_roll_call_;
-  Timestamp last_leap_{};  // Of this host's clock, when the eras were last checked.
   bool replan_ = true, distress_ = false;
   Signal observed_, disturbed_, alarmed_, leapt_;
   NodeId last_dismissed_ = 0;

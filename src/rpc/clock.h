@@ -34,16 +34,28 @@ class ClusterClock {
   // From now on it stays at least so far ahead of the wall clock.
   void keep_ahead(Duration lead) { lead_ = lead; }
 
+  // Starts it anew, from where an earlier life's clock would be by now.
+  void resume(Timestamp at, std::vector<Leap> earlier) {
+    last_ = std::max(now(), at);
+    leaps_ = std::move(earlier);
+    remember({last_, last_, read_at_});
+  }
+  void on_leap(std::function<void()> tell) { on_leap_ = std::move(tell); }
+
  private:
   static constexpr Duration kLeastLeap = 200ms;
   static constexpr size_t kMostLeaps = 32;
 
   void jump_to(Timestamp to) {
-    if (to > last_ + kLeastLeap) {
-      if (leaps_.size() == kMostLeaps) leaps_.erase(leaps_.begin());
-      leaps_.push_back({last_, to, read_at_});
-    }
-    last_ = to;
+    const Timestamp from = std::exchange(last_, to);
+    if (to <= from + kLeastLeap) return;
+    remember({from, to, read_at_});
+    if (on_leap_) on_leap_();
+  }
+
+  void remember(Leap leap) {
+    if (leaps_.size() >= kMostLeaps) leaps_.erase(leaps_.begin());
+    leaps_.push_back(leap);
   }
 
   Env& env_;
@@ -51,6 +63,7 @@ class ClusterClock {
   Instant read_at_;
   Duration lead_{};
   std::vector<Leap> leaps_{{last_, last_, read_at_}};
+  std::function<void()> on_leap_;
 };
 
 }  // namespace varde

@@ -212,7 +212,7 @@ TEST(Dates, AreTrueAfterALeapThatTheCatalogueWasDownFor) {
   EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
 }
 
-TEST(OpenDates, AreTrueAfterALeapWhoseWitnessesHaveRestarted) {
+TEST(Dates, AreTrueAfterALeapWhoseWitnessesHaveRestarted) {
   MissedLeap leap;
   const int32_t place = leap.place_apart();
   ASSERT_LT(place, kTowns);
@@ -224,8 +224,53 @@ TEST(OpenDates, AreTrueAfterALeapWhoseWitnessesHaveRestarted) {
   for (NodeId id = 1; id <= cluster.nodes(); ++id) cluster.node(id).start();
   leap.stage.world.run_for(20s);
   const Answered found = leap.stage.search(1, town(place), leap.date);
-  ASSERT_EQ(found.status, 200) << found.body;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, SizeIs(1)), "");
+  EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
+}
+
+// Each stop is shorter than the lead that cluster time has gained.
+TEST(Dates, StayTrueThroughRestartsOfAllNodes) {
+  Stage stage({.nodes = 3});
+  const auto date = [&] {
+    const Duration now(raw(stage.cluster.clients().wall_clock()));
+    return fmt::format("&snapshot={:%FT%T}.{:09}Z", fmt::gmtime(static_cast<time_t>(now / 1s)),
+                       (now % 1s).count());
+  };
+  stage.for_each_env([](SimEnv& env) { env.wall_clock_error = 10s; });
+  stage.world.run_for(1s);
+  stage.for_each_env([](SimEnv& env) { env.wall_clock_error = 0s; });
+  stage.world.run_for(3s);
+  std::vector<std::string> dates;  // Each has one more house.
+  for (int32_t round = 0; round < 3 * kTowns; ++round) {
+    ASSERT_EQ(stage.commit(1, {house_in(town(round % kTowns))}).status, 200);
+    stage.world.run_for(1s);
+    dates.push_back(date());
+    stage.world.run_for(1s);
+    if (round % 3 != 2) continue;
+    for (NodeId id = 1; id <= 3; ++id) stage.cluster.node(id).crash(Crash::process);
+    stage.world.run_for(round % 2 * 2s);
+    for (NodeId id = 1; id <= 3; ++id) stage.cluster.node(id).start();
+    stage.world.run_for(2s);
+  }
+  for (size_t index = 0; index < dates.size(); ++index) {
+    const Answered found = stage.search(1, kValley, dates[index]);
+    EXPECT_EQ(found.document.features.size(), index + 1) << "status " << found.status;
+  }
+}
+
+TEST(Dates, AreTrueRightAfterALeap) {
+  Stage stage({.nodes = 3});
+  for (NodeId id = 1; id <= 3; ++id) {
+    stage.cluster.node(id).for_each_env([&](SimEnv& env) { env.wall_clock_error = id * 1h; });
+    std::ignore = stage.search(id, town(0));
+    stage.cluster.node(id).for_each_env([](SimEnv& env) { env.wall_clock_error = 0s; });
+    const std::string house = stage.commit(id, {house_in(town(0))}).document.ids.at(0);
+    const Duration now(raw(stage.cluster.clients().wall_clock()));
+    const std::string target =
+        "/collections/" + check::collection_name("roads") + "/items/" + house + "/history";
+    EXPECT_THAT(
+        stage.ask(id, check::get(target)).body,
+        testing::HasSubstr(fmt::format(R"("time":"{:%FT%H}:)", fmt::gmtime(static_cast<time_t>(now / 1s)))));
+  }
 }
 
 TEST(OpenDates, AreTrueAfterALeapOnOneSideOfAPartition) {
