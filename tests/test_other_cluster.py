@@ -1,6 +1,8 @@
 """An address that a client learns from its cluster may lead to another, as when it came in by a tunnel."""
 
 import json
+import os
+import ssl
 import threading
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -8,6 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 import requests
 from cluster import varde
+from relay import relay_to
 from service import Service, point
 
 
@@ -45,6 +48,18 @@ def tunnel(cluster, other):
 
 
 @pytest.fixture
+def proxy(make_cluster, tmp_path, monkeypatch):
+    """The URL, authority and token of a proxy. Its clients do not trust the nodes, which they can reach."""
+    cluster = make_cluster(nodes=1, tls=True)
+    monkeypatch.setenv("REQUESTS_CA_BUNDLE", str(cluster.dir / "tls/ca.crt"))
+    varde("certs", "--dir", tmp_path / "public", "127.0.0.1")
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(tmp_path / "public/127.0.0.1/node.crt", tmp_path / "public/127.0.0.1/node.key")
+    with relay_to(cluster.url, tls) as relay:
+        yield relay.url, str(tmp_path / "public/ca.crt"), (cluster.dir / "tls/root.token").read_text().strip()
+
+
+@pytest.fixture
 def twins(make_cluster):
     clusters = [make_cluster(nodes=1) for _ in range(2)]
     for each in clusters:
@@ -61,3 +76,12 @@ def test_the_commands_keep_to_the_cluster_that_was_named(twins, tmp_path):
         for number in range(5):
             assert varde("export", "--url", url, "--collection=wells").stdout.count("Point") == 50
             assert "wells: 50 features" in varde("backup", "--url", url, tmp_path / str(number)).stdout
+
+
+def test_the_commands_pass_over_a_learnt_node_that_they_do_not_trust(proxy, tmp_path):
+    url, authority, token = proxy
+    env = {**os.environ, "VARDE_CA": authority, "VARDE_TOKEN": token}
+    (tmp_path / "wells.geojsonl").write_text("".join(json.dumps(point(x, 60)) + "\n" for x in range(50)))
+    varde("import", "--url", url, "--collection=wells", tmp_path / "wells.geojsonl", env=env)
+    for _ in range(5):
+        assert varde("export", "--url", url, "--collection=wells", env=env).stdout.count("Point") == 50

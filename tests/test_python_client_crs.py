@@ -1,5 +1,6 @@
 """The Python client is east first in every system, as pyproj with always_xy and GeoPandas are."""
 
+import math
 import sys
 
 import geopandas
@@ -139,3 +140,14 @@ def test_a_reply_names_its_axis_order_and_its_next_page_keeps_it(cluster):
     bases = [clash["base"]["geometry"]["coordinates"] for page in pages for clash in page["conflicts"]]
     assert bases == [[town.here.x, town.here.y]] * 2
     town.live.post(f"/workspaces/{edit.id}/commit?crs=EPSG:1", status=400)
+
+
+def test_a_vertex_without_a_height_has_nan_in_a_shape(live):
+    db = varde.Client(live.url, crs="EPSG:25833")
+    roads = live.collection(storageCrs="EPSG:25833")
+    path = [[262000.123456789, 6650000.123456789, 5], [262100.123456789, 6650100]]
+    db.transact(lambda tx: tx.insert(roads, {"type": "LineString", "coordinates": path}))
+    found = db.search(roads)
+    for shape in (found.to_geopandas().geometry.iloc[0], found[0].shape):
+        first, second = shape.coords
+        assert [list(first), list(second[:2])] == path and math.isnan(second[2])

@@ -6,6 +6,7 @@ import sys
 import pytest
 from cluster import ROOT, VARDE, answers, free_ports, lone_node, wait_until
 from service import Service, point
+from test_other_cluster import proxy as proxy
 
 sys.path.insert(0, str(ROOT / "clients/python"))
 
@@ -41,3 +42,15 @@ def test_python_keeps_to_its_cluster(pair):
     for _ in range(20):
         library.Client(meant.url).transact(lambda tx: tx.insert("wells", point(1, 1)["geometry"]))
     assert (len(meant.ids("wells")), stranger.ids("wells")) == (20, [])
+
+
+def test_python_passes_over_a_learnt_node_that_it_does_not_trust(proxy):
+    url, authority, token = proxy
+    db = library.Client(url, ca_file=authority, token=token)
+    db.create_collection("wells")
+    for _ in range(20):
+        db.transact(lambda tx: tx.insert("wells", point(1, 1)["geometry"]))
+    assert len(db.search("wells")) == 20
+    with pytest.raises(library.VardeError, match="certificate verify failed") as refusal:
+        library.Client(url, token=token).search("wells")
+    assert refusal.value.code == "untrusted"

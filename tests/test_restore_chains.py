@@ -63,6 +63,14 @@ def test_a_restore_remembers_deleted_collections(make_cluster, tmp_path):
     assert restored.get("/changes", 410, collections="paths", since=before)["code"] == "collection-deleted"
 
 
+def test_a_pin_keeps_its_date_through_a_chain(make_cluster, tmp_path):
+    first = backed_up(Service(make_cluster(nodes=1).url), tmp_path / "first")
+    middle = Service(restore(make_cluster, first).url)
+    middle.post("/snapshots", {}, 201)
+    [pin] = restore(make_cluster, backed_up(middle, tmp_path / "second")).status()["pins"]
+    assert abs(int(pin["taken"], 16) / 1e9 - time.time()) < 3600
+
+
 def test_a_stop_does_not_use_up_the_leap(make_cluster, tmp_path):
     source = Service(make_cluster(nodes=1).url)
     wells = source.collection(historySeconds=3600)

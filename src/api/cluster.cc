@@ -162,7 +162,7 @@ Reply get_cluster(Call& call) {
                         {"trouble", unless_empty(status.catalog_trouble)}});
   std::vector<std::pair<Pin, Timestamp>> pins;
   pins.reserve(view.pins.size());
-  for (const auto& [at, pin] : view.pins) pins.emplace_back(pin, call.database.wall_time_of(at));
+  for (const auto& [at, pin] : view.pins) pins.emplace_back(pin, view.history.date_of(at));
   JsonText rest = JsonText::object(
       {{"name", cluster_name(view.secret)},
        {"format", status.format},

@@ -265,6 +265,11 @@ Async<Result<HttpResponse>> Client::exchange(Turn turn, const HttpRequest& reque
   if (reply) trip.place.peer->foreign = reply->status == 421;
   if (reply && reply->status == 421)
     reply = fail(Errc::unavailable, "{} leads to another cluster", trip.place.peer->url);
+  // Once some node has answered, the client's own settings are right, and only this address is of no use.
+  if (reply.is(Errc::invalid) && !options_.cluster.empty()) {
+    trip.place.peer->foreign = true;
+    reply = Error{Errc::unavailable, reply.error().detail};
+  }
   if (reply && options_.cluster.empty()) options_.cluster = find_header(reply->headers, kClusterHeader);
   const Routes::Lesson lesson = routes_.end(trip, reply, /*withdrawn=*/leash && leash->pulled(), now());
   turn.allowance.adjust(/*prompt=*/reply && reply->status != 429 && now() - trip.sent < kSlowReply);

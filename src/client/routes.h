@@ -28,7 +28,7 @@ class Routes {
   struct Peer {
     std::string url;
     Instant avoid_until;
-    bool foreign = false;  // Its address leads to another cluster.
+    bool foreign = false;  // Its address leads to another cluster, or to a server that is not trusted.
     size_t unanswered = 0;
     Instant owes_since;  // Its last reply, or the first request after that.
     Instant bypassed_at, probed_at;

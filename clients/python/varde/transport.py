@@ -303,9 +303,10 @@ class Transport:
         connection = self._new_connection(url, _CONNECT_SECONDS)
         try:
             connection.connect()
-        except ssl.SSLCertVerificationError as error:
-            raise VardeError("untrusted", f"{url}: {error}") from error
         except OSError as error:
+            # Once some node has answered, the client's own settings are right.
+            if isinstance(error, ssl.SSLCertVerificationError) and not self._cluster:
+                raise VardeError("untrusted", f"{url}: {error}") from error
             self.routes.failed(url)
             raise Unavailable("unavailable", f"{url}: {error}") from error
         connection.sock.settimeout(_STALL_SECONDS)

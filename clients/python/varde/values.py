@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import lru_cache
@@ -89,14 +90,31 @@ class Feature:
 
     @property
     def shape(self) -> BaseGeometry | None:
-        """The geometry in Shapely."""
+        """The geometry in Shapely. If only some vertices have a height, the others get NaN."""
         from shapely.geometry import shape
 
-        return None if self.geometry is None else shape(self.geometry)
+        return None if self.geometry is None else shape(_with_even_heights(self.geometry))
 
     @property
     def __geo_interface__(self) -> Json:
         return {"type": "Feature", "id": self.id, "geometry": self.geometry, "properties": self.properties}
+
+
+def _with_even_heights(geometry: Json) -> Json:
+    if "geometries" in geometry:
+        return {**geometry, "geometries": [_with_even_heights(part) for part in geometry["geometries"]]}
+
+    def is_position(nested: Json) -> bool:
+        return len(nested) > 0 and not hasattr(nested[0], "__len__")
+
+    def lengths(nested: Json) -> set[int]:
+        return {len(nested)} if is_position(nested) else set().union(*map(lengths, nested))
+
+    def padded(nested: Json) -> Json:
+        return [*nested, math.nan][:3] if is_position(nested) else [padded(part) for part in nested]
+
+    coordinates = geometry["coordinates"]
+    return {**geometry, "coordinates": padded(coordinates)} if len(lengths(coordinates)) > 1 else geometry
 
 
 @lru_cache
