@@ -134,8 +134,6 @@ Status Database::check_not_lost(std::string_view session) const {
       format_timestamp(restore->at));
 }
 
-Timestamp Database::wall_time_of(Timestamp at) const { return at - parts_->context.lead_at(at); }
-
 Task<Result<Page>> Database::search(Session& session, Search search) {
   const Context& context = parts_->context;
   const bool begins_in_workspace = search.workspace != kLiveMap && search.cursor.empty();

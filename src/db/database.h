@@ -231,7 +231,6 @@ class Database {
   [[nodiscard]] Result<std::optional<Timestamp>> parse_session(std::string_view text);
   // Errc::history_gone for a token from after the backup that was restored. No read can show all that it saw.
   [[nodiscard]] Status check_not_lost(std::string_view session) const;
-  [[nodiscard]] Timestamp wall_time_of(Timestamp at) const;  // Roughly, for a person.
 
   // With `near`, the nearest come first. With `ids_only`, the page has the whole count and no rows.
   Task<Result<Page>> search(Session& session, Search search);

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 from itertools import chain
@@ -104,13 +104,13 @@ def _with_even_heights(geometry: Json) -> Json:
     if "geometries" in geometry:
         return {**geometry, "geometries": [_with_even_heights(part) for part in geometry["geometries"]]}
 
-    def is_position(nested: Json) -> bool:
+    def is_position(nested: Sequence[Any]) -> bool:
         return len(nested) > 0 and not hasattr(nested[0], "__len__")
 
-    def lengths(nested: Json) -> set[int]:
+    def lengths(nested: Sequence[Any]) -> set[int]:
         return {len(nested)} if is_position(nested) else set().union(*map(lengths, nested))
 
-    def padded(nested: Json) -> Json:
+    def padded(nested: Sequence[Any]) -> list[Any]:
         return [*nested, math.nan][:3] if is_position(nested) else [padded(part) for part in nested]
 
     coordinates = geometry["coordinates"]
