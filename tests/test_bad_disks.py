@@ -133,7 +133,8 @@ def test_cluster_up_leaves_the_folders_of_other_nodes_alone(tmp_path):
     assert not answers(f"http://127.0.0.1:{port}")
 
 
-def test_shards_can_leave_a_disk_that_is_nearly_full(request, tmp_path):
+@pytest.mark.parametrize("drained", [True, False])
+def test_shards_can_leave_a_disk_that_is_nearly_full(request, tmp_path, drained):
     if repeated_in_namespaces(request.node.nodeid, tmp_path):
         return
     run("ip link set lo up")
@@ -147,6 +148,11 @@ def test_shards_can_leave_a_disk_that_is_nearly_full(request, tmp_path):
         wait_until(lambda: "nearly full" in varde("status", "--url", first.url, check=False).stdout)
         with lone_node(tmp_path / "roomy", 7410, f"--join={first.url}"):
             wait_until(lambda: [node["up"] for node in first.get("/cluster")["nodes"]] == [True, True])
-            varde("admin", "drain", 1, "--url", second.url, timeout=60)
+            if drained:
+                varde("admin", "drain", 1, "--url", second.url, timeout=60)
+            else:
+                wait_until(
+                    lambda: all(shard["replicas"] == [2] for shard in second.get("/cluster")["shards"])
+                )
             assert second.ids(wells) == sorted(ids)
             second.commit(insert(wells, point(10, 60)))

@@ -74,7 +74,8 @@ std::vector<placement::Host> Dispatcher::survey_hosts() const {
                      .up = record.up,
                      .fit = record.trouble.empty(),
                      .leaving = dead || node->second.state == NodeInfo::State::draining,
-                     .slow = rpc_.env().now() < record.probation.ends});
+                     .slow = rpc_.env().now() < record.probation.ends,
+                     .free_bytes = record.free_bytes});
     if (record.report.busy > 0) hosts.back().other_load = record.report.other;
   }
   return hosts;

@@ -1,6 +1,7 @@
 #include "catalog/placement.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "catalog/cost.h"
@@ -17,6 +18,8 @@ constexpr double kShardsAtOnce = 256, kBytesAtOnce = 128 << 20, kLoadAtOnce = 0.
 // Rebuilding a zone of small shards all at once would saturate the two that are left.
 constexpr double kShardsAtOnceWhileServing = 4;
 constexpr size_t kMaxMovesPerPlan = 5000;
+// Twice what a host needs to take writes. An only replica goes nowhere that it would leave with less.
+constexpr uint64_t kAmpleBytes = 512 << 20;
 
 // A second's allowance for up to so many hosts.
 constexpr Allowance kEachSecond{.handovers = 20, .copies = 6, .bytes = 30e6};
@@ -133,7 +136,11 @@ class Planner {
     const double bytes = static_cast<double>(shard.group.bytes + shard.group.dead_bytes) / kBytesAtOnce;
     shard.leader->disturbed += shard.weight.load / kLoadAtOnce;
     const double at_once = serving_ && shard.group.bytes > 0 ? kShardsAtOnceWhileServing : kShardsAtOnce;
-    for (Seat* seat : team) seat->receiving += has(shard.team, seat) ? 0 : 1 / at_once + bytes;
+    for (Seat* seat : team) {
+      if (has(shard.team, seat)) continue;
+      seat->receiving += 1 / at_once + bytes;
+      incoming_bytes_[node_of(seat->id)] += shard.group.bytes + shard.group.dead_bytes;
+    }
     if (const int copies = copies_for(shard, team); copies == 0) {
       shard.leader->handing_over += 1 / kShardsAtOnce;
     } else {
@@ -162,6 +169,12 @@ class Planner {
     return shard.leader->can_send() && std::ranges::all_of(team, [&](const Seat* seat) {
              return has(shard.team, seat) || seat->can_receive();
            });
+  }
+
+  [[nodiscard]] bool has_room(const Seat& seat, const Shard& shard) const {
+    const auto incoming = incoming_bytes_.find(node_of(seat.id));
+    return seat.free_bytes >= kAmpleBytes + shard.group.bytes + shard.group.dead_bytes +
+                                  (incoming == incoming_bytes_.end() ? 0 : incoming->second);
   }
 
   // While `choose` runs, the seats' totals leave the shard out, and their crowding is as it would find it.
@@ -195,6 +208,9 @@ class Planner {
   void consider(const Shard& shard, const Team& team, Option& best) const {
     if (!within_budgets(shard, team)) return;
     const int copies = copies_for(shard, team);
+    // Or evening out would fill a small disk again as soon as the shards had left it.
+    const bool emigrates = replicas_ == 1 && node_of(team.front()->id) != node_of(shard.leader->id);
+    if (improving_ && emigrates && !has_room(*team.front(), shard)) return;
     const bool any_open = std::ranges::any_of(team, &Seat::open);
     const bool yields = must_yield(shard.leader, team);
     const bool stays = shard.group.id == kCatalogGroup && has(team, shard.leader) && !yields;
@@ -254,10 +270,28 @@ class Planner {
     return team.size() > 1 && 2 * std::ranges::count_if(team, is_unfit) > std::ssize(team);
   }
 
+  // An only replica on a full disk. A host that is unfit because it is stopping will soon be back.
+  [[nodiscard]] bool is_stranded(const Team& team) const {
+    return replicas_ == 1 && team.size() == 1 && is_unfit(team.front()) &&
+           team.front()->free_bytes < kAmpleBytes;
+  }
+
+  [[nodiscard]] Seat* refuge_for(const Shard& shard) const {
+    // The node's other threads may not yet have reported the disk that they share.
+    const auto suits = [&](const Seat& seat) {
+      return node_of(seat.id) != node_of(shard.leader->id) && has_room(seat, shard);
+    };
+    const auto price = [&](const Seat& seat) {
+      return suits(seat) ? cost_->of_replica(shard.weight, seat, /*leads=*/true) : HUGE_VAL;
+    };
+    Seat* best = ring_.recruit({}, price, Random(shard.group.id).next());
+    return best && suits(*best) ? best : nullptr;
+  }
+
   [[nodiscard]] bool may_need_repair(const Shard& shard) const {
     return shard.group.has_learners || shard.team.size() != replicas_ || shares_a_node(shard.team) ||
-           is_stuck(shard.team) || must_yield(shard.leader, shard.team) || ring_.crowded(shard.team) ||
-           std::ranges::any_of(shard.team, &Seat::leaving);
+           is_stuck(shard.team) || is_stranded(shard.team) || must_yield(shard.leader, shard.team) ||
+           ring_.crowded(shard.team) || std::ranges::any_of(shard.team, &Seat::leaving);
   }
 
   [[nodiscard]] Option repair(const Shard& shard) const {
@@ -266,7 +300,9 @@ class Planner {
                          [](const Seat* seat) { return !seat->leaving; });
     while (team.size() > replicas_ || shares_a_node(team))
       team = without(team, most_dispensable(shard, team));
-    if (team.size() == replicas_ && is_stuck(team)) {
+    if (is_stranded(team)) {
+      if (Seat* refuge = refuge_for(shard)) team = {refuge};
+    } else if (team.size() == replicas_ && is_stuck(team)) {
       const bool leader_first = is_unfit(shard.leader) && has(team, shard.leader);
       const Team rest = without(team, leader_first ? shard.leader : *std::ranges::find_if(team, is_unfit));
       if (Seat* in = recruit(shard, rest, /*to_lead=*/false)) team = with(rest, in);
@@ -350,6 +386,7 @@ class Planner {
   Ring ring_;
   std::optional<Cost> cost_;
   std::vector<Shard> shards_;
+  std::map<NodeId, uint64_t> incoming_bytes_;  // By the moves under way and those planned so far.
   std::vector<std::pair<size_t, Move>> moves_;
 };
 

@@ -1,6 +1,5 @@
 #include "catalog/placement.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -312,20 +311,59 @@ TEST_F(PlacementTest, AShardLeavesFullDisksAlthoughNoHostHasMore) {
   EXPECT_TRUE(host(shard.leader).fit);
 }
 
-using OpenPlacement = PlacementTest;
+class OnlyReplicas : public PlacementTest {
+ protected:
+  void SetUp() override {
+    cluster_.replicas = 1;
+    add_nodes(1, 1, 2);
+  }
+  void leave_free(NodeId node, uint64_t megabytes) {
+    for (Host& each : cluster_.hosts) {
+      if (node_of(each.id) != node) continue;
+      each.free_bytes = megabytes << 20;
+      each.fit = megabytes >= 256;
+    }
+  }
+  ptrdiff_t led_by(NodeId node) {
+    return std::ranges::count(cluster_.groups, node, [](const Group& each) { return node_of(each.leader); });
+  }
+};
 
-TEST_F(OpenPlacement, AFullSingleNodeGivesItsShardsToASecondAndNotToItsOwnThreads) {
-  cluster_.replicas = 1;
-  add_nodes(1, 1, 2);
+TEST_F(OnlyReplicas, LeaveAFullNodeForASecondAndNotForItsOwnThreads) {
   add_shards(1, 1);
   host(host_id(1, 0)).fit = false;
+  host(host_id(1, 0)).free_bytes = 100 << 20;
   EXPECT_EQ(settle(), 0);
-  host(host_id(1, 1)).fit = false;
+  leave_free(1, 100);
   add_nodes(1, 1, 2);
   settle();
-  ASSERT_EQ(cluster_.groups.front().replicas.size(), 1);
-  const bool moved = node_of(cluster_.groups.front().leader) == 2;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(moved), "moved");
+  EXPECT_EQ(led_by(2), 1);
+}
+
+TEST_F(OnlyReplicas, StayOnANodeThatIsOnlyStopping) {
+  add_shards(1, 1);
+  for (Host& each : cluster_.hosts) each.fit = false;
+  add_nodes(1, 1, 2);
+  EXPECT_EQ(settle(), 0);
+}
+
+TEST_F(OnlyReplicas, FillNoOtherDiskAndDoNotReturnAtOnce) {
+  add_shards(20, 1);
+  for (Group& group : cluster_.groups) group.bytes = 10 << 20;
+  add_nodes(1, 1, 2);
+  leave_free(1, 60);
+  leave_free(2, 290);
+  EXPECT_EQ(settle(), 0);
+  leave_free(2, 545);
+  round();
+  EXPECT_EQ(led_by(2), 3);
+  leave_free(2, 515);
+  add_nodes(1, 1, 2);
+  settle();
+  EXPECT_EQ(led_by(3), 17);
+  leave_free(1, 260);
+  settle();
+  EXPECT_EQ(led_by(1), 0);
 }
 
 TEST_F(PlacementTest, OneFullDiskOfThreeLeadsNothing) {

@@ -36,6 +36,7 @@ Ring::Ring(const Cluster& cluster) : reach_(3 + cluster.replicas) {
     added.up = host.up;
     added.leaving = host.leaving;
     added.slow = host.slow;
+    added.free_bytes = host.free_bytes;
     added.open = host.up && host.fit && !host.leaving;
     if (host.leaving) continue;
     Node& node = zones[host.zone][scatter(node_of(host.id))];

@@ -20,6 +20,7 @@ struct Seat {
   uint32_t place = 0;  // On the ring, unless it is leaving.
   bool slow = false;
   double size = 0, load = 0, leaders = 0;
+  uint64_t free_bytes = 0;
   double crowding = 0;  // By the neighbours of the shard that is being weighed.
   double measured = 0;  // How busy it said that it is, before any move.
   // Shares of its budgets. The move that exhausts a budget is allowed, however large it is.
