@@ -232,7 +232,13 @@ Task<Status> Reshaper::serve(const SplitRequest& request) {
   co_return co_await request_reshape(split_command(request.key));
 }
 
+// See ../db/mender.h. The catalogue hears of an override only later, and not before format 3.
+bool Reshaper::awaits_mending() const {
+  return !group_.overrides().empty() || !catalog_.view().history.unmended().empty();
+}
+
 Task<> Reshaper::offer_merge() {
+  if (awaits_mending()) co_return;
   const StoreStats stats = state_.store().stats();
   const uint64_t epoch = ledger().epoch;
   const MergeOffer offer{ledger().keys.begin - 1, features_in(stats), stats.live_bytes};
@@ -248,7 +254,7 @@ Task<> Reshaper::offer_merge() {
 Task<Result<bool>> Reshaper::serve(const MergeOffer& offer) {
   CO_TRY(co_await tenure_.await(group_.confirm()));
   CO_TRY(tenure_.owns(offer.key));
-  if (!catalog_.view().history.unmended().empty()) co_return false;  // See ../db/mender.h.
+  if (awaits_mending()) co_return false;
   const Settings& settings = catalog_.view().settings;
   const StoreStats stats = state_.store().stats();
   co_return concurrency_.pending().empty() && demand_.load() < kHotLoad / 4 &&

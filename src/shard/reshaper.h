@@ -48,6 +48,7 @@ class Reshaper {
   command::Split split_command(Key at);
   void look_for_successors();
   Task<> answer_successors();
+  [[nodiscard]] bool awaits_mending() const;
   Task<> offer_merge();
   Task<> hand_to_neighbour();
   Task<> resume_unless_relieved();

@@ -31,7 +31,7 @@ class Shard : public Machine {
     return Claim{ledger().keys.begin, ledger().epoch};
   }
   [[nodiscard]] bool has_settled(uint64_t override_name) const override {
-    return context_.catalog.format() < 3 || context_.catalog.view().history.overrides.contains(override_name);
+    return context_.catalog.view().history.overrides.contains(override_name);
   }
 
   void tick(Timestamp long_ago);

@@ -71,6 +71,9 @@ std::optional<Bytes> take(Store& store, Layer layer, FeatureId id, Timestamp at,
   return bytes;
 }
 
+// After an override, a shard may have a copy that the row's home does not know of, and so no note removes.
+bool may_be_stray(const RowKey& row, KeyRange keys) { return !keys.contains(row.id.home); }
+
 // Opens the leaves whose boxes have keys on both sides of `edge`.
 void read_along(const Store& store, Key edge) {
   for (const auto& [layer, info] : store.layers())
@@ -399,7 +402,8 @@ void ShardState::fold_landed(const RowKey& row) {
       return later.first == at && Overlay(*store_, later.second).has_row_of(row.layer.collection, row.id);
     };
     if (std::any_of(next, folding_.end(), merges_it)) continue;
-    if (edited || (image && !is_staging(space))) store_->erase(row.layer, row.id, at);
+    if (edited || (image && (!is_staging(space) || may_be_stray(row, ledger_.keys))))
+      store_->erase(row.layer, row.id, at);
     if (image) store_->insert(row.layer, Feature(*image), at);
     if ((!edited && !image) || !ledger_.keys.contains(row.id.home)) continue;
     const auto signature = ledger_.signatures.find(space);
@@ -414,8 +418,10 @@ void ShardState::deliver(const RowKey& row) {
     if (staged.into != space) continue;
     if (take(*store_, {removals_of(staged.space), kind, collection}, row.id, at))
       store_->erase(row.layer, row.id, at);
-    if (const auto image = take(*store_, {staged.space, kind, collection}, row.id, at))
+    if (const auto image = take(*store_, {staged.space, kind, collection}, row.id, at)) {
+      if (may_be_stray(row, ledger_.keys)) store_->erase(row.layer, row.id, at);
       store_->insert(row.layer, Feature(*image), at);
+    }
   }
 }
 

@@ -378,9 +378,11 @@ class TornCommits : public Recovery, public testing::WithParamInterface<int> {
   static constexpr int32_t kFeatures = 30;
 
   // Features are stubs away from their homes, in every other run.
-  TornCommits()
+  explicit TornCommits(Release release = {.format = kFormat}, size_t largest_commit = kLargestCommit)
       : Recovery({.nodes = 7,
-                  .settings = {.copy_bytes = GetParam() % 2 == 0 ? 64U << 10 : 1, .repair_after = 24h}},
+                  .settings = {.copy_bytes = GetParam() % 2 == 0 ? 64U << 10 : 1, .repair_after = 24h},
+                  .release = std::move(release),
+                  .largest_commit = largest_commit},
                  GetParam()) {
     const std::string parcels =
         fmt::format(R"({{"id":"{}","ids":"client"}})", check::collection_name("parcels"));
@@ -540,6 +542,78 @@ TEST_P(TornCommits, AreMendedThroughCrashesAndWrites) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TornCommits, testing::Range(1, 11));
 
+// One node keeps the old program, so the pass cannot begin until that is upgraded.
+class TornInAnUpgrade : public TornCommits {
+ protected:
+  TornInAnUpgrade() : TornCommits(kOldRelease, /*largest_commit=*/8) {
+    const std::set<NodeId> catalogue = stage_.cluster.run(stage_.cluster.survey(1, 10s)).value()->catalogue;
+    while (catalogue.contains(last_) || std::ranges::count(team_, last_) > 0) ++last_;
+    for (NodeId id = 1; id <= 7; ++id) {
+      if (id != last_) upgrade(id);
+    }
+  }
+  void upgrade(NodeId id) {
+    node(id).crash(Crash::process);
+    node(id).install(kNewRelease);
+    node(id).start();
+    world_.run_for(15s);
+  }
+  // To where the lost commits had put them, so that shards with a stray copy get a new one.
+  void move_all_at_once(const std::string& root = {}) {
+    std::vector<check::Write> writes;
+    for (int32_t index = 0; index < kFeatures; ++index) {
+      if (index % 7 != 0) writes.push_back({Op::replace, refs_[index], item(index, 2 + kTowns - 1)});
+    }
+    const Answered moved =
+        stage_.ask(team_[0], check::post(root + "/transactions", check::transaction_body({}, writes)));
+    ASSERT_EQ(moved.status, 200) << moved.body;
+  }
+
+  NodeId last_ = 1;
+};
+
+TEST_P(TornInAnUpgrade, AreMendedAtItsEnd) {
+  tear();
+  start_and_overrule(team_);
+  for (const NodeId id : team_) upgrade(id);  // Only restarts them.
+  upgrade(last_);
+  EXPECT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads();
+}
+
+TEST_P(TornInAnUpgrade, AreNotDoubledByAHugeCommitBeforeThePass) {
+  tear();
+  start_and_overrule(team_);
+  move_all_at_once();
+  upgrade(last_);
+  EXPECT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads();
+}
+
+TEST_P(TornInAnUpgrade, AreNotDoubledInAWorkspaceEither) {
+  const std::string workspace = stage_.open_workspace();
+  world_.run_for(2s);
+  tear(workspace);
+  start_and_overrule(team_);
+  move_all_at_once(workspace);
+  upgrade(last_);
+  EXPECT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads(workspace);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TornInAnUpgrade, testing::Range(1, 5));
+
+TEST_F(RecoveryInAnUpgrade, ShardsDoNotMergeUntilTheyHaveBeenCompared) {
+  node(4).crash(Crash::process);
+  start_and_overrule({1, 2, 3});
+  const size_t shards = stage_.cluster.shards(1).size();
+  world_.run_for(10min);
+  EXPECT_EQ(stage_.cluster.shards(1).size(), shards);
+  upgrade_the_last_node();
+  world_.run_for(30min);
+  EXPECT_LT(stage_.cluster.shards(1).size(), shards);
+}
+
 TEST_F(RecoveryOfThree, AnOverrideThatLostNothingWritesNothing) {
   const Timestamp before = stage_.search(4, kValley).document.snapshot.value();
   ASSERT_EQ(stage_.commit(4, {river()}).status, 200);
@@ -573,6 +647,26 @@ TEST_F(OpenOverride, KeepsAllOfACommitOrNone) {
   ASSERT_EQ(found.status, 200) << found.body;
   const size_t kept = found.document.features.size();
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(kept, testing::AnyOf(0U, houses.size())), "");
+}
+
+TEST_F(OpenOverride, DoesNotReopenAWorkspaceThatIsInTheMap) {
+  const std::vector<NodeId> team = stage_.cluster.shards(1).back().replicas;  // It has the record.
+  const std::string workspace = stage_.open_workspace();
+  std::vector<check::Write> houses;
+  for (int32_t index = 0; index < kTowns; ++index) houses.push_back(house_in(town(index)));
+  ASSERT_EQ(
+      stage_.ask(1, check::post(workspace + "/transactions", check::transaction_body({}, houses))).status,
+      200);
+  world_.run_for(2s);
+  node(team[0]).crash(Crash::process);
+  world_.run_for(5s);
+  ASSERT_EQ(stage_.ask(team[1], check::post(workspace + "/commit")).status, 200);
+  world_.run_for(2s);
+  lose_disks({team[1], team[2]});
+  start_and_overrule(team);
+  ASSERT_THAT(stage_.search(team[0], kValley).document.features, testing::Not(testing::IsEmpty()));
+  const int status = stage_.ask(team[0], check::get(workspace)).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 404), "200");
 }
 
 TEST_F(OpenOverride, KeepsTheAreaOfAMergeThatTheSurvivorMissed) {
