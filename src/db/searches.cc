@@ -80,16 +80,25 @@ Task<bool> was_behind(const Context& context, const Answer& answer, Instant dead
 // The first page by distance is fresh only within its circle. A shard beyond it may have been ahead in time,
 // as behind a cut, and have acknowledged commits above the snapshot. Cluster time runs no slower than the
 // wall clock, so its present bounds what it was when the search began.
-Task<Result<Timestamp>> latest_beginning(Reader& reader, GridBox area, Timestamp began_on_the_wall) {
+struct LatestBeginning {
+  Timestamp then{};
+  Duration doubt{};  // Clocks that are in order may make it so much too late.
+};
+
+Task<Result<LatestBeginning>> latest_beginning(Reader& reader, GridBox area, Cursor::Beginning began) {
+  const std::optional<Duration> offset = co_await reader.context().wall_clocks.offset_of(began.host);
   const Timestamp now = CO_TRY(co_await reader.fresh_time({area}));
-  const Timestamp wall = std::max(reader.env().wall_clock(), began_on_the_wall);
-  co_return now - Duration(raw(wall) - raw(began_on_the_wall));
+  const Timestamp wall = std::max(reader.env().wall_clock() + offset.value_or(0s), began.on_its_wall);
+  const Duration passed(raw(wall) - raw(began.on_its_wall));
+  // NTP changes a clock's rate by one part in 2,000 at most.
+  co_return LatestBeginning{now - passed,
+                            offset ? std::min(1ms + passed / 2000, kHarmlessLeap) : kHarmlessLeap};
 }
 
-Task<Status> check_was_fresh(Reader& reader, Receipt receipt, Timestamp began_on_the_wall) {
-  const Timestamp then =
-      CO_TRY(co_await latest_beginning(reader, Predicate::area_of(receipt.query), began_on_the_wall));
-  if (then <= receipt.at + kHarmlessLeap) co_return Done{};
+Task<Status> check_was_fresh(Reader& reader, Receipt receipt, Cursor::Beginning began) {
+  const auto [then, doubt] =
+      CO_TRY(co_await latest_beginning(reader, Predicate::area_of(receipt.query), began));
+  if (then <= receipt.at + doubt) co_return Done{};
   if (!CO_TRY(co_await renew(reader, {&receipt, 1}, {ReadTime::exactly(then)}))) co_return Done{};
   co_return Error{Errc::history_gone,
                   "this search may have begun before a commit was heard of: search again"};
@@ -97,9 +106,9 @@ Task<Status> check_was_fresh(Reader& reader, Receipt receipt, Timestamp began_on
 
 // No pin keeps the time that each page is checked at. So a long search tries to settle it for all its pages.
 Task<bool> was_fresh_everywhere(const Context& context, Reader& reader, const Predicate& read, Timestamp at,
-                                Timestamp began_on_the_wall) {
+                                Cursor::Beginning began) {
   const auto ask = [&]() -> Task<Result<bool>> {
-    const Timestamp then = CO_TRY(co_await latest_beginning(reader, read.area(), began_on_the_wall));
+    const Timestamp then = CO_TRY(co_await latest_beginning(reader, read.area(), began)).then;
     if (then <= at + kHarmlessLeap) co_return true;
     Feed leap{.queries = {read.query()}, .since = at, .until = then, .net = true, .limit = 1};
     leap.queries.front().near.reset();
@@ -191,10 +200,10 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     view.time = ReadTime::exactly(*search.snapshot);
   }
 
-  std::optional<Timestamp> began = cursor.began;
+  std::optional<Cursor::Beginning> began = cursor.began;
   if (read.query().near && view.time.mode == ReadTime::Mode::fresh && search.workspace == kLiveMap &&
       context.catalog.format() >= 3)
-    began = context.env.wall_clock();
+    began = {context.wall_clocks.self(), context.env.wall_clock()};
 
   bool may_start_over = view.time.mode != ReadTime::Mode::exact;
   bool unsure_of_time = may_start_over && !context.catalog.has_answered();

@@ -25,10 +25,14 @@ struct Cursor {
   Timestamp at{};
   std::optional<OverlayView> overlay;
   Position from;
-  uint64_t digest = 0;             // Of the pages so far.
-  Timestamp pinned{};              // When its snapshot was last pinned, or taken.
-  std::optional<Position> edge;    // Of a search by distance, if its receipts end before `from`.
-  std::optional<Timestamp> began;  // On the wall clock, if it has to be fresh beyond its first page.
+  uint64_t digest = 0;           // Of the pages so far.
+  Timestamp pinned{};            // When its snapshot was last pinned, or taken.
+  std::optional<Position> edge;  // Of a search by distance, if its receipts end before `from`.
+  struct Beginning {
+    HostId host = kNoHost;
+    Timestamp on_its_wall{};
+  };
+  std::optional<Beginning> began;  // If it has to be fresh beyond its first page.
   static constexpr std::tuple kAdded{Added{3, &Cursor::edge}, Added{3, &Cursor::began}};
 };
 

@@ -152,15 +152,19 @@ TEST(RebaseWithABox, IsFreshForAProjectedCollection) {
               testing::HasSubstr("Point"));
 }
 
-class OpenNearest : public NearestAcross {
+class LaterPage : public NearestAcross {
  protected:
   void SetUp() override { ASSERT_EQ(stage_.commit(1, {house_at(kFar), house_at(kFar + 1)}).status, 200); }
 
   // Whether the rest of a search has the commit, or is refused.
-  bool is_fresh_after_a_leap_of(Duration lead, bool at_the_fast_node) {
+  bool is_fresh_after_a_leap_of(Duration lead, bool at_the_fast_node, bool first_node_dies = false) {
     commit_unheard_by(deaf_, lead);
     Answered page = nearest(deaf_.leader, kFar, 1);
     stage_.world.heal();
+    if (first_node_dies) {
+      stage_.cluster.node(deaf_.leader).crash(Crash::process);
+      stage_.world.run_for(5s);
+    }
     size_t found = page.document.features.size();
     for (; !page.document.next.empty(); found += page.document.features.size())
       page = stage_.ask(at_the_fast_node ? fast_ : deaf_.leader, check::get(page.document.next));
@@ -172,13 +176,27 @@ class OpenNearest : public NearestAcross {
   ShardState deaf_ = stage_.shard_of(kTowns - 1);
 };
 
-TEST_F(OpenNearest, ALaterPageHasACommitFromAShortLeap) {
-  const bool is_fresh = is_fresh_after_a_leap_of(90ms, /*at_the_fast_node=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_fresh), "");
+TEST_F(LaterPage, HasACommitFromAShortLeap) {
+  EXPECT_TRUE(is_fresh_after_a_leap_of(90ms, /*at_the_fast_node=*/false));
 }
 
-TEST_F(OpenNearest, ALaterPageHasACommitAtANodeWithAFastClock) {
-  const bool is_fresh = is_fresh_after_a_leap_of(1min, /*at_the_fast_node=*/true);
+TEST_F(LaterPage, HasACommitAtANodeWithAFastClock) {
+  EXPECT_TRUE(is_fresh_after_a_leap_of(1min, /*at_the_fast_node=*/true));
+}
+
+TEST_F(LaterPage, IsNotRefusedAtANodeWithASlowClock) {
+  Answered page = nearest(deaf_.leader, kFar, 1);
+  ASSERT_EQ(stage_.commit(1, {house_at(2)}).status, 200);
+  const NodeId slow = deaf_.leader % 6 + 1;
+  stage_.cluster.node(slow).for_each_env([](SimEnv& env) { env.wall_clock_error = -1min; });
+  while (!page.document.next.empty()) page = stage_.ask(slow, check::get(page.document.next));
+  EXPECT_EQ(page.status, 200) << page.body;
+}
+
+using OpenNearest = LaterPage;
+
+TEST_F(OpenNearest, ALaterPageHasACommitAtAFastNodeWhileTheFirstIsDown) {
+  const bool is_fresh = is_fresh_after_a_leap_of(1min, /*at_the_fast_node=*/true, /*first_node_dies=*/true);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_fresh), "");
 }
 
