@@ -1,10 +1,12 @@
 """Whatever a cluster has accepted can be backed up and restored, also if a node dies meanwhile."""
 
+import math
 import subprocess
+from pathlib import Path
 
 import pytest
 from cluster import VARDE, Node, varde, wait_until
-from service import Service, insert, point
+from service import Service, feature, insert, point
 from test_backup import scatter
 
 
@@ -44,6 +46,25 @@ def test_descriptions_may_add_up_to_more_than_a_request_holds(make_cluster, tmp_
     for name in names[::100]:
         assert restored.get(f"/collections/{name}")["notCrossedBy"] == [rivers]
         restored.commit(insert(name, point(1, 1, name=1)), status=422)
+
+
+def test_a_large_feature_over_many_shards_is_restored_in_little_memory(make_cluster, tmp_path):
+    source = Service(make_cluster(nodes=1, shard_features=100).url)
+    land = source.collection()
+    source.add(land, *(point(6 + n % 80 / 10, 56 + n // 80 / 10) for n in range(6400)))
+    wait_until(lambda: len(source.get("/cluster")["shards"]) >= 6400 // 100)
+    turns = [2 * math.pi * n / 250_000 for n in range(250_000)]
+    ring = [[10 + 6 * math.cos(turn), 60 + 6 * math.sin(turn)] for turn in turns]
+    [border] = source.add(land, feature({"type": "Polygon", "coordinates": [ring + ring[:1]]}))
+    varde("backup", "--url", source.url, tmp_path / "backup")
+    target = make_cluster(nodes=1)
+    varde("restore", "--url", target.url, tmp_path / "backup")
+    status = Path(f"/proc/{target.node(1).pid}/status").read_text()
+    assert int(status.partition("VmHWM:")[2].split()[0]) < 500_000
+    restored = Service(target.url)
+    for box in ("6.01,56.91,6.02,56.92", "13.01,63.01,13.02,63.02"):
+        assert restored.features(land, bbox=box) == [source.features(land, bbox=box)[0]]
+        assert restored.ids(land, bbox=box) == [border]
 
 
 def test_bytes_after_the_index_are_damage(make_cluster, tmp_path):

@@ -47,6 +47,14 @@ def test_a_commit_stays_in_doubt_until_the_cluster_has_answered(relay, hasty, db
     assert tx.commit().ids == [found.id for found in db.search(roads)]
 
 
+def test_a_proxys_503_does_not_say_that_nothing_was_written(relay, hasty, roads):
+    tx = hasty.begin()
+    tx.insert(roads, PLACE)
+    relay.script = [503]
+    with pytest.raises(varde.OutcomeUnknown):
+        tx.commit()
+
+
 def test_a_stalled_first_try_is_left_and_a_slow_second_awaited(relay, db, roads, monkeypatch):
     monkeypatch.setattr("varde.transport._REPLY_SECONDS", 0.5)
     tx = varde.Client(relay.url, route=False).begin()

@@ -3,8 +3,11 @@
 import json
 import re
 
+import pytest
 import requests
 from cluster import varde
+from relay import relay_to
+from service import point
 
 
 def test_a_clash_is_listed_answered_and_committed(cluster):
@@ -61,3 +64,13 @@ def test_a_clash_is_listed_answered_and_committed(cluster):
     set_lanes("", 1, 7)
     workspace("commit", edit, "--keep=merge")
     assert lanes() == {1: 7, 2: 6}
+
+
+@pytest.mark.parametrize("status", [502, 503])
+def test_a_commit_is_repeated_after_a_proxys_own_error(live, roads, status):
+    edit = live.workspace()
+    made = edit.add(roads, point(1, 1))
+    with relay_to(live.url) as proxy:
+        proxy.script = [status]
+        varde("workspace", "commit", edit.url.rpartition("/")[2], "--url", proxy.url)
+    assert live.ids(roads) == made

@@ -34,6 +34,12 @@ bool calls_for_retry(const HttpResponse& reply) {
   return reply.status == 408 || reply.status == 429 || reply.status == 503 || reply.status == 504;
 }
 
+// It may have passed the request on before it lost its node.
+bool is_a_proxys_failure(const HttpResponse& reply) {
+  return reply.status >= 500 && find_header(reply.headers, kSessionHeader).empty() &&
+         find_header(reply.headers, "content-type") != "application/problem+json";
+}
+
 // Tokens start with their timestamp, so the larger is the newer. But one that a restore has voided may be the
 // larger, and comes back in every reply until a 410 replaces it.
 void keep_session(std::string& token, std::string_view sent, const HttpResponse& reply) {
@@ -262,6 +268,9 @@ Async<Result<HttpResponse>> Client::exchange(Turn turn, const HttpRequest& reque
     pulse.emplace(io_, http_, options_.http, *trip.place.peer);
   Result<HttpResponse> reply = co_await http_.send(trip.place.peer->url, extended ? *extended : request,
                                                    options.timeout, trip.place.thread, leash);
+  if (reply && is_a_proxys_failure(*reply))
+    reply = fail(Errc::outcome_unknown, "a proxy at {} answered with status {}", trip.place.peer->url,
+                 reply->status);
   if (reply) trip.place.peer->foreign = reply->status == 421;
   if (reply && reply->status == 421)
     reply = fail(Errc::unavailable, "{} leads to another cluster", trip.place.peer->url);

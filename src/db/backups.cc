@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <deque>
+#include <set>
+
 #include "catalog/state.h"
 #include "db/cells.h"
 #include "db/draft.h"
+#include "db/plan.h"
 
 namespace varde {
 namespace {
@@ -17,27 +21,80 @@ constexpr Duration kFurthestAhead =
 // out later, or gives out still. The leap is random, to part it from other restores of the same backup too.
 constexpr Duration kShortestLeap = 24h, kLongestLeap = 8 * 24h;
 
-// By this host's map: the versions that each cell in the ranges should hold.
-std::map<KeyRange, std::vector<LayerVersion>> divide(const Router& router,
-                                                     std::span<const LayerVersion> versions,
-                                                     std::span<const KeyRange> ranges) {
-  std::map<KeyRange, std::vector<LayerVersion>> shares;
-  for (const LayerVersion& version : versions) {
-    const auto add_to_cells = [&](const GridBox& box) {
-      for (const KeyRange range : ranges) {
-        for_each_cell(router, box, range, [&](Key /*key*/, KeyRange cell) {
-          auto& share = shares[{std::max(cell.begin, range.begin), std::min(cell.end, range.end)}];
-          if (share.empty() || share.back().feature.data() != version.feature.data())
-            share.push_back(version);
-          return true;
-        });
-      }
-    };
+// A page's features may each lie over thousands of shards, so it is sent in waves of about this size.
+constexpr size_t kWaveBytes = 8 << 20;
+constexpr Duration kRelief = 200ms;
+
+// By this host's map: the versions that each cell in some ranges should hold.
+class Shares {
+ public:
+  Shares(const Context& context, std::vector<KeyRange> ranges)
+      : context_(context), ranges_(std::move(ranges)) {}
+
+  void add(const LayerVersion& version) {
     const Feature feature(version.feature);
-    add_to_cells(box_of(feature.id().home));
-    feature.cover(add_to_cells);
+    const std::set<KeyRange> cells = cells_of(feature);
+    const size_t largest = largest_whole_copy(context_.catalog.view().settings.copy_bytes, cells.size() - 1);
+    LayerVersion copy = version;
+    if (auto stub = cells.size() > 1 ? stub_for(feature, largest) : std::nullopt)
+      copy.feature = stubs_.emplace_back(*std::move(stub));
+    for (const KeyRange cell : cells) {
+      auto range = std::ranges::upper_bound(ranges_, cell.begin, {}, &KeyRange::end);
+      for (; range != ranges_.end() && range->begin < cell.end; ++range) {
+        const KeyRange keys{std::max(cell.begin, range->begin), std::min(cell.end, range->end)};
+        bytes_ +=
+            shares_[keys].emplace_back(keys.contains(feature.id().home) ? version : copy).feature.size();
+      }
+    }
   }
-  return shares;
+
+  [[nodiscard]] size_t bytes() const { return bytes_; }
+  [[nodiscard]] const std::map<KeyRange, std::vector<LayerVersion>>& by_keys() const { return shares_; }
+
+ private:
+  [[nodiscard]] std::set<KeyRange> cells_of(Feature feature) const {
+    std::set<KeyRange> cells;
+    const auto add_cells = [&](const GridBox& box) {
+      for_each_cell(context_.router, box, {}, [&](Key /*key*/, KeyRange cell) {
+        cells.insert(cell);
+        return true;
+      });
+    };
+    add_cells(box_of(feature.id().home));
+    feature.cover(add_cells);
+    return cells;
+  }
+
+  const Context& context_;
+  std::vector<KeyRange> ranges_;  // In order.
+  std::map<KeyRange, std::vector<LayerVersion>> shares_;
+  std::deque<Bytes> stubs_;
+  size_t bytes_ = 0;
+};
+
+// The ranges that are left: what a shard turns out not to own, or has no room for yet.
+Task<Result<std::vector<KeyRange>>> send_shares(const Context& context, const Shares& shares,
+                                                const Restore& restore, Instant deadline) {
+  const uint64_t copy_bytes = context.catalog.view().settings.copy_bytes;
+  std::vector<Task<Result<RestoreRequest::Reply>>> calls;
+  calls.reserve(shares.by_keys().size());
+  for (const auto& [keys, share] : shares.by_keys()) {
+    calls.push_back(context.router.call(
+        RestoreRequest{keys.begin, encode(share), restore.at, restore.edition, copy_bytes}, deadline));
+  }
+  const auto ends = co_await all(context.env, std::move(calls));
+  std::vector<KeyRange> left;
+  bool needs_relief = false;
+  auto next = ends.begin();
+  for (const auto& [keys, share] : shares.by_keys()) {
+    const Result<RestoreRequest::Reply>& reply = *next++;
+    const bool is_put_off = reply.is(Errc::overloaded) && context.env.now() + 2 * kRelief < deadline;
+    needs_relief |= is_put_off;
+    if (!reply && !is_put_off) co_return reply.error();
+    if (const Key end = is_put_off ? keys.begin : reply->end; end < keys.end) left.push_back({end, keys.end});
+  }
+  if (needs_relief) co_await sleep(context.env, kRelief);
+  co_return left;
 }
 
 }  // namespace
@@ -159,29 +216,24 @@ Task<Status> Backups::begin_restore(Manifest manifest) {
 }
 
 Task<Status> Backups::restore(uint64_t backup, BytesView page) {
-  const Instant deadline = context_.deadline();
   const auto under_way = [&] {
     return context_.catalog.view().restoring() && context_.catalog.view().restore->backup == backup;
   };
-  if (!under_way()) CO_TRY(co_await context_.catalog.refresh(deadline));
+  if (!under_way()) CO_TRY(co_await context_.catalog.refresh(context_.deadline()));
   if (!under_way()) co_return Error{Errc::conflict, "that backup is not being restored"};
   const Restore restore = *context_.catalog.view().restore;
-  const uint64_t copy_bytes = context_.catalog.view().settings.copy_bytes;
   const std::vector<LayerVersion> versions = CO_TRY(checked_versions(page, restore.at));
 
-  // What a shard turns out not to own is divided again.
-  for (std::vector<KeyRange> left{KeyRange{}}; !left.empty();) {
-    const auto shares = divide(context_.router, versions, std::exchange(left, {}));
-    std::vector<Task<Result<RestoreRequest::Reply>>> calls;
-    calls.reserve(shares.size());
-    for (const auto& [keys, share] : shares) {
-      calls.push_back(context_.router.call(
-          RestoreRequest{keys.begin, encode(share), restore.at, restore.edition, copy_bytes}, deadline));
-    }
-    const auto ends = co_await all(context_.env, std::move(calls));
-    auto reply = ends.begin();
-    for (const auto& [keys, share] : shares) {
-      if (const Key end = CO_TRY(*reply++).end; end < keys.end) left.push_back({end, keys.end});
+  for (auto next = versions.begin(); next != versions.end();) {
+    const auto first = next;
+    const Instant deadline = context_.deadline();
+    Shares wave(context_, {KeyRange{}});
+    while (next != versions.end() && wave.bytes() < kWaveBytes) wave.add(*next++);
+    std::vector<KeyRange> left = CO_TRY(co_await send_shares(context_, wave, restore, deadline));
+    while (!left.empty()) {
+      Shares again(context_, std::move(left));
+      for (const LayerVersion& version : std::span(first, next)) again.add(version);
+      left = CO_TRY(co_await send_shares(context_, again, restore, deadline));
     }
   }
   co_return Done{};

@@ -14,9 +14,6 @@ namespace {
 // So few parts all name each other, and any of them can finish the commit. More have an anchor.
 constexpr size_t kMostPeers = 8;
 constexpr size_t kExtentBoxes = 16;
-// The whole copies of one feature take this much at most. Beyond it they are stubs, however small it is, or
-// splits could spread it so far that it could never be written again.
-constexpr size_t kMostCopiedBytes = 8 << 20;
 constexpr Duration kCell = 300ns;
 constexpr size_t kRemovalBytes = 256;  // What it counts as to end a copy: about as much as a stub.
 // Each shard gets a copy of every premise that touches it. Beyond this, wide ones are joined into outlines.
@@ -214,8 +211,8 @@ class Divider {
     std::vector<KeyRange> cells;
     if (change.after) {
       cells = cells_with_copies(Feature(*change.after), home);
-      const size_t largest_copy = std::min(context_.catalog.view().settings.copy_bytes,
-                                           kMostCopiedBytes / std::max<size_t>(cells.size(), 1));
+      const size_t largest_copy =
+          largest_whole_copy(context_.catalog.view().settings.copy_bytes, cells.size());
       const auto stub = cells.empty() ? std::nullopt : stub_for(Feature(*change.after), largest_copy);
       const Bytes& copy = stub ? *stub : *change.after;
       bytes_ += change.after->size() + cells.size() * copy.size();

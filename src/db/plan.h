@@ -38,6 +38,12 @@ inline Error writes_too_much() {
               kMostWrittenBytes >> 20);
 }
 
+// The whole copies of one feature take 8 MiB at most. Beyond it they are stubs, however small it is, or
+// splits could spread it so far that it could never be written again.
+inline size_t largest_whole_copy(size_t copy_bytes, size_t copies) {
+  return std::min(copy_bytes, (size_t{8} << 20) / std::max<size_t>(copies, 1));
+}
+
 // Widens an extent to cover the box. It keeps a few boxes rather than one, so that rows in two far places do
 // not involve all the shards between.
 void extend(std::vector<GridBox>& extent, const GridBox& box);

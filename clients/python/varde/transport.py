@@ -256,6 +256,8 @@ class Transport:
             self.routes.learn_leader(correction, response.headers.get("Varde-Thread", ""))
         if reply.status in (408, 421, 429) or reply.status >= 500:
             self.routes.failed(url)
+            if reply.status >= 500 and not reply.was_let_in:  # It may have passed the request on first.
+                raise OutcomeUnknown("outcome-unknown", f"a proxy at {url} answered with status {reply.status}")
             raise error_of(reply.status, reply.json)
         self.routes.answered(url)
         return reply
