@@ -9,8 +9,21 @@ namespace {
 
 // A large commit, revert or count takes its time. A node that fails its health check is left sooner. But
 // behind a balancer that check may reach another node, so a first try is shorter.
-constexpr Duration kFirstRead = 20s, kLongestRead = 2min, kFirstChange = 2min, kLongestChange = 1h;
+constexpr Duration kFirstTry = 20s, kLongestRead = 2min, kLongestChange = 1h;
 constexpr Duration kTimeToFindOut = 30s, kPause = 500ms;
+constexpr Duration kTimeToOutlast = 2min;  // A first try that was left may still be in the way of the next.
+constexpr Duration kTimeToGreet = 5s;
+constexpr int kMostGreetings = 6;
+
+// A balancer keeps a connection with one node, so a long try goes only where a node has just answered.
+Async<Result<HttpResponse>> try_at_length(Client& client, const HttpRequest& request, Duration limit) {
+  const HttpRequest greeting{.method = "GET", .target = "/health"};
+  for (int greetings = 1;; ++greetings) {
+    const Result<HttpResponse> health = co_await client.send(greeting, {.timeout = kTimeToGreet});
+    if (!health.is(Errc::outcome_unknown)) co_return co_await client.send(request, {.timeout = limit});
+    if (greetings == kMostGreetings) co_return health;
+  }
+}
 
 }  // namespace
 
@@ -55,21 +68,18 @@ Result<HttpResponse> Remote::send(HttpRequest& request) const {
   boost::asio::io_context io(1);
   Client client(
       io, {.urls = {url}, .route = false, .session = false, .patience = 0s, .http = http.for_slow_links()});
-  const auto try_for = [&](Duration limit) { return block_on(io, client.send(request, {.timeout = limit})); };
-  if (request.method == "GET") {
-    const Instant began = std::chrono::steady_clock::now();
-    Result<HttpResponse> reply = try_for(kFirstRead);
-    const bool ran_out = !reply && std::chrono::steady_clock::now() >= began + kFirstRead;
-    return ran_out ? try_for(kLongestRead) : std::move(reply);
-  }
-  if (find_header(request.headers, "idempotency-key").empty())
+  const bool reads = request.method == "GET";
+  if (!reads && find_header(request.headers, "idempotency-key").empty())
     request.headers.emplace_back("idempotency-key", client.new_retry_key());
-  Result<HttpResponse> reply = try_for(kFirstChange);
+  const Instant began = std::chrono::steady_clock::now();
+  Result<HttpResponse> reply = block_on(io, client.send(request, {.timeout = kFirstTry}));
+  const bool ran_out = !reply && std::chrono::steady_clock::now() >= began + kFirstTry;
+  if (reads) return ran_out ? block_on(io, try_at_length(client, request, kLongestRead)) : std::move(reply);
   if (!reply.is(Errc::outcome_unknown)) return reply;
   const Error doubt = reply.error();
-  for (const Instant until = std::chrono::steady_clock::now() + kTimeToFindOut;
+  for (const Instant until = std::chrono::steady_clock::now() + (ran_out ? kTimeToOutlast : kTimeToFindOut);
        !reply && !reply.is(Errc::invalid) && std::chrono::steady_clock::now() < until;
-       reply = try_for(kLongestChange))
+       reply = block_on(io, try_at_length(client, request, kLongestChange)))
     std::this_thread::sleep_for(kPause);
   if (reply && was_let_in(*reply)) return reply;
   return fail(Errc::outcome_unknown, "it is unknown whether this has been done: {}", doubt.detail);
