@@ -222,11 +222,32 @@ def test_a_committed_write_is_not_told_that_it_does_not_fit_two_successors(live,
     for name in names:
         live.call("DELETE", f"/collections/{name}", 204)
         live.collection(id=name, ids="client")
-    other.get(f"/collections/{names[-1]}")  # Until it has heard of them, it gives the first result.
     other.commit(*writes, status=410, **options)
     for name in names:
         live.call("DELETE", f"/collections/{name}", 204)
     assert other.commit(*writes, **options) == first
+
+
+def test_a_node_that_has_not_heard_of_a_successor_refuses_the_repeat_too(cluster, live):
+    for node in cluster.nodes * 3:
+        there, wells = Service(node.url), live.collection()
+        keyed = {"Idempotency-Key": uuid4().hex}
+        there.commit(insert(wells, point(1, 1)), headers=keyed)
+        live.call("DELETE", f"/collections/{wells}", 204)
+        live.collection(id=wells)
+        there.commit(insert(wells, point(1, 1)), status=410, headers=keyed)
+
+
+def test_a_write_that_does_not_fit_a_successor_has_one_refusal_at_every_node(cluster, live):
+    for node in cluster.nodes * 3:
+        there, wells = Service(node.url), live.collection(ids="client")
+        there.search(wells)
+        live.call("DELETE", f"/collections/{wells}", 204)
+        live.collection(id=wells)
+        upsert = {"op": "upsert", "collection": wells, "feature": point(1, 1) | {"id": 7}}
+        keyed = {"Idempotency-Key": uuid4().hex}
+        for service in (there, live):
+            service.commit(upsert, insert("nowhere", point(1, 1)), status=422, headers=keyed)
 
 
 @pytest.mark.parametrize("withdraw", [{}, {"Varde-Withdraw": "true"}])
@@ -328,6 +349,14 @@ def test_nodes_with_other_grids_name_the_same_new_ids(make_cluster, monkeypatch,
     homes = [service.post("/transactions", body)["ids"][0][:16] for service in (live, other)]
     assert homes[0] != homes[1]
     write = Keyed(live, "POST", "/transactions", 200, body)
+    assert write.repeat(other).json() == write.first.json()
+    # Also after a collection that understood the request otherwise has come and gone.
+    signs = live.collection()
+    body["writes"].append(insert(signs, point(9, 50) | {"id": 7}))
+    write = Keyed(live, "POST", "/transactions", 200, body)
+    live.call("DELETE", f"/collections/{signs}", 204)
+    live.collection(id=signs, ids="client")
+    live.call("DELETE", f"/collections/{signs}", 204)
     assert write.repeat(other).json() == write.first.json()
     varde("backup", "--url", live.url, tmp_path / "backup")
     varde("backup", "verify", tmp_path / "backup")

@@ -13,4 +13,4 @@
 | A try found the name free, and stalled while a successor took the write and was deleted. It then made its 404 final | The catalogue refuses that record if the name was deleted after the try began | `KeyRace.ATryThatFoundTheNameFreeDoesNotRefuseWhatASuccessorTook` |
 
 - **Cost.** The repeat of a refused write takes one more read. A keyed refusal just after a change of a collection's definition needs the catalogue, as a commit does.
-- **Open, and not tried.** An independent tester (a model), checking a record of requests, got the stalled try's wrong id also after a change of CRS alone. And one key got 422 at one node and 404 at another.
+- **Later.** See [a stalled try's ids](stalled-try-gives-an-id-that-no-feature-has.md), [two refusals](one-key-two-refusals.md) and [a repeat's 410](repeat-at-a-node-with-an-old-catalogue.md).

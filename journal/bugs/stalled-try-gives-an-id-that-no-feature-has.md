@@ -1,8 +1,11 @@
-# A stalled try gets an id that no feature has (open)
+# A stalled try got an id that no feature had
 
-- **Found by** an independent tester (a model), in the part core. It is a rest of [keys-beside-a-new-collection.md](keys-beside-a-new-collection.md).
-- **It shows** when a keyed transaction has a converted geometry, and names a deleted collection that had client ids. Its first try stalls, the collection is made
-  with server ids, and a second try commits. Both get 200 and the same commit, but the first names the client's id. The write applies once.
-- **Cause,** by reading. `find_earlier_try` finds the commit by the record of the request as it was sent, and `Edit::commit` asks the catalogue again only after a refusal.
-- **Fix.** None was tried. A commit that is found only by that record should refresh the catalogue, and be read again if the name is taken.
-- **Test.** `OpenKeyRace.ATryThatFoundTheNameFreeGivesTheIdsOfTheCommit`, an expected failure.
+- **Found by** independent testers (models), in the parts core and record. It is a rest of [keys-beside-a-new-collection.md](keys-beside-a-new-collection.md). The second case was found while fixing it.
+- **It showed** when a keyed transaction had a converted geometry, and named a deleted collection. Its first try stalled, the collection was made
+  with another kind of ids or CRS, and a second try committed. Both got 200 and the same commit, but other ids. The write applied once.
+  With no stall, a node with other PROJ grids did the same once a successor of another kind had come and gone.
+- **Cause.** The record of the request as it was sent is the same for every reading of it, but the ids follow from the reading. A try trusted its own.
+- **Fix.** A try that names a missing collection and finds a commit refreshes the catalogue, and is run again if the definitions have changed. Among earlier readings,
+  that record counts for the one that the collections of its time would have made, which the tombstones tell.
+- **Tests.** `KeyRace.ATryThatFoundTheNameFreeGivesTheIdsOfTheCommit` and `test_nodes_with_other_grids_name_the_same_new_ids`.
+- **Cost.** Such a repeat asks the catalogue a second time, and gets 504 if that fails. Each earlier reading with a converted geometry takes one more read.

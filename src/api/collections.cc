@@ -13,6 +13,7 @@
 #include "api/schema.h"
 #include "base/hash.h"
 #include "catalog/state.h"
+#include "db/fence.h"
 #include "rules/values.h"
 
 namespace varde::api {
@@ -152,7 +153,7 @@ Task<Summarised> summarise(Call& call, Collection collection, Duration patience 
 
 // Also checks the workspace in the path.
 Task<Status> prepare(Call& call) {
-  co_await refresh_if_possible(call);
+  CO_TRY(co_await confirm_descriptions(call));
   if (call.workspace != kLiveMap) CO_TRY(co_await call.database.workspace(call.session, call.workspace));
   co_return Done{};
 }
@@ -199,9 +200,10 @@ Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection&
   Errand errand = call.errand(deadline, format_hex(was.id));
   Collection redescribed = was;
   redescribed.description = wanted.description;
-  // Describing revises nothing, so no writer has to plan again. But it would not notice new rules.
+  // Describing revises nothing, so no shard could tell of it. Nor would it notice new rules.
   const bool only_describes =
-      wanted == redescribed && !(was.proposal && was.proposal->terms) &&
+      call.catalog.format() < kFencedTitlesFormat && wanted == redescribed &&
+      !(was.proposal && was.proposal->terms) &&
       (call.catalog.format() < kFenceFormat || !CO_TRY(body.find<JsonElement>("schema"))) &&
       asked.proposal == 0;
   if (only_describes) {
@@ -312,9 +314,12 @@ Reply patch_collection(Call& call) {
 
     Collection collection = CO_TRY(find_collection(call, was.id));
     const bool waits = is_being_checked(collection) && collection.proposal->id == asked->proposal;
+    // A check that waits for a shard can be called off without that shard.
+    const bool calls_off = is_being_checked(was) && asked->proposal == 0 && !is_being_checked(collection);
     // Even without a change, since it may be the repeat of a request that died before it had told the shards.
     if (!waits &&
-        (CO_TRY(body->find<JsonElement>("historySeconds")) || CO_TRY(body->find<bool>("requireApproval"))))
+        ((call.catalog.format() >= kFencedTitlesFormat && !calls_off) ||
+         CO_TRY(body->find<JsonElement>("historySeconds")) || CO_TRY(body->find<bool>("requireApproval"))))
       CO_TRY(co_await call.database.fence(deadline));
     co_return respond(waits ? 202 : 200, describe(co_await summarise(call, std::move(collection))));
   }

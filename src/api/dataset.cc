@@ -161,6 +161,17 @@ Task<Status> check_workspace_knows(Call& call, Succession succession) {
       "the collection has been deleted and made anew since the workspace's base: rebase to use the new one"};
 }
 
+Task<Status> confirm_descriptions(Call& call) {
+  constexpr Duration kShardPatience = 4s;  // Outlasts an election.
+  const Status refreshed = co_await call.catalog.refresh(call.env.now() + kRefreshPatience);
+  if (refreshed) co_return Done{};
+  const Result<const Collection*> named = cached(call, call.collection);
+  const Status current = co_await call.database.check_definitions_current(
+      named ? std::optional((*named)->id) : std::nullopt, call.env.now() + kShardPatience);
+  if (current) co_return Done{};
+  co_return fail(Errc::unavailable, "{}, and {}", refreshed.error().detail, current.error().detail);
+}
+
 Task<Result<Dataset>> dataset_of(Call& call) {
   const auto find = [&call] { return find_dataset(call, call.collection); };
   Result<Dataset> dataset = find();

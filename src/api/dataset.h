@@ -71,6 +71,10 @@ Result<Dataset> find_dataset(const Call& call, std::string_view name);
 // Errc::deleted if the request's workspace is older than the collection, and so may mean its predecessor.
 Task<Status> check_workspace_knows(Call& call, Succession succession);
 
+// Before describing the collection that the path names, or else all: brings the cached catalogue up to date,
+// or has a shard confirm it.
+Task<Status> confirm_descriptions(Call& call);
+
 // The one that the path names.
 Task<Result<Dataset>> dataset_of(Call& call);
 

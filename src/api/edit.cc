@@ -111,6 +111,9 @@ Task<Result<Edit>> Edit::of(Call& call, FunctionRef<Task<Status>(Edit&)> read) {
     co_return std::move(edit);
   }
   CO_TRY(co_await check_not_refused(call, edit.topics_));
+  // The search for the missing one has brought news, perhaps of those before it. So it is run again.
+  if (edit.missing_ && edit.is_outdated()) co_return collection_deleted();
+  if (was_read && edit.converts_) edit.transaction.retry.as_sent = co_await digest_of(call);
   if (was_read || edit.misfit_) {
     std::optional<Edit> first = CO_TRY(co_await edit.find_first_reading(read));
     if (first) {
@@ -119,7 +122,9 @@ Task<Result<Edit>> Edit::of(Call& call, FunctionRef<Task<Status>(Edit&)> read) {
     }
   }
   was_read = co_await edit.settle(std::move(was_read));
-  if (edit.missing_ && was_read.is(Errc::stale)) {  // That collection has just been made.
+  if (edit.missing_ && was_read.is(Errc::stale)) {
+    if (edit.is_outdated()) co_return collection_deleted();
+    // That collection has just been made, and is the first of its name.
     edit.reserved_.reset();
     co_return co_await of(call, read);
   }
@@ -145,6 +150,23 @@ std::set<Edit::Dialects> Edit::earlier_dialects() const {
   return earlier;
 }
 
+bool Edit::was_read_so(Timestamp at) const {
+  const std::vector<Tombstone>& tombstones = call_->catalog.view().tombstones;
+  return std::ranges::all_of(dialects_, [&](const auto& present) {
+    const auto then = std::ranges::find_if(tombstones, [&](const Tombstone& tombstone) {
+      return tombstone.name == present.first && (tombstone.fenced == kNever || at <= tombstone.fenced);
+    });
+    const auto former = former_dialects_.find(present.first);
+    return (then == tombstones.end() ? present.second : then->dialect) ==
+           (former == former_dialects_.end() ? present.second : former->second);
+  });
+}
+
+Task<Result<Database::Tried>> Edit::was_tried() {
+  const auto read_so = [this](Timestamp at) { return was_read_so(at); };
+  co_return co_await call_->database.was_tried(call_->session, transaction, read_so, deadline_);
+}
+
 Task<Result<std::optional<Edit>>> Edit::find_first_reading(FunctionRef<Task<Status>(Edit&)> read) {
   Call& call = *call_;
   using enum Database::Tried;
@@ -162,7 +184,8 @@ Task<Result<std::optional<Edit>>> Edit::find_first_reading(FunctionRef<Task<Stat
     earlier.revision_ = revision_;
     Database::Tried tried = never;
     if (co_await read(earlier)) {
-      tried = CO_TRY(co_await call.database.was_tried(call.session, earlier.transaction, deadline_));
+      if (earlier.converts_) earlier.transaction.retry.as_sent = co_await digest_of(call);
+      tried = CO_TRY(co_await earlier.was_tried());
     }
     misfitted |= earlier.misfit_.has_value();
     // A reading ends at the first write that does not fit, so this one may have met further collections.
@@ -171,18 +194,18 @@ Task<Result<std::optional<Edit>>> Edit::find_first_reading(FunctionRef<Task<Stat
     if (dialects_.size() > known) untried = earlier_dialects();
     if (tried == never || !earlier.missing_) continue;
     if (tried == committed) co_return std::optional(std::move(earlier));
-    if (!first) first = std::move(earlier);
+    // If the present reading names no missing collection, the catalogue has kept that refusal from being
+    // told.
+    if (!first && (missing_ || !misfit_ || call.catalog.format() < kKeyedRequestsFormat))
+      first = std::move(earlier);
   }
-  if (first && !misfit_ &&
-      CO_TRY(co_await call.database.was_tried(call.session, transaction, deadline_)) != never)
-    co_return std::optional<Edit>();
+  if (first && !misfit_ && CO_TRY(co_await was_tried()) != never) co_return std::optional<Edit>();
   if (misfitted) CO_TRY(co_await call.database.keys().check_no_misfit(co_await digest_of(call), deadline_));
   co_return std::move(first);
 }
 
 Task<Status> Edit::settle(Status read) {
   Call& call = *call_;
-  if (read && converts_) transaction.retry.as_sent = co_await digest_of(call);
   if (read || !missing_ || read.is(Errc::unavailable)) co_return read;
   const Error refusal = read.is(Errc::not_found) ? read.error() : missing_->second;
   const Status remembered = co_await remember_missing(call, missing_->first, revision_, refusal);
@@ -267,10 +290,16 @@ Status Edit::append(Result<Write>&& write, Bytes&& client_id) {
 Task<Result<Outcome>> Edit::commit() {
   Result<Outcome> outcome =
       co_await call_->database.commit(call_->session, std::move(transaction), deadline_);
+  if (missing_ && outcome) {
+    // That is another try's result, whose ids this reading gives only if no successor has made them.
+    if (const Status fresh = co_await call_->catalog.refresh(call_->env.now() + kRefreshPatience); !fresh)
+      co_return Error{Errc::outcome_unknown, fresh.error().detail};
+    if (is_outdated()) co_return collection_deleted();
+  }
   if (!missing_ || outcome || !is_final(outcome.error())) co_return std::move(outcome);
   // A successor may read the request otherwise, and then not find that record.
   const Status remembered = co_await remember_missing(*call_, missing_->first, revision_, outcome.error());
-  if (remembered.is(Errc::stale)) co_return collection_deleted();  // It has had one, so it is run again.
+  if (remembered.is(Errc::stale)) co_return collection_deleted();  // It may have had one, so it is run again.
   co_return remembered ? outcome.error() : remembered.error();
 }
 

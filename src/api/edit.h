@@ -49,6 +49,10 @@ class Edit {
   // Fails if a predecessor has had the request. While a name is free, gives the request as it was read then.
   Task<Result<std::optional<Edit>>> find_first_reading(FunctionRef<Task<Status>(Edit&)> read);
   [[nodiscard]] std::set<Dialects> earlier_dialects() const;
+  Task<Result<Database::Tried>> was_tried();
+  // Whether the collections that had its names at that time understood it as this reading does.
+  [[nodiscard]] bool was_read_so(Timestamp at) const;
+  [[nodiscard]] bool is_outdated() const { return call_->catalog.view().definitions.revision != revision_; }
   Task<Status> heed_succession(Succession succession);
   Result<Dataset> deleted_dataset(std::string_view collection, Error missing);
   Status append(Result<Write>&& write, Bytes&& client_id);

@@ -23,7 +23,7 @@ Task<Status> remember(Call& call, Instant deadline);
 
 // For a keyed write, which cannot tell where its record belongs while its collection does not exist. The
 // catalogue keeps the refusal instead, so that whoever learns of the collection has learnt of that too.
-// Errc::stale if the collection has just been made, or deleted after that revision of the definitions.
+// Errc::stale if the collection has just been made, or the definitions have changed after that revision.
 Task<Status> remember_missing(Call& call, std::string collection, uint64_t revision, Error refusal);
 // After the write has looked for its collections, whose topics these are.
 Task<Status> check_not_refused(const Call& call, std::set<uint16_t> topics);

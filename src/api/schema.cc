@@ -55,6 +55,12 @@ Task<Result<Schema>> schema_of(Call& call, Collection& collection) {
   co_return combine(declared, CO_TRY(std::move(traits)));
 }
 
+// GDAL and QGIS would take a refusal for "no fields". They have just asked for the collection's description.
+Task<Status> confirm_unless_for_gis(Call& call) {
+  if (is_from_gdal(call) || is_from_qgis(call)) co_return Done{};
+  co_return co_await confirm_descriptions(call);
+}
+
 HttpResponse document(const Call& call, std::string_view path, const JsonText& properties,
                       BytesView enforced = {}) {
   const BytesView others = json::find(enforced, R"("additionalProperties")");
@@ -176,6 +182,7 @@ Reply get_schema(Call& call) {
   const auto profile = call.parameter("profile");
   if (profile && *profile != "geojson")
     co_return fail(Errc::invalid, "profile must be geojson, not '{}'", *profile);
+  CO_TRY(co_await confirm_unless_for_gis(call));
   if (profile) co_return co_await feature_schema(call);
   Collection collection;
   const Schema schema = CO_TRY(co_await schema_of(call, collection));
@@ -186,6 +193,7 @@ Reply get_schema(Call& call) {
 Reply get_queryables(Call& call) {
   // Then it tests every filter itself. See get_openapi().
   if (names_itself_gdal(call)) co_return document(call, "/queryables", JsonText::object({}));
+  CO_TRY(co_await confirm_unless_for_gis(call));
   Collection collection;
   const Schema schema = CO_TRY(co_await schema_of(call, collection));
   co_return document(

@@ -82,8 +82,8 @@ class Catalog {
   virtual Task<Status> redefine_collection(Collection was, Collection wanted, Errand errand) = 0;
   // Errc::stale if it is gone already. The shards must then be fenced.
   virtual Task<Status> delete_collection(CollectionId id, uint64_t request, Bytes dialect, Errand errand) = 0;
-  // Records a request that has changed nothing. Errc::stale if there is a collection named `absent`, or one
-  // was deleted after the revision `since`.
+  // Records a request that has changed nothing. Errc::stale if there is a collection named `absent`, or
+  // the definitions have changed after the revision `since`.
   virtual Task<Status> remember(KeyedRequest request, std::string absent, std::optional<uint64_t> since,
                                 Instant deadline) = 0;
   // Drops the records that these attempts made, which shards have had since `at`.

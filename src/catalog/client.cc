@@ -416,7 +416,9 @@ Task<Status> CatalogClient::delete_collection(CollectionId id, uint64_t request,
 
 Task<Status> CatalogClient::remember(KeyedRequest request, std::string absent, std::optional<uint64_t> since,
                                      Instant deadline) {
-  return change(command::Remember{std::move(request), std::move(absent), since}, deadline);
+  command::Remember remember{std::move(request), std::move(absent), since};
+  if (since) return change(command::RememberUnlessRevised{std::move(remember)}, deadline);
+  return change(std::move(remember), deadline);
 }
 
 Task<Status> CatalogClient::drop_stored_requests(std::map<RequestDigest, uint64_t> attempts, Timestamp at,

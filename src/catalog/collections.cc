@@ -157,6 +157,12 @@ Result<uint64_t> run(CatalogState& state, const command::Remember& remember) {
   return 0;
 }
 
+Result<uint64_t> run(CatalogState& state, const command::RememberUnlessRevised& guarded) {
+  TRY(check_recordable(state.view, guarded.remember.request));
+  if (guarded.remember.since != state.view.definitions.revision) return Error{Errc::stale};
+  return run(state, guarded.remember);
+}
+
 Result<uint64_t> run(CatalogState& state, const command::DropStoredRequests& drop) {
   KeyedRequests& requests = state.view.requests;
   for (const auto& [digest, attempt] : drop.attempts) {

@@ -11,6 +11,7 @@ Result<uint64_t> run(CatalogState& state, const command::RedefineCollection& red
 Result<uint64_t> run(CatalogState& state, const command::DeleteCollection& remove);
 Result<uint64_t> run(CatalogState& state, const command::ConfirmFence& confirm);
 Result<uint64_t> run(CatalogState& state, const command::Remember& remember);
+Result<uint64_t> run(CatalogState& state, const command::RememberUnlessRevised& guarded);
 Result<uint64_t> run(CatalogState& state, const command::DropStoredRequests& drop);
 // Whether this is the first try of its request for certain, and there is room for its record.
 Status check_recordable(const CatalogView& view, const KeyedRequest& request);

@@ -29,6 +29,7 @@ void note(Editions::News& news, const Command& command) {
   news.more_than_time |= !std::holds_alternative<command::AddPin>(command) &&
                          !std::holds_alternative<command::ReleasePins>(command) &&
                          !std::holds_alternative<command::Remember>(command) &&
+                         !std::holds_alternative<command::RememberUnlessRevised>(command) &&
                          !std::holds_alternative<command::DropStoredRequests>(command) &&
                          !std::holds_alternative<command::Tick>(command);
 }

@@ -21,9 +21,8 @@ class Router {
 
   // The keys of the shard believed to own `key`. Always contains it.
   [[nodiscard]] KeyRange cell_of(Key key) const { return map_.at(key).keys; }
-  [[nodiscard]] bool is_led_on_this_node(Key key) const {
-    return node_of(map_.at(key).shard.leader) == node_of(rpc_.self());
-  }
+  [[nodiscard]] bool is_led_on_this_node(Key key) const { return is_on_this_node(map_.at(key).shard.leader); }
+  [[nodiscard]] bool is_on_this_node(HostId host) const { return node_of(host) == node_of(rpc_.self()); }
   [[nodiscard]] const ShardMap& map() const { return map_; }
   Popularity& popularity() { return popularity_; }
   [[nodiscard]] const Popularity& popularity() const { return popularity_; }

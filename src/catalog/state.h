@@ -129,15 +129,20 @@ struct InsertEra {
 struct ConfirmMended {
   std::set<uint64_t> overrides;
 };
+// From format 3. Errc::stale if the definitions have changed after `remember.since`.
+struct RememberUnlessRevised {
+  Remember remember;
+};
 }  // namespace command
 
-using Command = std::variant<command::CreateCollection, command::DescribeCollection, command::AddPin,
-                             command::ReleasePins, command::ChangeSettings, command::AdmitNode,
-                             command::DrainNode, command::RemoveNode, command::Observe, command::Tick,
-                             command::SetAccount, command::AddPins, command::RenewPins, command::BeginRestore,
-                             command::FinishRestore, command::RedefineCollection, command::DeleteCollection,
-                             command::ConfirmFence, command::Remember, command::Resume,
-                             command::DropStoredRequests, command::InsertEra, command::ConfirmMended>;
+using Command =
+    std::variant<command::CreateCollection, command::DescribeCollection, command::AddPin,
+                 command::ReleasePins, command::ChangeSettings, command::AdmitNode, command::DrainNode,
+                 command::RemoveNode, command::Observe, command::Tick, command::SetAccount, command::AddPins,
+                 command::RenewPins, command::BeginRestore, command::FinishRestore,
+                 command::RedefineCollection, command::DeleteCollection, command::ConfirmFence,
+                 command::Remember, command::Resume, command::DropStoredRequests, command::InsertEra,
+                 command::ConfirmMended, command::RememberUnlessRevised>;
 
 // Names one submission, however often it is sent.
 struct Ticket {

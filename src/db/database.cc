@@ -63,6 +63,10 @@ Task<Status> Database::redefine(Collection was, Collection wanted, Instant deadl
 
 Task<Status> Database::fence(Instant deadline) { return fence_shards(parts_->context, deadline); }
 
+Task<Status> Database::check_definitions_current(std::optional<CollectionId> collection, Instant deadline) {
+  return varde::check_definitions_current(parts_->context, collection, deadline);
+}
+
 Task<Status> Database::check_can_fence(Instant deadline) {
   return varde::check_can_fence(parts_->context, deadline);
 }
@@ -160,12 +164,18 @@ Task<Result<Outcome>> Database::commit(Session& session, Transaction transaction
 }
 
 Task<Result<Database::Tried>> Database::was_tried(const Session& session, const Transaction& transaction,
+                                                  FunctionRef<bool(Timestamp)> was_read_so,
                                                   Instant deadline) {
   const Context& context = parts_->context;
   const RowKey row = make_retry_record(co_await fingerprint(context.env, transaction, session.user),
                                        first_home(transaction), {})
                          .row;
-  const std::optional<Row> record = CO_TRY(co_await find_retry_record(context, row, deadline));
+  std::optional<Row> record = CO_TRY(co_await find_retry_record(context, row, deadline));
+  if (const auto& digest = transaction.retry.as_sent; digest && !record) {
+    const RowKey as_sent = make_retry_record(encode(*digest), first_home_as_sent(transaction), {}).row;
+    record = CO_TRY(co_await find_retry_record(context, as_sent, deadline));
+    if (record && !was_read_so(record->version)) record.reset();
+  }
   if (!record) co_return Tried::never;
   if (record->version <= transaction.successors.since) co_return key_of_predecessor();
   co_return Refusal::from(record->feature().payload()) ? Tried::refused : Tried::committed;

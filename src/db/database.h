@@ -219,6 +219,7 @@ class Database {
   Task<Status> redefine(Collection was, Collection wanted, Instant deadline);
   Task<Status> fence(Instant deadline);
   Task<Status> check_can_fence(Instant deadline);
+  Task<Status> check_definitions_current(std::optional<CollectionId> collection, Instant deadline);
   Task<> settle_proposal(CollectionId collection, uint64_t proposal, Instant until);  // See proposals.h.
 
   Task<Result<CollectionSummary>> summarise(CollectionId collection);
@@ -238,9 +239,10 @@ class Database {
   Task<Result<std::unique_ptr<Reservation>>> reserve(size_t bytes, Instant deadline);
   Task<Result<Outcome>> commit(Session& session, Transaction transaction, Instant deadline);
   // What the record of its retry key says. Errc::deleted if that is from a predecessor of one of its
-  // collections.
+  // collections. The record of the request as it was sent counts only if `was_read_so` at its time.
   enum class Tried : uint8_t { never, refused, committed };
-  Task<Result<Tried>> was_tried(const Session& session, const Transaction& transaction, Instant deadline);
+  Task<Result<Tried>> was_tried(const Session& session, const Transaction& transaction,
+                                FunctionRef<bool(Timestamp)> was_read_so, Instant deadline);
   Task<Result<FeedPage>> changes(Session& session, Feed feed);
   // Remembered as long as retry keys are, or with the history of a collection that it changed. It asks every
   // shard.

@@ -3,6 +3,26 @@
 #include "db/cells.h"
 
 namespace varde {
+namespace {
+
+// A key each of shards on different sets of nodes, with this node and without, since any may be what is left.
+std::vector<Key> keys_of_unlike_shards(const Context& context) {
+  constexpr size_t kMostOfAKind = 32;
+  std::array<std::set<std::set<NodeId>>, 2> kinds;
+  std::vector<Key> keys;
+  for (const auto& [end, cell] : context.router.map().cells()) {
+    charge(20ns);
+    const auto is_here = [&](HostId host) { return context.router.is_on_this_node(host); };
+    auto& kind = kinds[std::ranges::any_of(cell.shard.replicas, is_here) ? 1 : 0];
+    if (kind.size() == kMostOfAKind) continue;
+    std::set<NodeId> nodes;
+    for (const HostId host : cell.shard.replicas) nodes.insert(node_of(host));
+    if (kind.insert(std::move(nodes)).second) keys.push_back(cell.keys.begin);
+  }
+  return keys;
+}
+
+}  // namespace
 
 Task<Status> fence_shards(const Context& context, Instant deadline) {
   const FenceRequest request{0, context.catalog.view().definitions};
@@ -17,6 +37,24 @@ Task<Status> fence_shards(const Context& context, Instant deadline) {
     std::ignore =
         co_await context.catalog.confirm_fence(request.definitions.revision, context.clock.now(), deadline);
   co_return Done{};
+}
+
+Task<Status> check_definitions_current(const Context& context, std::optional<CollectionId> collection,
+                                       Instant deadline) {
+  if (context.catalog.format() < kFencedTitlesFormat) co_return Done{};
+  const uint64_t revision = context.catalog.view().definitions.revision;
+  const Future<Status> first(context.env);
+  const auto ask = [&](Key key) -> Task<> {
+    const auto reply = co_await context.router.call(RevisionRequest{key, revision, collection}, deadline);
+    if (!reply) co_return;
+    first.set(reply->changed
+                  ? Status(Error{Errc::unavailable, "this node has missed a change to a collection"})
+                  : Done{});
+  };
+  Scope asking;
+  for (const Key key : keys_of_unlike_shards(context)) asking.spawn(ask(key));
+  co_return co_await within(context.env, deadline - context.env.now(), first,
+                            Error{Errc::unavailable, "no shard has confirmed this node's copy of it"});
 }
 
 Task<Status> check_can_fence(const Context& context, Instant deadline) {

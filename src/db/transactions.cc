@@ -162,9 +162,8 @@ class ShortTransaction {
     }
     if (!record) co_return Done{};
     const BytesView result = record->feature().payload();
-    // A successor of another kind may have had the request too, or have made the record of it as it was sent.
-    if (Refusal::from(result) || record->feature().id() != retry_records_.front().row.id)
-      CO_TRY(co_await check_collections_exist(record->feature().id(), deadline));
+    // This host may not have heard of a successor, which changes the answer and may have made the record.
+    CO_TRY(co_await check_collections_exist(record->feature().id(), deadline));
     if (record->version <= transaction_.successors.since) {
       error_ = key_of_predecessor();
       outcome_.refused.reset();

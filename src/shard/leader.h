@@ -64,6 +64,7 @@ class Leader {
   Task<Result<bool>> serve(const ClearanceRequest& request);
   // leader_fence.cc
   Task<Result<FenceRequest::Reply>> serve(const FenceRequest& request);
+  Task<Result<RevisionRequest::Reply>> serve(const RevisionRequest& request);
   // leader_upkeep.cc
   Task<Result<Timestamp>> serve(const OldestPreparedRequest& request);
 

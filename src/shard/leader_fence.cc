@@ -16,6 +16,15 @@ Task<Result<FenceRequest::Reply>> Leader::serve(const FenceRequest& request) {
   co_return FenceRequest::Reply{ledger().keys.end};
 }
 
+Task<Result<RevisionRequest::Reply>> Leader::serve(const RevisionRequest& request) {
+  CO_TRY(co_await tenure_.confirm());
+  CO_TRY(tenure_.owns(request.key));
+  const Definitions& fence = ledger().fence;
+  co_return RevisionRequest::Reply{
+      fence.revision > request.revision &&
+      (!request.collection || fence.changed_since(*request.collection, request.revision))};
+}
+
 // For the case that whoever changed the catalogue died before telling the shards.
 void Leader::keep_fence_current() {
   const Definitions& known = catalog_.view().definitions;

@@ -274,6 +274,17 @@ struct FenceRequest {
   Definitions definitions;
 };
 
+// From format 3: whether the fence has a change after that revision, to the collection or else to any.
+struct RevisionRequest {
+  static constexpr Verb kVerb = 106;
+  struct Reply {
+    bool changed = false;
+  };
+  Key key = 0;
+  uint64_t revision = 0;
+  std::optional<CollectionId> collection;
+};
+
 struct SummaryRequest {
   static constexpr Verb kVerb = 73;
   struct Reply {

@@ -56,7 +56,7 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Store
         OldestPreparedRequest, ReviewRequest, DependenciesRequest, HoldRequest, FenceRequest, ZoneHoldRequest,
         SummaryRequest, SurveyRequest, ChangesRequest, AuthorsRequest, VersionsRequest, CommitRequest,
         ArchiveRequest, RestoreRequest, SplitRequest, MergeOffer, AbsorbRequest, EditsRequest, OwnerRequest,
-        InventoryRequest, SharedRowsRequest, CopiesRequest>>{});
+        InventoryRequest, SharedRowsRequest, CopiesRequest, RevisionRequest>>{});
   rpc.serve<HoldingsRequest>(
       [this](HostId /*from*/, HoldingsRequest request) { return holdings(request.keys); });
   router.serve<SearchRequest>([this](const SearchRequest& request) { return search(request); });

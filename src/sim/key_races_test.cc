@@ -1,7 +1,6 @@
 // A try of a keyed write stalls at each of its steps, while its collection is deleted or made anew with other
 // ids.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim/stage.h"
@@ -14,15 +13,17 @@ class KeyRace : public testing::Test {
   static constexpr NodeId kStalling = 6;
 
   // Each round has a collection and a key of its own.
-  void for_each_step(FunctionRef<void()> round) {
+  void for_each_step(FunctionRef<void()> round, std::string_view prefix = "wells") {
     for (delay_ = 0us; delay_ < 4ms; delay_ += 100us) {
-      name_ = fmt::format("wells{}", delay_ / 1us);
+      name_ = fmt::format("{}{}", prefix, delay_ / 1us);
       SCOPED_TRACE(name_);
       make("server");
-      stage_.world.run_for(3s);
+      let_all_hear();
       round();
     }
   }
+  [[nodiscard]] const std::string& name() const { return name_; }
+  void let_all_hear() { stage_.world.run_for(3s); }
   void make(std::string_view ids) {
     const std::string body = fmt::format(R"({{"id":"{}","ids":"{}"}})", name_, ids);
     ASSERT_EQ(status_of(check::post("/collections", body)), 201);
@@ -112,9 +113,7 @@ TEST_F(KeyRace, ATryThatFoundTheNameFreeDoesNotRefuseWhatASuccessorTook) {
   EXPECT_GT(commits, 0);
 }
 
-using OpenKeyRace = KeyRace;
-
-TEST_F(OpenKeyRace, ATryThatFoundTheNameFreeGivesTheIdsOfTheCommit) {
+TEST_F(KeyRace, ATryThatFoundTheNameFreeGivesTheIdsOfTheCommit) {
   ASSERT_EQ(status_of(check::post("/collections", R"({"id":"utm","storageCrs":"EPSG:25833"})")), 201);
   int commits = 0;
   int other_results = 0;
@@ -132,7 +131,41 @@ TEST_F(OpenKeyRace, ATryThatFoundTheNameFreeGivesTheIdsOfTheCommit) {
     other_results += first.body != second.body;
   });
   ASSERT_GT(commits, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(other_results, 0), "");
+  EXPECT_EQ(other_results, 0);
+}
+
+TEST_F(KeyRace, AWriteThatDoesNotFitASuccessorAndNamesAMissingCollectionHasOneRefusal) {
+  std::set<int> seen;
+  for (const bool existed : {false, true}) {
+    for_each_step(
+        [&] {
+          const std::string missing = name() + "-other";
+          if (existed) {
+            ASSERT_EQ(status_of(check::post("/collections", fmt::format(R"({{"id":"{}"}})", missing))), 201);
+            ASSERT_EQ(status_of({"DELETE", "/collections/" + missing}), 204);
+          }
+          drop();
+          make("client");
+          let_all_hear();
+          HttpRequest upsert = check::post(
+              "/transactions",
+              fmt::format(R"({{"writes":[{{"op":"upsert","collection":"{0}","feature":{2}}},
+                                                     {{"op":"insert","collection":"{1}","feature":{2}}}]}})",
+                          name(), missing, R"({"type":"Feature","id":7,"geometry":null,"properties":{}})"));
+          upsert.headers.emplace_back("idempotency-key", name());
+          int second = 0;
+          const int first = stalled(upsert, [&] {
+                              drop();
+                              make("server");
+                              second = status_of(upsert);
+                            }).status;
+          if (first < 500) EXPECT_EQ(first, second);
+          EXPECT_EQ(status_of(upsert), second);
+          seen.insert(second);
+        },
+        existed ? "pumps" : "wells");
+  }
+  EXPECT_THAT(seen, testing::IsSupersetOf({404, 422}));
 }
 
 }  // namespace

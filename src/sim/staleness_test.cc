@@ -65,15 +65,77 @@ TEST(Staleness, AWokenLeaderOfALargeClusterAsksItsMajority) {
   EXPECT_EQ(stage.ask(leader, search).document.features.size(), 1);
 }
 
-TEST(OpenDescription, IsNotAnOldOneAtANodeThatIsCutOff) {
+TEST(Description, IsNotAnOldOneAtANodeThatIsCutOff) {
   Stage stage({.nodes = 3});
   const std::string path = "/collections/" + check::collection_name("roads");
   const NodeId away = 3;
   stage.world.isolate(away);
   stage.world.run_for(5s);
   ASSERT_EQ(stage.cluster.call(1, {"PATCH", path, {}, R"({"title":"renamed"})"})->status, 200);
-  const HttpResponse reply = *stage.cluster.call(away, check::get(path));
-  const bool is_old = reply.status == 200 && reply.body.find("renamed") == Bytes::npos;
+  for (const std::string& target : {path, std::string("/collections"), path + "/schema"})
+    EXPECT_EQ(stage.cluster.call(away, check::get(target))->status, 503) << target;
+}
+
+// Two nodes that are a shard's majority, and have no replica of the catalogue.
+class Island : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(ask_outside(check::post("/collections", R"({"id":"wells"})")).status, 201);
+    stage_.world.run_for(1min);
+    const Survey survey = *stage_.cluster.run(stage_.cluster.survey(1, 10s)).value();
+    outside_ = *survey.catalogue.begin();
+    for (const ShardState& shard : survey.shards) {
+      if (nodes_.size() >= 2) break;
+      nodes_ = {shard.replicas.begin(), shard.replicas.end()};
+      for (const NodeId id : survey.catalogue) nodes_.erase(id);
+    }
+    ASSERT_GE(nodes_.size(), 2);
+  }
+
+  void cut_off() {
+    for (const NodeId inside : nodes_) {
+      for (NodeId other = 1; other <= stage_.cluster.nodes(); ++other) {
+        if (nodes_.contains(other)) continue;
+        stage_.world.cut(inside, other);
+        stage_.world.cut(other, inside);
+      }
+    }
+  }
+  HttpResponse ask_inside(const std::string& path) {
+    return *stage_.cluster.call(*nodes_.begin(), check::get(path));
+  }
+  HttpResponse ask_outside(HttpRequest request) { return *stage_.cluster.call(outside_, std::move(request)); }
+  int rename() { return ask_outside({"PATCH", "/collections/wells", {}, R"({"title":"renamed"})"}).status; }
+  void wait() { stage_.world.run_for(3s); }
+
+ private:
+  Stage stage_{{.nodes = 9, .settings = {.repair_after = 1h}}};
+  std::set<NodeId> nodes_;
+  NodeId outside_ = 1;
+};
+
+TEST_F(Island, GoesOnDescribingAndNoChangeIsAcknowledgedWithoutIt) {
+  cut_off();
+  EXPECT_EQ(rename(), 504);
+  for (const char* path : {"/collections", "/collections/wells"}) EXPECT_EQ(ask_inside(path).status, 200);
+}
+
+TEST_F(Island, RefusesOnlyTheDescriptionsThatItKnowsToBeOld) {
+  ASSERT_EQ(rename(), 200);
+  cut_off();
+  EXPECT_EQ(ask_inside("/collections/wells").status, 503);
+  EXPECT_EQ(ask_inside("/collections").status, 503);
+  EXPECT_EQ(ask_inside("/collections/" + check::collection_name("roads")).status, 200);
+}
+
+using OpenIsland = Island;
+
+TEST_F(OpenIsland, ListsANewCollection) {
+  cut_off();
+  wait();
+  ASSERT_EQ(ask_outside(check::post("/collections", R"({"id":"pumps"})")).status, 201);
+  const HttpResponse reply = ask_inside("/collections");
+  const bool is_old = reply.status == 200 && reply.body.find("pumps") == Bytes::npos;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_old), "");
 }
 
