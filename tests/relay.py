@@ -25,6 +25,7 @@ class Relay(ThreadingHTTPServer):
         self.otherwise: int | None = None
         self.sent: list[requests.PreparedRequest] = []
         self.stalls: list[float] = []  # For each request but a health check: how long it is held up.
+        self.health_stall = 0.0
 
 
 class _Handler(BaseHTTPRequestHandler):
@@ -35,6 +36,8 @@ class _Handler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         if server.stalls and self.path != "/health":
             time.sleep(server.stalls.pop(0))
+        if self.path == "/health":
+            time.sleep(server.health_stall)
         step = None
         if self.command != "GET":
             step = server.script.pop(0) if server.script else server.otherwise

@@ -1,6 +1,8 @@
 """The Python client writes what it was given, where it was told to, and says truly what became of it."""
 
+import http.client
 import multiprocessing
+import socket
 import ssl
 import sys
 
@@ -53,6 +55,26 @@ def test_a_proxys_503_does_not_say_that_nothing_was_written(relay, hasty, roads)
     relay.script = [503]
     with pytest.raises(varde.OutcomeUnknown):
         tx.commit()
+
+
+def test_a_health_check_may_wait_behind_the_clients_own_upload(relay, hasty, db, roads):
+    tx = hasty.begin()
+    tx.insert(roads, PLACE, {"survey": "x" * 300_000})
+    relay.stalls, relay.health_stall = [4], 1.5
+    assert tx.commit().ids == [found.id for found in db.search(roads)]
+
+
+def test_one_silent_connection_discredits_the_idle_ones(live, db, roads, monkeypatch):
+    """As when a firewall has forgotten them all."""
+    monkeypatch.setattr("varde.transport._REPLY_SECONDS", 0.5)
+    monkeypatch.setattr("varde.transport._WIDE_REPLY_SECONDS", 10)
+    client = varde.Client(live.url, route=False, patience=5)
+    with socket.create_server(("127.0.0.1", 0)) as void:
+        forgotten = [http.client.HTTPConnection(*void.getsockname()) for _ in range(3)]
+        client._transport._idle[live.url] = forgotten
+        tx = client.begin()
+        tx.insert(roads, PLACE)
+        assert tx.commit().ids == [found.id for found in db.search(roads)]
 
 
 def test_a_stalled_first_try_is_left_and_a_slow_second_awaited(relay, db, roads, monkeypatch):

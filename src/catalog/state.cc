@@ -307,7 +307,10 @@ Made run(CatalogState& state, const Tick& tick) {
   if (tick.era) view.history.begin(*tick.era, view.format);
   for (auto it = state.leases.begin(); it != state.leases.end();) {
     auto& [pin, ends] = it->second;
-    if (!ends && pin.lifetime > 0ns) ends = state.age + std::min(pin.lifetime, Duration::max() - state.age);
+    // Nobody can renew a restored pin before the restore has ended.
+    const bool rests = view.format >= 3 && view.restoring() && pin.kind == Pin::Kind::snapshot;
+    if (!ends && pin.lifetime > 0ns && !rests)
+      ends = state.age + std::min(pin.lifetime, Duration::max() - state.age);
     it = ends && *ends <= state.age ? drop_pin(state, it) : std::next(it);
   }
   return 0;

@@ -43,6 +43,18 @@ TEST_F(CatalogStateTest, AClockJumpMovesNoHorizonAndEndsNoPin) {
   EXPECT_EQ(view().pins.size(), 1);
 }
 
+TEST_F(CatalogStateTest, ARestoredPinDoesNotAgeBeforeTheRestoreHasEnded) {
+  for (const NodeId node : {1, 2, 3})
+    ASSERT_TRUE(catalog_.execute(Observe{.nodes = {{.id = node, .release = {"", 3}}}}));
+  ASSERT_TRUE(catalog_.execute(BeginRestore{7, now_, {{.owner = 1, .at = now_, .lifetime = 1min}}}));
+  pass(10min);
+  ASSERT_TRUE(catalog_.execute(FinishRestore{.backup = 7}));
+  pass(1min);
+  EXPECT_EQ(view().pins.size(), 1);
+  pass(10s);
+  EXPECT_TRUE(view().pins.empty());
+}
+
 TEST_F(CatalogStateTest, APinOutlivesItsLifetimeFromTheLastRenewal) {
   const Pin snapshot{.owner = 1, .at = now_, .lifetime = 10min};
   ASSERT_TRUE(pin(snapshot));

@@ -26,6 +26,7 @@ Duration delay_of(const Routes::Place& place, Instant now) {
 
 Routes::Routes(const std::vector<std::string>& seeds, uint64_t random_seed) : random_(random_seed) {
   for (const std::string& url : seeds) peer_at(url);
+  if (!peers_.empty()) peers_.front()->reached = true;
 }
 
 Routes::Peer& Routes::peer_at(std::string_view url) {
@@ -64,6 +65,9 @@ Routes::Peer* Routes::leader_of(std::optional<Key> key) const {
 
 Routes::Trip Routes::plan(std::optional<Key> near, Answerer answerer, Instant now) {
   if (!near) answerer = Answerer::unspecified;
+  if (const Peer* leader = leader_of(near); leader == nullptr || !leader->reached) {
+    if (Peer* way = way_round_a_firewall(now)) return {near, {way}, answerer};
+  }
   if (const std::optional<Place> follower =
           answerer == Answerer::quickest ? choose_follower(*near, now) : std::nullopt)
     return {near, *follower, answerer, /*to_follower=*/true};
@@ -95,8 +99,11 @@ Routes::Lesson Routes::end(const Trip& trip, const Result<HttpResponse>& reply, 
     if (!withdrawn)
       peer.avoid_until =
           std::max(peer.avoid_until, now + (was_silent ? kAvoidSilentNodeFor : kAvoidFailedNodeFor));
+    if (!withdrawn && was_silent && !peer.reached) note_hidden(peer, now);
     return {};
   }
+  peer.reached = true;
+  peer.hidden = false;
   peer.owes_since = now;
   const auto header = [&](std::string_view name) { return find_header(reply->headers, name); };
   Peer* const leader = learn(header("varde-route"), header("varde-thread"), header("varde-readers"), now);
@@ -105,6 +112,20 @@ Routes::Lesson Routes::end(const Trip& trip, const Result<HttpResponse>& reply, 
   const bool deposed = served && trip.expected->silent(now);
   if (deposed) trip.expected->avoid_until = now + kAvoidSilentNodeFor;
   return {.replaced = leader != nullptr, .deposed = deposed};
+}
+
+// A client behind a proxy may reach none of the addresses that it learns, and each try costs seconds.
+void Routes::note_hidden(Peer& peer, Instant now) {
+  peer.hidden = true;
+  if (std::ranges::count_if(peers_, &Peer::hidden) >= std::ranges::count_if(peers_, &Peer::reached))
+    keep_to_the_reached_until_ = now + kAvoidSilentNodeFor;
+}
+
+Routes::Peer* Routes::way_round_a_firewall(Instant now) {
+  if (now >= keep_to_the_reached_until_) return nullptr;
+  const auto found = std::ranges::find_if(
+      peers_, [&](const Peer* peer) { return peer->reached && !peer->foreign && peer->avoid_until <= now; });
+  return found == peers_.end() ? nullptr : *found;
 }
 
 std::optional<Routes::Place> Routes::choose_follower(Key key, Instant now) {

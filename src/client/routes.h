@@ -29,6 +29,8 @@ class Routes {
     std::string url;
     Instant avoid_until;
     bool foreign = false;  // Its address leads to another cluster, or to a server that is not trusted.
+    bool reached = false;  // It has answered, or is the first that the user named.
+    bool hidden = false;   // It has only ever been silent.
     size_t unanswered = 0;
     Instant owes_since;  // Its last reply, or the first request after that.
     Instant bypassed_at, probed_at;
@@ -98,6 +100,8 @@ class Routes {
   };
   void learn(KeyRange keys, Range range);
   std::optional<Place> choose_follower(Key key, Instant now);  // Nothing if the leader is the better choice.
+  void note_hidden(Peer& peer, Instant now);
+  Peer* way_round_a_firewall(Instant now);  // Null unless one seems to hide the nodes.
   [[nodiscard]] const Range& range_of(Key key) const { return std::prev(ranges_.upper_bound(key))->second; }
 
   Random random_;
@@ -105,6 +109,7 @@ class Routes {
   std::vector<Peer*> peers_;
   std::map<Key, Range> ranges_{{0, {}}};  // Each holds until the next key.
   ReaderChoice choice_;
+  Instant keep_to_the_reached_until_;
 };
 
 }  // namespace varde

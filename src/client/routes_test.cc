@@ -38,6 +38,27 @@ TEST(Routes, AFailedLeaderIsAvoidedForAWhile) {
   EXPECT_EQ(routes.choose(5, kNow + 1s).url, "http://a");
 }
 
+TEST(Routes, NodesThatAFirewallHidesAreNotDialledInTurn) {
+  std::vector<std::string> urls{"http://proxy"};
+  for (int node = 0; node < 100; ++node) urls.push_back("http://node" + std::to_string(node));
+  Routes routes(urls, 1);
+  for (Key key = 0; key < 100; ++key) routes.learn({key, key + 1}, routes.peer_at(urls[1 + key]));
+  int served = 0, dialled = 0;
+  for (Instant now = kNow; now < kNow + 2min;) {
+    Routes::Trip trip = routes.plan((served + dialled) % 100, Answerer::unspecified, now);
+    std::ignore = routes.begin(trip, now);
+    const bool is_hidden = trip.place.peer->url != urls[0];
+    ++(is_hidden ? dialled : served);
+    now += is_hidden ? 2s : 100ms;
+    routes.end(trip, is_hidden ? Result<HttpResponse>(Error{Errc::unavailable}) : HttpResponse{200}, false,
+               now);
+  }
+  EXPECT_LE(dialled, 4);
+
+  routes.peer_at(urls[0]).avoid_until = kNow + 1h;
+  EXPECT_NE(routes.plan(5, Answerer::unspecified, kNow + 2min).place.peer->url, urls[0]);
+}
+
 TEST(Routes, AFewRequestsGoRoundASilentLeaderUntilItAnswers) {
   Routes routes({"http://seed"}, 1);
   Routes::Peer& leader = routes.peer_at("http://a");

@@ -27,6 +27,7 @@ _STALL_SECONDS = 12.0
 _REPLY_SECONDS = 12.0  # A node answers within 10,
 _WIDE_REPLY_SECONDS = 120.0  # or 110 if it must ask very many shards.
 _SILENCE_SECONDS = 1.0
+_LONGEST_QUEUE_SECONDS = 5.0  # On a slow link, a health check waits behind the upload.
 _PIECE_BYTES = 64 << 10
 _SLOWEST_BYTES_PER_SECOND = 16 << 10  # As a node allows. What has been sent may still be in a buffer.
 _NODES_SECONDS = 300.0
@@ -235,10 +236,12 @@ class Transport:
             # In pieces, so that the socket's timeout bounds a stall and not the whole upload.
             pieces = (payload[at : at + _PIECE_BYTES] for at in range(0, len(payload), _PIECE_BYTES))
             connection.request(method, urlsplit(url).path + target, pieces, headers)
-            response = self._await_reply(url, connection, seconds)
+            response = self._await_reply(url, connection, seconds, len(payload))
             text = response.read()
         except (OSError, http.client.HTTPException) as error:
             connection.close()
+            if isinstance(error, TimeoutError):
+                self.close()  # A firewall may have forgotten the idle connections too.
             self.routes.failed(url)
             raise OutcomeUnknown("outcome-unknown", f"{url}: {error}") from error
         is_json = "json" in response.headers.get_content_type() and text
@@ -257,7 +260,7 @@ class Transport:
         if reply.status in (408, 421, 429) or reply.status >= 500:
             self.routes.failed(url)
             if reply.status >= 500 and not reply.was_let_in:  # It may have passed the request on first.
-                raise OutcomeUnknown("outcome-unknown", f"a proxy at {url} answered with status {reply.status}")
+                raise OutcomeUnknown("outcome-unknown", f"a proxy at {url} answered with {reply.status}")
             raise error_of(reply.status, reply.json)
         self.routes.answered(url)
         return reply
@@ -270,20 +273,21 @@ class Transport:
             self.session = max(self.session, token)  # Tokens start with their timestamp.
 
     def _await_reply(
-        self, url: str, connection: http.client.HTTPConnection, seconds: float
+        self, url: str, connection: http.client.HTTPConnection, seconds: float, sent_bytes: int
     ) -> http.client.HTTPResponse:
         """A machine without power closes no connection. A busy one still answers a health check."""
         deadline = time.monotonic() + seconds
+        queued = min(sent_bytes / _SLOWEST_BYTES_PER_SECOND, _LONGEST_QUEUE_SECONDS)
 
         def may_come() -> bool:
-            return time.monotonic() < deadline and self._is_alive(url)
+            return time.monotonic() < deadline and self._is_alive(url, _SILENCE_SECONDS + queued)
 
         connection.response_class = cast(type[_Response], partial(_Response, may_come))
         return connection.getresponse()
 
-    def _is_alive(self, url: str) -> bool:
+    def _is_alive(self, url: str, timeout: float) -> bool:
         try:
-            with closing(self._new_connection(url, _SILENCE_SECONDS)) as probe:
+            with closing(self._new_connection(url, timeout)) as probe:
                 probe.request("GET", urlsplit(url).path + "/health")
                 probe.getresponse()
         except ConnectionRefusedError:
