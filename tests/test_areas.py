@@ -209,6 +209,20 @@ def test_impossible_positions_are_refused(live, epsg):
     assert "CRS" in live.search(roads, 400, bbox="500000,10,600000,20")["detail"]
 
 
+@pytest.mark.parametrize("epsg", [6933, 3975, 5880, 5530])
+@pytest.mark.parametrize("pole", [-90, 90])
+def test_a_vertex_at_a_pole_reads_back(live, epsg, pole):
+    land = live.collection(storageCrs=f"EPSG:{epsg}")
+    ids = live.add(land, line((-54, pole * 0.8), (-180, pole), (180, pole)))
+    [found] = live.features(land)
+    latitudes = [y for _, y in found["geometry"]["coordinates"]]
+    assert latitudes == pytest.approx([pole * 0.8, pole, pole], abs=2e-5)
+    assert live.ids(land, bbox="-180,-90,180,90") == live.ids(land, near="10,60") == ids
+    stored = live.item(land, ids[0], crs=f"EPSG:{epsg}")
+    live.call("PUT", f"/collections/{land}/items/{ids[0]}", 204, json=found)
+    assert live.item(land, ids[0], crs=f"EPSG:{epsg}")["geometry"] == stored["geometry"]
+
+
 def test_a_point_beyond_the_edge_of_its_projection_is_refused(live):
     chart = Map(live, 3857)
     chart.store([point(2.1e7, 0)["geometry"]], status=422)

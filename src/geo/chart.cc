@@ -72,8 +72,10 @@ std::optional<Vertex> Chart::place(const Vertex& degrees) const {
     aim.y = std::clamp(aim.y + (degrees.y - shown->y), -90.0, 90.0);
   }
   if (least_miss > doubt_) return std::nullopt;
-  const double steps = geographic_ ? 1e12 : 1e7;
-  return Vertex{std::round(best->x * steps) / steps, std::round(best->y * steps) / steps, degrees.z};
+  const double steps = geographic_ ? 1e12 : kStepsPerMetre;
+  const Vertex stored{std::round(best->x * steps) / steps, std::round(best->y * steps) / steps, degrees.z};
+  const std::optional<Vertex> shown = show(stored);
+  return shown && ground_distance(*shown, degrees) <= doubt_ ? std::optional(stored) : std::nullopt;
 }
 
 bool Chart::holds(const Vertex& stored) const {

@@ -129,11 +129,23 @@ Result<Projection> Projection::between(uint32_t from, uint32_t to) {
   }
   if (!operation) return fail(Errc::unprocessable, "EPSG:{} cannot be converted to EPSG:{}", from, to);
   projection.operation_ = operation.get();
+  const Result<System> source = System::of(from);
+  projection.from_plane_ = source && !source->geographic;
+  projection.to_wgs84_ = to == kWgs84;
   return projection;
 }
 
+// Rounding can put a pole a hair beyond the edge of a projection. It is then where the next step is.
 std::optional<Vertex> Projection::apply(Vertex vertex) const {
-  return operation_ == nullptr ? vertex : transform(operation_, PJ_FWD, vertex);
+  if (operation_ == nullptr) return vertex;
+  std::optional<Vertex> image = transform(operation_, PJ_FWD, vertex);
+  if (image || !from_plane_) return image;
+  constexpr double kStep = 1 / kStepsPerMetre;
+  for (const auto [east, north] : {std::pair(0.0, -kStep), {0, kStep}, {-kStep, 0}, {kStep, 0}}) {
+    image = transform(operation_, PJ_FWD, Vertex{vertex.x + east, vertex.y + north, vertex.z});
+    if (image && (!to_wgs84_ || std::abs(image->y) <= 90)) return image;
+  }
+  return std::nullopt;
 }
 
 std::optional<Box> Projection::bounds(const Box& box) const {

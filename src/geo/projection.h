@@ -9,6 +9,7 @@ struct PJconsts;
 namespace varde {
 
 inline constexpr uint32_t kWgs84 = 4326, kWebMercator = 3857;
+inline constexpr double kStepsPerMetre = 1e7;  // Or per foot. A converted vertex is rounded to these.
 inline constexpr Box kWorld{-180, -90, 180, 90};
 
 struct System {
@@ -34,6 +35,7 @@ class Projection {
 
  private:
   PJconsts* operation_ = nullptr;
+  bool from_plane_ = false, to_wgs84_ = false;
 };
 
 // Between the systems of several datums PROJ chooses an operation point by point, so positions jump where its
