@@ -7,7 +7,9 @@
   Asking whether the feature exists now would have been wrong for one that left and was deleted later.
 - **Test.** `test_a_slow_feed_of_a_box_tells_deleted_from_left`.
 - **Cost.** A page that pins takes up to 0.3 s more, and more old versions stay while the pages follow.
-- **Left.** If only a user's pin with a box keeps that time, the home's history is gone already, and the answer stays `left`. A copy drops the feature either way.
-- **Open.** A tester found that the pin can shrink again. One node sees the backlog's end and pins the homes. Another has not read that far and asks for the map, which is no longer kept,
-  so `add_widened_pin` falls back to the bare box. By reading, a look-ahead that times out does the same. It should first try the last pin's area; no fix was tried.
-  `OpenFeedPin.*` is the expected failure.
+- **Later.** An independent tester (a model), in the part core, found that the pin could shrink again. One node saw the backlog's end and pinned the homes. Another had not read that far and asked for the map,
+  which was no longer kept, so it fell back to the bare box. The cursor now carries the homes once they are known, and later pages pin those without looking ahead. Before format 3 it cannot, so the pin stays on the map.
+  `FeedPin.*` shows it. Falling back to the owner's last pin would have been a guess, since readers of one feed share an owner.
+- **Left.** If only a user's pin with a box keeps that time, the answer stays `left`: `OpenFeedPin.*`. No fix is possible on what is stored. The shard under the box records the same for a deletion and a move,
+  the home's history is gone, and the present cannot tell a deletion in the interval from a move and a later deletion. A 410 would end the catch-up that such pins exist for, and pinning every home would make them pins of the map.
+  A copy drops the feature either way.

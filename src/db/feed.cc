@@ -26,7 +26,8 @@ struct FeedCursor {
   uint64_t feed_hash = 0;
   Timestamp until{};
   ChangeMark from;
-  std::optional<Timestamp> pinned;  // When its times were last pinned.
+  std::optional<Timestamp> pinned;    // When its times were last pinned.
+  std::optional<GridBox> with_homes;  // The feed's area and the homes of all later changes, once known.
   static constexpr std::tuple kAdded{Added{3, &FeedCursor::pinned}};
 };
 
@@ -98,10 +99,12 @@ Task<Result<Recent<ChangeRun>::Kept>> find_marks(const Context& context, const F
 }
 
 // Only its home knows whether a feature was deleted or has left. So this widens the feed's area to the homes
-// of the changes to come, as the next page will find them.
-Task<GridBox> with_homes(const Context& context, Feed feed, const FeedCursor& cursor,
+// of the changes to come, as the next page will find them. The cursor keeps the result: another node may not
+// see as far, and once a pin has been narrowed, the rest of the map cannot be pinned again.
+Task<GridBox> with_homes(const Context& context, Feed feed, FeedCursor& cursor,
                          const std::vector<GridBox>& areas, GridBox area) {
   if (pin_covers(area, kEverywhere)) co_return area;
+  if (cursor.with_homes || context.catalog.format() < 3) co_return cursor.with_homes.value_or(kEverywhere);
   feed.cursor = sign(context, cursor);
   Reader reader(context, context.env.now() + kTimeToLookAhead);
   const auto run = co_await reader.while_wanted(find_marks(context, feed, cursor, areas, reader.deadline()));
@@ -109,6 +112,7 @@ Task<GridBox> with_homes(const Context& context, Feed feed, const FeedCursor& cu
   for (const auto& [mark, client_id] : rest_of(**run, cursor.from)) {
     if (!pin_covers(area, box_of(mark.id.home))) area = area.merged(box_of(mark.id.home));
   }
+  cursor.with_homes = area;
   co_return area;
 }
 

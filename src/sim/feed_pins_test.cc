@@ -10,20 +10,22 @@
 namespace varde::sim {
 namespace {
 
-class OpenFeedPin : public testing::Test {
+class FeedPin : public testing::Test {
  protected:
-  // Makes a backlog that is longer than a node reads ahead, and ends in the deletion of a feature from afar.
   void SetUp() override {
     ASSERT_EQ(stage_.ask(1, check::post("/collections", R"({"id":"r"})")).status, 201);
-    const std::vector<std::string> litter = add(50, 5000).ids;
+    litter_ = add(50, 5000).ids;
     far_ = add(50, 1).ids.at(0);
     const Timestamp since = *commit({write("replace", far_, 1)}).commit;
-    for (int i = 0; i < 4; ++i) add(1, 5000);
+    next_ = fmt::format("/changes?collections=r&bbox=0,0,2,2&limit=500&since={:016x}", raw(since));
+  }
+
+  // The litter makes the clean-up at its home worth while.
+  void delete_the_feature_from_afar() {
     commit({write("delete", far_)});
     std::vector<std::string> deletions;
-    for (const std::string& id : litter) deletions.push_back(write("delete", id));
+    for (const std::string& id : litter_) deletions.push_back(write("delete", id));
     commit(deletions);
-    next_ = fmt::format("/changes?collections=r&bbox=0,0,2,2&limit=500&since={:016x}", raw(since));
   }
 
   void turn_pages(NodeId node, int most, Duration pause) {
@@ -40,9 +42,6 @@ class OpenFeedPin : public testing::Test {
     }
   }
 
-  std::string far_, last_page_;
-
- private:
   static std::string write(std::string_view op, std::string_view id, int place = 0) {
     std::string text = fmt::format(R"({{"op":"{}","collection":"r")", op);
     if (!id.empty()) text += fmt::format(R"(,"id":"{}")", id);
@@ -60,15 +59,35 @@ class OpenFeedPin : public testing::Test {
   check::Document add(int place, size_t count) { return commit({count, write("insert", "", place)}); }
 
   Stage stage_{{.settings = {.recent_window = 6s}, .memory_bytes = 512 << 20}};
-  std::string next_;
+  std::vector<std::string> litter_;
+  std::string far_, next_, last_page_;
 };
 
-TEST_F(OpenFeedPin, KeepsTheHomesWhenThePagesReturnToANodeThatHasNotSeenTheEnd) {
+TEST_F(FeedPin, KeepsTheHomesWhenThePagesReturnToANodeThatHasNotSeenTheEnd) {
+  for (int i = 0; i < 4; ++i) add(1, 5000);  // More than a node reads ahead.
+  delete_the_feature_from_afar();
   turn_pages(1, 11, 0s);
   turn_pages(2, 8, 1200ms);
   turn_pages(1, 100, 1200ms);
   ASSERT_THAT(last_page_, testing::HasSubstr(far_));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(last_page_, testing::HasSubstr(R"("change":"deleted")")), "");
+  EXPECT_THAT(last_page_, testing::HasSubstr(R"("change":"deleted")"));
+}
+
+using OpenFeedPin = FeedPin;
+
+// Only its home knows whether a feature exists, and that is outside the pins.
+TEST_F(OpenFeedPin, PinsWithABoxTellDeletedFromLeft) {
+  const auto pin = [&] {
+    return raw(stage_.ask(1, check::post("/snapshots", R"({"bbox":[0,0,2,2]})")).document.snapshot.value());
+  };
+  const uint64_t since = pin();
+  delete_the_feature_from_afar();
+  next_ =
+      fmt::format("/changes?collections=r&bbox=0,0,2,2&net=true&since={:016x}&until={:016x}", since, pin());
+  stage_.world.run_for(1min);
+  turn_pages(1, 1, 0s);
+  ASSERT_THAT(last_page_, testing::HasSubstr(far_));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(last_page_, testing::HasSubstr(R"("change":"deleted")")), "left");
 }
 
 }  // namespace
