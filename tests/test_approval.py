@@ -353,6 +353,28 @@ def test_history_names_no_approver_for_a_write_that_was_not_shown(staff, history
     assert staff.kari.get(f"/commits/{commit}")["approvers"] == ["ola"]
 
 
+@pytest.mark.parametrize("limit", [1, 2, 100])
+def test_an_approver_is_shown_writes_that_only_respell_after_the_others(staff, limit):
+    deeds = staff.kari.collection(historySeconds=3600)
+    written = [{"a": 3.0}, {"a": 4}, {"a": 3}, {"a": 3, "b": None}, {"a": 5}, {"a": 3.0}]
+    ids = staff.kari.add(deeds, *(point(n, 1, a=3) for n in range(len(written))))
+    staff.kari.call("PATCH", f"/collections/{deeds}", 200, json={"requireApproval": True})
+    edit = staff.kari.workspace(reviewers=["ola"])
+    for n, fields in enumerate(written):
+        edit.call("PUT", f"/collections/{deeds}/items/{ids[n]}", 204, json=point(n, 1, **fields))
+    assert sorted(ids.index(one["id"]) for one in edit.get("/changes")["changes"]) == [1, 4]
+
+    ola = staff.ola.visit(edit)
+    pages = list(ola.pages("/changes", limit=limit))
+    listed = [ids.index(one["id"]) for page in pages for one in page["changes"]]
+    assert (sorted(listed[:2]), sorted(listed[2:])) == ([1, 4], [0, 3, 5])
+    assert not any("shown" in page for page in pages[:-1])
+    ola.post("/approval", {"shown": pages[-1]["shown"]})
+    edit.post("/commit")
+    newest = [staff.kari.get(f"/collections/{deeds}/items/{id}/history")["versions"][0] for id in ids]
+    assert [n for n, version in enumerate(newest) if "approver" in version] == sorted(listed)
+
+
 def test_a_revert_of_a_spelling_names_its_approver(staff):
     deeds = staff.kari.collection()
     (id,) = staff.kari.add(deeds, point(1, 1, a=None))

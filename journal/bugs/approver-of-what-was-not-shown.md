@@ -6,5 +6,6 @@
 - **Fix:** A feature's home leaves the approver out of such a version's stamp. A revert's edits are always listed, since they restore the spelling too.
 - **Test:** `test_history_names_no_approver_for_a_write_that_was_not_shown` and `test_a_revert_that_only_brings_back_a_null_lists_it`.
 - **Cost:** Two look-ups and a comparison for each feature of an approved workspace, when it is folded.
-- **Left:** Any other write that only respells, such as 3.0 for 3 or a null for an absent field, still lands unlisted. Dropping it would lose what an atomic import wrote, and listing it
-  would bury the real changes of an edited export.
+- **Later:** Any other write that only respelled, such as 3.0 for 3 or a null for an absent field, still landed unlisted. Dropping it would lose a confirmed write, and listing it in its place would bury the real changes
+  of an edited export. An account that could approve now gets those writes in a second pass, after all others, and the stamp names the approver for every write whose bytes differ. The owner's listing is as it was.
+  `test_an_approver_is_shown_writes_that_only_respell_after_the_others` shows it. The approver of an edited export has more pages to turn, as in 0.2.0, and the features from the first such write on are read twice.

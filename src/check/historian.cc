@@ -58,7 +58,6 @@ Task<std::string> revert(User& user, Undo undo, bool promised) {
     reply = co_await ask("?pick=" + id);
   }
   undo.call = reply.call;
-  undo.upgraded = user.recorder().options.is_upgraded_by(reply.call.sent);
   undo.refused = reply.status == 404 || (reply.status == 410 && promised);
   if (undo.refused) user.recorder().history.undos.push_back(undo);
   if (reply.status != 201) co_return "";

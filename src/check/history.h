@@ -133,7 +133,6 @@ struct Undo {
   std::map<Ref, Clash> changes, clashes;
   bool refused = false;  // As if no commit had that time, or as gone although it had to be kept.
   Timestamp restored = kLatest;
-  bool upgraded = true;  // It was asked for at format 3.
 };
 
 struct Violation {

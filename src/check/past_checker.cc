@@ -80,9 +80,6 @@ std::string fault_of(const Undo& undo, const Refs& changed, const Timeline& time
     if (before == after || before == present) continue;
     const auto change = undo.changes.find(ref), clash = undo.clashes.find(ref);
     unwritten.erase(ref);
-    // Format 2 does not list what differs only by a null.
-    if (!undo.upgraded && change == undo.changes.end() && without_nulls(before) == without_nulls(present))
-      continue;
     ++listed;
     if (change == undo.changes.end() || change->second.mine != before || change->second.base != present)
       return fmt::format("it does not take {} from {} back to {}", describe(ref), describe(present),

@@ -11,11 +11,16 @@ void note_unknown_authors(WorkspaceRecord& record, const CatalogView& view) {
     record.co_authors.insert(kEveryAccount);
 }
 
+bool is_second_person(const WorkspaceRecord& record, const Session& session) {
+  return !session.user.empty() && session.user != record.about.owner &&
+         !record.co_authors.contains(session.user);
+}
+
 Status approve(WorkspaceRecord& record, const Session& session, const Shown& shown) {
   if (session.user.empty())
     return Error{Errc::unprocessable,
                  "approval needs accounts, which this node lacks, because it runs without --tls"};
-  if (session.user == record.about.owner || record.co_authors.contains(session.user))
+  if (!is_second_person(record, session))
     return Error{Errc::forbidden, "nobody can approve a workspace that they own or have written in"};
   if (session.admin && record.co_authors.contains(kEveryAccount)) {
     return Error{Errc::forbidden,

@@ -22,6 +22,8 @@ struct Shown {
 // Format 1 did not record which admins wrote in a workspace, so any may have. For before each change.
 void note_unknown_authors(WorkspaceRecord& record, const CatalogView& view);
 
+// An account that neither owns the workspace nor has written in it.
+bool is_second_person(const WorkspaceRecord& record, const Session& session);
 Status approve(WorkspaceRecord& record, const Session& session, const Shown& shown);
 Status withdraw_approval(WorkspaceRecord& record, const Session& session);
 

@@ -164,6 +164,7 @@ void Draft::write(const FeatureKey& key, const Lookup& was, const std::optional<
 void Draft::write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
                        std::optional<Edit::Older> older, Format format) {
   record.older_edits |= older.has_value();
+  began_before_format_3_ |= format < 3;
   put(key, was, was.base, std::move(image),
       {.fields = {.all = true}, .mergeable = false, .older = std::move(older), .restores = format >= 3},
       false);
@@ -318,7 +319,7 @@ Task<Result<Plan>> Draft::finish(const Context& context, Committer& committer, I
     // Without it, the plan will be refused.
     if (const Collection* collection = context.catalog.view().collection_with(id))
       record.written[id] = collection->name;
-    record.written_is_whole |= old.content() == 0;
+    record.written_is_whole |= old.content() == 0 && !began_before_format_3_;
   }
   Bytes note = record_note(record_row(id()), record);
   if (revision() == kNever) {

@@ -118,6 +118,7 @@ class Draft {
   std::vector<Change> writes_;    // Of images and edits, until they are staged.
   size_t written_bytes_ = 0;
   std::set<CollectionId> written_;
+  bool began_before_format_3_ = false;  // Of a revert, which the format may overtake.
   std::shared_ptr<Staging> staging_;
 };
 

@@ -20,6 +20,10 @@ struct ChangesCursor {
   Shown shown;             // Once the rest has been listed.
   Timestamp at{}, base{};  // A state of the workspace that had that content.
   EditMark from;
+  // Writes that only respell are put off to a second pass, so that they bury no other. It starts at this one.
+  std::optional<EditMark> put_off;
+  bool in_second_pass = false;
+  static constexpr std::tuple kAdded{Added{3, &ChangesCursor::put_off}};
 };
 
 std::optional<Key> next_key_in(std::span<const GridBox> extent, Key from) {
@@ -51,10 +55,15 @@ class Lister {
     behind_ = earlier && earlier->shown.content != now.shown.content;
     cursor_ = behind_ ? *earlier : now;
     if (cursor_.base != now.base) co_return outdated();
+    // An approver must see all that will land. And before format 3, a revert could not mark its edits.
+    shows_spelling_ = is_second_person(draft.record, session_) || !draft.record.written_is_whole;
 
     PageRoom room(context_, session_, kCopies);
     co_return co_await room.fill(deadline_, [&](size_t& bytes) {
-      cursor_.from = earlier ? earlier->from : EditMark{};
+      const ChangesCursor& start = earlier ? *earlier : now;
+      cursor_.from = start.from;
+      cursor_.put_off = start.put_off;
+      cursor_.in_second_pass = start.in_second_pass;
       return fill(limit, room, bytes);
     });
   }
@@ -62,19 +71,29 @@ class Lister {
   [[nodiscard]] bool behind() const { return behind_; }  // It has listed a state that the workspace has left.
 
  private:
+  // Whether this pass lists a write that keeps the feature.
+  bool is_due(const EditMark& mark, const Lookup& write) {
+    if (write.base->bytes == write.image->bytes) return false;
+    if (!is_no_change(write.base->feature(), write.image->feature()) ||
+        decode_trusted<Edit>(write.edit->feature().payload()).restores)
+      return !cursor_.in_second_pass;
+    if (cursor_.in_second_pass) return true;
+    if (shows_spelling_ && !cursor_.put_off && context_.catalog.format() >= 3) cursor_.put_off = mark;
+    return shows_spelling_ && !cursor_.put_off;
+  }
+
   Task<Result<OwnChanges>> fill(uint32_t limit, PageRoom& room, size_t& bytes) {
     OwnChanges page;
     size_t unchanged = 0, unchanged_bytes = 0;
-    const auto add = [&](const FeatureKey& key, Lookup lookup) {
+    const auto add = [&](const EditMark& mark, Lookup lookup) {
       if (!lookup.base && !lookup.image) return;
-      if (lookup.base && lookup.image && is_no_change(lookup.base->feature(), lookup.image->feature()) &&
-          !decode_trusted<Edit>(lookup.edit->feature().payload()).restores) {
+      if (lookup.base && lookup.image ? !is_due(mark, lookup) : cursor_.in_second_pass) {
         ++unchanged;
-        unchanged_bytes += lookup.base->bytes.size();
+        unchanged_bytes += (lookup.base ? lookup.base : lookup.image)->bytes.size();
         return;
       }
       using enum Conflict::Change;
-      Conflict& change = page.list.emplace_back(key.collection, key.id);
+      Conflict& change = page.list.emplace_back(mark.collection, mark.position.id);
       change.change = !lookup.base ? inserted : lookup.image ? updated : deleted;
       change.client_id = (lookup.base ? lookup.base : lookup.image)->feature().client_id();
       if (lookup.base) change.base = std::move(lookup.base->bytes);
@@ -95,18 +114,22 @@ class Lister {
         Reader::Lookups lookups = CO_TRY(co_await reader_.look_up(keys, view));
         for (size_t i = 0; i < count && !full; ++i, ++seen) {
           if (!lookups.found[i].edit) co_return outdated();
-          add(keys[i], std::move(lookups.found[i]));
+          add(marks[first + i], std::move(lookups.found[i]));
           full = page.list.size() == limit || room.is_full(bytes) || unchanged >= kMostUnchanged ||
                  unchanged_bytes >= kMostUnchangedBytes;
         }
         co_return !full;
       };
       CO_TRY(co_await reader_.in_batches(std::min<size_t>(marks.size(), wanted), take));
-      if (seen == marks.size()) {
+      if (seen < marks.size()) {
+        cursor_.from = marks[seen];
+      } else if (cursor_.put_off && !cursor_.in_second_pass) {
+        cursor_.from = *cursor_.put_off;
+        cursor_.in_second_pass = true;
+      } else {
         page.shown = sign(context_, cursor_.shown);
         co_return page;
       }
-      cursor_.from = marks[seen];
       if (full) break;
     }
     page.next = sign(context_, cursor_);
@@ -157,7 +180,7 @@ class Lister {
   Reader reader_;
   std::vector<GridBox> extent_;
   ChangesCursor cursor_;
-  bool behind_ = false;
+  bool behind_ = false, shows_spelling_ = false;
 };
 
 }  // namespace

@@ -20,7 +20,7 @@ Merged merge_changes(const std::optional<Bytes>& base, const std::optional<Bytes
 
 // But for the order of keys, the spelling of numbers, and null for absent.
 bool same_feature(Feature a, Feature b);
-// Whether a workspace's listing of its changes leaves the write out.
+// Whether a workspace's listing of its changes leaves the write out, for those who cannot approve it.
 // A feature that has been through a table comes back with its empty cells as nulls, and 3 as 3.0.
 bool is_no_change(Feature base, Feature mine);
 

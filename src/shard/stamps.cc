@@ -1,6 +1,5 @@
 #include "shard/stamps.h"
 
-#include "feature/merge.h"
 #include "shard/overlay.h"
 
 namespace varde {
@@ -71,7 +70,7 @@ bool changed_nothing(const Store& store, const RowKey& row, Timestamp at) {
   if (!before) return false;
   const Bytes was(before->feature.bytes());
   const std::optional<Version> after = store.find(row.layer, row.id, at);
-  return after && is_no_change(Feature(was), after->feature);
+  return after && after->feature.bytes() == was;
 }
 
 bool names(BytesView others, FeatureId id) {
@@ -97,14 +96,12 @@ void stamp_part(Store& store, const Part& part, Timestamp at) {
   if (part.landing && part.signature) note_landing(store, part, at);
 }
 
-void stamp_feature(Store& store, const Signature* signature, const RowKey& row, bool exists, Timestamp at,
-                   std::optional<Feature> edit) {
+void stamp_feature(Store& store, const Signature* signature, const RowKey& row, bool exists, Timestamp at) {
   const CollectionId collection = row.layer.collection;
   if (has_lasting_stamps(store, collection)) store.erase(stamp_layer(collection), row.id, at);
   if (signature == nullptr) return;
   Signature unapproved;  // An approver was not shown such a write.
-  if (!signature->approver.empty() && changed_nothing(store, row, at) &&
-      !(edit && decode_trusted<Edit>(edit->payload()).restores)) {
+  if (!signature->approver.empty() && changed_nothing(store, row, at)) {
     unapproved = *signature;
     unapproved.approver.clear();
     signature = &unapproved;

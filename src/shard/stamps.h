@@ -28,9 +28,8 @@ struct Stamp {
 
 // When a part commits. Its landing's rows are not folded yet.
 void stamp_part(Store& store, const Part& part, Timestamp at);
-// At its home, when a feature has changed. `exists` is false for a deletion, and `edit` is a landing's note.
-void stamp_feature(Store& store, const Signature* signature, const RowKey& row, bool exists, Timestamp at,
-                   std::optional<Feature> edit = {});
+// At its home, when a feature has changed. `exists` is false for a deletion.
+void stamp_feature(Store& store, const Signature* signature, const RowKey& row, bool exists, Timestamp at);
 
 // At its home. It points into the store.
 std::optional<Stamp> stamp_of(const Store& store, CollectionId collection, FeatureId id, Timestamp at);

@@ -408,7 +408,7 @@ void ShardState::fold_landed(const RowKey& row) {
     if ((!edited && !image) || !ledger_.keys.contains(row.id.home)) continue;
     const auto signature = ledger_.signatures.find(space);
     stamp_feature(*store_, signature == ledger_.signatures.end() ? nullptr : &signature->second, row,
-                  image.has_value(), at, edited ? std::optional(Feature(*edited)) : std::nullopt);
+                  image.has_value(), at);
   }
 }
 

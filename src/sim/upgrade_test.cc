@@ -92,6 +92,23 @@ TEST_F(Upgrade, ARebaseHidesNoDeletionFromAnOlderWorkspace) {
   }
 }
 
+// Format 2 cannot mark a workspace's edits as those of a revert.
+TEST_F(Upgrade, AnOlderRevertListsANullThatItBringsBack) {
+  check::Write house = house_in(town(0));
+  house.item.fields[2] = check::kNull;
+  house.ref.id = stage_.commit(1, {house}).document.ids.at(0);
+  stage_.world.run_for(90s);  // Until every node is known to stamp its commits.
+  const Answered cleared = stage_.commit(1, {{check::Write::Op::update, house.ref, {}, 0b100}});
+  const Answered opened =
+      stage_.ask(1, check::post("/commits/" + check::describe(cleared.document.commit.value()) + "/revert"));
+  ASSERT_EQ(opened.status, 201) << opened.body;
+  const HttpRequest listing = check::get("/workspaces/" + opened.document.id + "/changes");
+  for (const NodeId id : {1, 2, 3, 4}) {
+    run_release(id, kNewRelease);
+    EXPECT_THAT(stage_.ask(1, listing).body, HasSubstr(R"("c":null)")) << "after node " << id;
+  }
+}
+
 using OpenUpgrade = Upgrade;
 
 // An older workspace has no list of the collections that it wrote to.
