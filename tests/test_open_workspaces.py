@@ -5,8 +5,6 @@ import time
 import pytest
 from history_helpers import outlast_window
 from service import Service, line, point, update
-from staff import Staff
-from test_kept_reads import restored
 from test_old_reads import key_at
 from test_workspace_tracking import UTM, clashes
 
@@ -18,32 +16,6 @@ def known(reason):
 def demand(holds, otherwise):
     if not holds:
         pytest.fail(otherwise)
-
-
-@known("nothing is left of an expired commit, and format 2 let any commits share a timestamp")
-def test_reverting_an_expired_commit_of_format_2_does_not_revert_another(make_cluster, tmp_path):
-    """kept/ties is a backup by 0.2.0 after two such commits. Only that to "lasting" has been kept."""
-    live = restored(make_cluster, tmp_path, "ties/0.2.0.tar.xz")
-    (road,) = live.ids("lasting")
-    commit = live.call("GET", f"/collections/lasting/items/{road}", 200).headers["ETag"].strip('"')
-    reply = live.call("POST", f"/commits/{commit}/revert", None)
-    assert reply.status_code in (201, 409, 410)
-    demand(reply.status_code != 201, "it took the commit to 'lasting' for the only one")
-
-
-@known("a listing takes two spellings of a value for equal")
-def test_a_write_that_only_respells_is_listed_or_does_not_land(make_cluster):
-    staff = Staff(make_cluster(nodes=1, tls=True))
-    deeds = staff.kari.collection()
-    (id,) = staff.kari.add(deeds, point(1, 1, a=1))
-    staff.kari.call("PATCH", f"/collections/{deeds}", 200, json={"requireApproval": True})
-    edit = staff.kari.workspace(reviewers=["ola"])
-    edit.call("PUT", f"/collections/{deeds}/items/{id}", 204, json=point(1, 1, a=1, b=None))
-    ola = staff.ola.visit(edit)
-    listing = ola.get("/changes")
-    ola.post("/approval", {"shown": listing["shown"]})
-    edit.post("/commit")
-    demand(listing["changes"] or staff.kari.item(deeds, id)["properties"] == {"a": 1}, "it landed unlisted")
 
 
 @known("the area counts as the box of degrees around it")

@@ -6,6 +6,7 @@ import pytest
 from cluster import ROOT, varde, wait_until
 from history_helpers import old_versions, outlast_window, revert, settings, versions
 from service import Service, delete, feature, insert, line, move, point, update
+from test_kept_reads import restored
 
 sys.path.insert(0, str(ROOT / "clients/python"))
 
@@ -284,6 +285,20 @@ def test_reverting_an_expired_commit_does_not_revert_another(own_map):
     for reply in (expiring, mixed):
         live.post(f"/commits/{reply['commit']}/revert", status=410)
     assert [one["id"] for one in revert(live, kept["commit"]).get("/changes")["changes"]] == kept["ids"]
+
+
+def pick_the_only_one(live, commit):
+    (only,) = live.post(f"/commits/{commit}/revert", status=409)["commits"]
+    opened = live.post(f"/commits/{commit}/revert", {}, 201, params={"pick": only["id"]})
+    return [one["id"] for one in live.get(f"/workspaces/{opened['id']}/changes")["changes"]]
+
+
+def test_reverting_an_expired_commit_of_format_2_does_not_revert_another(make_cluster, tmp_path):
+    """kept/ties is a backup by 0.2.0 after two such commits. Only that to "lasting" has been kept."""
+    live = restored(make_cluster, tmp_path, "ties/0.2.0.tar.xz")
+    (road,) = live.ids("lasting")
+    commit = live.call("GET", f"/collections/lasting/items/{road}", 200).headers["ETag"].strip('"')
+    assert pick_the_only_one(live, commit) == [road]
 
 
 def test_reverting_a_deleted_collections_commit_does_not_revert_another(live):

@@ -118,7 +118,7 @@ export class History {
         const text = [counted(one.changes, "change"), peopleText(one), example].filter(Boolean).join(", ");
         return button(text, () => this.#undo(commit, choices, one.id), "link");
       };
-      const question = element("p", {}, "Several commits were made at that moment. Undo which?");
+      const question = element("p", {}, "Several commits may have been made at that moment. Undo which?");
       return choices.replaceChildren(question, ...error.problem.commits.map(offer));
     }
     await this.changes.open();

@@ -12,5 +12,10 @@
 - **Later:** An independent tester (a model), in the part edits, deleted the common collection, and the other's trace with it. A commit whose first collection has been deleted
   now gets the 409 too, and takes `pick`, although it was nearly always alone: `test_reverting_a_deleted_collections_commit_does_not_revert_another`.
   A hash of all its collections in the timestamp would have spared that step, but would let one pair of commits in 511 through.
-- **Left:** Commits from before format 3 (`tests/test_open_workspaces.py`), collections whose ids differ by a multiple of 511, and two workspaces that have only a collection
-  in common in which they took back every write, once the others of one are deleted.
+- **Last:** That left commits from before format 3, and collections whose ids differ by a multiple of 511. `may_hide_another` now asks whether any collection that could have been the first of such a commit
+  has lost its history of that time, or been deleted since. If so, the answer is the 409 with one commit to pick. The catalogue and backups note from when timestamps have residues, since one old timestamp in 512 looks as if it had.
+  That note is in `Definitions`, the one fitting struct without fields of format 3, so that earlier data of this format stays readable.
+  Tests: `LoneCommit.*`, `OlderLoneCommit.*` and `test_reverting_an_expired_commit_of_format_2_does_not_revert_another`.
+  Cost: reverting a commit from before the upgrade nearly always takes `pick`. So may an old commit on a cluster that has made over 511 collections, and a workspace that took back every write to its oldest collection.
+- **Left, by reading:** The expired commit is a workspace whose timestamp does not name a collection that it changed: it took back every write to its oldest, or was written before format 3 and landed after.
+  It must also have had the very nanosecond of another commit, and have left `undoSeconds` or lost its collections. No test has produced that.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/format.h"
 #include "base/result.h"
@@ -10,12 +11,15 @@
 
 namespace varde {
 
-inline constexpr Format kFenceFormat = 2;
+inline constexpr Format kFenceFormat = 2, kResiduesFormat = 3;
 
 struct Definitions {
   uint64_t revision = 0;                         // Rises with each such change.
   std::map<CollectionId, uint64_t> revised;      // The last revision that changed a collection, if any has.
   std::map<CollectionId, CollectionId> deleted;  // Runs of ids, first to last. No id is ever used again.
+  // The timestamp of a later commit names its first collection: see residue_of() in ../shard/kept.h.
+  std::optional<Timestamp> residues_from;
+  static constexpr std::tuple kAdded{Added{3, &Definitions::residues_from}};
   bool operator==(const Definitions&) const = default;
 
   [[nodiscard]] bool is_deleted(CollectionId collection) const {

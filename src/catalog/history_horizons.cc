@@ -19,10 +19,21 @@ void begin_stamping(CatalogState& state) {
   state.upgraded = state.age;
 }
 
+void begin_residues(CatalogState& state) {
+  if (state.last_collection == 0) {
+    state.view.definitions.residues_from = kNever;
+  } else {
+    state.upgraded = state.age;
+  }
+}
+
 void advance_history(CatalogState& state, TrailingTime::Mark now) {
   CatalogView& view = state.view;
-  if (view.history.stamped_from == kForever && now.age >= state.upgraded + kHostsHearWithin)
-    view.history.stamped_from = now.time;
+  if (now.age >= state.upgraded + kHostsHearWithin) {
+    if (view.history.stamped_from == kForever) view.history.stamped_from = now.time;
+    if (view.format >= kResiduesFormat && !view.definitions.residues_from)
+      view.definitions.residues_from = now.time;
+  }
   // A backup copies the history that its manifest names.
   const auto backup = state.leases.lower_bound({Pin::Kind::backup, 0});
   if (view.format < kHistoryFormat ||
@@ -51,6 +62,9 @@ void restore_history(CatalogState& state, const LongHistory& backed_up) {
   view.history = {.undo_horizon = backed_up.undo_horizon,
                   .stamped_from = std::min(backed_up.stamped_from, view.restore->at),
                   .eras = backed_up.eras};
+  if (view.format >= kResiduesFormat)
+    view.definitions.residues_from =
+        std::min(view.definitions.residues_from.value_or(kForever), view.restore->at);
   state.histories.clear();
   state.undo = {};
   for (const auto& [name, collection] : view.collections) {

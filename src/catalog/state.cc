@@ -235,6 +235,7 @@ void raise_format(CatalogState& state) {
   for (const auto& [id, node] : state.nodes) least = std::min(least, node.release.format);
   if (state.nodes.empty()) return;
   if (state.view.format < kHistoryFormat && least >= kHistoryFormat) begin_stamping(state);
+  if (state.view.format < kResiduesFormat && least >= kResiduesFormat) begin_residues(state);
   state.view.format = std::max(state.view.format, least);
 }
 

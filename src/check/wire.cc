@@ -173,9 +173,12 @@ Document to_document(Json json) {
   });
   document.incomplete = json["incomplete"].error() == simdjson::SUCCESS;
   const auto is_mark = [](Json named) { return text(named["collection"]) == collection_name(kMarks); };
+  const auto is_modelled = [&](Json named) {
+    return !is_mark(named) && text(named["collection"]) != collection_name(kDeeds);
+  };
   const auto ref_of = [](Json named) { return Ref{layer_named(named["collection"]), text(named["id"])}; };
   for_each(json["changes"], [&](Json change) {
-    if (is_mark(change) || text(change["collection"]) == collection_name(kDeeds)) return;
+    if (!is_modelled(change)) return;
     document.changes.emplace_back(ref_of(change), Clash{text(change["change"]), parse_feature(change["base"]),
                                                         parse_feature(change["mine"])});
   });
@@ -195,7 +198,7 @@ Document to_document(Json json) {
   });
   for_each(json["commits"], [&](Json listed) {
     if (document.code == "ambiguous") {
-      if (!is_mark(listed["example"])) document.candidates[text(listed["id"])] = ref_of(listed["example"]);
+      if (is_modelled(listed["example"])) document.candidates[text(listed["id"])] = ref_of(listed["example"]);
       return;
     }
     FeedCommit& commit = document.commits.emplace_back(parse_stamp(text(listed["commit"])).value_or(kNever),

@@ -64,6 +64,37 @@ bool is_whole(const CatalogView& view, const CommitTrace& trace, Timestamp at) {
          });
 }
 
+// A restore from format 2 has no tombstones.
+bool may_have_lost_a_collection_since(const CatalogView& view, Timestamp at) {
+  if (view.restore && at <= view.restore->at) return true;
+  return !view.tombstones.empty() &&
+         (view.tombstones.back().fenced == kNever || at <= view.tombstones.back().fenced);
+}
+
+// Whether another commit could have had the timestamp, and left no trace. Its first collection would have
+// been deleted, or its history there have expired.
+bool may_hide_another(const CatalogView& view, const CommitTrace& trace, Timestamp at) {
+  const CollectionId first = *trace.collections.begin();
+  if (view.definitions.is_deleted(first)) return true;
+  const auto has_residue = [&](bool workspace) {
+    return at > view.definitions.residues_from.value_or(kForever) &&
+           raw(at) % kResidues == residue_of(first, workspace);
+  };
+  // Of the ids that such a commit's first collection can have.
+  const uint64_t period = has_residue(false) || has_residue(true) ? kResiduePeriod : 1;
+  const auto has_a_suspect = [&](uint64_t low, uint64_t high) {
+    return low + (first + period - low % period) % period <= high;
+  };
+  if (may_have_lost_a_collection_since(view, at) &&
+      std::ranges::any_of(view.definitions.deleted,
+                          [&](const auto& run) { return has_a_suspect(run.first, run.second); }))
+    return true;
+  if (has_residue(true) && at > view.history.undo_horizon) return false;
+  return std::ranges::any_of(std::views::values(view.collections), [&](const Collection& collection) {
+    return has_a_suspect(collection.id, collection.id) && at <= view.horizon_of(collection.id);
+  });
+}
+
 Error gone() {
   return {Errc::history_gone,
           "what a commit of that time replaced is no longer kept. That takes historySeconds on every "
@@ -97,10 +128,8 @@ class Reverter {
     if (commits.empty())
       co_return Error{Errc::not_found,
                       pick ? "no commit at that time has that id" : "no commit changed the map at that time"};
-    // Another commit would have left its trace in the first collection: see residue_of().
-    const bool may_hide_another =
-        !pick && view.definitions.is_deleted(*commits.begin()->second.collections.begin());
-    if (commits.size() + lost > 1 || may_hide_another) co_return std::move(commits);
+    if (commits.size() + lost > 1 || (!pick && may_hide_another(view, commits.begin()->second, at_)))
+      co_return std::move(commits);
     std::tie(commit_, trace_) = *commits.begin();
     homes_ = std::move(traces.homes);
     deadline_ += kTimePerChange * trace_.changes;

@@ -74,8 +74,9 @@ struct Signature {
 // Commits therefore share one only if both are workspaces or neither is, and they have their first collection
 // in common. While one of them can be reverted, the other has then left a trace.
 inline constexpr uint64_t kResidues = 1024;
+inline constexpr uint64_t kResiduePeriod = (kResidues - 2) / 2;  // Collections so far apart share theirs.
 inline uint16_t residue_of(CollectionId first, bool workspace) {
-  return static_cast<uint16_t>(1 + (2 * uint64_t{first} + (workspace ? 1 : 0)) % (kResidues - 2));
+  return static_cast<uint16_t>(1 + 2 * (first % kResiduePeriod) + (workspace ? 1 : 0));
 }
 
 // One shard's share of a transaction.
