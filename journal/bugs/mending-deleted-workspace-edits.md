@@ -6,3 +6,5 @@
 - **Fix.** It restores both alike.
 - **Test.** `TornCommits.CostAWorkspaceNoEditThatSurvivedBesideALostArea`. In the tester's script the pass then only added edits. The script still fails in a run that loses both of an edit's shards.
 - **Cost.** None.
+- **A regression of that,** found by an independent tester (a model): an insertion's edit lies only at its home, so a restored image had none. It landed, but `/changes` did not list it. The pass now mends all edits
+  first, and gives a restored image that still has none a whole edit. `TornCommits.LeaveAWorkspaceNoInsertThatItDoesNotList` shows it.

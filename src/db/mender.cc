@@ -5,6 +5,7 @@
 #include "db/cells.h"
 #include "db/draft.h"
 #include "shard/copies.h"
+#include "shard/overlay.h"
 
 namespace varde {
 namespace {
@@ -61,9 +62,13 @@ class Pass {
     }
     for (const auto& [name, collection] : context_.catalog.view().collections)
       left_.push_back({live_layer(collection.id), {0, kEndKey}});
-    for (const InventoryRequest::Reply& shard : shards) {
-      for (const Layer layer : shard.layers) {
-        if (!landed.contains(layer.space)) left_.push_back({layer, {shard.begin, shard.end}});
+    // Edits are mended first, so an image that has none by its turn has lost it.
+    for (const bool edits : {false, true}) {
+      for (const InventoryRequest::Reply& shard : shards) {
+        for (const Layer layer : shard.layers) {
+          if (!landed.contains(layer.space) && (layer.kind == Layer::Kind::edits) == edits)
+            left_.push_back({layer, {shard.begin, shard.end}});
+        }
       }
     }
     begun_ = true;
@@ -145,6 +150,7 @@ class Pass {
       plan.changes.push_back(change_for(wanted[i].row, torn[i], std::move(homes.found[i].row)));
     if (layer().space == kLiveMap) co_return plan;
 
+    if (layer().kind == Layer::Kind::features) CO_TRY(co_await add_lost_edits(plan));
     Draft draft = CO_TRY(co_await read_draft({ReadTime::Mode::fresh}));
     ++draft.record.edition;
     draft.record.about.approver.clear();
@@ -155,6 +161,26 @@ class Pass {
     plan.after = std::max(plan.after, draft.at());
     plan.changes.push_back(std::move(draft).touch().changes.front());
     co_return plan;
+  }
+
+  // The edit of an insertion lies only at its home. An image without one would land, and not be listed.
+  Task<Status> add_lost_edits(Plan& plan) {
+    std::vector<FetchRequest::Wanted> wanted;
+    for (const Change& change : plan.changes) {
+      if (change.after && !change.before)
+        wanted.push_back({{edit_layer(layer().space, layer().collection), change.row.id}});
+    }
+    if (wanted.empty()) co_return Done{};
+    const FetchRequest::Reply edits =
+        CO_TRY(co_await Reader(context_, deadline_).fetch(wanted, {ReadTime::Mode::fresh}));
+    plan.after = std::max(plan.after, edits.at);
+    const Bytes whole = encode(Edit{.fields = {.all = true}, .mergeable = false});
+    for (size_t i = 0; i < wanted.size(); ++i) {
+      const RowKey& row = wanted[i].row;
+      if (!edits.found[i].row)
+        plan.changes.push_back({.row = row, .after = make_note(row.id, box_of(row.id.home), whole)});
+    }
+    co_return Done{};
   }
 
   [[nodiscard]] Change change_for(RowKey key, const Torn& torn, std::optional<Row> home) const {

@@ -381,8 +381,8 @@ class TornCommits : public Recovery, public testing::WithParamInterface<int> {
   explicit TornCommits(Release release = {.format = kFormat}, size_t largest_commit = kLargestCommit)
       : Recovery({.nodes = 7,
                   .settings = {.copy_bytes = GetParam() % 2 == 0 ? 64U << 10 : 1, .repair_after = 24h},
-                  .release = std::move(release),
-                  .largest_commit = largest_commit},
+                  .largest_commit = largest_commit,
+                  .release = std::move(release)},
                  GetParam()) {
     const std::string parcels =
         fmt::format(R"({{"id":"{}","ids":"client"}})", check::collection_name("parcels"));
@@ -514,6 +514,20 @@ TEST_P(TornCommits, CostAWorkspaceNoEditThatSurvivedBesideALostArea) {
     const Answered own = stage_.ask(team_[0], check::get(workspace + target));
     ASSERT_EQ(own.status, 200) << index << own.body;
     EXPECT_TRUE(own.document.features.at(0).second == edited(index)) << index;
+  }
+}
+
+TEST_P(TornCommits, LeaveAWorkspaceNoInsertThatItDoesNotList) {
+  const std::string workspace = stage_.open_workspace();
+  for (int32_t index = kFeatures; index < 2 * kFeatures; ++index) insert(1, index, workspace);
+  lose_areas();
+  const Answered listed = stage_.ask(team_[0], check::get(workspace + "/changes?limit=100"));
+  ASSERT_EQ(listed.status, 200) << listed.body;
+  for (const check::Ref& ref : std::span(refs_).subspan(kFeatures)) {
+    const std::string target = workspace + check::items_target({.layer = ref.layer, .id = ref.id}, 1);
+    EXPECT_EQ(stage_.ask(team_[0], check::get(target)).status == 200,
+              listed.body.find(fmt::format(R"("id":"{}")", ref.id)) != std::string::npos)
+        << ref.id;
   }
 }
 
