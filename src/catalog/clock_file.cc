@@ -11,7 +11,7 @@ constexpr const char* kDraftName = "catalog.clock.draft";
 constexpr Duration kPoll = 1s, kRetry = 10s, kHarmlessDrift = 100ms;
 // A wall clock that is put forward during a stop makes it seem longer, and cluster time leap. This bounds
 // that.
-constexpr Duration kLongestStop = 30 * 24h, kOldestNote = 24h;
+constexpr Duration kLongestStop = 30 * 24h, kOldestNote = 10min;
 
 Duration between(Timestamp from, Timestamp to) { return Duration(raw(to) - raw(from)); }
 
@@ -27,8 +27,11 @@ ClockFile::ClockFile(Env& env, ClusterClock& clock) : env_(env), clock_(clock), 
   clock_.on_leap([this] { changed_.notify(); });
   Result<Note> note = read();
   if (!note) return;
-  const Duration since =
-      std::clamp<Duration>(between(note->wall, env_.wall_clock()), 0s, kLongestStop + kOldestNote);
+  Duration since = between(note->wall, wall_);
+  set_back_ = note->set_back - std::min<Duration>(since, 0s);
+  // It may have been put right meanwhile.
+  if (0s < set_back_ && set_back_ <= since) since -= std::exchange(set_back_, 0s);
+  since = std::clamp<Duration>(since, 0s, kLongestStop + kOldestNote);
   std::vector<ClusterClock::Leap> leaps;
   for (const auto& [from, to, age] : note->leaps) leaps.push_back({from, to, env_.now() - since - age});
   clock_.resume(note->now + since, std::move(leaps));
@@ -56,10 +59,14 @@ std::span<const ClusterClock::Leap> ClockFile::witnessed() const {
       leaps.end()};
 }
 
-ClockFile::Note ClockFile::take_note() const {
+ClockFile::Note ClockFile::take_note() {
   Note note{clock_.now(), env_.wall_clock()};
+  const Instant now = env_.now();
+  const Duration step =
+      between(std::exchange(wall_, note.wall), note.wall) - (now - std::exchange(looked_at_, now));
+  note.set_back = set_back_ -= step;
   for (const auto& [from, to, at] : witnessed()) {
-    if (from != to) note.leaps.push_back({from, to, env_.now() - at});
+    if (from != to) note.leaps.push_back({from, to, now - at});
   }
   return note;
 }

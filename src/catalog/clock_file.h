@@ -34,10 +34,11 @@ class ClockFile {
     };
     Timestamp now{}, wall{};
     std::vector<Leap> leaps;
+    Duration set_back{};  // So much of the lead is from steps of the wall clock, which may yet be undone.
   };
 
   [[nodiscard]] Result<Note> read() const;
-  [[nodiscard]] Note take_note() const;
+  Note take_note();
   [[nodiscard]] bool is_news(const Note& note) const;
   Task<> keep();
 
@@ -45,6 +46,9 @@ class ClockFile {
   ClusterClock& clock_;
   std::optional<Instant> in_step_since_;
   std::optional<Note> saved_;
+  Duration set_back_{};
+  Timestamp wall_ = env_.wall_clock();  // At the last look.
+  Instant looked_at_ = env_.now();
   Signal changed_;
   Scope scope_;
 };

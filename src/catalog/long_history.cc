@@ -1,7 +1,6 @@
 #include "catalog/long_history.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace varde {
 namespace {
@@ -48,13 +47,23 @@ Timestamp LongHistory::date_of(Timestamp at) const {
   return std::min(date, next->from + kHeardWithin - next->lead);
 }
 
+// Where the lead falls, no era has the dates in between. Either the cluster was stopped, or a slow clock was
+// put right: then the fall undoes a rise, and the era before that has the date.
 Timestamp LongHistory::time_of(Timestamp date) const {
-  Timestamp last = kLatest;
-  for (const Era& era : std::views::reverse(eras)) {
-    if (date + era.lead >= era.from) return std::min(date + era.lead, last);
-    last = era.from - 1ns;
+  std::optional<Timestamp> before_the_fall;
+  Duration after_the_fall{}, fall{};
+  for (size_t next = eras.size();; --next) {
+    const Era era = next > 0 ? eras[next - 1] : Era{};
+    const Timestamp at = date + era.lead;
+    if (at >= era.from && (next == eras.size() || at < eras[next].from)) {
+      if (!before_the_fall || after_the_fall - era.lead < fall) return at;
+    } else if (at >= era.from && !before_the_fall) {
+      before_the_fall = eras[next].from - 1ns;
+      after_the_fall = eras[next].lead;
+      fall = era.lead - after_the_fall;
+    }
+    if (next == 0) return before_the_fall.value_or(at);
   }
-  return std::min(date, last);
 }
 
 std::optional<Era> LongHistory::next_era(const Clocks& clocks) const {
@@ -68,6 +77,8 @@ std::optional<Era> LongHistory::next_era(const Clocks& clocks) const {
     const Duration before = i > 1 ? eras[i - 2].lead : 0s;
     if (is_alike(lead, before, kDrift)) return Era{eras[i - 1].from, before};
   }
+  // With no leap before it, its edge would have commits whose dates are true.
+  if (lead > last.lead + kSkew) return Era{clocks.now + kEdgeOfEra, lead};
   return Era{clocks.now, lead <= kDrift ? 0s : lead};
 }
 

@@ -98,6 +98,34 @@ TEST_F(Dates, AreTrueAgainOnceASlowWallClockIsPutRight) {
   expect_true_dates();
 }
 
+TEST_F(Dates, OfEarlierCommitsAreTrueAfterASlowWallClockAndALeap) {
+  commit_for(5s);
+  leap(3s);
+  tick();
+  commit_for(5s);
+  set_wall_back(1h);
+  tick();
+  for (int leaps = 0; leaps < 2; ++leaps) {
+    pass(2s);
+    leap(2s);
+    tick();
+  }
+  set_wall_back(0s);
+  tick();
+  commit_for(3s);
+  expect_true_dates();
+}
+
+TEST_F(Dates, ThatASmallStepOfTheWallClockSkipsAreNotTakenIntoALeap) {
+  leap(1h);
+  tick();
+  commit_for(5s);
+  const Timestamp before = now_;
+  wall_ = wall_ + 2s;
+  tick();
+  EXPECT_LE(distance(history_.time_of(wall_ - 1s), before), 1ms);
+}
+
 TEST_F(Dates, AreMendedAfterLeapsThatTheCatalogueWasDownFor) {
   for (const Duration length : {30s, 6s}) {
     commit_for(4s);

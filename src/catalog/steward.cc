@@ -212,14 +212,18 @@ bool Steward::owes_an_era() {
 }
 
 Task<> Steward::keep_time() {
+  bool logged_an_era = false;  // More may be owed.
   for (Instant ticked_at = env_.now();;) {
     // Short naps, so that a change of settings takes effect soon.
-    co_await leapt_.wait_until(env_.now() + std::min<Duration>(state_.view.settings.recent_window / 5, 1s));
+    if (!std::exchange(logged_an_era, false))
+      co_await leapt_.wait_until(env_.now() + std::min<Duration>(state_.view.settings.recent_window / 5, 1s));
     const Instant now = env_.now();
     const std::optional<Era> era = next_era();
     if (!era && now - ticked_at < std::min(kLongestTick, state_.view.settings.recent_window / 5)) continue;
     const Timestamp reached = std::min(rpc_.clock().now(), slowest_clock_.at(now, env_.wall_clock()));
-    if (co_await propose_(command::Tick{now - ticked_at, reached, era})) ticked_at = now;
+    if (!co_await propose_(command::Tick{now - ticked_at, reached, era})) continue;
+    ticked_at = now;
+    logged_an_era = era.has_value();
   }
 }
 

@@ -170,6 +170,7 @@ Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline, Unpinn
   manifest.format = view.format;
   manifest.history = view.history;
   manifest.history.overrides.clear();
+  std::erase_if(manifest.history.eras, std::not_fn(is_possible));  // Only a wrong clock makes others.
   if (view.format >= kLineageFormat) {
     manifest.tombstones = view.tombstones;
     manifest.requests = view.requests;
@@ -258,8 +259,11 @@ Task<Status> Backups::finish_restore(Manifest manifest) {
   }
   CO_TRY(co_await Reader(context_, deadline).settled_time());
   if (const std::optional<Restore>& restore = context_.catalog.view().restore;
-      restore && context_.catalog.format() >= kHistoryFormat)
-    manifest.history.begin({restore->resumed, context_.lead_at(kLatest)});
+      restore && restore->resumed != kNever && context_.catalog.format() >= kHistoryFormat) {
+    // Every host will keep this far ahead of its own wall clock, and this one's may be slow.
+    manifest.history.begin(
+        {restore->resumed, std::min(context_.lead_at(kLatest), manifest.lead + kLongestLeap)});
+  }
   catalog::command::FinishRestore finish{manifest.id,
                                          std::move(manifest.collections),
                                          std::move(manifest.accounts),

@@ -128,13 +128,10 @@ bool is_stamp(Feature note) {
 
 bool sound(const LongHistory& history, Timestamp at) {
   const auto& eras = history.eras;
-  const auto possible = [](const Era& era) {
-    return 0s <= era.lead && era.lead <= kLongestLead && kNever + era.lead < era.from;
-  };
   return history.undo_horizon <= at &&
          std::ranges::all_of(history.horizons, [&](const auto& one) { return one.second <= at; }) &&
          eras.size() <= LongHistory::kMostEras && std::ranges::is_sorted(eras, {}, &Era::from) &&
-         std::ranges::all_of(eras, possible);
+         std::ranges::all_of(eras, is_possible);
 }
 
 bool is_row(const LayerVersion& version) {
@@ -180,6 +177,10 @@ bool are_sound(const KeyedRequests& requests) {
   return requests.size() <= 2 * kMostKeyedRequests && std::ranges::all_of(requests, [](const auto& one) {
            return one.first == one.second.digest && sound(one.second);
          });
+}
+
+bool is_possible(const Era& era) {
+  return 0s <= era.lead && era.lead <= kLongestLead && kNever + era.lead < era.from;
 }
 
 Status check_times(const Manifest& manifest) {

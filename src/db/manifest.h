@@ -31,6 +31,7 @@ struct Manifest {
 // A backup comes from outside, and its checksums may be forged. These accept only what a cluster could have
 // written, so that the code which later reads it may trust it. Collections and accounts are api/'s to check.
 Status check_times(const Manifest& manifest);  // Its own and its pins'.
+bool is_possible(const Era& era);
 bool are_sound(const Violations& violations);
 bool are_sound(const KeyedRequests& requests);
 Result<std::vector<LayerVersion>> checked_versions(BytesView page, Timestamp at);

@@ -44,7 +44,7 @@ class ClusterClock {
 
  private:
   static constexpr Duration kLeastLeap = 200ms;
-  static constexpr size_t kMostLeaps = 32;
+  static constexpr size_t kMostLeaps = 128;
 
   void jump_to(Timestamp to) {
     const Timestamp from = std::exchange(last_, to);

@@ -48,6 +48,29 @@ TEST(Backup, ARestoreLeapsOverTheTimesThatItsSourceHasReachedSince) {
   EXPECT_GT(cluster.run(take_backup(cluster)).value()->manifest.at, manifest.at + manifest.lead);
 }
 
+TEST(Backup, ARestoreThroughANodeWithASlowClockLeapsByDaysOnly) {
+  Stage source;
+  const Manifest manifest = source.cluster.run(take_backup(source.cluster)).value()->manifest;
+  World world(2);
+  Cluster cluster(world, {.nodes = 3});
+  world.run_for(3s);
+  cluster.node(1).for_each_env([](SimEnv& env) { env.wall_clock_error = -20 * 365 * 24h; });
+  const std::string path = fmt::format("/cluster/restores/{:016x}", manifest.id);
+  ASSERT_EQ(cluster.call(1, {"PUT", path, {}, binary::write(manifest)})->status, 204);
+  ASSERT_EQ(cluster.call(1, {"POST", path + "/finish", {}, binary::write(manifest)})->status, 204);
+  world.run_for(3s);
+  EXPECT_LT(cluster.run(take_backup(cluster)).value()->manifest.at, manifest.at + 10 * 24h);
+}
+
+TEST(Backup, IsSoundAfterClocksWereOverACenturyApart) {
+  Stage stage;
+  for (const int years : {90, -20, 91, 0}) {
+    stage.for_each_env([&](SimEnv& env) { env.wall_clock_error = years * 365 * 24h; });
+    stage.world.run_for(3s);
+  }
+  EXPECT_TRUE(check_times(stage.cluster.run(take_backup(stage.cluster)).value()->manifest));
+}
+
 TEST(Backup, APageThatAFrozenNodeSendsLateBringsNoDeletedFeatureBack) {
   Stage source;
   const Answered stored = source.commit(1, {house_in(town(0))});

@@ -257,11 +257,35 @@ TEST(Dates, StayTrueThroughRestartsOfAllNodes) {
   }
 }
 
-TEST(Dates, AreTrueRightAfterALeap) {
+TEST(Dates, OfEarlierCommitsAreTrueAfterASlowClockIsPutRightDuringAStop) {
+  for (const Duration error : {Duration(1h), Duration(365 * 24h)}) {
+    Stage stage({.nodes = 1});
+    stage.world.run_for(3s);
+    const Duration now(raw(stage.cluster.clients().wall_clock()));
+    const std::string date = fmt::format("&snapshot={:%FT%T}Z", fmt::gmtime(static_cast<time_t>(now / 1s)));
+    stage.world.run_for(3s);
+    ASSERT_EQ(stage.commit(1, {house_in(town(0))}).status, 200);
+    stage.for_each_env([&](SimEnv& env) { env.wall_clock_error = -error; });
+    stage.world.run_for(4s);
+    stage.cluster.node(1).crash(Crash::process);
+    stage.for_each_env([](SimEnv& env) { env.wall_clock_error = 0s; });
+    stage.cluster.node(1).start();
+    stage.world.run_for(5s);
+    const Answered found = stage.search(1, town(0), date);
+    EXPECT_EQ(found.status, 200) << found.body;
+    EXPECT_THAT(found.document.features, SizeIs(0));
+  }
+}
+
+TEST(Dates, AreTrueRightAfterABurstOfLeaps) {
   Stage stage({.nodes = 3});
+  Duration lead{};
   for (NodeId id = 1; id <= 3; ++id) {
-    stage.cluster.node(id).for_each_env([&](SimEnv& env) { env.wall_clock_error = id * 1h; });
-    std::ignore = stage.search(id, town(0));
+    for (int leap = 0; leap < 50; ++leap) {
+      lead += 1h;
+      stage.cluster.node(id).for_each_env([&](SimEnv& env) { env.wall_clock_error = lead; });
+      std::ignore = stage.search(id, town(0));
+    }
     stage.cluster.node(id).for_each_env([](SimEnv& env) { env.wall_clock_error = 0s; });
     const std::string house = stage.commit(id, {house_in(town(0))}).document.ids.at(0);
     const Duration now(raw(stage.cluster.clients().wall_clock()));
