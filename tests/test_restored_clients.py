@@ -160,3 +160,18 @@ def test_restores_are_told_apart_and_their_dates_are_right(story, make_cluster, 
     assert_refuses(grandchild, story.wells, new.search(story.wells)["snapshot"], at)
     grandchild.search(story.wells, 410, snapshot=story.old.search(story.wells)["snapshot"])
     new.search(story.wells, 410, snapshot=grandchild.search(story.wells)["snapshot"])
+
+
+def test_a_repeat_that_the_empty_cluster_refused_gets_its_first_result_after_the_restore(
+    make_cluster, tmp_path
+):
+    old, new = (Service(make_cluster(nodes=1).url) for _ in range(2))
+    wells = old.collection()
+    write = insert(wells, point(10, 60))
+    first = old.commit(write, **key("kept"))
+    varde("backup", "--url", old.url, tmp_path / "backup")
+    for name in ("kept", "lost"):
+        new.commit(write, status=404, **key(name))
+    varde("restore", "--url", new.url, tmp_path / "backup")
+    assert new.commit(write, **key("kept")) == first
+    new.commit(write, status=404, **key("lost"))

@@ -413,3 +413,16 @@ def test_from_python(live: Service, roads: str) -> None:
         with pytest.raises(RuleBroken) as raised:
             client.transact(lambda edit: edit.insert(roads, shapely.geometry.LineString([(0, 0), (1, 1)])))
         assert raised.value.violations[0]["other"]["id"] == one
+
+
+@pytest.mark.parametrize("ending", [{"enforce": False}, {"noOverlap": False}])
+def test_no_commit_goes_beneath_the_end_of_a_rule(live: Service, ending: Json) -> None:
+    parcels, wells = live.collection(enforce=True, noOverlap=True), live.collection()
+    parcel = feature({"type": "Polygon", "coordinates": [[[10, 60], [11, 60], [11, 61], [10, 60]]]})
+    live.add(parcels, parcel)
+    time.sleep(0.3)
+    receipt = live.search(wells, bbox="19,59,21,61")["receipt"]
+    ruled = live.commit(insert(wells, point(20, 60)))["commit"]
+    live.call("PATCH", f"/collections/{parcels}", 200, json=ending)
+    assert live.commit(insert(parcels, parcel), reads=[receipt], status=409)["code"] == "conflict"
+    assert live.get(f"/collections/{parcels}/count", snapshot=ruled)["count"] == 1

@@ -210,6 +210,8 @@ Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection&
     CO_TRY(co_await call.catalog.describe_collection(was, wanted.description, std::move(errand)));
   } else {
     CO_TRY(co_await call.database.check_can_fence(deadline));
+    if ((was.rules && !wanted.rules) || (was.needs_approval && !wanted.needs_approval))
+      CO_TRY(co_await call.database.close_the_past(deadline));
     CO_TRY(co_await call.catalog.redefine_collection(was, wanted, std::move(errand)));
   }
   co_return asked;

@@ -110,10 +110,16 @@ Task<Result<Edit>> Edit::of(Call& call, FunctionRef<Task<Status>(Edit&)> read) {
     CO_TRY(was_read);
     co_return std::move(edit);
   }
-  CO_TRY(co_await check_not_refused(call, edit.topics_));
+  if (was_read && edit.converts_) edit.transaction.retry.as_sent = co_await digest_of(call);
+  if (const Status unrefused = co_await check_not_refused(call, edit.topics_); !unrefused) {
+    // A cluster that was still empty may have refused what its backup turned out to have.
+    if (!was_read || !call.catalog.view().restore) co_return unrefused.error();
+    const Result<Database::Tried> tried = co_await edit.was_tried();
+    if (!tried && !tried.is(Errc::deleted)) co_return tried.error();
+    if (!tried || *tried != Database::Tried::committed) co_return unrefused.error();
+  }
   // The search for the missing one has brought news, perhaps of those before it. So it is run again.
   if (edit.missing_ && edit.is_outdated()) co_return collection_deleted();
-  if (was_read && edit.converts_) edit.transaction.retry.as_sent = co_await digest_of(call);
   if (was_read || edit.misfit_) {
     std::optional<Edit> first = CO_TRY(co_await edit.find_first_reading(read));
     if (first) {

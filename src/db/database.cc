@@ -67,6 +67,10 @@ Task<Status> Database::check_definitions_current(std::optional<CollectionId> col
   return varde::check_definitions_current(parts_->context, collection, deadline);
 }
 
+Task<Status> Database::close_the_past(Instant deadline) {
+  return varde::close_the_past(parts_->context, deadline);
+}
+
 Task<Status> Database::check_can_fence(Instant deadline) {
   return varde::check_can_fence(parts_->context, deadline);
 }

@@ -219,6 +219,7 @@ class Database {
   Task<Status> redefine(Collection was, Collection wanted, Instant deadline);
   Task<Status> fence(Instant deadline);
   Task<Status> check_can_fence(Instant deadline);
+  Task<Status> close_the_past(Instant deadline);
   Task<Status> check_definitions_current(std::optional<CollectionId> collection, Instant deadline);
   Task<> settle_proposal(CollectionId collection, uint64_t proposal, Instant until);  // See proposals.h.
 

@@ -1,6 +1,7 @@
 #include "db/fence.h"
 
 #include "db/cells.h"
+#include "db/reader.h"
 
 namespace varde {
 namespace {
@@ -36,6 +37,11 @@ Task<Status> fence_shards(const Context& context, Instant deadline) {
   if (!tombstones.empty() && tombstones.back().fenced == kNever)
     std::ignore =
         co_await context.catalog.confirm_fence(request.definitions.revision, context.clock.now(), deadline);
+  co_return Done{};
+}
+
+Task<Status> close_the_past(const Context& context, Instant deadline) {
+  CO_TRY(harmless(co_await Reader(context, deadline).settled_time()));
   co_return Done{};
 }
 

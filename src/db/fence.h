@@ -12,6 +12,10 @@ inline constexpr Format kFencedTitlesFormat = 3;
 // none of the collections that changed. Errc::outcome_unknown if some shard has yet to hear.
 Task<Status> fence_shards(const Context& context, Instant deadline);
 
+// Before a collection's rules or its need of approval may end. Afterwards no write that is free of them can
+// commit in the past, beneath what has been acknowledged.
+Task<Status> close_the_past(const Context& context, Instant deadline);
+
 // For a host that cannot reach the catalogue. Errc::unavailable unless a shard shows that its copy has every
 // acknowledged change and deletion, of that collection or else of all. Any one shard will do.
 Task<Status> check_definitions_current(const Context& context, std::optional<CollectionId> collection,

@@ -136,6 +136,8 @@ Task<> Proposals::check(CollectionId collection, uint64_t proposal) {
     Status stepped = Done{};
     if (!audit) {
       stepped = co_await fence_shards(context_, context_.deadline());
+      if (stepped && proposer() != nullptr && (proposer()->rules || proposer()->needs_approval))
+        stepped = co_await close_the_past(context_, context_.deadline());
       if (stepped && proposer() != nullptr) audit.emplace(context_, *proposer());
     } else if (!audit->is_done()) {
       stepped = co_await audit->step();
