@@ -6,4 +6,6 @@
 - **Fix.** The catalogue keeps the URLs of removed nodes. A node does not wait if all that it has met, and all that its options name, are removed.
 - **Test.** `test_a_cluster_that_has_shrunk_to_a_joiner_returns_after_a_reboot`.
 - **Cost.** None.
-- **Left.** It still waits, and says what to do, if `--join` spells the URL otherwise, if the removal was before format 3, or if the machine reboots before its caches have saved the removal.
+- **Left.** It still waits, and says what to do, if `--join` spells the URL otherwise, or if the removal was before format 3.
+- **A reboot just after the removal** waited too, as another tester showed: the cache that names the nodes to ask was saved up to half a second after the reply. A removal now tells every host, and waits until each has saved it.
+  That costs up to half a second, or 2 s if a node is silent, and that node is passed over. Test: `Removal.IsNotForgottenByTheLastNodeIfThatLosesPowerAtOnce`.

@@ -50,6 +50,10 @@ Task<Result<std::vector<NodeId>>> ClusterAdmin::announce(Instant deadline) {
   CO_TRY(co_await catalog_.refresh(deadline));
   if (catalog_.format() < kRollCallFormat)
     co_return Error{Errc::unprocessable, "the nodes cannot be asked until all have been upgraded"};
+  co_return co_await tell_every_host();
+}
+
+Task<std::vector<NodeId>> ClusterAdmin::tell_every_host() {
   const std::vector<HostId> hosts = catalog_.hosts();
   const auto answers =
       co_await ask_each(hosts, Announce{{rpc_.self(), catalog_.view().edition}}, kStatusTime);
@@ -116,6 +120,13 @@ Task<Status> ClusterAdmin::drain_node(NodeId node, bool drain, Errand errand) {
 }
 
 Task<Status> ClusterAdmin::remove_node(NodeId node, Errand errand) {
+  CO_TRY(co_await remove_from_the_catalogue(node, std::move(errand)));
+  // After a reboot, a lone voter waits for every node in its host's cache.
+  if (catalog_.format() >= kRollCallFormat) co_await tell_every_host();
+  co_return Done{};
+}
+
+Task<Status> ClusterAdmin::remove_from_the_catalogue(NodeId node, Errand errand) {
   for (;; co_await sleep(rpc_.env(), kRemovalPause)) {
     const bool known = catalog_.state().nodes.contains(node);
     const Status removed = co_await catalog_.change(command::RemoveNode{node}, errand);

@@ -28,6 +28,8 @@ class ClusterAdmin final : public Admin {
   template <class Request>
   Task<std::vector<Result<typename Request::Reply>>> ask_each(const std::vector<HostId>& hosts,
                                                               Request request, Duration timeout);
+  Task<std::vector<NodeId>> tell_every_host();  // Of this host's edition. Returns the nodes that it missed.
+  Task<Status> remove_from_the_catalogue(NodeId node, Errand errand);
   Task<Status> check_upgraded(std::vector<HostId> hosts);
 
   Rpc& rpc_;

@@ -45,6 +45,20 @@ TEST_F(Removal, WaitsForShardsThatAreOnTheirWayToTheNode) {
   }
 }
 
+TEST_F(Removal, IsNotForgottenByTheLastNodeIfThatLosesPowerAtOnce) {
+  found(1, {.replicas = 1});
+  for (Duration delay = 3s; delay < 4s; delay += 200ms) {
+    const NodeId id = join();
+    world_.run_for(delay);
+    ASSERT_TRUE(remove(id));
+    crash(id);
+    crash(1, sim::Crash::power);
+    start(1);
+    ASSERT_TRUE(catalog(1).view().barred.nodes.contains(id));
+    world_.run_for(5s);
+  }
+}
+
 TEST_F(Removal, ANodeThatIsDownDoesNotCountAsLeft) {
   found(4);
   world_.run_for(3s);

@@ -84,7 +84,8 @@ void ViewFile::save_within(Duration delay) {
 
 Task<bool> ViewFile::await_revocations(Instant deadline) {
   const uint64_t edition = state_.view.edition;
-  while (durable_edition_ < edition && (durable_edition_ == 0 || would_revive_a_token())) {
+  while (durable_edition_ < edition &&
+         (durable_edition_ == 0 || durable_barred_ != state_.view.barred || would_revive_a_token())) {
     save_within(0s);
     if (!co_await written_.wait_until(deadline)) co_return false;
   }
@@ -129,6 +130,7 @@ Task<> ViewFile::keep() {
     tokens_.insert(tokens.begin(), tokens.end());
     if (co_await save(rest)) {
       durable_edition_ = edition;
+      durable_barred_ = barred_;
       tokens_ = std::move(tokens);
       written_.notify();
     } else {

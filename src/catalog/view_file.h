@@ -15,7 +15,8 @@ class ViewFile {
 
   Result<std::optional<CatalogState>> load();  // Nothing if the file is absent or damaged.
   void save_within(Duration delay);
-  // Waits until a restart would bring back no token that has been revoked by now. False at the deadline.
+  // Waits until a restart would bring back no token or node that has been barred by now. False at the
+  // deadline.
   Task<bool> await_revocations(Instant deadline);
 
  private:
@@ -40,6 +41,7 @@ class ViewFile {
   std::map<NodeId, std::string> addresses_;  // These two are as of the last save.
   Barred barred_;
   uint64_t durable_edition_ = 0;  // Of the last save that succeeded.
+  Barred durable_barred_;         // Likewise.
   Tokens tokens_;                 // Of that save and of all that have begun since.
   std::optional<Instant> due_;
   Signal wanted_, written_;
