@@ -128,6 +128,19 @@ def test_an_override_does_not_put_a_founders_days_alone_over_its_peers(machines)
         wait_until(lambda url=url: names(url) == {"alone", "grown"})
 
 
+def test_a_refused_override_names_the_mark_that_is_in_its_way(machines, state_home):
+    machines.grow_and_restore_the_first_image(reboot=True, with_caches=True)
+    machines.start(0)
+    trust = ("admin", "trust-disk", 1, "--accept-loss", "--url", machines.urls[0])
+    (mark,) = state_home.glob("varde/*.grown")
+    assert mark.name in varde(*trust, check=False).stderr
+    machines.kill(0)
+    mark.unlink()
+    machines.start(0)
+    varde(*trust)
+    wait_until(lambda: names(machines.urls[0]) == {"alone"})
+
+
 def test_found_starts_no_second_cluster_where_the_first_calls(machines, tmp_path):
     start_three(machines)
     machines.kill(0)

@@ -12,6 +12,7 @@ class GrowthMark {
   // The same of whatever founder ran in this folder, so that --found does not take a lost disk for a new one.
   explicit GrowthMark(const std::filesystem::path& data);
 
+  [[nodiscard]] std::string name() const { return path_.filename(); }
   [[nodiscard]] Result<bool> is_set() const;
   void set() const;  // Blocks. Warns if it cannot.
   void clear() const;

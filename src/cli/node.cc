@@ -122,6 +122,7 @@ Status run(const NodeOptions& options) {
   if (identity.seeds.size() == 1 && identity.seeds.front().id == identity.node) {
     const GrowthMark mark(identity);
     config.records.has_grown = TRY(mark.is_set());
+    config.records.growth_mark = mark.name();
     std::vector<GrowthMark> missing;
     for (const GrowthMark& each : {mark, GrowthMark(options.data)}) {
       if (!config.awaits_peers && !TRY(each.is_set())) missing.push_back(each);

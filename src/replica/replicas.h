@@ -18,6 +18,7 @@ struct NodeRecords {
   uint64_t cluster = 0;                 // A digest of its name.
   uint64_t succession = 0;              // Higher in a folder that has replaced another.
   bool has_grown = false;               // Some earlier life has called on_company.
+  std::string growth_mark;              // The name of the file that says so.
   std::function<void()> on_company;     // Once this host's disk has a record of another node.
   std::function<void()> on_first_sync;  // Once what it wrote in its first turn is durable.
 };

@@ -174,7 +174,10 @@ Status Solitude::check_override(const Replica& replica) const {
   // The mark is made only once the disk has a record of another node.
   if (lane_of(hub_.self) == 0 && hub_.options.node.has_grown && !hub_.lives.knows_another_node() &&
       !has_heard_an_outsider())
-    return refuse("start the other nodes. If all their disks are gone, see \"Failures\" in operations.md");
+    return refuse(fmt::format(
+        "start the other nodes. If all their disks are gone, or only a copy of this folder has grown, "
+        "delete the mark {}: see \"Failures\" in operations.md",
+        hub_.options.node.growth_mark));
   return Done{};
 }
 
