@@ -66,6 +66,22 @@ def test_a_changed_byte_in_an_archive_is_found(refused, tmp_path, name):
     assert "CRC" in refused(replace_in(tmp_path / name, b"   0", b"   7"))
 
 
+@pytest.mark.parametrize("zipped", [False, True])
+def test_a_shapefile_keeps_integers_of_20_digits(read, refused, tmp_path, zipped):
+    def holding(*keys):
+        path = converted(tmp_path / "t.shp", "-overwrite", count=len(keys))
+        fields = b"".join(struct.pack("<11sc4xB15x", name, b"N", 20) for name in (b"n", b"key"))
+        rows = "".join(f" {7:20}{key:20}" for key in keys).encode()
+        head = struct.pack("<B3xIHH20x", 3, len(keys), 33 + len(fields), 41)
+        path.with_suffix(".dbf").write_bytes(head + fields + b"\r" + rows)
+        parts = {f"t{end}": path.with_suffix(end).read_bytes() for end in (".shp", ".shx", ".dbf", ".prj")}
+        return packed(tmp_path / "t.zip", parts) if zipped else path
+
+    keys = [2**63 + 1, 2**60 + 1, -5]
+    assert [one["properties"] for one in read(holding(*keys))] == [{"n": 7, "key": key} for key in keys]
+    assert "too long" in refused(holding(2**64 + 1))
+
+
 def with_unicode_field(name):
     member = zipfile.ZipInfo(name.replace("å", "_"))
     checksum = zlib.crc32(member.filename.encode())

@@ -1,5 +1,6 @@
 """Opens a Shapefile whose files are whole and agree. GDAL gives nulls for what they lack, and no error."""
 
+import re
 import struct
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -7,7 +8,7 @@ from pathlib import PurePath
 
 from osgeo import gdal, ogr
 
-from .fields import getter
+from .fields import Getter, getter
 from .library import Json, Refusal, beside, excerpt
 from .opened import Opened, open_dataset
 
@@ -57,6 +58,22 @@ def _kinds(table: _Part) -> list[str]:
     return [chr(kind) for kind in fields[11::32]]
 
 
+def _whole_numbers(table: _Part, column: int) -> Getter:
+    """GDAL makes a column real if one of its integers is from 2^63, and so rounds all the long ones."""
+    start, row_width = struct.unpack("<HH", table.read(8, 4))
+    *before, width = table.read(32, 32 * (column + 1))[16::32]
+
+    def get(feature: ogr.Feature, index: int) -> Json:
+        text = table.read(start + feature.GetFID() * row_width + 1 + sum(before), width).strip(b" \0")
+        if not re.fullmatch(rb"[-+]?\d+", text):
+            return getter(feature.GetFieldDefnRef(index))(feature, index)
+        if not -(2**63) <= int(text) < 2**64 and float(text) != int(text):
+            raise Refusal(f"the number {excerpt(text.decode())} is too long to be stored exactly")
+        return int(text) if -(2**63) <= int(text) < 2**64 else float(text)
+
+    return get
+
+
 def _logical(feature: ogr.Feature, index: int) -> bool | None:
     text = feature.GetFieldAsString(index).upper()
     if text not in ("T", "Y", "1", "F", "N", "0", "?"):
@@ -102,11 +119,13 @@ def open_layer(path: str, layer: ogr.Layer, given: int | None) -> Opened:
         options.append("ENCODING=CP1252")
     dataset = open_dataset(path, *options)
     opened = Opened(dataset, dataset.GetLayerByName(layer.GetName()))
-    for field, kind in zip(opened.layer.schema, kinds, strict=False):
+    for column, (field, kind) in enumerate(zip(opened.layer.schema, kinds, strict=False)):
         if kind == "L":
             opened.getters[field.GetName()] = _logical
         elif field.GetType() == ogr.OFTDate:
             opened.getters[field.GetName()] = _date
+        elif field.GetType() == ogr.OFTReal and kind in "NF" and not field.GetPrecision():
+            opened.getters[field.GetName()] = _whole_numbers(_Part(beside(main, ".dbf") or main), column)
         elif kind not in "CNFD":
             raise Refusal(
                 f"the column {excerpt(field.GetName())} has dBASE's type {kind}, which GDAL misreads"
