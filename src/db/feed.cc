@@ -28,6 +28,7 @@ struct FeedCursor {
   ChangeMark from;
   std::optional<Timestamp> pinned;    // When its times were last pinned.
   std::optional<GridBox> with_homes;  // The feed's area and the homes of all later changes, once known.
+  Duration lifetime{};                // Of the last pins.
   static constexpr std::tuple kAdded{Added{3, &FeedCursor::pinned}};
 };
 
@@ -129,7 +130,7 @@ Task<Status> add_widened_pin(const Context& context, Pin pin, GridBox wider) {
 Task<> renew_pins(const Context& context, const Feed& feed, const Reads& reads,
                   const std::vector<GridBox>& areas, FeedCursor& cursor) {
   const Timestamp since = feed.net ? feed.since : cursor.from.at - 1ns;
-  if (!needs_pinning(context, std::max(since, cursor.pinned.value_or(kNever))) ||
+  if (!needs_pinning(context, std::max(since, cursor.pinned.value_or(kNever)), cursor.lifetime) ||
       (!feed.net && context.catalog.format() < 3))
     co_return;
   const Timestamp now = context.clock.now();
@@ -141,6 +142,7 @@ Task<> renew_pins(const Context& context, const Feed& feed, const Reads& reads,
   }
   const GridBox wider = co_await with_homes(context, feed, cursor, areas, area);
   Pin first = cursor_pin(context, cursor.feed_hash, since, area, collections);
+  const Duration lifetime = first.lifetime;
   if (!feed.net) first.until = cursor.until;
   std::vector<Task<Status>> pins;
   pins.push_back(add_widened_pin(context, std::move(first), feed.net ? area : wider));
@@ -150,7 +152,9 @@ Task<> renew_pins(const Context& context, const Feed& feed, const Reads& reads,
   for (const Status& pinned : co_await all(context.env, std::move(pins))) {
     if (!pinned && !pinned.is(Errc::history_gone)) co_return;
   }
-  if (context.catalog.format() >= 3) cursor.pinned = now;
+  if (context.catalog.format() < 3) co_return;
+  cursor.pinned = now;
+  cursor.lifetime = lifetime;
 }
 
 // Looks up what became of the marked features, from the front, until a page's bytes are used.

@@ -21,10 +21,15 @@ Pin pin_of(const Context& context, const Predicate& read, const Cursor& cursor, 
   return cursor_pin(context, owner, cursor.at, read.area(), std::move(collections));
 }
 
+void note_pin(const Context& context, Cursor& cursor, Timestamp when, Duration lifetime) {
+  cursor.pinned = when;
+  if (context.catalog.format() >= 3) cursor.lifetime = lifetime;
+}
+
 // Most first pages are never followed, so they must not cost a pin each. They rely on a user's pin if there
 // is one. Otherwise those of one snapshot share a pin for a third of the window, whose owner tells which.
 Task<> share_pin(const Context& context, const Predicate& read, Cursor& cursor) {
-  if (!needs_pinning(context, cursor.pinned)) co_return;
+  if (!needs_pinning(context, cursor.pinned, cursor.lifetime)) co_return;
   const CatalogView& view = context.catalog.view();
   const uint64_t now = raw(context.clock.now());
   const Timestamp period{now - now % static_cast<uint64_t>((view.settings.recent_window / 3).count())};
@@ -40,17 +45,18 @@ Task<> share_pin(const Context& context, const Predicate& read, Cursor& cursor) 
     if (!kept.contains(read.area()) || (!pin.collections.empty() && pin.collections != wanted.collections))
       continue;
     if (pin.kind == Pin::Kind::snapshot) co_return;
-    is_shared |= pin.kind == Pin::Kind::cursor && pin.owner == owner;
+    is_shared |= pin.kind == Pin::Kind::cursor && pin.owner == owner && pin.lifetime >= wanted.lifetime;
     if (kept.contains(*wanted.area)) wanted.area = kept;
   }
-  if (!is_shared) is_shared = static_cast<bool>(co_await add_cursor_pin(context, std::move(wanted)));
-  if (is_shared) cursor.pinned = period;
+  if (!is_shared) is_shared = static_cast<bool>(co_await add_cursor_pin(context, wanted));
+  if (is_shared) note_pin(context, cursor, period, wanted.lifetime);
 }
 
 Task<> renew_pin(const Context& context, const Predicate& read, Cursor& cursor) {
-  if (!needs_pinning(context, cursor.pinned)) co_return;
+  if (!needs_pinning(context, cursor.pinned, cursor.lifetime)) co_return;
   const Timestamp now = context.clock.now();
-  if (co_await add_cursor_pin(context, pin_of(context, read, cursor, cursor.query_hash))) cursor.pinned = now;
+  const Pin pin = pin_of(context, read, cursor, cursor.query_hash);
+  if (co_await add_cursor_pin(context, pin)) note_pin(context, cursor, now, pin.lifetime);
 }
 
 // Tells whether cluster time has leapt here, as when a reply shows that this host's clock was behind.
@@ -132,8 +138,9 @@ Task<Result<Answer>> read_page(Reader& reader, const Predicate& read, View view,
 
 }  // namespace
 
-bool needs_pinning(const Context& context, Timestamp pinned) {
-  return context.clock.now() >= pinned + context.catalog.view().settings.recent_window / 3;
+bool needs_pinning(const Context& context, Timestamp pinned, Duration lifetime) {
+  const Duration window = context.catalog.view().settings.recent_window;
+  return context.clock.now() >= pinned + window / 3 || (lifetime > 0s && lifetime < window);
 }
 
 Pin cursor_pin(const Context& context, uint64_t owner, Timestamp at, GridBox area,
@@ -193,7 +200,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     if (cursor.query_hash != query_hash())
       co_return Error{Errc::invalid, "the cursor belongs to another search"};
     view = {ReadTime::exactly(cursor.at), cursor.overlay};
-    is_ageing = needs_pinning(context, cursor.pinned);
+    is_ageing = needs_pinning(context, cursor.pinned, cursor.lifetime);
     co_await renew_pin(context, read, cursor);
   } else if (search.snapshot) {
     CO_TRY(co_await await_snapshot(context, *search.snapshot));
@@ -274,9 +281,11 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   page.compact = answer.compact;
   page.distances = std::move(answer.distances);
   if (answer.next) {
+    const Duration lifetime = cursor.lifetime;
     cursor = {query_hash(), answer.at,     view.overlay,
               *answer.next, cursor.digest, std::max(cursor.pinned, answer.at)};
     cursor.began = began;
+    cursor.lifetime = lifetime;
     if (edge != answer.next && context.catalog.format() >= 3) cursor.edge = edge;
     if (search.cursor.empty()) co_await share_pin(context, read, cursor);
     page.next = sign(context, cursor);

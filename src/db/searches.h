@@ -14,8 +14,8 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
                                Search search, Instant& tried_at);
 
 // A cursor keeps its times for longer than the recent window by pins. `pinned` is when it last did, or else
-// the oldest of those times.
-bool needs_pinning(const Context& context, Timestamp pinned);
+// the oldest of those times. The window may have outgrown the `lifetime` of those pins, if that is known.
+bool needs_pinning(const Context& context, Timestamp pinned, Duration lifetime);
 // For a read of these collections of the live map, or of anything if they are none.
 Pin cursor_pin(const Context& context, uint64_t owner, Timestamp at, GridBox area,
                std::set<CollectionId> collections);

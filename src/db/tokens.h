@@ -33,6 +33,7 @@ struct Cursor {
     Timestamp on_its_wall{};
   };
   std::optional<Beginning> began;  // If it has to be fresh beyond its first page.
+  Duration lifetime{};             // Of that pin, if any.
   static constexpr std::tuple kAdded{Added{3, &Cursor::edge}, Added{3, &Cursor::began}};
 };
 

@@ -36,7 +36,7 @@ class FeedPin : public testing::Test {
       simdjson::dom::parser parser;
       for (const simdjson::dom::element link : parser.parse(last_page_)["links"]) {
         const std::string_view href = link["href"];
-        if (std::string_view(link["rel"]) == "next") next_ = href.substr(href.find("/changes"));
+        if (std::string_view(link["rel"]) == "next") next_ = href.substr(href.find("/c"));
       }
       stage_.world.run_for(pause);
     }
@@ -71,6 +71,25 @@ TEST_F(FeedPin, KeepsTheHomesWhenThePagesReturnToANodeThatHasNotSeenTheEnd) {
   turn_pages(1, 100, 1200ms);
   ASSERT_THAT(last_page_, testing::HasSubstr(far_));
   EXPECT_THAT(last_page_, testing::HasSubstr(R"("change":"deleted")"));
+}
+
+TEST_F(FeedPin, LastsLikeThatOfASearchWhenTheWindowGrows) {
+  add(1, 100);
+  const std::string feed = next_.replace(next_.find("limit=500"), 9, "limit=1");
+  for (const std::string& first : {feed, std::string("/collections/r/items?limit=1")}) {
+    const auto set_window = [&](int seconds) {
+      HttpRequest change =
+          check::post("/cluster/settings", fmt::format(R"({{"recentSeconds":{}}})", seconds));
+      change.method = "PATCH";
+      ASSERT_EQ(stage_.cluster.call(1, change)->status, 200);
+    };
+    set_window(6);
+    next_ = first;
+    turn_pages(1, 15, 1s);
+    set_window(120);
+    turn_pages(1, 3, 70s);
+    ASSERT_NE(next_, "");
+  }
 }
 
 using OpenFeedPin = FeedPin;
