@@ -1,9 +1,10 @@
 """What the tests of history and of undo share."""
 
+import subprocess
 import time
 from typing import Any
 
-from cluster import Cluster, wait_until
+from cluster import ROOT, Cluster, wait_until
 from service import Json, Service
 
 
@@ -46,3 +47,12 @@ def signed_in(cluster: Cluster, name: str = "root", role: str = "editor") -> Ser
     service = Service(cluster.url)
     service.http.headers["Authorization"] = f"Bearer {token}"
     return service
+
+
+def start_with_a_wrong_clock(monkeypatch, folder, seconds):
+    """For the processes that the test starts from now on."""
+    shim = folder / "wrong_clock.so"
+    subprocess.run(["clang-19", "-shared", "-fPIC", "-o", shim, ROOT / "tests/wrong_clock.c"], check=True)
+    (folder / "error").symlink_to(str(seconds * 1000))
+    monkeypatch.setenv("LD_PRELOAD", str(shim))
+    monkeypatch.setenv("CLOCK_ERROR", str(folder / "error"))

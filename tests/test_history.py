@@ -4,7 +4,15 @@ import time
 from datetime import UTC, datetime, timedelta
 
 from cluster import varde, wait_until
-from history_helpers import old_versions, outlast_window, revert, settings, signed_in, versions
+from history_helpers import (
+    old_versions,
+    outlast_window,
+    revert,
+    settings,
+    signed_in,
+    start_with_a_wrong_clock,
+    versions,
+)
 from service import Service, delete, insert, line, move, point, update
 
 DAY = 86400
@@ -257,3 +265,22 @@ def test_history_dates_and_undo_survive_two_restores(make_cluster, tmp_path):
     assert len(live.get("/changes", collections=roads, since=since)["commits"]) == 3
     (clash,) = revert(live, landed).get("/conflicts")["conflicts"]
     assert [clash[side]["properties"]["n"] for side in ("mine", "base", "theirs")] == [0, 1, 2]
+
+
+def test_a_node_with_a_slow_clock_does_not_take_the_past_for_the_future(make_cluster, monkeypatch, tmp_path):
+    cluster = make_cluster()
+    leader = cluster.node(cluster.status()["catalogue"]["leader"])
+    slow = next(node for node in cluster.nodes if node is not leader)
+    live = Service(leader.url)
+    wells = live.collection(historySeconds=DAY)
+    made = live.add(wells, point(1, 1))
+    time.sleep(1)
+    then = date()
+    slow.stop()
+    start_with_a_wrong_clock(monkeypatch, tmp_path, -3600)
+    slow.start()
+    there = Service(slow.url)
+    wait_until(lambda: there.call("GET", f"/collections/{wells}/items", None).ok)
+    assert there.ids(wells, snapshot=then) == made
+    tomorrow = (datetime.now(UTC) + timedelta(days=1)).isoformat()
+    assert "in the future" in there.search(wells, 400, snapshot=tomorrow)["detail"]

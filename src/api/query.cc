@@ -152,12 +152,17 @@ Result<std::optional<Timestamp>> timestamp_parameter(const Call& call, std::stri
         *text);
   }
   constexpr int64_t kSkewSeconds = 2;
-  if (moment->seconds > Duration(raw(call.env.wall_clock())) / 1s + kSkewSeconds)
+  const LongHistory& history = call.catalog.view().history;
+  Session present;
+  call.database.catch_up(present);
+  const Timestamp today =
+      std::max(call.env.wall_clock(), history.date_of(*present.token));  // This clock may be slow.
+  if (moment->seconds > Duration(raw(today)) / 1s + kSkewSeconds)
     return fail(Errc::invalid, "{} is in the future", name);
   const Timestamp date = moment->seconds < 0
                              ? kNever
                              : kNever + std::chrono::seconds(moment->seconds) + Duration(moment->nanoseconds);
-  return call.catalog.view().history.time_of(date);
+  return history.time_of(date);
 }
 
 }  // namespace varde::api

@@ -5,6 +5,7 @@
 
 #include <boost/asio/detached.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 #include <list>
@@ -214,6 +215,32 @@ TEST(HttpClient, AwaitsASlowReplyOnlyIfAskedAndWhileItArrives) {
   const Result<HttpResponse> reply = block_on(io, patient.send(url, whole));
   ASSERT_TRUE(reply);
   EXPECT_EQ(reply->body, std::string(kPieces, 'x'));
+}
+
+TEST(HttpClient, AwaitsASlowUploadWhileItMoves) {
+  constexpr size_t kPiece = 16 << 10, kPieces = 150;
+  asio::io_context io(1);
+  tcp::acceptor door(io, tcp::endpoint(asio::ip::address_v4::loopback(), 0));
+  door.set_option(tcp::socket::receive_buffer_size(kPiece));
+  const std::string url = fmt::format("http://127.0.0.1:{}", door.local_endpoint().port());
+  const auto sip = [](tcp::socket socket) -> Async<> {
+    std::string piece(kPiece, 0);
+    for (size_t count = 0; count < kPieces; ++count) {
+      co_await asio::async_read(socket, asio::buffer(piece), asio::use_awaitable);
+      co_await sleep_for(piece.starts_with("PUT /stall") ? Duration(1h) : 20ms);
+    }
+    asio::write(socket, asio::buffer(std::string("HTTP/1.1 204 No Content\r\n\r\n")));
+    co_await sleep_for(1h);
+  };
+  const auto accept = [&]() -> Async<> {
+    for (;;) asio::co_spawn(io, sip(co_await door.async_accept(asio::use_awaitable)), asio::detached);
+  };
+  asio::co_spawn(io, accept, asio::detached);
+  HttpClient client(io, HttpOptions{.timeout = 2s}.for_slow_links());
+  const HttpRequest whole{"PUT", "/", {}, Bytes(kPiece * kPieces, 'x')},
+      stalling{"PUT", "/stall", {}, whole.body};
+  EXPECT_TRUE(block_on(io, client.send(url, stalling)).is(Errc::outcome_unknown));
+  EXPECT_TRUE(block_on(io, client.send(url, whole)));
 }
 
 // Node 0 leads every key, and node 1 follows. Each answers with its number.

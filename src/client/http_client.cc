@@ -232,14 +232,28 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
     start_timer(timeout);
   }
 
-  void start_timer(Duration timeout) {
-    timer_.expires_after(timeout);
-    timer_.async_wait([weak = weak_from_this(), use = uses_](error_code cancelled) {
-      if (const auto self = weak.lock(); self && !cancelled && self->uses_ == use) {
-        self->timed_out_ = true;
-        self->close();
-      }
+  void start_timer(Duration timeout, Duration passed = {}) {
+    timer_.expires_after(timeout - passed);
+    timer_.async_wait([weak = weak_from_this(), use = uses_, timeout](error_code cancelled) {
+      const auto self = weak.lock();
+      if (!self || cancelled || self->uses_ != use) return;
+      if (const Duration idle = self->since_upload_moved(); idle < timeout)
+        return self->start_timer(timeout, idle);
+      self->timed_out_ = true;
+      self->close();
     });
+  }
+
+  // The kernel takes megabytes at once, so only it can tell. A dead peer acknowledges nothing, and a frozen
+  // one is sent nothing.
+  Duration since_upload_moved() {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    if (!awaits_slow_replies_ ||
+        ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
+        info.tcpi_state != TCP_ESTABLISHED)
+      return Duration::max();
+    return std::chrono::milliseconds(std::max(info.tcpi_last_data_sent, info.tcpi_last_ack_recv));
   }
 
   error_code finish(error_code error) {

@@ -29,7 +29,8 @@ struct HttpOptions {
   // Ask for compressed JSON. It takes a quarter of the bytes and a quarter more CPU, so it is for
   // slow or costly networks (journal/plain-clients.md).
   bool gzip = false;
-  // Whether each piece of a reply begins the timeout anew, so that a slow link can bring a large one.
+  // Whether each piece of a request or reply begins the timeout anew, so that a slow link can carry a large
+  // one.
   bool awaits_slow_replies = false;
 
   [[nodiscard]] HttpOptions for_slow_links() const {
