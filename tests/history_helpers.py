@@ -2,8 +2,10 @@
 
 import subprocess
 import time
+from pathlib import Path
 from typing import Any
 
+import pytest
 from cluster import ROOT, Cluster, wait_until
 from service import Json, Service
 
@@ -49,7 +51,7 @@ def signed_in(cluster: Cluster, name: str = "root", role: str = "editor") -> Ser
     return service
 
 
-def start_with_a_wrong_clock(monkeypatch, folder, seconds):
+def start_with_a_wrong_clock(monkeypatch: pytest.MonkeyPatch, folder: Path, seconds: int) -> None:
     """For the processes that the test starts from now on."""
     shim = folder / "wrong_clock.so"
     subprocess.run(["clang-19", "-shared", "-fPIC", "-o", shim, ROOT / "tests/wrong_clock.c"], check=True)

@@ -1,9 +1,9 @@
 """Known issues of restores. See the README."""
 
-import subprocess
 
 import pytest
-from cluster import ROOT, varde
+from cluster import varde
+from history_helpers import start_with_a_wrong_clock
 from service import Service, insert, point
 from test_restore_chains import backed_up, lead_of
 from test_restored_clients import restore
@@ -19,11 +19,7 @@ def days_later(make_cluster, monkeypatch, tmp_path):
     behind, ahead = sorted(twins, key=lambda twin: lead_of(Service(twin.url)))
     commit = Service(ahead.url).commit(insert("wells", point(1, 1)))["commit"]
     behind.down()
-    shim = tmp_path / "wrong_clock.so"
-    subprocess.run(["clang-19", "-shared", "-fPIC", "-o", shim, ROOT / "tests/wrong_clock.c"], check=True)
-    (tmp_path / "error").symlink_to(str(8 * 86_400_000))
-    monkeypatch.setenv("LD_PRELOAD", str(shim))
-    monkeypatch.setenv("CLOCK_ERROR", str(tmp_path / "error"))
+    start_with_a_wrong_clock(monkeypatch, tmp_path, 8 * 86_400)
     behind.up()
     return Service(behind.url), commit
 
