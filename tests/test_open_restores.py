@@ -1,6 +1,5 @@
 """Known issues of restores. See the README."""
 
-
 import pytest
 from cluster import varde
 from history_helpers import start_with_a_wrong_clock
