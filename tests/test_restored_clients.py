@@ -169,9 +169,13 @@ def test_a_repeat_that_the_empty_cluster_refused_gets_its_first_result_after_the
     wells = old.collection()
     write = insert(wells, point(10, 60))
     first = old.commit(write, **key("kept"))
+    patch = {"json": {"title": "Wells"}} | key("title")
+    old.call("PATCH", f"/collections/{wells}", 200, **patch)
+    new.call("PATCH", f"/collections/{wells}", 404, **patch)
     varde("backup", "--url", old.url, tmp_path / "backup")
     for name in ("kept", "lost"):
         new.commit(write, status=404, **key(name))
     varde("restore", "--url", new.url, tmp_path / "backup")
     assert new.commit(write, **key("kept")) == first
     new.commit(write, status=404, **key("lost"))
+    new.call("PATCH", f"/collections/{wells}", 200, **patch)

@@ -132,8 +132,9 @@ Made run(CatalogState& state, const FinishRestore& finish) {
   view.restore->earlier = finish.gaps;
   view.tombstones = finish.tombstones;
   for (const auto& [digest, request] : finish.requests) {
-    // Editions have begun anew.
-    if (const auto [kept, is_new] = view.requests.emplace(digest, request); is_new) kept->second.edition = 0;
+    const auto [kept, is_new] = view.requests.emplace(digest, request);
+    // The cluster may have refused a repeat while it was empty. Editions have begun anew.
+    if (is_new || kept->second.refusal) (kept->second = request).edition = 0;
   }
   view.accounts.insert(finish.accounts.begin(), finish.accounts.end());
   view.definitions = finish.definitions;
