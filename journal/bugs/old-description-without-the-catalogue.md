@@ -11,4 +11,4 @@
   A node that reaches neither catalogue nor shard describes nothing. A schema takes a round trip to the catalogue.
 - **Left.** Without the catalogue the list may lack a new collection, whose own path gets 503 (`OpenIsland.ListsANewCollection`). By the same argument, either no collection could be made while
   any shard is down, or no list given while the catalogue is, which GDAL and QGIS begin with. Both are worse. Their requests for a schema are not checked, since they drop fields when that fails;
-  they have just been given the description, which is. Nor is a `PATCH` fenced that calls off a check of rules, since that is the way out of a check that waits for a shard.
+  they have just been given the description, which is (`OpenSchema.*`). Nor is a `PATCH` fenced that calls off a check of rules, since that is the way out of a check that waits for a shard (`OpenIsland.ShowsAPatchThatCalledOffACheck`).

@@ -130,6 +130,32 @@ TEST_F(Island, RefusesOnlyTheDescriptionsThatItKnowsToBeOld) {
 
 using OpenIsland = Island;
 
+TEST_F(OpenIsland, ShowsAPatchThatCalledOffACheck) {
+  cut_off();
+  wait();
+  const std::string path = "/collections/wells";
+  ASSERT_EQ(ask_outside({"PATCH", path, {}, R"({"enforce":true})"}).status, 202);
+  ASSERT_EQ(ask_outside({"PATCH", path, {}, R"({"enforce":false,"title":"renamed"})"}).status, 200);
+  const HttpResponse reply = ask_inside(path);
+  const bool is_old = reply.status == 200 && reply.body.find("renamed") == Bytes::npos;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_old), "");
+}
+
+TEST(OpenSchema, ForGdalHasAFieldThatWasJustDeclaredAtAnotherNode) {
+  Stage stage({.nodes = 6});
+  const std::string path = "/collections/" + check::collection_name("roads");
+  const Bytes body = R"({"schema":{"properties":{"girth":{"type":"number"}}}})";
+  ASSERT_EQ(stage.cluster.call(1, {"PATCH", path, {}, body})->status, 200);
+  int old = 0;
+  for (NodeId id = 2; id <= stage.cluster.nodes(); ++id) {
+    const HttpResponse reply =
+        *stage.cluster.call(id, {"GET", path + "/schema", {{"user-agent", "GDAL/3.9.0"}}});
+    ASSERT_EQ(reply.status, 200);
+    old += reply.body.find("girth") == Bytes::npos;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(old, 0), "");
+}
+
 TEST_F(OpenIsland, ListsANewCollection) {
   cut_off();
   wait();
