@@ -18,4 +18,5 @@
   Tests: `LoneCommit.*`, `OlderLoneCommit.*` and `test_reverting_an_expired_commit_of_format_2_does_not_revert_another`.
   Cost: reverting a commit from before the upgrade nearly always takes `pick`. So may an old commit on a cluster that has made over 511 collections, and a workspace that took back every write to its oldest collection.
 - **Left, by reading:** The expired commit is a workspace whose timestamp does not name a collection that it changed: it took back every write to its oldest, or was written before format 3 and landed after.
-  It must also have had the very nanosecond of another commit, and have left `undoSeconds` or lost its collections. No test has produced that.
+  It must also have had the very nanosecond of another commit, and have left `undoSeconds` or lost its collections. No test has produced that; `OpenLoneCommit.*` shows the first such timestamp.
+  Asking for `pick` on every workspace once any collection has been deleted would end it, but would also break the documented command in plain use.

@@ -1,4 +1,5 @@
 // Nothing is left of an expired commit, so a revert must ask wherever one could have had the timestamp.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "check/timeline.h"
@@ -61,6 +62,30 @@ TEST_F(LoneCommit, MustBePickedIfACollectionWithItsResidueHasBeenDeletedSince) {
   const Timestamp after = commit();
   stage_.world.run_for(3 * kWindow);
   EXPECT_EQ(revert(after), 201);
+}
+
+class OpenLoneCommit : public LoneCommit {};
+
+// Otherwise it can share its timestamp with a commit in whose collections it leaves no trace.
+TEST_F(OpenLoneCommit, OfAWorkspaceNamesACollectionThatItChanged) {
+  constexpr CollectionId kChanged = 3;  // After the stage's roads and c0.
+  make_collections(1, 1);
+  const auto land = [&](bool takes_one_back) {
+    const std::string root = stage_.open_workspace();
+    const auto add_to = [&](const std::string& collection) {
+      return *stage_.cluster.call(1, check::post(root + "/collections/" + collection + "/items",
+                                                 R"({"type":"Feature","geometry":null,"properties":{}})"));
+    };
+    if (takes_one_back) {
+      const std::string made(find_header(add_to("c0").headers, "location"));
+      EXPECT_EQ(stage_.cluster.call(1, {"DELETE", made.substr(made.find(root))})->status, 204);
+    }
+    EXPECT_EQ(add_to("c1").status, 201);
+    return raw(stage_.ask(1, check::post(root + "/commit")).document.commit.value()) % kResidues;
+  };
+  ASSERT_EQ(land(false), residue_of(kChanged, true));
+  const uint64_t residue = land(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(residue, residue_of(kChanged, true)), "");
 }
 
 class OlderLoneCommit : public LoneCommit {

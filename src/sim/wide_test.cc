@@ -112,5 +112,33 @@ TEST_F(OpenWideCommit, OfVeryManyReceiptsLandsAmongChangesThatAlterNoAnswer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(commit.status, 200), "429");
 }
 
+TEST(OpenNeighbours, AreNotKeptWaitingByAWriteOnThousandsOfShards) {
+  Stage stage;
+  for (int32_t y = 10; y < 50; ++y) {
+    std::vector<Key> cuts(60);
+    for (int32_t x = 0; x < 60; ++x) cuts[x] = key_at({x, y});
+    ASSERT_LT(stage.ask(1, split_request(cuts)).status, 300);
+  }
+  stage.world.run_for(30s);
+  stage.world.costs = CpuCosts{};
+  Duration longest{};
+  const auto keep_searching = [&]() -> Task<> {
+    for (const HttpRequest search = check::get(check::items_target({.area = town(0)}, 10));;) {
+      const Duration asked = stage.world.now();
+      std::ignore = co_await stage.cluster.send(0, search, 11s);
+      longest = std::max(longest, stage.world.now() - asked);
+    }
+  };
+  Scope bystander;
+  bystander.spawn(keep_searching());
+  stage.world.run_for(1s);
+  ASSERT_LT(longest, 100ms);
+  check::Write county = house_in(town(0));
+  county.item.shape = {.kind = check::Shape::Kind::rectangle, .bounds = {0, 10, 60, 50}};
+  ASSERT_EQ(stage.commit(1, {county}).status, 200);
+  stage.world.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 100ms), "");
+}
+
 }  // namespace
 }  // namespace varde::sim
