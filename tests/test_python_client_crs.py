@@ -145,9 +145,9 @@ def test_a_reply_names_its_axis_order_and_its_next_page_keeps_it(cluster):
 def test_a_vertex_without_a_height_has_nan_in_a_shape(live):
     db = varde.Client(live.url, crs="EPSG:25833")
     roads = live.collection(storageCrs="EPSG:25833")
-    path = [[262000.123456789, 6650000.123456789, 5], [262100.123456789, 6650100]]
+    path = [[262000.123456789, 6650000.123456789], [262100.123456789, 6650100, 5]]
     db.transact(lambda tx: tx.insert(roads, {"type": "LineString", "coordinates": path}))
     found = db.search(roads)
     for shape in (found.to_geopandas().geometry.iloc[0], found[0].shape):
         first, second = shape.coords
-        assert [list(first), list(second[:2])] == path and math.isnan(second[2])
+        assert [list(first[:2]), list(second)] == path and math.isnan(first[2])

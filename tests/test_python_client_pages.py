@@ -99,7 +99,7 @@ def assert_same_frame(features, expected):
     geopandas = pytest.importorskip("geopandas")
     kept = {}
     for index, found in enumerate(expected):
-        # Shapely refuses a path in which only some vertices have a z, and its release 1.8 some empty parts.
+        # Shapely 1.8 refuses some empty parts.
         with suppress(Exception):
             kept[index] = outline(geopandas.GeoSeries([found.shape])[0])
     frame = varde.Features([features[i] for i in kept], "", "", None).to_geopandas()

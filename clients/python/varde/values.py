@@ -154,10 +154,11 @@ class Features(list[Feature]):
         wkb = packed.as_wkb(
             [None if "geometry" in fields else fields["_packed"] for fields in map(vars, self)]
         )
-        for index, text in enumerate(wkb):
-            if text is None and (shape := self[index].shape) is not None:
-                wkb[index] = shape.wkb
         shapes = geopandas.array.from_wkb(wkb, crs=_crs_named(self.crs or "OGC:CRS84"))
+        for index, text in enumerate(wkb):
+            # Not by way of WKB, from which GEOS leaves out every height if the first is NaN.
+            if text is None and (shape := self[index].shape) is not None:
+                shapes[index] = shape
         rows = [feature.properties for feature in self]
         columns = {name: column(name) for name in dict.fromkeys(chain.from_iterable(rows))}
         if "geometry" in columns:
