@@ -7,6 +7,8 @@
 - **Tests:** `Dates.*`, in `src/sim/history_test.cc` and `src/catalog/long_history_test.cc`.
 - **Cost:** Reads by date and histories get 503 while the catalogue is down after a leap, or at a node with a wrong clock. One new command, in format 3.
 - **Later:** Witnesses now [keep their leaps over a restart](dates-wrong-after-restarts.md).
+- **A false leap:** An independent tester (a model) once saw commits become 2.2 s early, and suspected a node that woke from a pause. Such a node catches up through old messages, in steps too short to be listed,
+  so its leaps could add up to the eras' gain although one was only late. The sum now counts all that its clock has gained. `Dates.AreNotMendedByAHostThatCaughtUpInSmallSteps` shows that fault; the tester's case was not reproduced.
 - **Left:** Only one side of a partition leaps, and both commit. `OpenDates.*` shows it.
 
 ## Why no list of eras can mend that

@@ -286,8 +286,12 @@ Task<> CatalogClient::beat(bool urgent) {
 }
 
 Task<> CatalogClient::report_missed_eras() {
-  while (format() >= kMissedErasFormat) {
-    const std::optional<Era> missed = view().history.missed_era(clock_file_.witnessed());
+  while (format() >= kMissedErasFormat && !clock_file_.witnessed().empty()) {
+    const std::span<const ClusterClock::Leap> witnessed = clock_file_.witnessed();
+    std::vector leaps(witnessed.begin(), witnessed.end());
+    const Timestamp now = rpc_.clock().now();
+    leaps.push_back({now, now, env_.now()});  // So that what it has gained since counts too.
+    const std::optional<Era> missed = view().history.missed_era(leaps);
     if (!missed || !co_await change(command::InsertEra{*missed}, env_.now() + kHeartbeatTime)) co_return;
   }
 }

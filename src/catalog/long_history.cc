@@ -98,6 +98,9 @@ std::optional<Era> LongHistory::missed_era(std::span<const ClusterClock::Leap> l
     // gained.
     Duration gained{};
     for (const ClusterClock::Leap& later : std::span(leap, leaps.end())) gained += length_of(later);
+    // So do steps that were too short to be listed, as when it wakes to a queue of old messages.
+    gained =
+        std::max(gained, Duration(raw(leaps.back().to) - raw(leap->from)) - (leaps.back().at - leap->at));
     if (is_alike(before.lead + gained, last_era().lead, std::min(kSkew, length / 2)) &&
         before.lead + length <= next->lead + kSkew)
       return Era{start_of_era(*leap), before.lead + length};

@@ -157,6 +157,22 @@ TEST_F(Dates, AreNotMendedByAHostThatHeardOfLeapsLate) {
   EXPECT_FALSE(history_.missed_era(heard));
 }
 
+// It wakes to old messages, so it takes most of the second leap in steps that are too short to be listed.
+TEST_F(Dates, AreNotMendedByAHostThatCaughtUpInSmallSteps) {
+  std::vector<ClusterClock::Leap> heard;
+  leap(2s);
+  tick();
+  commit_for(6s);
+  heard.push_back({now_ - 2s, now_, at_});
+  commit_for(20s);
+  leap(3s);
+  tick();
+  commit_for(2s);
+  heard.push_back({now_ - 3s, now_ - 2s, at_});
+  heard.push_back({now_, now_, at_});
+  EXPECT_FALSE(history_.missed_era(heard));
+}
+
 TEST_F(Dates, StayTrueThroughHundredsOfLeaps) {
   for (int round = 0; round < 300; ++round) {
     commit_for(2s);

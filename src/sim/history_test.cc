@@ -228,7 +228,7 @@ TEST(Dates, AreTrueAfterALeapWhoseWitnessesHaveRestarted) {
 }
 
 // Each stop is shorter than the lead that cluster time has gained.
-TEST(Dates, StayTrueThroughRestartsOfAllNodes) {
+size_t wrong_dates_after_restarts(bool keep_clock_files) {
   Stage stage({.nodes = 3});
   const auto date = [&] {
     const Duration now(raw(stage.cluster.clients().wall_clock()));
@@ -241,20 +241,67 @@ TEST(Dates, StayTrueThroughRestartsOfAllNodes) {
   stage.world.run_for(3s);
   std::vector<std::string> dates;  // Each has one more house.
   for (int32_t round = 0; round < 3 * kTowns; ++round) {
-    ASSERT_EQ(stage.commit(1, {house_in(town(round % kTowns))}).status, 200);
+    EXPECT_EQ(stage.commit(1, {house_in(town(round % kTowns))}).status, 200);
     stage.world.run_for(1s);
     dates.push_back(date());
     stage.world.run_for(1s);
     if (round % 3 != 2) continue;
     for (NodeId id = 1; id <= 3; ++id) stage.cluster.node(id).crash(Crash::process);
+    if (!keep_clock_files) {
+      for (NodeId id = 1; id <= 3; ++id)
+        std::ignore = stage.world.host(host_id(id, 0)).disk().remove("catalog.clock");
+    }
     stage.world.run_for(round % 2 * 2s);
     for (NodeId id = 1; id <= 3; ++id) stage.cluster.node(id).start();
     stage.world.run_for(2s);
   }
+  size_t wrong = 0;
   for (size_t index = 0; index < dates.size(); ++index) {
     const Answered found = stage.search(1, kValley, dates[index]);
-    EXPECT_EQ(found.document.features.size(), index + 1) << "status " << found.status;
+    EXPECT_EQ(found.status, 200) << found.body;
+    wrong += found.document.features.size() != index + 1;
   }
+  return wrong;
+}
+
+TEST(Dates, StayTrueThroughRestartsOfAllNodes) {
+  EXPECT_EQ(wrong_dates_after_restarts(/*keep_clock_files=*/true), 0);
+}
+
+// As after 0.2.0, which has none.
+TEST(OpenDates, StayTrueThroughRestartsWithoutClockFiles) {
+  const size_t wrong = wrong_dates_after_restarts(/*keep_clock_files=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, 0), "");
+}
+
+TEST(OpenDates, OfEarlierCommitsAreTrueWhileTheClocksAreSlow) {
+  MissedLeap leap;
+  const std::string date = leap.today();
+  leap.stage.world.run_for(3s);
+  ASSERT_EQ(leap.stage.commit(1, {house_in(town(0))}).status, 200);
+  leap.stage.for_each_env([](SimEnv& env) { env.wall_clock_error = -10s; });
+  leap.stage.world.run_for(15s);
+  const Answered found = leap.stage.search(1, town(0), date);
+  ASSERT_EQ(found.status, 200) << found.body;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, SizeIs(0)), "");
+}
+
+TEST(OpenDates, AreTrueAfterHundredsOfLeapsThatTheCatalogueWasDownFor) {
+  MissedLeap leap;
+  const int32_t place = leap.place_apart();
+  ASSERT_LT(place, kTowns);
+  for (const NodeId id : leap.survey.catalogue) leap.stage.cluster.node(id).crash(Crash::process);
+  leap.leap_and_build(place);
+  for (int number = 1; number <= 200; ++number) {
+    leap.stage.for_each_env([&](SimEnv& env) { env.wall_clock_error = 1h + number * 1min; });
+    leap.stage.world.run_for(1s);
+  }
+  leap.stage.for_each_env([](SimEnv& env) { env.wall_clock_error = 0s; });
+  for (const NodeId id : leap.survey.catalogue) leap.stage.cluster.node(id).start();
+  leap.stage.world.run_for(20s);
+  const Answered found = leap.stage.search(1, town(place), leap.date);
+  ASSERT_EQ(found.status, 200) << found.body;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, SizeIs(1)), "");
 }
 
 TEST(Dates, OfEarlierCommitsAreTrueAfterASlowClockIsPutRightDuringAStop) {

@@ -617,6 +617,28 @@ TEST_P(TornInAnUpgrade, AreNotDoubledInAWorkspaceEither) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TornInAnUpgrade, testing::Range(1, 5));
 
+using OpenTornInAnUpgrade = TornInAnUpgrade;
+
+// Before format 3, no message carries the name of an override.
+TEST_P(OpenTornInAnUpgrade, AreMendedAlthoughTheirReplicasHaveMoved) {
+  tear();
+  start_and_overrule(team_);
+  for (const NodeId id : team_) upgrade(id);  // Only restarts them.
+  for (const NodeId id : team_) drain(id);
+  world_.run_for(30s);
+  upgrade(last_);
+  ASSERT_FALSE(is_mending());
+  testing::TestPartResultArray failures;
+  {
+    const testing::ScopedFakeTestPartResultReporter intercepted(&failures);
+    expect_searches_to_agree_with_reads();
+  }
+  ASSERT_GT(failures.size(), 0);
+  EXPECT_THAT(failures.GetTestPartResult(0).message(), HasSubstr("found == expected"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OpenTornInAnUpgrade, testing::Values(2));
+
 TEST_F(RecoveryInAnUpgrade, ShardsDoNotMergeUntilTheyHaveBeenCompared) {
   node(4).crash(Crash::process);
   start_and_overrule({1, 2, 3});
