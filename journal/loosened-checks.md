@@ -29,6 +29,7 @@ A review of 0.2.0 listed nine places where a test had been made to accept more, 
 
 - Above 256 shards, `varde check` gives a transaction the time for all shards, and a search with a box that for all of its own area, though each may ask fewer. The simulator and `--confined` give none.
 - A lone editor's 409 for a receipt is excused after any later step of the workspace, whether or not that changed the answer.
+- A revert may always ask for a pick. Only `LoneCommit.*` shows that it does not without cause.
 
 ## What the stricter checks found
 
@@ -46,4 +47,7 @@ unless a test asks for any status or for 429. A checking tester (a model) found 
 has stopped: it had read a request that was meant to lie in its socket.
 
 Seed 15,962 at `28b494c` blamed a right refusal. The check counted a receipt's age from its request, 1.99 s in a window of 2 s, but the window is promised from the snapshot, which was 33 ms older.
-A read with a token may be 250 ms old, so for those reads, and only for them, the check now counts from that much earlier.
+A read with a token may be 250 ms old, so for those reads, and only for them, the check now counts from that much earlier. A checking tester (a model) found cause for that, though the snapshot itself would be a narrower measure.
+
+A wait that had been added to `two_successors` hid a real bug, and a promise had been weakened to match. The bug is fixed, and both are as they were.
+A small move of a joint that QGIS has added is now refused on purpose, so its test expects the 409. The same tester found no other change to a test looser without cause.

@@ -54,7 +54,7 @@ Task<std::string> revert(User& user, Undo undo, bool promised) {
     const auto [id, example] =
         *std::next(candidates.begin(), static_cast<ptrdiff_t>(random.below(candidates.size())));
     undo.example = example;
-    promised = false;
+    promised &= candidates.size() == 1;  // Among several, it may have picked another.
     reply = co_await ask("?pick=" + id);
   }
   undo.call = reply.call;
