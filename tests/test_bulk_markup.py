@@ -21,17 +21,29 @@ def line(numbers, code=25833, name="g"):
     return f"<a:{name}><gml:LineString {shape}</gml:LineString></a:{name}>"
 
 
+def old_line(text):
+    return line(text).replace("posList", "coordinates")
+
+
 @pytest.mark.parametrize(
     ("features", "cause"),
     [
         ([line("1 2 3 4") + line("5 6 7 8", name="label")], "several geometries"),
         ([line("1 2 3 4"), '<a:g x:href="#g"/>'], 'only links to the geometry "#g"'),
         ([line("1,5 2,5 3,5 4,5")], "have commas"),
+        ([old_line("1, 2, 3 4, 5, 6")], "a comma at an end"),
+        ([old_line("1 ,2 3 ,4")], "a comma at an end"),
         ([line("1 2 3 4 5 6", 5973)], "give each posList an srsDimension"),
     ],
 )
 def test_gml_that_gdal_would_misread_is_refused(refused, tmp_path, features, cause):
     assert cause in refused(gml(tmp_path, *features))
+
+
+@pytest.mark.parametrize("text", ["\n 1,2\n 3,4\n", "1 2,3 4", "1 2, 3 4"])
+def test_gml_coordinates_may_have_their_commas_between_the_positions(read, tmp_path, text):
+    [feature] = read(gml(tmp_path, old_line(text)))
+    assert feature["geometry"]["coordinates"] == [[1, 2], [3, 4]]
 
 
 @pytest.mark.parametrize("positions", [[[1, 2], [3, 4]], [[1, 2, 3], [4, 5, 6], [7, 8, 9]]])

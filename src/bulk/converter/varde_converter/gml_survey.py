@@ -90,9 +90,8 @@ class Survey:
                 self.own.add(str(size))
                 self._mix.add(str(size))
         elif tag == "coordinates" and self._open[-1].is_in_shape:
-            sizes = {str(position.count(",") + 1) for position in (element.text or "").split()}
-            if sizes <= {"2", "3"} and element.attrib.items() <= _USUAL_MARKS.items():
-                self._mix |= sizes
+            if element.attrib.items() <= _USUAL_MARKS.items():
+                self._take_coordinates(element, (element.text or "").strip())
         elif tag == "lowerCorner" and len((element.text or "").split()) == 2:
             self._take_envelope("2")
         elif tag == "Envelope" and (dimension := element.get("srsDimension")):
@@ -110,6 +109,16 @@ class Survey:
         for parent, child in pairwise(self._open):
             if child.element.tag.endswith("}boundedBy"):
                 parent.envelope = dimension
+
+    def _take_coordinates(self, element: Element, text: str) -> None:
+        positions = text.split()
+        # If a space follows the first number, GDAL takes commas to part the positions, as in 1 2, 3 4.
+        are_parted_by_commas = bool(text) and "," not in positions[0] and "cs" not in element.attrib
+        if any(one.startswith(",") or (one.endswith(",") and not are_parted_by_commas) for one in positions):
+            raise Refusal(f"a position in {excerpt(text)} has a comma at an end; write them like 1,2 3,4")
+        sizes = {str(position.count(",") + 1) for position in positions}
+        if sizes <= {"2", "3"}:
+            self._mix |= sizes
 
     def _take_list(self, element: Element, text: str) -> None:
         length, count = len(text.split()), element.get("count", "").strip()
