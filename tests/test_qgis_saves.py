@@ -287,6 +287,20 @@ def test_a_small_move_that_one_feature_has_not_got_is_refused_for_the_other(live
     refuse_to_reshape(layer, second, BESIDE_JOINT, [9.002, 47])
 
 
+@pytest.mark.parametrize("crs", ["OGC:CRS84", "EPSG:25832"])
+def test_a_small_move_that_one_feature_has_got_is_stored_for_the_other(live, crs):
+    roads, next_joint = live.collection(storageCrs=crs), [9.0020004, 47]
+    layer = qgis_layer(live, roads)
+    paths = ([LOOSE_END, JOINT], [JOINT, next_joint], [next_joint, [9.003, 47]])
+    ids = [draw(layer, line(*rounded(path, 1e6))) for path in paths]
+    reshape(live, roads, layer, ids[0], [8, 47], JOINT)
+    reshape(live, roads, layer, ids[0], [8, 47], BESIDE_JOINT)
+    reshape(live, roads, layer, ids[1], BESIDE_JOINT, next_joint)
+    first, second, third = (live.item(roads, id, crs=crs)["geometry"]["coordinates"] for id in ids)
+    assert second == [first[-1], third[0]]
+    assert live.item(roads, ids[1])["geometry"]["coordinates"][0] == pytest.approx(BESIDE_JOINT, abs=1e-9)
+
+
 def test_an_old_vertex_can_be_moved_a_little_after_a_new_feature_was_snapped_to_it(live, roads):
     [old] = live.add(roads, line([9, 48], [9.001, 47]))
     layer = qgis_layer(live, roads)

@@ -14,5 +14,7 @@
   Undoing it would have parted joints in every edit of a new feature, also in metres, so it was mended. Scripts with `FastInsert` are now covered. So are layers in another projection, whose
   notes were named after a shape that differed from the stored one in its last digits.
   Giving the neighbours the drawn vertex instead would write features that the user has not changed, among them a colleague's that was snapped to the rounded one.
+- **A regression of the 409,** found by a tester too: it came after the first feature's small move of a joint was stored, on account of the second's other joint, and so left a gap.
+  A vertex that a neighbour has unrounded now counts as the patch's move (`test_a_small_move_that_one_feature_has_got_is_stored_for_the_other`).
 - **No fix is possible** for a move of a joint within its six decimals in the first patch that has it, if that also moves another vertex further (`tests/test_open_qgis.py`). The requests are byte for byte those
   of a joint that was drawn there, and to refuse them would refuse every edit of a new feature. The joint stays shared, where an insert would have put it.

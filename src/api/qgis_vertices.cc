@@ -1,6 +1,7 @@
 #include "api/qgis_vertices.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 
 #include "api/qgis_trails.h"
@@ -134,6 +135,10 @@ Result<Roundings> find_roundings(Feature patch, BytesView known, Crs stored, Crs
     holders[{vertex.x, vertex.y}];
     holders[as_inserted(vertex)];
   });
+  const auto finely = [](const Vertex& vertex) {
+    return Cell(rounded(vertex.x, 1 / kUnnoticedDegrees), rounded(vertex.y, 1 / kUnnoticedDegrees));
+  };
+  boost::unordered_flat_set<Cell> unrounded;  // What other rows have in the cells of the patch's vertices.
   size_t row = 0;
   for_each_row(known, [&](Feature feature, Timestamp /*version*/) {
     for_each_shown(feature, showing, [&](const Path& path) {
@@ -142,6 +147,8 @@ Result<Roundings> find_roundings(Feature patch, BytesView known, Crs stored, Crs
         const Cell cell = as_inserted(vertex);
         const auto found = holders.find(is_at(vertex, cell) ? cell : Cell(vertex.x, vertex.y));
         if (found != holders.end()) found->second.insert(feature.id());
+        if (row > 0 && holders.contains(cell) && distance(vertex, cell) > kUnnoticedDegrees)
+          unrounded.insert(finely(vertex));
       }
     });
     ++row;
@@ -157,8 +164,10 @@ Result<Roundings> find_roundings(Feature patch, BytesView known, Crs stored, Crs
       roundings.holders[{vertex.x, vertex.y}] = rows;
   }
   roundings.is_all = std::ranges::equal(old, sent, [&](const Vertex& shown, const Vertex& vertex) {
-    return (is_at(shown, {vertex.x, vertex.y}) || is_at(shown, as_inserted(vertex))) &&
-           shown.has_z() == vertex.has_z() && !(std::abs(shown.z - vertex.z) > 1 / kScaleOfInserts);
+    // A vertex that another row has unrounded has moved there.
+    const bool is_rounding = is_at(shown, as_inserted(vertex)) && !unrounded.contains(finely(vertex));
+    return (is_at(shown, {vertex.x, vertex.y}) || is_rounding) && shown.has_z() == vertex.has_z() &&
+           !(std::abs(shown.z - vertex.z) > 1 / kScaleOfInserts);
   });
   return roundings;
 }
