@@ -11,7 +11,8 @@
 - **Two imports at once** can both pass the check. Each now watches one feature, the first with a place. A workspace tracks a search there, so its commit clashes
   (`test_a_workspace_clashes_with_an_import_of_the_same_file`), at the price of a clash with any other change at that point. An import without a workspace counts that feature at its end, and fails
   if there are more than it has read (`test_an_import_that_another_overtakes_fails`). So of two imports of one file, one fails. Without a workspace the doubles stay (`tests/test_open_import.py`), and inputs that overlap only elsewhere are not noticed.
-  These ways to prevent that were weighed, and not built:
+  A workspace whose `track` leaves out that collection or place watches nothing, as an independent tester (a model) found (`tests/test_open_import.py`). Sending the search's receipt would mend that; it was not tried.
+  These ways to prevent doubles were weighed, and not built:
 
   | Option | Why not |
   | --- | --- |
