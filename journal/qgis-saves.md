@@ -40,4 +40,4 @@ survive that (a null truth value comes back as false), so all else is shown as J
 leaves alone and QGIS unwraps. On saving, the old value or the feature that was split settles a value's type, and otherwise the field's other values do.
 
 **GDAL** gets a token too. A host remembers the layers whose schema or sample it refused, and refuses their pages. It also remembers and notes each schema that it has served, and refuses
-a read without one, which catches a proxy's own 503.
+a read without one by what is surely GDAL, which catches a proxy's own 503.

@@ -4,6 +4,7 @@ from service import Json, Service
 
 QGIS = {"User-Agent": "Mozilla/5.0 QGIS/34407/Debian"}
 GDAL = {"User-Agent": "GDAL/3.12.2"}
+LIKE_GDAL = {"Accept": "application/geo+json, application/json", "Accept-Encoding": "gzip"}  # As 3.6 is.
 
 
 def linked(document: Json, relation: str) -> str:

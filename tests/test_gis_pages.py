@@ -4,7 +4,7 @@ import json
 import subprocess
 
 import pytest
-from gis import GDAL, QGIS, client, gdal_layer, linked, qgis_layer
+from gis import GDAL, LIKE_GDAL, QGIS, client, gdal_layer, linked, qgis_layer
 from service import point
 
 
@@ -191,16 +191,30 @@ def test_gdal_gets_no_features_after_it_was_refused_their_fields(live, roads, re
     gdal_layer(live, roads).get("/items", limit=1000, bbox="0,0,2,2")
 
 
-def test_gdal_gets_features_at_any_node_only_if_one_has_served_their_schema(make_cluster):
-    first, second = (client(node.url, GDAL) for node in make_cluster(nodes=2).nodes)
-    roads = first.collection()
-    first.add(roads, point(1, 1, lanes=1))
+@pytest.mark.parametrize("headers", [GDAL, {**QGIS, **LIKE_GDAL}])
+def test_gdal_gets_features_at_any_node_only_if_one_has_served_their_schema(make_cluster, headers):
+    nodes = make_cluster(nodes=2).nodes
+    first, second = (client(node.url, headers) for node in nodes)
+    plain = client(first.url, {})
+    roads = plain.collection()
+    plain.add(roads, point(1, 1, lanes=1))
     for is_lost, status in ((True, 400), (False, 200)):
         described = first.get(f"/collections/{roads}")
         if not is_lost:
             first.get(linked(described, "describedBy"))
         for node in (first, second):
             node.get(linked(described, "items").removeprefix(first.url), status, limit=10)
+
+
+@pytest.mark.parametrize(
+    "own", [{"User-Agent": "okhttp/4.12.0"}, {"User-Agent": ""}, {**QGIS, "Accept": "application/json"}]
+)
+def test_a_client_with_the_habits_of_gdal_needs_no_schema(live, roads, own):
+    live.add(roads, point(1, 1, lanes=1))
+    plain = client(live.url, {**LIKE_GDAL, **own})
+    items = linked(plain.get(f"/collections/{roads}"), "items")
+    [feature] = plain.get(items.removeprefix(live.url))["features"]
+    assert feature["properties"] == {"lanes": 1}
 
 
 def test_gdal_is_led_to_test_dates_itself(live, roads):

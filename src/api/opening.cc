@@ -96,7 +96,8 @@ Task<> SpoiltLayers::screen(Call& call, Result<HttpResponse>& response) {
     co_return;
   }
   if (response && rest.starts_with("/schema")) co_await note_schema(call);
-  if (response && rest.starts_with("/items") && !call.parameter("cursor")) {
+  // Other clients need not ask for a schema.
+  if (response && is_surely_gdal(call) && rest.starts_with("/items") && !call.parameter("cursor")) {
     if (const Status served = co_await check_schema(call); !served) response = served.error();
   }
   const bool is_sample = rest.starts_with("/items?limit=") && rest.find('&') == std::string_view::npos;
