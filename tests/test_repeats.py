@@ -416,3 +416,27 @@ def test_an_id_cannot_take_a_feature_over_the_size_limit(live):
     path = f"/collections/{wells}/items/{name}"
     live.call("PUT", path, 413, json=point(1, 1, text="x" * ((16 << 20) - 300)))
     live.call("PUT", path, 204, json=point(1, 1, text="x" * ((16 << 20) - 1000)))
+
+
+@pytest.mark.parametrize("successors", [["server"], ["server", "client"], ["server", "client", "server"]])
+def test_a_repeated_deletion_names_the_clients_id_after_successors_with_other_ids(live, successors):
+    wells = live.collection(ids="client")
+    live.commit(insert(wells, point(1, 1) | {"id": 20}))
+    body = {"writes": [{"op": "delete", "collection": wells, "id": 20}]}
+    write = Keyed(live, "POST", "/transactions", 200, body)
+    live.call("DELETE", f"/collections/{wells}", 204)
+    for ids in successors:
+        live.collection(id=wells, ids=ids)
+        live.call("DELETE", f"/collections/{wells}", 204)
+    assert write.repeat().json() == write.first.json()
+
+
+def test_a_write_that_did_not_fit_keeps_its_refusal_when_it_also_names_a_missing_collection(live):
+    wells, pumps = live.collection(), uuid4().hex
+    upsert = {"op": "upsert", "collection": wells, "feature": point(1, 1) | {"id": 7}}
+    write = Keyed(live, "POST", "/transactions", 422, {"writes": [upsert, insert(pumps, point(1, 1))]})
+    live.call("DELETE", f"/collections/{wells}", 204)
+    live.collection(id=wells, ids="client")
+    write.repeat()
+    live.collection(id=pumps)
+    write.repeat()

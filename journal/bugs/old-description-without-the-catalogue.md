@@ -7,7 +7,7 @@
   Deletions did, so now every `PATCH` revises the collection and fences the shards. A node without the catalogue asks up to 64 shards on different sets of nodes whether
   the collection has changed since its copy, and the first answer decides. If it has, or none answers within 4 s, the reply is 503.
 - **Tests.** `Description.IsNotAnOldOneAtANodeThatIsCutOff` and `Island.*`.
-- **Cost.** From format 3, any `PATCH` gets 504 while a shard has no majority, although it has taken effect, and makes commits that are under way plan again.
+- **Cost.** From format 3, any `PATCH` gets 504 while a shard has no majority, although it has taken effect, and makes commits that are under way [plan again](titles-put-off-a-long-edit.md).
   A node that reaches neither catalogue nor shard describes nothing. A schema takes a round trip to the catalogue.
 - **Left.** Without the catalogue the list may lack a new collection, whose own path gets 503 (`OpenIsland.ListsANewCollection`). By the same argument, either no collection could be made while
   any shard is down, or no list given while the catalogue is, which GDAL and QGIS begin with. Both are worse. Their requests for a schema are not checked, since they drop fields when that fails;

@@ -8,3 +8,5 @@
 - **Tests.** `test_a_write_that_does_not_fit_a_successor_has_one_refusal_at_every_node` and `KeyRace.AWriteThatDoesNotFitASuccessorAndNamesAMissingCollectionHasOneRefusal`.
 - **What failed.** Reading the request again whenever the node had heard news passed the first test, but not the second, in which a try stalls before its record.
 - **Cost.** A keyed write to a missing collection is read again if any collection changes meanwhile, and gets 504 if that goes on for its whole time.
+- **Later.** Another tester got the 422 first, and a 404 once a successor fitted the write. A reading that ended at a name that had never existed did not look for the earlier refusal, and now does
+  (`test_a_write_that_did_not_fit_keeps_its_refusal_when_it_also_names_a_missing_collection`).

@@ -135,8 +135,13 @@ Reply reconsider(Call& call, const Route& route, Result<HttpResponse> response, 
       co_return fail(Errc::unavailable, "a collection has just been deleted, and {}",
                      refreshed.error().detail);
     if (used == revision) break;
+    const Error before = response.error();
     response = co_await within(call.env, deadline - call.env.now(), run_once(call, route),
                                Error{Errc::outcome_unknown, "its collection was replaced, and time ran out"});
+    // A catalogue newer than the request has confirmed the refusal, so later changes need not put it off.
+    if (refreshed && before.code != Errc::deleted && response.is(before.code) &&
+        response.error().detail == before.detail)
+      break;
   }
   co_return std::move(response);
 }

@@ -116,11 +116,12 @@ Task<Result<Edit>> Edit::of(Call& call, FunctionRef<Task<Status>(Edit&)> read) {
     if (!was_read || !call.catalog.view().restore) co_return unrefused.error();
     const Result<Database::Tried> tried = co_await edit.was_tried();
     if (!tried && !tried.is(Errc::deleted)) co_return tried.error();
-    if (!tried || *tried != Database::Tried::committed) co_return unrefused.error();
+    if (!tried || *tried == Database::Tried::never || *tried == Database::Tried::refused)
+      co_return unrefused.error();
   }
   // The search for the missing one has brought news, perhaps of those before it. So it is run again.
   if (edit.missing_ && edit.is_outdated()) co_return collection_deleted();
-  if (was_read || edit.misfit_) {
+  if (was_read || edit.misfit_ || (edit.missing_ && is_final(was_read.error()))) {
     std::optional<Edit> first = CO_TRY(co_await edit.find_first_reading(read));
     if (first) {
       first->reserved_ = std::move(edit.reserved_);
@@ -180,6 +181,7 @@ Task<Result<std::optional<Edit>>> Edit::find_first_reading(FunctionRef<Task<Stat
   // A refusal may have been recorded and never told, since the name was taken just then. So any other result
   // wins.
   std::optional<Edit> first;
+  std::optional<Edit> alike;  // It finds the commit, but may name its features otherwise.
   std::set<Dialects> untried = earlier_dialects();
   while (!untried.empty()) {
     Dialects dialects = std::move(untried.extract(untried.begin()).value());
@@ -200,10 +202,18 @@ Task<Result<std::optional<Edit>>> Edit::find_first_reading(FunctionRef<Task<Stat
     if (dialects_.size() > known) untried = earlier_dialects();
     if (tried == never || !earlier.missing_) continue;
     if (tried == committed) co_return std::optional(std::move(earlier));
+    if (tried == lookalike) {
+      if (!alike) alike = std::move(earlier);
+      continue;
+    }
     // If the present reading names no missing collection, the catalogue has kept that refusal from being
     // told.
     if (!first && (missing_ || !misfit_ || call.catalog.format() < kKeyedRequestsFormat))
       first = std::move(earlier);
+  }
+  if (alike) {
+    if (!misfit_ && CO_TRY(co_await was_tried()) == committed) alike.reset();
+    co_return std::move(alike);
   }
   if (first && !misfit_ && CO_TRY(co_await was_tried()) != never) co_return std::optional<Edit>();
   if (misfitted) CO_TRY(co_await call.database.keys().check_no_misfit(co_await digest_of(call), deadline_));

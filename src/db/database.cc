@@ -182,7 +182,10 @@ Task<Result<Database::Tried>> Database::was_tried(const Session& session, const 
   }
   if (!record) co_return Tried::never;
   if (record->version <= transaction.successors.since) co_return key_of_predecessor();
-  co_return Refusal::from(record->feature().payload()) ? Tried::refused : Tried::committed;
+  // A refusal from while a name was free binds no successor, so it must not stand in for one that does.
+  if (Refusal::from(record->feature().payload()))
+    co_return was_read_so(record->version) ? Tried::refused : Tried::never;
+  co_return was_read_so(record->version) ? Tried::committed : Tried::lookalike;
 }
 
 Task<Result<FeedPage>> Database::changes(Session& session, Feed feed) {

@@ -241,7 +241,8 @@ class Database {
   Task<Result<Outcome>> commit(Session& session, Transaction transaction, Instant deadline);
   // What the record of its retry key says. Errc::deleted if that is from a predecessor of one of its
   // collections. The record of the request as it was sent counts only if `was_read_so` at its time.
-  enum class Tried : uint8_t { never, refused, committed };
+  // Otherwise an ordinary record of a commit is of a `lookalike`: another reading with the same writes.
+  enum class Tried : uint8_t { never, refused, lookalike, committed };
   Task<Result<Tried>> was_tried(const Session& session, const Transaction& transaction,
                                 FunctionRef<bool(Timestamp)> was_read_so, Instant deadline);
   Task<Result<FeedPage>> changes(Session& session, Feed feed);

@@ -27,6 +27,7 @@ bool moves(const Inspection::Item& item) {
 
 void Inspection::restart() {
   revision_ = context_.catalog.view().definitions.revision;
+  edition_ = context_.rule_book.edition(context_.catalog.view());
   violations_.clear();
   neighbourhood_.reset();
   kept_bytes_ = 0;
@@ -63,8 +64,7 @@ Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
 }
 
 Task<Status> Inspection::add_edits_of(const Draft& draft, std::span<const Item> merged, Instant deadline) {
-  if (edits_added_ == draft.revision() && revision_ == context_.catalog.view().definitions.revision &&
-      violations_.empty())
+  if (edits_added_ == draft.revision() && !has_old_rules() && violations_.empty())
     co_return co_await add(merged, deadline);
   restart();
   const auto& revised = context_.catalog.view().definitions.revised;
@@ -100,11 +100,11 @@ Task<Result<Violations>> Inspection::look_around(bool fresh, Instant deadline) {
   const Timestamp at =
       fresh ? CO_TRY(co_await Reader(context_, deadline).fresh_time(around.extent())) : context_.clock.now();
   Result<Violations> found = Error{Errc::history_gone};
-  if (around.size() > kFewGeometries && cleared_ && cleared_->revision == revision_ &&
+  if (around.size() > kFewGeometries && cleared_ && cleared_->edition == edition_ &&
       cleared_->digest == around.digest())
     found = co_await around.check_changes(cleared_->at, at, deadline);
   if (found.is(Errc::history_gone)) found = co_await around.check(at, deadline);
-  if (found && found->empty()) cleared_ = {revision_, around.digest(), at};
+  if (found && found->empty()) cleared_ = {edition_, around.digest(), at};
   co_return found;
 }
 
@@ -157,6 +157,7 @@ Task<Result<bool>> Inspection::is_outdated(Instant deadline) {
     co_return fail(Errc::unavailable, "it breaks a rule, unless that has ended, and {}. The rule: {}",
                    refreshed.error().detail, refusal_of(violations_).detail);
   }
+  if (std::exchange(has_refreshed_, true)) co_return has_old_rules();
   co_return context_.catalog.view().definitions.revision != revision_;
 }
 

@@ -30,6 +30,10 @@ class Inspection {
 
   void restart();
   [[nodiscard]] uint64_t revision() const { return revision_; }  // The catalogue's, at the restart.
+  // Whether any collection's rules have changed since the restart.
+  [[nodiscard]] bool has_old_rules() const {
+    return context_.rule_book.edition(context_.catalog.view()) != edition_;
+  }
   // An item replaces an earlier one for the same feature. What breaks a rule is no error yet.
   Task<Status> add(std::span<const Item> items, Instant deadline);
   // Restarts, and adds everything that a workspace has written, unless it has just that already. The items
@@ -44,11 +48,12 @@ class Inspection {
     return violations_.empty() ? Status(Done{}) : refusal_of(violations_);
   }
   // Before a refusal is told: whether the catalogue has changed, so that it may be for a rule that has ended.
+  // From the second time only rules count, or a stream of new titles would put the refusal off for ever.
   Task<Result<bool>> is_outdated(Instant deadline);
 
  private:
   struct Cleared {
-    uint64_t revision = 0, digest = 0;
+    uint64_t edition = 0, digest = 0;
     Timestamp at{};
   };
   Task<Result<Violations>> look_around(bool fresh, Instant deadline);
@@ -58,6 +63,8 @@ class Inspection {
   const Context& context_;
   Reach reach_;
   uint64_t revision_ = 0;
+  uint64_t edition_ = 0;  // The rule book's, at the restart.
+  bool has_refreshed_ = false;
   Violations violations_;
   std::unique_ptr<Neighbourhood> neighbourhood_;
   size_t kept_bytes_ = 0;

@@ -136,12 +136,15 @@ Task<> Proposals::check(CollectionId collection, uint64_t proposal) {
     Status stepped = Done{};
     if (!audit) {
       stepped = co_await fence_shards(context_, context_.deadline());
-      if (stepped && proposer() != nullptr && (proposer()->rules || proposer()->needs_approval))
-        stepped = co_await close_the_past(context_, context_.deadline());
       if (stepped && proposer() != nullptr) audit.emplace(context_, *proposer());
     } else if (!audit->is_done()) {
       stepped = co_await audit->step();
     } else {
+      // Only now, since what may end has stood throughout the audit.
+      if (audit->violations.empty() && (proposer()->rules || proposer()->needs_approval))
+        stepped = co_await close_the_past(context_, context_.deadline());
+      if (!stepped) co_await sleep(context_.env, kPause);
+      if (!stepped || proposer() == nullptr) continue;
       // Either way, fewer rules bind the writers than before, so only new terms need a fence.
       const bool has_terms = proposer()->proposal->terms.has_value();
       stepped = co_await context_.catalog.redefine_collection(

@@ -29,10 +29,26 @@ rules::Schema schema_of(const Rules& rules) {
   return *std::move(schema);
 }
 
+void RuleBook::follow(const CatalogView& view) {
+  if (std::exchange(revision_, view.definitions.revision) == view.definitions.revision) return;
+  std::vector<std::pair<CollectionId, Rules>> binding;
+  for (const auto& [name, collection] : view.collections) {
+    for (const Rules* rules : collection.binding_rules()) binding.emplace_back(collection.id, *rules);
+  }
+  if (binding == binding_) return;
+  binding_ = std::move(binding);
+  rulings_.clear();
+  ++edition_;
+}
+
+uint64_t RuleBook::edition(const CatalogView& view) {
+  follow(view);
+  return edition_;
+}
+
 std::shared_ptr<const Ruling> RuleBook::of(const CatalogView& view, CollectionId collection) {
   if (!view.definitions.revised.contains(collection)) return nullptr;
-  if (revision_ != view.definitions.revision) rulings_.clear();
-  revision_ = view.definitions.revision;
+  follow(view);
   const auto [ruling, is_new] = rulings_.try_emplace(collection);
   if (is_new) ruling->second = compile(view, collection);
   return ruling->second;

@@ -25,9 +25,15 @@ class RuleBook {
  public:
   // Null if nothing binds them.
   std::shared_ptr<const Ruling> of(const CatalogView& view, CollectionId collection);
+  // Rises when the rules that bind anybody have changed, and not with a title. It means nothing to other
+  // hosts.
+  uint64_t edition(const CatalogView& view);
 
  private:
-  uint64_t revision_ = 0;
+  void follow(const CatalogView& view);
+
+  uint64_t revision_ = 0, edition_ = 0;
+  std::vector<std::pair<CollectionId, Rules>> binding_;
   std::map<CollectionId, std::shared_ptr<const Ruling>> rulings_;
 };
 

@@ -238,7 +238,10 @@ bool Rewriter::is_outdated() const {
   const auto collection_of = [](const Step& step) { return step.key.collection; };
   for (auto step = steps_.begin(); step != steps_.end();
        step = std::ranges::upper_bound(steps_, collection_of(*step), {}, collection_of)) {
-    if (definitions.changed_since(collection_of(*step), inspection_.revision())) return true;
+    const CollectionId collection = collection_of(*step);
+    if (definitions.changed_since(collection, inspection_.revision()) &&
+        (definitions.is_deleted(collection) || inspection_.has_old_rules()))
+      return true;
   }
   return false;
 }

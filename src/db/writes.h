@@ -59,7 +59,8 @@ class Rewriter {
   Task<Status> run_again(View view, std::span<const FeatureKey> features, Take take);
   [[nodiscard]] Timestamp read_at() const { return read_at_; }  // The latest time of the last run's reads.
   Inspection& inspection() { return inspection_; }
-  // Whether a collection that it writes has been redefined since the last whole run began.
+  // Whether a collection that it writes has been deleted, or may have other rules, since the last whole run
+  // began.
   [[nodiscard]] bool is_outdated() const;
 
  private:

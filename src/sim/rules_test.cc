@@ -196,5 +196,36 @@ TEST(Rules, ALongEditLandsAmongFixesOfItsNeighbours) {
   }
 }
 
+// Titles come faster than any of these requests can be checked.
+TEST(Rules, NewTitlesDoNotPutOffALongEdit) {
+  enum class Flaw : uint8_t { none, overlap, syntax };
+  for (const auto& [in_workspace, flaw, status] : {std::tuple{true, Flaw::none, 200},
+                                                   {true, Flaw::overlap, 422},
+                                                   {false, Flaw::none, 200},
+                                                   {false, Flaw::overlap, 422},
+                                                   {false, Flaw::syntax, 400}}) {
+    Stage stage({.largest_commit = 1000});
+    ASSERT_EQ(stage.ask(1, patch(kNoOverlap)).status, 200);
+    std::vector<Write> plots;
+    for (int32_t place = 0; place < 80 * 80; ++place) plots.push_back(plot(place / 80, place % 80));
+    if (flaw == Flaw::overlap) plots.push_back(plots.back());
+    const std::string root = in_workspace ? stage.open_workspace() : "";
+    HttpRequest write = check::post(root + "/transactions", check::transaction_body({}, plots));
+    if (flaw == Flaw::syntax) write.body.replace(write.body.rfind("insert"), 6, "invent");
+    if (in_workspace) ASSERT_EQ(stage.ask(1, write).status, 200);
+
+    const auto keep_retitling = [&]() -> Task<> {
+      for (int title = 0;; ++title) {
+        std::ignore = co_await stage.cluster.send(2, patch(fmt::format(R"({{"title":"{}"}})", title)), 11s);
+        co_await stage.cluster.sleep(flaw == Flaw::syntax ? 0ms : 5ms);
+      }
+    };
+    Scope retitling;
+    retitling.spawn(keep_retitling());
+    EXPECT_EQ(stage.ask(1, in_workspace ? check::post(root + "/commit") : write).status, status)
+        << in_workspace;
+  }
+}
+
 }  // namespace
 }  // namespace varde::sim

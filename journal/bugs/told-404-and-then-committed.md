@@ -1,0 +1,8 @@
+# A key was told 404, and then committed
+
+- **Found by** an independent tester (a model), in the part core.
+- **It showed** after a try had left its 404 in a shard and died, and a successor with other ids had been made and deleted. A second try got 404. A third committed, at a node and a shard that had yet to hear of the deletion.
+- **Cause.** The second try took the first one's record for its own, and so left none where the successor's writers look. They pass over a refusal from while the name was free.
+- **Fix.** Every reading passes over such a refusal. If it was told, the catalogue has it. So the second try records its own.
+- **Test.** `UntoldRefusal.DoesNotStandInForOneThatStopsACommit`.
+- **Cost.** Such a repeat writes one more record.
