@@ -19,3 +19,14 @@ The restore from 0.1.0 has only the tester's script.
 
 **Left.** Commits keep the dates that the wrong clock gave them, and those few dates lead to them. An era does not record whether a leap or a clock began it, so a slow clock looks like a leap until it is put right.
 If that happens while its node is stopped and the node never saw the step, as with an error of under ten minutes at a boot, the dates within that error stay wrong. So do those of over 128 leaps in one outage of the catalogue.
+
+## A second round
+
+An independent tester (a model) tried these fixes. The first two finds were regressions.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| An empty standby's crash misdated the history that was later restored into it | Its hosts reported their old leaps as missed | Leaps from before a restore are not reported | `RestoredDates.OweNothingToALeapOfTheStandby` |
+| After a boot with a fast clock, dates in a later stop gave an old map | NTP's step back was taken for a slow clock, and undone at the next start | A step back counts only beyond the time that seemed to pass before a boot. A fast clock at a node's very first start is still mistaken | `Dates.InAStopAreTrueAfterABootWithAFastClock` |
+| A slow node in a restore spoilt dates before the backup | The cap had only bounded its error | The lead is the one that the catalogue's leader logged for the leap | `RestoredDates.OweNothingToTheClockOfTheNodeThatWasAsked` |
+| A boot with a clock that is seconds slow misdates the last commits before the stop | The note may be ten minutes old, so the step goes unseen, and catching up looks like a leap | None, and none was tried, for lack of time. A note at a clean stop would cover that case, but not a crash | `OpenDates.OfEarlierCommitsAreTrueAfterABootWithAClockThatIsSecondsSlow` |

@@ -289,6 +289,10 @@ Task<> CatalogClient::report_missed_eras() {
   while (format() >= kMissedErasFormat && !clock_file_.witnessed().empty()) {
     const std::span<const ClusterClock::Leap> witnessed = clock_file_.witnessed();
     std::vector leaps(witnessed.begin(), witnessed.end());
+    // The times before a restore are another cluster's.
+    if (const std::optional<Restore>& restore = view().restore)
+      std::erase_if(leaps,
+                    [&](const auto& leap) { return leap.from < std::max(restore->at, restore->resumed); });
     const Timestamp now = rpc_.clock().now();
     leaps.push_back({now, now, env_.now()});  // So that what it has gained since counts too.
     const std::optional<Era> missed = view().history.missed_era(leaps);

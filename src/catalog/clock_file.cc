@@ -31,6 +31,8 @@ ClockFile::ClockFile(Env& env, ClusterClock& clock) : env_(env), clock_(clock), 
   set_back_ = note->set_back - std::min<Duration>(since, 0s);
   // It may have been put right meanwhile.
   if (0s < set_back_ && set_back_ <= since) since -= std::exchange(set_back_, 0s);
+  // Or it may be fast now, by all that seems to have passed. A step back of so much would only put it right.
+  if (set_back_ <= 0s) set_back_ = std::min(set_back_, -since);
   since = std::clamp<Duration>(since, 0s, kLongestStop + kOldestNote);
   std::vector<ClusterClock::Leap> leaps;
   for (const auto& [from, to, age] : note->leaps) leaps.push_back({from, to, env_.now() - since - age});

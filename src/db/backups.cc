@@ -260,9 +260,11 @@ Task<Status> Backups::finish_restore(Manifest manifest) {
   CO_TRY(co_await Reader(context_, deadline).settled_time());
   if (const std::optional<Restore>& restore = context_.catalog.view().restore;
       restore && restore->resumed != kNever && context_.catalog.format() >= kHistoryFormat) {
-    // Every host will keep this far ahead of its own wall clock, and this one's may be slow.
-    manifest.history.begin(
-        {restore->resumed, std::min(context_.lead_at(kLatest), manifest.lead + kLongestLeap)});
+    // Every host will keep this far ahead of its own wall clock, and any may be slow. Dates go by that of the
+    // catalogue's leader, which has normally logged the restore's leap.
+    const Era logged = context_.catalog.view().history.last_era();
+    const Duration lead = logged.from + 1s > restore->resumed ? logged.lead : context_.lead_at(kLatest);
+    manifest.history.begin({restore->resumed, std::min(lead, manifest.lead + kLongestLeap)});
   }
   catalog::command::FinishRestore finish{manifest.id,
                                          std::move(manifest.collections),

@@ -62,6 +62,47 @@ TEST(Backup, ARestoreThroughANodeWithASlowClockLeapsByDaysOnly) {
   EXPECT_LT(cluster.run(take_backup(cluster)).value()->manifest.at, manifest.at + 10 * 24h);
 }
 
+// The standby has run beside its source since before the backup.
+class RestoredDates : public testing::Test {
+ protected:
+  RestoredDates() { world_.run_for(5s); }
+
+  void set_clock(NodeId node, Duration error) {
+    standby_.node(node).for_each_env([&](SimEnv& env) { env.wall_clock_error = error; });
+  }
+  void expect_to_stay_after_a_restore_at(NodeId node) {
+    Stage source;
+    source.world.run_for(1min);
+    const Manifest manifest = source.cluster.run(take_backup(source.cluster)).value()->manifest;
+    world_.run_for(2min);
+    const std::string path = fmt::format("/cluster/restores/{:016x}", manifest.id);
+    ASSERT_EQ(standby_.call(node, {"PUT", path, {}, binary::write(manifest)})->status, 204);
+    ASSERT_EQ(standby_.call(node, {"POST", path + "/finish", {}, binary::write(manifest)})->status, 204);
+    set_clock(node, 0s);
+    world_.run_for(20s);
+    const LongHistory restored = standby_.run(take_backup(standby_)).value()->manifest.history;
+    EXPECT_EQ(restored.time_of(manifest.taken()), manifest.history.time_of(manifest.taken()));
+  }
+
+  World world_{2};
+  Cluster standby_{world_, {.nodes = 5}};
+};
+
+TEST_F(RestoredDates, OweNothingToALeapOfTheStandby) {
+  set_clock(1, 10s);
+  world_.run_for(2s);
+  set_clock(1, 0s);
+  expect_to_stay_after_a_restore_at(1);
+}
+
+TEST_F(RestoredDates, OweNothingToTheClockOfTheNodeThatWasAsked) {
+  const std::set<NodeId> catalogue = standby_.run(standby_.survey(1, 10s)).value()->catalogue;
+  NodeId slow = 1;
+  while (catalogue.contains(slow)) ++slow;
+  set_clock(slow, -1h);
+  expect_to_stay_after_a_restore_at(slow);
+}
+
 TEST(Backup, IsSoundAfterClocksWereOverACenturyApart) {
   Stage stage;
   for (const int years : {90, -20, 91, 0}) {

@@ -324,6 +324,53 @@ TEST(Dates, OfEarlierCommitsAreTrueAfterASlowClockIsPutRightDuringAStop) {
   }
 }
 
+// One node, whose clock is wrong from a boot until NTP sets it.
+struct WrongBoot {
+  void boot(Duration error) {
+    stage.cluster.node(1).crash(Crash::process);
+    stage.for_each_env([&](SimEnv& env) { env.wall_clock_error = error; });
+    stage.cluster.node(1).start();
+    stage.world.run_for(4s);
+    stage.for_each_env([](SimEnv& env) { env.wall_clock_error = 0s; });
+    stage.world.run_for(4s);
+  }
+  std::string today() {
+    const Duration now(raw(stage.cluster.clients().wall_clock()));
+    return fmt::format("&snapshot={:%FT%T}Z", fmt::gmtime(static_cast<time_t>(now / 1s)));
+  }
+
+  Stage stage{{.nodes = 1}};
+};
+
+TEST(Dates, InAStopAreTrueAfterABootWithAFastClock) {
+  WrongBoot node;
+  node.boot(40s);
+  ASSERT_EQ(node.stage.commit(1, {house_in(town(0))}).status, 200);
+  node.stage.cluster.node(1).crash(Crash::process);
+  node.stage.world.run_for(10s);
+  const std::string date = node.today();
+  node.stage.world.run_for(32s);
+  node.stage.cluster.node(1).start();
+  node.stage.world.run_for(5s);
+  EXPECT_THAT(node.stage.search(1, town(0), date).document.features, SizeIs(1));
+}
+
+TEST(OpenDates, OfEarlierCommitsAreTrueAfterABootWithAClockThatIsSecondsSlow) {
+  WrongBoot node;
+  std::vector<std::string> dates;  // Each is 2 s or more from a commit.
+  for (int round = 0; round < 12; ++round) {
+    ASSERT_EQ(node.stage.commit(1, {house_in(town(0))}).status, 200);
+    node.stage.world.run_for(3s);
+    dates.push_back(node.today());
+    node.stage.world.run_for(2s);
+  }
+  node.boot(-30s);
+  size_t wrong = 0;
+  for (size_t index = 0; index < dates.size(); ++index)
+    wrong += node.stage.search(1, town(0), dates[index]).document.features.size() != index + 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, 0), "");
+}
+
 TEST(Dates, AreTrueRightAfterABurstOfLeaps) {
   Stage stage({.nodes = 3});
   Duration lead{};
