@@ -39,5 +39,5 @@ first requests back or undo them, since they look like a whole save that QGIS ha
 survive that (a null truth value comes back as false), so all else is shown as JSON text. That needs no survey for each page. Text that looks like a date is sent as a list of one, which GDAL
 leaves alone and QGIS unwraps. On saving, the old value or the feature that was split settles a value's type, and otherwise the field's other values do.
 
-**GDAL** gets a token too. A host remembers the layers whose schema or sample it refused, and refuses their pages. It also remembers and notes each schema that it has served, and refuses
-a read without one by what is surely GDAL, which catches a proxy's own 503.
+**GDAL** gets a token too. A host remembers the layers whose schema or sample it refused, and refuses their pages. Remembering those that it served would also
+catch a proxy's own 503, but would refuse sound reads after every reconnection.

@@ -191,21 +191,6 @@ def test_gdal_gets_no_features_after_it_was_refused_their_fields(live, roads, re
     gdal_layer(live, roads).get("/items", limit=1000, bbox="0,0,2,2")
 
 
-@pytest.mark.parametrize("headers", [GDAL, {**QGIS, **LIKE_GDAL}])
-def test_gdal_gets_features_at_any_node_only_if_one_has_served_their_schema(make_cluster, headers):
-    nodes = make_cluster(nodes=2).nodes
-    first, second = (client(node.url, headers) for node in nodes)
-    plain = client(first.url, {})
-    roads = plain.collection()
-    plain.add(roads, point(1, 1, lanes=1))
-    for is_lost, status in ((True, 400), (False, 200)):
-        described = first.get(f"/collections/{roads}")
-        if not is_lost:
-            first.get(linked(described, "describedBy"))
-        for node in (first, second):
-            node.get(linked(described, "items").removeprefix(first.url), status, limit=10)
-
-
 @pytest.mark.parametrize(
     "own", [{"User-Agent": "okhttp/4.12.0"}, {"User-Agent": ""}, {**QGIS, "Accept": "application/json"}]
 )

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 import test_api_qgis
-from gis import LIKE_GDAL, client, gdal_layer, linked, qgis_layer
+from gis import GDAL, client, gdal_layer, linked, qgis_layer
 from history_helpers import outlast_window
 from service import Service, line, point, update
 from test_qgis_saves import (
@@ -147,10 +147,10 @@ def test_gdal_gets_no_features_without_having_got_their_sample(live, roads):
         pytest.fail("it goes on without the field")
 
 
-@known("a refusal by a proxy never reaches Varde, and a client that needs no schema may send the same")
-def test_gdal_without_its_name_gets_no_features_without_having_got_their_schema(live, roads):
+@known("a refusal by a proxy never reaches Varde")
+def test_gdal_gets_no_features_without_having_got_their_schema(live, roads):
     live.add(roads, point(1, 1, lanes=1))
-    gdal = client(live.url, {**LIKE_GDAL, "User-Agent": ""})
+    gdal = client(live.url, GDAL)
     items = linked(gdal.get(f"/collections/{roads}"), "items").removeprefix(live.url)
     if gdal.call("GET", f"{items}?limit=10", None).ok:
         pytest.fail("it goes on without the later fields")

@@ -75,10 +75,6 @@ constexpr std::array<std::string_view, 3> kAccepted{
     "application/geo+json, application/json", kSchemaJson,
     "application/vnd.oai.openapi+json;version=3.0, application/openapi+json;version=3.0, application/json"};
 
-bool accepts_as_gdal(const Call& call) {
-  return std::ranges::find(kAccepted, call.header("accept").value_or("")) != kAccepted.end();
-}
-
 // Before 3.7 it has no name, and a user may give it any.
 bool has_habits_of_gdal(const Call& call) {
   return call.header("user-agent").value_or("").empty() || call.header("accept-encoding") == "gzip";
@@ -149,14 +145,10 @@ bool names_itself_gdal(const Call& call) {
          (is_from_gdal_in_qgis(call) && release_of_qgis(call) >= kFirstWithRecentGdal);
 }
 
-// A plugin has the agent of QGIS too.
-bool is_surely_gdal(const Call& call) {
-  return is_from_gdal_in_qgis(call) ? accepts_as_gdal(call) : names_itself_gdal(call);
-}
-
 bool is_from_gdal(const Call& call) {
+  const std::string_view accept = call.header("accept").value_or("");
   return names_itself_gdal(call) || is_from_gdal_in_qgis(call) ||
-         (has_habits_of_gdal(call) && accepts_as_gdal(call));
+         (has_habits_of_gdal(call) && std::ranges::find(kAccepted, accept) != kAccepted.end());
 }
 
 bool may_be_from_gdal(const Call& call) {

@@ -7,8 +7,7 @@
 
 namespace varde::api {
 
-bool is_from_gdal(const Call& call);  // Or from a client with its habits.
-bool is_surely_gdal(const Call& call);
+bool is_from_gdal(const Call& call);
 bool names_itself_gdal(const Call& call);  // It does from 3.7, which is also the first to ask for a CRS.
 bool may_be_from_gdal(const Call& call);   // Its request for the collections looks like many others.
 bool gdal_must_sample(BytesView key);      // The key has its quotes.

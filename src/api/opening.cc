@@ -4,7 +4,6 @@
 #include "api/qgis.h"
 #include "api/routes.h"
 #include "base/hash.h"
-#include "db/keys.h"
 
 namespace varde::api {
 namespace {
@@ -25,12 +24,6 @@ Result<Opening> parse_opening(Call& call, std::string_view token) {
 
 bool is_where_qgis_begins(const Route& route) {
   return route.handler == get_landing_page || route.handler == get_workspace;
-}
-
-constexpr size_t kMostLayers = 4096;
-
-Bytes note_of_schema(const Call& call) {
-  return fmt::format("{} schema of {}", call.opening->token, call.collection);
 }
 
 }  // namespace
@@ -64,25 +57,8 @@ Task<Status> begin_opening(Call& call, const Route& route) {
   co_return Done{};
 }
 
-Task<> SpoiltLayers::note_schema(Call& call) {
-  if (described_.size() == kMostLayers) described_.pop_front();
-  described_.push_back(hash64(note_of_schema(call)));
-  std::ignore = co_await call.database.keys().note(note_of_schema(call), call.opening->home(),
-                                                   call.env.now() + kRefreshPatience);
-}
-
-Task<Status> SpoiltLayers::check_schema(Call& call) {
-  const Bytes note = note_of_schema(call);
-  if (std::ranges::count(described_, hash64(note)) > 0) co_return Done{};
-  if (CO_TRY(co_await call.database.keys().is_noted(note, call.opening->home(), call.deadline())))
-    co_return Done{};
-  co_return Error{Errc::invalid,
-                  "GDAL did not get this layer's schema, and would drop fields: open it again, and without "
-                  "IGNORE_SCHEMA"};
-}
-
-Task<> SpoiltLayers::screen(Call& call, Result<HttpResponse>& response) {
-  constexpr size_t kLongestUrl = 1024;
+Task<> SpoiltLayers::screen(const Call& call, Result<HttpResponse>& response) {
+  constexpr size_t kMostLayers = 4096, kLongestUrl = 1024;
   const std::string_view target = call.request.target;
   constexpr std::string_view kCollections = "/collections/";
   const size_t start = target.find(kCollections);
@@ -94,11 +70,6 @@ Task<> SpoiltLayers::screen(Call& call, Result<HttpResponse>& response) {
     response = fail(known->second.code, "GDAL did not get this layer's fields, so open it again: {}",
                     known->second.detail);
     co_return;
-  }
-  if (response && rest.starts_with("/schema")) co_await note_schema(call);
-  // Other clients need not ask for a schema.
-  if (response && is_surely_gdal(call) && rest.starts_with("/items") && !call.parameter("cursor")) {
-    if (const Status served = co_await check_schema(call); !served) response = served.error();
   }
   const bool is_sample = rest.starts_with("/items?limit=") && rest.find('&') == std::string_view::npos;
   if (response || !(is_sample || rest.starts_with("/schema"))) co_return;

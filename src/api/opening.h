@@ -36,18 +36,12 @@ Task<Status> begin_opening(Call& call, const Route& route);
 
 // When GDAL is refused a layer's schema or sample, it goes on without those fields and reports success. So
 // the rest of its read is refused too. It keeps to one connection, and so to the host that remembers this.
-// No host sees a proxy's refusal, so a read also needs proof that its schema was served: the host's memory,
-// or a note.
 class SpoiltLayers {
  public:
-  Task<> screen(Call& call, Result<HttpResponse>& response);  // For a request of GDAL with an opening.
+  Task<> screen(const Call& call, Result<HttpResponse>& response);  // For a request of GDAL with an opening.
 
  private:
-  Task<> note_schema(Call& call);
-  Task<Status> check_schema(Call& call);
-
   std::deque<std::pair<std::string, Error>> layers_;  // By their URLs. The newest comes last.
-  std::deque<uint64_t> described_;                    // Likewise by the hashes of their notes.
 };
 
 }  // namespace varde::api
