@@ -6,7 +6,8 @@
 - **Fix.** Before rules or the need of approval end, also after a check of other rules, every shard's floor is raised above all acknowledged commits. Raising it with the fence would be too late, since a node may hear of the change first.
 - **Test.** `test_no_commit_goes_beneath_the_end_of_a_rule`. The end of `requireApproval` has none.
 - **Cost.** Ending rules takes two rounds to every shard, and gets 503 while one has no majority.
-- **Later.** Another independent tester (a model) found that the floors were raised before that check, although the old rules bind throughout it. They now are after it (`Rules.NoCommitGoesBeneathOneFromTheCheckThatEndsThem`).
-- **Open.** A write can still go beneath a commit made between the raising of the floors and the change in the catalogue, normally milliseconds (`OpenRules.NoCommitGoesBeneathOneFromTheirLastMoments`).
+- **Later.** Another independent tester (a model) found that the floors were raised before that check, although the old rules bind throughout it. They now are after it.
+  The tester's script then passed. There is no test: in the simulator, pausing the node at each step of the `PATCH` did not show the bug even without the fix.
+- **Open, by reading.** A write can still go beneath a commit made between the raising of the floors and the change in the catalogue, normally milliseconds. The same attempt did not show this either, so it has no expected failure.
   Ending a rule in two steps would close that, with a new state in the catalogue. It was not tried.
 - **Not examined.** The floor is in the leader's memory. After a failover it is the shard's ceiling, which may be lower.

@@ -6,7 +6,7 @@
 - **Fix.** The check is tied to the rule book's edition, which rises only when binding rules change. The same mistake was in three more places.
   A large transaction was staged again after a new title of its own collection. A refusal for a rule, and one for a malformed write, were worked out again for as long as the revision kept rising.
   Each refusal now stands once a catalogue that is newer than the request has confirmed it.
-- **Test.** `Rules.NewTitlesDoNotPutOffALongEdit`.
+- **Test.** `Rules.NewTitlesDoNotPutOffALongEdit`. Only its two cases with a workspace were seen to fail without the fix.
 - **Cost.** Each host keeps a copy of the rules, and compares it once a revision.
 - **Left.** A landing's last review and votes must still fit between two `PATCH`es, since a shard cannot tell which collections it has. So must the start of a backup, and the record of a keyed write to a missing collection.
   A change to the rules of any collection still restarts a landing's check.
