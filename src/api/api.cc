@@ -6,7 +6,6 @@
 #include "api/compression.h"
 #include "api/dataset.h"
 #include "api/dates.h"
-#include "api/gdal.h"
 #include "api/keys.h"
 #include "api/preconditions.h"
 #include "api/routes.h"
@@ -237,7 +236,7 @@ Task<HttpResponse> Api::handle(HttpRequest request) {
     co_return problem(421, "other-cluster", "this node belongs to another cluster than the request names");
   }
   Result<HttpResponse> result = co_await dispatch(call);
-  if (call.opening && is_from_gdal(call)) co_await spoilt_.screen(call, result);
+  spoilt_.screen(call, result);
   HttpResponse response = result ? *std::move(result) : problem(result.error());
   // A refusal may rest on the newest commits, so no follower may show the client a map without them.
   if (response.status >= 400 && response.status < 429) services_.database.catch_up(call.session);

@@ -57,22 +57,23 @@ Task<Status> begin_opening(Call& call, const Route& route) {
   co_return Done{};
 }
 
-Task<> SpoiltLayers::screen(const Call& call, Result<HttpResponse>& response) {
+void SpoiltLayers::screen(const Call& call, Result<HttpResponse>& response) {
   constexpr size_t kMostLayers = 4096, kLongestUrl = 1024;
+  if (!call.opening || !is_from_gdal(call)) return;
   const std::string_view target = call.request.target;
   constexpr std::string_view kCollections = "/collections/";
   const size_t start = target.find(kCollections);
   const size_t end = start == std::string_view::npos ? start : target.find('/', start + kCollections.size());
-  if (end > kLongestUrl) co_return;
+  if (end > kLongestUrl) return;
   const std::string_view layer = target.substr(0, end), rest = target.substr(end);
   const auto known = std::ranges::find(layers_, layer, [](const auto& one) { return one.first; });
   if (known != layers_.end()) {
     response = fail(known->second.code, "GDAL did not get this layer's fields, so open it again: {}",
                     known->second.detail);
-    co_return;
+    return;
   }
   const bool is_sample = rest.starts_with("/items?limit=") && rest.find('&') == std::string_view::npos;
-  if (response || !(is_sample || rest.starts_with("/schema"))) co_return;
+  if (response || !(is_sample || rest.starts_with("/schema"))) return;
   if (layers_.size() == kMostLayers) layers_.pop_front();
   layers_.emplace_back(layer, response.error());
 }

@@ -38,7 +38,7 @@ Task<Status> begin_opening(Call& call, const Route& route);
 // the rest of its read is refused too. It keeps to one connection, and so to the host that remembers this.
 class SpoiltLayers {
  public:
-  Task<> screen(const Call& call, Result<HttpResponse>& response);  // For a request of GDAL with an opening.
+  void screen(const Call& call, Result<HttpResponse>& response);
 
  private:
   std::deque<std::pair<std::string, Error>> layers_;  // By their URLs. The newest comes last.
