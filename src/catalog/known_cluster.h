@@ -18,6 +18,7 @@ class KnownCluster final : public Directory {
   [[nodiscard]] std::optional<Membership> newer(GroupId group, std::optional<Claim> claim,
                                                 uint64_t version) const override;
   [[nodiscard]] std::vector<HostId> acquaintances() const override;
+  [[nodiscard]] const std::vector<NodeId>& seeds() const override { return seeds_; }
   [[nodiscard]] bool is_removed(NodeId node) const override {
     return state_->view.barred.nodes.contains(node);
   }

@@ -24,6 +24,8 @@ class Directory {
                                                         uint64_t version) const = 0;
   // The hosts of all other nodes that this one has been told of.
   [[nodiscard]] virtual std::vector<HostId> acquaintances() const = 0;
+  // The nodes that this one was told of when it got its folder. It may be among them.
+  [[nodiscard]] virtual const std::vector<NodeId>& seeds() const = 0;
   [[nodiscard]] virtual bool is_removed(NodeId node) const = 0;
   // All the others that the node's options name have been removed.
   [[nodiscard]] virtual bool awaits_only_the_removed() const = 0;

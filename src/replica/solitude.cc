@@ -31,14 +31,24 @@ Status Solitude::check_mark() const {
 
 bool Solitude::is_outsider(HostId host) const { return node_of(host) != node_of(hub_.self); }
 
+// A cluster that has shrunk to one node again has nobody to wait for. A disk that knows of no other node may
+// be from before the growth. A joiner's never is, though this thread may have shared no group with another
+// node.
+bool Solitude::knows_only_the_removed() const {
+  const Directory* directory = hub_.options.directory;
+  if (directory == nullptr) return false;
+  std::set<NodeId> others = hub_.lives.nodes_met();
+  others.insert(directory->seeds().begin(), directory->seeds().end());
+  others.erase(node_of(hub_.self));
+  return !others.empty() &&
+         std::ranges::all_of(others, [&](NodeId node) { return directory->is_removed(node); });
+}
+
 void Solitude::start() {
   started_at_ = hub_.env.now();
-  // A cluster that has shrunk to one node again has nobody to wait for.
-  const Directory* directory = hub_.options.directory;
-  has_shrunk_ =
-      directory != nullptr && hub_.lives.knows_another_node() &&
-      std::ranges::all_of(hub_.lives.nodes_met(), [&](NodeId node) { return directory->is_removed(node); });
-  awaits_peers_ = hub_.options.awaits_peers && !(has_shrunk_ && directory->awaits_only_the_removed());
+  has_shrunk_ = knows_only_the_removed();
+  awaits_peers_ =
+      hub_.options.awaits_peers && !(has_shrunk_ && hub_.options.directory->awaits_only_the_removed());
   if (std::ranges::any_of(hub_.replicas(), [](const auto& each) { return each.second->lone(); })) {
     begin_screening();
   } else if (std::ranges::any_of(hub_.replicas(), [](const auto& each) { return each.second->revived(); })) {

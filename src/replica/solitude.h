@@ -54,6 +54,7 @@ class Solitude {
   [[nodiscard]] RollCall roll_call() const;
   [[nodiscard]] std::set<HostId> unanswered() const;
   [[nodiscard]] bool is_outsider(HostId host) const;
+  [[nodiscard]] bool knows_only_the_removed() const;
   [[nodiscard]] bool needs_company() const;
   [[nodiscard]] bool has_heard_an_outsider() const;
   void consider();

@@ -314,5 +314,32 @@ TEST_F(NarrowDisksOfAFounder, AnOverrideIsObeyedOnceNoLaterCopyIsLeft) {
   for (NodeId id = 1; id <= 4; ++id) EXPECT_EQ(stage_.search(id, town(0)).status, 200) << id;
 }
 
+// In some of these, the joiner's first thread never shares a group with the founder.
+TEST(AShrunkCluster, ReturnsFromARebootWhicheverThreadsHaveMetTheFounder) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    World world(seed);
+    Cluster cluster(world, {.nodes = 1, .lanes = 2});
+    world.run_for(3s);
+    ASSERT_EQ(cluster.call(1, check::post("/collections", R"({"id":"c"})"))->status, 201);
+    SimNode& joiner = cluster.add_node();
+    world.run_for(2s);
+    ASSERT_EQ(cluster.call(2, {"PUT", "/cluster/nodes/1/drain"})->status / 100, 2);
+    while (cluster.call(2, {"DELETE", "/cluster/nodes/1"})->status != 204) {
+      ASSERT_LT(world.now(), 1min);
+      world.run_for(200ms);
+    }
+    cluster.node(1).crash(Crash::power);
+    world.run_for(10s);
+    joiner.crash(Crash::power);
+    joiner.brief({.seeds = joiner.image().briefing.seeds,
+                  .awaits_peers = true,
+                  .awaited_urls = {"http://node1.test:7400"}});
+    joiner.start();
+    world.run_for(5s);
+    EXPECT_EQ(cluster.call(2, check::get("/collections/c/items"))->status, 200);
+  }
+}
+
 }  // namespace
 }  // namespace varde::sim

@@ -46,7 +46,8 @@ void SimNode::restart() {
 }
 
 SimNode::Image SimNode::image() const {
-  Image image{.briefing = {config_.seeds, config_.awaits_peers, config_.records.has_grown}};
+  Image image{
+      .briefing = {config_.seeds, config_.awaits_peers, config_.records.has_grown, config_.awaited_urls}};
   for (const Lane& lane : lanes_) image.disks.push_back(lane.env.disk().image());
   return image;
 }
@@ -100,6 +101,7 @@ void SimNode::brief(Briefing briefing) {
   config_.seeds = std::move(briefing.seeds);
   config_.awaits_peers = briefing.awaits_peers;
   config_.records.has_grown = briefing.has_grown;
+  config_.awaited_urls = std::move(briefing.awaited_urls);
 }
 
 void SimNode::crash(Crash how) {

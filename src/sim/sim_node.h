@@ -16,6 +16,7 @@ struct Briefing {
   std::vector<NodeAddress> seeds;
   bool awaits_peers = false;
   bool has_grown = false;  // By a mark outside its data folder.
+  std::vector<std::string> awaited_urls;
 };
 
 class SimNode {
