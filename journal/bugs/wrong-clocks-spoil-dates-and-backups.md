@@ -30,3 +30,8 @@ An independent tester (a model) tried these fixes. The first two finds were regr
 | After a boot with a fast clock, dates in a later stop gave an old map | NTP's step back was taken for a slow clock, and undone at the next start | A step back counts only beyond the time that seemed to pass before a boot. A fast clock at a node's very first start is still mistaken | `Dates.InAStopAreTrueAfterABootWithAFastClock` |
 | A slow node in a restore spoilt dates before the backup | The cap had only bounded its error | The lead is the one that the catalogue's leader logged for the leap | `RestoredDates.OweNothingToTheClockOfTheNodeThatWasAsked` |
 | A boot with a clock that is seconds slow misdates the last commits before the stop | The note may be ten minutes old, so the step goes unseen, and catching up looks like a leap | None, and none was tried, for lack of time. A note at a clean stop would cover that case, but not a crash | `OpenDates.OfEarlierCommitsAreTrueAfterABootWithAClockThatIsSecondsSlow` |
+
+**Open, with right clocks.** A node that wakes from a pause follows a leap in steps too short to be listed. When a majority paused again and again, 181 of 568 commits were up to 2.7 s wrong, mostly because
+such a leap was taken for a slow clock and its era put off by 2 s. Only a rise of over a minute is put off now, and three runs had 0, 1 and 45 wrong, by up to 4 s. The tester had 0, 0, 1 and 17 before all these fixes.
+The price is that a clock which steps back by under a minute misdates the 2 s before. The likely cure is to join close steps into one leap in `ClusterClock::jump_to`; there was no time to try it.
+`OpenDates.StayTrueIfALeapInSmallStepsIsLoggedLate` shows what is left.

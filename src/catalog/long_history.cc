@@ -77,8 +77,9 @@ std::optional<Era> LongHistory::next_era(const Clocks& clocks) const {
     const Duration before = i > 1 ? eras[i - 2].lead : 0s;
     if (is_alike(lead, before, kDrift)) return Era{eras[i - 1].from, before};
   }
-  // With no leap before it, its edge would have commits whose dates are true.
-  if (lead > last.lead + kSkew) return Era{clocks.now + kEdgeOfEra, lead};
+  // After a step of the wall clock, its edge would have commits whose dates are true. A smaller rise may be a
+  // leap that this host has followed in steps too short to be listed.
+  if (lead > last.lead + 1min) return Era{clocks.now + kEdgeOfEra, lead};
   return Era{clocks.now, lead <= kDrift ? 0s : lead};
 }
 

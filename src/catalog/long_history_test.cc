@@ -1,5 +1,6 @@
 #include "catalog/long_history.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -171,6 +172,25 @@ TEST_F(Dates, AreNotMendedByAHostThatCaughtUpInSmallSteps) {
   heard.push_back({now_ - 3s, now_ - 2s, at_});
   heard.push_back({now_, now_, at_});
   EXPECT_FALSE(history_.missed_era(heard));
+}
+
+TEST_F(Dates, StayTrueAfterALeapThatWasHeardInSmallSteps) {
+  commit_for(5s);
+  now_ = now_ + 3s;
+  tick();
+  commit_for(5s);
+  expect_true_dates();
+}
+
+using OpenDates = Dates;
+
+// No host has listed it, so none can say where its era begins.
+TEST_F(OpenDates, StayTrueIfALeapInSmallStepsIsLoggedLate) {
+  commit_for(5s);
+  now_ = now_ + 3s;
+  commit_for(5s);
+  tick();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(distance(history_.date_of(now_ - 4s), wall_ - 4s), 1s), "");
 }
 
 TEST_F(Dates, StayTrueThroughHundredsOfLeaps) {
