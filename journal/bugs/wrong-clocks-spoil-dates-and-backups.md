@@ -35,3 +35,6 @@ An independent tester (a model) tried these fixes. The first two finds were regr
 such a leap was taken for a slow clock and its era put off by 2 s. Only a rise of over a minute is put off now, and three runs had 0, 1 and 45 wrong, by up to 4 s. The tester had 0, 0, 1 and 17 before all these fixes.
 The price is that a clock which steps back by under a minute misdates the 2 s before. The likely cure is to join close steps into one leap in `ClusterClock::jump_to`; there was no time to try it.
 `OpenDates.StayTrueIfALeapInSmallStepsIsLoggedLate` shows what is left.
+
+**What failed.** Joining a clock's short steps within 100 ms into one leap was built and dropped. In six runs each of the tester's script, side by side, it misdated 6 commits of 3,846, against 7 of 3,935 without it
+and 117 of 4,030 at `8662152`. The likely reason is that a woken node's steps lie above the true leap, so even their sum begins the era too late.
