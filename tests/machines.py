@@ -9,6 +9,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -74,10 +75,10 @@ class Machine:
                 ["ip", "netns", "exec", self.name, "env", *clock, *node, *self.options], stderr=log
             )
 
-    def sees_every_shard_served(self) -> bool:
+    def sees_every_shard_served(self, replicas: int = 3) -> bool:
         if not answers(self.url) or not (reply := requests.get(f"{self.url}/cluster", timeout=15)).ok:
             return False
-        return all(shard["leader"] and len(shard["replicas"]) >= 3 for shard in reply.json()["shards"])
+        return all(shard["leader"] and len(shard["replicas"]) >= replicas for shard in reply.json()["shards"])
 
     def kill(self) -> None:
         assert self.process.poll() is None, f"{self.log} ended by itself"
@@ -119,13 +120,13 @@ class Machine:
         self.clock.with_suffix(".new").rename(self.clock)
 
 
-def await_service(nodes: list[Machine]) -> None:
+def await_service(nodes: list[Machine], replicas: int = 3) -> None:
     for machine in nodes:
-        wait_until(machine.sees_every_shard_served)
+        wait_until(partial(machine.sees_every_shard_served, replicas))
 
 
 @contextmanager
-def machines(folder: Path, count: int, *settings: str) -> Iterator[list[Machine]]:
+def machines(folder: Path, count: int, *settings: str, replicas: int = 3) -> Iterator[list[Machine]]:
     """Only inside the namespaces. Fails if a node has ended by itself."""
     run(f"clang-19 -shared -fPIC -o {folder}/wrong_clock.so {ROOT}/tests/wrong_clock.c")
     run("mount -t tmpfs names /run")
@@ -134,10 +135,10 @@ def machines(folder: Path, count: int, *settings: str) -> Iterator[list[Machine]
     run("ip address add 10.0.0.254/24 dev switch")
     nodes: list[Machine] = []
     for number in range(1, count + 1):
-        role = [f"--join={nodes[0].url}"] if nodes else ["--found", *settings]
+        role = [f"--join={nodes[0].url}"] if nodes else ["--found", f"--replicas={replicas}", *settings]
         nodes.append(Machine(folder, number, ["--threads=1", "--memory=256MB", *role]))
         wait_until(lambda: answers(nodes[-1].url))
-    await_service(nodes)
+    await_service(nodes, replicas)
     yield nodes
     for machine in nodes:
         machine.kill()

@@ -1,12 +1,16 @@
 """What other requests do to a collection while its new rules are being checked."""
 
+import itertools
+import re
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from secrets import token_hex
 
 import pytest
 from cluster import ROOT, varde, wait_until
 from service import Service, feature, insert, point
+from test_old_reads import key_at
 
 sys.path.insert(0, str(ROOT / "clients/python"))
 
@@ -139,3 +143,49 @@ def test_the_repeat_of_a_202_gives_the_verdict(site):
 def test_times_are_those_of_rfc_3339(site, time, status):
     name = site.live.collection(enforce=True, schema={"properties": {"at": {"format": "date-time"}}})
     site.live.commit(insert(name, point(1, 1, at=time)), status=status)
+
+
+def received_bytes(live):
+    metrics = live.call("GET", "/metrics", 200).text
+    return float(re.search(r"^varde_peer_received_bytes_total (\S+)", metrics, re.MULTILINE)[1])
+
+
+def test_no_commit_goes_beneath_one_from_the_check_that_ends_a_rule(make_cluster):
+    """The check lasts at least until its node has fetched the features. A commit may miss that time."""
+    count, size = 20_000, 200
+    cluster = make_cluster(nodes=2, replicas=1)
+    live, east = Service(cluster.url), key_at(100, 60)
+    live.call("POST", "/cluster/splits", 204, json={"keys": [east]})
+    name, wells = live.collection(**RULES), live.collection()
+    live.add(name, SQUARE)
+    for _ in range(10):
+        live.add(name, *(point(100, 60, noise=token_hex(size // 2)) for _ in range(count // 10)))
+
+    def node_without_them():
+        status = cluster.status()
+        _, holders = max(
+            (one["keys"][0], one["replicas"]) for one in status["shards"] if one["keys"][0] <= east
+        )
+        return status["moves"] == 0 and [node for node in cluster.nodes if node.id not in holders]
+
+    url = wait_until(node_without_them, 120)[0].url
+    live, path = Service(url), f"/collections/{name}"
+    halfway = received_bytes(live) + count * size / 2
+    ending = {"noOverlap": False, "schema": {"properties": {"noise": {"type": "string"}}}}
+
+    def overwrite(x):
+        receipt = live.search(wells, bbox=f"{x},4,{x + 0.001},6")["receipt"]
+        return receipt, live.commit(insert(wells, point(x + 0.0005, 5)))["commit"]
+
+    receipt, ruled = overwrite(4)
+    with ThreadPoolExecutor() as pool:
+        patch = pool.submit(Service(url).call, "PATCH", path, None, json=ending)
+        for turn in itertools.count():
+            latest = overwrite(5 + turn / 500)
+            if patch.done() or received_bytes(live) > halfway:
+                break
+            receipt, ruled = latest
+        assert patch.result().status_code in (200, 202)
+    wait_until(lambda: "proposedRules" not in live.get(path), 120)
+    assert live.commit(insert(name, SQUARE), reads=[receipt], status=409)["code"] == "conflict"
+    assert live.get(f"{path}/count", bbox="0,0,1,1", snapshot=ruled)["count"] == 1

@@ -1,6 +1,7 @@
 // Rules and deletions when nodes die, hosts are behind, and edits never pause. varde-sim --rules has the
 // races.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
@@ -225,6 +226,35 @@ TEST(Rules, NewTitlesDoNotPutOffALongEdit) {
     EXPECT_EQ(stage.ask(1, in_workspace ? check::post(root + "/commit") : write).status, status)
         << in_workspace;
   }
+}
+
+// Each change restarts the landing's check, although the workspace has nothing in that collection.
+TEST(OpenRules, OfAnotherCollectionDoNotPutOffALongEdit) {
+  Stage stage({.largest_commit = 1000});
+  ASSERT_EQ(stage.ask(1, patch(kNoOverlap)).status, 200);
+  ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells"})")).status, 201);
+  std::vector<Write> plots;
+  for (int32_t place = 0; place < 80 * 80; ++place) plots.push_back(plot(place / 80, place % 80));
+  const std::string root = stage.open_workspace();
+  ASSERT_EQ(stage.ask(1, check::post(root + "/transactions", check::transaction_body({}, plots))).status,
+            200);
+
+  const auto keep_changing = [&]() -> Task<> {
+    for (int turn = 0;; ++turn) {
+      const std::string rules =
+          fmt::format(R"({{"enforce":true,"schema":{{"required":["p{}"],"properties":{{}}}}}})", turn);
+      std::ignore = co_await stage.cluster.send(2, {"PATCH", "/collections/wells", {}, rules}, 11s);
+      co_await stage.cluster.sleep(5ms);
+    }
+  };
+  {
+    Scope changing;
+    changing.spawn(keep_changing());
+    const int status = stage.ask(1, check::post(root + "/commit")).status;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "429");
+  }
+  stage.world.run_for(5s);
+  EXPECT_EQ(stage.ask(1, check::post(root + "/commit")).status, 200);
 }
 
 }  // namespace
