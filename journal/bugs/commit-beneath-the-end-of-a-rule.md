@@ -8,7 +8,7 @@
 - **Cost.** Ending rules takes two rounds to every shard, and gets 503 while one has no majority.
 - **Later.** Another independent tester (a model) found that the floors were raised before that check, although the old rules bind throughout it. They now are after it.
   `test_no_commit_goes_beneath_one_from_the_check_that_ends_a_rule` shows it. It takes a commit from before the checking node had fetched half of the features, and so stays clear of the open case below.
-  It is a race, and a miss passes. Without the fix it failed in ten runs of ten. In the simulator, pausing the node at each step of the `PATCH` did not show the bug even without the fix.
+  It is a race, and a miss passes. Without the fix it failed in 19 runs of 20. In the simulator, pausing the node at each step of the `PATCH` did not show the bug even without the fix.
 - **Open, by reading.** A write can still go beneath a commit made between the raising of the floors and the change in the catalogue, normally milliseconds. The same attempt did not show this either, so it has no expected failure.
   Ending a rule in two steps would close that, with a new state in the catalogue. It was not tried.
 - **Not examined.** The floor is in the leader's memory. After a failover it is the shard's ceiling, which may be lower.
