@@ -33,7 +33,7 @@ An independent tester (a model) tried these fixes. The first two finds were regr
 
 **Open, with right clocks.** A node that wakes from a pause follows a leap in steps too short to be listed. When a majority paused again and again, 181 of 568 commits were up to 2.7 s wrong, mostly because
 such a leap was taken for a slow clock and its era put off by 2 s. Only a rise of over a minute is put off now, and three runs had 0, 1 and 45 wrong, by up to 4 s. The tester had 0, 0, 1 and 17 before all these fixes.
-The price is that a clock which steps back by under a minute misdates the 2 s before. The likely cure is to join close steps into one leap in `ClusterClock::jump_to`; there was no time to try it.
+The price is that a clock which steps back by under a minute misdates the 2 s before.
 `OpenDates.StayTrueIfALeapInSmallStepsIsLoggedLate` shows what is left.
 
 **What failed.** Joining a clock's short steps within 100 ms into one leap was built and dropped. In six runs each of the tester's script, side by side, it misdated 6 commits of 3,846, against 7 of 3,935 without it
