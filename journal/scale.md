@@ -145,7 +145,7 @@ needlessly, and none needed over two rebases. Each run but the second had 20 or 
 - **The failures.** The hot city, 5,000 fixes and 20,000 inserts a second under a city-wide workspace, took 15 s to spread. Then five machines lost
   power in turn, one was destroyed, five were cut off, and two were cut off one way. Among them were the catalogue's leader, and
   all six coordinators of `varde check`, which worked across 19 shards. Its history of 82,000 requests kept every promise.
-  A snapshot pinned before the day read the same afterwards, under 11 million old versions; [history.md](history.md) has a run with 500 million.
+  A snapshot pinned before the day read the same afterwards, under 11 million old versions; [history.md](../docs/history.md) has a run with 500 million.
   The slowest insert took 16 s, and some long edits hung on the destroyed machine until a minute after the run. The C++ client now leaves such a connection after 3 s.
 - **Three times the day** is the target, and is missed. The least affected generator saw a search p99 of 26 ms, and one that was itself saturated 3 s.
 

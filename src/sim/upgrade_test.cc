@@ -111,6 +111,26 @@ TEST_F(Upgrade, AnOlderRevertListsANullThatItBringsBack) {
 
 using OpenUpgrade = Upgrade;
 
+// Only from format 3 does the catalogue keep such a refusal.
+TEST_F(OpenUpgrade, AKeyed404ForAMissingCollectionIsFinal) {
+  const auto write_to = [](const std::string& collection) {
+    return check::with_retry_key(check::post("/collections/" + collection + "/items",
+                                             R"({"type":"Feature","id":7,"geometry":null,"properties":{}})"),
+                                 1);
+  };
+  run_release(1, kNewRelease);
+  ASSERT_EQ(stage_.ask(1, write_to("wells")).status, 404);
+  for (const NodeId id : {2, 3, 4}) run_release(id, kNewRelease);
+  stage_.world.run_for(10s);
+  ASSERT_EQ(stage_.ask(1, write_to("poles")).status, 404);
+  for (const std::string name : {"wells", "poles"})
+    ASSERT_EQ(stage_.ask(1, check::post("/collections", R"({"ids":"client","id":")" + name + "\"}")).status,
+              201);
+  ASSERT_EQ(stage_.ask(1, write_to("poles")).status, 404);
+  const int status = stage_.ask(1, write_to("wells")).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 404), "201");
+}
+
 // An older workspace has no list of the collections that it wrote to.
 TEST_F(OpenUpgrade, AnOlderWorkspaceLandsAfterTheDeletionOfAnotherCollection) {
   for (const char* body : {R"({"id":"scratch"})", R"({"id":"wells"})"})
