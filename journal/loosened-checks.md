@@ -53,4 +53,4 @@ A wait that had been added to `two_successors` hid a real bug, and a promise had
 A small move of a joint that QGIS has added is now refused on purpose, so its test expects the 409. The same tester found no other change to a test looser without cause.
 
 Seed 8,352 at `703a2dc` fails, and the check was left as it is. It blames a field of format 3 in a frame that names format 2. The field is `DrainNode::down`, which the catalogue's leader sets only once its own
-state has format 3, and every node had been upgraded. The frame's format comes from that host's cached copy, which was behind.
+state has format 3, and every node had been upgraded. The frame's format comes from that host's cached copy, which was behind. Seeds 35,977 and 75,105 fail on the same command.
