@@ -54,3 +54,6 @@ A small move of a joint that QGIS has added is now refused on purpose, so its te
 
 Seed 8,352 at `703a2dc` fails, and the check was left as it is. It blames a field of format 3 in a frame that names format 2. The field is `DrainNode::down`, which the catalogue's leader sets only once its own
 state has format 3, and every node had been upgraded. The frame's format comes from that host's cached copy, which was behind. Seeds 35,977 and 75,105 fail on the same command.
+
+`test_compression.py` compares two reads byte for byte, and failed once because the first had ended early, at a shard's edge and with a right `next` link. Its cluster split shards during the test, and now
+has the default size of shard. Its assertions are unchanged. No tester has checked that change.

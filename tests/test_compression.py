@@ -11,6 +11,12 @@ import pytest
 from service import line, point
 
 
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    """Its shards do not split. Two reads must give one page, and a page may end early while they do."""
+    return make_module_cluster(nodes=3)
+
+
 def raw_get(live, path, accepted, method="GET"):
     connection = http.client.HTTPConnection(urlsplit(live.url).netloc, timeout=60)
     connection.request(method, path, headers={"Accept-Encoding": accepted})
