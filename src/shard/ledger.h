@@ -187,16 +187,7 @@ using Command =
 
 // An entry starts with the cluster's format as its leader knew it. Replicas learn of a new format at
 // different times, so only this number may decide by which format's rules a command is applied.
-inline Bytes encode_command(const Command& command, Format format) {
-  Bytes bytes = encode(uint32_t{format});
-  encode_to(bytes, command);
-  return bytes;
-}
-
-inline Command decode_command(BytesView bytes, Format known) {
-  auto [format, command] = decode_trusted<std::pair<uint32_t, Command>>(bytes);
-  VARDE_CHECK(kFirstFormat <= format && format <= known);
-  return std::move(command);
-}
+Bytes encode_command(const Command& command, Format format);
+Command decode_command(BytesView bytes, Format known);
 
 }  // namespace varde
