@@ -8,7 +8,7 @@ namespace varde {
 using Format = uint8_t;
 
 inline constexpr Format kFirstFormat = 1;  // Data of every format from this one on opens.
-inline constexpr Format kFormat = 3;       // The newest that this program knows.
+inline constexpr Format kFormat = 4;       // The newest that this program knows.
 
 // Says that `field` and those after it came in `format`. See base/codec.h.
 template <class Member>

@@ -212,7 +212,7 @@ TEST_F(RecoveryOfThree, AnOverrideOutlastsTheProcessesThatGotIt) {
 
 class RecoveryInAnUpgrade : public RecoveryOfThree {
  protected:
-  RecoveryInAnUpgrade() : RecoveryOfThree(kOldRelease) {
+  RecoveryInAnUpgrade() : RecoveryOfThree(kSecondRelease) {
     lose_the_lakes();
     for (const NodeId id : {1, 2, 3}) node(id).install(kNewRelease);
   }
@@ -559,7 +559,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, TornCommits, testing::Range(1, 11));
 // One node keeps the old program, so the pass cannot begin until that is upgraded.
 class TornInAnUpgrade : public TornCommits {
  protected:
-  TornInAnUpgrade() : TornCommits(kOldRelease, /*largest_commit=*/8) {
+  TornInAnUpgrade() : TornCommits(kSecondRelease, /*largest_commit=*/8) {
     const std::set<NodeId> catalogue = stage_.cluster.run(stage_.cluster.survey(1, 10s)).value()->catalogue;
     while (catalogue.contains(last_) || std::ranges::count(team_, last_) > 0) ++last_;
     for (NodeId id = 1; id <= 7; ++id) {

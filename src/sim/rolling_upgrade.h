@@ -8,7 +8,7 @@
 namespace varde::sim {
 
 inline const Release kOldRelease{"old", kFormat - 1}, kNewRelease{"new", kFormat};
-inline const Release kFirstRelease{"first", kFirstFormat};
+inline const Release kFirstRelease{"first", kFirstFormat}, kSecondRelease{"second", 2};
 
 // What /cluster says about versions.
 struct Versions {

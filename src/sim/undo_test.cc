@@ -90,7 +90,7 @@ TEST_F(OpenLoneCommit, OfAWorkspaceNamesACollectionThatItChanged) {
 
 class OlderLoneCommit : public LoneCommit {
  protected:
-  OlderLoneCommit() : LoneCommit(kOldRelease) {}
+  OlderLoneCommit() : LoneCommit(kSecondRelease) {}
 };
 
 TEST_F(OlderLoneCommit, MustBePickedEvenIfItsTimestampLooksNew) {
