@@ -62,6 +62,8 @@ class Machine:
         self.run("ip link set lo up")
         self.run("nft add table ip faults")
         self.run("nft add chain ip faults arriving { type filter hook input priority 0 ; }")
+        if number == 1:
+            run(f"{VARDE} init --data={self.disk}/data")
         self.start()
 
     def run(self, command: str) -> None:
@@ -135,7 +137,7 @@ def machines(folder: Path, count: int, *settings: str, replicas: int = 3) -> Ite
     run("ip address add 10.0.0.254/24 dev switch")
     nodes: list[Machine] = []
     for number in range(1, count + 1):
-        role = [f"--join={nodes[0].url}"] if nodes else ["--found", f"--replicas={replicas}", *settings]
+        role = [f"--join={nodes[0].url}"] if nodes else [f"--replicas={replicas}", *settings]
         nodes.append(Machine(folder, number, ["--threads=1", "--memory=256MB", *role]))
         wait_until(lambda: answers(nodes[-1].url))
     await_service(nodes, replicas)

@@ -86,19 +86,6 @@ def test_twins_of_a_single_node(machines, tmp_path):
     expect(machines.urls[0], {"first", "second"})
 
 
-@pytest.mark.xfail(strict=True, raises=OldMapError, reason="to it, this is the very first start")
-def test_found_on_a_new_machine_that_no_peer_reaches(machines, tmp_path, state_home):
-    start_three(machines)
-    for index in range(3):
-        machines.kill(index, reboot=True)
-    shutil.rmtree(tmp_path / "0")
-    shutil.rmtree(state_home)
-    machines.start(0, "--found")
-    wait_until(lambda: make_collection(machines.urls[0]) in (201, 409))
-    if names(machines.urls[0]) == set():
-        raise OldMapError
-
-
 @pytest.mark.xfail(strict=True, raises=OldMapError, reason="only the operator can know that the disk is old")
 def test_an_override_on_a_founders_whole_machine_from_its_days_alone(machines, state_home):
     machines.grow_and_restore_the_first_image(reboot=True, with_caches=True)

@@ -69,7 +69,7 @@ def test_other_machines_reach_a_node_that_listens_on_its_own_name(request, tmp_p
     def reach(host, *options, hostname="other"):
         """Whether the two ports answer at the network's address, or else the complaint."""
         named = ["unshare", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"', hostname]
-        options = (f"--data={tmp_path}/data", "--found", "--threads=1", f"--listen={host}:7400", *options)
+        options = (f"--data={tmp_path}/data", "--threads=1", f"--listen={host}:7400", *options)
         with started(*options, through=named) as (_, log):
             if "info serving" not in log:
                 return log
@@ -79,6 +79,16 @@ def test_other_machines_reach_a_node_that_listens_on_its_own_name(request, tmp_p
 
     varde("certs", "--dir", tmp_path, NAME)
     add_network(1)
+    # On the machine that replaces a lost one, it would found a second cluster.
+    for host, *options in (
+        ["10.0.1.1"],
+        [NAME],
+        ["127.0.0.1", "--peer-listen=10.0.1.1:7401"],
+        ["127.0.0.1", "--advertise=10.0.1.1"],
+    ):
+        assert "only on loopback" in reach(host, "--found", "--insecure", *options)
+        assert not (tmp_path / "data/identity").exists()
+    varde("init", "--data", tmp_path / "data")
     assert reach(NAME, f"--tls={tmp_path / NAME}") == [True, True]
     assert reach("a", "--insecure") == [True, True]
     assert reach("b.example.org", "--insecure", hostname="b") == [True, True]

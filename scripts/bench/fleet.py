@@ -52,7 +52,7 @@ KINDS: dict[str, list[object]] = {
 
 def serve(given: argparse.Namespace) -> None:
     place = given.servers.index(given.name)
-    role = ["--join", f"http://{given.servers[0]}:{NODE_PORT}"] if place > 0 else ["--found"]
+    role = ["--join", f"http://{given.servers[0]}:{NODE_PORT}"] if place > 0 else []
     node = [
         "node",
         "--data",
@@ -68,6 +68,8 @@ def serve(given: argparse.Namespace) -> None:
     board.Board(given.bind, lambda page: samples.between(list(taken), *map(float, page.split("-"))))
     with ExitStack() as programs:
         run([Varde.program, "--version"])
+        if place == 0 and not (given.dir / "node/identity").exists():
+            run([Varde.program, "init", "--data", given.dir / "node"])
         for command in (node, floor):
             programs.callback(programs.enter_context(subprocess.Popen([Varde.program, *command])).terminate)
         for sample in samples.take_samples(f"http://{given.name}:{NODE_PORT}"):

@@ -107,11 +107,26 @@ Result<Identity> join(const NodeOptions& options) {
   }
 }
 
+// Other machines may reach a loopback socket too, through a tunnel at the advertised address.
+bool is_confined_to_loopback(const NodeSetup& setup, const HostConfig& config) {
+  const Result<Endpoint> advertised = Endpoint::resolve(config.peer_address);
+  return bound_endpoint(setup.http_socket).loopback() && bound_endpoint(setup.peer_socket).loopback() &&
+         advertised && advertised->loopback();
+}
+
 // A second `varde init`, on another machine or on a new disk, must not put an empty map beside the real one.
-Result<bool> may_found(const NodeOptions& options, const DataFolder& folder, const NodeSetup& setup) {
+Result<bool> may_found(const NodeOptions& options, const DataFolder& folder, const NodeSetup& setup,
+                       const HostConfig& config) {
   if (options.replace != 0) return false;
   if (!folder.marked_for_founding()) {
     if (!options.found) return false;
+    // An option outlives its machine, and would found a second cluster on the one that replaces it.
+    if (!is_confined_to_loopback(setup, config)) {
+      return fail(Errc::invalid,
+                  "--found works only on loopback addresses. To start a new cluster, run `varde init --data "
+                  "{}` once. To take the place of a lost node, give --join",
+                  options.data.native());
+    }
     const std::optional<Hello> caller = await_a_call(setup.peer_socket, setup.peers.tls, kListeningTime);
     if (!caller && !TRY(GrowthMark(options.data).is_set())) return true;
     if (!caller) {
@@ -161,7 +176,7 @@ Result<Identity> first_identity(const NodeOptions& options, const DataFolder& fo
       config.founding = {options.founders, options.settings.over_defaults(), options.secret};
     return identity;
   }
-  if (!TRY(may_found(options, folder, setup))) {
+  if (!TRY(may_found(options, folder, setup, config))) {
     if (!options.join.empty()) return join(options);
     return fail(Errc::invalid,
                 "{} holds no data: give --join URL to join a cluster, or run `varde init` to start a new one",

@@ -89,9 +89,14 @@ Result<Fd> bind_everywhere(uint16_t port) {
   return bind_socket(HostPort{has_v6 ? "::" : "0.0.0.0", port}.text());
 }
 
-uint16_t bound_port(const Fd& socket) {
+Endpoint bound_endpoint(const Fd& socket) {
   Endpoint endpoint{.size = sizeof(sockaddr_storage)};
   getsockname(socket.get(), reinterpret_cast<sockaddr*>(&endpoint.address), &endpoint.size);
+  return endpoint;
+}
+
+uint16_t bound_port(const Fd& socket) {
+  const Endpoint endpoint = bound_endpoint(socket);
   return ntohs(v4(endpoint).sin_port);  // At the same place in both families.
 }
 

@@ -35,6 +35,7 @@ struct Endpoint {
 // Claims the address. Connections are refused until accept_all() runs.
 Result<Fd> bind_socket(const std::string& host_port);
 Result<Fd> bind_everywhere(uint16_t port);  // At every address, of both families.
+Endpoint bound_endpoint(const Fd& socket);
 uint16_t bound_port(const Fd& socket);
 // Never ends: cancel it to close the socket.
 Task<> accept_all(Loop& loop, Fd bound, std::function<void(Fd)> accepted);
