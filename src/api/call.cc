@@ -1,7 +1,5 @@
 #include "api/call.h"
 
-#include <ranges>
-
 #include "api/binary.h"
 #include "api/client_origin.h"
 
@@ -50,6 +48,28 @@ Kind kind_of(Errc code) {
   return {504, "outcome-unknown"};
 }
 
+// Of one media range of an Accept header.
+std::optional<std::string_view> parameter_of(std::string_view range, std::string_view name) {
+  while (!range.empty()) {
+    std::string_view given = trim(take_until(range, ';'));
+    if (take_until(given, '=') != name) continue;
+    const bool quoted = given.size() > 1 && given.starts_with('"') && given.ends_with('"');
+    return quoted ? given.substr(1, given.size() - 2) : given;
+  }
+  return std::nullopt;
+}
+
+// Whether a range for the binary encoding passes the test. A weight of 0 rules a range out.
+bool accepts_binary(std::string_view accept, auto test) {
+  while (!accept.empty()) {
+    const std::string_view range = trim(take_until(accept, ','));
+    if (!range.starts_with(binary::kMediaType) || !test(range)) continue;
+    const auto weight = parameter_of(range, "q");
+    if (!weight || parse_number<double>(*weight) != 0) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<std::string_view> Call::parameter(std::string_view name) const {
@@ -83,7 +103,7 @@ Result<bool> Call::flag(std::string_view name, bool otherwise) const {
 }
 
 bool Call::wants_binary() const {
-  return header("accept").value_or("").find(binary::kMediaType) != std::string_view::npos;
+  return accepts_binary(header("accept").value_or(""), [](std::string_view /*range*/) { return true; });
 }
 
 bool Call::wants_compact() const { return wants_binary_with("version", "2"); }
@@ -91,17 +111,8 @@ bool Call::wants_compact() const { return wants_binary_with("version", "2"); }
 bool Call::wants_order() const { return !wants_binary() || wants_binary_with("order", "position"); }
 
 bool Call::wants_binary_with(std::string_view name, std::string_view value) const {
-  for (const auto range : std::views::split(header("accept").value_or(""), ',')) {
-    if (!trim({range.begin(), range.end()}).starts_with(binary::kMediaType)) continue;
-    for (const auto part : std::views::split(range, ';')) {
-      std::string_view given = trim({part.begin(), part.end()});
-      if (take_until(given, '=') != name) continue;
-      if (given.size() > 1 && given.starts_with('"') && given.ends_with('"'))
-        given = given.substr(1, given.size() - 2);
-      if (given == value) return true;
-    }
-  }
-  return false;
+  return accepts_binary(header("accept").value_or(""),
+                        [&](std::string_view range) { return parameter_of(range, name) == value; });
 }
 
 bool Call::sent_binary() const { return header("content-type").value_or("").starts_with(binary::kMediaType); }
@@ -131,16 +142,17 @@ std::string Call::collection_url(std::string_view name) const {
   return service_url() + "/collections/" + percent_encode(name);
 }
 
+// The rest stays as it was sent. Another spelling might be longer than a proxy allows.
 std::string Call::page_url(std::string_view cursor) const {
-  std::string url = origin() + request.target.substr(0, request.target.find('?'));
+  std::string_view query = request.target;
+  std::string url = origin().append(take_until(query, '?'));
   char separator = '?';
-  const auto add = [&](std::string_view name, std::string_view value) {
-    url += fmt::format("{}{}={}", std::exchange(separator, '&'), name, percent_encode(value));
-  };
-  for (const auto& [name, value] : parameters) {
-    if (name != "cursor") add(name, value);
+  while (!query.empty()) {
+    const std::string_view pair = take_until(query, '&');
+    if (!pair.empty() && pair.substr(0, pair.find('=')) != "cursor")
+      (url += std::exchange(separator, '&')) += pair;
   }
-  if (!cursor.empty()) add("cursor", cursor);
+  if (!cursor.empty()) (url += separator) += "cursor=" + percent_encode(cursor);
   return url;
 }
 
@@ -148,8 +160,6 @@ HttpResponse respond(int status, std::string_view type, Bytes body) {
   HttpResponse response{.status = status, .body = std::move(body)};
   response.headers.reserve(6);
   response.headers.emplace_back("Content-Type", type);
-  // Without this, QGIS and browsers may answer from their caches, and the map would go backwards.
-  if (!type.starts_with(binary::kMediaType)) response.headers.emplace_back("Cache-Control", "no-store");
   return response;
 }
 

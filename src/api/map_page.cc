@@ -36,7 +36,6 @@ Reply get_map_page(Call& call) {
   HttpResponse response = respond(200, media_type(name), Bytes(file->text));
   response.headers.emplace_back("Content-Security-Policy",
                                 "default-src 'self'; img-src data:; frame-ancestors 'none'");
-  response.headers.emplace_back("Cache-Control", "no-cache");
   co_return std::move(response);
 }
 

@@ -1,5 +1,6 @@
 #include "runtime/http_parser.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -11,6 +12,23 @@ namespace varde {
 namespace http = boost::beast::http;
 using boost::beast::error_code;
 using Text = boost::beast::string_view;
+
+namespace {
+
+// A target may be a whole URL, whose host then counts in place of the header's (RFC 9112, section 3.2.2).
+void split_absolute_target(HttpRequest& request) {
+  std::string& target = request.target;
+  const size_t colon = target.find("://");
+  if (colon == std::string::npos) return;
+  const Text scheme(target.data(), colon);
+  if (!boost::beast::iequals(scheme, "http") && !boost::beast::iequals(scheme, "https")) return;
+  const size_t host = colon + 3, path = std::min(target.find_first_of("/?", host), target.size());
+  std::erase_if(request.headers, [](const auto& header) { return header.first == "host"; });
+  request.headers.emplace_back("host", target.substr(host, path - host));
+  target.replace(0, path, target[path] == '/' ? "" : "/");
+}
+
+}  // namespace
 
 // Fills an HttpRequest directly, without Beast's own message in between.
 struct HttpParser::Beast final : http::basic_parser<true> {
@@ -34,6 +52,7 @@ struct HttpParser::Beast final : http::basic_parser<true> {
   }
   void on_header_impl(error_code& error) override {
     if (encoded && !chunked()) error = http::error::bad_transfer_encoding;
+    if (!request.target.starts_with('/')) split_absolute_target(request);
   }
   void on_body_init_impl(const boost::optional<uint64_t>& length, error_code&) override {
     request.body.reserve(length.value_or(0));
@@ -61,6 +80,8 @@ HttpParser::~HttpParser() = default;
 
 std::optional<HttpRefusal> HttpParser::feed(BytesView& input) {
   const bool had_head = has_head();
+  // Some clients end a body with a line break that its length leaves out (RFC 9112, section 2.2).
+  if (!beast_->got_some()) input.remove_prefix(std::min(input.find_first_not_of("\r\n"), input.size()));
   error_code error;
   while (!input.empty() && !done() && !error && has_head() == had_head) {
     input.remove_prefix(beast_->put(boost::asio::const_buffer(input.data(), input.size()), error));
@@ -94,6 +115,14 @@ std::string_view reason_for(int status) {
   return {reason.data(), reason.size()};
 }
 
+std::string_view present_date() {
+  thread_local std::time_t second = -1;
+  thread_local std::string text;
+  if (const std::time_t now = std::time(nullptr); now != std::exchange(second, now))
+    text = fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(now));
+  return text;
+}
+
 }  // namespace
 
 HttpResponse HttpRefusal::response() const {
@@ -109,6 +138,11 @@ Bytes format_head(const HttpResponse& response, bool keep_alive, bool chunked) {
   head.reserve(512);
   head.append("HTTP/1.1 ").append(fmt::format_int(response.status).c_str());
   head.append(" ").append(reason_for(response.status));
+  head.append("\r\nDate: ").append(present_date());
+  // A cache would show a client a map without its own commits, or show it to someone without a token.
+  head.append("\r\nCache-Control: no-store");
+  // A proxy that compresses a reply makes its ETag weak, and so useless for If-Match.
+  if (!find_header(response.headers, "ETag").empty()) head.append(", no-transform");
   for (const auto& [name, value] : response.headers) {
     head.append("\r\n").append(name).append(": ").append(value);
     // A value may repeat a client's text, which must not be able to start a header of its own.

@@ -46,7 +46,8 @@ class HttpParser {
   std::unique_ptr<Beast> beast_;
 };
 
-// The status line and headers. A reply in parts ends with its connection, unless it is `chunked`.
+// The status line and headers, with those that every reply has: no cache may keep one. A reply in parts ends
+// with its connection, unless it is `chunked`.
 Bytes format_head(const HttpResponse& response, bool keep_alive, bool chunked = false);
 
 }  // namespace varde

@@ -99,6 +99,18 @@ class HttpServerTest : public testing::Test {
   std::optional<HttpServer> server_;
 };
 
+// Replies without the two headers that each must begin with.
+Bytes varying(Bytes replies) {
+  constexpr BytesView kStatus = " 200 OK\r\n";
+  constexpr BytesView kExample = "Date: Sun, 06 Nov 1994 08:49:37 GMT\r\nCache-Control: no-store\r\n";
+  for (size_t at = 0; (at = replies.find(kStatus, at)) != Bytes::npos; replies.erase(at, kExample.size())) {
+    at += kStatus.size();
+    EXPECT_THAT(replies.substr(at, kExample.size()),
+                AllOf(StartsWith("Date: "), EndsWith(" GMT\r\nCache-Control: no-store\r\n")));
+  }
+  return replies;
+}
+
 constexpr BytesView kGet = "GET /a HTTP/1.1\r\n\r\n";
 constexpr BytesView kThree =
     "POST /a HTTP/1.1\r\nX-Name: v\r\nContent-Length: 3\r\n\r\nabc"
@@ -108,9 +120,9 @@ constexpr BytesView kThree =
 
 TEST_F(HttpServerTest, AReplyInPartsIsChunkedOrEndsWithItsConnection) {
   const Bytes head = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\nConnection: keep-alive\r\n\r\n";
-  EXPECT_EQ(ask_until_idle("GET /parts HTTP/1.1\r\n\r\nHEAD /parts HTTP/1.1\r\n\r\n"),
+  EXPECT_EQ(varying(ask_until_idle("GET /parts HTTP/1.1\r\n\r\nHEAD /parts HTTP/1.1\r\n\r\n")),
             head + "6\r\nfirst,\r\ne\r\na second part,\r\n4\r\nlast\r\n0\r\n\r\n" + head);
-  EXPECT_EQ(ask_until_idle("GET /parts HTTP/1.0\r\nConnection: keep-alive\r\n\r\n"),
+  EXPECT_EQ(varying(ask_until_idle("GET /parts HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")),
             "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\nfirst,a second part,last<end>");
 }
 
@@ -118,7 +130,7 @@ TEST_F(HttpServerTest, AnswersPipelinedRequestsHoweverTheyAreCut) {
   for (const size_t piece : {1, 2, 7, 50, 1000}) {
     const Fd client = connect();
     for (size_t at = 0; at < kThree.size(); at += piece) say(client, kThree.substr(at, piece));
-    EXPECT_EQ(hear(client),
+    EXPECT_EQ(varying(hear(client)),
               "HTTP/1.1 200 OK\r\nSeen: v\r\nContent-Length: 11\r\nConnection: keep-alive\r\n\r\nPOST /a abc"
               "HTTP/1.1 200 OK\r\nSeen: \r\nContent-Length: 7\r\nConnection: keep-alive\r\n\r\n"
               "HTTP/1.1 200 OK\r\nSeen: \r\nContent-Length: 10\r\nConnection: close\r\n\r\nPUT /c def<end>");
