@@ -71,9 +71,13 @@ bool Replica::is_absent(HostId voter) const {
 
 // Every voter that can speak against it has had its say.
 bool Replica::note_holds() const {
-  if (!note_covers()) return false;
+  if (!note_covers() || !hub_.custody.is_spent(*this)) return false;
   const Membership& members = witnesses();
-  const auto spoke = [&](HostId voter) { return has_spoken(voter); };
+  // A seal ended its run, and a twin may have begun the next one too.
+  const bool has_a_new_run = hub_.lives.was_sealed(sound_in_);
+  const auto spoke = [&](HostId voter) {
+    return has_spoken(voter) && (!has_a_new_run || voter == hub_.self || hub_.peers.knows_run(voter));
+  };
   return members.is_majority(spoke) &&
          std::ranges::all_of(members.voters, [&](HostId voter) { return spoke(voter) || is_absent(voter); });
 }

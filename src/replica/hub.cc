@@ -150,6 +150,7 @@ Status Hub::read_and_resume() {
   for (const auto& [id, replica] : replicas_) replica->replay_forks();
   reconsider_doubts();
   solitude.start();
+  custody.start();
   tell_of_company();
   budget.review_soon();
   timer_.start(0ns, [this] { tick(); });
@@ -276,6 +277,7 @@ std::optional<Membership> Hub::listed_after(GroupId group, std::optional<Claim> 
 void Hub::receive(HostId from, const RaftMessage& message) {
   peers.heard(from);
   if (message.run != 0 && lives.is_superseded(from, message.run)) return;
+  if (custody.keeps_quiet(message.group)) return;
   Replica* replica = find(message.group);
   const auto& body = message.message.body;
   if (replica == nullptr || replica->core().blank()) {

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "replica/budget.h"
+#include "replica/custody.h"
 #include "replica/pacer.h"
 #include "replica/peers.h"
 #include "replica/replica.h"
@@ -64,6 +65,7 @@ class Hub {
   Lives lives;
   Peers peers;
   Solitude solitude;
+  Custody custody{*this};
   Budget budget;
   Pacer pacer;
   Snapshots snapshots;

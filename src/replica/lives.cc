@@ -49,6 +49,9 @@ void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_
       })) {
     current_.unproven.clear();
   }
+  if (std::ranges::none_of(recovery.groups,
+                           [&](const auto& each) { return was_sealed(each.second.ballot.sound_in); }))
+    current_.custodians.clear();
   recovered_ = {current_.life, current_.run, found.last};
   for (const auto& [peer, run] : recovery.peers) peers_[peer] = {run, run};
   run_batch_ = first_batch_ = wal_.open_batch();
@@ -77,9 +80,11 @@ void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_
     note_.life = current_.life.nonce;
     note_.earlier_life = last;
     store_note();
-  } else {
-    begin_run(current_.run.number, found.last);
   }
+  // Only a new run tells this life from others that may start from copies of a sealed disk.
+  const bool sealed = was_sealed(recovered_.life.ordinal);
+  if (!whole || sealed) begin_run(current_.run.number, found.last);
+  if (whole && sealed) current_.unbroken_since = current_.sealed_in;
   if (known_loss) renew_disk();
 }
 
@@ -122,6 +127,18 @@ void Lives::renew_disk() {
   current_.unproven.clear();
   current_.disk = DiskId{static_cast<uint32_t>(env_.random().next()) | 1};
   announce_change();
+}
+
+// Until the seal is durable, the note speaks for no disk: one without the seal would go on without spending
+// it.
+void Lives::seal(std::map<GroupId, std::vector<HostId>> custodians) {
+  note_ = {.company = note_.company};
+  store_note();
+  first_batch_ = wal_.open_batch();
+  current_.sealed_in = current_.life.ordinal;
+  current_.custodians = std::move(custodians);
+  wal_.append(current_);
+  wal_.close();
 }
 
 // A crash may yet erase the run. Batches that a peer remembered of it would then pass for lost ones.

@@ -31,6 +31,7 @@ class Lives {
   void note_company(HostId peer);
   // The disk has proved to be old. It takes a new name, which no membership has. Once in a life is enough.
   void renew_disk();
+  void seal(std::map<GroupId, std::vector<HostId>> custodians);  // And closes the log.
 
   [[nodiscard]] bool renewed() const { return renewed_; }
   // What shows that this life's disk lacked something, for a person; empty if nothing does.
@@ -39,6 +40,10 @@ class Lives {
   [[nodiscard]] LifeSeen to_tell(BatchNumber durable) const;  // In a ping.
   // Whether the note has shown the disk to be whole at every restart since the life of that ordinal.
   [[nodiscard]] bool unbroken_since(uint64_t ordinal) const { return ordinal >= current_.unbroken_since; }
+  // Whether the life of that ordinal made the last seal.
+  [[nodiscard]] bool was_sealed(uint64_t ordinal) const {
+    return ordinal != 0 && ordinal == current_.sealed_in;
+  }
   // The peer's newest run that is on this disk.
   [[nodiscard]] Run run_of(HostId peer) const;
   // A later run of the peer has been heard of, so this one may be of an older copy of its disk.
@@ -75,7 +80,7 @@ class Lives {
   bool renewed_ = false;
   std::string_view finding_;
   Note note_;
-  BatchNumber first_batch_ = 0;  // Of this life.
+  BatchNumber first_batch_ = 0;  // The first that the note may name.
   BatchNumber run_batch_ = 0;    // The first of this life that names the present run.
   std::map<HostId, PeerRun> peers_;
 };

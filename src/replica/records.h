@@ -36,8 +36,11 @@ struct LifeRecord {
   // The runs before this one, back to the last in which every replica was sound. A peer may yet show that
   // the disk lacks a part of one.
   std::vector<RunEnd> unproven;
-  Format format = 0;  // The cluster's, before any entry or base that may use it. Zero before format 3.
-  static constexpr std::tuple kAdded{Added{2, &LifeRecord::run}, Added{3, &LifeRecord::cluster}};
+  Format format = 0;       // The cluster's, before any entry or base that may use it. Zero before format 3.
+  uint64_t sealed_in = 0;  // The ordinal of the last life that ended with a seal: see custody.h.
+  std::map<GroupId, std::vector<HostId>> custodians;  // Of that seal.
+  static constexpr std::tuple kAdded{Added{2, &LifeRecord::run}, Added{3, &LifeRecord::cluster},
+                                     Added{4, &LifeRecord::sealed_in}};
 };
 
 // The newest run of a peer that this host has met.

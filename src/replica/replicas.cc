@@ -83,6 +83,7 @@ ReplicaStats Replicas::stats() const {
   for (const auto& [id, replica] : hub_->replicas()) {
     stats.leading += replica->core().leading() ? 1 : 0;
     stats.unproven += (replica->revived() || replica->core().blank()) && !replica->core().sound() ? 1 : 0;
+    stats.sealed += hub_->custody.is_spent(*replica) ? 0 : 1;
   }
   stats.log_bytes = hub_->wal.disk_bytes();
   stats.silences = hub_->peers.silences();
@@ -105,6 +106,8 @@ Task<> Replicas::retire() {
   }
   hub_->wal.seal();
 }
+
+Task<> Replicas::seal() { return hub_->custody.seal(); }
 
 Task<Result<uint64_t>> Replicas::overrule() {
   while (hub_->solitude.awaits_calls()) co_await sleep(hub_->env, replica::Peers::kTick);

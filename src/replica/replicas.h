@@ -48,7 +48,8 @@ struct ReplicaOptions {
 // Since this host started.
 struct ReplicaStats {
   uint64_t replicas = 0, leading = 0, log_bytes = 0, log_memory_bytes = 0;  // These four are as of now.
-  uint64_t unproven = 0;  // Likewise: replicas in doubt for which no note speaks.
+  uint64_t unproven = 0;  // Likewise: replicas in doubt for which no note speaks,
+  uint64_t sealed = 0;    // and those that have reached none of their custodians.
   uint64_t proposals = 0, log_syncs = 0, elections = 0, checkpoints = 0;
   uint64_t snapshots_sent = 0, snapshots_installed = 0, damaged = 0, silences = 0, discarded = 0;
 };
@@ -99,6 +100,8 @@ class Replicas {
   // For a planned stop: hands over every leadership, and takes no new one that another host could take.
   // Returns within a few seconds.
   Task<> retire();
+  // The very end of a planned stop, after which this host may store nothing more: see custody.h.
+  Task<> seal();
   // The operator's word that this disk was not rolled back, or that the loss is accepted: replicas that
   // wait under the restart rule take part again with what they have. Returns how many did.
   size_t trust_disk();

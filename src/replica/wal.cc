@@ -100,7 +100,14 @@ void Wal::seal() {
   submit();
 }
 
+void Wal::close() {
+  final_ = open_.number;
+  forced_ = true;
+  submit();
+}
+
 void Wal::submit() {
+  if (open_.number > final_) return;
   if (writing_ || !(forced_ || hurried_ || open_.framed.size() >= kLargeBatchBytes)) return;
   sealed_ = open_.is_seal();
   forced_ = hurried_ = false;

@@ -39,6 +39,8 @@ class Wal {
   void submit();
   // Follows the newest batch with an empty one, so that damage to it cannot pass for a torn write.
   void seal();
+  // Writes the open batch as the last one, so that nothing later becomes durable, or is promised.
+  void close();
 
   [[nodiscard]] BatchNumber open_batch() const { return open_.number; }  // The one that append() adds to.
   [[nodiscard]] BatchNumber durable() const { return durable_; }
@@ -90,7 +92,7 @@ class Wal {
   Pending open_;
   std::shared_ptr<Pending> writing_;
   Bytes spare_;  // The buffer of the last batch, so that the next need not grow one.
-  BatchNumber durable_ = 0;
+  BatchNumber durable_ = 0, final_ = UINT64_MAX;
   bool sealed_ = true, forced_ = false, hurried_ = false;
   std::optional<Error> failure_;
   uint64_t disk_bytes_ = 0, syncs_ = 0;
