@@ -8,6 +8,7 @@ namespace {
 
 using enum Vote::Kind;
 
+constexpr size_t kMostPending = 4096;
 constexpr Duration kLockLifetime = 1s;
 constexpr Duration kFarthestBack = 1s;  // How far into the past a commit may go.
 
@@ -65,18 +66,21 @@ void Concurrency::lock_all(Timestamp at) {
   locks_.raise_floor(at);
 }
 
-const Pending* Concurrency::blocker(Timestamp at, Blocks blocks) const {
+const Pending* Concurrency::blocker(Timestamp at, const Blocks& blocks) const {
   if (at != kForever && !enforced("readers-wait")) return nullptr;
-  const auto found = std::ranges::find_if(
-      pending_, [&](const Pending& pending) { return pending.window.earliest <= at && blocks(pending); });
-  return found == pending_.end() ? nullptr : &*found;
+  const auto test = [&](const Pending& pending) {
+    return pending.window.earliest <= at && (!blocks.test || (*blocks.test)(pending));
+  };
+  return pending_.empty() ? nullptr : pending_.first(Blocks(blocks.place, test));
 }
 
 bool Concurrency::is_voting(const VoteKey& key) const {
-  return refusing_.contains(key) || std::ranges::any_of(pending_, [&](const Pending& pending) {
-           return pending.txn == key.txn && pending.part->keys.begin == key.key;
-         });
+  const Pending* pending = pending_.find(key.txn);
+  return refusing_.contains(key) || (pending != nullptr && pending->part->keys.begin == key.key);
 }
+
+// Parts that a dead shard keeps here do not count, or it would close this one too.
+bool Concurrency::is_full() const { return pending_.untroubled() >= kMostPending; }
 
 Vote Concurrency::evaluate(const Pending& mine, const Validation& validation) {
   const Part& part = *mine.part;
@@ -105,14 +109,15 @@ Vote Concurrency::evaluate(const Pending& mine, const Validation& validation) {
   }
   const Timestamp first_change = validation.first_change();
   if (first_change != kForever && enforced("newer-versions")) latest = first_change - 1ns;
-  for (const Pending& theirs : pending_) {
+  pending_.first_rival(mine, [&](const Pending& theirs) {
     if (enforced("prepared-writes") && theirs.writes_what_is_read_by(mine)) {
       latest = std::min(latest, theirs.window.earliest - 1ns);
     }
     if (enforced("prepared-reads") && mine.writes_what_is_read_by(theirs)) {
       above = std::max(above, theirs.alone() ? theirs.window.earliest : theirs.window.latest);
     }
-  }
+    return false;
+  });
 
   if (part.landing) {
     // Its rows are not among the touches, so no lock on them would keep it from going into the past.
@@ -144,7 +149,7 @@ void Concurrency::add(Pending part, Window window, Instant now) {
   part.window = window;
   part.serial = ++serial_;
   part.since = now;
-  pending_.push_back(std::move(part));
+  pending_.add(std::move(part));
 }
 
 void Concurrency::refuse(const VoteKey& key) {
@@ -152,16 +157,9 @@ void Concurrency::refuse(const VoteKey& key) {
   refusing_.insert(key);
 }
 
-Pending* Concurrency::find(TxnId txn) {
-  const auto found = std::ranges::find(pending_, txn, &Pending::txn);
-  return found == pending_.end() ? nullptr : &*found;
-}
-
-bool Concurrency::drained() const { return std::ranges::all_of(pending_, &Pending::alone); }
-
 void Concurrency::conclude(TxnId txn, std::optional<Timestamp> commit) {
-  const auto pending = std::ranges::find(pending_, txn, &Pending::txn);
-  if (pending == pending_.end()) return;
+  const Pending* pending = pending_.find(txn);
+  if (pending == nullptr) return;
   if (const std::optional<Landing>& landing = pending->part->landing) {
     if (commit)
       std::erase_if(leases_, [&](const auto& lease) { return lease.first.first == landing->space; });
@@ -181,8 +179,9 @@ void Concurrency::conclude(TxnId txn, std::optional<Timestamp> commit) {
       if (pending->part->landing) locks_.raise_floor(*commit);
     }
   }
+  waiters_.wake(way_past(*pending));
   waiters_.wake(outcome_of(*pending));
-  pending_.erase(pending);
+  pending_.remove(txn);
 }
 
 }  // namespace varde

@@ -8,11 +8,9 @@
 // window, and from then on what it read is locked up to its commit.
 #pragma once
 
-#include <list>
-
 #include "env/promises.h"
 #include "rpc/clock.h"
-#include "shard/pending.h"
+#include "shard/pending_parts.h"
 #include "shard/state.h"
 #include "shard/turns.h"
 #include "shard/validation.h"
@@ -22,12 +20,12 @@ namespace varde {
 
 class Concurrency {
  public:
-  using Blocks = FunctionRef<bool(const Pending&)>;
   using Impacts = std::map<WorkspaceId, Impact>;
   struct Obstacle {
     Duration patience;  // How long a vote may wait for it.
     std::string detail;
     bool hold = false, stuck = false;
+    Awaited end = kProgress;
   };
 
   // Takes over from earlier leaders, whose locks are gone.
@@ -39,7 +37,7 @@ class Concurrency {
   void lock(const Region& region, Timestamp at);
   void lock_all(Timestamp at);
   // The first of the parts that `blocks` names which may commit at or below `at`.
-  [[nodiscard]] const Pending* blocker(Timestamp at, Blocks blocks) const;
+  [[nodiscard]] const Pending* blocker(Timestamp at, const Blocks& blocks) const;
 
   // Parts (concurrency.cc).
   [[nodiscard]] bool is_voting(const VoteKey& key) const;
@@ -47,10 +45,14 @@ class Concurrency {
   Vote evaluate(const Pending& mine, const Validation& validation);
   void accept(Pending part, Window window, Instant now);
   void refuse(const VoteKey& key);
-  [[nodiscard]] const std::list<Pending>& pending() const { return pending_; }
-  Pending* find(TxnId txn);
+  [[nodiscard]] const PendingParts& pending() const { return pending_; }
+  Pending* find(TxnId txn) { return pending_.find(txn); }
+  void set_trouble(Pending& part, std::string trouble) { pending_.set_trouble(part, std::move(trouble)); }
+  [[nodiscard]] bool is_full() const;  // Of parts, so that it must finish some before it takes another.
   [[nodiscard]] uint64_t last_serial() const { return serial_; }
-  [[nodiscard]] bool drained() const;  // No pending part waits for another shard.
+  [[nodiscard]] bool drained() const {
+    return pending_.all_alone();
+  }  // No pending part waits for another shard.
   Tools tools(Judge& judge) { return {state_.store(), dependencies_, judge}; }
   Validation validate(std::shared_ptr<const Part> part, Judge& judge) {
     return {tools(judge), std::move(part), validations_};
@@ -85,7 +87,7 @@ class Concurrency {
   ClusterClock& clock_;
   WaitQueue& waiters_;
   RegionLocks locks_;
-  std::list<Pending> pending_;  // By serial.
+  PendingParts pending_;
   std::set<VoteKey> refusing_;
   std::vector<Validation*> validations_;  // Those that take several steps.
   Dependencies dependencies_;
@@ -96,6 +98,7 @@ class Concurrency {
 };
 
 inline Awaited outcome_of(const Pending& part) { return {Awaited::Kind::outcome, part.serial}; }
+inline Awaited way_past(const Pending& part) { return {Awaited::Kind::way, part.serial}; }
 std::string describe(const Pending& obstacle);
 
 }  // namespace varde

@@ -84,7 +84,6 @@ class Leader {
   Demand& demand() { return demand_; }
 
  private:
-  using Blocks = Concurrency::Blocks;
   [[nodiscard]] const Ledger& ledger() const { return state_.ledger(); }
 
   // leader_reads.cc

@@ -14,7 +14,7 @@ bool is_void(Feature edit) {
 Task<Result<EditsRequest::Reply>> Leader::serve(const EditsRequest& request) {
   constexpr Duration kMark = 200ns;
   clock_.observe(request.at);
-  const auto writes_overlay = [&](const Pending& pending) { return pending.writes_to(request.space); };
+  const Blocks writes_overlay(request.space);
   CO_TRY(co_await admit(request.key, request.at, writes_overlay,
                         [&] { return state_.deliver_some(request.space); }));
 

@@ -9,6 +9,8 @@ constexpr Duration kGrantPatience = 100ms;  // A follower must not take a slow s
 // A popular shard gives grants unasked, so that its followers can go on if the leader dies.
 constexpr uint32_t kSearchesToAGrant = 32;
 constexpr Duration kUnaskedGap = 100ms;
+// Each search at a follower reads the list, so its last entry stands for any further parts.
+constexpr size_t kMostUnsettled = 256;
 
 std::optional<GridBox> bounds_on_the_map(const Pending& pending) {
   if (pending.part->landing && enforced("grant-landings")) return kEverywhere;
@@ -30,15 +32,18 @@ std::optional<Grant> Leader::grant() {
   if (enforced("grant-lock")) concurrency_.lock_all(until);
   Grant grant{group_.id(), ledger().keys, until, group_.applied_index()};
   for (const Pending& pending : concurrency_.pending()) {
-    if (const std::optional<GridBox> bounds = bounds_on_the_map(pending))
-      grant.unsettled.push_back({std::min(pending.window.earliest, until), *bounds});
+    const Timestamp earliest = std::min(pending.window.earliest, until);
+    if (grant.unsettled.size() == kMostUnsettled) {
+      grant.unsettled.back() = {std::min(grant.unsettled.back().earliest, earliest), kEverywhere};
+    } else if (const std::optional<GridBox> bounds = bounds_on_the_map(pending)) {
+      grant.unsettled.push_back({earliest, *bounds});
+    }
   }
   return grant;
 }
 
 Task<Result<std::optional<Grant>>> Leader::serve(const GrantRequest& request) {
-  const auto nothing = [](const Pending& /*pending*/) { return false; };
-  CO_TRY(co_await choose_time(request.key, {ReadTime::Mode::fresh}, nothing, request.witness));
+  CO_TRY(co_await choose_time(request.key, {ReadTime::Mode::fresh}, Blocks::nothing(), request.witness));
   for (const Instant deadline = env_.now() + kGrantPatience; env_.now() < deadline;) {
     if (std::optional<Grant> given = grant()) {
       group_.inform(request.follower);

@@ -13,7 +13,7 @@ Error no_longer_whole() { return {Errc::history_gone, "a large feature's history
 
 Task<Result<VersionsRequest::Reply>> Leader::serve(const VersionsRequest& request) {
   const RowKey row{live_layer(request.collection), request.id};
-  const auto writes_it = [&](const Pending& pending) { return pending.writes_in(Region::of(row)); };
+  const Blocks writes_it(Region::of(row));
   const Timestamp at = CO_TRY(co_await choose_time(request.key, request.time, writes_it));
   concurrency_.lock(Region::of(row), at);
   CO_TRY(co_await admit(request.key, at, writes_it, [&] {

@@ -32,9 +32,9 @@ Task<Result<Timestamp>> Leader::choose_time(Key key, ReadTime time, Blocks block
     if (fresh && !confirmed && enforced("confirm-leadership")) CO_TRY(co_await tenure_.confirm());
     const auto earlier = [&](const Pending& pending) {
       return pending.serial <= known && !(fresh && pending.alone()) && enforced("fresh-reads-wait") &&
-             blocks(pending);
+             (!blocks.test || (*blocks.test)(pending));
     };
-    CO_TRY(co_await admit(key, kForever, earlier, kNothingToFold));
+    CO_TRY(co_await admit(key, kForever, Blocks(blocks.place, earlier), kNothingToFold));
     if (!fresh) co_return kLatest;
   }
   if (time.mode == ReadTime::Mode::current && !tenure_.was_lately_confirmed())
@@ -102,13 +102,13 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
     CO_TRY(co_await tenure_.confirm());
   const CollectionId collection = request.query.collection;
   const Region map = Region::of({kLiveMap, request.kind, collection}, read);
-  const auto writes_map = [&](const Pending& pending) { return pending.writes_in(map); };
+  const Blocks writes_map(map);
 
   Timestamp at{};
   if (request.overlay) {
     const WorkspaceId space = request.overlay->space;
     const Timestamp base = request.overlay->base;
-    const auto writes_overlay = [space](const Pending& pending) { return pending.writes_to(space); };
+    const Blocks writes_overlay(space);
     concurrency_.lock(map, base);
     CO_TRY(co_await admit(request.key, base, writes_map, kNothingToFold));
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_overlay, request.witness));
@@ -151,11 +151,12 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
   };
   const uint64_t epoch = ledger().epoch;
   const std::span<const Wanted> wanted = owned();
-  const auto writes_any = [&](const Pending& pending) {
+  const auto in_time = [&](const Pending& pending) {
     return std::ranges::any_of(wanted, [&](const Wanted& one) {
       return pending.window.earliest <= one.at.value_or(kForever) && pending.writes_in(Region::of(one.row));
     });
   };
+  const Blocks writes_any(wanted, in_time);
 
   FetchRequest::Reply reply{
       .at = CO_TRY(co_await choose_time(request.key, request.time, writes_any, request.witness))};
@@ -214,7 +215,7 @@ Task<Result<StampRequest::Reply>> Leader::serve(const StampRequest& request) {
     concurrency_.lock_all(*request.settle);
     co_return StampRequest::Reply{*request.settle, ledger().keys.end};
   }
-  const auto near = [&](const Pending& pending) { return pending.writes_near(request.area); };
+  const Blocks near(request.area);
   const Timestamp at =
       CO_TRY(co_await choose_time(request.key, {ReadTime::Mode::fresh}, near, request.witness));
   co_return StampRequest::Reply{at, ledger().keys.end};
@@ -243,7 +244,7 @@ Task<Result<ReviewRequest::Reply>> Leader::serve(const ReviewRequest& request) {
 
 Task<Result<DependenciesRequest::Reply>> Leader::serve(const DependenciesRequest& request) {
   clock_.observe(request.at);
-  const auto writes_overlay = [&](const Pending& pending) { return pending.writes_to(request.space); };
+  const Blocks writes_overlay(request.space);
   CO_TRY(co_await admit(request.key, request.at, writes_overlay,
                         [&] { return state_.deliver_some(request.space); }));
   CO_TRY(check_history_of(request.space, request.at));
@@ -270,7 +271,7 @@ Task<Result<ChangesRequest::Reply>> Leader::serve(const ChangesRequest& request)
       if (judge.meter().spent()) CO_TRY(co_await judge.wait());
       CO_TRY(tenure_.owns(request.key));
       const Region map = Region::of(live_layer(collection), read);
-      const auto writes_map = [&](const Pending& pending) { return pending.writes_in(map); };
+      const Blocks writes_map(map);
       const auto fold = [&] { return state_.fold_some(collection, read.area()); };
       concurrency_.lock(map, request.until);
       CO_TRY(co_await admit(request.key, request.until, writes_map, fold));
@@ -292,9 +293,7 @@ Task<Result<ChangesRequest::Reply>> Leader::serve(const ChangesRequest& request)
 Task<Result<AuthorsRequest::Reply>> Leader::serve(const AuthorsRequest& request) {
   const Lifetimes span{.begun_after = std::max(*request.commits.begin(), kNever + 1ns) - 1ns,
                        .begun_by = *request.commits.rbegin()};
-  const auto may_be_one = [&](const Pending& pending) {
-    return pending.writes_in({kAuthorsLayer, kEverywhere});
-  };
+  const Blocks may_be_one(Region{kAuthorsLayer, kEverywhere});
   clock_.observe(span.begun_by);
   CO_TRY(co_await admit(request.key, span.begun_by, may_be_one, kNothingToFold));
   AuthorsRequest::Reply reply{.end = ledger().keys.end};
@@ -321,16 +320,14 @@ Task<Result<SummaryRequest::Reply>> Leader::serve(const SummaryRequest& request)
 // No transaction rests on the answer, so it leaves no lock.
 Task<Result<SurveyRequest::Reply>> Leader::serve(const SurveyRequest& request) {
   const CollectionId collection = request.collection;
-  const auto writes_map = [&](const Pending& pending) {
-    return pending.writes_in({live_layer(collection), kEverywhere});
-  };
+  const Blocks writes_map(Region{live_layer(collection), kEverywhere});
   const WorkspaceId space = request.overlay ? request.overlay->space : kLiveMap;
   Surveyor::View view{{live_layer(collection), kLatest}};
   if (request.overlay) {
     view = {{live_layer(collection), request.overlay->base},
             Surveyor::Level{edit_layer(space, collection), request.at},
             Surveyor::Level{image_layer(space, collection), request.at}};
-    const auto writes_overlay = [space](const Pending& pending) { return pending.writes_to(space); };
+    const Blocks writes_overlay(space);
     clock_.observe(std::max(view.base.at, request.at));
     CO_TRY(co_await admit(request.key, view.base.at, writes_map, kNothingToFold));
     CO_TRY(
@@ -349,9 +346,8 @@ Task<Result<SurveyRequest::Reply>> Leader::serve(const SurveyRequest& request) {
     surveying_ = false;
     surveyed_.notify();
   });
-  const auto nothing = [](const Pending& /*pending*/) { return false; };
   const auto fold = [&] { return state_.fold_some(collection, kEverywhere); };
-  CO_TRY(co_await admit(request.key, kLatest, nothing, fold));
+  CO_TRY(co_await admit(request.key, kLatest, Blocks::nothing(), fold));
   if (request.overlay) {
     CO_TRY(check_open(space));
     // Where the base is not pinned, the workspace cannot read what has changed either.

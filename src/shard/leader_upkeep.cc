@@ -42,7 +42,7 @@ Task<> Leader::recover(TxnId txn) {
   const Status outcome = co_await settler_.recover(txn, *ledger().prepared.at(txn), catalog_.format());
   if (Pending* pending = concurrency_.find(txn)) {
     pending->recovering = false;
-    if (!outcome) pending->trouble = outcome.error().detail;
+    if (!outcome) concurrency_.set_trouble(*pending, outcome.error().detail);
   }
 }
 

@@ -59,6 +59,7 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
     if (std::optional<Vote> vote = recorded_vote(key)) co_return *std::move(vote);
     const bool voting = concurrency_.is_voting(key);
     Instant until = arrived + kVoteWait;
+    Awaited awaited = kProgress;
     if (voting || !tenure_.serving()) {
       if (env_.now() >= until) {
         co_return Error{voting ? Errc::outcome_unknown : Errc::moved,
@@ -77,6 +78,9 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
     } else if (may_have_lost_rows(*request.part,
                                   std::max(catalog_.view().horizon, ledger().dropped_horizon))) {
       co_return co_await cast(key, {clashed}, std::nullopt);
+    } else if (concurrency_.is_full() && !request.part->landing) {
+      co_return co_await cast(key, {overloaded, {}, "a shard has too many commits in progress"},
+                              std::nullopt);
     } else if (env_.now() < arrived + kRoomWait && !group_.has_room(/*bulky=*/false)) {
       until = env_.now() + kRoomWait / 100;
     } else if (!fold_for(*request.part)) {
@@ -112,13 +116,10 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
         if (obstacle->hold && !request.part->others.empty()) refusal.held = request.part->keys.begin;
         co_return co_await cast(key, std::move(refusal), std::nullopt);
       }
-      if (obstacle->hold) {
-        concurrency_.turns().pass_on(*request.part, env_.now());
-        CO_TRY(co_await tenure_.wait(key.key, kRelease, until));
-        continue;
-      }
+      if (obstacle->hold) concurrency_.turns().pass_on(*request.part, env_.now());
+      awaited = obstacle->end;
     }
-    CO_TRY(co_await tenure_.wait(key.key, kProgress, until));
+    CO_TRY(co_await tenure_.wait(key.key, awaited, until));
   }
 }
 
@@ -209,10 +210,9 @@ Task<Result<bool>> Leader::serve(const TurnRequest& request) {
   if (turn) first = co_await tenure_.waiters().wait(*turn, env_.now() + kLongestWait);
   CO_TRY(tenure_.owns(request.key));
   // The router asks again, and in the end gives the real cause and not the length of the queue.
-  for (const Pending& pending : concurrency_.pending()) {
-    if (!pending.trouble.empty() && pending.writes_row(request.row))
-      co_return Error{Errc::outcome_unknown, describe(pending)};
-  }
+  const auto troubled = [](const Pending& pending) { return !pending.trouble.empty(); };
+  if (const Pending* stuck = concurrency_.pending().first(Blocks(Region::of(request.row), troubled)))
+    co_return Error{Errc::outcome_unknown, describe(*stuck)};
   co_return first;
 }
 

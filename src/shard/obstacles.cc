@@ -128,7 +128,7 @@ void Concurrency::hold(const ZoneHoldRequest& request) {
 
 Concurrency::Obstacle Concurrency::hold_for(const Part& part, Duration time_held) {
   return {part.others.empty() ? std::min(time_held, kVoteWait) : 0ns, "a workspace holds this area",
-          /*hold=*/true};
+          /*hold=*/true, /*stuck=*/false, kRelease};
 }
 
 std::optional<Concurrency::Obstacle> Concurrency::find_obstacle(const Pending& mine, Judge& judge) {
@@ -136,17 +136,16 @@ std::optional<Concurrency::Obstacle> Concurrency::find_obstacle(const Pending& m
     if (turns_.is_behind(write.row, mine.part->first_tried))
       return Obstacle{0ns, "older commits are waiting for the same feature"};
   }
-  for (const Pending& theirs : pending_) {
-    if (must_follow(tools(judge), mine, theirs))
-      return Obstacle{patience_of(mine, theirs), describe(theirs), /*hold=*/false, !theirs.trouble.empty()};
-  }
-  return std::nullopt;
+  const Pending* theirs = pending_.first_rival(
+      mine, [&](const Pending& rival) { return must_follow(tools(judge), mine, rival); });
+  if (theirs == nullptr) return std::nullopt;
+  return Obstacle{patience_of(mine, *theirs), describe(*theirs), /*hold=*/false, !theirs->trouble.empty(),
+                  way_past(*theirs)};
 }
 
 std::optional<RowKey> Concurrency::contended_row(const Part& part) const {
   for (const RowWrite& write : part.writes) {
-    const auto writes_it = [&](const Pending& theirs) { return theirs.writes_row(write.row); };
-    if (turns_.is_behind(write.row, part.first_tried) || std::ranges::any_of(pending_, writes_it))
+    if (turns_.is_behind(write.row, part.first_tried) || pending_.first(Blocks(Region::of(write.row))))
       return write.row;
   }
   return std::nullopt;

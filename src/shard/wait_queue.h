@@ -12,6 +12,7 @@ struct Awaited {
   enum class Kind : uint8_t {
     progress,  // Any entry of the log, or a change of phase.
     outcome,   // Of one pending part.
+    way,       // The same for a vote, which is woken before the readers who will be its rivals.
     release,   // Of any hold.
     turn,      // Of one place in the queue for a row.
   };
