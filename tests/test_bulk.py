@@ -35,6 +35,8 @@ def exported(cluster, collection, *options):
     features = json.loads(varde("export", "--url", cluster.url, "--collection", collection, *options).stdout)[
         "features"
     ]
+    for feature in features:
+        feature.pop("etag", None)
     return sorted(features, key=lambda feature: str(feature["id"]))
 
 

@@ -95,5 +95,5 @@ def test_only_the_edits_of_an_export_are_listed_as_changes(cluster, live, tmp_pa
     export(cluster, name, path := tmp_path / f"out.{ending}")
     live.call("PATCH", f"/collections/{name}/items/2", 204, json={"properties": {"width": 4}})
     edit = live.workspace()
-    load(cluster, name, path, "--upsert", "--workspace", edit.get("")["id"])
+    load(cluster, name, path, "--upsert", "--overwrite-all", "--workspace", edit.get("")["id"])
     assert [change["id"] for change in edit.get("/changes")["changes"]] == [2]

@@ -60,7 +60,7 @@ def test_an_edited_export_updates_features_whose_ids_the_server_made(cluster, li
     done = load(roads, lines, "--upsert", check=False)
     reasons = dict(re.findall(r"^line (\d+): (.*)$", done.stderr, re.MULTILINE))
     assert done.returncode == 1 and sorted(reasons) == ["2", "4"]
-    assert "no such feature" in reasons["2"] and "makes its own ids" in reasons["4"]
+    assert "has been deleted" in reasons["2"] and "makes its own ids" in reasons["4"]
     found = values(live, roads)
     assert (found.pop(kept), found.pop(changed), list(found.values())) == (0, 10, [9])
     assert live.ids(roads, bbox="49,49,51,51") == [changed]

@@ -1,12 +1,12 @@
 #include "bulk/backup_folder.h"
 
 #include <unistd.h>
-#include <zstd.h>
 
 #include "base/hash.h"
 #include "base/numbers.h"
 #include "base/too_old.h"
 #include "bulk/backup.h"
+#include "bulk/blocks.h"
 
 namespace varde {
 namespace {
@@ -14,7 +14,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kHeading = "Varde backup, format ";   // Then the number, to the end of the line.
-constexpr size_t kMaxBlockBytes = 64 << 20;                      // No more can be sent to a node.
 constexpr size_t kIndexBlockBytes = kMaxBlockBytes - (1 << 20);  // Also if compression makes it grow.
 constexpr size_t kMaxIndexBytes = 2ULL << 30;  // Well beyond the limits on collections, pins and accounts.
 
@@ -22,37 +21,6 @@ std::string part_path(const fs::path& folder, size_t part) { return folder / fmt
 
 void note_page(PartSummary& summary, BytesView page) {
   summary = {summary.pages + 1, hash64(page, summary.digest)};
-}
-
-Status write_block(const Stream& stream, BytesView content) {
-  Bytes frame(ZSTD_compressBound(content.size()), '\0');
-  const size_t size = ZSTD_compress(frame.data(), frame.size(), content.data(), content.size(), 1);
-  if (ZSTD_isError(size) != 0) return fail(Errc::io, "cannot compress: {}", ZSTD_getErrorName(size));
-  frame.resize(size);
-  Bytes block;
-  put_fixed(block, static_cast<uint32_t>(size));
-  put_fixed(block, crc32c(frame));
-  return write_stream(stream, block + frame);
-}
-
-std::optional<Bytes> read_exactly(const Stream& stream, size_t size) {
-  Bytes bytes(size, '\0');
-  if (std::fread(bytes.data(), 1, size, stream.get()) != size) return std::nullopt;
-  return bytes;
-}
-
-Result<Bytes> read_block(const Stream& stream, const std::string& path) {
-  const Error damaged = fail(Errc::io, "{} is damaged or cut short, at byte {}", path, ftello(stream.get()));
-  const std::optional<Bytes> header = read_exactly(stream, 2 * sizeof(uint32_t));
-  if (!header) return damaged;
-  const auto [size, checksum] = load_fixed<std::array<uint32_t, 2>>(header->data());
-  const std::optional<Bytes> frame = size <= kMaxBlockBytes ? read_exactly(stream, size) : std::nullopt;
-  if (!frame || crc32c(*frame) != checksum) return damaged;
-  const uint64_t content_size = ZSTD_getFrameContentSize(frame->data(), size);
-  if (content_size > kMaxBlockBytes) return damaged;
-  Bytes content(content_size, '\0');
-  if (ZSTD_decompress(content.data(), content_size, frame->data(), size) != content_size) return damaged;
-  return content;
 }
 
 Status sync(const Stream& stream) {
@@ -125,7 +93,8 @@ Status for_each_page(const fs::path& folder, const BackupIndex& index, size_t pa
       return fail(visited.error().code, "{}, page {}: {}", path, summary.pages, visited.error().detail);
   }
   if (summary != index.parts[part]) return fail(Errc::io, "{} belongs to another backup", path);
-  if (read_exactly(stream, 1)) return fail(Errc::io, "{} is damaged: it goes on after its last page", path);
+  if (std::fgetc(stream.get()) != EOF)
+    return fail(Errc::io, "{} is damaged: it goes on after its last page", path);
   return Done{};
 }
 

@@ -1,7 +1,7 @@
 // A backup on disk: parts that hold pages of versions, and an index, which is written last.
 //
-// Every file is a series of blocks: a 4-byte size, a 4-byte CRC-32C and a zstd frame. The index starts with
-// a line that names the format, and its blocks make one value.
+// Every file is a series of blocks (blocks.h). The index starts with a line that names the format, and its
+// blocks make one value.
 #pragma once
 
 #include <filesystem>

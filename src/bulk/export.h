@@ -13,7 +13,8 @@ struct ExportOptions {
 };
 
 // Writes one snapshot of a collection, in the coordinates that it is stored in and the format that the
-// path names. A file appears under its name only once it is complete and synced.
+// path names. A file appears under its name only once it is complete and synced, with its base
+// (export_base.h) beside it.
 Status export_features(const ExportOptions& options);
 
 }  // namespace varde

@@ -116,11 +116,13 @@ struct FirstLook {
       if (!bytes) continue;
       const Feature feature(*bytes);
       has_ids |= !feature.client_id().empty();
+      const auto etag = etag_in(chunk.text_of(record));
+      has_etags |= etag && etag->has_value();
       if (feature.has_geometry())
         (feature.box().touches(to_grid({-180, -90, 180, 90})) ? on_earth : off_earth) = true;
     }
   }
-  bool has_ids = false, on_earth = false, off_earth = false;
+  bool has_ids = false, has_etags = false, on_earth = false, off_earth = false;
   BytesView without_id;  // A record that lacks the property that should hold its id.
 };
 
@@ -183,6 +185,7 @@ class Import {
       return status;
     });
     progress_.finish();
+    tell_of_edits();
     if (!loaded) {
       if (options_.own != nullptr) return loaded;
       if (loaded.is(Errc::outcome_unknown))
@@ -231,6 +234,7 @@ class Import {
                   "the coordinates are not longitude and latitude, and the file gives no EPSG code; name one "
                   "with --crs");
     }
+    TRY(read_base(io, client, look));
     TRY(logbook_.emplace(cluster_).open(
         options_.resume, fmt::format("{} {} {}", options_.collection, workspace_, options_.upsert)));
     collection_ = TRY(block_on(io, options_.resume.empty() ? ensure_collection(client, wanted)
@@ -255,6 +259,38 @@ class Import {
       workspace_ = options_.own->id();
     }
     return choose_witness(io, client);
+  }
+
+  Status read_base(boost::asio::io_context& io, Client& client, const FirstLook& look) {
+    if (!options_.upsert || options_.overwrite_all) return Done{};
+    constexpr const char* kAdvice = "To write all its features as they are, pass --overwrite-all";
+    std::error_code error;
+    const std::string path = base_path_of(std::filesystem::canonical(options_.path, error));
+    std::unique_ptr<const ExportBase> base;
+    if (!error && std::filesystem::exists(path, error)) base = TRY(ExportBase::read(path));
+    if (!base && !look.has_etags) return Done{};
+    if (base && (base->about("collection") != json::quote(options_.collection) ||
+                 base->about("cluster") != json::quote(cluster_.cluster)))
+      return fail(Errc::unprocessable,
+                  "{} says that the file is an export of another collection or cluster. {}", path, kAdvice);
+    if (block_on(io, describe_collection(client, options_.collection)).is(Errc::not_found))
+      return fail(Errc::unprocessable,
+                  "the input is an export, but there is no such collection to store its edits in. {}",
+                  kAdvice);
+    edits_.emplace(std::move(base));
+    return Done{};
+  }
+
+  void tell_of_edits() {
+    if (unedited_ > 0)
+      progress_.note(
+          fmt::format("not edited since the export, and so left as the map has them: {}", unedited_.load()));
+    if (!clashed_) return;
+    progress_.note(
+        edits_->has_base()
+            ? "to let the file's edits win the clashes, import it again with --overwrite"
+            : "the export's .varde file is not beside the input, so all its features count as edited. "
+              "--overwrite would undo the changes of every clash");
   }
 
   [[nodiscard]] bool looks_for_repeats() const {
@@ -365,12 +401,14 @@ class Import {
     bool whole = true;  // Whether the cluster took all of the chunk's features.
     const auto on_refusal = [&](uint64_t number, const Error& reason) {
       whole = false;
+      if (edits_ && reason.code == Errc::stale) clashed_ = true;
       return refuse(number, reason);
     };
     Loader loader(cluster_, options_.collection, on_refusal,
                   [&](uint64_t count) { progress_.add(count, share_read); },
                   {workspace_, options_.upsert, logbook_->earlier_runs(),
-                   options_.upsert && !options_.resume.empty() ? &late_ : nullptr});
+                   options_.upsert && !options_.resume.empty() ? &late_ : nullptr,
+                   options_.overwrite ? OnClash::overwrite : OnClash::refuse});
     while (!stopped_) {
       const NumberedChunk taken = TRY(take_chunk());
       if (taken.chunk.records.empty()) break;
@@ -428,14 +466,23 @@ class Import {
     std::vector<LoadRecord> records;
     records.reserve(chunk.records.size());
     for (const RecordChunk::Record& record : chunk.records) {
-      Result<Bytes> feature = parse_record(chunk.text_of(record));
-      if (feature) {
-        records.push_back({record.number, *std::move(feature)});
-      } else {
-        TRY(refuse(record.number, feature.error()));
-      }
+      if (const Status added = add_record(record.number, chunk.text_of(record), records); !added)
+        TRY(refuse(record.number, added.error()));
     }
     return records;
+  }
+
+  Status add_record(uint64_t number, BytesView text, std::vector<LoadRecord>& records) {
+    Bytes feature = TRY(parse_record(text));
+    if (!edits_ || (!collection_.client_ids && Feature(feature).id() == FeatureId{})) {
+      records.push_back({number, std::move(feature)});
+    } else if (std::optional<FileEdit> edit = TRY(edits_->edit_of(Feature(feature), TRY(etag_in(text))))) {
+      records.push_back(
+          {number, std::move(edit->feature), std::make_shared<EditOrigin>(std::move(edit->origin))});
+    } else {
+      ++unedited_;
+    }
+    return Done{};
   }
 
   Result<Bytes> parse_record(BytesView text) const {
@@ -486,7 +533,9 @@ class Import {
   Progress progress_{"imported"};
   std::optional<LoadRecord> witness_;  // The first new feature that has a place.
   std::atomic<uint64_t> refused_ = 0, witnesses_read_ = 0;
-  std::atomic<bool> stopped_ = false;
+  std::optional<FileEdits> edits_;  // If the input is an export whose edits are to be stored.
+  std::atomic<uint64_t> unedited_ = 0;
+  std::atomic<bool> stopped_ = false, clashed_ = false;
 
   std::mutex mutex_;  // Guards the rest.
   std::optional<Stream> rest_of_pipe_;

@@ -16,11 +16,13 @@ struct ImportOptions {
   std::string crs;          // Of the file's coordinates, if the file does not say.
   unsigned threads = 4;
   uint64_t max_refused = 100;
-  std::string resume;       // As an interrupted import of the same file printed it.
-  bool upsert = false;      // A feature replaces the one with its id, also one from earlier in the file.
-  bool duplicates = false;  // Adds features although the collection has their equals.
-  std::string workspace;    // Empty for the live map.
-  bool atomic = false;      // Loads into a new workspace, and commits that if every record was stored.
+  std::string resume;          // As an interrupted import of the same file printed it.
+  bool upsert = false;         // A feature replaces the one with its id, also one from earlier in the file.
+  bool overwrite = false;      // An export's edits win where they clash with the map's.
+  bool overwrite_all = false;  // An export counts as any other file, so all its features are written.
+  bool duplicates = false;     // Adds features although the collection has their equals.
+  std::string workspace;       // Empty for the live map.
+  bool atomic = false;         // Loads into a new workspace, and commits that if every record was stored.
 };
 
 // Loads a file, creating the collection if it is missing. An import is many transactions, so unless it is

@@ -2,22 +2,25 @@
 
 #include <thread>
 
+#include "api/url.h"
 #include "bulk/progress.h"
+#include "feature/merge.h"
 
 namespace varde {
 namespace {
 
 constexpr size_t kBatchBytes = 2 << 20;
 constexpr size_t kBatchFeatures = 8192;
+constexpr int kMostMerges = 20;  // Of one edit, with a feature that goes on changing.
 
-// Of the feature that an upsert names, if any.
-FeatureId id_of(Feature feature) {
-  return feature.client_id().empty() ? feature.id() : id_for_name(name_of_client_id(feature.client_id()));
+std::string name_of(Feature feature) {
+  return feature.client_id().empty() ? format_id(feature.id()) : name_of_client_id(feature.client_id());
 }
 
 Key key_of_record(const LoadRecord& record, const LoadMode& mode) {
   const Feature feature(record.feature);
-  if (const FeatureId id = mode.upsert ? id_of(feature) : FeatureId{}; id != FeatureId{}) return id.home;
+  if (const FeatureId id = mode.upsert ? id_named_by(feature) : FeatureId{}; id != FeatureId{})
+    return id.home;
   return feature.has_geometry() ? feature.birthplace() : kOffMap;
 }
 
@@ -43,6 +46,9 @@ size_t batch_length(std::span<const LoadRecord> records) {
 binary::Write write_of(const LoadRecord& record, std::string_view collection, const LoadMode& mode) {
   using enum binary::Write::Op;
   const Feature feature(record.feature);
+  if (record.origin && record.origin->version)
+    return {replace, collection, id_named_by(feature), record.feature, {}, record.origin->version};
+  if (record.origin) return {insert, collection, id_named_by(feature), record.feature};
   if (mode.upsert && feature.id() != FeatureId{}) return {replace, collection, feature.id(), record.feature};
   return {.op = mode.upsert && !feature.client_id().empty() ? upsert : insert,
           .collection = collection,
@@ -53,7 +59,8 @@ binary::Write write_of(const LoadRecord& record, std::string_view collection, co
 bool blames_the_records(const HttpResponse& reply) {
   if (!was_let_in(reply)) return false;
   if (reply.status == 404) return error_of(reply).detail.starts_with("write ");
-  return reply.status == 400 || reply.status == 409 || reply.status == 413 || reply.status == 422;
+  return reply.status == 400 || reply.status == 409 || reply.status == 412 || reply.status == 413 ||
+         reply.status == 422;
 }
 
 }  // namespace
@@ -116,7 +123,7 @@ Result<bool> Loader::store_in_turn(std::string_view chunk_name, std::vector<Load
 
 // A refused batch is halved until the records at fault stand alone. A key is used only once the one before it
 // has been refused for good, so however many runs there are, at most one request stores a record.
-Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> batch) {
+Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> batch, int merges) {
   binary::Transaction transaction;
   for (const LoadRecord& record : batch) transaction.writes.push_back(write_of(record, collection_, mode_));
   const size_t half = batch.size() / 2;
@@ -140,6 +147,8 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
     co_return reason;
   }
   if (batch.size() == 1) {
+    if (batch.front().origin && (reply.status == 409 || reply.status == 412) && merges < kMostMerges)
+      co_return co_await merge_with_present(batch.front(), merges);
     // The cluster's reason starts with the write's place in the request, which means nothing in the file.
     if (reason.detail.starts_with("write")) reason.detail.erase(0, reason.detail.find(": ") + 2);
     co_return on_refusal_(batch.front().number, reason);
@@ -149,13 +158,50 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
   co_return co_await send(retry_key + "b", batch.subspan(half));
 }
 
+// It needs no lasting retry key, since a repeat finds that the map has the edit already.
+Async<Status> Loader::merge_with_present(const LoadRecord& record, int merges) {
+  const Feature mine(record.feature);
+  Result<EditOrigin> theirs = co_await read_present(mine);
+  if (!theirs) co_return theirs.error();
+  Result<Bytes> merged = Bytes(record.feature);
+  const auto is_stored = [&] {
+    return theirs->feature && same_feature(Feature(*theirs->feature), Feature(*merged));
+  };
+  if (!is_stored()) merged = merge_edit(record.feature, *record.origin, theirs->feature, mode_.on_clash);
+  if (!merged)
+    co_return on_refusal_(record.number,
+                          fail(Errc::stale, "{} (id {})", merged.error().detail, name_of(mine)));
+  if (is_stored()) {
+    on_stored_(1);
+    co_return Done{};
+  }
+  const LoadRecord again{record.number, *std::move(merged), std::make_shared<EditOrigin>(*std::move(theirs))};
+  co_return co_await send(client_.new_retry_key(), {&again, 1}, merges + 1);
+}
+
+Async<Result<EditOrigin>> Loader::read_present(Feature feature) {
+  HttpRequest request{"GET",
+                      fmt::format("{}/collections/{}/items/{}?track=false",
+                                  mode_.workspace.empty() ? "" : "/workspaces/" + mode_.workspace,
+                                  api::percent_encode(collection_), api::percent_encode(name_of(feature))),
+                      {{"accept", std::string(binary::kMediaType)}}};
+  std::string no_session;  // So it sees every commit.
+  const Result<Bytes> body = co_await client_.fetch(std::move(request), {.token = &no_session});
+  if (body.is(Errc::not_found)) co_return EditOrigin{};
+  if (!body) co_return body.error();
+  EditOrigin present;
+  for_each_row(CO_TRY(binary::read_page(*body)).rows,
+               [&](Feature found, Timestamp version) { present = {version, Bytes(found.bytes())}; });
+  co_return present;
+}
+
 // Writes again each record that a late upsert of its feature may have replaced.
 Async<Status> Loader::keep_last_on_top(const std::string& retry_key, std::span<const LoadRecord> stored,
                                        bool late) {
   if (mode_.late == nullptr) co_return Done{};
   for (const LoadRecord& record : stored) {
-    const FeatureId id = id_of(Feature(record.feature));
-    if (id == FeatureId{}) continue;
+    const FeatureId id = id_named_by(Feature(record.feature));
+    if (id == FeatureId{} || record.origin) continue;
     std::unique_lock lock(mode_.late->mutex);
     const auto found = mode_.late->sums.find(id);
     const uint64_t earlier = found == mode_.late->sums.end() ? 0 : found->second;

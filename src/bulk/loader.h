@@ -8,6 +8,7 @@
 
 #include "api/binary.h"
 #include "base/function_ref.h"
+#include "bulk/file_edits.h"
 #include "client/client.h"
 
 namespace varde {
@@ -15,6 +16,7 @@ namespace varde {
 struct LoadRecord {
   uint64_t number = 0;  // Names it if it is refused.
   Bytes feature;
+  std::shared_ptr<const EditOrigin> origin;  // If it is an edit to an export.
 };
 
 // The upserts that were stored only in a later run, and so perhaps over later records of the same feature.
@@ -29,6 +31,7 @@ struct LoadMode {
   bool upsert = false;
   size_t earlier_runs = 0;      // That sent the same chunks. What they were refused is tried afresh.
   LateUpserts* late = nullptr;  // Shared by all the loaders of a resumed upsert.
+  OnClash on_clash = OnClash::refuse;
 };
 
 // One per thread. Its calls block.
@@ -54,7 +57,9 @@ class Loader {
   [[nodiscard]] const std::string& session() const { return session_; }  // Has seen all that it stored.
 
  private:
-  Async<Status> send(std::string retry_key, std::span<const LoadRecord> batch);
+  Async<Status> send(std::string retry_key, std::span<const LoadRecord> batch, int merges = 0);
+  Async<Status> merge_with_present(const LoadRecord& record, int merges);
+  Async<Result<EditOrigin>> read_present(Feature feature);
   Async<Status> keep_last_on_top(const std::string& retry_key, std::span<const LoadRecord> stored, bool late);
 
   boost::asio::io_context io_{1};

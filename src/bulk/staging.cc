@@ -55,7 +55,8 @@ Result<std::vector<fs::path>> check_places(const std::vector<fs::path>& names, c
   std::vector<fs::path> missing;
   std::set<std::string> in_the_way;
   for (const fs::path& name : names) {
-    if (!is_taken(home / name)) {
+    // The base of an export that is gone is of no more use under this name.
+    if (!is_taken(home / name) || name.extension() == ".varde") {
       missing.push_back(name);
     } else if (!TRY(is_shared(made / name, home / name))) {
       in_the_way.insert(name);

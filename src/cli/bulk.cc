@@ -34,7 +34,18 @@ void add_import_command(CLI::App& app) {
       ->capture_default_str();
   CLI::Option* resume =
       command.add_option("--resume", options->resume, "Finish an import of the same file that stopped");
-  command.add_flag("--upsert", options->upsert, "Replace the features whose ids exist, and add the rest");
+  CLI::Option* upsert = command.add_flag(
+      "--upsert", options->upsert,
+      "Store an export's edits. Of another file, replace the features whose ids exist, and add the rest");
+  CLI::Option* overwrite = command
+                               .add_flag("--overwrite", options->overwrite,
+                                         "Let an export's edits win where they clash with the map's")
+                               ->needs(upsert);
+  command
+      .add_flag("--overwrite-all", options->overwrite_all,
+                "Write all of an export, whatever has changed on the map since")
+      ->needs(upsert)
+      ->excludes(overwrite);
   command.add_flag("--allow-duplicates", options->duplicates, "Add features that the collection already has");
   CLI::Option* workspace =
       command.add_option("--workspace", options->workspace, "Load into this workspace, and leave it open")

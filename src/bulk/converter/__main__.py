@@ -1,7 +1,7 @@
 """Turns files of GDAL's formats into GeoJSON and back. `varde` carries this program and runs it.
 
     read PATH LAYER CRS ID_PROPERTY    prints a GeoJSON document
-    write LINES PATH LAYER CRS         takes a file of one GeoJSON feature a line
+    write LINES PATH LAYER CRS         takes a file of one GeoJSON feature a line; see proof.py
 
 An option that was not given is empty. Notes go to standard error, and why it failed to descriptor 3.
 """

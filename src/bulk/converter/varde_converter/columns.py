@@ -4,14 +4,14 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import cached_property
 
-from .library import ID_FIELD, Json, note, to_json
+from .library import ETAG_FIELD, ID_FIELD, Json, note, to_json
 from .survey import Column, Kind, Survey
 
 
 @dataclass
 class Field:
     name: str  # In the file.
-    key: str | None  # Among the properties. The id's field has none.
+    key: str | None  # Among the properties. The fields of the id and the etag have none.
     column: Column
     as_text: bool = False  # Whether the format lacks its type.
 
@@ -20,7 +20,9 @@ class Field:
         return self.column.kind()
 
     def value_in(self, feature: Json) -> Json:
-        return feature["id"] if self.key is None else feature["properties"].get(self.key)
+        if self.key is None:
+            return feature.get("id" if self.name == ID_FIELD else "etag")
+        return feature["properties"].get(self.key)
 
 
 def as_text(value: Json) -> str:
@@ -43,12 +45,12 @@ def free_name(wanted: str, taken: set[str], length: int | None = None) -> str:
 def plan_fields(
     survey: Survey, reserved: Iterable[str] = (), length: int | None = None, clean: Callable[[str], str] = str
 ) -> list[Field]:
-    taken = {ID_FIELD, *reserved}
+    taken = {ID_FIELD, ETAG_FIELD, *reserved}
     # Names that are allowed as they are come first, so that no changed name takes one of them.
     order = sorted(survey.columns, key=lambda key: clean(key).encode()[:length] != key.encode())
     names = {key: free_name(clean(key) or "field", taken, length) for key in order}
     fields = [Field(names[key], key, column) for key, column in survey.columns.items()]
-    return [Field(ID_FIELD, None, survey.ids), *fields]
+    return [Field(ID_FIELD, None, survey.ids), *fields, Field(ETAG_FIELD, None, survey.etags)]
 
 
 def renamed(fields: list[Field]) -> dict[str, str]:

@@ -9,7 +9,7 @@ from osgeo import _ogr, ogr, osr
 from . import geometry
 from .fields import fields_of, getter
 from .formats import open_layer
-from .library import ID_FIELD, NAMES_ITEM, Json, Refusal, check, excerpt, from_json, note
+from .library import ETAG_FIELD, ID_FIELD, NAMES_ITEM, Json, Refusal, check, excerpt, from_json, note
 from .opened import DAMAGED, Opened
 
 # What programs call a key column that only numbers the rows.
@@ -31,6 +31,14 @@ def read_layer(path: str, name: str, given: int | None, id_property: str) -> Con
         note("the layer has no geometry")
     check(DAMAGED)
     return Contents(crs, _features(opened, id_property))
+
+
+def take_identity(properties: Json, other_id: Json = None) -> Json:
+    """The start of a feature, with what an export keeps in fields of its own."""
+    record = {"type": "Feature", "id": properties.pop(ID_FIELD, other_id)}
+    if ETAG_FIELD in properties:
+        record["etag"] = properties.pop(ETAG_FIELD)
+    return record
 
 
 def _property_names(layer: ogr.Layer) -> list[str]:
@@ -58,7 +66,7 @@ def _features(opened: Opened, id_property: str) -> Iterator[Json | Refusal]:
     own, names = [field.GetName() for field in fields_of(layer)], _property_names(layer)
     check_names_differ(own)
     renamed = {name: new for name, new in zip(own, names, strict=True) if name != new}
-    check_names_differ([new for name, new in zip(own, names, strict=True) if name != ID_FIELD])
+    check_names_differ([renamed.get(name, name) for name in own if name not in (ID_FIELD, ETAG_FIELD)])
     columns = [(i, own[i], opened.getters.get(own[i], getter(one))) for i, one in enumerate(fields_of(layer))]
     shapes = [(i, definition.GetGeomFieldDefn(i).GetName()) for i in range(1, definition.GetGeomFieldCount())]
     key = _key_property(opened, own, id_property)
@@ -74,15 +82,15 @@ def _features(opened: Opened, id_property: str) -> Iterator[Json | Refusal]:
                 properties[name] = None
         if opened.amend:
             opened.amend(feature, properties)
-        identity = properties.pop(ID_FIELD, feature.GetFID() if keyed else None)
+        record = take_identity(properties, feature.GetFID() if keyed else None)
         if renamed:
             properties = {renamed.get(name, name): value for name, value in properties.items()}
         if key:
             properties[key] = feature.GetFID()
         for index, name in shapes:
             properties[name] = _geometry(feature.GetGeomFieldRef(index))
-        shape = _geometry(feature.GetGeometryRef())
-        return {"type": "Feature", "id": identity, "properties": properties, "geometry": shape}
+        record["properties"], record["geometry"] = properties, _geometry(feature.GetGeometryRef())
+        return record
 
     count = 0
     while (feature := layer.GetNextFeature()) is not None:

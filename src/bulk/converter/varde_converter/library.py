@@ -17,6 +17,7 @@ Json = Any
 
 # Few formats keep ids of every kind, so exported files carry them in this field.
 ID_FIELD = "varde_id"
+ETAG_FIELD = "varde_etag"  # Likewise the version that was exported.
 # A layer's metadata item: the properties' names, by the names of fields that could not have them.
 NAMES_ITEM = "VARDE_NAMES"
 

@@ -1,13 +1,18 @@
 """Reads an exported file back, because GDAL leaves out what a format or the disk cannot hold, often without
-a word."""
+a word.
 
+It prints GeoJSON lines for the export's base: a feature without an id, whose properties give the own names of
+renamed fields, and then each feature that comes back changed, as it comes back.
+"""
+
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
 from osgeo import osr
 
 from . import crs, shapefile
-from .columns import Field, as_text
+from .columns import Field, as_text, renamed
 from .formats import open_any
 from .library import Json, Refusal, from_json, note, quietly, to_json
 from .opened import layer_names
@@ -51,23 +56,39 @@ def _same(field: Field, value: Json, found: Json) -> bool:
     return bool(found == value) and (type(found) is type(value) or field.kind is Kind.REAL)
 
 
+def _print(feature: Json) -> None:
+    sys.stdout.buffer.write(to_json(feature).encode() + b"\n")
+
+
 def _changes(path: Path, survey: Survey, fields: list[Field], code: int, driver: str) -> list[str]:
     source = _source(path, survey.count)
     if source is None or not survey.count:
         return []
     contents = contents_of(source)
+    knows_names = driver == "GPKG"
+    _print({"type": "Feature", "geometry": None, "properties": {} if knows_names else renamed(fields)})
+    own = [field for field in fields if field.key is None]
+    named = [(one, one.key, one.key if knows_names else one.name) for one in fields if one.key is not None]
+    names = {name for _, _, name in named}
     changed: dict[str, Json] = {}  # With the first feature that shows it.
     for feature, back in _pairs(survey, contents.records, in_order=driver != "FlatGeobuf"):
         shape, found = feature["geometry"], from_json(to_json(back["geometry"]))
-        if found != shape and not (driver == "ESRI Shapefile" and shapefile.same_shape(shape, found)):
+        written, properties = feature["properties"], back["properties"]
+        differs = found != shape
+        if differs and not (driver == "ESRI Shapefile" and shapefile.same_shape(shape, found)):
             changed.setdefault("the geometry", feature["id"])
-        for field in fields:
-            value, properties = field.value_in(feature), back["properties"]
-            found = back.get("id") if field.key is None else properties.get(field.name)
-            if field.key is not None and driver == "GPKG":  # It knows the properties' own names.
-                found = properties.get(field.key)
+        for field in own:
+            if not _same(field, field.value_in(feature), field.value_in(back)):
+                changed.setdefault(f"the field {to_json(field.name)}", feature["id"])
+        for field, key, name in named:
+            value, found = written.get(key), properties.get(name)
+            if found == value and (type(found) is type(value) or field.kind is Kind.REAL):
+                continue
+            differs = True
             if not _same(field, value, found):
                 changed.setdefault(f"the field {to_json(field.name)}", feature["id"])
+        if differs or not names.issuperset(properties):
+            _print(back | {"id": feature["id"]})
     lines = [f"does not keep {part} exactly, as in the feature {one}" for part, one in changed.items()]
     if not _names(contents.crs, code):
         lines.append(f"does not say that the features are in EPSG:{code}")

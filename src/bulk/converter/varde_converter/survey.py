@@ -74,6 +74,7 @@ class Survey:
         self._lines = lines
         self.count = 0
         self.ids = column()
+        self.etags = column()  # They are short texts, which an empty column stands for.
         self.columns: dict[str, Column] = {}
         self.shapes: set[str] = set()  # The types of geometry.
         self.heights = bytearray()  # For each feature, whether it has any.

@@ -7,8 +7,8 @@ from itertools import chain, islice
 from osgeo import osr
 
 from . import crs
-from .layers import Contents, check_names_differ
-from .library import ID_FIELD, Json, Refusal, excerpt, note
+from .layers import Contents, check_names_differ, take_identity
+from .library import Json, Refusal, excerpt, note
 from .places import ADVICE, Places, parse_shape
 
 Row = tuple[int, Sequence[Json]]  # With its line, from 1.
@@ -103,8 +103,7 @@ def _features(
             for key, parse in typed:
                 if properties.get(key) is not None:
                     properties[key] = _parsed(key, properties[key], parse)
-            identity = properties.pop(ID_FIELD, None)
-            yield {"type": "Feature", "id": identity, "geometry": shape, "properties": properties}
+            yield take_identity(properties) | {"geometry": shape, "properties": properties}
         except Refusal as refusal:
             yield Refusal(f"{refusal} (line {line})")
 

@@ -163,11 +163,12 @@ class Writer:
         if first < 0:
             raise Refusal(f"{trouble}: the format does not take these fields")
         setters = {field.key: (first + i, self.types[i][2]) for i, field in enumerate(self.fields)}
-        id_at, set_id = setters[None]
+        set_id, etag_at = self.types[0][2], first + len(self.fields) - 1
         raised = self.form.pads_heights and any(self.survey.heights)
         for feature, heights in zip(self.survey.features(), self.survey.heights, strict=True):
             row = ogr.Feature(definition)
-            set_id(row, id_at, feature["id"])
+            set_id(row, first, feature["id"])
+            _set_text(row, etag_at, feature["etag"])
             for key, value in feature["properties"].items():
                 if value is not None:
                     index, setter = setters[key]

@@ -1,0 +1,28 @@
+# An export records what it was made from
+
+`import --upsert` replaced every feature of an edited export, so it undid whatever colleagues had done since, with exit 0.
+A tester (a model) met that in the first use of a GeoPackage in the field. Nothing said which rows the user had edited, or from what.
+
+| Option | Verdict |
+| --- | --- |
+| The snapshot alone, read back at import | Needs history or a pin for as long as the file is out |
+| A version in each row | Travels with the row through renames, pipes and `ogr2ogr`. But it cannot tell an edited row from an untouched one, so every change by a colleague is a clash |
+| A hash of each row too | Tells those apart, but cannot merge fields, list a base, or give back what a Shapefile has lost |
+| Only a file beside the export | Knows everything, until it is left behind: then the import is blind again. Worse, a later export to the same name replaces it, and yesterday's file then seems to have edited everything back |
+| A table inside a GeoPackage | Travels with the file, but serves one format, and is a second mechanism |
+| **A version in each row, and the rows as they were in a file beside it** | Chosen |
+
+Only the last was built. The version makes the import safe. The base makes it exact, and is trusted for a feature only where the versions agree.
+
+- The base has the stored rows, and also the rows as the format gives them back where that differs. The export's proof had already read those.
+  An edit is the difference from the second, laid over the first by the workspaces' own merge.
+- Edits go out with `ifMatch`. On 412 the importer reads the feature and merges three ways. Calling every such feature a clash would have been simpler,
+  but then `--overwrite` would be the only way to land an edit to another field, and a repeated import would clash with itself.
+- `--overwrite` lets only the edits win. If it had meant "write everything", the advice after one clash would have undone all the other work. That is `--overwrite-all`.
+- A table's version starts with `v`, since a spreadsheet reads `00001e50` as a number.
+
+## For a sync
+
+The base says what was asked for (box, filter, snapshot, cluster), so a sync can ask for the net changes since. Ids that it has and the file lacks are the user's deletions,
+which import ignores. A later row for an id replaces an earlier one. Import never writes the base, so edits count from the export; a sync must move it on,
+together with the file's `varde_etag`. Two things are left for it: an edited feature's untouched values may be respelled (3 as 3.0, null for absent), and an edited geometry is taken whole.

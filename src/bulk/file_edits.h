@@ -1,0 +1,48 @@
+// What was edited in an exported file, and how that is laid over what colleagues have done since.
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <mutex>
+
+#include "bulk/export_base.h"
+
+namespace varde {
+
+// What an edit was made to. It is stored only over that.
+struct EditOrigin {
+  std::optional<Timestamp> version;  // Absent if there was no such feature.
+  std::optional<Bytes> feature;      // Absent also if only the version is known.
+};
+
+struct FileEdit {
+  Bytes feature;
+  EditOrigin origin;
+};
+
+// A feature's `etag` member, as JSON. In a table it starts with a letter, or it might be taken for a number.
+enum class EtagForm : uint8_t { http, table };
+void append_etag(Bytes& out, Timestamp version, EtagForm form);
+Result<std::optional<Timestamp>> etag_in(BytesView geojson);  // In either form.
+
+// Any thread may call it.
+class FileEdits {
+ public:
+  // Without a base, every feature counts as edited.
+  explicit FileEdits(std::unique_ptr<const ExportBase> base) : base_(std::move(base)) {}
+
+  [[nodiscard]] bool has_base() const { return base_ != nullptr; }
+  // Of a feature that has an id. Nothing if it is as it was exported. Fails if the id has come before.
+  Result<std::optional<FileEdit>> edit_of(Feature in_file, std::optional<Timestamp> etag);
+
+ private:
+  std::unique_ptr<const ExportBase> base_;
+  std::mutex mutex_;
+  boost::unordered_flat_set<FeatureId, FeatureIdHash> seen_;
+};
+
+enum class OnClash : uint8_t { refuse, overwrite };
+// What to store over `theirs`, which is not the edit's origin. A clash is Errc::conflict.
+Result<Bytes> merge_edit(BytesView mine, const EditOrigin& origin, const std::optional<Bytes>& theirs,
+                         OnClash on_clash);
+
+}  // namespace varde

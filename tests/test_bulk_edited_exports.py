@@ -1,0 +1,160 @@
+"""Importing an edited export stores its edits, and undoes nobody else's."""
+
+import json
+import shutil
+
+import pytest
+from cluster import varde
+from osgeo import ogr
+from service import point, update
+from test_bulk import exported, load
+from test_bulk_formats import export, refusal
+
+ENDINGS = ["geojson", "ndjson", "gpkg", "shp", "csv", "xlsx", "ods", "sqlite", "gdb", "tab"]
+
+
+class District:
+    """Four houses, and a file that they were exported to."""
+
+    def __init__(self, cluster, live, path):
+        self.cluster, self.live, self.path = cluster, live, path
+        self.name = live.collection(ids="client")
+        self.more = {"a rather long name": True, "tags": {"roof": ["red"]}}
+        live.add(self.name, *({**point(n / 7, 1, state="old", **self.more), "id": n} for n in (1, 2, 3, 4)))
+        export(cluster, self.name, path)
+
+    def edit(self, id, **values):
+        if self.path.suffix.endswith("json"):
+            lines = self.path.read_text().split("\n")
+            [at] = [n for n, line in enumerate(lines) if f'"id":{id},' in line]
+            feature = json.loads(lines[at].rstrip(","))
+            feature["properties"] |= values
+            lines[at] = json.dumps(feature) + "," * lines[at].endswith(",")
+            self.path.write_text("\n".join(lines))
+            return
+        if self.path.suffix == ".csv":  # GDAL would turn its JSON column into text, which is an edit too.
+            self.path.write_text(self.path.read_text().replace(f",{id},old,", f",{id},{values['state']},"))
+            return
+        source = ogr.Open(str(self.path), 1)
+        layer = source.GetLayer(0)
+        [feature] = [one for one in layer if one["varde_id"] == id]
+        for key, value in values.items():
+            feature[key] = value
+        layer.SetFeature(feature)
+
+    def add(self, feature):
+        with self.path.open("a") as file:
+            print(json.dumps(feature), file=file)
+
+    def colleague(self, id, **values):
+        self.live.commit(update(self.name, id, **values))
+
+    def delete(self, id):
+        self.live.call("DELETE", f"/collections/{self.name}/items/{id}", 204)
+
+    def send(self, *options):
+        return load(self.cluster, self.name, self.path, "--upsert", *options, check=False)
+
+    def states(self):
+        return {one["id"]: one["properties"]["state"] for one in exported(self.cluster, self.name)}
+
+
+@pytest.fixture
+def district(cluster, live, tmp_path):
+    return lambda ending="gpkg": District(cluster, live, tmp_path / f"district.{ending}")
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_only_what_was_edited_is_stored(cluster, district, ending):
+    houses = district(ending)
+    houses.edit(1, state="surveyed")
+    houses.colleague(2, state="theirs")
+    houses.delete(3)
+    expected = exported(cluster, houses.name)
+    expected[0]["properties"]["state"] = "surveyed"
+    done = houses.send()
+    assert done.returncode == 0 and "left as the map has them: 3" in done.stderr, done.stderr
+    assert exported(cluster, houses.name) == expected
+
+
+@pytest.mark.parametrize("ending", ["fgb", "shp.zip", "gml", "kml", "mif", "tsv"])
+def test_other_formats_undo_nothing_with_their_base_or_without(district, ending):
+    houses = district(ending)
+    houses.colleague(2, state="theirs")
+    houses.delete(3)
+    assert "left as the map has them: 4" in houses.send().stderr
+    houses.path.with_name(f"{houses.path.name}.varde").unlink()
+    assert refusal(houses.send()).count("a clash") == 2
+    assert houses.states() == {1: "old", 2: "theirs", 4: "old"}
+
+
+@pytest.mark.parametrize("options", [[], ["--atomic"]])
+def test_a_clash_is_named_and_only_overwritten_on_request(district, live, options):
+    houses = district()
+    for id in (1, 2, 3):
+        houses.edit(id, state="mine")
+    houses.colleague(1, floors=2)
+    houses.colleague(2, state="theirs", floors=2)
+    houses.delete(3)
+    houses.colleague(4, state="theirs")
+    said = refusal(houses.send(*options))
+    assert "changed /properties/state since the export (id 2)" in said and said.count("a clash") == 2
+    assert "deleted from the map since the export (id 3)" in said and "--overwrite" in said
+    assert houses.states() == {1: "old" if options else "mine", 2: "theirs", 4: "theirs"}
+    assert houses.send("--overwrite", *options).returncode == 0
+    assert houses.states() == {1: "mine", 2: "mine", 3: "mine", 4: "theirs"}
+    assert [live.item(houses.name, id)["properties"]["floors"] for id in (1, 2)] == [2, 2]
+    assert houses.send(*options).returncode == 0
+    assert houses.send("--overwrite-all", *options).returncode == 0
+    assert houses.states()[4] == "old"
+
+
+def test_an_edit_to_a_renamed_field_reaches_the_property(district, live):
+    houses = district("shp")
+    houses.edit(1, a_rather_l=0)
+    houses.send()
+    assert live.item(houses.name, 1)["properties"] == houses.more | {"state": "old", "a rather long name": 0}
+
+
+def test_a_new_feature_replaces_nothing(district, live):
+    houses = district("ndjson")
+    for id in (1, 5, 6):
+        houses.add({**point(5, 5, state="mine"), "id": id})
+    live.add(houses.name, {**point(6, 6, state="theirs"), "id": 6})
+    said = refusal(houses.send())
+    assert "line 5: another feature of the file has its id" in said and "line 7: a clash" in said
+    assert houses.states() == dict.fromkeys((1, 2, 3, 4), "old") | {5: "mine", 6: "theirs"}
+
+
+def test_the_base_of_a_later_export_is_not_taken_for_the_files_own(cluster, district, tmp_path):
+    houses = district()
+    houses.edit(1, state="mine")
+    shutil.move(houses.path, tmp_path / "tablet")
+    houses.colleague(2, state="theirs")
+    houses.delete(3)
+    export(cluster, houses.name, houses.path)
+    shutil.move(tmp_path / "tablet", houses.path)
+    assert refusal(houses.send()).count("a clash") == 2
+    assert houses.states() == {1: "mine", 2: "theirs", 4: "old"}
+
+
+def test_an_export_to_standard_output_has_its_versions(cluster, live, roads):
+    _, changed, gone = live.add(roads, *(point(n, n, v="old") for n in range(3)))
+    text = varde("export", "--url", cluster.url, "--collection", roads).stdout.replace('"old"', '"mine"')
+    live.commit(update(roads, changed, v="theirs"))
+    live.call("DELETE", f"/collections/{roads}/items/{gone}", 204)
+    assert refusal(load(cluster, roads, "-", "--upsert", input=text, check=False)).count("a clash") == 2
+    assert sorted(one["properties"]["v"] for one in live.features(roads)) == ["mine", "theirs"]
+    load(cluster, roads, "-", "--upsert", "--overwrite", input=text)
+    assert [one["properties"]["v"] for one in live.features(roads)] == ["mine"] * 3
+
+
+def test_a_base_that_does_not_fit_stops_the_import(cluster, district, live):
+    houses, other = district(), live.collection(ids="client")
+    assert "another collection" in refusal(load(cluster, other, houses.path, "--upsert", check=False))
+    load(cluster, other, houses.path, "--upsert", "--overwrite-all")
+    assert exported(cluster, other) == exported(cluster, houses.name)
+    base = houses.path.with_suffix(".gpkg.varde")
+    for content, reason in ((base.read_bytes()[:-9], "damaged"), (b"notes", "was not written by")):
+        base.write_bytes(content)
+        assert reason in refusal(houses.send())
