@@ -211,7 +211,7 @@ Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection&
   } else {
     CO_TRY(co_await call.database.check_can_fence(deadline));
     if ((was.rules && !wanted.rules) || (was.needs_approval && !wanted.needs_approval))
-      CO_TRY(co_await call.database.close_the_past(deadline));
+      wanted.ending = CO_TRY(co_await call.database.begin_ending(deadline));
     CO_TRY(co_await call.catalog.redefine_collection(was, wanted, std::move(errand)));
   }
   co_return asked;

@@ -27,6 +27,14 @@ struct Succession {
   bool operator==(const Succession&) const = default;
 };
 
+// When a rule or the need of approval last ended. No write that is free of it commits at or below `at`.
+struct Ending {
+  Timestamp at{};
+  // Whether that is above every commit that had to obey. Until then it covers those before the request.
+  bool fenced = true;
+  bool operator==(const Ending&) const = default;
+};
+
 struct Collection {
   CollectionId id = 0;
   std::string name;
@@ -38,7 +46,8 @@ struct Collection {
   std::optional<Proposal> proposal;
   Duration history{};           // How long a version stays after it has ended, if beyond the recent window.
   bool needs_approval = false;  // See ../db/approvals.h.
-  static constexpr std::tuple kAdded{Added{2, &Collection::succession}};
+  Ending ending;
+  static constexpr std::tuple kAdded{Added{2, &Collection::succession}, Added{4, &Collection::ending}};
   bool operator==(const Collection&) const = default;
 
   [[nodiscard]] Terms terms() const { return {description, history, needs_approval}; }

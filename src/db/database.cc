@@ -57,18 +57,14 @@ Backups& Database::backups() { return parts_->backups; }
 
 Keys& Database::keys() { return parts_->keys; }
 
-Task<Status> Database::redefine(Collection was, Collection wanted, Instant deadline) {
-  return redefine_collection(parts_->context, std::move(was), std::move(wanted), deadline);
-}
-
 Task<Status> Database::fence(Instant deadline) { return fence_shards(parts_->context, deadline); }
 
 Task<Status> Database::check_definitions_current(std::optional<CollectionId> collection, Instant deadline) {
   return varde::check_definitions_current(parts_->context, collection, deadline);
 }
 
-Task<Status> Database::close_the_past(Instant deadline) {
-  return varde::close_the_past(parts_->context, deadline);
+Task<Result<Ending>> Database::begin_ending(Instant deadline) {
+  return varde::begin_ending(parts_->context, deadline);
 }
 
 Task<Status> Database::check_can_fence(Instant deadline) {

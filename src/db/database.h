@@ -216,10 +216,9 @@ class Database {
   ~Database();
 
   // As in fence.h. A request that finds its change made already must still fence, since it may be a repeat.
-  Task<Status> redefine(Collection was, Collection wanted, Instant deadline);
   Task<Status> fence(Instant deadline);
   Task<Status> check_can_fence(Instant deadline);
-  Task<Status> close_the_past(Instant deadline);
+  Task<Result<Ending>> begin_ending(Instant deadline);
   Task<Status> check_definitions_current(std::optional<CollectionId> collection, Instant deadline);
   Task<> settle_proposal(CollectionId collection, uint64_t proposal, Instant until);  // See proposals.h.
 

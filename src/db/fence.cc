@@ -23,9 +23,7 @@ std::vector<Key> keys_of_unlike_shards(const Context& context) {
   return keys;
 }
 
-}  // namespace
-
-Task<Status> fence_shards(const Context& context, Instant deadline) {
+Task<Status> tell_every_shard(const Context& context, Instant deadline) {
   const FenceRequest request{0, context.catalog.view().definitions};
   if (request.definitions.revision == 0) co_return Done{};
   if (const auto fenced = co_await sweep(context, {kEverywhere}, request, deadline); !fenced) {
@@ -40,9 +38,33 @@ Task<Status> fence_shards(const Context& context, Instant deadline) {
   co_return Done{};
 }
 
-Task<Status> close_the_past(const Context& context, Instant deadline) {
-  CO_TRY(harmless(co_await Reader(context, deadline).settled_time()));
-  co_return Done{};
+}  // namespace
+
+Task<Status> fence_shards(const Context& context, Instant deadline) {
+  while (true) {
+    const Collection* unfenced = first_with_unfenced_ending(context.catalog.view());
+    if (unfenced == nullptr) co_return co_await tell_every_shard(context, deadline);
+    Collection was = *unfenced, wanted = was;
+    CO_TRY(co_await tell_every_shard(context, deadline));
+    wanted.ending = {std::max(was.ending.at, context.clock.now())};  // It has heard every shard's clock.
+    Status stored = co_await context.catalog.redefine_collection(std::move(was), std::move(wanted), deadline);
+    if (stored.is(Errc::stale)) stored = co_await context.catalog.refresh(deadline);
+    if (!stored) co_return Error{Errc::outcome_unknown, stored.error().detail};
+  }
+}
+
+Task<Result<Ending>> begin_ending(const Context& context, Instant deadline) {
+  // Until format 4, the floors that this leaves in the leaders' memory must do.
+  const Timestamp at = CO_TRY(harmless(co_await Reader(context, deadline).settled_time()));
+  co_return context.catalog.format() < 4 ? Ending{} : Ending{at, /*fenced=*/false};
+}
+
+const Collection* first_with_unfenced_ending(const CatalogView& view) {
+  charge(10ns * view.collections.size());
+  for (const auto& [name, collection] : view.collections) {
+    if (!collection.ending.fenced) return &collection;
+  }
+  return nullptr;
 }
 
 Task<Status> check_definitions_current(const Context& context, std::optional<CollectionId> collection,
@@ -67,13 +89,6 @@ Task<Status> check_can_fence(const Context& context, Instant deadline) {
   if (context.catalog.format() < kFenceFormat) CO_TRY(harmless(co_await context.catalog.refresh(deadline)));
   if (context.catalog.format() >= kFenceFormat) co_return Done{};
   co_return Error{Errc::unavailable, "this needs every node to be upgraded; see `varde status`"};
-}
-
-Task<Status> redefine_collection(const Context& context, Collection was, Collection wanted,
-                                 Instant deadline) {
-  CO_TRY(co_await check_can_fence(context, deadline));
-  CO_TRY(co_await context.catalog.redefine_collection(std::move(was), std::move(wanted), deadline));
-  co_return co_await fence_shards(context, deadline);
 }
 
 }  // namespace varde

@@ -10,11 +10,12 @@ inline constexpr Format kFencedTitlesFormat = 3;
 
 // On success, every commit that was planned under older definitions than this host's has its outcome, or has
 // none of the collections that changed. Errc::outcome_unknown if some shard has yet to hear.
+// It also gives each Ending its final time.
 Task<Status> fence_shards(const Context& context, Instant deadline);
 
-// Before a collection's rules or its need of approval may end. Afterwards no write that is free of them can
-// commit in the past, beneath what has been acknowledged.
-Task<Status> close_the_past(const Context& context, Instant deadline);
+// Before a collection's rules or its need of approval may end. The result belongs in its new definition.
+Task<Result<Ending>> begin_ending(const Context& context, Instant deadline);
+const Collection* first_with_unfenced_ending(const CatalogView& view);
 
 // For a host that cannot reach the catalogue. Errc::unavailable unless a shard shows that its copy has every
 // acknowledged change and deletion, of that collection or else of all. Any one shard will do.
@@ -23,8 +24,5 @@ Task<Status> check_definitions_current(const Context& context, std::optional<Col
 
 // Errc::unavailable until the cluster has the format for it.
 Task<Status> check_can_fence(const Context& context, Instant deadline);
-
-// Replaces `was` in the catalogue, and fences the shards. Errc::stale if it is no longer as `was`.
-Task<Status> redefine_collection(const Context& context, Collection was, Collection wanted, Instant deadline);
 
 }  // namespace varde

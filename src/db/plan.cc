@@ -277,6 +277,11 @@ void extend(std::vector<GridBox>& extent, const GridBox& box) {
 Task<Result<Parts>> divide(const Context& context, Plan plan, Timestamp first_tried, uint64_t revision) {
   if (rests_on_deleted(plan, context.catalog.view().definitions)) co_return collection_deleted();
   for (const Premise& premise : plan.premises) plan.after = std::max(plan.after, premise.at);
+  // In the past, it could break a rule that still stood then.
+  if (!plan.changes.empty() || plan.staged) {
+    const Ending ending = context.rule_book.last_ending(context.catalog.view());
+    plan.after = std::max({plan.after, ending.at, ending.fenced ? kNever : context.clock.now()});
+  }
   Divider divider(context, plan, first_tried, revision);
   Parts parts = CO_TRY(co_await divider.run(std::move(plan)));
   // A commit is named by this host's clock. After a start that may be so slow that shards would take the

@@ -110,6 +110,19 @@ Collection concluded(Collection collection, const Violations& violations) {
   return collection;
 }
 
+// Errc::stale if the collection has changed meanwhile.
+Task<Status> conclude(const Context& context, Collection was, const Violations& violations) {
+  Collection wanted = concluded(was, violations);
+  // Only now, since what may end has stood throughout the audit.
+  if (violations.empty() && (was.rules || was.needs_approval))
+    wanted.ending = CO_TRY(co_await begin_ending(context, context.deadline()));
+  // Either way, fewer rules bind the writers than before, so the rules themselves need no fence.
+  const bool needs_fence = was.proposal->terms || !wanted.ending.fenced;
+  CO_TRY(co_await context.catalog.redefine_collection(std::move(was), std::move(wanted), context.deadline()));
+  if (needs_fence) std::ignore = co_await fence_shards(context, context.deadline());
+  co_return Done{};
+}
+
 }  // namespace
 
 Proposals::Proposals(const Context& context) : context_(context) { tasks_.spawn(adopt_orphans()); }
@@ -140,16 +153,7 @@ Task<> Proposals::check(CollectionId collection, uint64_t proposal) {
     } else if (!audit->is_done()) {
       stepped = co_await audit->step();
     } else {
-      // Only now, since what may end has stood throughout the audit.
-      if (audit->violations.empty() && (proposer()->rules || proposer()->needs_approval))
-        stepped = co_await close_the_past(context_, context_.deadline());
-      if (!stepped) co_await sleep(context_.env, kPause);
-      if (!stepped || proposer() == nullptr) continue;
-      // Either way, fewer rules bind the writers than before, so only new terms need a fence.
-      const bool has_terms = proposer()->proposal->terms.has_value();
-      stepped = co_await context_.catalog.redefine_collection(
-          *proposer(), concluded(*proposer(), audit->violations), context_.deadline());
-      if (stepped && has_terms) std::ignore = co_await fence_shards(context_, context_.deadline());
+      stepped = co_await conclude(context_, *proposer(), audit->violations);
     }
     if (!stepped) co_await sleep(context_.env, kPause);
   }
@@ -179,6 +183,8 @@ Task<> Proposals::adopt_orphans() {
       if (earlier.contains(proposal->id)) orphans.emplace_back(collection.id, proposal->id);
     }
     for (const auto& [collection, proposal] : orphans) start_check(collection, proposal);
+    if (first_with_unfenced_ending(context_.catalog.view()) != nullptr)
+      std::ignore = co_await fence_shards(context_, context_.deadline());
   }
 }
 

@@ -32,7 +32,9 @@ rules::Schema schema_of(const Rules& rules) {
 void RuleBook::follow(const CatalogView& view) {
   if (std::exchange(revision_, view.definitions.revision) == view.definitions.revision) return;
   std::vector<std::pair<CollectionId, Rules>> binding;
+  ending_ = {};
   for (const auto& [name, collection] : view.collections) {
+    ending_ = {std::max(ending_.at, collection.ending.at), ending_.fenced && collection.ending.fenced};
     for (const Rules* rules : collection.binding_rules()) binding.emplace_back(collection.id, *rules);
   }
   if (binding == binding_) return;
@@ -44,6 +46,11 @@ void RuleBook::follow(const CatalogView& view) {
 uint64_t RuleBook::edition(const CatalogView& view) {
   follow(view);
   return edition_;
+}
+
+Ending RuleBook::last_ending(const CatalogView& view) {
+  follow(view);
+  return ending_;
 }
 
 std::shared_ptr<const Ruling> RuleBook::of(const CatalogView& view, CollectionId collection) {

@@ -28,11 +28,14 @@ class RuleBook {
   // Rises when the rules that bind anybody have changed, and not with a title. It means nothing to other
   // hosts.
   uint64_t edition(const CatalogView& view);
+  // The latest of any collection, since a landing names none and a rule may bind several.
+  Ending last_ending(const CatalogView& view);
 
  private:
   void follow(const CatalogView& view);
 
   uint64_t revision_ = 0, edition_ = 0;
+  Ending ending_;
   std::vector<std::pair<CollectionId, Rules>> binding_;
   std::map<CollectionId, std::shared_ptr<const Ruling>> rulings_;
 };

@@ -126,6 +126,34 @@ TEST(Rules, OfANewCollectionBindALandingAtAnyNode) {
   }
 }
 
+// The PATCH stalls at each of its steps, while a commit overwrites a receipt. After it, an overlapping plot
+// that rests on that receipt could only go beneath the commit, where the rule still stood.
+TEST(Rules, ThatHaveEndedStillHoldInEarlierSnapshots) {
+  constexpr NodeId kStalling = 6;
+  Stage stage({.nodes = kStalling});
+  int covered = 0;
+  for (int32_t step = 0; step < 30; ++step) {
+    ASSERT_EQ(stage.ask(1, patch(kNoOverlap)).status, 200);
+    std::string receipt;
+    bool stood = false;
+    const auto overwrite = [&] {
+      stage.world.run_for(step * 150us);
+      stage.cluster.node(kStalling).pause(true);
+      receipt = stage.search(1, {0, 2 * step, 1, 2 * step + 1}).document.receipt;
+      stage.world.run_for(10ms);
+      EXPECT_EQ(stage.commit(1, {plot(0, 2 * step)}).status, 200);
+      stood = stage.ask(1, check::get(kRoads)).body.find(R"("noOverlap":true)") != std::string::npos;
+      stage.cluster.node(kStalling).pause(false);
+    };
+    ASSERT_EQ(stage.ask(kStalling, patch(R"({"enforce":false})"), overwrite).status, 200);
+    if (!stood) continue;
+    ++covered;
+    ASSERT_THAT(stage.ask(1, check::get(kRoads)).body, Not(HasSubstr("noOverlap")));
+    ASSERT_EQ(stage.commit(1, {plot(4, 2 * step), plot(4, 2 * step)}, {receipt}).status, 409) << step;
+  }
+  EXPECT_GT(covered, 3);
+}
+
 TEST(Rules, WaitForTheEndOfAnUpgrade) {
   Stage stage({.release = kFirstRelease});
   EXPECT_EQ(stage.ask(1, patch(kNoOverlap)).status, 503);
