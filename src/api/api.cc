@@ -6,6 +6,7 @@
 #include "api/compression.h"
 #include "api/dataset.h"
 #include "api/dates.h"
+#include "api/json_object.h"
 #include "api/keys.h"
 #include "api/preconditions.h"
 #include "api/routes.h"
@@ -70,6 +71,23 @@ Status read_parameters(Call& call, const Route& route, std::string_view query) {
     call.parameters.push_back({name, TRY(percent_decode(value, true))});
   }
   return Done{};
+}
+
+// A change must not go ahead as if it had heeded something that its route never reads.
+Status check_nothing_unread(const Call& call, const Route& route) {
+  if (route.method == "GET") return Done{};
+  if (std::ranges::count(route.parameters, "bbox-crs") > 0 && call.header("content-crs") &&
+      !call.parameter("bbox-crs"))
+    return Error{Errc::invalid,
+                 "Content-Crs is for features; name the CRS of this body's boxes with bbox-crs"};
+  if (!route.body.empty() || call.request.body.empty()) return Done{};
+  // Some HTTP libraries cannot send a POST without a body.
+  constexpr size_t kLongestBlank = 64;
+  const std::string_view body = call.request.body;
+  if (JsonParser parser;
+      body == "null" || (body.size() <= kLongestBlank && JsonObject::parse(parser, body, {})))
+    return Done{};
+  return Error{Errc::invalid, "this request takes no body, so nothing was done"};
 }
 
 Result<HttpResponse> answer_without_route(const Call& call, std::string_view path) {
@@ -185,6 +203,7 @@ Reply dispatch(Call& call) {
     call.collection = CO_TRY(percent_decode(captures->collection, false));
     call.id = CO_TRY(percent_decode(captures->id, false));
     CO_TRY(read_parameters(call, route, query));
+    CO_TRY(check_nothing_unread(call, route));
     CO_TRY(check_preconditions(call, route));
     if (why_closed(call.catalog.view()) != nullptr && concerns_the_map(call, route)) {
       co_await refresh_if_possible(call);

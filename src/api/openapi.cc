@@ -18,6 +18,7 @@ JsonText reference(std::string_view kind, std::string_view name) {
 
 JsonText content(std::string_view schema) {
   if (schema.empty()) return {};
+  if (schema == Route::kBinary) return JsonText::object({{binary::kMediaType, JsonText::object({})}});
   std::string_view type = kJson;
   if (schema == "Page" || schema == "Feature") type = kGeoJson;
   if (schema == "Patch") type = "application/merge-patch+json";

@@ -9,12 +9,15 @@ struct Route {
   // Whether the path starts at the root, below /workspaces/{workspaceId}, or both.
   enum class Root : uint8_t { live, workspace, both };
 
+  static constexpr std::string_view kBinary = "binary";  // A body that has no schema.
+
   std::string_view method;
   std::string_view path;
   Root root{};
   Reply (*handler)(Call&) = nullptr;
   std::string_view summary;
-  // These name components of the OpenAPI document. Any other query parameter is refused.
+  // These name components of the OpenAPI document. Any other query parameter is refused, and so is a change
+  // with a body, if none is named.
   std::vector<std::string_view> parameters;
   std::string_view body;
   int status = 200;

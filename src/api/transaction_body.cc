@@ -38,7 +38,7 @@ Result<Stated> read_write(JsonElement element) {
   if (stated.op == Op::update) {
     stated.patch = TRY(parse_patch(TRY(any.require<JsonElement>("patch")), name_of_client_id(stated.id)));
   } else if (stated.op != Op::erase) {
-    stated.feature = TRY(parse_feature(TRY(any.require<JsonElement>("feature"))));
+    stated.feature = TRY(parse_feature(TRY(any.require<JsonElement>("feature")), Foreign::refused));
   }
   if (const auto tags = TRY(any.find<std::string_view>("ifMatch"))) stated.if_match = parse_if_match(*tags);
   return stated;
@@ -52,6 +52,13 @@ Result<Stated> read_write(const binary::Write& write) {
   if (stated.op != Op::insert && stated.op != Op::upsert && !(write.id && parse_id(format_id(*write.id)))) {
     return Error{Errc::invalid, "the id is missing or malformed"};
   }
+  if (write.id && (stated.op == Op::insert || stated.op == Op::upsert))
+    return Error{Errc::invalid,
+                 "an insert or upsert takes no id; a client-chosen one goes inside the feature"};
+  if (!write.properties.empty() && stated.op != Op::update)
+    return Error{Errc::invalid, "only an update takes properties beside its feature"};
+  if (!write.feature.empty() && stated.op == Op::erase)
+    return Error{Errc::invalid, "a delete takes no feature"};
   if (write.if_match) stated.if_match.emplace({*write.if_match});
   if (stated.op == Op::update) {
     if (!write.properties.empty()) {
@@ -59,7 +66,11 @@ Result<Stated> read_write(const binary::Write& write) {
       TRY(parse_json(parser, write.properties));  // Alone first, so that it cannot close the braces below.
       stated.patch = TRY(parse_patch(fmt::format(R"({{"properties":{}}})", write.properties)));
     }
-    if (!write.feature.empty()) stated.patch.geometry = TRY(Feature::validate(write.feature)).bytes();
+    if (write.feature.empty()) return stated;
+    const Feature shape = TRY(Feature::validate(write.feature));
+    if (shape.properties() != "null" && shape.properties() != "{}")
+      return Error{Errc::invalid, "an update's feature gives only the geometry; its properties go beside it"};
+    stated.patch.geometry = shape.bytes();
   } else if (stated.op != Op::erase) {
     stated.feature = TRY(Feature::validate(write.feature)).bytes();
   }

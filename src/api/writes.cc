@@ -45,7 +45,7 @@ Task<Result<Stated>> read_single_write(Call& call, const Dataset& dataset, Op op
       stated.patch.whole_values = from_qgis;
       return std::move(stated);
     }
-    stated.feature = TRY(parse_feature(body));
+    stated.feature = TRY(parse_feature(body, Foreign::refused));
     if (from_owslib && stated.op == Op::replace && !stated.if_match) stated.if_match = etag_in_feature(body);
     // It has sent back the id that it was shown.
     if (const Feature feature(stated.feature);

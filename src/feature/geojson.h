@@ -23,10 +23,13 @@ auto with_json_parser(size_t bytes, const Use& use) {
   return use(bytes <= kSmallText ? shared : own);
 }
 
-// An encoded feature with a zero FeatureId, and `id`, if there is one, as its client id. Foreign
-// members, `bbox` and `crs` are ignored.
-Result<Bytes> parse_feature(std::string_view text);
-Result<Bytes> parse_feature(simdjson::dom::element json);
+// What becomes of `crs` and of foreign members, which are never stored. `bbox`, and what a search adds to a
+// feature, say nothing new and are always passed over.
+enum class Foreign : uint8_t { ignored, refused };
+
+// An encoded feature with a zero FeatureId, and `id`, if there is one, as its client id.
+Result<Bytes> parse_feature(std::string_view text, Foreign foreign = Foreign::ignored);
+Result<Bytes> parse_feature(simdjson::dom::element json, Foreign foreign = Foreign::ignored);
 
 // A merge patch of a feature: {"geometry": ..., "properties": {...}}. As in OGC API - Features Part 4,
 // properties may also stand at the top level. What could be either a property or one of GeoJSON's own members

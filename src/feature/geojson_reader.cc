@@ -162,8 +162,31 @@ Result<Geometry> read_coordinates(GeometryType type, element json) {
   return geometry;
 }
 
+Error crs_is_not_read() {
+  return {Errc::invalid, R"(the member "crs" is not read: leave it out, and name the CRS in Content-Crs)"};
+}
+
+Status check_members(simdjson::dom::object object, std::string_view what,
+                     std::initializer_list<std::string_view> known) {
+  uint32_t seen = 0;
+  for (const auto [key, value] : object) {
+    const auto* const found = std::ranges::find(known, key);
+    if (found == known.end()) {
+      if (value.is_null()) continue;
+      if (key == "crs") return crs_is_not_read();
+      return fail(Errc::invalid,
+                  R"({} has the member {}, which would be lost; fields go inside "properties")", what,
+                  json::excerpt(key));
+    }
+    const uint32_t bit = 1U << (found - known.begin());
+    if ((seen & bit) != 0) return fail(Errc::invalid, "{} has \"{}\" twice", what, key);
+    seen |= bit;
+  }
+  return Done{};
+}
+
 // The parser bounds the depth.
-Result<Geometry> read_geometry(element json) {
+Result<Geometry> read_geometry(element json, Foreign foreign) {
   if (json.is_null()) return Geometry{};
   const simdjson::dom::object object = TRY(object_of(json, "a geometry"));
   std::string_view name;
@@ -180,10 +203,12 @@ Result<Geometry> read_geometry(element json) {
   if (object[key].get(items) != simdjson::SUCCESS || !items.is_array()) {
     return fail(Errc::invalid, "a {} needs an array \"{}\"", name, key);
   }
+  if (foreign == Foreign::refused) TRY(check_members(object, "a geometry", {"type", key, "bbox"}));
   if (type != GeometryType::collection) return read_coordinates(type, items);
   TRY(check_part_count(items));
   Geometry geometry{type};
-  for (const element item : simdjson::dom::array(items)) geometry.parts.push_back(TRY(read_geometry(item)));
+  for (const element item : simdjson::dom::array(items))
+    geometry.parts.push_back(TRY(read_geometry(item, foreign)));
   return geometry;
 }
 
@@ -209,6 +234,7 @@ Result<bool> is_flat_property(simdjson::dom::object patch, simdjson::dom::key_va
   }
   const bool could_be_geojson = (key == "crs" ? value.is_object() : value.is_array()) || value.is_null();
   if (!could_be_geojson || !(is_feature || has("geometry"))) return true;
+  if (is_feature && key == "crs" && !value.is_null()) return crs_is_not_read();
   if (is_feature) return false;
   return fail(Errc::invalid,
               R"(leave "{}" out of the patch, or if it is a property, put it inside "properties")", key);
@@ -232,27 +258,32 @@ Result<element> parse_json(simdjson::dom::parser& parser, std::string_view text)
                                               : simdjson::error_message(error));
 }
 
-Result<Bytes> parse_feature(element json) {
+Result<Bytes> parse_feature(element json, Foreign foreign) {
   bool typed = false;
   std::optional<Geometry> geometry;
   Bytes properties;
   Bytes client_id;
-  for (const auto member : TRY(object_of(json, "a feature"))) {
+  const simdjson::dom::object object = TRY(object_of(json, "a feature"));
+  for (const auto member : object) {
     if (member.key == "type") typed = is_text(member.value, "Feature");
     if (member.key == "id") client_id = TRY(read_client_id(member.value));
-    if (member.key == "geometry") geometry = TRY(read_geometry(member.value));
+    if (member.key == "geometry") geometry = TRY(read_geometry(member.value, foreign));
     if (member.key == "properties") properties = TRY(read_properties(member.value));
   }
   if (!typed) return fail(Errc::invalid, R"(a feature needs "type": "Feature")");
   if (!geometry && properties.empty())
     return fail(Errc::invalid, R"(a feature needs "geometry" or "properties")");
+  if (foreign == Foreign::refused) {
+    TRY(check_members(object, "a feature",
+                      {"type", "geometry", "properties", "id", "bbox", "links", "etag", "distance"}));
+  }
   if (properties.empty()) properties = "null";
   if (!geometry) geometry.emplace();
   return layout::join_with_geometry({{}, client_id, properties, {}}, *geometry);
 }
 
-Result<Bytes> parse_feature(std::string_view text) {
-  return read_text(text, [](element json) { return parse_feature(json); });
+Result<Bytes> parse_feature(std::string_view text, Foreign foreign) {
+  return read_text(text, [&](element json) { return parse_feature(json, foreign); });
 }
 
 Result<Patch> parse_patch(element json, std::string_view name) {
@@ -262,8 +293,8 @@ Result<Patch> parse_patch(element json, std::string_view name) {
   for (const auto member : object) {
     const std::string_view key = member.key;
     if (key == "geometry") {
-      patch.geometry =
-          TRY(layout::join_with_geometry({.properties = "null"}, TRY(read_geometry(member.value))));
+      patch.geometry = TRY(layout::join_with_geometry({.properties = "null"},
+                                                      TRY(read_geometry(member.value, Foreign::refused))));
     } else if (key == "properties") {
       patch.properties = TRY(read_properties(member.value));
     } else if (TRY(is_flat_property(object, member, name))) {
