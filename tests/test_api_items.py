@@ -162,7 +162,7 @@ def test_if_match(live, roads, in_workspace):
 def test_if_none_match(live, roads, in_workspace, method):
     [made] = live.add(roads, point(1, 1, lanes=1))
     service = live.workspace() if in_workspace else live
-    url, body = f"/collections/{roads}/items/{made}", point(2, 2, lanes=2)
+    url, body = f"/collections/{roads}/items/{made}", None if method == "DELETE" else point(2, 2, lanes=2)
     tag = service.call("GET", url, 200).headers["ETag"]
     for ruled_out in ("*", tag, f'"other", W/{tag}'):
         service.call(method, url, 412, json=body, headers={"If-None-Match": ruled_out, "If-Match": tag})
