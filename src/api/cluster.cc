@@ -130,6 +130,8 @@ Task<Status> split_at_all(Call& call, std::span<const Key> keys) {
 
 Reply get_cluster(Call& call) {
   const ClusterStatus status = co_await call.admin.status(call.env.now() + kCatalogPatience);
+  std::vector<KeyRange> lost;
+  if (status.mending) lost = co_await call.admin.lost_areas();
   const CatalogView& view = call.catalog.view();
   const Box plane = inhabited_plane(view);
   const JsonText nodes = JsonText::array_of(status.nodes, [](const NodeStatus& node) {
@@ -143,7 +145,9 @@ Reply get_cluster(Call& call) {
                                 {"warning", unless_empty(node.warning)}});
   });
   const auto area = [&](KeyRange keys) {
-    return JsonText::object({{"bbox", clipped_box(bounds_of(keys), plane)}, {"keys", describe(keys)}});
+    return JsonText::object({{"id", format_hex(keys.begin) + "-" + format_hex(keys.end)},
+                             {"bbox", clipped_box(bounds_of(keys), plane)},
+                             {"keys", describe(keys)}});
   };
   const JsonText shards = JsonText::array_of(status.shards, [&](const ShardReport& shard) {
     return describe(shard.info, plane,
@@ -174,6 +178,7 @@ Reply get_cluster(Call& call) {
        {"replicasDue", status.replicas_due},
        {"moves", status.moves},
        {"mending", status.mending},
+       {"lostAreas", JsonText::array_of(lost, area)},
        {"settings", describe(view.settings)},
        {"horizon", view.horizon},
        {"readableFrom", std::max(view.horizon, view.restore ? view.restore->resumed : kNever)}});
@@ -234,6 +239,15 @@ Reply trust_disk(Call& call) {
   }
   const uint64_t resumed = CO_TRY(co_await call.admin.trust_disk(node, call.deadline()));
   co_return respond(200, JsonText::object({{"replicas", resumed}}));
+}
+
+Reply accept_loss(Call& call) {
+  const std::string_view id = call.id;
+  const size_t dash = id.find('-');
+  const std::optional<Key> begin = parse_hex(id.substr(0, dash)), end = parse_hex(id.substr(dash + 1));
+  if (!begin || !end) co_return fail(Errc::not_found, "'{}' is not the id of a lost area", id);
+  CO_TRY(co_await call.admin.accept_loss({*begin, *end}, call.deadline()));
+  co_return no_content();
 }
 
 Reply get_settings(Call& call) {

@@ -8,7 +8,24 @@ namespace {
 
 // Someone who asks about a sick cluster wants an answer soon.
 constexpr Duration kStatusTime = 2s, kRollCallTime = 1s;
-constexpr Duration kRemovalPause = 100ms;
+constexpr Duration kPollPause = 100ms;
+
+// To any host whose own program knows it, so that it also works during an upgrade.
+struct WhatIsLost {
+  static constexpr Verb kVerb = 55;
+  static constexpr Format kSince = 4;
+  using Reply = std::vector<KeyRange>;
+  std::optional<KeyRange> accepted;
+};
+
+Task<Result<WhatIsLost::Reply>> answer(const LostAreas& areas, WhatIsLost request) {
+  WhatIsLost::Reply reply;
+  for (const auto& area : areas.all()) {
+    area->accepted |= area->keys == request.accepted;
+    reply.push_back(area->keys);
+  }
+  co_return reply;
+}
 
 }  // namespace
 
@@ -16,6 +33,8 @@ ClusterAdmin::ClusterAdmin(Rpc& rpc, CatalogClient& catalog, const Router& route
                            SplitAt split_at)
     : rpc_(rpc), catalog_(catalog), router_(router), replicas_(replicas), split_at_(std::move(split_at)) {
   rpc_.serve<TrustDisk>([this](HostId /*from*/, TrustDisk /*trust*/) { return replicas_.overrule(); });
+  rpc_.serve<WhatIsLost>(
+      [this](HostId /*from*/, WhatIsLost request) { return answer(router_.lost_areas(), request); });
 }
 
 template <class Request>
@@ -127,7 +146,7 @@ Task<Status> ClusterAdmin::remove_node(NodeId node, Errand errand) {
 }
 
 Task<Status> ClusterAdmin::remove_from_the_catalogue(NodeId node, Errand errand) {
-  for (;; co_await sleep(rpc_.env(), kRemovalPause)) {
+  for (;; co_await sleep(rpc_.env(), kPollPause)) {
     const bool known = catalog_.state().nodes.contains(node);
     const Status removed = co_await catalog_.change(command::RemoveNode{node}, errand);
     // The reply to an earlier try was lost.
@@ -140,25 +159,40 @@ Task<Status> ClusterAdmin::remove_from_the_catalogue(NodeId node, Errand errand)
   }
 }
 
-// An older program would lead the catalogue on from a log that the hosts' caches are ahead of.
-Task<Status> ClusterAdmin::check_upgraded(std::vector<HostId> hosts) {
-  const auto running = co_await ask_each(hosts, WhoLeads{}, kRollCallTime);
-  const auto upgraded = co_await ask_each(hosts, WhatWaits{}, kRollCallTime);
-  for (size_t i = 0; i < hosts.size(); ++i) {
-    if (running[i] && !upgraded[i])
-      co_return fail(Errc::conflict,
-                     "upgrade node {} first, or an override can leave nodes with different maps",
-                     node_of(hosts[i]));
+Task<std::vector<KeyRange>> ClusterAdmin::ask_for_lost_areas(std::optional<KeyRange> accepted) {
+  std::vector<HostId> hosts = catalog_.hosts();
+  std::erase_if(hosts, [&](HostId host) {
+    return catalog_.state().nodes.at(node_of(host)).release.format < WhatIsLost::kSince;
+  });
+  std::vector<KeyRange> areas;
+  for (const auto& found : co_await ask_each(hosts, WhatIsLost{accepted}, kRollCallTime)) {
+    if (found) std::ranges::copy(*found, std::back_inserter(areas));
   }
-  co_return Done{};
+  co_return areas;
+}
+
+// The word is repeated, since only a leader's memory has it until the heir has taken on the keys.
+Task<Status> ClusterAdmin::accept_loss(KeyRange keys, Instant deadline) {
+  for (bool was_listed = false; rpc_.env().now() + kRollCallTime < deadline; was_listed = true) {
+    if (std::ranges::count(co_await ask_for_lost_areas(keys), keys) == 0) {
+      if (was_listed) co_return Done{};
+      co_return Error{Errc::not_found, "no lost area with exactly these keys waits to be accepted"};
+    }
+    co_await sleep(rpc_.env(), kPollPause);
+  }
+  co_return Error{Errc::outcome_unknown, "no shard has taken on the area yet: see `varde status`"};
 }
 
 Task<Result<uint64_t>> ClusterAdmin::trust_disk(NodeId node, Instant deadline) {
   const auto known = catalog_.state().nodes.find(node);
   if (known == catalog_.state().nodes.end()) co_return fail(Errc::not_found, "there is no node {}", node);
   const uint8_t lanes = known->second.lanes;
-  if (catalog_.format() < kResumeFormat && is_on_node(catalog_.state().catalog_replicas, node))
-    CO_TRY(co_await check_upgraded(catalog_.state().catalog_replicas));
+  // Earlier formats can neither find later copies, nor say which shards have to be compared afterwards.
+  if (catalog_.format() < kResumeFormat) {
+    co_return Error{Errc::conflict,
+                    "an override needs a cluster whose upgrade from 0.2.0 or earlier has ended. Start or "
+                    "replace the nodes that are down, or restore a backup"};
+  }
   // If the first thread refuses, the others may not yet know that their disk is old.
   uint64_t resumed = CO_TRY(co_await rpc_.call(host_id(node, 0), TrustDisk{}, deadline - rpc_.env().now()));
   std::vector<HostId> others;

@@ -20,6 +20,8 @@ class ClusterAdmin final : public Admin {
   Task<Status> change_settings(Settings settings, Errand errand) override;
   Task<Status> set_account(std::string name, std::optional<Account> account, Errand errand) override;
   Task<Result<uint64_t>> trust_disk(NodeId node, Instant deadline) override;
+  Task<std::vector<KeyRange>> lost_areas() override { return ask_for_lost_areas(std::nullopt); }
+  Task<Status> accept_loss(KeyRange keys, Instant deadline) override;
   Task<Result<std::vector<NodeId>>> announce(Instant deadline) override;
   Task<Status> split_at(Key key, Instant deadline) override { return split_at_(key, deadline); }
 
@@ -30,7 +32,7 @@ class ClusterAdmin final : public Admin {
                                                               Request request, Duration timeout);
   Task<std::vector<NodeId>> tell_every_host();  // Of this host's edition. Returns the nodes that it missed.
   Task<Status> remove_from_the_catalogue(NodeId node, Errand errand);
-  Task<Status> check_upgraded(std::vector<HostId> hosts);
+  Task<std::vector<KeyRange>> ask_for_lost_areas(std::optional<KeyRange> accepted);
 
   Rpc& rpc_;
   CatalogClient& catalog_;

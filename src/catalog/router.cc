@@ -68,6 +68,11 @@ Router::Located Router::locate_here(Key key) {
   for (const ShardInfo& shard : located.shards) learn(shard);
   located.troubled = located.shards.emplace_back(map_.at(key).shard).id;
   if (trouble_) located.trouble = trouble_(located.troubled);
+  for (const auto& area : lost_areas_.all()) {
+    if (area->keys.contains(key) || std::ranges::count(located.shards, area->heir, &ShardInfo::id) > 0)
+      located.trouble =
+          "no disk has an area here, and an operator has yet to accept its loss: see `varde status`";
+  }
   return located;
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/finally.h"
 #include "base/function_ref.h"
+#include "catalog/lost_areas.h"
 #include "catalog/popularity.h"
 #include "catalog/shard_map.h"
 #include "env/admission.h"
@@ -26,6 +27,8 @@ class Router {
   [[nodiscard]] const ShardMap& map() const { return map_; }
   Popularity& popularity() { return popularity_; }
   [[nodiscard]] const Popularity& popularity() const { return popularity_; }
+  LostAreas& lost_areas() { return lost_areas_; }
+  [[nodiscard]] const LostAreas& lost_areas() const { return lost_areas_; }
   // Whether the host has closed its connection or left a request unanswered, and not been heard since.
   [[nodiscard]] bool suspects(HostId host) const { return suspects_.contains(host); }
   // The more nodes may ask one host who leads, the less often each of them does.
@@ -208,6 +211,7 @@ class Router {
   Env& env_;
   ShardMap map_;
   Popularity popularity_;
+  LostAreas lost_areas_;
   std::function<std::vector<ShardInfo>(Key)> knowledge_;
   std::function<std::string(GroupId)> trouble_;
   std::function<std::optional<Witness>(GroupId)> witness_;

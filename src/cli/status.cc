@@ -208,8 +208,6 @@ void diagnose_catalogue(const Json& cluster, const std::set<uint64_t>& up,
                     2 * count_up(replicas, up) > replicas.size()
                         ? fmt::format("A majority of its nodes is up. {}", why_no_leader(cluster, replicas))
                         : fmt::format("Start a majority of nodes {}.", some_of(replicas))));
-    if (uint64_t format = 0; cluster["format"].get(format) == simdjson::SUCCESS && format < kFormat)
-      problems.back() += " After an override, it may also wait until every node runs and is upgraded.";
   } else if (count_up(replicas, up) == replicas.size() && count_nodes(replicas) < due) {
     problems.push_back(
         fmt::format("The catalogue has yet to get {} replicas. Stop no node until it has.", due));
@@ -250,7 +248,15 @@ std::vector<std::string> diagnose(const Json& cluster) {
   if (bool mending = false; cluster["mending"].get(mending) == simdjson::SUCCESS && mending) {
     problems.emplace_back(
         "After an override, the copies of every feature are being compared, which needs every shard. Until "
-        "that has ended, a search may list a feature twice, miss it, or find it after its deletion.");
+        "that has ended, the shards that were overruled answer 503.");
+  }
+  if (Array areas; cluster["lostAreas"].get(areas) == simdjson::SUCCESS) {
+    for (const Element area : areas) {
+      problems.push_back(
+          fmt::format("No disk has the area {0}, within the box {1}, so it answers 503. Restore a backup, or "
+                      "let it go on empty with `varde admin accept-loss {0}`.",
+                      std::string_view(area["id"]), simdjson::minify(area["bbox"])));
+    }
   }
   return problems;
 }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <list>
+
 #include "db/cells.h"
 #include "db/draft.h"
 #include "shard/copies.h"
@@ -10,7 +12,7 @@
 namespace varde {
 namespace {
 
-constexpr Duration kPoll = 1s, kPause = 200ms;
+constexpr Duration kPause = 200ms;
 constexpr uint32_t kLargestPage = 512;
 
 // A row of some shard that another shard disagrees with.
@@ -48,9 +50,12 @@ class Pass {
   struct Stretch {
     Layer layer;
     KeyRange keys;
+    bool adds_copies = false;  // It is a second visit, for the homes whose copies differed.
   };
 
   [[nodiscard]] Layer layer() const { return left_.back().layer; }
+
+  [[nodiscard]] Reader reader() const { return Reader(context_, deadline_).for_mending(); }
 
   Task<Status> begin() {
     const auto shards = CO_TRY(co_await sweep(context_, {kEverywhere}, InventoryRequest{}, deadline_));
@@ -85,7 +90,9 @@ class Pass {
       from_ = {};
       co_return Done{};
     }
-    const std::vector<Torn> torn = CO_TRY(co_await compare(page, at));
+    std::vector<Torn> torn = CO_TRY(co_await compare(page, at));
+    const auto is_a_home = [&](const Torn& one) { return page.keys.contains(one.row.feature().id().home); };
+    if (!left_.back().adds_copies && std::erase_if(torn, is_a_home) > 0) visit_again(page.keys);
     if (!torn.empty()) {
       CO_TRY(co_await committer_.commit([&](auto /*refusal*/) { return plan(torn); }, deadline_));
       rewritten_ += torn.size();
@@ -97,6 +104,12 @@ class Pass {
     co_return Done{};
   }
 
+  // After every stretch of this layer that is left.
+  void visit_again(KeyRange keys) {
+    const auto last = std::ranges::find(left_, layer(), &Stretch::layer);
+    if (!last->adds_copies || last->keys != keys) left_.insert(last, {layer(), keys, /*adds_copies=*/true});
+  }
+
   Done skip_layer() {
     left_.pop_back();
     from_ = {};
@@ -105,7 +118,7 @@ class Pass {
 
   Task<Result<Draft>> read_draft(ReadTime time) {
     const Session session;
-    co_return co_await Draft::read_open({context_, deadline_}, session, layer().space, time);
+    co_return co_await Draft::read_open(reader(), session, layer().space, time);
   }
 
   Task<Result<std::vector<Torn>>> compare(const SharedRowsRequest::Reply& page, Timestamp at) {
@@ -143,8 +156,7 @@ class Pass {
     std::vector<FetchRequest::Wanted> wanted;
     wanted.reserve(torn.size());
     for (const Torn& one : torn) wanted.push_back({{layer(), one.row.feature().id()}});
-    FetchRequest::Reply homes =
-        CO_TRY(co_await Reader(context_, deadline_).fetch(wanted, {ReadTime::Mode::fresh}));
+    FetchRequest::Reply homes = CO_TRY(co_await reader().fetch(wanted, {ReadTime::Mode::fresh}));
     Plan plan{.after = homes.at};
     for (size_t i = 0; i < torn.size(); ++i)
       plan.changes.push_back(change_for(wanted[i].row, torn[i], std::move(homes.found[i].row)));
@@ -171,8 +183,7 @@ class Pass {
         wanted.push_back({{edit_layer(layer().space, layer().collection), change.row.id}});
     }
     if (wanted.empty()) co_return Done{};
-    const FetchRequest::Reply edits =
-        CO_TRY(co_await Reader(context_, deadline_).fetch(wanted, {ReadTime::Mode::fresh}));
+    const FetchRequest::Reply edits = CO_TRY(co_await reader().fetch(wanted, {ReadTime::Mode::fresh}));
     plan.after = std::max(plan.after, edits.at);
     const Bytes whole = encode(Edit{.fields = {.all = true}, .mergeable = false});
     for (size_t i = 0; i < wanted.size(); ++i) {
@@ -203,8 +214,8 @@ class Pass {
   Instant deadline_;  // Of the step.
   bool begun_ = false;
   std::vector<KeyRange> lost_;
-  std::vector<Stretch> left_;  // The next is last.
-  KeyRange shard_;             // That `from_` is a place in.
+  std::list<Stretch> left_;  // The next is last.
+  KeyRange shard_;           // That `from_` is a place in.
   Position from_;
   uint32_t limit_ = kLargestPage;
   size_t rewritten_ = 0;
@@ -215,7 +226,7 @@ class Pass {
 Task<> mend_after_overrides(const Context& context, Committer& committer) {
   const auto may_mend = [&] { return context.catalog.leading() && !context.catalog.view().restoring(); };
   while (true) {
-    co_await sleep(context.env, kPoll);
+    co_await sleep(context.env, kPause);
     const std::set<uint64_t> overrides = context.catalog.view().history.unmended();
     if (overrides.empty() || !may_mend()) continue;
     Pass pass(context, committer);

@@ -5,6 +5,10 @@
 // its copies, at one exact time. Whatever differs is written again, as its home has it, by an ordinary commit
 // that also ends the stray copy. Nothing is written where no commit was torn.
 //
+// The overruled shards answer no client meanwhile. The others all have a feature's latest version, and must
+// not show it beside the home's older one. So a layer's stray copies are ended before any missing one is
+// added.
+//
 // One pass is enough while clients write: a write sets right every shard in which its row belongs, and a copy
 // anywhere else stays in its place until the pass comes. Workspaces go first, so what one lands unmended is
 // found in the map. A merge could make a stray copy a home behind the pass, so merges wait. The catalogue

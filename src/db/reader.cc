@@ -257,6 +257,12 @@ Task<Result<Timestamp>> Reader::for_each(const Predicate& read, View view,
   }
 }
 
+Reader Reader::for_mending() const {
+  Reader reader = *this;
+  reader.for_mending_ = context_.catalog.format() >= 4;
+  return reader;
+}
+
 Task<Result<FetchRequest::Reply>> Reader::fetch(std::vector<FetchRequest::Wanted> wanted, ReadTime time) {
   FetchRequest::Reply result{std::vector<FetchRequest::Found>(wanted.size()), time.at};
   const auto home_of = [&](size_t index) { return wanted[index].row.id.home; };
@@ -268,7 +274,7 @@ Task<Result<FetchRequest::Reply>> Reader::fetch(std::vector<FetchRequest::Wanted
     std::vector<std::span<const size_t>> batches;
     std::vector<Task<Result<FetchRequest::Reply>>> calls;
     for (std::span<const size_t> rest = missing; !rest.empty(); rest = rest.subspan(batches.back().size())) {
-      FetchRequest request{.key = home_of(rest.front()), .time = time};
+      FetchRequest request{.key = home_of(rest.front()), .time = time, .for_mending = for_mending_};
       const KeyRange cell = context_.router.cell_of(request.key);
       for (const size_t index : rest) {
         if (!cell.contains(home_of(index)) || request.wanted.size() == kFetchRows) break;

@@ -71,6 +71,8 @@ class Reader {
   [[nodiscard]] Env& env() const { return context_.env; }
   [[nodiscard]] const Context& context() const { return context_; }
   [[nodiscard]] Instant deadline() const { return deadline_; }
+  // As in FetchRequest.
+  [[nodiscard]] Reader for_mending() const;
   // Moves the deadline, if the read has very many shards. A page still ends as early as before, if it can.
   void allow_time_for(const Predicate& read);
   void allow_time_for(std::span<const GridBox> areas);
@@ -146,6 +148,7 @@ class Reader {
   const Session* session_;
   size_t whole_batch_ = 8;
   bool in_batch_ = false;  // Of several items, so that a fetch can be repeated with fewer.
+  bool for_mending_ = false;
   size_t fetched_bytes_ = 0;
 };
 

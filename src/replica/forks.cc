@@ -39,6 +39,7 @@ void Replica::inherit(Replica& parent, const std::function<std::unique_ptr<Machi
     if (parent.core_.sound()) core_.trust();
   }
   spdlog::debug("shard {}: forked from shard {}", id_, parent.id_);
+  hear_of_overrides(parent.overrides_);
   adopt({raft::kGenesis, parent.members_});
   try {
     take_machine(make(*this));

@@ -136,7 +136,8 @@ struct FetchRequest {
   std::vector<Wanted> wanted;
   ReadTime time;
   std::optional<Witness> witness;
-  static constexpr std::tuple kAdded{Added{2, &FetchRequest::witness}};
+  bool for_mending = false;  // A shard answers no other until its rows have been compared.
+  static constexpr std::tuple kAdded{Added{2, &FetchRequest::witness}, Added{4, &FetchRequest::for_mending}};
 
   [[nodiscard]] bool needs_witness() const { return time.mode == ReadTime::Mode::fresh; }
 };

@@ -1,5 +1,7 @@
 #include "shard/reshaper.h"
 
+#include <spdlog/spdlog.h>
+
 #include <bit>
 
 #include "catalog/grain.h"
@@ -94,6 +96,17 @@ void Reshaper::applied(const Command& command) {
 void Reshaper::look_for_successors() {
   superseded_ = catalog_.format() >= kSuccessionFormat && !ledger().frozen &&
                 !successors_of({group_.id(), ledger().keys, ledger().epoch}, router_.map()).empty();
+  if (!superseded_) lost_area_.reset();
+}
+
+bool Reshaper::awaits_acceptance(const command::Reclaim& reclaim) {
+  const KeyRange keys{ledger().keys.end, reclaim.end};
+  if (keys.begin == keys.end) return false;
+  if (!lost_area_ || lost_area_->keys != keys) {
+    spdlog::error("no disk has the keys from {:x} to {:x}: see `varde status`", keys.begin, keys.end);
+    lost_area_ = router_.lost_areas().add({group_.id(), keys});
+  }
+  return !lost_area_->accepted;
 }
 
 Task<> Reshaper::answer_successors() {
@@ -232,7 +245,7 @@ Task<Status> Reshaper::serve(const SplitRequest& request) {
   co_return co_await request_reshape(split_command(request.key));
 }
 
-// See ../db/mender.h. The catalogue hears of an override only later, and not before format 3.
+// See ../db/mender.h. The catalogue hears of an override only later.
 bool Reshaper::awaits_mending() const {
   return !group_.overrides().empty() || !catalog_.view().history.unmended().empty();
 }
@@ -284,8 +297,11 @@ Task<Result<ShardInfo>> Reshaper::serve(const AbsorbRequest& request) {
   const auto beside = [&] { return request.key + 1 == ledger().keys.end; };
   const auto declined = [&] { return beside() && request.epoch <= ledger().declined_epoch; };
   if (!absorbed() && beside() && !declined()) {
-    const Status taken = co_await request_reshape(command::Absorb{
-        request.key, request.frozen, request.epoch, request.ledger, request.rows, catalog_.format() >= 3});
+    Status taken = busy();
+    if (!awaits_mending()) {
+      taken = co_await request_reshape(command::Absorb{request.key, request.frozen, request.epoch,
+                                                       request.ledger, request.rows, catalog_.format() >= 3});
+    }
     CO_TRY(tenure_.owns(request.key));
     // A part that is prepared here may be waiting for a vote of the frozen shard, which gives none.
     if (!taken) CO_TRY(co_await tenure_.replicate(command::Decline{request.key, request.epoch}));

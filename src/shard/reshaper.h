@@ -48,6 +48,7 @@ class Reshaper {
   command::Split split_command(Key at);
   void look_for_successors();
   Task<> answer_successors();
+  bool awaits_acceptance(const command::Reclaim& reclaim);
   [[nodiscard]] bool awaits_mending() const;
   Task<> offer_merge();
   Task<> hand_to_neighbour();
@@ -64,6 +65,7 @@ class Reshaper {
   Demand& demand_;
 
   bool superseded_ = false, answering_ = false;
+  std::shared_ptr<LostArea> lost_area_;
   Duration merge_backoff_;
   Instant next_split_, next_merge_;
   Instant handover_ends_;

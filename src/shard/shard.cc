@@ -58,6 +58,20 @@ void Shard::apply(const Command& command) {
   if (state_.folding()) shards_.fold_soon();
 }
 
+bool Shard::has_settled(uint64_t override_name) const {
+  const std::map<uint64_t, bool>& mended = context_.catalog.view().history.overrides;
+  return mended.contains(override_name) && mended.at(override_name);
+}
+
+bool Shard::awaits_mending() const {
+  return !std::ranges::all_of(group_.overrides(), [&](uint64_t name) { return has_settled(name); });
+}
+
+bool Shard::has_unreported_override() const {
+  return !std::ranges::includes(std::views::keys(context_.catalog.view().history.overrides),
+                                group_.overrides());
+}
+
 void Shard::lead() {
   leader_ = std::make_shared<Leader>(context_, group_, state_);
   shards_.changed(*this);

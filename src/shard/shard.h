@@ -30,9 +30,10 @@ class Shard : public Machine {
   [[nodiscard]] std::optional<Claim> claim() const override {
     return Claim{ledger().keys.begin, ledger().epoch};
   }
-  [[nodiscard]] bool has_settled(uint64_t override_name) const override {
-    return context_.catalog.view().history.overrides.contains(override_name);
-  }
+  [[nodiscard]] bool has_settled(uint64_t override_name) const override;
+  // An override may have cost it commits, and its rows have yet to be compared with the other shards'.
+  [[nodiscard]] bool awaits_mending() const;
+  [[nodiscard]] bool has_unreported_override() const;
 
   void tick(Timestamp long_ago);
   [[nodiscard]] bool folding() const { return state_.folding() && !damaged_; }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/mp11/algorithm.hpp>
+
 #include "base/rules.h"
 
 namespace varde {
@@ -37,6 +39,26 @@ template <class Request>
 bool settles_a_commit(const Request& request) {
   if constexpr (std::is_same_v<Request, VoteRequest>) return !request.part;
   return std::is_same_v<Request, FinishRequest>;
+}
+
+// What an overruled shard still serves: the steps of commits and of ../db/mender.h, and its own upkeep.
+template <class Request>
+bool goes_before_mending(const Request& request, const Catalog& catalog) {
+  if (catalog.view().restoring()) return true;  // The mending waits for the restore, and so do clients.
+  if constexpr (std::is_same_v<Request, FetchRequest>) return request.for_mending || catalog.format() < 4;
+  return boost::mp11::mp_contains<
+      std::tuple<VoteRequest, TurnRequest, ClearanceRequest, FinishRequest, OldestPreparedRequest,
+                 FenceRequest, RevisionRequest, MergeOffer, AbsorbRequest, OwnerRequest, InventoryRequest,
+                 SharedRowsRequest, CopiesRequest>,
+      Request>::value;
+}
+
+template <class Reply>
+Task<Result<Reply>> refuse_until_mended(GroupId shard) {
+  co_return fail(Errc::unavailable,
+                 "after an override, shard {} waits until its features have been compared with their copies: "
+                 "see `varde status`",
+                 shard);
 }
 
 }  // namespace
@@ -75,8 +97,14 @@ std::vector<ShardReport> Shards::reports() const {
   std::vector<ShardReport> reports;
   reports.reserve(serving_.size());
   for (const auto& [key, shard] : serving_) {
-    // It is not to be moved until it has settled which keys are its own.
-    if (!shard->leader()->superseded()) reports.push_back(shard->leader()->report());
+    // It is not to be moved until it has settled which keys are its own. But nobody asks for lost areas until
+    // the catalogue knows of the override.
+    const auto has_a_loss_to_tell = [&](const Shard& heir) {
+      return heir.has_unreported_override() &&
+             std::ranges::count(context_.router.lost_areas().all(), heir.id(), &LostArea::heir) > 0;
+    };
+    if (!shard->leader()->superseded() || has_a_loss_to_tell(*shard))
+      reports.push_back(shard->leader()->report());
   }
   return reports;
 }
@@ -159,6 +187,8 @@ Task<Result<typename Request::Reply>> Shards::dispatch(const Request& request) {
   auto found = serving_.upper_bound(request.key);
   const bool led = found != serving_.begin() && (--found)->second->ledger().keys.contains(request.key);
   const bool serves = led && (!found->second->leader()->superseded() || settles_a_commit(request));
+  if (serves && found->second->awaits_mending() && !goes_before_mending(request, context_.catalog))
+    return refuse_until_mended<typename Request::Reply>(found->second->id());
   return serve(serves ? found->second->leader() : nullptr, request);
 }
 

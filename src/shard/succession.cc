@@ -1,7 +1,5 @@
 #include "shard/succession.h"
 
-#include <spdlog/spdlog.h>
-
 namespace varde {
 namespace {
 
@@ -107,9 +105,6 @@ Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Cata
       (end != shard.keys.end && !holdings.silent.empty()))
     co_return std::nullopt;
   if (end != claimed_end && !is_settled(end, holdings, router.map())) co_return std::nullopt;
-  if (end != shard.keys.end)
-    spdlog::error("no disk has the keys from {:x} to {:x}: shard {} goes on without their rows",
-                  shard.keys.end, end, shard.id);
   const uint64_t highest = std::ranges::max(successors, {}, &ShardInfo::epoch).epoch;
   co_return command::Reclaim{highest + 1 + rpc.env().random().below(kEpochSpread), end};
 }

@@ -8,7 +8,7 @@
 //   No host has a later replica of any of them        Its leader reclaims them, at a higher epoch.
 //
 // Until then it serves nothing. Keys that it absorbed in the lost part of its log, and that no disk has any
-// more, it takes on empty.
+// more, it takes on empty, but only once an operator has accepted their loss.
 #pragma once
 
 #include "catalog/catalog.h"

@@ -52,6 +52,27 @@ class Recovery : public testing::Test {
       EXPECT_EQ(found.document.features.size(), count) << "at node " << id;
     }
   }
+  std::vector<std::string> lost_areas() {
+    simdjson::dom::parser parser;
+    std::vector<std::string> ids;
+    for (const auto area : parser.parse(stage_.ask(1, check::get("/cluster")).body)["lostAreas"])
+      ids.emplace_back(std::string_view(area["id"]));
+    return ids;
+  }
+  void accept_losses() {
+    for (int round = 0; round < 2; ++round) {
+      for (const std::string& id : lost_areas()) {
+        EXPECT_EQ(stage_.ask(1, {"DELETE", "/cluster/lost-areas/" + id}).status, 204);
+        world_.run_for(10s);
+      }
+    }
+  }
+  void upgrade(NodeId id) {
+    if (node(id).up()) node(id).crash(Crash::process);
+    node(id).install(kNewRelease);
+    node(id).start();
+    world_.run_for(10s);
+  }
   bool is_named_as_lost(Key key) {
     simdjson::dom::parser parser;
     const std::string digits = fmt::format("{:016x}", key);
@@ -212,31 +233,24 @@ TEST_F(RecoveryOfThree, AnOverrideOutlastsTheProcessesThatGotIt) {
 
 class RecoveryInAnUpgrade : public RecoveryOfThree {
  protected:
-  RecoveryInAnUpgrade() : RecoveryOfThree(kSecondRelease) {
+  RecoveryInAnUpgrade() : RecoveryOfThree(kOldRelease) {
     lose_the_lakes();
     for (const NodeId id : {1, 2, 3}) node(id).install(kNewRelease);
   }
-  void upgrade_the_last_node() {
-    if (node(4).up()) node(4).crash(Crash::process);
-    node(4).install(kNewRelease);
-    node(4).start();
-    world_.run_for(10s);
-  }
 };
 
-TEST_F(RecoveryInAnUpgrade, TheCatalogueWaitsForItsEndIfACacheIsAhead) {
+TEST_F(RecoveryInAnUpgrade, TheCatalogueKeepsWhatOnlyTheCacheOfAnOldNodeHas) {
   start_and_overrule({1, 2, 3});
-  EXPECT_GE(create(1, "seas"), 500);
-  upgrade_the_last_node();
   ASSERT_EQ(create(1, "rivers"), 201);
   expect_one_map(R"("count":0)");
 }
 
-TEST_F(RecoveryInAnUpgrade, ACacheThatWasAwayIsReplacedAtItsEnd) {
+TEST_F(RecoveryInAnUpgrade, TheCacheOfAnOldNodeThatWasAwayIsReplaced) {
   node(4).crash(Crash::process);
   start_and_overrule({1, 2, 3});
   ASSERT_EQ(create(1, "rivers"), 201);
-  upgrade_the_last_node();
+  node(4).start();
+  world_.run_for(10s);
   expect_one_map("not-found");
 }
 
@@ -355,6 +369,7 @@ TEST_P(RecoveryOfSeven, EveryKeyIsServedWithWhatTheSurvivorHeld) {
   world_.run_for(wait);
   lose_disks({team[1], team[2]});
   start_and_overrule(team);
+  accept_losses();
 
   for (int32_t index = 0; index < kTowns; ++index) {
     // Any other shard may have been merged into a lost one, and deleted for good.
@@ -443,6 +458,7 @@ class TornCommits : public Recovery, public testing::WithParamInterface<int> {
     world_.run_for(30s);
     lose_disks({team_[1], team_[2]});
     start_and_overrule(team_);
+    accept_losses();
     EXPECT_FALSE(is_mending());
   }
   bool is_mending() {
@@ -531,6 +547,32 @@ TEST_P(TornCommits, LeaveAWorkspaceNoInsertThatItDoesNotList) {
   }
 }
 
+TEST_P(TornCommits, AreNeverListedTwiceMeanwhile) {
+  tear();
+  int answers = 0;
+  const auto keep_searching = [&](check::Area area) -> Task<> {
+    for (;; co_await stage_.cluster.sleep(5ms)) {
+      const auto reply = co_await stage_.cluster.send(
+          team_[0] - 1, check::get(check::items_target({.area = area}, 1000)), 100ms);
+      if (!reply || reply->status != 200) continue;
+      ++answers;
+      simdjson::dom::parser parser;
+      std::set<std::string_view> ids;
+      for (const auto feature : parser.parse(reply->body)["features"]) {
+        if (ids.insert(feature["id"]).second) continue;
+        ADD_FAILURE() << "a feature is listed twice, from " << area.west << " to " << area.east;
+        co_return;
+      }
+    }
+  };
+  Scope clients;
+  clients.spawn(keep_searching(kValley));
+  for (int32_t index = 0; index + 2 < kTowns; ++index)
+    clients.spawn(keep_searching({town(index).west, 0, town(index + 2).east, 6}));
+  start_and_overrule(team_);
+  EXPECT_GT(answers, 0);
+}
+
 TEST_P(TornCommits, AreMendedThroughCrashesAndWrites) {
   tear();
   for (const NodeId id : team_) node(id).start();
@@ -556,21 +598,15 @@ TEST_P(TornCommits, AreMendedThroughCrashesAndWrites) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TornCommits, testing::Range(1, 11));
 
-// One node keeps the old program, so the pass cannot begin until that is upgraded.
+// One node keeps the old program, and so the cluster its format.
 class TornInAnUpgrade : public TornCommits {
  protected:
-  TornInAnUpgrade() : TornCommits(kSecondRelease, /*largest_commit=*/8) {
+  TornInAnUpgrade() : TornCommits(kOldRelease, /*largest_commit=*/8) {
     const std::set<NodeId> catalogue = stage_.cluster.run(stage_.cluster.survey(1, 10s)).value()->catalogue;
     while (catalogue.contains(last_) || std::ranges::count(team_, last_) > 0) ++last_;
     for (NodeId id = 1; id <= 7; ++id) {
       if (id != last_) upgrade(id);
     }
-  }
-  void upgrade(NodeId id) {
-    node(id).crash(Crash::process);
-    node(id).install(kNewRelease);
-    node(id).start();
-    world_.run_for(15s);
   }
   // To where the lost commits had put them, so that shards with a stray copy get a new one.
   void move_all_at_once(const std::string& root = {}) {
@@ -586,16 +622,19 @@ class TornInAnUpgrade : public TornCommits {
   NodeId last_ = 1;
 };
 
-TEST_P(TornInAnUpgrade, AreMendedAtItsEnd) {
+TEST_P(TornInAnUpgrade, AreMendedAroundLostAreas) {
+  lose_areas();
+  expect_searches_to_agree_with_reads();
+}
+
+TEST_P(TornInAnUpgrade, AreMendedBeforeItsEnd) {
   tear();
   start_and_overrule(team_);
-  for (const NodeId id : team_) upgrade(id);  // Only restarts them.
-  upgrade(last_);
   EXPECT_FALSE(is_mending());
   expect_searches_to_agree_with_reads();
 }
 
-TEST_P(TornInAnUpgrade, AreNotDoubledByAHugeCommitBeforeThePass) {
+TEST_P(TornInAnUpgrade, AreNotDoubledByAHugeCommit) {
   tear();
   start_and_overrule(team_);
   move_all_at_once();
@@ -615,12 +654,7 @@ TEST_P(TornInAnUpgrade, AreNotDoubledInAWorkspaceEither) {
   expect_searches_to_agree_with_reads(workspace);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, TornInAnUpgrade, testing::Range(1, 5));
-
-using OpenTornInAnUpgrade = TornInAnUpgrade;
-
-// Before format 3, no message carries the name of an override.
-TEST_P(OpenTornInAnUpgrade, AreMendedAlthoughTheirReplicasHaveMoved) {
+TEST_P(TornInAnUpgrade, AreMendedAlthoughTheirReplicasHaveMoved) {
   tear();
   start_and_overrule(team_);
   for (const NodeId id : team_) upgrade(id);  // Only restarts them.
@@ -628,27 +662,10 @@ TEST_P(OpenTornInAnUpgrade, AreMendedAlthoughTheirReplicasHaveMoved) {
   world_.run_for(30s);
   upgrade(last_);
   ASSERT_FALSE(is_mending());
-  testing::TestPartResultArray failures;
-  {
-    const testing::ScopedFakeTestPartResultReporter intercepted(&failures);
-    expect_searches_to_agree_with_reads();
-  }
-  ASSERT_GT(failures.size(), 0);
-  EXPECT_THAT(failures.GetTestPartResult(0).message(), HasSubstr("found == expected"));
+  expect_searches_to_agree_with_reads();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, OpenTornInAnUpgrade, testing::Values(2));
-
-TEST_F(RecoveryInAnUpgrade, ShardsDoNotMergeUntilTheyHaveBeenCompared) {
-  node(4).crash(Crash::process);
-  start_and_overrule({1, 2, 3});
-  const size_t shards = stage_.cluster.shards(1).size();
-  world_.run_for(10min);
-  EXPECT_EQ(stage_.cluster.shards(1).size(), shards);
-  upgrade_the_last_node();
-  world_.run_for(30min);
-  EXPECT_LT(stage_.cluster.shards(1).size(), shards);
-}
+INSTANTIATE_TEST_SUITE_P(Seeds, TornInAnUpgrade, testing::Range(1, 5));
 
 TEST_F(RecoveryOfThree, AnOverrideThatLostNothingWritesNothing) {
   const Timestamp before = stage_.search(4, kValley).document.snapshot.value();
@@ -661,14 +678,70 @@ TEST_F(RecoveryOfThree, AnOverrideThatLostNothingWritesNothing) {
   EXPECT_EQ(feed.document.commits.size(), 1) << feed.body;
 }
 
-// Known issues.
-class OpenOverride : public Recovery {
+class Override : public Recovery {
  protected:
-  OpenOverride() : Recovery({.nodes = 7, .settings = {.repair_after = 24h}}) {}
+  explicit Override(uint32_t nodes = 7) : Recovery({.nodes = nodes, .settings = {.repair_after = 24h}}) {}
+
+  // The survivor misses a merge with a shard that it does not hold.
+  void lose_an_area() {
+    build_in_every_town();
+    const size_t shards = stage_.cluster.shards(1).size();
+    node(team_[0]).crash(Crash::process);
+    world_.run_for(10min);
+    ASSERT_LT(stage_.cluster.shards(team_[1]).size(), shards);
+    ASSERT_THAT(stage_.shard_of(0, team_[1]).replicas, testing::UnorderedElementsAreArray(team_));
+    lose_disks({team_[1], team_[2]});
+    start_and_overrule(team_);
+  }
 
   // The first town's team. Its first node falls behind, and the others lose their disks.
   const std::vector<NodeId> team_ = stage_.shard_of(0).replicas;
 };
+
+class OverrideAmongMany : public Override {
+ protected:
+  OverrideAmongMany() : Override(12) {}
+};
+
+// The pass needs every shard, so one without a majority holds it up.
+TEST_F(OverrideAmongMany, AShardNeitherAnswersNorMergesUntilItHasBeenCompared) {
+  const std::string id = stage_.commit(1, {house_in(town(0))}).document.ids.at(0);
+  world_.run_for(2s);
+  const Survey survey = stage_.cluster.run(stage_.cluster.survey(1, 10s)).value().value();
+  std::vector<NodeId> away;
+  for (const ShardState& shard : survey.shards) {
+    for (const NodeId staying : shard.replicas) {
+      std::vector<NodeId> pair = shard.replicas;
+      std::erase(pair, staying);
+      const auto among = [&](const auto& nodes) {
+        return std::ranges::count(nodes, pair[0]) + std::ranges::count(nodes, pair[1]);
+      };
+      if (among(team_) == 0 && among(survey.catalogue) < 2) away = pair;
+    }
+  }
+  ASSERT_THAT(away, testing::SizeIs(2));
+  for (const NodeId each : away) node(each).crash(Crash::process);
+  lose_disks({team_[1], team_[2]});
+  start_and_overrule(team_);
+  world_.run_for(10min);
+  for (const NodeId each : team_) upgrade(each);  // Only restarts them.
+  const HttpRequest read = check::get(check::items_target({.id = id}, 1));
+  for (const Answered& refused : {stage_.search(team_[0], town(0)), stage_.ask(team_[0], read)}) {
+    EXPECT_EQ(refused.status, 503);
+    EXPECT_THAT(refused.body, HasSubstr("compared"));
+  }
+  EXPECT_EQ(stage_.cluster.shards(team_[0]).size(), survey.shards.size());
+
+  for (const NodeId each : away) node(each).start();
+  world_.run_for(15s);
+  EXPECT_EQ(stage_.ask(team_[0], read).status, 200);
+  world_.run_for(30min);
+  EXPECT_LT(stage_.cluster.shards(1).size(), survey.shards.size());
+  expect_houses(1);
+}
+
+// Known issues.
+using OpenOverride = Override;
 
 TEST_F(OpenOverride, KeepsAllOfACommitOrNone) {
   node(team_[0]).crash(Crash::process);
@@ -703,26 +776,6 @@ TEST_F(OpenOverride, DoesNotReopenAWorkspaceThatIsInTheMap) {
   ASSERT_THAT(stage_.search(team[0], kValley).document.features, testing::Not(testing::IsEmpty()));
   const int status = stage_.ask(team[0], check::get(workspace)).status;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 404), "200");
-}
-
-TEST_F(OpenOverride, KeepsTheAreaOfAMergeThatTheSurvivorMissed) {
-  build_in_every_town();
-  const size_t shards = stage_.cluster.shards(1).size();
-  node(team_[0]).crash(Crash::process);
-  world_.run_for(10min);
-  ASSERT_LT(stage_.cluster.shards(team_[1]).size(), shards);
-  ASSERT_THAT(stage_.shard_of(0, team_[1]).replicas, testing::UnorderedElementsAreArray(team_));
-  lose_disks({team_[1], team_[2]});
-  start_and_overrule(team_);
-  int32_t emptied = 0;
-  for (int32_t index = 0; index < kTowns; ++index) {
-    const Answered found = stage_.search(team_[0], town(index));
-    ASSERT_EQ(found.status, 200) << found.body;
-    if (!found.document.features.empty()) continue;
-    ASSERT_TRUE(is_named_as_lost(key_at({town(index).west, town(index).south})));
-    ++emptied;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(emptied, 0), "");
 }
 
 using OpenOverrideOfThree = RecoveryOfThree;
