@@ -178,9 +178,9 @@ CatalogClient::Digests CatalogClient::add_reports(Heartbeat& heartbeat) {
     const GroupId id = report.info.id;
     const Group* group = replicas_.find(id);
     if (!group) continue;
-    report.info.replicas = group->members().voters;
+    report.info.replicas = group->members().listed_by(rpc_.self());
     if (format() >= kResumeFormat) report.overrides = group->overrides();
-    LedShard led{std::move(report), !group->members().learners.empty() || regrouping_(id)};
+    LedShard led{std::move(report), group->members().changing() || regrouping_(id)};
     Digest& digest = digests[id] = {
         .urgent =
             digest_of({{.info = led.report.info, .load = led.report.load, .overrides = led.report.overrides},

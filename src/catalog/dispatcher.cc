@@ -86,9 +86,9 @@ std::vector<placement::Group> Dispatcher::survey_groups() const {
   std::vector<placement::Group> groups;
   groups.reserve(state_.shards.cells().size() + 1);
   groups.push_back({.id = kCatalogGroup,
-                    .replicas = catalog_.members().voters,
+                    .replicas = catalog_.members().listed_by(rpc_.self()),
                     .leader = rpc_.self(),
-                    .has_learners = !catalog_.members().learners.empty()});
+                    .has_learners = catalog_.members().changing()});
   for (const auto& [end, cell] : state_.shards.cells()) {
     const ShardInfo& shard = cell.shard;
     if (!cell.whole() || shard.epoch == 0) continue;

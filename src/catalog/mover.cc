@@ -28,8 +28,7 @@ Task<> Mover::carry_out(Move move) {
   if (move.replicas.empty() || std::exchange(under_way_[move.group], move) == move) co_return;
   const Error slow{Errc::unavailable};
   Status status = Done{};
-  if (!std::ranges::is_permutation(group->members().voters, move.replicas) ||
-      !group->members().learners.empty()) {
+  if (!std::ranges::is_permutation(group->members().voters, move.replicas) || group->members().changing()) {
     // If this host is leaving, it hands over to the first that it can.
     std::vector<HostId> voters = move.replicas;
     std::ranges::partition(voters, [&](HostId host) { return host == move.leader; });

@@ -182,7 +182,7 @@ Task<> Steward::log_observations() {
       if (state_.shards.is_news(shard)) observe.shards.push_back(std::move(shard));
     }
     if (const Membership& members = group_.members(); members.version != state_.catalog_version) {
-      observe.catalog_replicas = members.voters;
+      observe.catalog_replicas = members.listed_by(rpc_.self());
       observe.catalog_version = members.version;
     }
     std::erase_if(new_overrides_,

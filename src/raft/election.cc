@@ -139,11 +139,11 @@ void Core::handle(HostId from, const Vote& vote) {
 
 void Core::tally() {
   const auto& candidate = std::get<Candidate>(role_);
-  const auto majority = [&](auto property) {
-    return log_.members().is_majority([&](HostId voter) {
+  const auto voted_and = [&](auto property) {
+    return [&candidate, property](HostId voter) {
       const auto cast = candidate.votes.find(voter);
       return cast != candidate.votes.end() && property(voter, cast->second);
-    });
+    };
   };
   const auto is_sound = [](HostId /*voter*/, const Vote& cast) { return cast.doubt == kSound; };
   const auto has_new_disk = [&](HostId voter, const Vote& cast) {
@@ -154,14 +154,16 @@ void Core::tally() {
   };
   const auto agrees = [&](HostId host) { return candidate.votes.contains(host); };
   const bool unanimous =
-      std::ranges::all_of(log_.members().voters, agrees) && !majority(has_lost_data) &&
+      std::ranges::all_of(log_.members().voters, agrees) &&
+      !log_.members().is_majority_of_a_half(voted_and(has_lost_data)) &&
       (!candidate.trial || std::ranges::all_of(possible_tiebreakers(log_.members()), agrees)) &&
       (sound() || could_win());
-  if (!unanimous && !(sound() && majority(is_sound))) return;
+  if (!unanimous && !(sound() && log_.members().is_majority(voted_and(is_sound)))) return;
   if (candidate.trial) {
     // An operator has let a majority go on without its data. It must not outvote the survivor, nor be outbid
     // by one that returns later with a term that it has forgotten.
-    const bool overruled = log_.members().majority() > 1 && majority(has_new_disk);
+    const bool overruled =
+        log_.members().majority() > 1 && log_.members().is_majority_of_a_half(voted_and(has_new_disk));
     const auto objects = [&](HostId voter) {
       return !agrees(voter) && (reachable_(voter) || disk_ != log_.members().disk_of(self_));
     };

@@ -9,8 +9,11 @@ constexpr size_t kMostGroups = 8;
 
 class Chaos {
  public:
-  Chaos(uint64_t seed, NodeId replicas)
-      : replicas_(replicas), cluster_(replicas_, kNodes, seed), random_(cluster_.world.random()) {
+  Chaos(uint64_t seed, NodeId replicas, Format format = kFirstFormat)
+      : replicas_(replicas),
+        format_(format),
+        cluster_(replicas_, kNodes, seed),
+        random_(cluster_.world.random()) {
     if (random_.chance(0.6)) {
       cluster_.world.network = {.loss = random_.unit() / 20,
                                 .repeat = random_.unit() / 20,
@@ -56,6 +59,7 @@ class Chaos {
       if (choice < 2) {
         std::set<HostId> voters;
         while (voters.size() < replicas_) voters.insert(host(any_node()));
+        cluster_.rpc(node).learn_format(format_);
         machine->group().reconfigure({voters.begin(), voters.end()});
       } else if (choice < 4) {
         machine->group().hand_over(host(any_node()));
@@ -137,6 +141,7 @@ class Chaos {
   }
 
   NodeId replicas_;
+  Format format_;
   Cluster cluster_;
   Random& random_;
   NodeId unlucky_ = any_node();
@@ -156,6 +161,7 @@ TEST(Chaos, HistoriesAgreeAndEveryGroupRecovers) {
     SCOPED_TRACE(fmt::format("VARDE_SEEDS={}", seed));
     Chaos(seed, seed % 4 == 0 ? 5 : 3).run();
     Chaos(seed, 1).run();
+    Chaos(seed, std::array{3, 1, 3, 5}[seed % 4], kJointFormat).run();
   }
 }
 

@@ -1,6 +1,7 @@
 // Changes of members and of leader.
 #include <set>
 
+#include "raft/steps.h"
 #include "replica/hub.h"
 
 namespace varde::replica {
@@ -29,58 +30,46 @@ Future<Status> Replica::reconfigure(std::vector<HostId> voters) {
   return done;
 }
 
+// A joint membership is seen through first, by any leader and unasked.
 void Replica::steer_move(Leading& leading) {
   if (leading.handover || !core_.may_change_members() || applied_ < core_.log().members_index()) return;
+  if (members_.joint()) return take_step(leading, raft::after_joint(members_));
   const auto finish = [&](Status status) {
     std::exchange(leading.move, std::nullopt)->done.set(std::move(status));
   };
-  if (members_.learners.empty() && std::ranges::is_permutation(members_.voters, leading.move->voters)) {
+  const std::vector<HostId>& target = leading.move->voters;
+  if (members_.learners.empty() && std::ranges::is_permutation(members_.voters, target))
     return finish(Done{});
-  }
-  const Result<std::optional<Membership>> next = next_members(leading);
-  if (!next) return finish(next.error());
-  if (!*next) return;
-  if ((*next)->votes(hub_.self)) return core_.change_members(**next);
-  for (const HostId voter : leading.move->voters) {
-    if (!leading.handover && core_.lag(voter)) hand_over(voter);
-  }
-}
-
-// Learners come and go first, then they are promoted, and only then do voters leave: the dead ones first and
-// the leader last. No step leaves the group without a majority that is keeping up. Nothing means: wait.
-Result<std::optional<Membership>> Replica::next_members(const Leading& leading) const {
-  const Membership target{.voters = leading.move->voters};
-  Membership next{members_.version + 1, members_.voters};
-  std::ranges::copy_if(target.voters, std::back_inserter(next.learners),
-                       [&](HostId h) { return !next.votes(h); });
-  if (next.learners != members_.learners) return next;
-  // A child starts with the voters of its fork, and a majority of them must get to apply it.
-  if (applied_ < leading.fork_proposed || has_dependants()) return std::nullopt;
 
   const auto keeps_up = [&](HostId host) {
     return host == hub_.self || core_.lag(host).value_or(UINT64_MAX) <= kCaughtUpBytes;
   };
-  const auto unreachable = [&](HostId host) {
-    return fail(Errc::unavailable, "shard {} cannot move: node {} does not answer", id_, node_of(host));
-  };
-  if (const auto ready = std::ranges::find_if(next.learners, keeps_up); ready != next.learners.end()) {
-    next.voters.push_back(*ready);
-    next.learners.erase(ready);
-  } else if (!next.learners.empty()) {
-    for (const HostId learner : next.learners) {
-      if (!hub_.peers.alive(learner)) return unreachable(learner);
-    }
-    return std::nullopt;
-  } else {
-    next.voters.erase(std::ranges::min_element(next.voters, {}, [&](HostId host) {
-      return std::tuple(target.votes(host), host == hub_.self, keeps_up(host));
-    }));
+  const auto [next, awaited] =
+      raft::next_step(members_, target, hub_.self, keeps_up, hub_.rpc.cluster_format());
+  if (awaited.empty() && next.voters == members_.voters && !next.joint()) return take_step(leading, next);
+  // A child starts with the voters of its fork, and a majority of them must get to apply it.
+  if (applied_ < leading.fork_proposed || has_dependants()) return;
+  if (awaited.empty()) return take_step(leading, next);
+  for (const HostId host : awaited) {
+    if (!hub_.peers.alive(host))
+      return finish(
+          fail(Errc::unavailable, "shard {} cannot move: node {} does not answer", id_, node_of(host)));
   }
-  if (next.is_majority(keeps_up)) return next;
-  for (const HostId voter : next.voters) {
-    if (!hub_.peers.alive(voter)) return unreachable(voter);
+}
+
+// A leader leaves its own removal to its successor.
+void Replica::take_step(Leading& leading, const Membership& next) {
+  if (next.votes(hub_.self)) return core_.change_members(next);
+  std::vector<HostId> heirs = leading.move ? leading.move->voters : std::vector<HostId>{};
+  if (members_.joint()) heirs.insert(heirs.end(), next.voters.begin(), next.voters.end());
+  std::erase_if(heirs, [&](HostId host) { return !next.votes(host) || !core_.lag(host); });
+  const auto fit =
+      std::ranges::find(heirs, Fitness::fit, [&](HostId host) { return hub_.peers.fitness(host); });
+  if (fit != heirs.end()) {
+    hand_over(*fit);
+  } else if (members_.joint() && !heirs.empty()) {
+    begin_handover(heirs.front(), Future<Status>(hub_.env));  // There is no way back.
   }
-  return std::nullopt;
 }
 
 void Replica::adopt_members(const Membership& members) {
@@ -106,11 +95,15 @@ Future<Status> Replica::hand_over(HostId to) {
              hub_.peers.fitness(to) != Fitness::fit) {
     done.set(fail(Errc::unavailable, "node {} cannot take over shard {} now", node_of(to), id_));
   } else {
-    tenure()->handover = {to, done, hub_.env.now() + kHandoverStage, core_.commit()};
-    core_.announce();
-    hub_.advance_soon(*this);
+    begin_handover(to, done);
   }
   return done;
+}
+
+void Replica::begin_handover(HostId to, Future<Status> done) {
+  tenure()->handover = {to, std::move(done), hub_.env.now() + kHandoverStage, core_.commit()};
+  core_.announce();
+  hub_.advance_soon(*this);
 }
 
 // Once the machine has prepared, this replica resigns whatever happens, so the machine can rely on follow().

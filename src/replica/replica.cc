@@ -139,6 +139,11 @@ Future<Status> Replica::propose_lazily(Bytes command) {
 }
 
 Future<Status> Replica::propose_fork(Bytes command) {
+  if (core_.log().members().joint()) {
+    Future<Status> refused(hub_.env);
+    refused.set(fail(Errc::moved, "shard {} is changing its voters", id_));
+    return refused;
+  }
   Future<Status> done = propose(std::move(command), /*urgent=*/true);
   if (!done.ready()) tenure()->fork_proposed = core_.log().last().index;
   return done;
@@ -259,7 +264,8 @@ void Replica::know_committed(raft::EntryId entry, raft::Term tellers_term) {
 }
 
 bool Replica::quiet() const {
-  return core_.quiet() && !is<Leaving>() && (tenure() == nullptr || (!tenure()->move && !tenure()->handover));
+  return core_.quiet() && !is<Leaving>() &&
+         (tenure() == nullptr || (!tenure()->move && !tenure()->handover && !members_.joint()));
 }
 
 bool Replica::abandoned() const { return core_.blank() && hub_.env.now() > heard_at_ + kBlankLifetime; }
@@ -300,7 +306,7 @@ bool Replica::advance(uint64_t& budget) {
       confirms.front().second.set(Done{});
     }
     check_for_a_rival(*leading);
-    if (leading->move) steer_move(*leading);
+    if (leading->move || members_.joint()) steer_move(*leading);
     if (leading->handover) steer_handover(*leading);
   }
   core_.set_applied(applied_);

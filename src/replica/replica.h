@@ -203,7 +203,8 @@ class Replica final : public Group {
 
   // leadership.cc
   void steer_move(Leading& leading);
-  [[nodiscard]] Result<std::optional<Membership>> next_members(const Leading& leading) const;
+  void take_step(Leading& leading, const Membership& next);
+  void begin_handover(HostId to, Future<Status> done);
   void steer_handover(Leading& leading);
   Task<> prepare_handover();
   void adopt_members(const Membership& members);
