@@ -129,7 +129,8 @@ Client::Client(boost::asio::io_context& io, ClientOptions options)
       options_(std::move(options)),
       http_(io, options_.http),
       random_(entropy()),
-      routes_(options_.urls, entropy()) {
+      routes_(options_.urls, entropy()),
+      prober_(io, options_.http, routes_) {
   VARDE_CHECK(!options_.urls.empty());
 }
 
@@ -210,6 +211,7 @@ struct Client::Race {
 Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const CallOptions& options,
                                              Wait& wait) {
   const Instant arrived = now();
+  prober_.start_due(arrived);
   const Turn turn = co_await await_turn(options, is_write(request));
   wait.queued += now() - arrived;
   wait.asked = turn.trip.place.peer;

@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "client/allowance.h"
 #include "client/http_client.h"
+#include "client/prober.h"
 #include "client/routes.h"
 
 namespace varde {
@@ -97,6 +98,7 @@ class Client {
   Random random_;
   ClusterMap map_;
   Routes routes_;
+  Prober prober_;
   // Reads and writes have one each, so that slow commits neither narrow nor fill that of searches.
   std::map<std::tuple<const Routes::Peer*, Path, bool>, Allowance> allowances_;
   std::string token_;

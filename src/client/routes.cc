@@ -7,7 +7,8 @@
 namespace varde {
 namespace {
 
-constexpr Duration kAvoidFailedNodeFor = 1s, kAvoidSilentNodeFor = 30s;
+constexpr Duration kFirstProbePause = 250ms, kLongestProbePause = 4s;
+constexpr Duration kKeepToTheReachedFor = 30s;
 // Followers move, and cease to be needed, without a correction from the leader.
 constexpr Duration kAskForReadersAfter = 1s, kReadersLifetime = 3s;
 constexpr Duration kUnsoundDelay = 1s;
@@ -96,35 +97,70 @@ Routes::Lesson Routes::end(const Trip& trip, const Result<HttpResponse>& reply, 
     if (served) choice_.note_reply(now - trip.sent, now);
   }
   if (!reply) {
-    if (!withdrawn)
-      peer.avoid_until =
-          std::max(peer.avoid_until, now + (was_silent ? kAvoidSilentNodeFor : kAvoidFailedNodeFor));
+    if (!withdrawn) note_failure(peer, now);
+    if (was_silent) doubt(peer, now);
     if (!withdrawn && was_silent && !peer.reached) note_hidden(peer, now);
     return {};
+  }
+  // That may be one shard's trouble, or the node may be cut off.
+  if (reply->status == 503 || reply->status == 504) {
+    doubt(peer, now);
+    peer.failed_at = now;
+  } else {
+    peer.down = false;
   }
   peer.reached = true;
   peer.hidden = false;
   peer.owes_since = now;
   const auto header = [&](std::string_view name) { return find_header(reply->headers, name); };
   Peer* const leader = learn(header("varde-route"), header("varde-thread"), header("varde-readers"), now);
-  if (served && leader && trip.answerer != Answerer::quickest) leader->avoid_until = {};
   if (trip.expected == nullptr || trip.expected == leader) return {};
   const bool deposed = served && trip.expected->silent(now);
-  if (deposed) trip.expected->avoid_until = now + kAvoidSilentNodeFor;
+  if (deposed) note_failure(*trip.expected, now);
   return {.replaced = leader != nullptr, .deposed = deposed};
+}
+
+void Routes::doubt(Peer& peer, Instant now) { doubts_.try_emplace(peer.url, Doubt{now, kFirstProbePause}); }
+
+void Routes::note_failure(Peer& peer, Instant now) {
+  peer.down = true;
+  peer.failed_at = now;
+  doubt(peer, now);
+}
+
+std::vector<Routes::Peer*> Routes::begin_probes(Instant now) {
+  std::vector<Peer*> due;
+  if (doubts_.empty() || peers_.size() == 1 || now < next_probes_) return due;
+  next_probes_ = now + kFirstProbePause;
+  for (auto& [url, doubt] : doubts_) {
+    if (now < doubt.probe_at) continue;
+    doubt.probe_at = Instant::max();
+    due.push_back(&peer_at(url));
+  }
+  return due;
+}
+
+void Routes::end_probe(Peer& peer, const Result<HttpResponse>& reply, Instant now) {
+  peer.down = !reply || reply->status >= 500;  // A node of version 0.3.0 answers 401 or 404.
+  if (!peer.down) {
+    doubts_.erase(peer.url);
+    return;
+  }
+  Doubt& doubt = doubts_.at(peer.url);
+  doubt = {now + doubt.pause, std::min(2 * doubt.pause, kLongestProbePause)};
 }
 
 // A client behind a proxy may reach none of the addresses that it learns, and each try costs seconds.
 void Routes::note_hidden(Peer& peer, Instant now) {
   peer.hidden = true;
   if (std::ranges::count_if(peers_, &Peer::hidden) >= std::ranges::count_if(peers_, &Peer::reached))
-    keep_to_the_reached_until_ = now + kAvoidSilentNodeFor;
+    keep_to_the_reached_until_ = now + kKeepToTheReachedFor;
 }
 
 Routes::Peer* Routes::way_round_a_firewall(Instant now) {
   if (now >= keep_to_the_reached_until_) return nullptr;
   const auto found = std::ranges::find_if(
-      peers_, [&](const Peer* peer) { return peer->reached && !peer->foreign && peer->avoid_until <= now; });
+      peers_, [](const Peer* peer) { return peer->reached && !peer->foreign && !peer->down; });
   return found == peers_.end() ? nullptr : *found;
 }
 
@@ -157,7 +193,7 @@ std::optional<Routes::Hedge> Routes::hedge_for(const Trip& first, Instant now) c
 }
 
 Routes::Peer& Routes::choose(std::optional<Key> near, Instant now) {
-  if (Peer* leader = leader_of(near); leader && !leader->foreign && leader->avoid_until <= now) {
+  if (Peer* leader = leader_of(near); leader && !leader->foreign && !leader->down) {
     if (!leader->silent(now) || now - leader->bypassed_at < 200ms) return *leader;
     leader->bypassed_at = now;
   }
@@ -165,8 +201,9 @@ Routes::Peer& Routes::choose(std::optional<Key> near, Instant now) {
     Peer& peer = *peers_[random_.below(peers_.size())];
     if (peer.sound(now)) return peer;
   }
-  return **std::ranges::min_element(
-      peers_, {}, [](const Peer* peer) { return std::pair(peer->foreign, peer->avoid_until); });
+  return **std::ranges::min_element(peers_, {}, [](const Peer* peer) {
+    return std::tuple(peer->foreign, peer->down, peer->hidden, peer->failed_at);
+  });
 }
 
 }  // namespace varde

@@ -27,7 +27,8 @@ class Routes {
  public:
   struct Peer {
     std::string url;
-    Instant avoid_until;
+    bool down = false;  // Since it failed. It gets requests only if all are, until a probe finds it ready.
+    Instant failed_at;
     bool foreign = false;  // Its address leads to another cluster, or to a server that is not trusted.
     bool reached = false;  // It has answered, or is the first that the user named.
     bool hidden = false;   // It has only ever been silent.
@@ -38,7 +39,7 @@ class Routes {
 
     // A machine without power or network closes no connection, and shows only this way.
     [[nodiscard]] bool silent(Instant now) const { return unanswered > 0 && now - owes_since > 400ms; }
-    [[nodiscard]] bool sound(Instant now) const { return !foreign && avoid_until <= now && !silent(now); }
+    [[nodiscard]] bool sound(Instant now) const { return !foreign && !down && !silent(now); }
   };
 
   // Where a range of keys is served. Requests for one of a node's threads keep to connections of their own.
@@ -92,7 +93,16 @@ class Routes {
   // A trip is `withdrawn` if its caller has stopped waiting, which is no fault of the node's.
   Lesson end(const Trip& trip, const Result<HttpResponse>& reply, bool withdrawn, Instant now);
 
+  // The peers that are due to be asked for /ready. Each needs an end_probe().
+  [[nodiscard]] std::vector<Peer*> begin_probes(Instant now);
+  void end_probe(Peer& peer, const Result<HttpResponse>& reply, Instant now);
+  static constexpr Duration kProbeTimeout = 6s;
+
  private:
+  struct Doubt {
+    Instant probe_at;
+    Duration pause;
+  };
   struct Range {
     Place leader;
     std::vector<Place> followers;
@@ -100,6 +110,8 @@ class Routes {
   };
   void learn(KeyRange keys, Range range);
   std::optional<Place> choose_follower(Key key, Instant now);  // Nothing if the leader is the better choice.
+  void doubt(Peer& peer, Instant now);
+  void note_failure(Peer& peer, Instant now);
   void note_hidden(Peer& peer, Instant now);
   Peer* way_round_a_firewall(Instant now);  // Null unless one seems to hide the nodes.
   [[nodiscard]] const Range& range_of(Key key) const { return std::prev(ranges_.upper_bound(key))->second; }
@@ -107,7 +119,9 @@ class Routes {
   Random random_;
   std::map<std::string, Peer, std::less<>> by_url_;
   std::vector<Peer*> peers_;
-  std::map<Key, Range> ranges_{{0, {}}};  // Each holds until the next key.
+  std::map<Key, Range> ranges_{{0, {}}};      // Each holds until the next key.
+  std::map<std::string_view, Doubt> doubts_;  // By the peer's URL.
+  Instant next_probes_;
   ReaderChoice choice_;
   Instant keep_to_the_reached_until_;
 };

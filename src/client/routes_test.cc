@@ -29,13 +29,45 @@ TEST(Routes, MalformedCorrectionsAreIgnored) {
   EXPECT_EQ(routes.peer_count(), 1);
 }
 
-TEST(Routes, AFailedLeaderIsAvoidedForAWhile) {
-  Routes routes({"http://seed"}, 1);
-  Routes::Peer& leader = routes.peer_at("http://a");
-  routes.learn({0, kEndKey}, leader);
-  leader.avoid_until = kNow + 1s;
-  EXPECT_EQ(routes.choose(5, kNow).url, "http://seed");
-  EXPECT_EQ(routes.choose(5, kNow + 1s).url, "http://a");
+class OneLeader : public testing::Test {
+ protected:
+  OneLeader() { routes_.learn({0, kEndKey}, leader_); }
+
+  void ask_and_get(const Result<HttpResponse>& reply) {
+    Routes::Trip trip = routes_.plan(5, Answerer::unspecified, kNow);
+    std::ignore = routes_.begin(trip, kNow);
+    routes_.end(trip, reply, /*withdrawn=*/false, kNow);
+  }
+
+  Routes routes_{{"http://seed"}, 1};
+  Routes::Peer& leader_ = routes_.peer_at("http://a");
+};
+
+TEST_F(OneLeader, ThatFailedGetsNoRequestUntilAProbeFindsItReady) {
+  ask_and_get(Error{Errc::unavailable});
+  int probes = 0;
+  for (Instant now = kNow; now < kNow + 10min; now += 100ms) {
+    ASSERT_EQ(routes_.choose(5, now).url, "http://seed");
+    ASSERT_EQ(routes_.choose({}, now).url, "http://seed");
+    for (Routes::Peer* peer : routes_.begin_probes(now)) {
+      routes_.end_probe(*peer, HttpResponse{503}, now);
+      ++probes;
+    }
+  }
+  EXPECT_NEAR(probes, 150, 10);
+  ASSERT_EQ(routes_.begin_probes(kNow + 1h), std::vector{&leader_});
+  EXPECT_TRUE(routes_.begin_probes(kNow + 2h).empty());
+  routes_.end_probe(leader_, HttpResponse{200}, kNow + 2h);
+  EXPECT_EQ(routes_.choose(5, kNow + 2h).url, "http://a");
+  EXPECT_TRUE(routes_.begin_probes(kNow + 3h).empty());
+}
+
+TEST_F(OneLeader, ThatAnswers503IsAvoidedOnlyIfItIsNotReady) {
+  ask_and_get(HttpResponse{503});
+  EXPECT_EQ(routes_.choose(5, kNow).url, "http://a");
+  ASSERT_EQ(routes_.begin_probes(kNow), std::vector{&leader_});
+  routes_.end_probe(leader_, HttpResponse{503}, kNow);
+  EXPECT_EQ(routes_.choose(5, kNow).url, "http://seed");
 }
 
 TEST(Routes, NodesThatAFirewallHidesAreNotDialledInTurn) {
@@ -55,7 +87,7 @@ TEST(Routes, NodesThatAFirewallHidesAreNotDialledInTurn) {
   }
   EXPECT_LE(dialled, 4);
 
-  routes.peer_at(urls[0]).avoid_until = kNow + 1h;
+  routes.peer_at(urls[0]).down = true;
   EXPECT_NE(routes.plan(5, Answerer::unspecified, kNow + 2min).place.peer->url, urls[0]);
 }
 

@@ -1,6 +1,7 @@
 #include "host/host.h"
 
 #include "api/call.h"
+#include "api/health.h"
 #include "base/counted.h"
 #include "db/database.h"
 #include "db/tokens.h"
@@ -9,7 +10,8 @@
 namespace varde {
 namespace {
 
-constexpr Duration kJoiningTime = 400ms;  // What a request can spare of its ten seconds.
+constexpr Duration kJoiningTime = 400ms;    // What a request can spare of its ten seconds.
+constexpr Duration kReadinessTime = 700ms;  // Some balancers wait only a second for a check.
 
 // Half of the memory caches blocks, and a quarter holds writes. Replies take most of the rest.
 uint64_t cache_bytes(const HostConfig& config) { return config.memory_bytes / 2; }
@@ -81,6 +83,16 @@ struct Host::Parts {
     co_return Error{Errc::unavailable, member.replicas().divergence()};
   }
 
+  // Either sign is enough, so that neither a stopped catalogue nor dead neighbours take a sound node out of a
+  // balancer.
+  Task<bool> is_in_touch() {
+    int led = 0, leaderless = 0;
+    member.replicas().for_each(
+        [&](const Group& group, Machine* /*machine*/) { ++(group.leader() == kNoHost ? leaderless : led); });
+    if (led > leaderless) co_return true;
+    co_return static_cast<bool>(co_await member.catalog().refresh(env.now() + kReadinessTime));
+  }
+
   Env& env;
   std::optional<Access> access;
   Rpc rpc;
@@ -114,6 +126,11 @@ Task<HttpResponse> Host::handle(HttpRequest request) {
   if (!has_view) {
     co_return with_blank_session(api::problem(Error{Errc::unavailable, catalog.link().why_unreachable()}));
   }
+  if (is_check_of("/ready", request)) {
+    if (co_await parts_->is_in_touch()) co_return all_is_well();
+    co_return with_blank_session(api::problem(Error{
+        Errc::unavailable, "this node reaches neither the catalogue nor the leaders of most of its shards"}));
+  }
   if (parts_->lacks_the_growth_of(request)) {
     if (const Status current = co_await parts_->weigh_session(request); !current)
       co_return with_blank_session(api::problem(current.error()));
@@ -126,6 +143,10 @@ Task<> Host::retire() {
   parts_->member.catalog().retire();
   co_await parts_->member.replicas().retire();
   while (parts_->requests > 0 && parts_->env.now() < deadline) co_await sleep(parts_->env, 5ms);
+}
+
+void Host::for_each_group(FunctionRef<void(const Group&)> visit) const {
+  parts_->member.replicas().for_each([&](const Group& group, Machine* /*machine*/) { visit(group); });
 }
 
 FollowerStats Host::follower_stats() const { return parts_->shards.follower_stats(); }

@@ -45,6 +45,7 @@ class Host {
   // For a planned stop: hands over what it leads, and lets requests in progress finish.
   Task<> retire();
 
+  void for_each_group(FunctionRef<void(const Group&)> visit) const;
   [[nodiscard]] ReplicaStats stats() const;
   [[nodiscard]] FollowerStats follower_stats() const;
   [[nodiscard]] Format format() const;  // The one that it works by.

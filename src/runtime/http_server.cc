@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "api/health.h"
 #include "base/numbers.h"
 #include "env/reply_memory.h"
 
@@ -45,8 +46,8 @@ size_t unreserved_bytes(const HttpResponse& response) {
 // These matter most when the node is overloaded, so they do not queue behind other requests.
 bool watches_the_node(const HttpRequest& request) {
   const std::string_view target = request.target;
-  return request.method == "GET" &&
-         (target == "/health" || target.starts_with("/metrics") || target.starts_with("/cluster"));
+  return is_check_of("/health", request) || is_check_of("/ready", request) ||
+         (request.method == "GET" && (target.starts_with("/metrics") || target.starts_with("/cluster")));
 }
 
 bool lists_the_cluster(std::string_view target) {

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <future>
 
+#include "api/health.h"
 #include "runtime/posix_disk.h"
 #include "runtime/socket.h"
 
@@ -151,14 +152,11 @@ Task<HttpResponse> Node::answer(Running& running, HttpRequest request) {
   if (!cors.empty() && !find_header(request.headers, "access-control-request-method").empty()) {
     co_return with_blank_session({.status = 204, .headers = cors});
   }
-  std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
-  if (path.ends_with('/')) path.remove_suffix(1);
-  if (request.method == "GET" && path == "/health") {
-    if (http_.stopping) co_return HttpRefusal{503, "unavailable", "this node is stopping"}.response();
-    co_return with_blank_session(
-        {.headers = {{"Content-Type", "application/json"}}, .body = R"({"status":"ok"})"});
-  }
-  const bool metrics = request.method == "GET" && path == "/metrics";
+  const bool health = is_check_of("/health", request),
+             metrics = request.method == "GET" && has_path(request, "/metrics");
+  if (http_.stopping && (health || is_check_of("/ready", request)))
+    co_return HttpRefusal{503, "unavailable", "this node is stopping"}.response();
+  if (health) co_return all_is_well();
   HttpResponse response = co_await running.service.handle(std::move(request));
   // The host checks the caller's right to see them, and gives its own figures.
   if (metrics && response.status == 200) {

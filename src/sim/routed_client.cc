@@ -53,6 +53,7 @@ void RoutedClient::wake_one(Line& line) {
 
 Task<Result<HttpResponse>> RoutedClient::try_once(HttpRequest request, std::optional<Key> near,
                                                   Answerer answerer) {
+  for (Routes::Peer* peer : routes_.begin_probes(now())) probes_.spawn(probe(*peer));
   Routes::Trip trip;
   Line* line = nullptr;
   for (Line* woken_by = nullptr;; woken_by = line) {
@@ -72,6 +73,12 @@ Task<Result<HttpResponse>> RoutedClient::try_once(HttpRequest request, std::opti
   const Future<Result<HttpResponse>> first = start(cluster_.clients(), tries, exchange(request, trip));
   if (plan) tries.spawn(hedge(std::move(request), *plan, first));
   co_return co_await first;
+}
+
+Task<> RoutedClient::probe(Routes::Peer& peer) {
+  const Result<HttpResponse> reply =
+      co_await cluster_.send(index_of(peer), {"GET", "/ready"}, Routes::kProbeTimeout);
+  routes_.end_probe(peer, reply, now());
 }
 
 Task<> RoutedClient::hedge(HttpRequest request, Routes::Hedge plan, Future<Result<HttpResponse>> first) {

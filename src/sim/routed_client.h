@@ -28,6 +28,7 @@ class RoutedClient {
   Task<> hedge(HttpRequest request, Routes::Hedge plan, Future<Result<HttpResponse>> first);
   // Its line has been taken.
   Task<Result<HttpResponse>> exchange(HttpRequest request, Routes::Trip trip);
+  Task<> probe(Routes::Peer& peer);
   static void wake_one(Line& line);
   Line& line_to(const Routes::Peer& peer, bool spill = false);
   [[nodiscard]] Instant now() const { return Instant(cluster_.now()); }
@@ -38,6 +39,7 @@ class RoutedClient {
   Routes routes_;
   boost::asio::io_context never_run_;
   std::map<std::pair<const Routes::Peer*, bool>, Line> lines_;
+  Scope probes_;
 };
 
 }  // namespace varde::sim

@@ -10,7 +10,8 @@ from typing import NamedTuple
 
 from .values import Json
 
-_AVOID_SECONDS = 3.0
+_FIRST_PROBE_SECONDS = 0.25
+_LONGEST_PROBE_SECONDS = 4.0
 _SPREAD = [int(format(bits, "b"), 4) for bits in range(2048)]  # A zero before each bit.
 _first_key = operator.itemgetter(0)
 
@@ -43,7 +44,8 @@ class Routes:
         self._urls = self._seeds
         self._secure = any(url.startswith("https:") for url in self._seeds)
         self._leaders: list[tuple[int, _Leader]] = [(0, _Leader("", ""))]  # Each holds until the next key.
-        self._failed_at: dict[str, float] = {}
+        self._failed_at: dict[str, float] = {}  # These get requests only if all have failed.
+        self._probe_at: dict[str, float] = {}
 
     def learn_nodes(self, table: Json) -> int:
         """From GET /cluster/nodes. Returns how many of them have an address that it can use."""
@@ -85,13 +87,23 @@ class Routes:
 
     def choose(self, key: int | None) -> str:
         leader, urls = self._leader_of(key).url, self._urls
-        if leader and time.monotonic() - self._failed_at.get(leader, -math.inf) > _AVOID_SECONDS:
+        if leader and leader not in self._failed_at:
             return leader
         # A node that fails slowly must not keep its turn ahead of one that never has.
         sound = [url for url in urls if url not in self._failed_at]
         return random.choice(sound) if sound else min(urls, key=lambda url: self._failed_at.get(url, 0))
 
-    def failed(self, url: str) -> None:
+    def take_due_probes(self) -> list[str]:
+        """The failed nodes to ask now whether they are ready. The longer one is away, the rarer that is."""
+        now, due = time.monotonic(), []
+        for url, failed_at in self._failed_at.copy().items():
+            if self._urls != [url] and self._probe_at[url] <= now:
+                self._probe_at[url] = now + min(now - failed_at, _LONGEST_PROBE_SECONDS)
+                due.append(url)
+        return due
+
+    def failed(self, url: str, rest: float = _FIRST_PROBE_SECONDS) -> None:
+        self._probe_at[url] = time.monotonic() + rest
         self._failed_at[url] = time.monotonic()
 
     def answered(self, url: str) -> None:

@@ -23,6 +23,7 @@ from .routing import Routes
 from .values import Json
 
 _CONNECT_SECONDS = 2.0
+_PROBE_SECONDS = 4.0
 _STALL_SECONDS = 12.0
 _REPLY_SECONDS = 12.0  # A node answers within 10,
 _WIDE_REPLY_SECONDS = 120.0  # or 110 if it must ask very many shards.
@@ -173,6 +174,8 @@ class Transport:
         upload = len(payload) / _SLOWEST_BYTES_PER_SECOND
         attempt = 0
         while True:
+            for failed in self.routes.take_due_probes():
+                threading.Thread(target=self._probe, args=(failed,), daemon=True).start()
             self._refresh_nodes()
             url = self.routes.choose(near)
             thread = self.routes.thread_of(near, url)
@@ -258,7 +261,10 @@ class Transport:
         if correction := response.headers.get("Varde-Route"):
             self.routes.learn_leader(correction, response.headers.get("Varde-Thread", ""))
         if reply.status in (408, 421, 429) or reply.status >= 500:
-            self.routes.failed(url)
+            if reply.status == 421:  # It is ready, but for another cluster.
+                self.routes.failed(url, rest=_NODES_SECONDS)
+            else:
+                self.routes.failed(url)
             if reply.status >= 500 and not reply.was_let_in:  # It may have passed the request on first.
                 raise OutcomeUnknown("outcome-unknown", f"a proxy at {url} answered with {reply.status}")
             raise error_of(reply.status, reply.json)
@@ -287,14 +293,22 @@ class Transport:
 
     def _is_alive(self, url: str, timeout: float) -> bool:
         try:
-            with closing(self._new_connection(url, timeout)) as probe:
-                probe.request("GET", urlsplit(url).path + "/health")
-                probe.getresponse()
+            self._status_of(url, "/health", timeout)
         except ConnectionRefusedError:
             pass  # A node that is stopping still answers what it has received.
         except (OSError, http.client.HTTPException):
             return False
         return True
+
+    def _probe(self, url: str) -> None:
+        with suppress(OSError, http.client.HTTPException):
+            if self._status_of(url, "/ready", _PROBE_SECONDS) < 500:  # Version 0.3.0 answers 401 or 404.
+                self.routes.answered(url)
+
+    def _status_of(self, url: str, path: str, timeout: float) -> int:
+        with closing(self._new_connection(url, timeout)) as connection:
+            connection.request("GET", urlsplit(url).path + path)
+            return connection.getresponse().status
 
     def _new_connection(self, url: str, timeout: float) -> http.client.HTTPConnection:
         address = urlsplit(url).netloc
