@@ -58,6 +58,13 @@ HttpRequest split_request(const std::vector<Key>& keys) {
   return check::post("/cluster/splits", fmt::format(R"({{"keys":["{:016x}"]}})", fmt::join(keys, R"(",")")));
 }
 
+HttpRequest draw_splits(Random& random) {
+  std::vector<Key> keys{off_map_key(random.next())};
+  const auto step = [&] { return static_cast<int32_t>(random.below(32)); };
+  while (keys.size() < 4) keys.push_back(key_at({step(), step()}));
+  return split_request(keys);
+}
+
 Cluster::Cluster(World& world, ClusterOptions options)
     : world_(world), clients_(world.host(host_id(kClientsNode, 0))), options_(options) {
   world.addresses_needed = true;
@@ -70,7 +77,7 @@ SimNode& Cluster::add_node() {
                     .lanes = options_.lanes,
                     .url = fmt::format("http://node{}.test:7400", id),
                     .peer_address = peer_address(id),
-                    .zone = fmt::format("zone{}", id % options_.zones),
+                    .zone = fmt::format("zone{}", options_.zone_of(id)),
                     .memory_bytes = options_.memory_bytes,
                     .largest_commit = options_.largest_commit,
                     .replicas = ReplicaOptions{.memory_bytes = options_.memory_bytes / 4,

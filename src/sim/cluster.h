@@ -18,6 +18,8 @@ struct ClusterOptions {
   size_t largest_commit = kLargestCommit;
   Release release = HostConfig().release;  // Of the first nodes. Those that join later are up to date.
   bool accounts = false;  // A request without a token is then sent with the built-in admin's.
+
+  [[nodiscard]] uint32_t zone_of(NodeId node) const { return node % zones; }
 };
 
 struct ShardState {
@@ -43,6 +45,7 @@ using Meanwhile = std::function<void()>;
 
 Key key_at(std::pair<int32_t, int32_t> lattice_point);
 HttpRequest split_request(const std::vector<Key>& keys);
+HttpRequest draw_splits(Random& random);  // Cuts the map into small shards, which soon merge again.
 
 class Cluster final : public check::Gateway {
  public:

@@ -19,7 +19,7 @@ struct Options {
   uint64_t first = 1, count = 1, jobs = 1, most_failures = 20, twice_every = 50;
   std::optional<std::vector<std::string>> faults;
   std::string broken;
-  bool trace = false, destroy = false, long_lived_only = false, side_shows = false,
+  bool trace = false, destroy = false, zoned = false, long_lived_only = false, side_shows = false,
        wrong_answers_only = false;
   std::string replay;  // The command, up to the seed.
 };
@@ -30,7 +30,7 @@ struct Totals {
 };
 
 bool passes(uint64_t seed, const Options& options, Totals& totals) {
-  Scenario scenario = Scenario::draw(seed);
+  Scenario scenario = options.zoned ? Scenario::draw_zoned(seed) : Scenario::draw(seed);
   if (options.faults) {
     std::erase_if(scenario.plan.faults, [&](Fault fault) {
       return std::ranges::count(*options.faults, kFaultNames[static_cast<size_t>(fault)]) == 0;
@@ -128,6 +128,8 @@ int main(int argc, char** argv) {
       ->check(CLI::IsMember(fault_names));
   app.add_flag("--destroy", options.destroy,
                "End by destroying a node, and skip the seeds whose clusters need not survive that");
+  app.add_flag("--zones", options.zoned,
+               "Instead of other faults, take zones away during moves, and demand progress meanwhile");
   app.add_flag("--long-lived", options.long_lived_only,
                "Skip all seeds but those in which nodes and disks come and go in turn");
   app.add_flag("--rules", options.side_shows, "Let rules and deleted collections come and go in every seed");
@@ -143,6 +145,7 @@ int main(int argc, char** argv) {
   if (!options.broken.empty()) options.replay += " --break " + options.broken;
   if (options.faults) options.replay += fmt::format(" --faults {}", fmt::join(*options.faults, ","));
   if (options.destroy) options.replay += " --destroy";
+  if (options.zoned) options.replay += " --zones";
   if (options.side_shows) options.replay += " --rules";
   if (options.trace) setenv("SPDLOG_LEVEL", "debug", /*replace=*/0);
   return sim::play_all(options) == 0 ? 0 : 1;

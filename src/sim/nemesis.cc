@@ -221,12 +221,7 @@ Nemesis::Undo Nemesis::strike_disk(Fault fault, SimNode& node) {
 }
 
 void Nemesis::reshape(Fault fault, SimNode& node) {
-  if (fault == Fault::split) {
-    std::vector<Key> keys{off_map_key(random_.next())};
-    const auto step = [&] { return static_cast<int32_t>(random_.below(32)); };
-    while (keys.size() < 4) keys.push_back(key_at({step(), step()}));
-    requests_.spawn(administer(split_request(keys)));
-  }
+  if (fault == Fault::split) requests_.spawn(administer(draw_splits(random_)));
   if (fault == Fault::replicas) {
     HttpRequest request =
         check::post("/cluster/settings", fmt::format(R"({{"replicas":{}}})", random_.chance(0.5) ? 3 : 5));

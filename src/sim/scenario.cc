@@ -9,6 +9,7 @@
 #include "check/workload.h"
 #include "sim/backup.h"
 #include "sim/rolling_upgrade.h"
+#include "sim/zone_outages.h"
 
 namespace varde::sim {
 namespace {
@@ -101,6 +102,19 @@ Scenario Scenario::draw(uint64_t seed) {
   return scenario;
 }
 
+Scenario Scenario::draw_zoned(uint64_t seed) {
+  Scenario scenario = draw(seed);
+  Random random(~seed);
+  scenario.cluster.nodes = one_of(random, {6U, 6U, 7U, 9U});
+  scenario.cluster.zones = 3;
+  scenario.cluster.release = ClusterOptions().release;
+  scenario.workload.think_time = std::max<Duration>(scenario.workload.think_time, 300ms);
+  scenario.plan = {};
+  scenario.duration = scenario.lull = 0s;
+  scenario.zone_outages = 4;
+  return scenario;
+}
+
 bool Scenario::survives_destruction() const {
   return cluster.nodes >= 3 && !plan.faults.empty() && !plan.loses_data();
 }
@@ -110,6 +124,7 @@ std::string Scenario::describe() const {
   if (cluster.release == kOldRelease) names.emplace_back("upgrade");
   if (cluster.largest_commit < kLargestCommit) names.emplace_back("staging");
   if (workload.history > 0s) names.emplace_back("history");
+  if (zone_outages > 0) names.emplace_back("zone-outages");
   if (zoning) names.emplace_back("zoning");
   if (succession) names.emplace_back("succession");
   if (cluster.accounts) names.emplace_back("approval");
@@ -130,7 +145,8 @@ Verdict play(const Scenario& scenario) {
   check::WorkloadOptions options = scenario.workload;
   const bool upgrades = scenario.cluster.release == kOldRelease;
   // Planned stops fail no request, as long as the other nodes have every majority.
-  options.calm = scenario.plan.faults.empty() && (!upgrades || scenario.cluster.nodes >= 3);
+  options.calm = scenario.plan.faults.empty() && scenario.zone_outages == 0 &&
+                 (!upgrades || scenario.cluster.nodes >= 3);
   options.has_room = scenario.cluster.memory_bytes >= 64 << 20;
   std::vector<std::unique_ptr<check::SideShow>> side_shows;
   Duration upgraded = Duration::max();
@@ -164,6 +180,7 @@ Verdict play(const Scenario& scenario) {
     if (scenario.backup_after)
       backup = start(cluster.clients(), scope, back_up_after(cluster, *scenario.backup_after));
     if (upgrades) upgrade.emplace(cluster, scenario.seed, scenario.duration, /*planned=*/options.calm);
+    aside = play_zone_outages(cluster, scenario.zone_outages);
     nemesis.rage(scenario.plan, scenario.duration);
     workload.stop();
     for (const auto& show : side_shows) show->stop();

@@ -18,10 +18,13 @@ struct Scenario {
   bool troubled_restore = false;         // That cluster meets the same faults meanwhile.
   Duration lull{};           // The clients stop, and the faults of that moment stay for so much longer.
   bool destruction = false;  // Just after the healing, one node is lost for good.
+  int zone_outages = 0;      // They come before the faults of the plan.
   bool zoning = false, succession = false;  // The workloads of ../check/side_show.h.
 
   // Each seed leaves out most faults, so that those it has meet each other often.
   static Scenario draw(uint64_t seed);
+  // The same workload in three zones, with no other faults than those of zone_outages.h.
+  static Scenario draw_zoned(uint64_t seed);
   [[nodiscard]] bool survives_destruction() const;
   [[nodiscard]] std::string describe() const;
 };

@@ -58,6 +58,12 @@ uint64_t SimNode::replicas() const {
   return count;
 }
 
+void SimNode::for_each_group(FunctionRef<void(const Group&)> visit) const {
+  for (const Lane& lane : lanes_) {
+    if (lane.host) lane.host->for_each_group(visit);
+  }
+}
+
 bool SimNode::works_by(Format format) const {
   return up_ && std::ranges::all_of(lanes_, [&](const Lane& lane) { return lane.host->format() >= format; });
 }
