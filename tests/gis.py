@@ -23,8 +23,15 @@ def qgis_layer(service: Service, collection: str) -> Service:
     return client(f"{linked(landing_page, 'data')}/{collection}", QGIS)
 
 
-def gdal_layer(service: Service, collection: str, headers: dict[str, str] = GDAL) -> Service:
+def gdal_links(service: Service, collection: str, headers: dict[str, str] = GDAL) -> Service:
     """Likewise."""
     described = service.call("GET", f"/collections/{collection}", 200, headers=headers).json()
-    client(service.url, headers).get(linked(described, "describedBy"))
     return client(linked(described, "items").removesuffix("/items"), headers)
+
+
+def gdal_layer(service: Service, collection: str, headers: dict[str, str] = GDAL) -> Service:
+    """It has got its schema and its sample."""
+    layer = gdal_links(service, collection, headers)
+    layer.get("/schema", profile="geojson")
+    layer.get("/items", limit=1)
+    return layer

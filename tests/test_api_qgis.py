@@ -278,6 +278,8 @@ for _ in range(3):
     assert not layer.commitChanges()
     assert "exactly like this one" in "".join(layer.commitErrors()), layer.commitErrors()
 layer.changeAttributeValue(min(layer.editBuffer().addedFeatures()), layer.fields().indexOf("n"), 2)
+import re, urllib.request
+urllib.request.urlopen(re.search("open (http[^ ]+) in a browser", "".join(layer.commitErrors()))[1])
 """
     edit_in_qgis(tmp_path, live.url, roads, changes)
     assert sorted(one["properties"]["n"] for one in live.features(roads)) == [0, 1, 2]

@@ -4,7 +4,7 @@ import json
 import subprocess
 
 import pytest
-from gis import GDAL, LIKE_GDAL, QGIS, client, gdal_layer, linked, qgis_layer
+from gis import GDAL, LIKE_GDAL, QGIS, client, gdal_layer, gdal_links, linked, qgis_layer
 from service import point
 
 
@@ -109,7 +109,7 @@ def test_gdal_is_known_under_the_name_of_qgis(live):
     headers = QGIS | {"Cache-Control": "no-cache", "Accept": "application/json"}
     layer = gdal_layer(live, signs, headers)
     assert layer.get("/items/1")["geometry"]["coordinates"][0] == pytest.approx(500_000)
-    layer.call("DELETE", "/items/1", 412)
+    layer.call("DELETE", "/items/1", 403)
 
 
 def test_the_sample_gives_qgis_every_field_and_a_page_of_ten_is_plain(live, roads):
@@ -183,12 +183,15 @@ def test_owslib_must_choose_a_blind_write(live, roads):
 
 
 @pytest.mark.parametrize("refused", ["/items?limit=20", "/schema?profile=unknown"])
-def test_gdal_gets_no_features_after_it_was_refused_their_fields(live, roads, refused):
-    live.add(roads, *(point(1, 1, **{"km/h": 50}) for _ in range(30)), point(20, 70, **{"km/h": [50]}))
-    layer = gdal_layer(live, roads)
+@pytest.mark.parametrize("headers", [GDAL, LIKE_GDAL | {"User-Agent": ""}])
+def test_gdal_gets_no_features_after_it_was_refused_their_fields(live, roads, refused, headers):
+    ids = live.add(roads, *(point(1, 1, **{"km/h": 50}) for _ in range(30)), point(20, 70, **{"km/h": [50]}))
+    layer = gdal_links(live, roads, headers)
+    layer.get("/schema", profile="geojson")
     layer.call("GET", refused, 400)
     assert "open it again" in layer.get("/items", 400, limit=1000, bbox="0,0,2,2")["detail"]
-    gdal_layer(live, roads).get("/items", limit=1000, bbox="0,0,2,2")
+    live.call("DELETE", f"/collections/{roads}/items/{ids[-1]}", 204)
+    gdal_layer(live, roads, headers).get("/items", limit=1000, bbox="0,0,2,2")
 
 
 @pytest.mark.parametrize(
@@ -235,14 +238,15 @@ def test_gdal_keeps_ids_and_long_integers_or_is_refused(live):
     read_ids(live, [7, -1], 400)
 
 
-def test_gdal_is_known_under_another_name(live, roads):
+def test_gdal_is_known_by_its_url_under_another_name(live, roads):
     live.add(roads, point(1, 1, **{"km/h": 2}), point(20, 70, **{"km/h": 2.6}))
     renamed = {
         "User-Agent": "ours",
         "Accept": "application/geo+json, application/json",
         "Accept-Encoding": "gzip",
     }
-    assert '"km/h":2.0' in live.call("GET", f"/collections/{roads}/items?limit=1", 200, headers=renamed).text
+    page = live.call("GET", f"/gdal/collections/{roads}/items?limit=1", 200, headers=renamed)
+    assert '"km/h":2.0' in page.text
 
 
 @pytest.mark.parametrize(("field", "offered"), [("lanes", False), ("end", True)])

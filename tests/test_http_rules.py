@@ -71,3 +71,19 @@ def test_a_next_link_adds_only_its_cursor(live, roads):
     second = next_link(live.get(first))
     third = next_link(live.get(second))
     assert [link.rpartition("&cursor=")[0] for link in (second, third)] == [first] * 2
+
+
+def test_a_read_of_a_feature_heeds_its_conditions(live, roads):
+    path = f"/collections/{roads}/items/{live.add(roads, point(1, 1))[0]}"
+    tag, other = live.call("GET", path, 200).headers["ETag"], '"0000000000000001"'
+    for known in (tag, f"{other}, W/{tag}", "*"):
+        reply = live.call("GET", path, 304, headers={"If-None-Match": known})
+        assert reply.headers["ETag"] == tag and reply.headers["Varde-Receipt"]
+    assert live.call("GET", path, 200, headers={"If-None-Match": other, "If-Match": tag}).json()["geometry"]
+    live.call("GET", path, 412, headers={"If-Match": other})
+
+
+def test_a_weak_etag_is_refused_as_such(live, roads):
+    path = f"/collections/{roads}/items/{live.add(roads, point(1, 1))[0]}"
+    weak = {"If-Match": "W/" + live.call("GET", path, 200).headers["ETag"]}
+    assert "is weak" in live.call("DELETE", path, 412, headers=weak).text

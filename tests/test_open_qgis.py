@@ -6,21 +6,9 @@ from pathlib import Path
 
 import pytest
 import test_api_qgis
-from gis import GDAL, client, gdal_layer, linked, qgis_layer
-from history_helpers import outlast_window
-from service import Service, line, point, update
-from test_qgis_saves import (
-    BESIDE_JOINT,
-    CUT,
-    A,
-    B,
-    C,
-    add_joined_lines,
-    draw,
-    reshape,
-    rounded,
-    save,
-)
+from gis import LIKE_GDAL, gdal_links, qgis_layer
+from service import line, point, update
+from test_qgis_saves import BESIDE_JOINT, add_joined_lines, draw, reshape, save
 
 
 def known(reason):
@@ -46,40 +34,12 @@ def test_a_feature_that_is_changed_after_an_unseen_failure_is_stored_once(live, 
         pytest.fail("both forms are stored")
 
 
-@known("the requests are those of a save that broke off unseen, and is repeated")
-def test_a_lone_copy_that_is_saved_again_after_its_refusal_is_stored_or_refused(live, roads):
-    layer = qgis_layer(live, roads)
-    assert [save(layer, point(1, 1)) for _ in range(2)] == [201, 409]
-    if save(layer, point(1, 1)) == 201 and len(live.ids(roads)) == 1:
-        pytest.fail("the copy is lost")
-
-
-@known("the requests are those of an insert whose reply was lost")
-def test_equal_features_that_a_script_does_not_read_back_are_both_stored(live, roads):
-    layer = qgis_layer(live, roads)
-    if draw(layer, point(1, 1)) == draw(layer, point(1, 1)):
-        pytest.fail("one is lost")
-
-
 @known("the requests are those of a joint that was drawn there, and is untouched")
 def test_an_added_joint_can_be_moved_by_less_than_the_rounding_along_with_another_vertex(live, roads):
     layer = qgis_layer(live, roads)
     first, _ = add_joined_lines(layer)
     if reshape(live, roads, layer, first, [8, 47], BESIDE_JOINT)[-1] != BESIDE_JOINT:
         pytest.fail("it has stayed")
-
-
-@known("the old shape is found through the shortened feature, which is elsewhere")
-def test_a_far_piece_of_a_split_keeps_its_vertices_when_history_has_lost_them(make_cluster):
-    live = Service(make_cluster(nodes=1).url)
-    roads = live.collection()
-    [road] = live.add(roads, line(A[0], B[0], C[0]))
-    layer = qgis_layer(live, roads)
-    layer.call("PATCH", f"/items/{road}", 204, json={"geometry": line(A[0], CUT)["geometry"]})
-    outlast_window(live)
-    piece = live.item(roads, draw(layer, line(*rounded([[9.1, 47.05], C[0]], 1e6))))
-    if piece["geometry"]["coordinates"][-1] != C[0]:
-        pytest.fail("it is rounded")
 
 
 @known("QGIS sends a field of several types as text")
@@ -140,26 +100,21 @@ def test_real_qgis_shows_the_rows_of_a_filter(live, tmp_path, field, expression)
         pytest.fail(f"it shows {remote}, not {local}")
 
 
-@known("a refusal by a proxy never reaches Varde, and the first page is asked for as the sample is")
-def test_gdal_gets_no_features_without_having_got_their_sample(live, roads):
+@known("before 3.7 GDAL has no name, and asks for its first page just as for its sample")
+@pytest.mark.parametrize("got", [[], ["/schema?profile=geojson"]])
+def test_an_old_gdal_gets_no_features_after_a_proxy_has_refused_their_fields(live, roads, got):
     live.add(roads, point(1, 1, **{"km/h": 1}))
-    if gdal_layer(live, roads).call("GET", "/items?limit=1000", None).ok:
-        pytest.fail("it goes on without the field")
+    layer = gdal_links(live, roads, LIKE_GDAL | {"User-Agent": ""})
+    for path in got:
+        layer.get(path)
+    if layer.call("GET", "/items?limit=10", None).ok:
+        pytest.fail("it goes on without fields")
 
 
-@known("a refusal by a proxy never reaches Varde")
-def test_gdal_gets_no_features_without_having_got_their_schema(live, roads):
-    live.add(roads, point(1, 1, lanes=1))
-    gdal = client(live.url, GDAL)
-    items = linked(gdal.get(f"/collections/{roads}"), "items").removeprefix(live.url)
-    if gdal.call("GET", f"{items}?limit=10", None).ok:
-        pytest.fail("it goes on without the later fields")
-
-
-@known("GDAL types each page by itself")
-def test_gdal_keeps_a_code_that_looks_like_a_date(live, roads):
-    live.add(roads, point(1, 1, code="1-2-3"))
+@known("GDAL types each page by itself, and the form that prevents that has a use for this name")
+def test_gdal_keeps_a_type_that_looks_like_a_date(live, roads):
+    live.add(roads, point(1, 1, type="1-2-3"))
     command = ["ogr2ogr", "-f", "GeoJSON", "/vsistdout/", f"OAPIF:{live.url}", roads]
     [found] = json.loads(subprocess.check_output(command))["features"]
-    if found["properties"]["code"] != "1-2-3":
+    if found["properties"]["type"] != "1-2-3":
         pytest.fail("it is respelled")

@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 import socket
 import time
 from contextlib import ExitStack
@@ -158,6 +159,12 @@ def save(layer, *features):
     return reply.status_code
 
 
+def confirm_repeat(layer, refused):
+    """Follows the link in the refusal, as its reader would in a browser."""
+    link = re.search(r"http\S+", layer.post("/items", refused, 409)["detail"])[0]
+    assert "save again" in requests.get(link).text
+
+
 @pytest.fixture(params=["server", "client"])
 def poles(live, request):
     return live.collection(ids=request.param, enforce=True, schema={"properties": {"n": {"maximum": 9}}})
@@ -173,6 +180,9 @@ ONE, TWO, BAD, MENDED = point(1, 1, n=1), point(2, 2, n=2), point(3, 3, n=30), p
 def test_two_equal_new_features_are_never_saved_as_one(live, poles):
     layer = qgis_layer(live, poles)
     assert [save(layer, ONE, TWO, ONE) for _ in range(5)] == [409] * 5
+    confirm_repeat(layer, ONE)
+    assert save(layer, ONE, TWO, ONE) == 409
+    confirm_repeat(layer, ONE)
     assert save(layer, ONE, TWO, point(1, 1, n=4)) == 201
     assert numbers(live, poles) == [1, 2, 4]
     assert "exactly like this one" in layer.post("/items", TWO, 409)["detail"]
@@ -183,18 +193,33 @@ def test_a_copy_of_a_saved_feature_is_refused_also_after_a_mended_save(live, pol
     assert [save(layer, ONE), save(layer, BAD), save(layer, MENDED), save(layer, ONE)] == [201, 422, 201, 409]
 
 
-def test_a_mended_save_and_a_lost_reply_need_no_further_try(live, poles):
+def test_a_lone_copy_is_refused_however_often_it_is_saved(live, poles):
     layer = qgis_layer(live, poles)
-    draw(layer, ONE)
+    assert [save(layer, ONE) for _ in range(4)] == [201, 409, 409, 409]
+    assert save(layer, point(1, 1, n=4)) == 201
+    assert numbers(live, poles) == [1, 4]
+
+
+def test_an_insert_that_is_repeated_without_being_read_back_needs_the_users_word(live, poles):
+    """Its reply was lost, or a script adds two equal features."""
+    layer = qgis_layer(live, poles)
+    first = draw(layer, ONE)
+    confirm_repeat(layer, ONE)
+    assert [draw(layer, ONE)] == [first] == live.ids(poles)
+
+
+def test_a_mended_save_needs_no_further_try(live, poles):
+    layer = qgis_layer(live, poles)
     assert [save(layer, ONE, TWO, BAD) for _ in range(3)] == [422] * 3
     assert save(layer, ONE, TWO, MENDED, point(4, 4, n=4)) == 201
     assert numbers(live, poles) == [1, 2, 3, 4]
 
 
-def test_a_save_that_broke_off_unseen_is_finished_by_the_second_try(live, poles):
+def test_a_save_that_broke_off_unseen_is_finished_on_the_users_word(live, poles):
     layer = qgis_layer(live, poles)
     save(layer, ONE, TWO)
-    assert [save(layer, ONE, TWO, MENDED) for _ in range(2)] == [409, 201]
+    confirm_repeat(layer, ONE)
+    assert save(layer, ONE, TWO, MENDED) == 201
     assert numbers(live, poles) == [1, 2, 3]
 
 
@@ -407,6 +432,24 @@ def test_a_split_keeps_its_vertices_when_history_has_lost_them(make_cluster, tmp
     assert repr(piece["properties"]) == repr({"unseen": "kept", "width": 3, "lanes": 1})
     varde("backup", "--url", live.url, tmp_path / "backup")
     varde("backup", "verify", tmp_path / "backup")
+
+
+def test_a_far_piece_of_a_large_shape_keeps_its_vertices_when_history_has_lost_them(make_cluster):
+    live = Service(make_cluster(nodes=1).url)
+    roads = live.collection()
+    [road] = live.add(roads, line(A[0], B[0], C[0], ballast="x" * 1_100_000))
+    layer = qgis_layer(live, roads)
+    layer.call("PATCH", f"/items/{road}", 204, json={"geometry": line(A[0], CUT)["geometry"]})
+    outlast_window(live)
+    piece = live.item(roads, draw(layer, line(*rounded([[9.1, 47.05], C[0]], 1e6))))
+    assert piece["geometry"]["coordinates"][-1] == C[0]
+
+
+def test_a_vertex_that_may_be_one_of_several_is_refused_and_can_be_moved_there(live, roads):
+    live.add(roads, line(*A, *B, *C))
+    layer = qgis_layer(live, roads)
+    assert "Move it aside" in layer.post("/items", line(*rounded([[8, 46], B[1]], 1e6)), 409)["detail"]
+    assert reshape(live, roads, layer, draw(layer, line([8, 46], [9, 46])), [8, 46], B[1]) == [[8, 46], B[1]]
 
 
 def test_text_is_json_only_in_a_field_that_has_such_values(live):

@@ -1,4 +1,6 @@
 varde_library(api varde_db varde_catalog varde_feature)
+file(GLOB profiles CONFIGURE_DEPENDS compat/*.cc)
+target_sources(varde_api PRIVATE ${profiles})
 target_link_libraries(api_test varde_simenv)
 
 # components.json becomes a string literal.

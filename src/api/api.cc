@@ -9,6 +9,7 @@
 #include "api/json_object.h"
 #include "api/keys.h"
 #include "api/preconditions.h"
+#include "api/profile.h"
 #include "api/routes.h"
 #include "catalog/admin.h"
 #include "db/tokens.h"
@@ -92,7 +93,7 @@ Status check_nothing_unread(const Call& call, const Route& route) {
 
 Result<HttpResponse> answer_without_route(const Call& call, std::string_view path) {
   std::string allowed;
-  for (const Route& route : routes()) {
+  for (const Route& route : call.profile->routes()) {
     if (!route.serves(call.workspace) || !match(route.path, path)) continue;
     allowed += route.method == "GET" ? "GET, HEAD" : route.method;
     allowed += ", ";
@@ -192,10 +193,10 @@ Reply dispatch(Call& call) {
   std::string_view path = take_until(query, '?');
   if (path.ends_with('/')) path.remove_suffix(1);
   path = CO_TRY(enter_workspace(call, path));
-  path = CO_TRY(enter_opening(call, path));
+  path = CO_TRY(enter_profile(call, path));
 
   const std::string_view sent = call.request.method, method = sent == "HEAD" ? "GET" : sent;
-  for (const Route& route : routes()) {
+  for (const Route& route : call.profile->routes()) {
     if (route.method != method || !route.serves(call.workspace)) continue;
     const std::optional<Captures> captures = match(route.path, path);
     if (!captures) continue;
@@ -213,7 +214,7 @@ Reply dispatch(Call& call) {
     // Not a write, which may be the repeat of a commit that the backup has.
     const bool may_tell = method == "GET" && concerns_the_map(call, route);
     if (may_tell) CO_TRY(tell_of_restore(call));
-    if (begins_to_open(call, route)) CO_TRY(co_await begin_opening(call, route));
+    if (!call.profile->is_plain()) CO_TRY(co_await call.profile->prepare(call, route));
     const uint64_t revision = call.catalog.view().definitions.revision;
     const Instant deadline = call.deadline();
     Result<HttpResponse> response =
@@ -249,13 +250,14 @@ void correct_route(const Call& call, HttpResponse& response) {
 
 Task<HttpResponse> Api::handle(HttpRequest request) {
   Call call{services_, request, {.gone = std::move(request.gone)}};
+  call.recent_steps = &recent_steps_;
   const uint64_t cluster = cluster_digest(call.catalog.view());
   if (const auto meant = call.header("varde-cluster"); meant && parse_hex(*meant) != cluster) {
     if (cluster == 0) co_return problem({Errc::unavailable, "this node has yet to hear from its cluster"});
     co_return problem(421, "other-cluster", "this node belongs to another cluster than the request names");
   }
   Result<HttpResponse> result = co_await dispatch(call);
-  spoilt_.screen(call, result);
+  if (!call.profile->is_plain()) co_await call.profile->conclude(call, result);
   HttpResponse response = result ? *std::move(result) : problem(result.error());
   // A refusal may rest on the newest commits, so no follower may show the client a map without them.
   if (response.status >= 400 && response.status < 429) services_.database.catch_up(call.session);

@@ -42,7 +42,7 @@ class Api {
 
  private:
   Services services_;
-  api::SpoiltLayers spoilt_;
+  api::RecentSteps recent_steps_;
 };
 
 }  // namespace varde

@@ -134,6 +134,7 @@ Result<std::string> Call::retry_key_with_body() const {
 
 std::string Call::service_url() const {
   std::string url = workspace == kLiveMap ? origin() : origin() + "/workspaces/" + format_hex(workspace);
+  url += profile_root;
   if (opening) url.append(kOpened).append(opening->token);
   return url;
 }

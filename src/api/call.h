@@ -23,12 +23,18 @@ inline constexpr Duration kCatalogPatience = 2s;
 // Before the real work, which may take most of a request's ten seconds.
 inline constexpr Duration kRefreshPatience = 1s;
 
+class Profile;
+const Profile& plain_profile();
+
 struct Call : Services {
   const HttpRequest& request;
   Session session;
+  const Profile* profile = &plain_profile();
+  RecentSteps* recent_steps = nullptr;  // This host's.
 
   // From the path, decoded.
   WorkspaceId workspace = kLiveMap;
+  std::string_view profile_root;  // What links have in their paths to name the profile, if anything.
   std::optional<Opening> opening;
   std::string collection;
   std::string id;  // Of whatever else the path names: a feature, a snapshot, a dependency or a node.

@@ -3,14 +3,12 @@
 
 #include "api/approval.h"
 #include "api/dataset.h"
-#include "api/gdal.h"
 #include "api/json_object.h"
 #include "api/json_stream.h"
 #include "api/names.h"
-#include "api/qgis.h"
+#include "api/profile.h"
 #include "api/routes.h"
 #include "api/rules.h"
-#include "api/schema.h"
 #include "base/hash.h"
 #include "catalog/state.h"
 #include "db/fence.h"
@@ -106,8 +104,8 @@ struct Summarised {
             call.collection_url(collection.name),
             summary,
             describe_rules(call.catalog.view(), ruled),
-            listed_id(call, collection.name),
-            crs_offered_to(call, Dataset::of(collection))};
+            call.profile->listed_id(collection.name),
+            call.profile->offered_crs(call, Dataset::of(collection))};
   }
 };
 
@@ -120,7 +118,7 @@ JsonText describe(const Summarised& summarised) {
       link("self", kJson, url),
       link("items", kGeoJson, url + "/items"),
       link("http://www.opengis.net/def/rel/ogc/1.0/schema", kSchemaJson, url + "/schema"),
-      // Relations ignore case, but GDAL 3.6 knows only this spelling.
+      // Relations ignore case, but some clients know only this spelling.
       link("describedBy", kSchemaJson, url + "/schema?profile=geojson"),
       link("http://www.opengis.net/def/rel/ogc/1.0/queryables", kSchemaJson, url + "/queryables"),
   });
@@ -287,7 +285,6 @@ Reply create_collection(Call& call) {
 }
 
 Reply get_collection(Call& call) {
-  if (is_from_qgis(call)) CO_TRY(co_await prepare_layer_for_qgis(call));
   Collection collection = CO_TRY(co_await named_collection(call));
   co_return respond(200, describe(co_await summarise(call, std::move(collection))));
 }

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "api/keys.h"
-#include "api/qgis.h"
+#include "api/profile.h"
 #include "db/keys.h"
 
 namespace varde::api {

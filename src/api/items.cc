@@ -1,16 +1,11 @@
 // Searches, counts, and reads by id.
 #include "api/binary.h"
-#include "api/gdal.h"
 #include "api/json_stream.h"
 #include "api/near.h"
-#include "api/owslib.h"
 #include "api/preconditions.h"
-#include "api/qgis.h"
-#include "api/qgis_tries.h"
-#include "api/qgis_values.h"
+#include "api/profile.h"
 #include "api/query.h"
 #include "api/routes.h"
-#include "api/schema.h"
 #include "env/sort.h"
 #include "feature/geojson.h"
 #include "feature/json.h"
@@ -34,17 +29,13 @@ struct Presentation {
   std::optional<std::vector<std::string>> fields;
   Crs crs;
   Conversion conversion;
-  bool ids_for_qgis = false;
 
   static Result<Presentation> of(const Call& call, const Dataset& dataset, const Query& query) {
-    const std::optional<Crs> implied = query.id ? TRY(crs_of_item_for_gdal(call, dataset)) : std::nullopt;
-    const Crs crs =
-        implied ? *implied : TRY(crs_for(call, dataset, call.parameter("crs"), call.wants_binary()));
-    return Presentation{query.fields, crs, TRY(Conversion::between(dataset.storage.as_stored(), crs)),
-                        dataset.client_ids && leaves_ids_unescaped(call)};
+    const Crs crs = TRY(crs_for(call, dataset, call.parameter("crs"), call.wants_binary()));
+    return Presentation{query.fields, crs, TRY(Conversion::between(dataset.storage.as_stored(), crs))};
   }
 
-  [[nodiscard]] bool as_stored() const { return !fields && !ids_for_qgis && conversion.changes_nothing(); }
+  [[nodiscard]] bool as_stored() const { return !fields && conversion.changes_nothing(); }
 
   Task<Status> apply(Env& env, Page& page) {
     Meter meter(env);
@@ -53,8 +44,7 @@ struct Presentation {
     shown.reserve(page.rows.size());
     for (const auto& [feature, version] : rows_of(page)) {
       if (meter.spent()) co_await meter.refill();
-      const std::optional<Bytes> renamed = ids_for_qgis ? with_id_for_qgis(feature) : std::nullopt;
-      const Bytes converted = CO_TRY(co_await conversion.apply(env, renamed ? Feature(*renamed) : feature));
+      const Bytes converted = CO_TRY(co_await conversion.apply(env, feature));
       append_row(shown, Feature(fields ? project(Feature(converted), *fields) : converted), version);
     }
     page.rows = std::move(shown);
@@ -90,9 +80,7 @@ HttpResponse binary_page(const Call& call, Page page) {
 }
 
 HttpResponse in_crs(const Call& call, HttpResponse response, Crs crs) {
-  // See crs_for().
-  response.headers.emplace_back("Content-Crs",
-                                '<' + (is_from_qgis_layer(call) ? crs.uri() : name_in_reply(crs)) + '>');
+  response.headers.emplace_back("Content-Crs", '<' + call.profile->crs_name(call, crs) + '>');
   return response;
 }
 
@@ -173,12 +161,11 @@ class RowsAsGeoJson {
   std::set<size_t> written_;
 };
 
-Reply feature_collection(Call& call, Page page, bool etags) {
+Reply feature_collection(Call& call, const Dataset& dataset, Page page, bool etags) {
   const std::string_view cursor = call.parameter("cursor").value_or("");
   const bool whole = cursor.empty() && page.next.empty();
   const JsonText next = page.next.empty() ? JsonText() : link("next", kGeoJson, call.page_url(page.next));
-  // GDAL sorts a page whose features begin late, and QGIS would then pair them with each other's ids.
-  const bool features_first = is_from_qgis(call) || is_from_gdal(call);
+  const bool features_first = call.profile->habits().needs_features_first;
   JsonText rest =
       JsonText::object({{"type", features_first ? JsonText() : "FeatureCollection"},
                         {"snapshot", page.snapshot},
@@ -186,10 +173,7 @@ Reply feature_collection(Call& call, Page page, bool etags) {
                         {"numberReturned", page.count},
                         {"numberMatched", whole ? JsonText(page.count) : JsonText()},
                         {"links", JsonText::array({link("self", kGeoJson, call.page_url(cursor)), next})}});
-  if (is_sample_for_qgis(call)) {
-    append_row(page.rows, Feature(CO_TRY(co_await exemplar_for_qgis(call))), kNever);
-    ++page.count;
-  }
+  if (!call.profile->is_plain()) CO_TRY(co_await call.profile->show(call, dataset, page));
   const uint32_t count = page.count;
   const auto rows = std::make_shared<RowsAsGeoJson>(std::move(page), etags);
   LongTexts long_texts = co_await rows->write_long_rows(call.env, count);
@@ -199,9 +183,8 @@ Reply feature_collection(Call& call, Page page, bool etags) {
   };
   if (!features_first)
     co_return respond_with_list(kGeoJson, std::move(rest), "features", count, step, std::move(long_texts));
-  HttpResponse response = respond_with_list(kGeoJson, JsonText::object({{"type", "FeatureCollection"}}),
-                                            "features", count, step, std::move(long_texts), std::move(rest));
-  co_return is_from_qgis(call) ? with_escapes_for_qgis(std::move(response)) : std::move(response);
+  co_return respond_with_list(kGeoJson, JsonText::object({{"type", "FeatureCollection"}}), "features", count,
+                              step, std::move(long_texts), std::move(rest));
 }
 
 Task<HttpResponse> linked_feature(const Call& call, Feature feature, Timestamp version) {
@@ -210,18 +193,9 @@ Task<HttpResponse> linked_feature(const Call& call, Feature feature, Timestamp v
                                     link("collection", kJson, collection)});
   Bytes body = co_await geojson_of(call.env, feature);
   body.back() = ',';
-  if (is_from_owslib(call)) body += R"("etag":)" + json::quote(format_etag(version)) + ',';
+  if (call.profile->habits().reads_no_headers) body += R"("etag":)" + json::quote(format_etag(version)) + ',';
   body += R"("links":)" + std::move(links).text() + '}';
   co_return respond(200, kGeoJson, std::move(body));
-}
-
-// A save is taken to have seen every commit up to the opening, whose node's clock may be ahead of this one.
-Task<Result<Page>> search_since_opening(Call& call, Search search) {
-  Page page = CO_TRY(co_await call.database.search(call.session, search));
-  if (page.snapshot >= call.opening->at || call.workspace != kLiveMap || !search.cursor.empty())
-    co_return std::move(page);
-  call.session.token = call.opening->at;
-  co_return co_await call.database.search(call.session, std::move(search));
 }
 
 Result<ReadFrom> read_from(const Call& call) {
@@ -238,29 +212,17 @@ Reply search_items(Call& call) {
   const Dataset dataset = CO_TRY(co_await dataset_of(call));
   Search search = CO_TRY(parse_search(call, dataset));
   search.from = CO_TRY(read_from(call));
-  const bool etags = CO_TRY(call.flag("etags", is_from_owslib(call)));
+  const bool etags = CO_TRY(call.flag("etags", call.profile->habits().reads_no_headers));
   if (search.query.near) CO_TRY(co_await call.database.await_format(2, call.deadline()));
   Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   search.compact = call.wants_compact() && presentation.as_stored();
-  const bool for_gdal = !call.wants_binary() && is_from_gdal(call);
-  const bool for_qgis = !call.wants_binary() && is_from_qgis_layer(call);
-  search.compact_from_afar = !call.wants_binary() && presentation.as_stored() && !for_gdal && !for_qgis;
-  const bool needs_rows = is_from_gdal(call) || is_from_qgis(call);
-  Search rest = needs_rows ? search : Search();
-  Page page = CO_TRY(co_await (for_qgis ? search_since_opening(call, std::move(search))
-                                        : call.database.search(call.session, std::move(search))));
-  // These take an empty page for the end, and would show a part of the answer as all of it.
-  while (needs_rows && page.count == 0 && !page.next.empty()) {
-    rest.cursor = std::move(page.next);
-    page = CO_TRY(co_await call.database.search(call.session, rest));
-  }
+  search.compact_from_afar = !call.wants_binary() && presentation.as_stored() && call.profile->is_plain();
+  Page page = CO_TRY(co_await call.profile->search(call, std::move(search)));
   if (!call.wants_binary()) CO_TRY(co_await check_geometries(call.env, page));
-  if (is_sample_for_gdal(call)) CO_TRY(co_await widen_sample_for_gdal(call, dataset.id, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
-  if (for_gdal) CO_TRY(co_await spell_for_gdal(call, dataset, page));
-  if (for_qgis) co_await spell_for_qgis(call, page);
   if (call.wants_binary()) co_return binary_page(call, std::move(page));
-  co_return in_crs(call, CO_TRY(co_await feature_collection(call, std::move(page), etags)), presentation.crs);
+  co_return in_crs(call, CO_TRY(co_await feature_collection(call, dataset, std::move(page), etags)),
+                   presentation.crs);
 }
 
 Reply count_items(Call& call) {
@@ -271,7 +233,7 @@ Reply count_items(Call& call) {
   search.query.fields.reset();
   // Of all that `near` says, only that a match has a geometry bears on their number.
   if (std::exchange(search.query.near, std::nullopt) && !search.query.bbox) search.query.bbox = kWholePlane;
-  const Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
+  const Page page = CO_TRY(co_await call.profile->search(call, std::move(search)));
   co_return respond(
       200, JsonText::object({{"count", page.count}, {"snapshot", page.snapshot}, {"receipt", page.receipt}}));
 }
@@ -281,27 +243,23 @@ Reply get_item(Call& call) {
   Search search = CO_TRY(parse_search(call, dataset));
   search.query.id = dataset.feature_id(call.id);
   Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
-  Page page = CO_TRY(co_await call.database.search(call.session, std::move(search)));
+  Page page = CO_TRY(co_await call.profile->search(call, std::move(search)));
   if (!call.wants_binary()) CO_TRY(co_await check_geometries(call.env, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
-  if (call.opening && is_from_gdal(call)) CO_TRY(co_await spell_for_gdal(call, dataset, page));
-  if (page.count > 0 && is_from_qgis_layer(call))
-    co_await InsertTries(call).note_arrival(dataset.feature_id(call.id));
+  if (!call.profile->is_plain()) CO_TRY(co_await call.profile->show(call, dataset, page));
 
   HttpResponse response;
   if (page.count == 0) {
     response = problem(fail(Errc::not_found, "'{}' has no feature '{}'", call.collection, call.id));
   }
   for (const auto& [feature, version] : rows_of(page)) {
-    const Bytes bare = is_from_qgis_layer(call) ? without_properties(feature) : Bytes();
     if (call.wants_binary()) {
       response = binary_page(call, page);
     } else {
-      response = in_crs(
-          call, co_await linked_feature(call, is_from_qgis_layer(call) ? Feature(bare) : feature, version),
-          presentation.crs);
+      response = in_crs(call, co_await linked_feature(call, feature, version), presentation.crs);
     }
     response.headers.emplace_back("ETag", format_etag(version));
+    response = CO_TRY(heed_preconditions(call, std::move(response), version));
   }
   response.headers.emplace_back("Varde-Receipt", page.receipt);
   response.headers.emplace_back("Varde-Snapshot", format_timestamp(page.snapshot));

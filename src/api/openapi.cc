@@ -2,8 +2,8 @@
 #include <map>
 
 #include "api/binary.h"
-#include "api/gdal.h"
 #include "api/routes.h"
+#include "api/service.h"
 
 namespace varde::api {
 namespace {
@@ -78,25 +78,19 @@ JsonText paths(WorkspaceId workspace) {
   return JsonText::object(members);
 }
 
-// GDAL sends a test of a date as `datetime`, without the field, and a test of a field that is named like a
-// parameter as that parameter. If it is offered a language and no queryables, it tests everything itself.
-JsonText paths_for_gdal() {
-  return JsonText::raw(R"({"/collections/{collectionId}/items":{"get":{"parameters":[)"
-                       R"({"$ref":"#/components/parameters/limit"},)"
-                       R"({"name":"filter-lang","in":"query","schema":{"enum":["cql-text"]}}]}}})");
-}
-
 }  // namespace
 
-Reply get_openapi(Call& call) {
+Reply get_openapi(Call& call) { co_return openapi_document(call, paths(call.workspace)); }
+
+HttpResponse openapi_document(const Call& call, JsonText paths) {
   JsonText document = JsonText::object({
       {"openapi", "3.0.3"},
       {"info", JsonText::object({{"title", "Varde"}, {"version", "1"}})},
       {"servers", JsonText::array({JsonText::object({{"url", call.service_url()}})})},
-      {"paths", is_from_gdal(call) ? paths_for_gdal() : paths(call.workspace)},
+      {"paths", std::move(paths)},
       {"components", JsonText::raw(Bytes(kComponents))},
   });
-  co_return respond(200, kOpenApiJson, std::move(document).text());
+  return respond(200, kOpenApiJson, std::move(document).text());
 }
 
 }  // namespace varde::api

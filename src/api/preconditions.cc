@@ -1,6 +1,6 @@
 #include "api/preconditions.h"
 
-#include "api/owslib.h"
+#include "api/profile.h"
 
 namespace varde::api {
 namespace {
@@ -42,6 +42,18 @@ std::optional<std::vector<Timestamp>> if_none_match(const Call& call) {
   return tags_in(call, "if-none-match", Comparison::weak);
 }
 
+Result<HttpResponse> heed_preconditions(const Call& call, HttpResponse whole, Timestamp version) {
+  if (call.profile->habits().repeats_headers) return whole;
+  const auto matches = [version](const std::vector<Timestamp>& tags) {
+    return tags.empty() || std::ranges::count(tags, version) > 0;
+  };
+  if (const auto wanted = if_match(call); wanted && !matches(*wanted))
+    return Error{Errc::stale, "the feature has another ETag than If-Match names"};
+  if (const auto unwanted = if_none_match(call); !unwanted || !matches(*unwanted)) return whole;
+  std::erase_if(whole.headers, [](const auto& header) { return header.first.starts_with("Content-"); });
+  return HttpResponse{.status = 304, .headers = std::move(whole.headers)};
+}
+
 Status check_preconditions(const Call& call, const Route& route) {
   if (route.method == "GET") return Done{};
   if (call.header("varde-withdraw") && !route.writes_features()) {
@@ -54,9 +66,8 @@ Status check_preconditions(const Call& call, const Route& route) {
     return Error{Errc::invalid, "If-Unmodified-Since is not supported: send a feature's ETag as If-Match"};
   if (route.path.ends_with("{featureId}")) return Done{};
 
-  // OWSLib sends the same headers with every request.
   const bool needs_its_target = route.method == "PATCH" || route.method == "DELETE" ||
-                                (route.handler == create_item && is_from_owslib(call));
+                                (route.handler == create_item && call.profile->habits().repeats_headers);
   if (wanted && !(wanted->empty() && needs_its_target)) {
     return Error{Errc::stale,
                  "If-Match cannot be met here, as only a feature has an ETag; in a transaction, give a write "

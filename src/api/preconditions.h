@@ -1,4 +1,4 @@
-// ETags, and the headers that make a write conditional (RFC 9110, section 13). Only a feature has an ETag:
+// ETags, and the headers that make a request conditional (RFC 9110, section 13). Only a feature has an ETag:
 // the timestamp of its version.
 #pragma once
 
@@ -14,6 +14,9 @@ std::vector<Timestamp> parse_if_match(std::string_view text);
 // For the Write of the same names.
 std::optional<std::vector<Timestamp>> if_match(const Call& call);
 std::optional<std::vector<Timestamp>> if_none_match(const Call& call);
+
+// The reply to a read of that version: itself, 304 or Errc::stale.
+Result<HttpResponse> heed_preconditions(const Call& call, HttpResponse whole, Timestamp version);
 
 // Refuses a write with a condition that its route will not enforce.
 Status check_preconditions(const Call& call, const Route& route);

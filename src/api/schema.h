@@ -5,17 +5,30 @@
 
 namespace varde::api {
 
-// By key: the kinds of value that a field has, or is declared to have.
-using FieldKinds = std::map<Bytes, uint32_t>;
-Task<Result<FieldKinds>> kinds_of_fields(Call& call);
+struct Schema {
+  struct Field {
+    Bytes key;  // With its quotes.
+    uint32_t kinds = 0;
+    BytesView declared;
+  };
+  std::vector<Field> fields;
+  JsonText geometry;
+};
 
-// A feature with every field, for QGIS's sample. If QGIS then fails to get the schema, it goes on with the
-// sample's fields. It never shows the sample's features.
-Task<Result<Bytes>> exemplar_for_qgis(Call& call);
+// GIS clients keep a layer in SQLite, whose tables have few more columns.
+inline constexpr size_t kMostFields = 1990;
+inline constexpr BytesView kGeometryKey = R"("geometry")";
 
-// Refuses a collection that QGIS would open and show as empty, and settles what may_offer_cql() says.
-Task<Status> prepare_layer_for_qgis(Call& call);
-// With CQL2, QGIS sends only TRUE of a filter `a AND TRUE`, and never tests the rest.
-Task<bool> may_offer_cql(Call& call);
+// The schema points into the collection.
+Task<Result<Schema>> schema_of(Call& call, Collection& collection);
+
+using DefineField = Bytes (*)(uint32_t kinds, BytesView declared, size_t place);  // See field_types.h.
+// `geometry` is the key of that, or empty to leave it out.
+JsonText flat_properties(const Schema& schema, BytesView geometry, DefineField define);
+HttpResponse schema_document(const Call& call, std::string_view path, const JsonText& properties,
+                             BytesView enforced = {});
+
+Reply describe_fields(Call& call, DefineField define);  // Answers /schema.
+Reply feature_schema(Call& call);  // Its other form, that of a whole GeoJSON feature. It is in compat/.
 
 }  // namespace varde::api

@@ -1,6 +1,7 @@
 // The landing page and the conformance declaration.
+#include "api/service.h"
+
 #include "api/routes.h"
-#include "api/schema.h"
 
 namespace varde::api {
 
@@ -17,7 +18,9 @@ Reply get_landing_page(Call& call) {
                {{"title", "Varde"}, {"description", "The live map"}, {"links", service_links(call)}}));
 }
 
-Reply get_conformance(Call& call) {
+Reply get_conformance(Call& /*call*/) { co_return conformance(/*with_cql=*/true); }
+
+HttpResponse conformance(bool with_cql) {
   // Each has a test in tests/test_api_ogc.py, which fails on a class that has none.
   std::vector<const char*> names{
       "ogcapi-features-1/1.0/conf/core",
@@ -38,11 +41,10 @@ Reply get_conformance(Call& call) {
       "cql2/1.0/conf/case-insensitive-comparison",
       "cql2/1.0/conf/basic-spatial-functions",
   };
-  if (!co_await may_offer_cql(call))
-    std::erase_if(names, [](std::string_view name) { return name.starts_with("cql2/"); });
+  if (!with_cql) std::erase_if(names, [](std::string_view name) { return name.starts_with("cql2/"); });
   const JsonText classes = JsonText::array_of(
       names, [](const char* name) { return std::string("http://www.opengis.net/spec/") + name; });
-  co_return respond(200, JsonText::object({{"conformsTo", classes}}));
+  return respond(200, JsonText::object({{"conformsTo", classes}}));
 }
 
 }  // namespace varde::api

@@ -3,10 +3,8 @@
 #include "api/conflicts.h"
 #include "api/json_pieces.h"
 #include "api/json_stream.h"
-#include "api/owslib.h"
 #include "api/preconditions.h"
-#include "api/qgis.h"
-#include "api/qgis_saves.h"
+#include "api/profile.h"
 #include "api/routes.h"
 #include "api/transaction_body.h"
 #include "base/hash.h"
@@ -35,22 +33,14 @@ Task<Result<Stated>> read_single_write(Call& call, const Dataset& dataset, Op op
     head.if_none_match = if_none_match(call);
   }
   if (op == Op::erase) co_return head;
-  auto parse = [stated = std::move(head), name = call.id, from_qgis = is_from_qgis(call),
-                from_owslib = is_from_owslib(call), escaped = leaves_ids_unescaped(call),
-                needs_id = op == Op::insert && dataset.client_ids,
+  auto parse = [stated = std::move(head), name = call.id, needs_id = op == Op::insert && dataset.client_ids,
                 key = std::optional<std::string>(call.header("idempotency-key")),
                 random = call.env.random().next()](std::string_view body) mutable -> Result<Stated> {
     if (stated.op == Op::update) {
       stated.patch = TRY(parse_patch(body, name));
-      stated.patch.whole_values = from_qgis;
       return std::move(stated);
     }
     stated.feature = TRY(parse_feature(body, Foreign::refused));
-    if (from_owslib && stated.op == Op::replace && !stated.if_match) stated.if_match = etag_in_feature(body);
-    // It has sent back the id that it was shown.
-    if (const Feature feature(stated.feature);
-        escaped && stated.op == Op::replace && feature.client_id() == json::quote(percent_encode(name)))
-      stated.feature = with_id(feature, feature.id(), "");
     if (const Feature feature(stated.feature); needs_id && feature.client_id().empty())
       stated.feature = with_id(feature, feature.id(), invent_client_id(key, body, random));
     return std::move(stated);
@@ -69,12 +59,11 @@ Status withdraw_if_asked(const Call& call, Transaction& transaction) {
   return Done{};
 }
 
-Reply try_to_write(Call& call, Op op, QgisSave& save) {
+Reply try_to_write(Call& call, Op op, Save& save) {
   const auto read = [&](Edit& edit) -> Task<Status> {
     CO_TRY(co_await edit.aim_at(call.collection));
     Stated stated = CO_TRY(co_await read_single_write(call, edit.dataset(), op));
-    CO_TRY(check_not_blind(call, stated));
-    co_return co_await save.add(edit, std::move(stated));
+    co_return co_await save.add(edit, stated);
   };
   Edit edit = CO_TRY(co_await Edit::of(call, read));
   CO_TRY(withdraw_if_asked(call, edit.transaction));
@@ -94,9 +83,9 @@ Reply try_to_write(Call& call, Op op, QgisSave& save) {
 }
 
 Reply write_item(Call& call, Op op) {
-  QgisSave save(call);
-  Result<HttpResponse> response = co_await try_to_write(call, op, save);
-  if (!response || response->status >= 400) co_await save.note_refusal();
+  const std::unique_ptr<Save> save = call.profile->save(call);
+  Result<HttpResponse> response = co_await try_to_write(call, op, *save);
+  if (!response || response->status >= 400) co_await save->note_refusal();
   co_return std::move(response);
 }
 

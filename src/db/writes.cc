@@ -25,6 +25,12 @@ Status check(const Write& write, const Rewrite& state, size_t index) {
     const auto& row = state.was.visible();
     return state.image && (versions.empty() || (row && std::ranges::count(versions, row->version) > 0));
   };
+  if (write.if_match && write.if_match->size() == 1 && write.if_match->front() == kForever) {
+    return fail(Errc::stale,
+                "write {}: that ETag is weak, or none of Varde's; a proxy that compresses replies puts W/ "
+                "before them",
+                index);
+  }
   if (write.if_match && !is_one_of(*write.if_match))
     return fail(Errc::stale, "write {}: the feature has changed since that ETag was given", index);
   if (write.if_none_match && is_one_of(*write.if_none_match))

@@ -1,7 +1,7 @@
-#include "api/qgis_values.h"
+#include "api/compat/qgis_values.h"
 
-#include "api/page_values.h"
-#include "api/qgis.h"
+#include "api/compat/choice.h"
+#include "api/compat/page_values.h"
 #include "feature/geojson.h"
 
 namespace varde::api {
@@ -9,18 +9,13 @@ namespace {
 
 using enum ValueKind;
 
-// Beside the kinds of a field on one page: some text that GDAL, which reads pages for QGIS, may take for a
-// date or a time.
+// Beside the kinds of a field on one page. GDAL reads pages for QGIS.
 constexpr uint32_t kLikeADate = uint32_t{1} << 31;
 
 Bytes as_text(BytesView value) { return value.starts_with('"') ? Bytes(value) : json::quote(value); }
 
 uint32_t marks_of(BytesView value) {
-  const size_t start = value.find_first_not_of("\" +-T");
-  const bool like_a_date = value.starts_with('"') && start != BytesView::npos &&
-                           std::isdigit(static_cast<uint8_t>(value[start])) != 0 &&
-                           value.find_first_of("-/:T") != BytesView::npos;
-  return bits_of(kind_of(value)) | (like_a_date ? kLikeADate : 0);
+  return bits_of(kind_of(value)) | (looks_like_a_date(value) ? kLikeADate : 0);
 }
 
 bool is_plain(uint32_t kinds) {
@@ -36,9 +31,8 @@ std::optional<double> number_in(BytesView value) {
 
 // When it fetches features to show, it forbids caches.
 bool is_sample_for_qgis(const Call& call) {
-  return is_from_qgis_layer(call) && call.parameter("limit") == "10" &&
-         call.parameters.size() == (call.parameter("crs") ? 2U : 1U) && !call.header("cache-control") &&
-         !call.header("pragma");
+  return call.parameter("limit") == "10" && call.parameters.size() == (call.parameter("crs") ? 2U : 1U) &&
+         !call.header("cache-control") && !call.header("pragma");
 }
 
 Task<> spell_for_qgis(const Call& call, Page& page) {
@@ -53,7 +47,8 @@ Task<> spell_for_qgis(const Call& call, Page& page) {
   };
   // Or GDAL would put the feature's own id into a field of that name. Older releases show it there.
   constexpr uint32_t kFirstWithSchemas = 34400;
-  const bool needs_id = !sample && release_of_qgis(call) >= kFirstWithSchemas;
+  const uint32_t release = release_of_qgis(call);
+  const bool needs_id = !sample && (release == 0 || release >= kFirstWithSchemas);
   co_await rewrite_rows(call.env, page, [&](Feature feature) {
     const Bytes shown = respelt(feature, spell, needs_id ? json::Member{R"("id")", "null"} : json::Member{});
     const BytesView id = feature.client_id();

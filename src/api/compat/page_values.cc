@@ -1,4 +1,4 @@
-#include "api/page_values.h"
+#include "api/compat/page_values.h"
 
 namespace varde::api {
 
@@ -27,6 +27,13 @@ Task<> rewrite_rows(Env& env, Page& page, FunctionRef<Bytes(Feature)> rewrite) {
     append_row(rewritten, Feature(rewrite(feature)), version);
   }
   page.rows = std::move(rewritten);
+}
+
+bool looks_like_a_date(BytesView value) {
+  const size_t start = value.find_first_not_of("\" +-T");
+  return value.starts_with('"') && start != BytesView::npos &&
+         std::isdigit(static_cast<uint8_t>(value[start])) != 0 &&
+         value.find_first_of("-/:T") != BytesView::npos;
 }
 
 Bytes respelt(Feature feature, FunctionRef<Bytes(const json::Member&)> spell, const json::Member& added) {

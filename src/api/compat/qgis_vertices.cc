@@ -1,15 +1,15 @@
-#include "api/qgis_vertices.h"
+#include "api/compat/qgis_vertices.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 
-#include "api/qgis_trails.h"
+#include "api/compat/qgis_trails.h"
 
 namespace varde::api {
 namespace {
 
-constexpr double kUnnoticedDegrees = 1e-9;
+constexpr double kUnnoticedDegrees = 1e-9, kUnnoticedMetres = 1e-4;
 
 double rounded(double number, double scale) { return std::round(number * scale) / scale; }
 
@@ -112,13 +112,17 @@ Result<Unrounded> unround(Feature sent, double scale, BytesView known, Crs store
   if (originals.is_crowded() && scale == kScaleOfInserts)
     for_each_row(known, [&](Feature feature, Timestamp /*version*/) { originals.add_to(trails, feature); });
 
+  std::optional<Error> unclear;
   for_each_primitive(geometry, [&](Geometry& primitive) {
     for (Path& path : primitive.paths) {
-      const auto followed = trails.follow(path, primitive.type == GeometryType::polygon);
-      for (size_t at = 0; at < path.size(); ++at)
-        path[at] = restored(path[at], followed[at] ? followed[at] : originals.of(path[at]), scale);
+      const auto followed = trails.follow(path, primitive.type == GeometryType::polygon,
+                                          crs.geographic ? kUnnoticedDegrees : kUnnoticedMetres);
+      if (!followed) unclear = followed.error();
+      for (size_t at = 0; followed && at < path.size(); ++at)
+        path[at] = restored(path[at], (*followed)[at] ? (*followed)[at] : originals.of(path[at]), scale);
     }
   });
+  if (unclear) return *unclear;
   return Unrounded{TRY(with_geometry(sent, geometry)), std::move(shared)};
 }
 

@@ -1,7 +1,8 @@
 // When one insert of a save fails, QGIS keeps all its new features and sends them again with the next save.
 // No request says where a save begins, so an insert that equals an earlier one may be a repeat or a second
 // feature, and one that does not may be a changed form of a stored one. What the layer's past leaves in doubt
-// is refused, with the reason, and the user's next save decides. journal/qgis-saves.md has the argument.
+// is refused, with the reason. A feature that may be a second stays refused until the user says that it is
+// none. journal/qgis-saves.md has the argument.
 #pragma once
 
 #include "api/call.h"
@@ -21,6 +22,8 @@ class InsertTries {
   // `stored` is the feature that an equal request of the layer has made. Errc::conflict if there is doubt.
   Task<Status> admit(Feature sent, std::optional<FeatureId> stored);
   Task<> note_insert();
+  Task<> note_reply(FeatureId id);     // Before an insert or its repeat is reported as done.
+  Task<Status> note_word_of_repeat();  // The user says that what has been refused as a second is a repeat.
   Task<> note_refusal(Instant deadline);
   // QGIS reads a feature by id when it has got the reply to its insert, and at no other time.
   Task<> note_arrival(FeatureId id);
@@ -32,12 +35,18 @@ class InsertTries {
   Task<Status> find_present(Instant deadline);
   Task<Result<bool>> may_be_a_second(FeatureId id, Instant deadline);
   Task<Result<bool>> has_arrived(FeatureId id, Instant deadline);  // In any try.
+  Task<Result<uint64_t>> count_words(Instant deadline);
   Task<Result<bool>> may_be_changed(Instant deadline);
 
   Call& call_;
   std::optional<uint64_t> present_;  // The number of refusals so far.
   std::string shape_, values_;       // Digests of what was sent. The first is empty without a geometry.
   bool doubted_ = false;
+  std::string second_;  // If it is refused as a second: the fact that says so.
 };
+
+// The page by which the user gives that word.
+inline constexpr std::string_view kRepeatPath = "/collections/{collectionId}/repeat";
+Reply take_word_of_repeat(Call& call);
 
 }  // namespace varde::api

@@ -1,4 +1,6 @@
-#include "api/qgis_trails.h"
+#include "api/compat/qgis_trails.h"
+
+#include <cmath>
 
 namespace varde::api {
 namespace {
@@ -21,6 +23,7 @@ void Trails::add(FeatureId id, const std::vector<KnownPath>& shape) {
   }
   Versions& versions = features_[id];
   if (++versions.count == 1) {
+    for (const auto& [bits, known] : vertices) present_.insert(bits);
     versions.present = std::move(vertices);
   } else if (versions.count == 2) {
     for (const auto& [bits, known] : versions.present) {
@@ -72,9 +75,19 @@ std::optional<Vertex> Trails::exit_of(Cell from, Cell to) const {
   return fate_of(start) == Fate::kept && made_.contains(from) ? made_.at(from) : start;
 }
 
+bool Trails::are_distinct(const Choices& choices, double unnoticed) const {
+  Choices present;
+  std::ranges::copy_if(choices, std::back_inserter(present),
+                       [&](const Vertex& vertex) { return present_.contains(bits_of(vertex)); });
+  return std::ranges::any_of(present, [&](const Vertex& vertex) {
+    return std::hypot(vertex.x - present[0].x, vertex.y - present[0].y) > unnoticed;
+  });
+}
+
 // Trails spread from the vertices that are certain, then from those that an edge tells, and then from
-// guesses.
-std::vector<std::optional<Vertex>> Trails::follow(const Path& sent, bool is_ring) const {
+// those that are as good as alone.
+Result<std::vector<std::optional<Vertex>>> Trails::follow(const Path& sent, bool is_ring,
+                                                          double unnoticed) const {
   using Choice = std::optional<Vertex>;
   const size_t count = is_ring ? sent.size() - 1 : sent.size();
   std::vector<Choice> found(count + 1);  // The last stands for what is beyond a line's ends.
@@ -103,8 +116,16 @@ std::vector<std::optional<Vertex>> Trails::follow(const Path& sent, bool is_ring
     });
   }
   settle([&](size_t, Cell cell, const Choices& known) {
-    return made_.contains(cell) ? made_.at(cell) : likeliest(known);
+    if (are_distinct(known, unnoticed)) return Choice();
+    return Choice(made_.contains(cell) ? made_.at(cell) : likeliest(known));
   });
+  for (size_t at = 0; at < count; ++at) {
+    if (found[at] || !cells_.contains(cell_of(sent[at]))) continue;
+    return fail(
+        Errc::conflict,
+        "QGIS has rounded a vertex to {} {}, and several lie there. Move it aside, save, and move it back",
+        sent[at].x, sent[at].y);
+  }
   if (is_ring) found.back() = found.front();
   found.resize(sent.size());
   return found;

@@ -1,5 +1,6 @@
-#include "api/qgis_tries.h"
+#include "api/compat/qgis_tries.h"
 
+#include "api/compat/choice.h"
 #include "base/hash.h"
 #include "db/keys.h"
 #include "feature/geojson.h"
@@ -13,6 +14,7 @@ constexpr std::string_view kBegun = "begun", kWarned = "warned", kPastRepeats = 
 // The facts of this number are about all tries: whether a feature has arrived, and the values of each.
 constexpr uint64_t kAnyTry = UINT64_MAX;
 constexpr std::string_view kArrival = "arrival";
+constexpr std::string_view kWord = "word of repeat";  // These have numbers of their own.
 
 }  // namespace
 
@@ -35,20 +37,49 @@ Task<Status> InsertTries::admit(Feature sent, std::optional<FeatureId> stored) {
   CO_TRY(co_await find_present(deadline));
   doubted_ = CO_TRY(co_await (stored ? may_be_a_second(*stored, deadline) : may_be_changed(deadline)));
   if (!doubted_) co_return Done{};
-  co_return Error{
-      Errc::conflict,
-      stored ? "this layer has already stored a feature exactly like this one. To have two, change "
-               "one of them first. If a save has failed midway, save again, and each is stored once. "
-               "Then reload, and delete the first form of any that you have changed since"
-             : "the save that failed may have stored some of its new features. Save again. Then "
-               "reload, and delete the first form of any that you have changed or discarded since"};
+  if (!stored) {
+    co_return Error{Errc::conflict,
+                    "the save that failed may have stored some of its new features. Save again. Then "
+                    "reload, and delete the first form of any that you have changed or discarded since"};
+  }
+  call_.profile_root = kQgisRoot;  // A browser has another name.
+  co_return fail(Errc::conflict,
+                 "this layer has already stored a feature exactly like this one. To have two, change this "
+                 "one. If you are "
+                 "repeating a save that failed midway, open {}/repeat in a browser and save again, and each "
+                 "is stored once",
+                 call_.collection_url(call_.collection));
 }
 
-// A repeat follows a lost reply, or comes once in a try that a refusal began, before anything new.
+// A repeat comes once in a try that a refusal began, before anything new. Or else its first has had no reply.
 Task<Result<bool>> InsertTries::may_be_a_second(FeatureId id, Instant deadline) {
+  const uint64_t words = CO_TRY(co_await count_words(deadline));
+  second_ = fmt::format("{} refused after word {}", format_id(id), words);
+  if (CO_TRY(co_await knows(kAnyTry, second_, deadline))) co_return true;
   if (CO_TRY(co_await knows(*present_, format_id(id), deadline))) co_return true;
   if (!CO_TRY(co_await knows(*present_, kPastRepeats, deadline))) co_return false;
   co_return co_await has_arrived(id, deadline);
+}
+
+Task<Result<uint64_t>> InsertTries::count_words(Instant deadline) {
+  return count_notes([this, deadline](uint64_t number) { return knows(number, kWord, deadline); });
+}
+
+Task<Status> InsertTries::note_word_of_repeat() {
+  const Instant deadline = call_.deadline();
+  const uint64_t words = CO_TRY(co_await count_words(deadline));
+  const Status noted =
+      co_await call_.database.keys().note(fact(words + 1, kWord), call_.opening->home(), deadline);
+  co_return noted.is(Errc::exists) ? Done{} : noted;
+}
+
+Reply take_word_of_repeat(Call& call) {
+  if (!call.opening) co_return Error{Errc::not_found, "use the whole link that QGIS has shown"};
+  CO_TRY(co_await InsertTries(call).note_word_of_repeat());
+  co_return respond(
+      200, "text/plain; charset=utf-8",
+      "Now save again in QGIS. New features that are stored already will not be stored again.\n"
+      "Then reload, and delete the first form of any that you have changed since the save failed.\n");
 }
 
 Task<Result<bool>> InsertTries::has_arrived(FeatureId id, Instant deadline) {
@@ -74,8 +105,18 @@ Task<> InsertTries::note_insert() {
   co_await note(kAnyTry, values_, deadline);
 }
 
+Task<> InsertTries::note_reply(FeatureId id) {
+  co_await note(*present_, format_id(id), call_.env.now() + kRefreshPatience);
+}
+
 Task<> InsertTries::note_refusal(Instant deadline) {
   if (call_.env.now() >= deadline || !co_await find_present(deadline)) co_return;
+  if (doubted_ && !second_.empty()) {
+    // Without this note, no other try may begin: it would take the feature for a repeat.
+    const Status noted =
+        co_await call_.database.keys().note(fact(kAnyTry, second_), call_.opening->home(), deadline);
+    if (!noted && !noted.is(Errc::exists)) co_return;
+  }
   for (const std::string_view what : {doubted_ ? kWarned : std::string_view(), std::string_view(shape_),
                                       std::string_view(values_), kBegun}) {
     if (!what.empty()) co_await note(*present_ + 1, what, deadline);

@@ -1,9 +1,10 @@
-#include "api/gdal.h"
+#include "api/compat/gdal_pages.h"
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 
-#include "api/page_values.h"
-#include "api/qgis.h"
+#include "api/compat/page_values.h"
+#include "api/profile.h"
 #include "feature/json.h"
 #include "feature/patch.h"
 #include "feature/traits.h"
@@ -71,15 +72,6 @@ Bytes with_member(Feature feature, const json::Member& changed) {
   return with_properties(feature, properties.finish());
 }
 
-constexpr std::array<std::string_view, 3> kAccepted{
-    "application/geo+json, application/json", kSchemaJson,
-    "application/vnd.oai.openapi+json;version=3.0, application/openapi+json;version=3.0, application/json"};
-
-// Before 3.7 it has no name, and a user may give it any.
-bool has_habits_of_gdal(const Call& call) {
-  return call.header("user-agent").value_or("").empty() || call.header("accept-encoding") == "gzip";
-}
-
 bool has_text_id(Feature feature) {
   return feature.client_id().empty() || feature.client_id().starts_with('"');
 }
@@ -131,31 +123,6 @@ Task<Status> spell_ids(Call& call, const Dataset& dataset, Page& page) {
 
 }  // namespace
 
-Task<Result<Page>> first_rows(Call& call, Session& session, Search search) {
-  while (true) {
-    Page page = CO_TRY(co_await call.database.search(session, search));
-    if (page.count > 0 || page.next.empty()) co_return std::move(page);
-    search.cursor = std::move(page.next);
-  }
-}
-
-bool names_itself_gdal(const Call& call) {
-  constexpr uint32_t kFirstWithRecentGdal = 34400;
-  return call.header("user-agent").value_or("").starts_with("GDAL/") ||
-         (is_from_gdal_in_qgis(call) && release_of_qgis(call) >= kFirstWithRecentGdal);
-}
-
-bool is_from_gdal(const Call& call) {
-  const std::string_view accept = call.header("accept").value_or("");
-  return names_itself_gdal(call) || is_from_gdal_in_qgis(call) ||
-         (has_habits_of_gdal(call) && std::ranges::find(kAccepted, accept) != kAccepted.end());
-}
-
-bool may_be_from_gdal(const Call& call) {
-  const bool has_habits = has_habits_of_gdal(call) || (is_from_qgis(call) && call.header("cache-control"));
-  return is_from_gdal(call) || (has_habits && call.header("accept") == kJson);
-}
-
 // It takes a slash for a path, and 3.6 drops an empty name. To a listed `id` it adds a second, which gets the
 // values.
 bool gdal_must_sample(BytesView key) {
@@ -163,8 +130,7 @@ bool gdal_must_sample(BytesView key) {
 }
 
 bool is_sample_for_gdal(const Call& call) {
-  return call.parameters.size() == (call.parameter("crs") ? 2U : 1U) && call.parameter("limit") &&
-         !call.wants_binary() && is_from_gdal(call);
+  return call.parameters.size() == (call.parameter("crs") ? 2U : 1U) && call.parameter("limit");
 }
 
 Task<Status> widen_sample_for_gdal(Call& call, CollectionId collection, Page& page) {
@@ -231,16 +197,30 @@ Task<Status> spell_for_gdal(Call& call, const Dataset& dataset, Page& page) {
   co_return Done{};
 }
 
-std::vector<Crs> crs_offered_to(const Call& call, const Dataset& dataset) {
-  return call.opening && names_itself_gdal(call) ? std::vector{dataset.storage} : dataset.offered_crs();
-}
-
-Result<std::optional<Crs>> crs_of_item_for_gdal(const Call& call, const Dataset& dataset) {
-  if (!call.opening || call.parameter("crs") || !is_from_gdal(call) || dataset.storage == Crs{} ||
-      call.header("user-agent").value_or("").empty())
-    return std::optional<Crs>();
-  if (names_itself_gdal(call)) return std::optional(dataset.storage);
-  return Error{Errc::invalid, "GDAL does not say which CRS it expects here; keep its default User-Agent"};
+// GDAL knows GeoCouch's form of a feature, whose properties lie one level deeper. What the first feature has
+// beside them types the fields, and is never given out as a value.
+Task<> keep_text_for_gdal(Env& env, Page& page) {
+  constexpr uint32_t kLikeADate = 1, kOtherText = 2;
+  const FieldMarks fields = co_await marks_on(env, page, [](BytesView value) {
+    return looks_like_a_date(value) ? kLikeADate : value.starts_with('"') ? kOtherText : 0;
+  });
+  constexpr BytesView kType = R"("type")", kProperties = R"("properties")";
+  Bytes lead;
+  for (const auto& [key, marks] : fields) {
+    const bool is_of_form =
+        key == kType || key == R"("_id")" || key == R"("_rev")" || boost::iequals(key, kProperties);
+    if (marks == kLikeADate && !is_of_form && !gdal_must_sample(key)) lead += key + R"(:"text",)";
+  }
+  if (lead.empty()) co_return;
+  lead += R"("_id":null,"_rev":null,"type":"Feature",)";
+  co_await rewrite_rows(env, page, [&](Feature feature) {
+    // GDAL drops the form's `type` from its fields, but goes on counting it, so another must take its place.
+    const Bytes whole = respelt(
+        feature, [](const json::Member& member) { return Bytes(member.value); },
+        lead.empty() ? json::Member{} : json::Member{kType, "null"});
+    return with_properties(feature, fmt::format("{{{}{}:{}}}", std::exchange(lead, ""), kProperties,
+                                                Feature(whole).properties()));
+  });
 }
 
 }  // namespace varde::api

@@ -4,6 +4,7 @@
 
 #include <boost/container/static_vector.hpp>
 #include <map>
+#include <set>
 
 #include "feature/feature.h"
 
@@ -22,8 +23,10 @@ class Trails {
 
   // A feature's present version goes first, and then the one before it.
   void add(FeatureId id, const std::vector<KnownPath>& shape);
-  // The known vertex for each of the path's, if its cell has any.
-  [[nodiscard]] std::vector<std::optional<Vertex>> follow(const Path& sent, bool is_ring) const;
+  // The known vertex for each of the path's, if its cell has any. Fails where nothing tells
+  // apart two that features have now, and that lie further apart than `unnoticed`.
+  [[nodiscard]] Result<std::vector<std::optional<Vertex>>> follow(const Path& sent, bool is_ring,
+                                                                  double unnoticed) const;
 
  private:
   using Bits = std::array<uint64_t, 3>;
@@ -37,6 +40,7 @@ class Trails {
   [[nodiscard]] Fate fate_of(const Vertex& vertex) const;
   [[nodiscard]] Vertex likeliest(const Choices& choices) const;
   [[nodiscard]] std::optional<Vertex> step(std::optional<Vertex> before, const Vertex& from, Cell to) const;
+  [[nodiscard]] bool are_distinct(const Choices& choices, double unnoticed) const;
   [[nodiscard]] std::optional<Vertex> exit_of(Cell from, Cell to) const;
 
   struct Versions {
@@ -44,6 +48,7 @@ class Trails {
     std::map<Bits, Known> present;
   };
   std::map<FeatureId, Versions> features_;
+  std::set<Bits> present_;
   std::map<Bits, Fate> fates_;
   std::map<Cell, Choices> cells_;
   std::map<Cell, Vertex> made_;

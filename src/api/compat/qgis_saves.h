@@ -3,23 +3,23 @@
 // its own. journal/qgis-saves.md has the reasons.
 #pragma once
 
+#include "api/compat/qgis_tries.h"
+#include "api/compat/qgis_vertices.h"
 #include "api/edit.h"
-#include "api/qgis_tries.h"
-#include "api/qgis_vertices.h"
+#include "api/profile.h"
 
 namespace varde::api {
 
-// One write. It leaves other clients' alone.
-class QgisSave {
+class QgisSave final : public Save {
  public:
   explicit QgisSave(Call& call) : call_(call), tries_(call) {}
 
   // Makes `stated` what the user meant, and adds it to `edit`. Errc::stale if another has changed the
   // feature since the layer was opened.
-  Task<Status> add(Edit& edit, Stated stated);
+  Task<Status> add(Edit& edit, Stated& stated) override;
   // Commits the edit, unless an earlier request has done its work.
-  Task<Result<Outcome>> commit(Edit& edit);
-  Task<> note_refusal();  // If the request fails, at whatever stage.
+  Task<Result<Outcome>> commit(Edit& edit) override;
+  Task<> note_refusal() override;
 
  private:
   enum class Deed : uint8_t { inserted, changed };
@@ -39,6 +39,11 @@ class QgisSave {
   Task<> note_outcome(Turn turn, std::optional<Timestamp> version);
   [[nodiscard]] Bytes name_of_shape(std::string_view relation, Feature result) const;
   Task<Status> keep_former_shape(Feature result);
+  [[nodiscard]] Bytes name_of_reshaped(uint64_t number) const;
+  Task<Result<std::optional<Bytes>>> reshaped(uint64_t number);
+  Task<Result<uint64_t>> count_reshaped();
+  Task<Result<Bytes>> rows_that_were_around(Feature sent, BytesView present);
+  Task<Result<Bytes>> as_stored(Feature sent);
   Task<Result<bool>> was_shown(Timestamp version);
   Task<Status> check_seen(Feature old, Timestamp version);
   Task<Status> prepare_change(Stated& stated);

@@ -1,11 +1,10 @@
-#include "api/qgis_saves.h"
+#include "api/compat/qgis_saves.h"
 
 #include <ranges>
 
-#include "api/field_types.h"
-#include "api/qgis.h"
-#include "api/qgis_values.h"
-#include "api/schema.h"
+#include "api/compat/escaped_ids.h"
+#include "api/compat/qgis_schema.h"
+#include "api/compat/qgis_values.h"
 #include "base/hash.h"
 #include "db/keys.h"
 #include "db/writes.h"
@@ -20,8 +19,9 @@ constexpr uint32_t kMostNeighbours = 2000;
 // A split shortens the old feature first, so its other vertices are only in the past: before the save
 // began, but after the one before it.
 constexpr std::array<Duration, 4> kAgesOfSave{2s, 10s, 1min, 4min};
-// A save may be finished much later than that, so the old shape is kept too, within these bounds.
-constexpr size_t kMostKeptShapeBytes = 1 << 20, kMostKeptShapes = 32;
+// A save may be finished much later than that, so the old shape is kept too, within these bounds. In metres
+// the rounding is too fine to be worth large copies.
+constexpr size_t kMostKeptBytesInDegrees = 15 << 20, kMostKeptBytesInMetres = 1 << 20, kMostKeptShapes = 32;
 
 Bytes shape_of(Feature feature) { return with_id(Feature(with_properties(feature, "null")), {}, ""); }
 
@@ -54,9 +54,13 @@ bool has_the_values_of(std::span<const json::Member> sent, Feature source) {
 
 }  // namespace
 
-Task<Status> QgisSave::add(Edit& edit, Stated stated) {
-  if (!is_from_qgis_layer(call_)) {
-    if (is_from_qgis(call_) && call_.workspace == kLiveMap && stated.op != Op::insert && !stated.if_match) {
+Task<Status> QgisSave::add(Edit& edit, Stated& stated) {
+  // It sends an attribute's whole new value, and a merge would keep the keys that were removed from an
+  // object.
+  stated.patch.whole_values = stated.op == Op::update;
+  drop_escaped_id(call_, stated);
+  if (!call_.opening) {
+    if (call_.workspace == kLiveMap && stated.op != Op::insert && !stated.if_match) {
       co_return Error{
           Errc::stale,
           "this may overwrite a colleague's change: add the layer again, once no upgrade is under "
@@ -83,8 +87,9 @@ Task<Status> QgisSave::add(Edit& edit, Stated stated) {
 // The note of a version can only follow its commit, and may be lost. So the write's result is noted first,
 // and counts as the layer's own until a second note says that its outcome is known.
 Task<Result<Outcome>> QgisSave::commit(Edit& edit) {
+  if (done_ && deed_ == Deed::inserted) co_await tries_.note_reply(id_);
   if (done_) co_return Outcome{*done_, {id_}};
-  if (!is_from_qgis_layer(call_) || call_.request.method == "DELETE") co_return co_await edit.commit();
+  if (!call_.opening || call_.request.method == "DELETE") co_return co_await edit.commit();
   const Write& write = edit.transaction.writes.front();
   const Bytes result = CO_TRY(co_await result_of(write));
   // A repeat. Its result is settled already, so a second commit would have no note to fall back on.
@@ -100,7 +105,10 @@ Task<Result<Outcome>> QgisSave::commit(Edit& edit) {
   const bool is_written = outcome && !outcome->refused;
   if (is_written || outcome.is(Errc::stale))
     co_await note_outcome(turn, is_written ? std::optional(outcome->at) : std::nullopt);
-  if (is_written && deed_ == Deed::inserted) co_await tries_.note_insert();
+  if (is_written && deed_ == Deed::inserted) {
+    co_await tries_.note_insert();
+    co_await tries_.note_reply(id_);
+  }
   co_return std::move(outcome);
 }
 
@@ -150,14 +158,64 @@ Bytes QgisSave::name_of_shape(std::string_view relation, Feature result) const {
 Task<Status> QgisSave::keep_former_shape(Feature result) {
   const GridBox box = Feature(old_).box();
   const bool may_be_split = Feature(old_).has_geometry() && first_key(box) != last_key(box);
-  if (!may_be_split || old_.size() > kMostKeptShapeBytes || shape_of(Feature(old_)) == shape_of(result))
-    co_return Done{};
-  co_return co_await call_.database.keys().keep_shape(name_of_shape("before", result), id_.home, old_,
-                                                      deadline_);
+  if (!may_be_split || shape_of(Feature(old_)) == shape_of(result)) co_return Done{};
+  if (!crs_.geographic && old_.size() > kMostKeptBytesInMetres) co_return Done{};
+  if (old_.size() > kMostKeptBytesInDegrees)
+    co_return Error{Errc::too_large,
+                    "QGIS would round the vertices of a piece of so large a shape in degrees"};
+  Keys& keys = call_.database.keys();
+  const Status kept = co_await keys.keep_shape(name_of_shape("before", result), id_.home, old_, deadline_);
+  if (!crs_.geographic || (!kept && !kept.is(Errc::exists))) co_return kept;
+  const Box area = from_grid(box);
+  const Bytes corners = CO_TRY(as_points({{area.min_x, area.min_y}, {area.max_x, area.max_y}}));
+  const uint64_t count = CO_TRY(co_await count_reshaped());
+  co_return co_await keys.keep_shape(name_of_reshaped(count + 1), call_.opening->home(),
+                                     with_id(Feature(corners), id_, ""), deadline_);
+}
+
+// A layer in degrees lists the features that it has reshaped, each with the corners of its former box.
+Bytes QgisSave::name_of_reshaped(uint64_t number) const {
+  return fmt::format("{} {} {} reshaped {}", call_.opening->token, call_.workspace, dataset_.id, number);
+}
+
+Task<Result<std::optional<Bytes>>> QgisSave::reshaped(uint64_t number) {
+  return call_.database.keys().kept_shape(name_of_reshaped(number), call_.opening->home(), deadline_);
+}
+
+Task<Result<uint64_t>> QgisSave::count_reshaped() {
+  return count_notes([this](uint64_t number) -> Task<Result<bool>> {
+    co_return CO_TRY(co_await reshaped(number)).has_value();
+  });
+}
+
+// A piece of a split may lie apart from what is left of its feature. These are the rows that it may come
+// from.
+Task<Result<Bytes>> QgisSave::rows_that_were_around(Feature sent, BytesView present) {
+  if (!crs_.geographic || !sent.has_geometry()) co_return Bytes();
+  const uint64_t count = CO_TRY(co_await count_reshaped());
+  if (count == 0) co_return Bytes();
+  std::vector<Task<Result<std::optional<Bytes>>>> latest;
+  for (uint64_t number = count; number > 0 && latest.size() < kMostKeptShapes; --number)
+    latest.push_back(reshaped(number));
+  const GridBox box = Feature(CO_TRY(co_await as_stored(sent))).box();
+  std::set<FeatureId> known;
+  for_each_row(present, [&](Feature feature, Timestamp /*version*/) { known.insert(feature.id()); });
+  Bytes rows;
+  for (auto& found : co_await all(call_.env, std::move(latest))) {
+    const std::optional<Bytes> entry = CO_TRY(std::move(found));
+    if (entry && Feature(*entry).box().touches(box) && known.insert(Feature(*entry).id()).second)
+      rows += CO_TRY(co_await read(Feature(*entry).id())).rows;
+  }
+  co_return rows;
+}
+
+Task<Result<Bytes>> QgisSave::as_stored(Feature sent) {
+  const Conversion storing = CO_TRY(Conversion::between(crs_, dataset_.storage.as_stored()));
+  co_return co_await storing.apply(call_.env, sent);
 }
 
 Task<> QgisSave::note_refusal() {
-  if (is_from_qgis_layer(call_) && call_.request.method == "POST")
+  if (call_.opening && call_.request.method == "POST")
     co_await tries_.note_refusal(std::min(deadline_, call_.env.now() + kCatalogPatience));
 }
 
@@ -250,8 +308,7 @@ Task<Status> QgisSave::choose_id(Stated& stated) {
   hasher.add(call_.opening->token + call_.session.user);
   co_await hash_in_slices(meter, hasher, call_.request.body);
   const Bytes request = encode(hasher.finish());
-  const Conversion storing = CO_TRY(Conversion::between(crs_, dataset_.storage.as_stored()));
-  const Bytes stored = CO_TRY(co_await storing.apply(call_.env, Feature(stated.feature)));
+  const Bytes stored = CO_TRY(co_await as_stored(Feature(stated.feature)));
   for (uint64_t earlier = 0;; ++earlier) {
     const uint64_t tag = hash128(request + encode(earlier))[0];
     const Bytes client_id = dataset_.client_ids ? made_up_client_id(tag) : Bytes();
@@ -335,8 +392,7 @@ Task<Result<Bytes>> QgisSave::values_of_piece(BytesView sent, BytesView whole) {
 // `at_base` reads the live map in place of the workspace. What is no longer kept gives no rows.
 Task<Result<Bytes>> QgisSave::rows_around(Feature sent, std::optional<Timestamp> past, bool at_base) {
   if (!sent.has_geometry()) co_return Bytes();
-  const Conversion storing = CO_TRY(Conversion::between(crs_, dataset_.storage.as_stored()));
-  const Bytes stored = CO_TRY(co_await storing.apply(call_.env, sent));
+  const Bytes stored = CO_TRY(co_await as_stored(sent));
   const double rounding = dataset_.storage.geographic ? 1e-6 : 0.2;
   Session session = call_.session;
   Result<Page> page = co_await call_.database.search(
@@ -371,7 +427,9 @@ Task<Result<Bytes>> QgisSave::kept_rows_before(BytesView present) {
 Task<Result<Bytes>> QgisSave::former_rows_around(Feature sent, BytesView present) {
   std::set<std::pair<FeatureId, Timestamp>> known;
   for_each_row(present, [&](Feature feature, Timestamp version) { known.emplace(feature.id(), version); });
+  const Bytes elsewhere = CO_TRY(co_await rows_that_were_around(sent, present));
   Bytes former = CO_TRY(co_await kept_rows_before(present));
+  former += CO_TRY(co_await kept_rows_before(elsewhere));
   const auto add = [&](Feature feature, Timestamp version) {
     if (known.emplace(feature.id(), version).second) append_row(former, feature, version);
   };

@@ -1,0 +1,62 @@
+// The schema of a whole GeoJSON feature, which is the form that GDAL reads.
+#include "api/compat/choice.h"
+#include "api/compat/gdal_pages.h"
+#include "api/field_types.h"
+#include "api/schema.h"
+#include "feature/json.h"
+
+namespace varde::api {
+namespace {
+
+using namespace field_types;
+
+// GDAL maps every listed integer to 32 bits, and knows only lists of those and of strings. It types a field
+// that is not listed by the first page, so this gives nothing where `first`, the first feature's value, is
+// sure to lead it to a better type.
+std::optional<Bytes> definition_for_gdal(uint32_t kinds, BytesView declared, size_t place, BytesView first) {
+  // It makes text of a field with a list of types, such as ["integer", "null"].
+  const bool has_several = json::find(declared, R"("type")").starts_with('[');
+  Bytes usual = has_several ? write(&type_for(kinds | declared_kinds(declared)), declared, place)
+                            : field_definition(kinds, declared, place);
+  const Type* type = declared_type(usual);
+  if (type->name == kInteger && (kinds & kLong) != 0) {
+    if (!first.empty() && (bits_of(kind_of(first)) & kLong) != 0) return std::nullopt;
+    return write(&type_for(kinds | bits_of(real)), usual, place);
+  }
+  // It reads each page's dates as dates, and would put them into a field of text as 2024/02/29.
+  for (const Type& time : kTypes) {
+    if (time.format.empty() || (kinds & time.holds) == 0 || !within(kinds, time.holds)) continue;
+    return write(nullptr, fmt::format(R"({{"type":{},"format":{}}})", time.name, time.format), place);
+  }
+  // It keeps a list of objects, or of a mix, as JSON text.
+  if (type->name != kArray || (type->items.empty() && within(kinds, bits_of(other_list)))) return usual;
+  const bool integers = within(kinds, bits_of(empty_list, boolean_list, int32_list)) &&
+                        (type->items == kInteger || type->items.empty());
+  const Type list{.name = kArray, .items = integers ? kInteger : kString};
+  return write(&list, usual, place);
+}
+
+}  // namespace
+
+Reply feature_schema(Call& call) {
+  Collection collection;
+  const Schema schema = CO_TRY(co_await schema_of(call, collection));
+  const Page page = CO_TRY(co_await first_rows(
+      call, call.session,
+      {.workspace = call.workspace, .query = {.collection = collection.id}, .limit = 1, .track = false}));
+  std::map<BytesView, BytesView> first;
+  for_each_row(page.rows, [&](Feature feature, Timestamp /*version*/) {
+    for (const auto& [key, value] : json::members(feature.properties())) first[key] = value;
+  });
+  json::ObjectWriter properties;
+  for (size_t place = 1; const auto& [key, kinds, declared] : schema.fields) {
+    if (call.profile == &gdal_profile() ? gdal_must_sample(key) : key.find('/') != Bytes::npos) continue;
+    if (const auto definition = definition_for_gdal(kinds, declared, place++, first[key]))
+      properties.add({key, *definition});
+  }
+  const JsonText nested =
+      JsonText::object({{"type", "object"}, {"properties", JsonText::raw(properties.finish())}});
+  co_return schema_document(call, "/schema?profile=geojson", JsonText::object({{"properties", nested}}));
+}
+
+}  // namespace varde::api

@@ -1,0 +1,66 @@
+// OWSLib sends no condition, but it does send back the members of a feature that it was given. So each has
+// its ETag among them, which becomes the condition of a PUT.
+#include "api/compat/choice.h"
+#include "api/compat/escaped_ids.h"
+#include "api/json_pieces.h"
+#include "api/preconditions.h"
+#include "feature/geojson.h"
+
+namespace varde::api {
+namespace {
+
+// The `etag` member of a feature's text, as If-Match would give it.
+std::optional<std::vector<Timestamp>> etag_in_feature(std::string_view text) {
+  const auto read = [&](simdjson::dom::parser& parser) -> std::optional<std::vector<Timestamp>> {
+    const Result<simdjson::dom::element> json = parse_json(parser, text);
+    std::string_view etag;
+    if (!json || (*json)["etag"].get(etag) != simdjson::SUCCESS) return std::nullopt;
+    return parse_if_match(etag);
+  };
+  return with_json_parser(text.size(), read);
+}
+
+class OwslibSave final : public Save {
+ public:
+  explicit OwslibSave(Call& call) : call_(call) {}
+
+  Task<Status> add(Edit& edit, Stated& stated) override {
+    drop_escaped_id(call_, stated);
+    if (stated.op == Write::Op::replace && !stated.if_match) {
+      Meter meter(call_.env);
+      stated.if_match =
+          co_await parse_text(call_.env, meter, call_.request.body, kJsonKilobyte, etag_in_feature);
+    }
+    if (call_.workspace == kLiveMap && stated.op != Write::Op::insert && !stated.if_match) {
+      co_return Error{
+          Errc::stale,
+          "this may overwrite a colleague's change: keep the feature's \"etag\" member in an update, or "
+          "put its value in the service's headers[\"If-Match\"], or * there to write blindly"};
+    }
+    co_return co_await edit.add(stated);
+  }
+
+ private:
+  Call& call_;
+};
+
+class Owslib final : public Profile {
+ public:
+  [[nodiscard]] Habits habits() const override { return {.reads_no_headers = true, .repeats_headers = true}; }
+
+  Task<Status> show(Call& call, const Dataset& dataset, Page& page) const override {
+    co_await escape_ids(call.env, dataset, page);
+    co_return Done{};
+  }
+
+  std::unique_ptr<Save> save(Call& call) const override { return std::make_unique<OwslibSave>(call); }
+};
+
+}  // namespace
+
+const Profile& owslib_profile() {
+  static const Owslib profile;
+  return profile;
+}
+
+}  // namespace varde::api

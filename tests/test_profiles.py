@@ -1,0 +1,98 @@
+"""Which client gets which profile, and what an opening records."""
+
+import json
+import subprocess
+
+import pytest
+import test_api_qgis
+from gis import LIKE_GDAL, QGIS, client, gdal_layer, gdal_links, linked, qgis_layer
+from service import point, update
+
+OTHER = {"User-Agent": "okhttp/4.12.0"}
+
+
+@pytest.mark.parametrize("name", ["okhttp/4.12.0", "Go-http-client/1.1"])
+def test_a_client_with_the_headers_of_gdal_gets_the_stored_values(live, name):
+    roads = live.collection(ids="client")
+    stored = {1: {"serial": 2**53 + 1, "ref": ["E6", "E18"]}, "x": {"serial": 2.5, "ref": "E39"}}
+    live.add(roads, *({**point(1, 1, **values), "id": id} for id, values in stored.items()))
+    plain = client(live.url, LIKE_GDAL | {"User-Agent": name})
+    items = linked(plain.get(f"/collections/{roads}"), "items")
+    assert items == f"{live.url}/collections/{roads}/items"
+    for reader in (plain, client(live.url, LIKE_GDAL | {"User-Agent": ""})):
+        assert {one["id"]: one["properties"] for one in reader.get(items)["features"]} == stored
+
+
+@pytest.mark.parametrize("in_workspace", [False, True])
+@pytest.mark.parametrize(("root", "headers"), [("", QGIS), ("/qgis", OTHER)])
+def test_links_carry_the_profile_whatever_name_follows_them(live, roads, root, headers, in_workspace):
+    [road] = live.add(roads, point(1, 1, lit=True))
+    place = live.workspace() if in_workspace else live
+    collections = linked(client(place.url + root, headers).get("/"), "data")
+    assert collections.startswith(f"{place.url}/qgis/opened/")
+    layer = client(f"{collections}/{roads}", OTHER)
+    assert layer.get("/items", limit=1000)["features"][0]["properties"]["lit"] == "true"
+    place.commit(update(roads, road, lit=False))
+    layer.call("DELETE", f"/items/{road}", 412)
+
+
+def test_a_layer_that_an_older_node_opened_keeps_its_guards(live, roads):
+    mine, theirs = live.add(roads, point(1, 1), point(2, 2))
+    layer = client(qgis_layer(live, roads).url.replace("/qgis/", "/"), QGIS)
+    live.commit(update(roads, theirs, lit=False))
+    layer.call("DELETE", f"/items/{mine}", 204)
+    layer.call("DELETE", f"/items/{theirs}", 412)
+
+
+@pytest.mark.parametrize(("root", "status"), [("/owslib", 412), ("/qgis", 412), ("/gdal", 403), ("", 204)])
+def test_a_root_gives_its_guards_to_any_name(live, roads, root, status):
+    [road] = live.add(roads, point(1, 1))
+    client(live.url + root, OTHER).call("DELETE", f"/collections/{roads}/items/{road}", status)
+
+
+def at_another_node(cluster, layer):
+    return client(layer.url.replace(cluster.url, cluster.nodes[-1].url), layer.http.headers)
+
+
+@pytest.mark.parametrize(
+    ("opened", "path"),
+    [(gdal_links, "/schema?profile=geojson"), (qgis_layer, "/schema"), (qgis_layer, "/items?limit=10")],
+)
+def test_another_node_gives_the_fields_that_have_just_been_declared(cluster, live, roads, opened, path):
+    for name in (f"field{number}" for number in range(10)):
+        declared = {"schema": {"properties": {name: {"type": "integer"}}}}
+        live.call("PATCH", f"/collections/{roads}", 200, json=declared)
+        assert name in at_another_node(cluster, opened(live, roads)).call("GET", path, 200).text
+
+
+@pytest.mark.parametrize(("got", "missed"), [([], "schema"), (["/schema?profile=geojson"], "first page")])
+def test_no_node_gives_gdal_features_before_their_fields(cluster, live, roads, got, missed):
+    live.add(roads, point(1, 1, lanes=1))
+    layer, page = gdal_links(live, roads), {"limit": 1000, "crs": "OGC:CRS84"}
+    for path in got:
+        layer.get(path)
+    for reader in (layer, at_another_node(cluster, layer)):
+        assert missed in reader.get("/items", 400, **page)["detail"]
+    assert at_another_node(cluster, gdal_layer(live, roads)).get("/items", **page)["features"]
+
+
+RECENT = ["micromamba", "run", "-p", test_api_qgis.PREFIX, "ogr2ogr"]
+
+
+@pytest.mark.parametrize("ogr2ogr", [["ogr2ogr"], pytest.param(RECENT, marks=test_api_qgis.pytestmark)])
+@pytest.mark.parametrize(("root", "size"), [("", 1), ("", 100), ("/gdal", 2)])
+def test_gdal_keeps_text_that_looks_like_a_date(live, ogr2ogr, root, size):
+    roads = live.collection(ids="client")
+    stored = [
+        {"code": "1-2-3", "note": "2024-02-29", "at": "12:30", "_id": 7, "properties": "p"},
+        {"code": "4/5/6", "note": "soon", "type": True, "built": "2024-02-29", "refs": [1, 2]},
+        {},
+        {"code": "7-8-9", "width": 2.5, "seen": "2024-02-29T12:00:00+02:00"},
+    ]
+    live.add(roads, *({**point(id, 1, **values), "id": id} for id, values in enumerate(stored)))
+    options = ["-preserve_fid", "-oo", f"PAGE_SIZE={size}"]
+    options += ["--config", "GDAL_HTTP_USERAGENT", "ours"] if root else []
+    command = [*ogr2ogr, "-f", "GeoJSON", "/vsistdout/", *options, f"OAPIF:{live.url}{root}", roads]
+    found = {one["id"]: one["properties"] for one in json.loads(subprocess.check_output(command))["features"]}
+    assert {name for values in found.values() for name in values} == {name for one in stored for name in one}
+    assert [{k: v for k, v in found[id].items() if v is not None} for id in range(4)] == stored
