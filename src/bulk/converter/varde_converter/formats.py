@@ -2,7 +2,7 @@
 
 from osgeo import gdal
 
-from . import gml, gpx, kml, mapinfo, osm, shapefile_parts, sqlite
+from . import booleans, gml, gpx, kml, mapinfo, osm, shapefile_parts, sqlite
 from .library import trying
 from .opened import Opened, open_dataset
 
@@ -19,7 +19,7 @@ def open_any(path: str) -> gdal.Dataset:
 
 def open_layer(path: str, name: str, given: int | None) -> Opened:
     dataset = open_any(path)
-    match dataset.GetDriver().ShortName:
+    match driver := dataset.GetDriver().ShortName:
         case "ESRI Shapefile":
             return shapefile_parts.open_layer(path, dataset.GetLayerByName(name), given)
         case "GPKG" | "SQLite":
@@ -34,4 +34,5 @@ def open_layer(path: str, name: str, given: int | None) -> Opened:
             return gpx.open_layer(path, name)
         case "MapInfo File":
             mapinfo.check(path, dataset.GetLayerByName(name))
-    return Opened(dataset, dataset.GetLayerByName(name))
+    layer = dataset.GetLayerByName(name)
+    return Opened(dataset, layer, getters=booleans.getters(driver, path, layer))

@@ -23,7 +23,9 @@ NAMES_ITEM = "VARDE_NAMES"
 
 _HARMLESS = re.compile(
     "processing may be really slow|invalid winding order"
-    "|Non closed ring"  # Such a record is refused by itself.
+    # Such a record is refused by itself. The last two are about a ring of under four positions.
+    r"|Non closed ring|^organizePolygons\(\) received an unexpected geometry"
+    "|^Geometry of polygon .*cannot be translated to Simple Geometry"
     "|application_id|user_version|referenced in gpkg_contents"  # A GeoPackage's labels.
     "|^Field format '.*' not supported|^geometry column '.*' of type"  # sqlite.py reads these columns.
     "|^Unsupported column type"

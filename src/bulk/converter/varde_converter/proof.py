@@ -75,7 +75,9 @@ def _changes(path: Path, survey: Survey, fields: list[Field], code: int, driver:
         shape, found = feature["geometry"], from_json(to_json(back["geometry"]))
         written, properties = feature["properties"], back["properties"]
         differs = found != shape
-        if differs and not (driver == "ESRI Shapefile" and shapefile.same_shape(shape, found)):
+        if differs and shape and found and shape["type"] != found["type"]:
+            changed.setdefault(f"the geometry's type {shape['type']}", feature["id"])
+        elif differs and not (driver == "ESRI Shapefile" and shapefile.same_shape(shape, found)):
             changed.setdefault("the geometry", feature["id"])
         for field in own:
             if not _same(field, field.value_in(feature), field.value_in(back)):

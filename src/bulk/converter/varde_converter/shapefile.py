@@ -46,7 +46,7 @@ def wound(shape: Json) -> Json:
 
 
 def same_shape(written: Json, found: Json) -> bool:
-    """But for the direction of rings, and for whether a single part counts as several."""
+    """But for the direction of rings. They have one type."""
     return bool(written and found and _parts(wound(written)) == _parts(wound(found)))
 
 

@@ -8,6 +8,7 @@ from pathlib import PurePath
 
 from osgeo import gdal, ogr
 
+from .booleans import logical
 from .fields import Getter, getter
 from .library import Json, Refusal, beside, excerpt
 from .opened import Opened, open_dataset
@@ -74,13 +75,6 @@ def _whole_numbers(table: _Part, column: int) -> Getter:
     return get
 
 
-def _logical(feature: ogr.Feature, index: int) -> bool | None:
-    text = feature.GetFieldAsString(index).upper()
-    if text not in ("T", "Y", "1", "F", "N", "0", "?"):
-        raise Refusal(f"the column {excerpt(feature.GetFieldDefnRef(index).GetName())} holds no boolean")
-    return None if text == "?" else text in "TY1"
-
-
 def _date(feature: ogr.Feature, index: int) -> Json:
     """Some programs write an empty date as 0."""
     is_empty = not any(feature.GetFieldAsDateTime(index)[:3])
@@ -121,7 +115,7 @@ def open_layer(path: str, layer: ogr.Layer, given: int | None) -> Opened:
     opened = Opened(dataset, dataset.GetLayerByName(layer.GetName()))
     for column, (field, kind) in enumerate(zip(opened.layer.schema, kinds, strict=False)):
         if kind == "L":
-            opened.getters[field.GetName()] = _logical
+            opened.getters[field.GetName()] = logical
         elif field.GetType() == ogr.OFTDate:
             opened.getters[field.GetName()] = _date
         elif field.GetType() == ogr.OFTReal and kind in "NF" and not field.GetPrecision():
