@@ -21,8 +21,15 @@ Only the last was built. The version makes the import safe. The base makes it ex
 - `--overwrite` lets only the edits win. If it had meant "write everything", the advice after one clash would have undone all the other work. That is `--overwrite-all`.
 - A table's version starts with `v`, since a spreadsheet reads `00001e50` as a number.
 
+## A second round
+
+At first import never wrote the base. A reviewer (a model) saw that a value which was edited, imported and then set back counted as not edited, and was silently dropped.
+Now import appends each edit as *sent* before it goes out, and replaces those rows by *landed* ones once it knows. After a kill, or in somebody's workspace, they stay sent.
+The same edit again is then merged as before, which is harmless. Any other state of that row has no known base, so it is stored only over the exported version.
+A landed row keeps the exported version, since the map's may hold a colleague's merged fields. So its next edit always takes the slower way through 412.
+
 ## For a sync
 
 The base says what was asked for (box, filter, snapshot, cluster), so a sync can ask for the net changes since. Ids that it has and the file lacks are the user's deletions,
-which import ignores. A later row for an id replaces an earlier one. Import never writes the base, so edits count from the export; a sync must move it on,
+which import ignores. A later row for an id replaces an earlier one. A sync must move the versions on,
 together with the file's `varde_etag`. Two things are left for it: an edited feature's untouched values may be respelled (3 as 3.0, null for absent), and an edited geometry is taken whole.

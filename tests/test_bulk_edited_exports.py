@@ -29,7 +29,7 @@ class District:
             [at] = [n for n, line in enumerate(lines) if f'"id":{id},' in line]
             feature = json.loads(lines[at].rstrip(","))
             feature["properties"] |= values
-            lines[at] = json.dumps(feature) + "," * lines[at].endswith(",")
+            lines[at] = json.dumps(feature, separators=(",", ":")) + "," * lines[at].endswith(",")
             self.path.write_text("\n".join(lines))
             return
         if self.path.suffix == ".csv":  # GDAL would turn its JSON column into text, which is an edit too.
@@ -158,3 +158,37 @@ def test_a_base_that_does_not_fit_stops_the_import(cluster, district, live):
     for content, reason in ((base.read_bytes()[:-9], "damaged"), (b"notes", "was not written by")):
         base.write_bytes(content)
         assert reason in refusal(houses.send())
+
+
+@pytest.mark.parametrize(("ending", "options"), [("gpkg", []), ("shp", ["--atomic"])])
+def test_a_file_can_be_edited_and_imported_again(district, live, ending, options):
+    houses = district(ending)
+    houses.colleague(1, floors=2)
+    for state in ("new", "newer", "old"):
+        houses.edit(1, state=state)
+        assert houses.send(*options).returncode == 0
+        assert live.item(houses.name, 1)["properties"] == houses.more | {"state": state, "floors": 2}
+    houses.colleague(1, state="theirs")
+    assert houses.send(*options).returncode == 0 and houses.states()[1] == "theirs"
+
+
+@pytest.mark.parametrize("lands", [False, True])
+def test_an_edit_that_may_have_landed_is_not_taken_back_in_silence(district, live, lands):
+    houses, edit = district("ndjson"), live.workspace()
+    houses.edit(1, state="new")
+    assert houses.send("--workspace", edit.get("")["id"]).returncode == 0
+    if lands:
+        edit.post("/commit")
+    houses.edit(1, state="old")
+    assert ("a clash" in houses.send().stderr) == lands
+    houses.edit(1, state="new")
+    assert houses.send().returncode == 0 and houses.states()[1] == "new"
+
+
+def test_a_feature_that_was_added_without_an_id_is_not_added_again(cluster, live, roads, tmp_path):
+    live.add(roads, point(0, 0))
+    export(cluster, roads, path := tmp_path / "roads.ndjson")
+    for count in (2, 3):
+        path.write_text(path.read_text() + json.dumps(point(count, 1)) + "\n")
+        load(cluster, roads, path, "--upsert")
+        assert len(live.ids(roads)) == count

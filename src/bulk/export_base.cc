@@ -1,20 +1,33 @@
 #include "bulk/export_base.h"
 
+#include <sys/file.h>
+#include <unistd.h>
+
 #include "bulk/blocks.h"
 #include "feature/json.h"
+#include "feature/merge.h"
 #include "feature/patch.h"
+#include "runtime/posix.h"
 
 namespace varde {
 namespace {
 
 constexpr std::string_view kHeading = "Varde export base, format 1\n";
-constexpr char kStored = 's', kAsInFile = 'f', kAbout = 'a';
+constexpr char kStored = 's', kAsInFile = 'f', kAbout = 'a', kPerhaps = 'p', kLanded = 'l';
 constexpr size_t kBlockBytes = 1 << 20;
 
 bool starts_with_row(BytesView rows) {
   if (rows.size() < kRowHeaderBytes) return false;
   const size_t size = load_fixed<uint32_t>(rows.data());
   return size > sizeof(FeatureId) + sizeof(GridBox) && size <= rows.size() - kRowHeaderBytes;
+}
+
+Status write_rows(const Stream& stream, char kind, BytesView rows) {
+  for (BytesView rest = rows; !rest.empty(); rows = rest) {
+    while (!rest.empty() && rows.size() - rest.size() < kBlockBytes) take_row(rest);
+    TRY(write_block(stream, Bytes(1, kind).append(rows.substr(0, rows.size() - rest.size()))));
+  }
+  return Done{};
 }
 
 }  // namespace
@@ -46,58 +59,97 @@ Result<ExportBaseWriter> ExportBaseWriter::create(const std::string& path) {
   return ExportBaseWriter(std::move(stream));
 }
 
-Status ExportBaseWriter::add_stored(BytesView rows) { return write_rows(kStored, rows); }
+Status ExportBaseWriter::add_stored(BytesView rows) { return write_rows(stream_, kStored, rows); }
 
 Status ExportBaseWriter::add_as_in_file(Feature feature) {
   append_row(as_in_file_, feature, {});
   if (as_in_file_.size() < kBlockBytes) return Done{};
-  return write_rows(kAsInFile, std::exchange(as_in_file_, {}));
+  return write_rows(stream_, kAsInFile, std::exchange(as_in_file_, {}));
 }
 
 Status ExportBaseWriter::finish(BytesView about) {
-  TRY(write_rows(kAsInFile, as_in_file_));
+  TRY(write_rows(stream_, kAsInFile, as_in_file_));
   return write_block(stream_, Bytes(1, kAbout).append(about));
 }
 
-Status ExportBaseWriter::write_rows(char kind, BytesView rows) {
-  for (BytesView rest = rows; !rest.empty(); rows = rest) {
-    while (!rest.empty() && rows.size() - rest.size() < kBlockBytes) take_row(rest);
-    TRY(write_block(stream_, Bytes(1, kind).append(rows.substr(0, rows.size() - rest.size()))));
+Bytes ExportBase::Entry::edited_to(BytesView in_file) const {
+  return *merge_changes(Bytes(as_in_file), Bytes(in_file), Bytes(stored)).feature;
+}
+
+Result<std::unique_ptr<ExportBase>> ExportBase::open(const std::string& path) {
+  Result<Stream> stream = open_stream(path, "r+e");
+  if (!stream) return fail(Errc::io, "{}; import notes there what it has stored", stream.error().detail);
+  if (flock(fileno(stream->get()), LOCK_EX) != 0) return system_failure("lock", path);
+  auto base = std::make_unique<ExportBase>(*std::move(stream), path);
+  TRY(base->read());
+  return base;
+}
+
+Status ExportBase::read() {
+  const Error foreign = fail(Errc::invalid, "{} was not written by this version of varde export", path_);
+  std::FILE* const file = stream_.get();
+  Bytes heading(kHeading.size(), '\0');
+  if (std::fread(heading.data(), heading.size(), 1, file) != 1 || heading != kHeading) return foreign;
+  while (about_.empty() || std::ungetc(std::getc(file), file) != EOF) {
+    const BytesView block = kept_.emplace_back(TRY(read_block(stream_, path_)));
+    if (block.starts_with(kAbout)) {
+      const Result<Bytes> checked = make_feature({}, block.substr(1));
+      if (!checked) return foreign;
+      about_ = Feature(*checked).properties();
+    } else if (block.empty() || !index(block.front(), block.substr(1))) {
+      return foreign;
+    }
+  }
+  size_ = ftello(file);
+  return Done{};
+}
+
+Status ExportBase::index(char kind, BytesView rows) {
+  while (!rows.empty()) {
+    if (!starts_with_row(rows)) return Error{Errc::invalid};
+    const auto [feature, version] = take_row(rows);
+    const BytesView bytes = TRY(Feature::validate(feature.bytes())).bytes();
+    const auto found = entries_.find(feature.id());
+    Entry unknown;
+    Entry& entry = found == entries_.end() ? unknown : found->second;
+    switch (kind) {
+      case kStored:
+        entries_[feature.id()] = {version, bytes, bytes};
+        break;
+      case kAsInFile:
+        entry.as_in_file = bytes;
+        break;
+      case kPerhaps:
+        entry.perhaps = entry.perhaps.value_or(bytes) == bytes ? bytes : "";
+        break;
+      case kLanded:
+        land(feature, version);
+        break;
+      default:
+        return Error{Errc::invalid};
+    }
   }
   return Done{};
 }
 
-Result<std::unique_ptr<const ExportBase>> ExportBase::read(const std::string& path) {
-  const Stream stream = TRY(open_stream(path, "r"));
-  const Error foreign = fail(Errc::invalid, "{} was not written by this version of varde export", path);
-  Bytes heading(kHeading.size(), '\0');
-  if (std::fread(heading.data(), heading.size(), 1, stream.get()) != 1 || heading != kHeading) return foreign;
-  auto base = std::make_unique<ExportBase>();
-  while (base->about_.empty()) {
-    const BytesView block = base->blocks_.emplace_back(TRY(read_block(stream, path)));
-    if (block.starts_with(kAbout)) {
-      const Result<Bytes> checked = make_feature({}, block.substr(1));
-      if (!checked) return foreign;
-      base->about_ = Feature(*checked).properties();
-    } else if (block.empty() || !base->index(block.front(), block.substr(1))) {
-      return foreign;
-    }
-  }
-  return std::unique_ptr<const ExportBase>(std::move(base));
+void ExportBase::land(Feature in_file, Timestamp version) {
+  const Entry* before = find(in_file.id());
+  BytesView stored = in_file.bytes();
+  if (before != nullptr && before->version == version) stored = kept_.emplace_back(before->edited_to(stored));
+  entries_[in_file.id()] = {version, stored, in_file.bytes()};
 }
 
-Status ExportBase::index(char kind, BytesView rows) {
-  if (kind != kStored && kind != kAsInFile) return Error{Errc::invalid};
-  while (!rows.empty()) {
-    if (!starts_with_row(rows)) return Error{Errc::invalid};
-    const auto [feature, version] = take_row(rows);
-    TRY(Feature::validate(feature.bytes()));
-    if (kind == kStored) {
-      entries_[feature.id()] = {version, feature.bytes(), feature.bytes()};
-    } else if (const auto entry = entries_.find(feature.id()); entry != entries_.end()) {
-      entry->second.as_in_file = feature.bytes();
-    }
-  }
+Status ExportBase::note_sent(BytesView rows) { return rows.empty() ? Done{} : append(kPerhaps, rows); }
+
+Status ExportBase::note_landed(BytesView rows) {
+  if (ftruncate(fileno(stream_.get()), size_) != 0) return system_failure("write", path_);
+  return append(kLanded, rows);
+}
+
+Status ExportBase::append(char kind, BytesView rows) {
+  if (fseeko(stream_.get(), 0, SEEK_END) != 0 || !write_rows(stream_, kind, rows) ||
+      fsync(fileno(stream_.get())) != 0)
+    return system_failure("write", path_);
   return Done{};
 }
 

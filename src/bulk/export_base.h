@@ -5,8 +5,13 @@
 //
 //   s  Rows (see append_row) as they were stored, with their versions.
 //   f  Rows as the export's format gives them back, only where that differs.
-//   a  A JSON object, and then the end: `cluster`, `collection`, `crs`, `snapshot`, `bbox`, `filter` and
-//      `workspace` say what was exported. `names` gives the properties that the format calls something else.
+//   a  A JSON object, which ends the export. `cluster`, `collection`, `crs`, `snapshot`, `bbox`,
+//      `filter` and `workspace` say what it was of. `names` gives the properties that the format has renamed.
+//
+// Imports append rows as the file had them, with the version that was exported:
+//
+//   p  Edits that were sent, and have perhaps landed.
+//   l  Edits that have landed. Later ones count from these.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -32,28 +37,42 @@ class ExportBaseWriter {
 
  private:
   explicit ExportBaseWriter(Stream stream) : stream_(std::move(stream)) {}
-  Status write_rows(char kind, BytesView rows);
 
   Stream stream_;
   Bytes as_in_file_;  // Not yet written.
 };
 
-// All of it, in memory. Any thread may read it.
+// All of it, in memory, as it was when it was opened. Other imports of the file wait meanwhile.
 class ExportBase {
  public:
   struct Entry {
     Timestamp version{};
     BytesView stored, as_in_file;
+    std::optional<BytesView> perhaps;  // The edit that has perhaps landed. Empty if there are several.
+
+    // `stored` with the edit. What the format did to the feature is undone.
+    [[nodiscard]] Bytes edited_to(BytesView in_file) const;
   };
 
-  static Result<std::unique_ptr<const ExportBase>> read(const std::string& path);
+  static Result<std::unique_ptr<ExportBase>> open(const std::string& path);
+  ExportBase(Stream stream, std::string path) : stream_(std::move(stream)), path_(std::move(path)) {}
+  // Any thread may call these two.
   [[nodiscard]] const Entry* find(FeatureId id) const;
   [[nodiscard]] BytesView about(std::string_view member) const;  // As JSON.
 
- private:
-  Status index(char kind, BytesView rows);
+  Status note_sent(BytesView rows);
+  Status note_landed(BytesView rows);  // The others that were noted as sent have not, and never will.
 
-  std::deque<Bytes> blocks_;
+ private:
+  Status read();
+  Status index(char kind, BytesView rows);
+  void land(Feature in_file, Timestamp version);
+  Status append(char kind, BytesView rows);
+
+  Stream stream_;
+  std::string path_;
+  off_t size_ = 0;  // When it was opened.
+  std::deque<Bytes> kept_;
   boost::unordered_flat_map<FeatureId, Entry, FeatureIdHash> entries_;
   Bytes about_;
 };

@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
+#include "base/hash.h"
 #include "base/numbers.h"
 #include "feature/geojson.h"
 #include "feature/json.h"
@@ -12,6 +13,13 @@ namespace varde {
 namespace {
 
 constexpr size_t kVersionDigits = 16;
+constexpr Timestamp kNotExported{1};  // In the base, of a feature that the file has added. It matches none.
+
+// The base knows a feature that was added without an id by its content.
+FeatureId stand_in_id(Feature feature) {
+  const auto [home, tag] = hash128(feature.bytes());
+  return {off_map_key(home), tag};
+}
 
 Result<std::optional<Timestamp>> version_in(simdjson::dom::element etag) {
   std::string_view text;
@@ -57,25 +65,64 @@ Result<std::optional<Timestamp>> etag_in(BytesView geojson) {
   });
 }
 
-Result<std::optional<FileEdit>> FileEdits::edit_of(Feature in_file, std::optional<Timestamp> etag) {
+Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_file,
+                                                   std::optional<Timestamp> etag) {
   const FeatureId id = id_named_by(in_file);
-  if (const std::scoped_lock lock(mutex_); !seen_.insert(id).second) {
+  if (const std::scoped_lock lock(mutex_); id != FeatureId{} && !seen_.insert(id).second) {
     return Error{Errc::unprocessable,
                  "another feature of the file has its id; if this one is a copy or a part of that, clear its "
                  "id and etag"};
   }
   if (!base_) return std::optional(FileEdit{Bytes(in_file.bytes()), {etag}});
-  Bytes mine = with_own_names(in_file, base_->about("names"));
-  const ExportBase::Entry* entry = base_->find(id);
+  if (id == FeatureId{}) etag.reset();  // It was copied with the feature.
+  Bytes named = with_own_names(in_file, base_->about("names"));
+  const Bytes mine =
+      with_id(Feature(named), id == FeatureId{} ? stand_in_id(in_file) : id, in_file.client_id());
+  const ExportBase::Entry* entry = base_->find(Feature(mine).id());
   // With another version, the base is that of another export to the same name.
-  if (entry == nullptr || etag.value_or(entry->version) != entry->version)
-    return std::optional(FileEdit{std::move(mine), {etag}});
-  if (same_feature(Feature(mine), Feature(entry->as_in_file))) return std::optional<FileEdit>();
-  // What the format did to the feature is undone, as if that were a colleague's change.
-  const std::optional<Bytes> stored(entry->stored);
-  mine = with_id(Feature(mine), id, Feature(*stored).client_id());
-  return std::optional(
-      FileEdit{*merge_changes(Bytes(entry->as_in_file), mine, stored).feature, {entry->version, stored}});
+  if (entry == nullptr || etag.value_or(entry->version) != entry->version) {
+    note_edit(number, Feature(mine), etag.value_or(kNotExported));
+    return std::optional(FileEdit{std::move(named), {etag}});
+  }
+  if (!entry->perhaps && same_feature(Feature(mine), Feature(entry->as_in_file)))
+    return std::optional<FileEdit>();
+  note_edit(number, Feature(mine), entry->version);
+  FileEdit edit{entry->edited_to(mine), {entry->version}};
+  if (entry->perhaps.value_or(mine) == mine) edit.origin.feature = entry->stored;
+  return std::optional(std::move(edit));
+}
+
+bool FileEdits::was_added(Feature without_id) const {
+  return base_ && base_->find(stand_in_id(without_id)) != nullptr;
+}
+
+void FileEdits::note_edit(uint64_t number, Feature in_file, Timestamp version) {
+  const std::scoped_lock lock(mutex_);
+  Bytes& row = edited_[number];
+  append_row(row, in_file, version);
+  unsent_ += row;
+}
+
+Status FileEdits::note_sending() {
+  const std::scoped_lock lock(mutex_);
+  return base_ ? base_->note_sent(std::exchange(unsent_, {})) : Done{};
+}
+
+void FileEdits::note_refused(uint64_t number) {
+  const std::scoped_lock lock(mutex_);
+  edited_.erase(number);
+}
+
+Status FileEdits::note_landed() {
+  const std::scoped_lock lock(mutex_);
+  Bytes rows;
+  for (const auto& [number, row] : edited_) rows += row;
+  return base_ ? base_->note_landed(rows) : Done{};
+}
+
+Status FileEdits::note_none_landed() {
+  const std::scoped_lock lock(mutex_);
+  return base_ ? base_->note_landed({}) : Done{};
 }
 
 Result<Bytes> merge_edit(BytesView mine, const EditOrigin& origin, const std::optional<Bytes>& theirs,

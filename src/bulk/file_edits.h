@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
 #include <mutex>
 
 #include "bulk/export_base.h"
@@ -28,16 +29,28 @@ Result<std::optional<Timestamp>> etag_in(BytesView geojson);  // In either form.
 class FileEdits {
  public:
   // Without a base, every feature counts as edited.
-  explicit FileEdits(std::unique_ptr<const ExportBase> base) : base_(std::move(base)) {}
+  explicit FileEdits(std::unique_ptr<ExportBase> base) : base_(std::move(base)) {}
 
   [[nodiscard]] bool has_base() const { return base_ != nullptr; }
-  // Of a feature that has an id. Nothing if it is as it was exported. Fails if the id has come before.
-  Result<std::optional<FileEdit>> edit_of(Feature in_file, std::optional<Timestamp> etag);
+  // Of the record with that number. Nothing if it is as it was exported, or last imported. Fails if its id
+  // has come before.
+  Result<std::optional<FileEdit>> edit_of(uint64_t number, Feature in_file, std::optional<Timestamp> etag);
+  [[nodiscard]] bool was_added(Feature without_id) const;  // By an earlier import.
+
+  // These keep the base up to date for the next import.
+  Status note_sending();  // Before any edit that edit_of() has given is sent.
+  void note_refused(uint64_t number);
+  Status note_landed();  // All the others.
+  Status note_none_landed();
 
  private:
-  std::unique_ptr<const ExportBase> base_;
+  void note_edit(uint64_t number, Feature in_file, Timestamp version);
+
+  std::unique_ptr<ExportBase> base_;
   std::mutex mutex_;
   boost::unordered_flat_set<FeatureId, FeatureIdHash> seen_;
+  std::map<uint64_t, Bytes> edited_;  // A row for each, by its number.
+  Bytes unsent_;                      // Rows.
 };
 
 enum class OnClash : uint8_t { refuse, overwrite };

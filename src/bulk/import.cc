@@ -83,7 +83,9 @@ Result<std::string> crs_named_at_end(std::FILE* file, const std::string& path) {
 std::string spelled(const std::string& crs) { return crs.empty() ? "longitude and latitude" : crs; }
 
 struct Reading : ImportOptions {
-  OwnWorkspace* own = nullptr;          // If it is atomic.
+  OwnWorkspace* own = nullptr;  // If it is atomic.
+  std::optional<FileEdits>* edits =
+      nullptr;                          // Filled if the input is an export whose edits are to be stored.
   std::vector<std::string> conversion;  // The converter's arguments, if it is used.
 };
 
@@ -195,6 +197,7 @@ class Import {
     }
     TRY(logbook_->end_input(chunks_read_));
     TRY(logbook_->check_collection(options_.collection));
+    if (edits_ && workspace_.empty()) TRY(edits_->note_landed());
     TRY(check_witness());
     if (refused_ > 0)
       return fail(Errc::unprocessable, "{} of the records could not be stored", refused_.load());
@@ -266,8 +269,8 @@ class Import {
     constexpr const char* kAdvice = "To write all its features as they are, pass --overwrite-all";
     std::error_code error;
     const std::string path = base_path_of(std::filesystem::canonical(options_.path, error));
-    std::unique_ptr<const ExportBase> base;
-    if (!error && std::filesystem::exists(path, error)) base = TRY(ExportBase::read(path));
+    std::unique_ptr<ExportBase> base;
+    if (!error && std::filesystem::exists(path, error)) base = TRY(ExportBase::open(path));
     if (!base && !look.has_etags) return Done{};
     if (base && (base->about("collection") != json::quote(options_.collection) ||
                  base->about("cluster") != json::quote(cluster_.cluster)))
@@ -323,7 +326,7 @@ class Import {
     if (!looks_for_repeats()) return Done{};
     for (const RecordChunk::Record& record : first_chunk_->records) {
       Result<Bytes> bytes = parse_record(first_chunk_->text_of(record));
-      if (!bytes || Feature(*bytes).id() != FeatureId{} || !Feature(*bytes).has_geometry()) continue;
+      if (!bytes || !is_new(Feature(*bytes)) || !Feature(*bytes).has_geometry()) continue;
       witness_ = {record.number, *std::move(bytes)};
       break;
     }
@@ -352,10 +355,15 @@ class Import {
         reader_.by_line() ? "line" : "feature", witness_->number);
   }
 
+  // Whether the server is to make its id.
+  [[nodiscard]] bool is_new(Feature feature) const {
+    return !collection_.client_ids && feature.id() == FeatureId{} && !(edits_ && edits_->was_added(feature));
+  }
+
   void add_new_records(const RecordChunk& chunk, RepeatFinder& finder) const {
     for (const RecordChunk::Record& record : chunk.records) {
       const Result<Bytes> feature = parse_record(chunk.text_of(record));
-      if (feature && Feature(*feature).id() == FeatureId{}) finder.add(record.number, Feature(*feature));
+      if (feature && is_new(Feature(*feature))) finder.add(record.number, Feature(*feature));
     }
   }
 
@@ -401,6 +409,7 @@ class Import {
     bool whole = true;  // Whether the cluster took all of the chunk's features.
     const auto on_refusal = [&](uint64_t number, const Error& reason) {
       whole = false;
+      if (edits_) edits_->note_refused(number);
       if (edits_ && reason.code == Errc::stale) clashed_ = true;
       return refuse(number, reason);
     };
@@ -469,16 +478,18 @@ class Import {
       if (const Status added = add_record(record.number, chunk.text_of(record), records); !added)
         TRY(refuse(record.number, added.error()));
     }
+    if (edits_) TRY(edits_->note_sending());
     return records;
   }
 
   Status add_record(uint64_t number, BytesView text, std::vector<LoadRecord>& records) {
     Bytes feature = TRY(parse_record(text));
-    if (!edits_ || (!collection_.client_ids && Feature(feature).id() == FeatureId{})) {
+    if (!edits_) {
       records.push_back({number, std::move(feature)});
-    } else if (std::optional<FileEdit> edit = TRY(edits_->edit_of(Feature(feature), TRY(etag_in(text))))) {
-      records.push_back(
-          {number, std::move(edit->feature), std::make_shared<EditOrigin>(std::move(edit->origin))});
+    } else if (std::optional<FileEdit> edit =
+                   TRY(edits_->edit_of(number, Feature(feature), TRY(etag_in(text))))) {
+      LoadRecord& record = records.emplace_back(number, std::move(edit->feature));
+      if (!is_new(Feature(feature))) record.origin = std::make_shared<EditOrigin>(std::move(edit->origin));
     } else {
       ++unedited_;
     }
@@ -533,7 +544,7 @@ class Import {
   Progress progress_{"imported"};
   std::optional<LoadRecord> witness_;  // The first new feature that has a place.
   std::atomic<uint64_t> refused_ = 0, witnesses_read_ = 0;
-  std::optional<FileEdits> edits_;  // If the input is an export whose edits are to be stored.
+  std::optional<FileEdits>& edits_ = *options_.edits;
   std::atomic<uint64_t> unedited_ = 0;
   std::atomic<bool> stopped_ = false, clashed_ = false;
 
@@ -577,17 +588,20 @@ Status read_and_store(Reading options) {
 }  // namespace
 
 Status import_features(const ImportOptions& options) {
-  if (!options.atomic) return read_and_store({options});
+  std::optional<FileEdits> edits;
+  if (!options.atomic) return read_and_store({options, nullptr, &edits});
   OwnWorkspace own;
-  Status stored = read_and_store({options, &own});
+  Status stored = read_and_store({options, &own, &edits});
   if (!stored) {
     own.discard();
+    if (edits) std::ignore = edits->note_none_landed();  // If that fails, they stay in doubt.
     return stored;
   }
   if (own.id().empty()) return stored;
   print_when_interrupted("the import may have landed; to be sure that it has, run: varde workspace commit " +
                          own.id());
-  return own.commit();
+  TRY(own.commit());
+  return edits ? edits->note_landed() : Done{};
 }
 
 }  // namespace varde

@@ -48,7 +48,7 @@ binary::Write write_of(const LoadRecord& record, std::string_view collection, co
   const Feature feature(record.feature);
   if (record.origin && record.origin->version)
     return {replace, collection, id_named_by(feature), record.feature, {}, record.origin->version};
-  if (record.origin) return {insert, collection, id_named_by(feature), record.feature};
+  if (record.origin) return {insert, collection, {}, record.feature};
   if (mode.upsert && feature.id() != FeatureId{}) return {replace, collection, feature.id(), record.feature};
   return {.op = mode.upsert && !feature.client_id().empty() ? upsert : insert,
           .collection = collection,
