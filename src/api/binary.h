@@ -22,10 +22,11 @@ struct PageHeader {
 };
 
 struct Write {
-  enum class Op : uint8_t { insert, replace, update, erase, upsert };
+  enum class Op : uint8_t { insert, replace, update, erase, upsert, insert_as };
   Op op{};
   BytesView collection;
-  // Absent for an insert: where clients choose ids, the feature's client_id() names it.
+  // Absent for an insert: where clients choose ids, the feature's client_id() names it. Where they do
+  // not, `insert_as` inserts under this id, unless a feature has it.
   std::optional<FeatureId> id;
   BytesView feature;     // For an update, empty or a feature that gives only the new geometry.
   BytesView properties;  // For an update, empty or a JSON merge patch.

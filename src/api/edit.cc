@@ -52,9 +52,13 @@ Result<Bytes> identify(const Dataset& dataset, const Stated& stated, Write& writ
     return stated.id;
   }
   if (!dataset.client_ids) {
+    write.id = stated.binary_id;
     if (stated.op == Op::insert) return Bytes();
     return fail(Errc::unprocessable, "upsert needs client-chosen ids, which '{}' lacks", stated.collection);
   }
+  if (stated.binary_id)
+    return fail(Errc::unprocessable, "'{}' has client-chosen ids, which go inside the feature",
+                stated.collection);
   const BytesView client_id = Feature(stated.feature).client_id();
   if (client_id.empty()) {
     return fail(Errc::unprocessable, "'{}' has client-chosen ids, so the feature needs an \"id\"",

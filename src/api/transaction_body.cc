@@ -45,14 +45,16 @@ Result<Stated> read_write(JsonElement element) {
 }
 
 Result<Stated> read_write(const binary::Write& write) {
-  if (write.op > binary::Write::Op::upsert) return Error{Errc::invalid, "unknown op"};
+  if (write.op > binary::Write::Op::insert_as) return Error{Errc::invalid, "unknown op"};
   if (!simdjson::validate_utf8(write.collection)) return Error{Errc::invalid, "the collection is not UTF-8"};
-  Stated stated{
-      .op = static_cast<Op>(write.op), .collection = std::string(write.collection), .binary_id = write.id};
-  if (stated.op != Op::insert && stated.op != Op::upsert && !(write.id && parse_id(format_id(*write.id)))) {
+  Stated stated{.op = write.op == binary::Write::Op::insert_as ? Op::insert : static_cast<Op>(write.op),
+                .collection = std::string(write.collection),
+                .binary_id = write.id};
+  const bool takes_id = write.op != binary::Write::Op::insert && write.op != binary::Write::Op::upsert;
+  if (takes_id && !(write.id && parse_id(format_id(*write.id)))) {
     return Error{Errc::invalid, "the id is missing or malformed"};
   }
-  if (write.id && (stated.op == Op::insert || stated.op == Op::upsert))
+  if (write.id && !takes_id)
     return Error{Errc::invalid,
                  "an insert or upsert takes no id; a client-chosen one goes inside the feature"};
   if (!write.properties.empty() && stated.op != Op::update)
