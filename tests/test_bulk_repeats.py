@@ -2,6 +2,7 @@
 
 import json
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -105,20 +106,23 @@ def test_a_stored_feature_late_in_a_pipe_is_not_added_again(cluster, tmp_path):
     assert len(exported(cluster, tmp_path.name)) == 20_020
 
 
-def test_a_workspace_clashes_with_an_import_of_the_same_file(cluster, live, roads, tmp_path):
-    path, edit = write_lines(tmp_path / "t.geojsonl", [point(50, 50), point(51, 51)]), live.workspace()
+@pytest.mark.parametrize("narrowed", [{}, {"track": {"area": [70, 70, 72, 72]}}])
+def test_a_workspace_clashes_with_an_import_of_the_same_file(cluster, live, roads, tmp_path, narrowed):
+    path = write_lines(tmp_path / "t.geojsonl", [point(50, 50), point(51, 51)])
+    edit = live.workspace(**narrowed)
     load(cluster, roads, path, "--workspace", edit.url.rpartition("/")[2])
     live.add(roads, point(50.5, 50.5))
     assert edit.get("/conflicts")["conflicts"] == []
     load(cluster, roads, path)
     edit.post("/commit", None, 409)
+    varde("workspace", "commit", edit.get("")["id"], "--keep=mine", "--url", cluster.url)
     assert len(live.ids(roads)) == 3
 
 
 @contextmanager
 def overtaken_by(cluster, folder, features):
-    """A lone node's proxy. Once an import through it has found nothing, another stores the same file."""
-    due = [write_lines(folder / "t.geojsonl", features)]
+    """A lone node's proxy. Once an import through it has found nothing, another stores these."""
+    due = [write_lines(folder / "other.geojsonl", features)]
 
     def overtake(_target):
         while due:
@@ -128,13 +132,36 @@ def overtaken_by(cluster, folder, features):
         yield front
 
 
-@pytest.mark.parametrize(("options", "said", "count"), [([], "twice", 4), (["--atomic"], "nothing was", 2)])
-def test_an_import_that_another_overtakes_fails(make_cluster, tmp_path, options, said, count):
-    cluster, path = make_cluster(nodes=1), tmp_path / "t.geojsonl"
-    with overtaken_by(cluster, tmp_path, [point(50, 50)] * 2) as front:
-        done = varde("import", "--url", front, "--collection", tmp_path.name, path, *options, check=False)
-    assert done.returncode == 1 and said in done.stderr
-    assert len(exported(cluster, tmp_path.name)) == count
+@pytest.mark.parametrize("options", [[], ["--atomic"]])
+def test_an_import_that_another_overtakes_adds_only_the_rest(make_cluster, tmp_path, options):
+    shared = [point(50, 50), point(50, 50), point(0, 0, geometry=None)]
+    cluster = make_cluster(nodes=1)
+    path = write_lines(tmp_path / "t.geojsonl", [point(1, 1), *shared, point(50, 50)])
+    with overtaken_by(cluster, tmp_path, [point(2, 2), *shared]) as front:
+        done = varde("import", "--url", front, "--collection", tmp_path.name, path, *options)
+    assert len(exported(cluster, tmp_path.name)) == 6
+    assert "imported 2 features" in done.stderr and "not added again: 3" in done.stderr
+
+
+def test_imports_at_once_add_each_feature_once(cluster, live, roads, tmp_path):
+    features = grid(24_000, 0)
+    paths = [write_lines(tmp_path / f"{n}.geojsonl", features[n * 1000 :][:21_000]) for n in range(4)]
+    with ThreadPoolExecutor() as pool:
+        runs = list(pool.map(lambda path: load(cluster, roads, path, check=False), paths))
+    assert all(run.returncode == 0 or "so nothing was stored" in run.stderr for run in runs)
+    wanted = {n * 1000 + k for n, run in enumerate(runs) if run.returncode == 0 for k in range(21_000)}
+    assert wanted and sorted(one["properties"]["n"] for one in live.features(roads)) == sorted(wanted)
+
+
+def test_an_imported_feature_is_added_again_only_once_it_is_deleted(cluster, live, roads, tmp_path):
+    load(cluster, roads, path := write_lines(tmp_path / "t.geojsonl", [point(50, 50)]))
+    [id] = live.ids(roads)
+    live.call("PUT", f"/collections/{roads}/items/{id}", 204, json=point(9, 9))
+    assert "has been edited since" in load(cluster, roads, path, check=False).stderr
+    assert exported(cluster, roads) == [point(9, 9, id=id)]
+    live.call("DELETE", f"/collections/{roads}/items/{id}", 204)
+    load(cluster, roads, path)
+    assert exported(cluster, roads) == [point(50, 50, id=id)]
 
 
 @pytest.fixture(scope="module")

@@ -10,6 +10,7 @@
 #include <filesystem>
 
 #include "base/hash.h"
+#include "bulk/content_ids.h"
 #include "bulk/converter.h"
 #include "bulk/loader.h"
 #include "bulk/logbook.h"
@@ -188,6 +189,9 @@ class Import {
     });
     progress_.finish();
     tell_of_edits();
+    if (passed_over_ > 0)
+      progress_.note(
+          fmt::format("stored by another import meanwhile, and so not added again: {}", passed_over_.load()));
     if (!loaded) {
       if (options_.own != nullptr) return loaded;
       if (loaded.is(Errc::outcome_unknown))
@@ -198,7 +202,6 @@ class Import {
     TRY(logbook_->end_input(chunks_read_));
     TRY(logbook_->check_collection(options_.collection));
     if (edits_ && workspace_.empty()) TRY(edits_->note_landed());
-    TRY(check_witness());
     if (refused_ > 0)
       return fail(Errc::unprocessable, "{} of the records could not be stored", refused_.load());
     return Done{};
@@ -238,8 +241,10 @@ class Import {
                   "with --crs");
     }
     TRY(read_base(io, client, look));
+    const bool content_ids = !options_.duplicates && TRY(block_on(io, takes_given_ids(client)));
     TRY(logbook_.emplace(cluster_).open(
-        options_.resume, fmt::format("{} {} {}", options_.collection, workspace_, options_.upsert)));
+        options_.resume, fmt::format("{} {} {}", options_.collection, workspace_, options_.upsert),
+        content_ids));
     collection_ = TRY(block_on(io, options_.resume.empty() ? ensure_collection(client, wanted)
                                                            : describe_collection(client, wanted.name)));
     TRY(logbook_->check_collection(wanted.name));
@@ -261,7 +266,7 @@ class Import {
       TRY(options_.own->open(cluster_, "import into " + options_.collection));
       workspace_ = options_.own->id();
     }
-    return choose_witness(io, client);
+    return Done{};
   }
 
   Status read_base(boost::asio::io_context& io, Client& client, const FirstLook& look) {
@@ -296,12 +301,8 @@ class Import {
               "--overwrite would undo the changes of every clash");
   }
 
-  [[nodiscard]] bool looks_for_repeats() const {
-    return !collection_.client_ids && options_.resume.empty() && !options_.duplicates;
-  }
-
   Status check_not_stored(boost::asio::io_context& io, Client& client) {
-    if (!looks_for_repeats()) return Done{};
+    if (collection_.client_ids || !options_.resume.empty() || options_.duplicates) return Done{};
     RepeatFinder finder(client, workspace_, options_.collection);
     if (TRY(block_on(io, finder.is_collection_empty()))) return Done{};
     add_new_records(*first_chunk_, finder);
@@ -318,41 +319,6 @@ class Import {
         "the collection already has a feature exactly like {} {}, so nothing was stored. To finish an "
         "import that stopped, pass the --resume that it printed; to add them again, --allow-duplicates",
         reader_.by_line() ? "line" : "feature", *stored);
-  }
-
-  // Another import of the same input may pass its check meanwhile, and then stores the witness too. A
-  // workspace that has searched at its place clashes with that.
-  Status choose_witness(boost::asio::io_context& io, Client& client) {
-    if (!looks_for_repeats()) return Done{};
-    for (const RecordChunk::Record& record : first_chunk_->records) {
-      Result<Bytes> bytes = parse_record(first_chunk_->text_of(record));
-      if (!bytes || !is_new(Feature(*bytes)) || !Feature(*bytes).has_geometry()) continue;
-      witness_ = {record.number, *std::move(bytes)};
-      break;
-    }
-    if (!witness_ || workspace_.empty()) return Done{};
-    RepeatFinder finder(client, workspace_, options_.collection, /*tracked=*/true);
-    finder.add(witness_->number, Feature(witness_->feature));
-    return refuse_repeat(TRY(block_on(io, finder.find())));
-  }
-
-  // Of two imports into one map, at least the later to end sees what both have stored.
-  [[nodiscard]] Status check_witness() const {
-    if (!witness_ || options_.own != nullptr) return Done{};
-    boost::asio::io_context io(1);
-    Client client(io, cluster_);
-    RepeatFinder finder(client, workspace_, options_.collection);
-    finder.add(witness_->number, Feature(witness_->feature));
-    finder.pass_over(witnesses_read_);
-    const Result<RepeatFinder::Found> found = block_on(io, finder.find());
-    if (!found)
-      print_note("whether another import has stored the same is not known: " + found.error().detail);
-    if (!found || !*found) return Done{};
-    return fail(
-        Errc::exists,
-        "the import has ended, but {} {} has also been stored by somebody else meanwhile. If that was "
-        "an import of the same features, they are there twice",
-        reader_.by_line() ? "line" : "feature", witness_->number);
   }
 
   // Whether the server is to make its id.
@@ -417,7 +383,7 @@ class Import {
                   [&](uint64_t count) { progress_.add(count, share_read); },
                   {workspace_, options_.upsert, logbook_->earlier_runs(),
                    options_.upsert && !options_.resume.empty() ? &late_ : nullptr,
-                   options_.overwrite ? OnClash::overwrite : OnClash::refuse});
+                   options_.overwrite ? OnClash::overwrite : OnClash::refuse, &passed_over_});
     while (!stopped_) {
       const NumberedChunk taken = TRY(take_chunk());
       if (taken.chunk.records.empty()) break;
@@ -426,9 +392,12 @@ class Import {
       std::vector<LoadRecord> records = TRY(parse(taken.chunk));
       uint64_t content = 0;
       for (const LoadRecord& record : records) content = hash64(record.feature, content);
-      if (witness_) witnesses_read_ += std::ranges::count(records, witness_->feature, &LoadRecord::feature);
       if (!admission_.advance(taken.index, 0, kEndKey)) break;
       const bool stored_before = TRY(logbook_->begin_chunk(taken.index, content));
+      for (LoadRecord& record : records) {
+        if (const Feature feature(record.feature); logbook_->has_content_ids() && is_new(feature))
+          record.new_id = content_ids_.next(feature);
+      }
       admission_.leave(taken.index);
       if (stored_before) {
         progress_.add(records.size(), share_read);
@@ -542,8 +511,8 @@ class Import {
   Procession admission_, procession_;  // To the logbook, and to the cluster.
   LateUpserts late_;
   Progress progress_{"imported"};
-  std::optional<LoadRecord> witness_;  // The first new feature that has a place.
-  std::atomic<uint64_t> refused_ = 0, witnesses_read_ = 0;
+  ContentIds content_ids_;  // Only for the chunk that is being admitted.
+  std::atomic<uint64_t> refused_ = 0, passed_over_ = 0;
   std::optional<FileEdits>& edits_ = *options_.edits;
   std::atomic<uint64_t> unedited_ = 0;
   std::atomic<bool> stopped_ = false, clashed_ = false;

@@ -4,6 +4,7 @@
 
 #include "api/url.h"
 #include "bulk/progress.h"
+#include "bulk/repeats.h"
 #include "feature/merge.h"
 
 namespace varde {
@@ -16,6 +17,8 @@ constexpr int kMostMerges = 20;  // Of one edit, with a feature that goes on cha
 std::string name_of(Feature feature) {
   return feature.client_id().empty() ? format_id(feature.id()) : name_of_client_id(feature.client_id());
 }
+
+bool has_new_id(const LoadRecord& record) { return record.new_id != FeatureId{}; }
 
 Key key_of_record(const LoadRecord& record, const LoadMode& mode) {
   const Feature feature(record.feature);
@@ -46,6 +49,7 @@ size_t batch_length(std::span<const LoadRecord> records) {
 binary::Write write_of(const LoadRecord& record, std::string_view collection, const LoadMode& mode) {
   using enum binary::Write::Op;
   const Feature feature(record.feature);
+  if (has_new_id(record)) return {insert_as, collection, record.new_id, record.feature};
   if (record.origin && record.origin->version)
     return {replace, collection, id_named_by(feature), record.feature, {}, record.origin->version};
   if (record.origin) return {insert, collection, {}, record.feature};
@@ -146,6 +150,15 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
     if (reply.status == 413) reason.detail += "; a proxy must let requests of 20 MB through";
     co_return reason;
   }
+  if (reply.status == 409 && std::ranges::any_of(batch, has_new_id)) {
+    if (batch.size() == 1) co_return co_await pass_over(batch.front());
+    const Result<std::vector<LoadRecord>> rest = co_await without_stored(batch);
+    if (!rest) co_return rest.error();
+    *mode_.passed_over += batch.size() - rest->size();
+    if (rest->empty()) co_return Done{};
+    // Their ids keep them from being added twice.
+    if (rest->size() < batch.size()) co_return co_await send(client_.new_retry_key(), *rest);
+  }
   if (batch.size() == 1) {
     if (batch.front().origin && (reply.status == 409 || reply.status == 412) && merges < kMostMerges)
       co_return co_await merge_with_present(batch.front(), merges);
@@ -161,7 +174,7 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
 // It needs no lasting retry key, since a repeat finds that the map has the edit already.
 Async<Status> Loader::merge_with_present(const LoadRecord& record, int merges) {
   const Feature mine(record.feature);
-  Result<EditOrigin> theirs = co_await read_present(mine);
+  Result<EditOrigin> theirs = co_await read_present(name_of(mine));
   if (!theirs) co_return theirs.error();
   Result<Bytes> merged = Bytes(record.feature);
   const auto is_stored = [&] {
@@ -179,11 +192,40 @@ Async<Status> Loader::merge_with_present(const LoadRecord& record, int merges) {
   co_return co_await send(client_.new_retry_key(), {&again, 1}, merges + 1);
 }
 
-Async<Result<EditOrigin>> Loader::read_present(Feature feature) {
+Async<Result<std::vector<LoadRecord>>> Loader::without_stored(std::span<const LoadRecord> batch) {
+  RepeatFinder finder(client_, mode_.workspace, collection_);
+  for (const LoadRecord& record : batch) {
+    if (has_new_id(record)) finder.add(record.number, Feature(record.feature));
+  }
+  const Result<std::set<FeatureId>> stored = co_await finder.find_all();
+  if (!stored) co_return stored.error();
+  std::vector<LoadRecord> rest;
+  std::ranges::copy_if(batch, std::back_inserter(rest),
+                       [&](const LoadRecord& record) { return !stored->contains(record.new_id); });
+  co_return rest;
+}
+
+// Its id is taken.
+Async<Status> Loader::pass_over(const LoadRecord& record) {
+  const std::string id = format_id(record.new_id);
+  const Result<EditOrigin> present = co_await read_present(id);
+  if (!present) co_return present.error();
+  if (!present->feature || !same_feature(Feature(*present->feature), Feature(record.feature))) {
+    co_return on_refusal_(
+        record.number,
+        fail(Errc::exists,
+             "an import has added it as {}, which has been edited since; --allow-duplicates adds it again",
+             id));
+  }
+  ++*mode_.passed_over;
+  co_return Done{};
+}
+
+Async<Result<EditOrigin>> Loader::read_present(std::string name) {
   HttpRequest request{"GET",
                       fmt::format("{}/collections/{}/items/{}?track=false",
                                   mode_.workspace.empty() ? "" : "/workspaces/" + mode_.workspace,
-                                  api::percent_encode(collection_), api::percent_encode(name_of(feature))),
+                                  api::percent_encode(collection_), api::percent_encode(name)),
                       {{"accept", std::string(binary::kMediaType)}}};
   std::string no_session;  // So it sees every commit.
   const Result<Bytes> body = co_await client_.fetch(std::move(request), {.token = &no_session});

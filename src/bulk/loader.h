@@ -1,6 +1,7 @@
 // Sends encoded features to a cluster as large transactions.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -17,6 +18,7 @@ struct LoadRecord {
   uint64_t number = 0;  // Names it if it is refused.
   Bytes feature;
   std::shared_ptr<const EditOrigin> origin;  // If it is an edit to an export.
+  FeatureId new_id;  // From its content, if it is new and the server is not to make one.
 };
 
 // The upserts that were stored only in a later run, and so perhaps over later records of the same feature.
@@ -32,6 +34,8 @@ struct LoadMode {
   size_t earlier_runs = 0;      // That sent the same chunks. What they were refused is tried afresh.
   LateUpserts* late = nullptr;  // Shared by all the loaders of a resumed upsert.
   OnClash on_clash = OnClash::refuse;
+  std::atomic<uint64_t>* passed_over =
+      nullptr;  // Counts the records with a `new_id` that others have stored.
 };
 
 // One per thread. Its calls block.
@@ -59,7 +63,9 @@ class Loader {
  private:
   Async<Status> send(std::string retry_key, std::span<const LoadRecord> batch, int merges = 0);
   Async<Status> merge_with_present(const LoadRecord& record, int merges);
-  Async<Result<EditOrigin>> read_present(Feature feature);
+  Async<Result<std::vector<LoadRecord>>> without_stored(std::span<const LoadRecord> batch);
+  Async<Status> pass_over(const LoadRecord& record);
+  Async<Result<EditOrigin>> read_present(std::string name);
   Async<Status> keep_last_on_top(const std::string& retry_key, std::span<const LoadRecord> stored, bool late);
 
   boost::asio::io_context io_{1};

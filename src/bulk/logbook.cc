@@ -28,10 +28,13 @@ Logbook::Logbook(const ClientOptions& cluster) : client_(io_, cluster) {}
 
 std::string Logbook::name() const { return fmt::format("import-{:x}", name_); }
 
-std::string Logbook::resume_value() const { return fmt::format("{:x}-{}", name_, raw(opened_)); }
+std::string Logbook::resume_value() const {
+  return fmt::format("{}{:x}-{}", content_ids_ ? "n" : "", name_, raw(opened_));
+}
 
-Status Logbook::open(std::string_view resume, std::string_view destination) {
-  const std::string purpose = fmt::format("into-{:x}", hash64(destination));
+Status Logbook::open(std::string_view resume, std::string_view destination, bool content_ids) {
+  content_ids_ = resume.empty() ? content_ids : resume.starts_with('n');
+  const std::string purpose = fmt::format("{}into-{:x}", content_ids_ ? "named-" : "", hash64(destination));
   if (resume.empty()) {
     name_ = static_cast<uint64_t>(wall_clock().count()) << 32 | std::random_device()();
     opened_ = TRY(note(purpose));
@@ -39,7 +42,7 @@ Status Logbook::open(std::string_view resume, std::string_view destination) {
     return Done{};
   }
   const size_t dash = std::min(resume.find('-'), resume.size() - 1);
-  const auto name = parse_hex(resume.substr(0, dash)),
+  const auto name = parse_hex(resume.substr(0, dash).substr(content_ids_ && dash > 0 ? 1 : 0)),
              opened = parse_number<uint64_t>(resume.substr(dash + 1));
   if (!name || !opened)
     return fail(Errc::invalid, "'{}' is not a value that an import printed for --resume", resume);

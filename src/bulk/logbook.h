@@ -15,8 +15,10 @@ class Logbook {
   explicit Logbook(const ClientOptions& cluster);
 
   // Begins an import, or another run of the one that `resume` names. That fails unless the cluster remembers
-  // it for this account, with the same `destination`.
-  Status open(std::string_view resume, std::string_view destination);
+  // it for this account, with the same `destination`. Only a new import heeds `content_ids`.
+  Status open(std::string_view resume, std::string_view destination, bool content_ids);
+  // Whether new features get their ids from their content. Every run must send the same requests.
+  [[nodiscard]] bool has_content_ids() const { return content_ids_; }
   [[nodiscard]] std::string name() const;          // The same in every run.
   [[nodiscard]] std::string resume_value() const;  // Likewise.
   [[nodiscard]] size_t earlier_runs() const { return starts_.size() - 1; }
@@ -43,6 +45,7 @@ class Logbook {
   std::string session_;
   uint64_t name_ = 0;  // Its upper half is when it was made, in seconds.
   Timestamp opened_{};
+  bool content_ids_ = false;
   std::vector<Timestamp> starts_;  // Of each run.
   bool is_new_ground_ = false;     // Earlier runs began no more chunks.
 };

@@ -25,12 +25,12 @@ std::string within(const Box& box) {
 
 }  // namespace
 
-RepeatFinder::RepeatFinder(Client& client, const std::string& workspace, const std::string& collection,
-                           bool tracked)
+RepeatFinder::RepeatFinder(Client& client, const std::string& workspace, const std::string& collection)
     : client_(client),
       in_workspace_(!workspace.empty()),
-      target_(fmt::format("{}/collections/{}/items?{}", workspace.empty() ? "" : "/workspaces/" + workspace,
-                          api::percent_encode(collection), tracked ? "" : "track=false&")) {}
+      target_(fmt::format("{}/collections/{}/items?track=false&",
+                          workspace.empty() ? "" : "/workspaces/" + workspace,
+                          api::percent_encode(collection))) {}
 
 Async<Result<bool>> RepeatFinder::is_collection_empty() {
   const Result<Bytes> body = co_await client_.fetch(request_for("limit=1"));
@@ -68,6 +68,12 @@ Async<Result<RepeatFinder::Found>> RepeatFinder::find() {
   co_return outcome_;
 }
 
+Async<Result<std::set<FeatureId>>> RepeatFinder::find_all() {
+  all_.emplace();
+  if (const Result<Found> found = co_await find(); !found) co_return found.error();
+  co_return *std::exchange(all_, std::nullopt);
+}
+
 Async<> RepeatFinder::look_side_by_side(size_t at_once) {
   using boost::asio::experimental::awaitable_operators::operator&&;
   if (at_once > 1)
@@ -103,8 +109,8 @@ Async<bool> RepeatFinder::search(std::string condition, size_t rows, bool to_the
   const std::string parameters = fmt::format("limit={}&{}", rows, condition);
   std::string cursor;
   do {
-    const Result<Bytes> body =
-        co_await client_.fetch(request_for(cursor.empty() ? parameters : parameters + "&cursor=" + cursor));
+    const Result<Bytes> body = co_await client_.fetch(
+        request_for(cursor.empty() ? parameters : parameters + "&cursor=" + cursor), {.token = &session_});
     // A record with such a place is refused by itself, and a workspace may have no history there.
     if (is_settled() || body.is(Errc::invalid) || body.is(Errc::unprocessable) ||
         (body.is(Errc::history_gone) && in_workspace_))
@@ -121,10 +127,11 @@ Async<bool> RepeatFinder::search(std::string condition, size_t rows, bool to_the
 
 RepeatFinder::Found RepeatFinder::equal_in(BytesView rows) {
   while (!rows.empty()) {
-    const auto equal = numbers_.find(hash64(with_id(take_row(rows).first, {}, {})));
+    const Feature feature = take_row(rows).first;
+    const auto equal = numbers_.find(hash64(with_id(feature, {}, {})));
     if (equal == numbers_.end()) continue;
-    if (spared_ == 0) return equal->second;
-    --spared_;
+    if (!all_) return equal->second;
+    all_->insert(feature.id());
   }
   return std::nullopt;
 }

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 
-#include "bulk/loader.h"
+#include "api/binary.h"
+#include "client/client.h"
 
 namespace varde {
 
@@ -12,15 +14,13 @@ class RepeatFinder {
  public:
   using Found = std::optional<uint64_t>;  // The number of a record that has an equal feature.
 
-  // `workspace` is empty for the live map. If the searches are `tracked`, its commit depends on them.
-  RepeatFinder(Client& client, const std::string& workspace, const std::string& collection,
-               bool tracked = false);
-
-  void pass_over(uint64_t count) { spared_ = count; }  // So many equal features are no find.
+  // `workspace` is empty for the live map.
+  RepeatFinder(Client& client, const std::string& workspace, const std::string& collection);
 
   Async<Result<bool>> is_collection_empty();
-  void add(uint64_t number, Feature feature);  // It has no id.
-  Async<Result<Found>> find();                 // Among all that were added since the last call.
+  void add(uint64_t number, Feature feature);     // It has no id.
+  Async<Result<Found>> find();                    // Among all that were added since the last call.
+  Async<Result<std::set<FeatureId>>> find_all();  // Instead, the ids of all the equal features.
 
  private:
   using Place = std::pair<double, double>;
@@ -38,10 +38,11 @@ class RepeatFinder {
   Client& client_;
   bool in_workspace_;
   std::string target_;
+  std::string session_;                                    // Its own, which starts at the present.
   boost::unordered_flat_map<uint64_t, uint64_t> numbers_;  // By the record's hash.
   std::vector<Place> places_;                              // A vertex of each record.
   bool has_placeless_ = false;
-  uint64_t spared_ = 0;
+  std::optional<std::set<FeatureId>> all_;  // While they are gathered, no find settles anything.
 
   Result<Found> outcome_ = Found();                     // The first equal feature or error is final.
   std::vector<std::span<Place>> due_, later_, points_;  // The searches of this round, the next and the last.
