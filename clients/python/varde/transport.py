@@ -241,14 +241,15 @@ class Transport:
             connection.request(method, urlsplit(url).path + target, pieces, headers)
             response = self._await_reply(url, connection, seconds, len(payload))
             text = response.read()
-        except (OSError, http.client.HTTPException) as error:
+            # A proxy may end a reply that was cut short as if it were whole.
+            is_json = "json" in response.headers.get_content_type() and text
+            reply = Reply(response.status, response.headers, json.loads(text) if is_json else {}, text)
+        except (OSError, http.client.HTTPException, json.JSONDecodeError, UnicodeDecodeError) as error:
             connection.close()
             if isinstance(error, TimeoutError):
                 self.close()  # A firewall may have forgotten the idle connections too.
             self.routes.failed(url)
             raise OutcomeUnknown("outcome-unknown", f"{url}: {error}") from error
-        is_json = "json" in response.headers.get_content_type() and text
-        reply = Reply(response.status, response.headers, json.loads(text) if is_json else {}, text)
         with self._lock:
             self._keep_session(sent, reply)
             idle = self._idle.setdefault(url, [])
