@@ -1,16 +1,20 @@
 // `varde certs`.
 #include "cli/certificates.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
 #include <boost/algorithm/string/trim.hpp>
+#include <boost/asio/detached.hpp>
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "base/numbers.h"
 #include "cli/commands.h"
 #include "cli/process.h"
+#include "client/http_client.h"
 #include "runtime/posix_disk.h"
 #include "runtime/socket.h"
 #include "runtime/tls.h"
@@ -86,7 +90,14 @@ Result<Credential> load(const std::string& stem) {
 }
 
 Result<Credential> authority_in(const fs::path& folder) {
-  if (fs::exists(folder / "ca.crt") || fs::exists(folder / "ca.key")) return load(folder / "ca");
+  if (fs::exists(folder / "ca.crt") || fs::exists(folder / "ca.key")) {
+    Credential authority = TRY(load(folder / "ca"));
+    if (X509_cmp_current_time(X509_get0_notAfter(authority.certificate.get())) > 0) return authority;
+    return fail(Errc::invalid,
+                "the authority has expired. Check the clock, or extend it: "
+                "openssl x509 -in {0}.crt -signkey {0}.key -days {1} -out {0}.crt",
+                (folder / "ca").native(), kAuthorityDays);
+  }
   const Extensions extensions{{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                               {NID_key_usage, "critical,keyCertSign,cRLSign"}};
   Credential authority = TRY(
@@ -133,6 +144,34 @@ Result<std::string> read_root_token(const fs::path& folder) {
   if (token.starts_with("root.") && token.rfind('.') == token.find('.') && token.size() >= kLeastTokenBytes)
     return token;
   return fail(Errc::invalid, "{}/root.token must hold 'root.' and a long random word", folder.native());
+}
+
+std::vector<std::string> warnings_of_expiry(const std::set<std::string>& urls, HttpOptions options) {
+  constexpr std::string_view kMetric = "\nvarde_certificate_expiry_seconds ";
+  constexpr std::chrono::seconds kNotice = std::chrono::days(30);
+  options.timeout = 3s;
+  boost::asio::io_context io(1);
+  HttpClient client(io, options);
+  const HttpRequest request{.method = "GET", .target = "/metrics"};
+  std::vector<std::string> warnings;
+  const auto ask = [&](std::string url) -> Async<> {
+    const Result<HttpResponse> reply = co_await client.send(url, request);
+    const size_t at = reply ? reply->body.find(kMetric) : Bytes::npos;
+    if (at == Bytes::npos) co_return;
+    const BytesView rest = BytesView(reply->body).substr(at + kMetric.size());
+    const auto expiry = parse_number<std::time_t>(rest.substr(0, rest.find('\n')));
+    if (!expiry || *expiry > std::time(nullptr) + kNotice.count()) co_return;
+    warnings.push_back(
+        fmt::format("A certificate of {}, or its authority, expires at {:%F %R} UTC. Renew it before then: "
+                    "see `varde certs --help`.",
+                    url, fmt::gmtime(*expiry)));
+  };
+  for (const std::string& url : urls) {
+    if (url.starts_with("https:")) boost::asio::co_spawn(io, ask(url), boost::asio::detached);
+  }
+  io.run();
+  std::ranges::sort(warnings);
+  return warnings;
 }
 
 void add_certs_command(CLI::App& app) {

@@ -2,11 +2,14 @@
 
 #include <array>
 #include <filesystem>
+#include <set>
 #include <vector>
 
 #include "base/result.h"
 
 namespace varde {
+
+struct HttpOptions;
 
 inline constexpr int kCertificateDays = 5 * 365;
 
@@ -18,5 +21,8 @@ Status issue_certificate(const std::filesystem::path& folder, const std::string&
 // From the authority's folder. A node's folder has only its digest, so a removed node keeps no rights.
 Result<std::string> read_root_token(const std::filesystem::path& folder);
 Result<std::array<uint64_t, 2>> read_root_digest(const std::filesystem::path& node_folder);
+
+// Asks those nodes, and gives a sentence for each that answers and has under 30 days left.
+std::vector<std::string> warnings_of_expiry(const std::set<std::string>& urls, HttpOptions options);
 
 }  // namespace varde

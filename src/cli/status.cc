@@ -1,6 +1,7 @@
 // `varde status`: the cluster's state, then what is wrong with it and what to do.
 #include <fmt/format.h>
 
+#include "cli/certificates.h"
 #include "cli/remote.h"
 
 namespace varde {
@@ -324,6 +325,11 @@ Status report(const Options& options) {
       print_history(cluster);
     }
     std::vector<std::string> lines = warnings_in(cluster);
+    std::set<std::string> urls{options.remote.url};
+    for (const Element node : cluster["nodes"]) {
+      if (bool(node["up"])) urls.emplace(std::string_view(node["url"]));
+    }
+    std::ranges::move(warnings_of_expiry(urls, options.remote.http), std::back_inserter(lines));
     if (problems.empty())
       lines.emplace_back(lines.empty() ? "All is well." : "Every shard answers, and has its replicas.");
     lines.insert(lines.end(), problems.begin(), problems.end());

@@ -161,6 +161,11 @@ Result<Tls> Tls::load(const std::filesystem::path& folder) {
   tls.public_ = std::filesystem::exists(folder / "public.crt");
   tls.clients_ = TRY(load_context(folder, tls.public_ ? "public" : "node"));
   tls.expiry_ = std::min(*own, first_expiry(tls.clients_.get()));
+  if (tls.public_ && first_expiry(tls.clients_.get()) <= std::time(nullptr)) {
+    return fail(Errc::invalid,
+                "a certificate in {} has expired, so no client would connect. Check the clock, or renew it",
+                (folder / "public.crt").native());
+  }
   return tls;
 }
 

@@ -46,7 +46,8 @@ class TlsSession {
 // there too, clients are shown that certificate instead. Any thread may use it.
 class Tls {
  public:
-  // Fails if no peer would accept node.crt: it has expired, or ca.crt did not sign it.
+  // Fails if no peer would accept node.crt: it has expired, or ca.crt did not sign it. Likewise if public.crt
+  // has expired.
   static Result<Tls> load(const std::filesystem::path& folder);
 
   [[nodiscard]] std::unique_ptr<TlsSession> for_client(int socket) const;
