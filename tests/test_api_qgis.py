@@ -285,6 +285,18 @@ urllib.request.urlopen(re.search("open (http[^ ]+) in a browser", "".join(layer.
     assert sorted(one["properties"]["n"] for one in live.features(roads)) == [0, 1, 2]
 
 
+def test_a_script_is_told_that_its_equal_features_were_not_all_added(live, roads, tmp_path):
+    live.add(roads, point(0, 0, n=0))
+    changes = """
+from qgis.core import QgsFeature, QgsFeatureSink
+new = QgsFeature(layer.fields())
+new.setGeometry(QgsGeometry.fromWkt("POINT (1 1)"))
+assert not layer.dataProvider().addFeatures([new, new], QgsFeatureSink.FastInsert)[0]
+"""
+    edit_in_qgis(tmp_path, live.url, roads, changes)
+    assert len(live.ids(roads)) == 2
+
+
 SPLIT = """
 list(layer.getFeatures())
 layer.splitFeatures([QgsPointXY(21, 69), QgsPointXY(21, 71)])

@@ -23,6 +23,12 @@ def test_a_client_with_the_headers_of_gdal_gets_the_stored_values(live, name):
         assert {one["id"]: one["properties"] for one in reader.get(items)["features"]} == stored
 
 
+def test_a_nameless_client_that_reads_no_schema_gets_flat_properties(live, roads):
+    live.add(roads, point(1, 1, built="2024-02-29"))
+    layer = gdal_links(live, roads, LIKE_GDAL | {"User-Agent": ""})
+    assert layer.get("/items")["features"][0]["properties"] == {"built": "2024-02-29"}
+
+
 @pytest.mark.parametrize("in_workspace", [False, True])
 @pytest.mark.parametrize(("root", "headers"), [("", QGIS), ("/qgis", OTHER)])
 def test_links_carry_the_profile_whatever_name_follows_them(live, roads, root, headers, in_workspace):

@@ -39,8 +39,9 @@ std::string_view step_of(const Call& call) {
 
 // The host's own record serves a reader that keeps its connection, also while nothing can be written.
 Task<> record_step(Call& call, std::string_view step, Status end) {
-  constexpr size_t kLongestName = 1024;
-  if (call.collection.size() > kLongestName) co_return;
+  constexpr size_t kLongestText = 1024;
+  if (call.collection.size() > kLongestText) co_return;
+  if (!end && end.error().detail.size() > kLongestText) end = Error{end.error().code, "it was refused"};
   if (end && call.session.gone && call.session.gone()) end = Error{Errc::unavailable, "its connection ended"};
   call.recent_steps->record(name_of_step(call, step), end);
   if (!end || call.profile_root.empty()) co_return;
@@ -62,8 +63,10 @@ Task<Status> check_step(Call& call, std::string_view step) {
                  end->error().detail);
 }
 
-// Before 3.7 it asks for its first page just as for its sample.
+// Before 3.7 it asks for its first page just as for its sample. Below the root, prepare() has checked the
+// rest.
 bool has_its_fields(const Call& call) {
+  if (call.profile_root.empty() && !call.recent_steps->find(name_of_step(call, kSchema))) return false;
   return step_of(call) != kSample || call.recent_steps->find(name_of_step(call, kSample));
 }
 
