@@ -326,3 +326,21 @@ def test_a_revert_that_only_brings_back_a_null_lists_it(live, roads):
     (road,) = live.add(roads, point(1, 1, name=None))
     undo = revert(live, live.commit(update(roads, road, name=None))["commit"])
     assert [one["mine"]["properties"] for one in undo.get("/changes")["changes"]] == [{"name": None}]
+
+
+def test_a_history_names_each_commit_for_a_revert(own_map):
+    """Once its oldest collection is deleted, the timestamp alone could be another commit's."""
+    live = own_map
+    older, wells = live.collection(), live.collection()
+    well = live.commit(insert(older, point(1, 1)), *[insert(wells, point(1, 1, depth=0))] * 3)["ids"][2]
+    live.commit(update(wells, well, depth=1))
+    edit = live.workspace()
+    edit.commit(update(wells, well, depth=2))
+    edit.post("/commit")
+    live.call("DELETE", f"/collections/{older}", 204)
+    versions = live.get(f"/collections/{wells}/items/{well}/history")["versions"]
+    assert edit.url.endswith(versions[0]["pick"])
+    live.post(f"/commits/{versions[2]['commit']}/revert", status=409)
+    for version in versions:
+        live.post(f"/commits/{version['commit']}/revert?pick={version['pick']}", status=201)
+    live.post(f"/commits/{versions[1]['commit']}/revert?pick={versions[2]['pick']}", status=404)

@@ -77,7 +77,7 @@ export class History {
   }
 
   #card(version, before, isOldestKept) {
-    const { commit, time, feature } = version;
+    const { commit, pick, time, feature } = version;
     const locate = () => {
       for (const one of byId("versions").children) one.ariaCurrent = String(one === card);
       this.#paint(changeShapes(before, feature));
@@ -88,7 +88,7 @@ export class History {
       badge(isOldestKept ? OLDEST_KEPT : kindOf(before, feature)),
     ];
     const choices = element("div", { className: "choices" });
-    const undo = button("Undo this commit", () => this.#undo(commit, choices), "undo");
+    const undo = button("Undo this commit", () => this.#undo(commit, choices, pick), "undo");
     undo.title = `Open a workspace that reverses all of commit ${commit}`;
     const card = element(
       "div",

@@ -24,6 +24,7 @@ std::string date_of(const Call& call, Timestamp at) {
 // Open-ended, for the feature to follow.
 Bytes describe(const Call& call, const PastVersion& version) {
   Bytes text = JsonText::object({{"commit", version.commit},
+                                 {"pick", version.pick ? JsonText(format_hex(*version.pick)) : JsonText()},
                                  {"time", date_of(call, version.commit)},
                                  {"author", unless_empty(version.author)},
                                  {"approver", unless_empty(version.approver)}})
@@ -53,7 +54,8 @@ Result<Revert> parse_revert(const Call& call) {
   if (const auto pick = call.parameter("pick")) {
     revert.pick = parse_hex(*pick);
     if (!revert.pick)
-      return fail(Errc::invalid, "pick must be the id of a commit from a 409, not '{}'", *pick);
+      return fail(Errc::invalid, "pick must come from a history or a 409, or be a workspace's id, not '{}'",
+                  *pick);
   }
   JsonParser parser;
   const JsonObject body = TRY(JsonObject::parse(parser, call.request.body, {"name"}));

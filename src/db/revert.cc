@@ -72,7 +72,7 @@ bool may_have_lost_a_collection_since(const CatalogView& view, Timestamp at) {
 }
 
 // Whether another commit could have had the timestamp, and left no trace. Its first collection would have
-// been deleted, or its history there have expired.
+// been deleted, or its history there have expired. A landing's note stays as long as any history does.
 bool may_hide_another(const CatalogView& view, const CommitTrace& trace, Timestamp at) {
   const CollectionId first = *trace.collections.begin();
   if (view.definitions.is_deleted(first)) return true;
@@ -128,7 +128,8 @@ class Reverter {
     if (commits.empty())
       co_return Error{Errc::not_found,
                       pick ? "no commit at that time has that id" : "no commit changed the map at that time"};
-    if (commits.size() + lost > 1 || (!pick && may_hide_another(view, commits.begin()->second, at_)))
+    if (!pick && (commits.size() + lost + traces.bare_landings > 1 ||
+                  may_hide_another(view, commits.begin()->second, at_)))
       co_return std::move(commits);
     std::tie(commit_, trace_) = *commits.begin();
     homes_ = std::move(traces.homes);
@@ -211,7 +212,8 @@ Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant
   };
   const std::vector<KeyRange> everywhere{KeyRange{}};
   CO_TRY(co_await ask_homes(context, everywhere, {.at = at}, kShardsAskedAtOnce, deadline, take));
-  std::erase_if(traces.commits, [](const auto& commit) { return commit.second.changes == 0; });
+  traces.bare_landings =
+      std::erase_if(traces.commits, [](const auto& commit) { return commit.second.changes == 0; });
   co_return traces;
 }
 

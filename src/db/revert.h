@@ -8,6 +8,7 @@ namespace varde {
 
 struct Traces {
   std::map<uint64_t, CommitTrace> commits;
+  size_t bare_landings = 0;     // Further workspaces, of which only the note is left.
   std::vector<KeyRange> homes;  // Of all their changes.
 };
 

@@ -1,6 +1,5 @@
 #include "shard/commit_scan.h"
 
-#include "base/hash.h"
 #include "shard/overlay.h"
 #include "shard/stamps.h"
 
@@ -52,7 +51,7 @@ bool CommitScan::visit(const Store& store, const Judge& judge, CollectionId coll
   const bool deleted = version.end == at_;
   if (deleted && store.find(live_layer(collection), id, at_)) return true;
   const std::optional<Stamp> stamp = stamp_of(store, collection, id, at_);
-  const uint64_t commit = stamp ? stamp->commit : hash64(encode(id), collection);
+  const uint64_t commit = commit_of(stamp, collection, id);
   const std::optional<Version> before = deleted           ? version
                                         : only_ == commit ? store.find(live_layer(collection), id, at_ - 1ns)
                                                           : std::nullopt;

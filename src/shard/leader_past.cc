@@ -31,6 +31,9 @@ Task<Result<VersionsRequest::Reply>> Leader::serve(const VersionsRequest& reques
     VersionList::Step step;
     if (judge.attempt(state_.store(), [&] { step = list.look(state_.store(), list.reply.since); })) {
       if (step.stubs) co_return no_longer_whole();
+      if (catalog_.format() < 4) {
+        for (PastVersion& version : step.versions) version.pick.reset();
+      }
       if (list.take(std::move(step))) co_return std::move(list.reply);
     }
     if (judge.missed() || judge.meter().spent()) CO_TRY(co_await next_slice(request.key, judge));

@@ -13,6 +13,8 @@ struct PastVersion {
   Timestamp commit{};
   std::optional<Bytes> feature;  // Absent if it was deleted.
   std::string author, approver;
+  std::optional<uint64_t> pick;  // With the timestamp, it names the commit.
+  static constexpr std::tuple kAdded{Added{4, &PastVersion::pick}};
 };
 
 // One feature's versions before a time, newest first.

@@ -1,5 +1,6 @@
 #include "shard/stamps.h"
 
+#include "base/hash.h"
 #include "shard/overlay.h"
 
 namespace varde {
@@ -121,6 +122,10 @@ std::optional<Stamp> stamp_of(const Store& store, CollectionId collection, Featu
     return !found;
   });
   return found;
+}
+
+uint64_t commit_of(const std::optional<Stamp>& stamp, CollectionId collection, FeatureId id) {
+  return stamp ? stamp->commit : hash64(encode(id), collection);
 }
 
 std::vector<Timestamp> landings_after(const Store& store, Timestamp horizon) {

@@ -33,6 +33,8 @@ void stamp_feature(Store& store, const Signature* signature, const RowKey& row, 
 
 // At its home. It points into the store.
 std::optional<Stamp> stamp_of(const Store& store, CollectionId collection, FeatureId id, Timestamp at);
+// What tells the commit that made a change from others with its timestamp.
+uint64_t commit_of(const std::optional<Stamp>& stamp, CollectionId collection, FeatureId id);
 // When workspaces landed here after that time, in order.
 std::vector<Timestamp> landings_after(const Store& store, Timestamp horizon);
 

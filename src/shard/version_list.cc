@@ -70,6 +70,8 @@ VersionList::Step VersionList::look(const Store& store, Timestamp horizon) const
     entry->approver = std::move(stamp.approver);
     return true;
   });
+  for (PastVersion& entry : step.versions)
+    entry.pick = commit_of(stamp_of(store, collection_, id_, entry.commit), collection_, id_);
   return step;
 }
 

@@ -50,6 +50,18 @@ Task<Result<Backup>> take_backup(Cluster& cluster) {
   co_return std::move(backup);
 }
 
+bool restore_into(Cluster& cluster, const Backup& backup) {
+  cluster.world().run_for(3s);
+  const auto send = [&](const char* method, std::string_view step, Bytes body) {
+    const std::string path = fmt::format("/cluster/restores/{:016x}{}", backup.manifest.id, step);
+    const Result<HttpResponse> reply = cluster.call(1, {method, path, {}, std::move(body)});
+    return reply && reply->status == 204;
+  };
+  const auto send_page = [&](BytesView page) { return send("POST", "/pages", binary::write(page)); };
+  return send("PUT", "", binary::write(backup.manifest)) && std::ranges::all_of(backup.pages, send_page) &&
+         send("POST", "/finish", binary::write(backup.manifest));
+}
+
 void restore_and_inspect(const Backup& backup, uint64_t seed, const ClusterOptions& options,
                          check::History& history, const std::vector<Fault>& faults) {
   World world(Random(seed).next());  // Or it would draw the same ids as the cluster that was backed up.

@@ -14,6 +14,9 @@ struct Backup {
 // Goes on asking, at any node, until it has the whole backup.
 Task<Result<Backup>> take_backup(Cluster& cluster);
 
+// For a new cluster without faults. False if it refuses a request.
+[[nodiscard]] bool restore_into(Cluster& cluster, const Backup& backup);
+
 // Restores it to a new cluster in a world of its own, under those faults, and adds what clients find there
 // afterwards to the history.
 void restore_and_inspect(const Backup& backup, uint64_t seed, const ClusterOptions& options,

@@ -2,9 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "api/binary.h"
 #include "sim/backup.h"
-#include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -25,15 +23,6 @@ void flood(Cluster& cluster, const std::string& missing) {
   cluster.world().run_for(8s);
 }
 
-void restore_into(Cluster& restored, const Backup& backup) {
-  restored.world().run_for(3s);
-  const std::string path = fmt::format("/cluster/restores/{:016x}", backup.manifest.id);
-  ASSERT_EQ(restored.call(1, {"PUT", path, {}, binary::write(backup.manifest)})->status, 204);
-  for (const BytesView page : backup.pages)
-    ASSERT_EQ(restored.call(1, {"POST", path + "/pages", {}, binary::write(page)})->status, 204);
-  ASSERT_EQ(restored.call(1, {"POST", path + "/finish", {}, binary::write(backup.manifest)})->status, 204);
-}
-
 TEST(StoredRequests, KeepARepeatedDeletionFromASuccessorAlsoAfterARestore) {
   Stage stage;
   const HttpRequest deletion = with_retry_key({"DELETE", "/collections/wells"}, 1);
@@ -46,7 +35,7 @@ TEST(StoredRequests, KeepARepeatedDeletionFromASuccessorAlsoAfterARestore) {
   EXPECT_LE(backup.manifest.requests.size(), kKeptKeyedRequests);
   World world(2);
   Cluster restored(world, {});
-  ASSERT_NO_FATAL_FAILURE(restore_into(restored, backup));
+  ASSERT_TRUE(restore_into(restored, backup));
   EXPECT_EQ(restored.call(2, deletion)->status, 404);
   EXPECT_EQ(restored.call(2, with_retry_key({"DELETE", "/collections/wells"}, 2))->status, 204);
 }
@@ -72,29 +61,6 @@ TEST(StoredRequests, KeepAWriteToAMissingCollectionRefused) {
   ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells"})")).status, 201);
   EXPECT_EQ(stage.ask(2, write).status, 404);
   EXPECT_EQ(stage.ask(2, with_retry_key(check::post(write.target, write.body), 2)).status, 201);
-}
-
-// Such a backup does not say how the deleted collection read the request, which is what names its record.
-TEST(OpenRestore, OfAnOldBackupKeepsARepeatFromASuccessor) {
-  const auto status_after_a_restore = [](const Release& release) {
-    Stage stage({.release = release});
-    const HttpRequest write =
-        with_retry_key(check::post("/collections/wells/items",
-                                   R"({"type":"Feature","id":7,"geometry":null,"properties":{}})"),
-                       1);
-    EXPECT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells"})")).status, 201);
-    EXPECT_EQ(stage.ask(1, write).status, 201);
-    EXPECT_EQ(stage.cluster.call(1, {"DELETE", "/collections/wells"})->status, 204);
-    EXPECT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells","ids":"client"})")).status, 201);
-    const Backup backup = *stage.cluster.run(take_backup(stage.cluster)).value();
-    World world(2);
-    Cluster restored(world, {});
-    restore_into(restored, backup);
-    return restored.call(1, write)->status;
-  };
-  ASSERT_EQ(status_after_a_restore(kNewRelease), 410);
-  const int status = status_after_a_restore({"old", 2});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 410), "201");
 }
 
 TEST(OpenStoredRequests, ANewOneNeedsOnlyTheCatalogue) {

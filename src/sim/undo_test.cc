@@ -1,9 +1,9 @@
 // Nothing is left of an expired commit, so a revert must ask wherever one could have had the timestamp.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "check/timeline.h"
-#include "shard/kept.h"
+#include "shard/stamps.h"
+#include "sim/backup.h"
 #include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
 
@@ -64,28 +64,48 @@ TEST_F(LoneCommit, MustBePickedIfACollectionWithItsResidueHasBeenDeletedSince) {
   EXPECT_EQ(revert(after), 201);
 }
 
-class OpenLoneCommit : public LoneCommit {};
-
-// Otherwise it can share its timestamp with a commit in whose collections it leaves no trace.
-TEST_F(OpenLoneCommit, OfAWorkspaceNamesACollectionThatItChanged) {
-  constexpr CollectionId kChanged = 3;  // After the stage's roads and c0.
+// Its timestamp speaks of a collection in which it has left no trace. No schedule makes two landings meet in
+// one nanosecond, so the first is moved to the time of the second in a backup.
+TEST_F(LoneCommit, MustBePickedBesideAnExpiredWorkspaceThatTookBackItsFirstCollection) {
   make_collections(1, 1);
-  const auto land = [&](bool takes_one_back) {
-    const std::string root = stage_.open_workspace();
-    const auto add_to = [&](const std::string& collection) {
-      return *stage_.cluster.call(1, check::post(root + "/collections/" + collection + "/items",
-                                                 R"({"type":"Feature","geometry":null,"properties":{}})"));
-    };
-    if (takes_one_back) {
-      const std::string made(find_header(add_to("c0").headers, "location"));
-      EXPECT_EQ(stage_.cluster.call(1, {"DELETE", made.substr(made.find(root))})->status, 204);
-    }
-    EXPECT_EQ(add_to("c1").status, 201);
-    return raw(stage_.ask(1, check::post(root + "/commit")).document.commit.value()) % kResidues;
+  ASSERT_EQ(stage_.cluster.call(1, {"PATCH", "/cluster/settings", {}, R"({"undoSeconds":10})"})->status, 200);
+  const auto add = [&](const std::string& root, const std::string& collection) {
+    const HttpResponse reply =
+        *stage_.cluster.call(1, check::post(root + "/collections/" + collection + "/items",
+                                            R"({"type":"Feature","geometry":null,"properties":{}})"));
+    const std::string made(find_header(reply.headers, "location"));
+    return made.substr(made.find(root));
   };
-  ASSERT_EQ(land(false), residue_of(kChanged, true));
-  const uint64_t residue = land(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(residue, residue_of(kChanged, true)), "");
+  const auto land = [&](const std::string& root) {
+    return stage_.ask(1, check::post(root + "/commit")).document.commit.value();
+  };
+  const std::string expiring = stage_.open_workspace(), lasting = stage_.open_workspace();
+  ASSERT_EQ(stage_.cluster.call(1, {"DELETE", add(expiring, "c0")})->status, 204);
+  add(expiring, "c1");
+  add(lasting, "c0");
+  const Timestamp first = land(expiring), second = land(lasting);
+  stage_.world.run_for(3 * kWindow);
+  ASSERT_EQ(revert(first), 410);
+  ASSERT_EQ(revert(second), 201);
+
+  Backup backup = *stage_.cluster.run(take_backup(stage_.cluster)).value();
+  for (Bytes& page : backup.pages) {
+    auto versions = decode_trusted<std::vector<LayerVersion>>(page);
+    for (LayerVersion& version : versions) {
+      if (version.begin == first && version.layer == kLandingsLayer)
+        std::tie(version.begin, version.end) = std::pair(second, second + 1ns);
+    }
+    page = encode(versions);
+  }
+  World world(2);
+  Cluster restored(world, {.nodes = 1});
+  ASSERT_TRUE(restore_into(restored, backup));
+  const auto revert_with = [&](const std::string& query) {
+    return restored.call(1, check::post("/commits/" + check::describe(second) + "/revert" + query))->status;
+  };
+  EXPECT_EQ(revert_with(""), 409);
+  EXPECT_EQ(revert_with("?pick=" + expiring.substr(expiring.rfind('/') + 1)), 410);
+  EXPECT_EQ(revert_with("?pick=" + lasting.substr(lasting.rfind('/') + 1)), 201);
 }
 
 class OlderLoneCommit : public LoneCommit {

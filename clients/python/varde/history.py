@@ -30,13 +30,13 @@ class Version:
     feature: Feature | None  # None for a deletion.
     author: str | None
     approver: str | None
+    pick: str | None = None  # For `revert`: it tells the commit from others with its timestamp.
 
     @staticmethod
     def parse(json: Json) -> Version:
         feature = Feature.written_by(json["commit"], json["feature"]) if json["feature"] else None
-        return Version(
-            json["commit"], _parse_time(json["time"]), feature, json.get("author"), json.get("approver")
-        )
+        people = json.get("author"), json.get("approver")
+        return Version(json["commit"], _parse_time(json["time"]), feature, *people, json.get("pick"))
 
 
 class Versions(list[Version]):
