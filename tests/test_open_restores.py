@@ -1,7 +1,6 @@
 """Known issues of restores. See the README."""
 
 import pytest
-from cluster import varde
 from history_helpers import start_with_a_wrong_clock
 from service import Service, insert, point
 from test_restore_chains import backed_up, lead_of
@@ -27,15 +26,3 @@ def days_later(make_cluster, monkeypatch, tmp_path):
 def test_a_timestamp_of_another_restore_is_refused_without_a_session(days_later):
     service, foreign = days_later
     service.get("/changes", 410, collections="wells", since=foreign)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a shard keeps its own record")
-def test_a_workspaces_request_that_the_empty_cluster_refused_gets_its_first_result(make_cluster, tmp_path):
-    old, new = (Service(make_cluster(nodes=1).url) for _ in range(2))
-    path = old.workspace().url.removeprefix(old.url) + "/dependencies"
-    keyed = {"Idempotency-Key": "kept"}
-    old.call("DELETE", path, 204, headers=keyed)
-    new.call("DELETE", path, 404, headers=keyed)
-    varde("restore", "--url", new.url, backed_up(old, tmp_path / "backup"))
-    if new.call("DELETE", path, None, headers=keyed).status_code == 404:
-        pytest.fail("it is still refused")

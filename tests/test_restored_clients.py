@@ -179,3 +179,18 @@ def test_a_repeat_that_the_empty_cluster_refused_gets_its_first_result_after_the
     assert new.commit(write, **key("kept")) == first
     new.commit(write, status=404, **key("lost"))
     new.call("PATCH", f"/collections/{wells}", 200, **patch)
+
+
+def test_a_workspaces_request_that_the_empty_cluster_refused_gets_its_first_result(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1)
+    old, new = Service(make_cluster(nodes=1).url), Service(cluster.url)
+    path = old.workspace().url.removeprefix(old.url) + "/dependencies"
+    old.call("DELETE", path, 204, **key("kept"))
+    new.call("DELETE", path, 404, **key("kept"))
+    varde("backup", "--url", old.url, tmp_path / "backup")
+    varde("restore", "--url", new.url, tmp_path / "backup")
+    new.call("DELETE", path, 204, **key("kept"))
+    cluster.down()
+    cluster.up()
+    new.call("DELETE", path, 204, **key("kept"))
+    varde("backup", "--url", new.url, tmp_path / "again")

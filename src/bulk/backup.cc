@@ -1,6 +1,7 @@
 #include "bulk/backup.h"
 
 #include <fmt/format.h>
+#include <simdjson.h>
 
 #include <atomic>
 #include <set>
@@ -133,6 +134,15 @@ Status finish_restore(Line& line, const std::string& path, Manifest manifest) {
   return Done{};
 }
 
+Result<Duration> retry_window_of(Line& line) {
+  simdjson::dom::parser parser;
+  double seconds = 0;
+  if (parser.parse(TRY(line.call("GET", "/cluster/settings")))["retrySeconds"].get(seconds) !=
+      simdjson::SUCCESS)
+    return Error{Errc::invalid, "the cluster's settings have no retrySeconds"};
+  return std::chrono::duration_cast<Duration>(seconds * 1s);
+}
+
 }  // namespace
 
 Status take_backup(const BackupOptions& options) {
@@ -169,6 +179,10 @@ Status restore_backup(const BackupOptions& options) {
   Line first(options.cluster);
   const ClientOptions cluster = for_bulk_work(with_every_node(options.cluster, TRY(first.map())));
   const Manifest& manifest = index.manifest;
+  if (!options.accepts_repeats) {
+    const Timestamp now = kNever + std::chrono::system_clock::now().time_since_epoch();
+    TRY(check_keys_can_be_honoured(manifest, TRY(retry_window_of(first)), now));
+  }
   TRY(first.call("PUT", path,
                  binary::write(Manifest{.id = manifest.id,
                                         .at = manifest.at,

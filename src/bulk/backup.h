@@ -11,6 +11,7 @@ struct BackupOptions {
   ClientOptions cluster;
   std::string folder;
   unsigned threads = 4;
+  bool accepts_repeats = false;  // Of keyed writes, which an old backup may let apply twice.
 };
 
 Status take_backup(const BackupOptions& options);

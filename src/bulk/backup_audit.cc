@@ -73,4 +73,15 @@ Result<std::string> audit_backup(const std::filesystem::path& folder, const Back
   return tally.summary();
 }
 
+Status check_keys_can_be_honoured(const Manifest& manifest, Duration retry_window, Timestamp now) {
+  const Timestamp end = manifest.taken() + retry_window;
+  if (manifest.format >= kLineageFormat || manifest.definitions.deleted.empty() || end <= now) return Done{};
+  return fail(
+      Errc::unprocessable,
+      "nothing was restored: this backup, of 0.2.0, does not describe its deleted collections. If one "
+      "is made anew, a write that a client repeats with its Idempotency-Key within the next {} hours "
+      "may apply twice. Have clients drop their unanswered writes, and pass --accept-repeats",
+      std::chrono::ceil<std::chrono::hours>(Duration(raw(end) - raw(now))).count());
+}
+
 }  // namespace varde

@@ -13,4 +13,8 @@ inline bool is_live_feature(const LayerVersion& version) {
 // summary for the operator.
 Result<std::string> audit_backup(const std::filesystem::path& folder, const BackupIndex& index);
 
+// A record of 0.2.0 is named by how its collection read the request, and its backups do not say that of the
+// deleted ones. It fails for such a backup until its keys have run out.
+Status check_keys_can_be_honoured(const Manifest& manifest, Duration retry_window, Timestamp now);
+
 }  // namespace varde

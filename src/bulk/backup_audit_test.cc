@@ -105,5 +105,15 @@ TEST_F(Forgery, TheManifestMustBePossible) {
   EXPECT_THAT(verdict(), HasSubstr("a pin"));
 }
 
+TEST(OldBackup, IsRefusedWhileAWriteToADeletedCollectionMayBeRepeated) {
+  Manifest manifest{.at = kTaken, .format = 2};
+  EXPECT_TRUE(check_keys_can_be_honoured(manifest, 7h, kTaken + 1h));
+  manifest.definitions.deleted = {{1, 1}};
+  EXPECT_THAT(check_keys_can_be_honoured(manifest, 7h, kTaken + 1h).error().detail, HasSubstr("6 hours"));
+  EXPECT_TRUE(check_keys_can_be_honoured(manifest, 7h, kTaken + 7h));
+  manifest.format = kLineageFormat;
+  EXPECT_TRUE(check_keys_can_be_honoured(manifest, 7h, kTaken + 1h));
+}
+
 }  // namespace
 }  // namespace varde

@@ -29,6 +29,8 @@ void add_backup_commands(CLI::App& app) {
   CLI::App* restore = app.add_subcommand("restore", "Load a backup into a cluster that has no collections");
   remote->add_options(*restore);
   restore->add_option("folder", options->folder)->required();
+  restore->add_flag("--accept-repeats", options->accepts_repeats,
+                    "Restore a backup of 0.2.0 although a repeated write may then apply twice");
   restore->callback([=] { run(restore_backup); });
 }
 

@@ -73,7 +73,7 @@ ArchiveRequest::Reply archive_page(const Store& store, KeyRange keys, const Arch
   return {page.encoded(), page.next(), homes.end};
 }
 
-void restore_page(Store& store, KeyRange keys, BytesView page, uint64_t copy_bytes) {
+void restore_page(Store& store, KeyRange keys, BytesView page, uint64_t copy_bytes, bool replaces_retries) {
   auto versions = decode_trusted<std::vector<LayerVersion>>(page);
   std::erase_if(versions,
                 [&](const LayerVersion& version) { return !Feature(version.feature).resides_in(keys); });
@@ -83,7 +83,7 @@ void restore_page(Store& store, KeyRange keys, BytesView page, uint64_t copy_byt
     if (keys.contains(feature.id().home)) continue;
     if (auto stub = stub_for(feature, copy_bytes)) version.feature = stubs.emplace_back(*std::move(stub));
   }
-  store.adopt(versions);
+  store.adopt(versions, replaces_retries);
 }
 
 }  // namespace varde

@@ -53,6 +53,6 @@ struct RestoreRequest {
   uint64_t copy_bytes = 0;
 };
 
-void restore_page(Store& store, KeyRange keys, BytesView page, uint64_t copy_bytes);
+void restore_page(Store& store, KeyRange keys, BytesView page, uint64_t copy_bytes, bool replaces_retries);
 
 }  // namespace varde

@@ -34,9 +34,13 @@ Task<Result<RestoreRequest::Reply>> Leader::serve(const RestoreRequest& request)
   concurrency_.lock_all(request.at);
   const Restoring progress =
       request.versions == encode(std::vector<LayerVersion>()) ? Restoring::ended : Restoring::under_way;
-  const command::Restore restore{
-      request.key,     request.versions,   request.at,
-      request.edition, request.copy_bytes, catalog_.format() >= kHistoryFormat ? progress : Restoring::never};
+  const command::Restore restore{request.key,
+                                 request.versions,
+                                 request.at,
+                                 request.edition,
+                                 request.copy_bytes,
+                                 catalog_.format() >= kHistoryFormat ? progress : Restoring::never,
+                                 catalog_.format() >= 4};
   CO_TRY(co_await tenure_.await(group_.propose(tenure_.entry_for(restore))));
   if (ledger().epoch != epoch || ledger().frozen) co_return Error{Errc::moved, "it split or merged"};
   co_return RestoreRequest::Reply{ledger().keys.end};

@@ -161,7 +161,8 @@ struct Restore {
   uint64_t edition = 0;
   uint64_t copy_bytes = 0;
   Restoring progress{};
-  static constexpr std::tuple kAdded{Added{2, &Restore::progress}};
+  bool replaces_retries = false;  // The cluster may have refused a repeat while it was empty.
+  static constexpr std::tuple kAdded{Added{2, &Restore::progress}, Added{4, &Restore::replaces_retries}};
 };
 struct Fence {
   Definitions definitions;

@@ -315,7 +315,7 @@ void ShardState::apply(const command::Restore& restore) {
   ledger_.newest = std::max(ledger_.newest, restore.at);
   ledger_.restored_edition = std::max(ledger_.restored_edition, restore.edition);
   ledger_.restoring = std::max(ledger_.restoring, restore.progress);
-  restore_page(*store_, ledger_.keys, restore.versions, restore.copy_bytes);
+  restore_page(*store_, ledger_.keys, restore.versions, restore.copy_bytes, restore.replaces_retries);
 }
 
 void ShardState::apply(const command::Fence& fence) {

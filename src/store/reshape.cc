@@ -89,7 +89,7 @@ void Store::absorb(BytesView dump) {
   adopt(versions);
 }
 
-void Store::adopt(std::span<const LayerVersion> versions) {
+void Store::adopt(std::span<const LayerVersion> versions, bool replaces_retries) {
   for (auto [layer, begin, end, bytes] : versions) {
     const Feature feature(bytes);
     // Of two copies of a version, the whole one stays.
@@ -110,6 +110,8 @@ void Store::adopt(std::span<const LayerVersion> versions) {
       }
       if (our_begin < begin) {
         impl_->end(layer, *ours, begin);
+      } else if (replaces_retries && layer.kind == Layer::Kind::retries) {
+        impl_->live.parts[ours->part].dead.add(ours->row.number);
       } else {
         end = std::min(end, our_begin);
       }

@@ -178,7 +178,8 @@ class Store {
   [[nodiscard]] Bytes dump() const;
   void absorb(BytesView dump);
   // Adds versions with their lifetimes, in any order. One that is here already is not added again.
-  void adopt(std::span<const LayerVersion> versions);
+  // With `replaces_retries`, a row of Kind::retries takes the place of a later one with its id.
+  void adopt(std::span<const LayerVersion> versions, bool replaces_retries = false);
 
   // Captures the store as it is at the call, then writes what is only in memory, in the background.
   // Reads and changes go on meanwhile. One at a time; on failure nothing is lost.
