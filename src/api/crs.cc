@@ -32,9 +32,8 @@ Box east_first(Crs crs, const Box& box) { return crs.north_first ? box.transpose
 Box extent_in_degrees(Crs storage, const std::optional<Box>& stored) {
   if (storage.epsg == kWgs84) return stored && stored->touches(kWorld) ? stored->clipped(kWorld) : kWorld;
   const Result<Chart> chart = Chart::of(storage.epsg);
-  if (const std::optional<Box> box = stored && chart ? chart->around(*stored) : std::nullopt) return *box;
-  const Result<System> system = System::of(storage.epsg);
-  return system ? system->area_of_use : kWorld;
+  if (!chart) return kWorld;
+  return (stored ? chart->around(*stored) : std::nullopt).value_or(chart->system().area_of_use);
 }
 
 // The corners of its box settle it, except at the rim of the projection. Two do for a small feature.
@@ -103,11 +102,8 @@ Result<Bytes> Conversion::apply(Feature feature) const {
 
 Task<Result<Bytes>> Conversion::apply(Env& env, Feature feature) const {
   if (changes_nothing() || !is_too_long(env, cost(feature))) co_return apply(feature);
-  // A projection stays on the thread that made it.
   co_return co_await offload(env, Work::costly,
-                             [from = from_, to = to_, bytes = Bytes(feature.bytes())]() -> Result<Bytes> {
-                               return TRY(between(from, to)).apply(Feature(bytes));
-                             });
+                             [*this, bytes = Bytes(feature.bytes())] { return apply(Feature(bytes)); });
 }
 
 }  // namespace varde::api

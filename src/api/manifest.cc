@@ -20,6 +20,12 @@ bool is_known(const Crs& crs) {
   return known && *known == crs;
 }
 
+bool is_convertible(const Collection& collection, const Crs& storage) {
+  const std::optional<FixedConversion>& fixed = collection.conversion;
+  return is_known(storage) &&
+         (!fixed || (fixed->epsg == storage.epsg && (fixed->recipe.empty() || fixed->is_well_formed())));
+}
+
 bool is_described(const Collection& collection) {
   if (collection.description.size() > catalog::kMaxDescriptionBytes || !Description::readable(collection))
     return false;
@@ -27,8 +33,9 @@ bool is_described(const Collection& collection) {
   if (!is_minified_object(keywords)) return false;
   simdjson::dom::parser parser;
   const auto schema = parse_json(parser, properties.empty() ? "{}" : properties);
-  return is_known(storage) && simdjson::validate_utf8(title) && simdjson::validate_utf8(about) && schema &&
-         describes_properties(*schema) && (properties.empty() || simdjson::minify(*schema) == properties);
+  return is_convertible(collection, storage) && simdjson::validate_utf8(title) &&
+         simdjson::validate_utf8(about) && schema && describes_properties(*schema) &&
+         (properties.empty() || simdjson::minify(*schema) == properties);
 }
 
 // Only live collections are among the revised.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/conversions.h"
 #include "catalog/history_horizons.h"
 
 namespace varde::catalog {
@@ -81,6 +82,7 @@ Result<uint64_t> run(CatalogState& state, const command::CreateCollection& creat
     made.succession = {predecessor->lineage, predecessor->fenced};
   }
   if (made.succession || !made.binding_rules().empty()) TRY(revise(view.definitions, made));
+  share_recipe(view, made);
   view.collections[made.name] = made;
   follow_history_of(state, made, kNever);
   return state.last_collection = made.id;
@@ -104,6 +106,7 @@ Result<uint64_t> run(CatalogState& state, const command::RedefineCollection& red
   if (found == state.view.collections.end() || found->second != redefine.was) return Error{Errc::stale};
   TRY(revise(state.view.definitions, redefine.wanted));
   found->second = redefine.wanted;
+  share_recipe(state.view, found->second);
   if (redefine.was.proposal) note_failure(state.view.requests, *redefine.was.proposal, redefine.wanted);
   follow_history_of(state, redefine.wanted, state.view.horizon);
   return 0;
@@ -126,7 +129,8 @@ Result<uint64_t> run(CatalogState& state, const command::DeleteCollection& remov
                              remove.request, ++view.definitions.revision, kNever, remove.dialect});
   view.definitions.revised.erase(remove.id);
   add_to_runs(view.definitions.deleted, remove.id);
-  view.collections.erase(name);
+  const Collection gone = std::move(view.collections.extract(name).mapped());
+  hand_on_recipe(view, gone);
   return 0;
 }
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "catalog/collections.h"
+#include "catalog/conversions.h"
 #include "catalog/history_horizons.h"
 #include "catalog/resumption.h"
 
@@ -124,7 +125,7 @@ Made run(CatalogState& state, const FinishRestore& finish) {
   }
   if (view.restore->finished) return 0;
   for (const Collection& collection : finish.collections) {
-    view.collections[collection.name] = collection;
+    share_recipe(view, view.collections[collection.name] = collection);
     state.last_collection = std::max(state.last_collection, collection.id);
   }
   if (finish.more) return 0;

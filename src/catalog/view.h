@@ -16,6 +16,7 @@
 #include "catalog/requests.h"
 #include "catalog/rules.h"
 #include "env/env.h"
+#include "geo/fixed_conversion.h"
 #include "geo/grid.h"
 
 namespace varde {
@@ -47,6 +48,7 @@ struct Collection {
   Duration history{};           // How long a version stays after it has ended, if beyond the recent window.
   bool needs_approval = false;  // See ../db/approvals.h.
   Ending ending;
+  std::optional<FixedConversion> conversion;  // See conversions.h.
   static constexpr std::tuple kAdded{Added{2, &Collection::succession}, Added{4, &Collection::ending}};
   bool operator==(const Collection&) const = default;
 

@@ -16,6 +16,7 @@
 #include "cli/listening.h"
 #include "cli/process.h"
 #include "cli/resources.h"
+#include "geo/projection.h"
 #include "runtime/posix_disk.h"
 #include "runtime/socket.h"
 
@@ -105,6 +106,7 @@ Status run(const NodeOptions& options) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(options.log_level));
 
+  TRY(check_proj_database());
   NodeSetup setup;
   HostConfig config{.zone = options.zone, .replaces_a_disk = options.replace != 0};
   if (!options.tls.empty()) {

@@ -79,12 +79,17 @@ bool is_edit(Feature note) {
          std::ranges::all_of(edit->earlier, [](const auto& state) { return is_feature(state.second); });
 }
 
+// That this node cannot convert its area says nothing against it.
+bool compiles(const Query& query) {
+  const Result<Predicate> compiled = Predicate::compile(query);
+  return compiled || compiled.is(Errc::unavailable);
+}
+
 bool is_dependency(Layer layer, Feature note) {
   const auto query = decode<Query>(note.payload());
   return query && dependency_layer(layer.space, *query) == layer &&
          query->id.value_or(note.id()) == note.id() && sound(query->bbox) && sound(query->second_bbox) &&
-         sound(query->fields) && (!query->before || is_point(query->before->key)) &&
-         Predicate::compile(*query);
+         sound(query->fields) && (!query->before || is_point(query->before->key)) && compiles(*query);
 }
 
 bool sound(const Error& error) { return error.code <= Errc::deleted && sound(error.detail); }

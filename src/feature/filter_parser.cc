@@ -288,7 +288,7 @@ class Parser {
   }
 
   Result<Condition> place(Result<Area> area) {
-    if (!area) return fail(Errc::invalid, "filter: {}", area.error().detail);
+    if (!area) return fail(area.error().code, "filter: {}", area.error().detail);
     const bool known = covers.size() < frame_->covers.size() && !area->is_in_storage();
     covers.push_back(known ? frame_->covers[covers.size()] : area->cover());
     Condition condition{

@@ -12,7 +12,7 @@ Bytes feature_of(const Geometry& geometry, uint64_t tag = 0, std::string_view pr
 }
 
 Key steps_from(const Vertex& origin, const Geometry& geometry, Key enough = kEndKey) {
-  return steps_to(Ruler(origin, kWgs84), Feature(feature_of(geometry)), enough);
+  return steps_to(Ruler(origin), Feature(feature_of(geometry)), enough);
 }
 
 TEST(Nearness, IsZeroInAPolygonButNotInItsHole) {
@@ -32,7 +32,7 @@ TEST(Nearness, ALongPathIsAsNearAsItsNearestEdge) {
     Key nearest = kEndKey;
     for (size_t i = 1; i < spiral.size(); ++i)
       nearest = std::min(nearest, steps_from(origin, Geometry::line({spiral[i - 1], spiral[i]})));
-    const Ruler ruler(origin, kWgs84);
+    const Ruler ruler(origin);
     EXPECT_EQ(steps_to(ruler, Feature(whole), kEndKey), nearest);
     EXPECT_EQ(steps_to(ruler, Feature(whole), nearest), nearest);
     EXPECT_GE(steps_to(ruler, Feature(whole), nearest / 2), nearest / 2);

@@ -66,13 +66,17 @@ Status Predicate::complete(Query query) {
   }
   if (const std::optional<FramedBox>& foreign = query.foreign_bbox)
     foreign_bbox_ = std::make_shared<const Area>(TRY(Area::of(foreign->box, foreign->frame)));
-  if (const std::optional<FramedBox>& tracked = query.tracked_area; tracked && tracked->frame.epsg == kWgs84)
+  if (const std::optional<FramedBox>& tracked = query.tracked_area;
+      tracked && tracked->frame.epsg == kWgs84) {
     tracked_area_ = std::make_shared<const Area>(TRY(Area::of(tracked->box, tracked->frame)));
+  } else if (tracked) {
+    TRY(Chart::of(tracked->frame.epsg));
+  }
   if (query.near) {
     const auto& [longitude, latitude, storage, before] = *query.near;
     if (query.id || !(std::abs(longitude) <= 180) || !(std::abs(latitude) <= 90))
       return fail(Errc::invalid, "near must be a longitude within 180 and a latitude within 90");
-    ruler_ = std::make_shared<const Ruler>(Vertex{longitude, latitude}, storage);
+    ruler_ = std::make_shared<const Ruler>(Vertex{longitude, latitude}, TRY(Chart::of(storage)));
   }
   query_ = std::move(query);
   return Done{};

@@ -9,6 +9,12 @@ constexpr size_t kKeptBytes = 24 << 20;
 constexpr size_t kLongestIndexed = 16 << 10;  // Of a feature's properties.
 constexpr Duration kCandidate = 10ns;
 
+Predicate all_in_the_area_of(const Query& query) {
+  Query plain{.collection = query.collection};
+  if (const GridBox area = Predicate::area_of(query); area != kEverywhere) plain.bbox = from_grid(area);
+  return *Predicate::compile(std::move(plain));
+}
+
 }  // namespace
 
 QuerySet::QuerySet(std::vector<Query> queries) {
@@ -16,7 +22,10 @@ QuerySet::QuerySet(std::vector<Query> queries) {
   size_t kept_bytes = 0;
   for (Query& query : queries) {
     const auto member = static_cast<uint32_t>(reads_.size());
-    Predicate read = *Predicate::compile(std::move(query));
+    Result<Predicate> compiled = Predicate::compile(query);
+    if (!compiled) failures_.emplace(member, compiled.error());
+    Predicate read = compiled ? *std::move(compiled) : all_in_the_area_of(query);
+    query = {};
     places_.push_back({read.query().collection, read.area()});
     const bool filed = read.filter() != nullptr && by_filter_.add(*read.filter(), member);
     if (read.query().id) {
@@ -35,6 +44,11 @@ QuerySet::QuerySet(std::vector<Query> queries) {
   by_filter_.seal();
   filed_areas_.seal();
   other_areas_.seal();
+}
+
+const Error* QuerySet::failure_of(uint32_t member) const {
+  const auto found = failures_.find(member);
+  return found == failures_.end() ? nullptr : &found->second;
 }
 
 QuerySet::Members QuerySet::candidates(CollectionId collection, std::optional<Feature> before,

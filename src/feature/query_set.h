@@ -11,7 +11,11 @@ class QuerySet {
  public:
   using Members = std::vector<uint32_t>;
 
-  explicit QuerySet(std::vector<Query> queries);  // They must compile.
+  explicit QuerySet(std::vector<Query> queries);
+
+  // Why a member did not compile on this node, or null. It is then a candidate for all of its area, and
+  // cannot be tested.
+  [[nodiscard]] const Error* failure_of(uint32_t member) const;
 
   // In order. They include each one that matches either image.
   [[nodiscard]] Members candidates(CollectionId collection, std::optional<Feature> before,
@@ -37,6 +41,7 @@ class QuerySet {
   // Compiled filters can be a hundred times the size of their text, so some are compiled anew for each test.
   std::vector<Predicate> reads_;
   std::vector<Place> places_;
+  std::map<uint32_t, Error> failures_;
   std::multimap<FeatureId, uint32_t> by_id_;
   FilterIndex by_filter_;
   Intervals<Key> filed_areas_, other_areas_;  // Along the curve, of those in by_filter_ and of the rest.

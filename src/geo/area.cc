@@ -27,11 +27,11 @@ struct Globe {
   double half_turn = 0;
   bool geographic = false;
 
-  static Globe of(uint32_t epsg) {
-    if (epsg == kWgs84) return {180, true};
-    if (epsg == kWebMercator) return {kMercatorHalfTurn, false};
-    const Result<System> system = System::of(epsg);
-    return system && system->geographic ? Globe{system->half_turn, true} : Globe{};
+  static Result<Globe> of(uint32_t epsg) {
+    if (epsg == kWgs84) return Globe{180, true};
+    if (epsg == kWebMercator) return Globe{kMercatorHalfTurn, false};
+    const System system = TRY(System::of(epsg));
+    return system.geographic ? Globe{system.half_turn, true} : Globe{};
   }
 };
 
@@ -176,7 +176,8 @@ class Tracer {
 
 Result<Area> Area::of(Box box, const Frame& frame) {
   if (frame.north_first) box = box.transposed();
-  box = TRY(on_one_turn(box, Globe::of(frame.epsg)));
+  const Globe globe = TRY(Globe::of(frame.epsg));
+  box = TRY(on_one_turn(box, globe));
   Area area(frame.epsg, frame.storage);
   if (frame.epsg == kWebMercator && frame.storage != kWebMercator) {
     // It is a box in degrees too. The margin is for rounding.
@@ -191,13 +192,13 @@ Result<Area> Area::of(Box box, const Frame& frame) {
   if (box.min_x > box.max_x) box.max_x += 360;
   if (box.max_x - box.min_x >= 360) box = {-180, box.min_y, 180, box.max_y};
   area.box_ = box = {box.min_x, std::max(box.min_y, -90.0), box.max_x, std::min(box.max_y, 90.0)};
-  area.lay_out(Geometry::rectangle(box));
+  TRY(area.lay_out(Geometry::rectangle(box)));
   return area;
 }
 
 Result<Area> Area::of(Geometry geometry, const Frame& frame) {
   Area area(frame.epsg, frame.storage);
-  const Globe globe = Globe::of(frame.epsg);
+  const Globe globe = TRY(Globe::of(frame.epsg));
   const bool scale = frame.epsg == kWebMercator && !area.is_in_storage();
   Status possible = Done{};
   for_each_vertex(geometry, [&](Vertex& vertex) {
@@ -211,12 +212,12 @@ Result<Area> Area::of(Geometry geometry, const Frame& frame) {
     area.geometry_ = std::move(geometry);
   } else if (std::optional<Box>& box = area.box_) {
     if (scale) box = {box->min_x, latitude_of(box->min_y), box->max_x, latitude_of(box->max_y)};
-    area.lay_out(geometry);
+    TRY(area.lay_out(geometry));
   }
   return area;
 }
 
-void Area::lay_out(const Geometry& shape) {
+Status Area::lay_out(const Geometry& shape) {
   constexpr double kReach = 540;  // Of a piece that starts within half a turn.
   turns_.type = GeometryType::collection;
   for (const double turn : {0, -360, 360, -720, 720}) {
@@ -229,19 +230,19 @@ void Area::lay_out(const Geometry& shape) {
         boundary_.push_back({path[i == 0 ? 0 : i - 1], path[i]});
     }
   });
-  const Result<Chart> chart = Chart::of(storage_);
+  chart_ = TRY(Chart::of(storage_));
   for_each_primitive(shape, [&](const Geometry& primitive) {
     const Vertex& first = primitive.paths.front().front();
     const Vertex degrees{std::remainder(first.x, 360),
                          epsg_ == kWebMercator ? latitude_of(first.y) : first.y};
-    if (const auto anchor = chart ? chart->place(degrees) : std::nullopt) anchors_.push_back(*anchor);
+    if (const auto anchor = chart_.place(degrees)) anchors_.push_back(*anchor);
   });
+  return Done{};
 }
 
 Box Area::cover() const {
   if (!box_ || is_in_storage()) return box_.value_or(kNowhere);
-  const Result<Chart> chart = Chart::of(storage_);
-  return chart ? chart->cover(*box_).value_or(kNowhere) : kWholePlane;
+  return chart_.cover(*box_).value_or(kNowhere);
 }
 
 bool Area::may_touch(const GridBox& stored) const {
@@ -259,11 +260,10 @@ bool Area::may_touch(const GridBox& stored) const {
   // With a margin for the jumps between datum shifts.
   const Geometry square =
       Geometry::rectangle(box.grown(std::max(box.max_x - box.min_x, box.max_y - box.min_y) / 16));
-  const Result<Chart> chart = Chart::of(storage_);
   // Degrees go on past the antimeridian, where a square can surround the area a turn away from its anchors.
-  const Globe globe = Globe::of(storage_);
+  const System& system = chart_.system();
   const auto held = [&](const Vertex& corner) {
-    return chart && chart->holds(corner) && !(globe.geographic && std::abs(corner.x) > globe.half_turn);
+    return chart_.holds(corner) && !(system.geographic && std::abs(corner.x) > system.half_turn);
   };
   return known->second = !std::ranges::all_of(square.paths.front(), held) || touches(square);
 }
@@ -271,9 +271,7 @@ bool Area::may_touch(const GridBox& stored) const {
 // If no path of the feature enters the area, each part of the area is wholly inside the feature or outside
 // it.
 bool Area::touches(const Geometry& stored) const {
-  const Result<Chart> chart = Chart::of(storage_);
-  if (!chart) return true;
-  Tracer tracer(*chart, epsg_ == kWebMercator, turns_, boundary_);
+  Tracer tracer(chart_, epsg_ == kWebMercator, turns_, boundary_);
   bool entered = false;
   for_each_primitive(stored, [&](const Geometry& primitive) {
     for (const Path& path : primitive.paths) entered = entered || tracer.enters(path);

@@ -33,7 +33,6 @@ class Area {
 
   // With min_x > max_x it wraps. It samples the projection, so a caller keeps what it gets.
   [[nodiscard]] Box cover() const;
-  // If PROJ no longer knows the collection's CRS, everything does.
   [[nodiscard]] bool touches(const Geometry& stored) const;
   // False only if nothing in the box touches(). It makes a search quick although its cover is far too large.
   [[nodiscard]] bool may_touch(const GridBox& stored) const;
@@ -45,13 +44,14 @@ class Area {
  private:
   Area(uint32_t epsg, uint32_t storage)
       : epsg_(epsg), storage_(storage), memory_(epsg == storage ? nullptr : std::make_shared<Memory>()) {}
-  void lay_out(const Geometry& shape);
+  Status lay_out(const Geometry& shape);
 
   uint32_t epsg_, storage_;
   std::optional<Box> box_;  // Absent if it is empty. Unless is_in_storage(), in degrees.
   std::optional<Geometry> geometry_;
 
   // The rest is for touches(). Web Mercator is scaled so that a turn is 360 there too.
+  Chart chart_;
   Geometry turns_;  // The shape, and copies of it to the east and west.
   std::vector<Edge> boundary_;
   Path anchors_;  // A point of each part, in stored coordinates.

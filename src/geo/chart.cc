@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numbers>
 
+#include "geo/exact.h"
+
 namespace varde {
 namespace {
 
@@ -45,12 +47,16 @@ Box widened(const Box& degrees, double margin) {
 
 Result<Chart> Chart::of(uint32_t epsg) {
   Chart chart;
+  if (epsg == kWgs84) return chart;
+  chart.epsg_ = epsg;
+  chart.system_ = TRY(System::of(epsg));
   chart.showing_ = TRY(Projection::between(epsg, kWgs84));
   chart.placing_ = TRY(Projection::between(kWgs84, epsg));
-  chart.geographic_ = epsg == kWgs84 || TRY(System::of(epsg)).geographic;
-  chart.doubt_ = largest_jump(epsg) + kFiveMetres;
+  chart.largest_jump_ = TRY(varde::largest_jump(epsg));
   return chart;
 }
+
+double Chart::doubt() const { return largest_jump_ + kFiveMetres; }
 
 // PROJ's two directions are not each other's inverses: they may choose different datum shifts, and a shift
 // loses the height that it makes. So the aim is corrected by each miss.
@@ -71,15 +77,15 @@ std::optional<Vertex> Chart::place(const Vertex& degrees) const {
     aim.x += std::remainder(degrees.x - shown->x, 360);
     aim.y = std::clamp(aim.y + (degrees.y - shown->y), -90.0, 90.0);
   }
-  if (least_miss > doubt_) return std::nullopt;
-  const double steps = geographic_ ? 1e12 : kStepsPerMetre;
+  if (least_miss > doubt()) return std::nullopt;
+  const double steps = system_.geographic ? 1e12 : kStepsPerMetre;
   const Vertex stored{std::round(best->x * steps) / steps, std::round(best->y * steps) / steps, degrees.z};
   const std::optional<Vertex> shown = show(stored);
-  return shown && ground_distance(*shown, degrees) <= doubt_ ? std::optional(stored) : std::nullopt;
+  return shown && ground_distance(*shown, degrees) <= doubt() ? std::optional(stored) : std::nullopt;
 }
 
 bool Chart::holds(const Vertex& stored) const {
-  const double tolerance = doubt_ * (geographic_ ? 1 : kFeetPerDegree);
+  const double tolerance = doubt() * (system_.geographic ? 1 : kFeetPerDegree);
   const auto comes_back = [&](const Vertex& point) {
     const auto is_it = [&](const std::optional<Vertex>& back) {
       return back && distance(*back, point) <= tolerance;
@@ -91,13 +97,13 @@ bool Chart::holds(const Vertex& stored) const {
   };
   const double inwards = 1 - kOvershoot / std::hypot(stored.x, stored.y);
   return comes_back(stored) ||
-         (!geographic_ && show(stored) && comes_back({stored.x * inwards, stored.y * inwards}));
+         (!system_.geographic && show(stored) && comes_back({stored.x * inwards, stored.y * inwards}));
 }
 
 std::optional<Box> Chart::cover(const Box& degrees) const {
   constexpr double kCell = 15, kHemisphere = 180 * 180;
   constexpr int kHalvings = 4;
-  const Box wide = widened(degrees, doubt_);
+  const Box wide = widened(degrees, doubt());
   if ((wide.max_x - wide.min_x) * (wide.max_y - wide.min_y) > kHemisphere) return kWholePlane;
   std::optional<Box> whole;
   const auto add = [&](const Box& cell) {
@@ -111,7 +117,7 @@ std::optional<Box> Chart::cover(const Box& degrees) const {
     if (!all_parts(turned.clipped(kWorld), kCell, add))
       return holds_nothing_near(wide) ? std::nullopt : std::optional(kWholePlane);
   }
-  return whole->grown(geographic_ ? 0 : kOvershoot);
+  return whole->grown(system_.geographic ? 0 : kOvershoot);
 }
 
 std::optional<Box> Chart::around(const Box& stored) const {
@@ -120,11 +126,38 @@ std::optional<Box> Chart::around(const Box& stored) const {
     const Box at = part_of(stored, i % kSide, kSide - 1, i / kSide, kSide - 1);
     if (!holds({at.min_x, at.min_y})) return std::nullopt;
   }
-  const std::optional<Box> box = showing_.bounds(stored);
+  const std::optional<Box> box = shown_outline(stored);
   if (!box) return std::nullopt;
-  // Its edges bulge between the points that PROJ follows.
-  const Box wide = widened(*box, doubt_ + (box->max_y - box->min_y) / 100);
-  return box->min_x <= box->max_x && kWorld.contains(wide) ? wide : Box{-180, wide.min_y, 180, wide.max_y};
+  // Its edges bulge between the points that were followed.
+  const Box wide = widened(*box, doubt() + (box->max_y - box->min_y) / 100);
+  return kWorld.contains(wide) ? wide : Box{-180, wide.min_y, 180, wide.max_y};
+}
+
+// The envelope of points along a box's edges, and of a pole within it. It has every longitude if the edges
+// cross the antimeridian.
+std::optional<Box> Chart::shown_outline(const Box& stored) const {
+  constexpr int kStepsPerEdge = 101;
+  std::optional<Box> box;
+  const auto add = [&](const Box& part) { box = box.value_or(part).merged(part); };
+  const Path ring = Geometry::rectangle(stored).paths.front();
+  std::optional<Vertex> last;
+  for (size_t corner = 1; corner < ring.size(); ++corner) {
+    for (int step = 0; step <= kStepsPerEdge; ++step) {
+      const double along = 1.0 * step / kStepsPerEdge;
+      const Vertex &from = ring[corner - 1], &to = ring[corner];
+      const std::optional<Vertex> shown =
+          show({std::lerp(from.x, to.x, along), std::lerp(from.y, to.y, along)});
+      if (!shown) continue;
+      const bool crosses = last && std::abs(shown->x - last->x) > 180;
+      add(crosses ? Box{-180, shown->y, 180, shown->y} : envelope(*shown, *shown));
+      last = shown;
+    }
+  }
+  for (const double latitude : {-90, 90}) {
+    const std::optional<Vertex> pole = placing_.apply({0, latitude});
+    if (pole && stored.contains(envelope(*pole, *pole))) add({-180, latitude, 180, latitude});
+  }
+  return box;
 }
 
 // Nine points tell how far the image bends from the one that its corners span. Where that is little, twice
@@ -146,7 +179,7 @@ std::optional<Box> Chart::cover_cell(const Box& cell, int halvings) const {
                      distance(image[1][i], midpoint(image[0][i], image[2][i]))});
   }
   const double size = std::hypot(box->max_x - box->min_x, box->max_y - box->min_y);
-  if (bend <= size / 16 + doubt_ * (geographic_ ? 2 : kFeetPerDegree)) return box->grown(2 * bend);
+  if (bend <= size / 16 + doubt() * (system_.geographic ? 2 : kFeetPerDegree)) return box->grown(2 * bend);
   if (halvings == 0) return std::nullopt;
   for (int i = 0; i < 4; ++i) {
     const std::optional<Box> part = cover_cell(part_of(cell, i % 2, 2, i / 2, 2), halvings - 1);

@@ -8,7 +8,12 @@ namespace varde {
 
 class Chart {
  public:
+  Chart() = default;  // Of WGS 84.
   static Result<Chart> of(uint32_t epsg);
+
+  [[nodiscard]] uint32_t epsg() const { return epsg_; }
+  [[nodiscard]] const System& system() const { return system_; }
+  [[nodiscard]] double largest_jump() const { return largest_jump_; }
 
   // To longitude and latitude.
   [[nodiscard]] std::optional<Vertex> show(const Vertex& stored) const { return showing_.apply(stored); }
@@ -25,12 +30,16 @@ class Chart {
   [[nodiscard]] std::optional<Box> around(const Box& stored) const;
 
  private:
+  // In degrees of latitude: how far show(place(x)) may be from x.
+  [[nodiscard]] double doubt() const;
+  [[nodiscard]] std::optional<Box> shown_outline(const Box& stored) const;
   [[nodiscard]] std::optional<Box> cover_cell(const Box& cell, int halvings) const;
   [[nodiscard]] bool holds_nothing_near(const Box& degrees) const;
 
   Projection showing_, placing_;
-  bool geographic_ = true;
-  double doubt_ = 0;  // In degrees of latitude: how far show(place(x)) may be from x.
+  uint32_t epsg_ = kWgs84;
+  System system_;
+  double largest_jump_ = 0;
 };
 
 }  // namespace varde

@@ -1,10 +1,9 @@
 // What Varde asks of PROJ. Systems go by their EPSG codes, and coordinates are east first whatever a system
-// says. Each thread keeps its own lookups, so a Projection or a Chart stays on the thread that made it.
+// says. A Projection or a Chart is a plain value for any thread, and only making one can fail for want of
+// PROJ's files. Those of a collection's CRS follow its recipe: see fixed_conversion.h.
 #pragma once
 
 #include "geo/geometry.h"
-
-struct PJconsts;
 
 namespace varde {
 
@@ -21,8 +20,12 @@ struct System {
   static Result<System> of(uint32_t epsg);
 };
 
+Status check_proj_database();
+
 // The two-dimensional part of a system with heights. Any other code comes back as it is.
 uint32_t horizontal_part(uint32_t epsg);
+
+class Passage;
 
 class Projection {
  public:
@@ -30,17 +33,17 @@ class Projection {
   static Result<Projection> between(uint32_t from, uint32_t to);
 
   [[nodiscard]] std::optional<Vertex> apply(Vertex vertex) const;  // Keeps z.
-  // About the envelope of a box's image, for a geographic target. It wraps if it crosses the antimeridian.
-  [[nodiscard]] std::optional<Box> bounds(const Box& box) const;
 
  private:
-  PJconsts* operation_ = nullptr;
-  bool from_plane_ = false, to_wgs84_ = false;
+  [[nodiscard]] std::optional<Vertex> apply_first(const Vertex& vertex) const;
+
+  const Passage *first_ = nullptr, *second_ = nullptr;  // The way to or from Web Mercator is by WGS 84.
+  bool from_plane_ = false, to_wgs84_ = false;          // Of the first.
 };
 
 // Between the systems of several datums PROJ chooses an operation point by point, so positions jump where its
 // choice changes. This bounds the jumps between a system and WGS 84, in degrees of latitude.
-double largest_jump(uint32_t epsg);
+Result<double> largest_jump(uint32_t epsg);
 
 // In degrees of latitude, for points that are near each other.
 double ground_distance(const Vertex& a, const Vertex& b);

@@ -81,15 +81,10 @@ class Ruler::Gauge {
   };
   using Edges = boost::container::small_vector<Edge, 16>;
 
-  explicit Gauge(const Ruler& ruler) : ruler_(ruler) {
-    if (ruler.storage_ == kWgs84) return;
-    if (Result<Projection> showing = Projection::between(ruler.storage_, kWgs84)) showing_ = *showing;
-  }
+  explicit Gauge(const Ruler& ruler) : ruler_(ruler) {}
 
   [[nodiscard]] std::optional<Vertex> show(const Vertex& stored) const {
-    std::optional<Vertex> shown = ruler_.storage_ == kWgs84 ? stored
-                                  : showing_                ? showing_->apply(stored)
-                                                            : std::nullopt;
+    std::optional<Vertex> shown = ruler_.converts() ? ruler_.chart_.show(stored) : stored;
     if (shown) shown->y = std::clamp(shown->y, -90.0, 90.0);
     return shown;
   }
@@ -157,7 +152,7 @@ class Ruler::Gauge {
   }
 
   double sift_roughly(const Outline& stored, Edges& edges) const {
-    charge(Duration(ruler_.storage_ == kWgs84 ? 150ns : 1us) * stored.size());
+    charge(Duration(!ruler_.converts() ? 150ns : 1us) * stored.size());
     double within = INFINITY;
     std::pair<const Corner*, Point> last{};
     std::optional<Anchor> anchor;
@@ -191,7 +186,7 @@ class Ruler::Gauge {
     };
     size_t halvings = kLeastHalvings;
     const Corner* measured = nullptr;
-    const bool is_cheap = ruler_.storage_ == kWgs84 && within < kRoughIsExact;
+    const bool is_cheap = !ruler_.converts() && within < kRoughIsExact;
     for (const Edge& edge : edges) {
       if (edge.at_least > std::min(within, nearest)) continue;
       const Corner &from = *edge.from, &to = *edge.to;
@@ -318,21 +313,20 @@ class Ruler::Gauge {
   }
 
   const Ruler& ruler_;
-  std::optional<Projection> showing_;
 };
 
-Ruler::Ruler(const Vertex& degrees, uint32_t storage)
+Ruler::Ruler(const Vertex& degrees, const Chart& chart)
     : degrees_(degrees),
-      storage_(storage),
+      chart_(chart),
       sin_(std::sin(degrees.y * kRadians)),
       cos_(std::cos(degrees.y * kRadians)),
       normal_(kRadius / std::sqrt(1 - kEccentricity2 * sin_ * sin_)) {
-  if (storage == kWgs84) {
+  if (!converts()) {
     origin_ = degrees;
     plane_ = plane_of_degrees();
   } else {
     charge(20us);
-    if (const Result<Chart> chart = Chart::of(storage)) origin_ = chart->place(degrees);
+    origin_ = chart.place(degrees);
     for (const double radius : {100'000, 3'000}) {
       if (origin_ && plane_.range == 0) plane_ = sampled_plane(radius);
     }
@@ -354,8 +348,7 @@ Ruler::Plane Ruler::plane_of_degrees() const {
 // or ends within the ring, or is too far from square.
 Ruler::Plane Ruler::sampled_plane(double radius) const {
   constexpr int kSamples = 8;
-  const Chart chart = *Chart::of(storage_);
-  const System system = *System::of(storage_);
+  const System& system = chart_.system();
   const Gauge gauge(*this);
   const auto offset_of = [&](const Vertex& stored) -> std::optional<Offset> {
     const std::optional<Vertex> shown = gauge.show(stored);
@@ -367,7 +360,7 @@ Ruler::Plane Ruler::sampled_plane(double radius) const {
              north = offset_of({origin.x, origin.y + step});
   if (!centre || !east || !north) return {};
   Plane plane{(*east - *centre).length() / step, (*north - *centre).length() / step, 0.75 * radius,
-              1e-3 + centre->length() + largest_jump(storage_) * kLongestDegree};
+              1e-3 + centre->length() + chart_.largest_jump() * kLongestDegree};
   if (plane.x_scale == 0 || plane.y_scale == 0) return {};
   for (int i = 0; i < kSamples; ++i) {
     const double angle = 2 * std::numbers::pi * i / kSamples;
@@ -377,7 +370,7 @@ Ruler::Plane Ruler::sampled_plane(double radius) const {
         (std::abs(sample.x) > system.half_turn || std::abs(sample.y) > system.half_turn / 2))
       return {};
     const std::optional<Offset> offset = offset_of(sample);
-    if (!offset || !chart.holds(sample)) return {};
+    if (!offset || !chart_.holds(sample)) return {};
     plane.linear = std::max(plane.linear, 1e-4 + 3 * std::abs(offset->length() / radius - 1));
   }
   return plane.linear < 0.25 ? plane : Plane{};
@@ -396,7 +389,7 @@ double Ruler::to(const Outline& stored, double enough) const {
 }
 
 Duration Ruler::cost(const GridBox& stored, size_t bytes) const {
-  const bool projected = storage_ != kWgs84;
+  const bool projected = converts();
   if (flat_to_farthest(stored) < plane_.range / 2)
     return (projected ? 2us : 200ns) + per_kilobyte(4us, bytes);
   return (projected ? 8us : 4us) + per_kilobyte(projected ? 300us : 50us, bytes);
@@ -408,7 +401,7 @@ std::pair<double, double> Ruler::span_of(const GridBox& stored) const {
   const Gauge gauge(*this);
   Box box = from_grid(stored);
   double radius = 0;
-  if (storage_ == kWgs84) {
+  if (!converts()) {
     charge(80ns);
     if (!box.touches(kWorld.grown(1))) return {kHalfRoundTheEarth, kHalfRoundTheEarth};
     box = box.clipped(kWorld.grown(1));
@@ -418,12 +411,12 @@ std::pair<double, double> Ruler::span_of(const GridBox& stored) const {
   }
   const std::optional<Vertex> centre = gauge.show(midpoint({box.min_x, box.min_y}, {box.max_x, box.max_y}));
   if (!centre) return kUnknown;
-  if (storage_ != kWgs84) {
+  if (converts()) {
     charge(3us);
     // No projection bends so much within a small box that its corners are far from being the farthest points.
     const double side = std::max(box.max_x - box.min_x, box.max_y - box.min_y);
-    if (side > (System::of(storage_)->geographic ? 10 : 1'000'000)) return kUnknown;
-    const Ruler from_centre(*centre, kWgs84);
+    if (side > (chart_.system().geographic ? 10 : 1'000'000)) return kUnknown;
+    const Ruler from_centre(*centre);
     const Gauge around(from_centre);
     for (const Vertex& corner : {Vertex{box.min_x, box.min_y}, Vertex{box.max_x, box.min_y},
                                  Vertex{box.max_x, box.max_y}, Vertex{box.min_x, box.max_y}}) {
@@ -431,7 +424,7 @@ std::pair<double, double> Ruler::span_of(const GridBox& stored) const {
       if (!shown) return kUnknown;
       radius = std::max(radius, 1.25 * around.rough(*shown).length());
     }
-    radius += largest_jump(storage_) * kLongestDegree;
+    radius += chart_.largest_jump() * kLongestDegree;
   }
   double metres = gauge.rough(*centre).length(), error = error_of_rough(metres);
   // From far away that is more than a town is wide, and no box in it could be told from another.
@@ -461,8 +454,8 @@ Box Ruler::cover(double metres) const {
     degrees.min_x = degrees_.x - across;
     degrees.max_x = degrees_.x + across;
   }
-  if (storage_ != kWgs84) charge(100us);
-  const Result<Area> area = Area::of(degrees, {.storage = storage_});
+  if (converts()) charge(100us);
+  const Result<Area> area = Area::of(degrees, {.storage = chart_.epsg()});
   return area ? area->cover() : kWholePlane;
 }
 

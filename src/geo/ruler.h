@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "base/types.h"
-#include "geo/geometry.h"
+#include "geo/chart.h"
 
 namespace varde {
 
@@ -15,8 +15,8 @@ inline constexpr double kHalfRoundTheEarth = 20'004'000;  // No two points are f
 // A plain value, which any thread may use.
 class Ruler {
  public:
-  // `degrees` is on the earth, and `storage` is the collection's CRS.
-  Ruler(const Vertex& degrees, uint32_t storage);
+  // `degrees` is on the earth, and `chart` is the collection's.
+  explicit Ruler(const Vertex& degrees, const Chart& chart = {});
 
   // Paths, one after another.
   struct Corner {
@@ -68,6 +68,8 @@ class Ruler {
   [[nodiscard]] Plane sampled_plane(double radius) const;
   [[nodiscard]] std::pair<double, double> span_of(const GridBox& stored) const;
 
+  [[nodiscard]] bool converts() const { return chart_.epsg() != kWgs84; }
+
   // Farther out, the plane's error would take in too much of a town.
   [[nodiscard]] bool is_close(double flat) const {
     constexpr double kLargestSlack = 50;
@@ -94,7 +96,7 @@ class Ruler {
   }
 
   Vertex degrees_;
-  uint32_t storage_;
+  Chart chart_;
   double sin_, cos_, normal_;     // Of the latitude, and the radius of curvature across the meridian there.
   std::optional<Vertex> origin_;  // In stored coordinates, if it has any.
   GridBox origin_cell_;

@@ -96,7 +96,7 @@ TEST_P(RulerIn, MeasuresAndBoundsLikeDenseSampling) {
     for (size_t i = 1; i < path.size(); ++i)
       expected = std::min(expected, by_sampling(origin, chart, path[i - 1], path[i]));
 
-    const Ruler ruler(origin, GetParam().epsg);
+    const Ruler ruler(origin, *Chart::of(GetParam().epsg));
     const Ruler::Outline shape = outline_of(path);
     const double metres = ruler.to(shape);
     ASSERT_NEAR(metres, expected, 2e-5 + 5e-9 * expected);
@@ -124,8 +124,8 @@ INSTANTIATE_TEST_SUITE_P(Systems, RulerIn,
 
 TEST(Ruler, EndsOnAnEdgeThatCirclesTheOrigin) {
   const Ruler::Outline parallel = outline_of({{-180, 80}, {180, 80}});
-  EXPECT_NEAR(Ruler({30, 90}, kWgs84).to(parallel), geodesic({0, 90}, {0, 80}), 0.01);
-  EXPECT_NEAR(Ruler({31, 89.99}, kWgs84).to(parallel), geodesic({31, 89.99}, {31, 80}), 0.01);
+  EXPECT_NEAR(Ruler({30, 90}).to(parallel), geodesic({0, 90}, {0, 80}), 0.01);
+  EXPECT_NEAR(Ruler({31, 89.99}).to(parallel), geodesic({31, 89.99}, {31, 80}), 0.01);
 }
 
 }  // namespace

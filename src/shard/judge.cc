@@ -59,12 +59,7 @@ bool Judge::attempt(const Store& store, FunctionRef<void()> step) {
 }
 
 Task<Status> Judge::wait() {
-  if (past_limit_) {
-    co_return fail(Errc::unprocessable,
-                   "the search's area and a feature are too intricate to compare: that takes more than the "
-                   "limit of {} million steps; simplify the area",
-                   kMostGeometrySteps / 1'000'000);
-  }
+  if (failure_) co_return *failure_;
   const std::function<Task<>()> awaited = std::exchange(awaited_, nullptr);
   if (missed()) {
     CO_TRY(co_await patient_->fetch());
@@ -103,7 +98,12 @@ bool Judge::matches_within_limit(const Predicate& read, Feature feature) {
   };
   const QuerySet::Members answer =
       ask_aside({nullptr, hash64(encode(read.query()), kPastLimit)}, std::nullopt, feature, question);
-  past_limit_ |= !answer.empty() && answer.front() == kPastLimit;
+  if (!answer.empty() && answer.front() == kPastLimit) {
+    failure_ = fail(Errc::unprocessable,
+                    "the search's area and a feature are too intricate to compare: that takes more than the "
+                    "limit of {} million steps; simplify the area",
+                    kMostGeometrySteps / 1'000'000);
+  }
   return !answer.empty();
 }
 
@@ -121,6 +121,10 @@ bool Judge::affects(const Predicate& read, std::optional<Feature> before, std::o
 QuerySet::Members Judge::affected(const std::shared_ptr<const QuerySet>& reads,
                                   const QuerySet::Members& candidates, std::optional<Feature> before,
                                   std::optional<Feature> after, size_t most) {
+  for (const uint32_t member : candidates) {
+    if (const Error* failure = reads->failure_of(member)) failure_ = *failure;
+  }
+  if (failure_) return {};
   Duration cost{};
   auto rest = std::ranges::find_if(candidates, [&](uint32_t member) {
     cost += cost_of_both(before, after, [&](Feature image) { return reads->cost(member, image); });

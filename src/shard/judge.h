@@ -24,12 +24,12 @@ class Judge {
   Meter& meter() { return meter_; }
 
   bool attempt(const Store& store, FunctionRef<void()> step);  // False if it missed something.
-  [[nodiscard]] bool missed() const { return awaited_ || past_limit_ || (patient_ && patient_->missed()); }
+  [[nodiscard]] bool missed() const { return awaited_ || failure_ || (patient_ && patient_->missed()); }
   // For what was missed, or else for the next slice.
   Task<Status> wait();
 
   // The answers of these are void if missed() afterwards. An absent image is a missing feature.
-  // If a search's geometry is past the limit in allowance.h, wait() fails.
+  // If a search's geometry is past the limit in allowance.h, or this node cannot convert it, wait() fails.
   bool matches(const Predicate& read, Feature feature) {
     return read.is_plain() ? read.matches(feature) : matches_within_limit(read, feature);
   }
@@ -60,7 +60,7 @@ class Judge {
   std::optional<PatientRead> patient_;
   std::function<Task<>()> awaited_;
   std::set<FeatureId> intricate_;  // Those that try_here() has given up on.
-  bool past_limit_ = false;
+  std::optional<Error> failure_;
   std::map<Asked, Deferred<QuerySet::Members>> answers_;
 };
 

@@ -13,13 +13,13 @@ constexpr size_t kSmallBytes = 150;  // Such a feature is never too long to meas
 
 }  // namespace
 
-Nearest::Nearest(const SearchRequest& request, const Predicate& read, const SearchReply& reply)
+Nearest::Nearest(const SearchRequest& request, const Predicate& read, const SearchReply& reply,
+                 const Chart& chart)
     : request_(request),
       read_(read),
       from_(request.nearest->from),
       bound_(request.nearest->near.before.value_or(Position{kEndKey - 1})),
-      ruler_({request.nearest->near.longitude, request.nearest->near.latitude},
-             request.nearest->near.storage),
+      ruler_({request.nearest->near.longitude, request.nearest->near.latitude}, chart),
       keys_{0, reply.end} {
   best_.reserve(request.limit);
   rows_.reserve(3 * request.limit + 32);

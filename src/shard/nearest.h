@@ -11,7 +11,7 @@ namespace varde {
 // makes that too long, it walks through ever wider circles instead, since a descent cannot be resumed.
 class Nearest {
  public:
-  Nearest(const SearchRequest& request, const Predicate& read, const SearchReply& reply);
+  Nearest(const SearchRequest& request, const Predicate& read, const SearchReply& reply, const Chart& chart);
 
   // Does a slice of the work, and returns true once the reply is filled.
   bool step(const ShardState& state, Judge& judge, SearchReply& reply);

@@ -22,6 +22,8 @@ class ByPosition {
   Walk walk_;
 };
 
+Task<Status> refusal(Error error) { co_return error; }
+
 }  // namespace
 
 bool Searcher::turn_is_full() {
@@ -30,12 +32,12 @@ bool Searcher::turn_is_full() {
   return turn_bytes_ > kMostBytesInATurn;
 }
 
-template <class Work>
+template <class Work, class... More>
 Task<Status> Searcher::in_steps(const SearchRequest& request, const Predicate& read, SearchReply& reply,
-                                FunctionRef<Status()> check) {
+                                FunctionRef<Status()> check, More... more) {
   if (turn_is_full()) co_await give_way(env_);
   Judge judge(env_, 2 * request.limit);
-  for (Work work(request, read, reply);;) {
+  for (Work work(request, read, reply, more...);;) {
     CO_TRY(check());
     if (work.step(state_, judge, reply)) break;
     CO_TRY(co_await judge.wait());
@@ -46,7 +48,10 @@ Task<Status> Searcher::in_steps(const SearchRequest& request, const Predicate& r
 
 Task<Status> Searcher::search(const SearchRequest& request, const Predicate& read, SearchReply& reply,
                               FunctionRef<Status()> check) {
-  if (request.nearest) return in_steps<Nearest>(request, read, reply, check);
+  if (request.nearest) {
+    const Result<Chart> chart = Chart::of(request.nearest->near.storage);
+    return chart ? in_steps<Nearest>(request, read, reply, check, *chart) : refusal(chart.error());
+  }
   return request.tally ? in_steps<Tally>(request, read, reply, check)
                        : in_steps<ByPosition>(request, read, reply, check);
 }

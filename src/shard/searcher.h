@@ -20,9 +20,9 @@ class Searcher {
   void count(size_t bytes) { turn_bytes_ += bytes; }
 
  private:
-  template <class Work>
+  template <class Work, class... More>
   Task<Status> in_steps(const SearchRequest& request, const Predicate& read, SearchReply& reply,
-                        FunctionRef<Status()> check);
+                        FunctionRef<Status()> check, More... more);
 
   Env& env_;
   const ShardState& state_;
