@@ -57,7 +57,7 @@ JsonText approvers_in(const People& people) {
 
 // Open-ended, for the feature to follow.
 Bytes describe(const FeedEntry& change, const Followed& collection) {
-  constexpr std::array<std::string_view, 3> kKinds{"put", "deleted", "left"};
+  constexpr std::array<std::string_view, 4> kKinds{"put", "deleted", "left", "removed"};
   Bytes text = JsonText::object({{"collection", collection.name},
                                  {"id", id_json(change.id, change.client_id)},
                                  {"change", kKinds.at(static_cast<size_t>(change.kind))}})

@@ -156,10 +156,13 @@ struct Feed {
   uint32_t limit = 0;
   std::string cursor;
   Alike alike;
+  bool from_now = false;  // In place of `since`: an empty page that ends at the present.
 };
 
 struct FeedEntry {
-  enum class Kind : uint8_t { put, deleted, left };  // One that left exists, but no longer matches.
+  // One that left exists, but no longer matches. Of one that was removed, its home no longer knows which it
+  // was.
+  enum class Kind : uint8_t { put, deleted, left, removed };
   Timestamp commit{};
   CollectionId collection = 0;
   FeatureId id;

@@ -176,7 +176,7 @@ Task<Result<std::vector<FeedEntry>>> fetch_changes(Reader& reader, const Reads& 
           judge, [&] { matches = found.row && judge.matches(read, found.row->feature()); }));
       FeedEntry change{mark.at, mark.collection, mark.id, client_id, FeedEntry::Kind::left};
       if (!found.row) {
-        if (!found.unknown) change.kind = FeedEntry::Kind::deleted;
+        change.kind = found.unknown ? FeedEntry::Kind::removed : FeedEntry::Kind::deleted;
       } else if (matches) {
         change.kind = FeedEntry::Kind::put;
         change.client_id = found.row->feature().client_id();  // The mark may have 7 for what is now "7".
@@ -209,6 +209,11 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
   reader.allow_time_for(areas);
   const Instant deadline = reader.deadline();
   context.clock.observe(session.token.value_or(kNever));
+  if (feed.from_now) {
+    const Timestamp now = CO_TRY(co_await reader.fresh_time(std::move(areas)));
+    advance(session, now);
+    co_return FeedPage{.up_to = now};
+  }
   FeedCursor cursor = CO_TRY(co_await starting_point(context, reader, feed, areas));
 
   PageRoom room(context, session);

@@ -1,7 +1,6 @@
 // What the cursor of a slowly paged feed keeps of the past.
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <simdjson.h>
 
@@ -92,10 +91,8 @@ TEST_F(FeedPin, LastsLikeThatOfASearchWhenTheWindowGrows) {
   }
 }
 
-using OpenFeedPin = FeedPin;
-
 // Only its home knows whether a feature exists, and that is outside the pins.
-TEST_F(OpenFeedPin, PinsWithABoxTellDeletedFromLeft) {
+TEST_F(FeedPin, PinsWithABoxNeverCallADeletionLeft) {
   const auto pin = [&] {
     return raw(stage_.ask(1, check::post("/snapshots", R"({"bbox":[0,0,2,2]})")).document.snapshot.value());
   };
@@ -106,7 +103,7 @@ TEST_F(OpenFeedPin, PinsWithABoxTellDeletedFromLeft) {
   stage_.world.run_for(1min);
   turn_pages(1, 1, 0s);
   ASSERT_THAT(last_page_, testing::HasSubstr(far_));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(last_page_, testing::HasSubstr(R"("change":"deleted")")), "left");
+  EXPECT_THAT(last_page_, testing::HasSubstr(R"("change":"removed")"));
 }
 
 }  // namespace

@@ -185,13 +185,13 @@ class Commit:
 
 @dataclass(frozen=True)
 class Change:
-    """A feature that "left" still exists, but outside the box or the filter."""
+    """A feature that "left" still exists, but outside the box or the filter. "removed" may be either."""
 
     commit: str
     authors: list[str]
     collection: str
     id: FeatureId
-    change: Literal["put", "deleted", "left"]
+    change: Literal["put", "deleted", "left", "removed"]
     feature: Feature | None  # For "put".
 
     @staticmethod
