@@ -32,6 +32,8 @@ that broke off goes through at the second try. A lone copy that is saved again u
 out of the edit buffer after any dropped connection. Taking the first form of a changed feature away was rejected: it may belong to an earlier save that succeeded.
 The state is write-once notes, since retry records are never rewritten.
 
+Since 0.4.0 the first and third rows are refused until the user says which is meant: see [profiles.md](profiles.md).
+
 **A refused save is partial.** QGIS sends all changed shapes, then values and deletions, then new features. A 412 in between leaves a split feature shortened. Varde cannot hold the
 first requests back or undo them, since they look like a whole save that QGIS has reported as done.
 

@@ -34,6 +34,15 @@ def test_a_feature_that_is_changed_after_an_unseen_failure_is_stored_once(live, 
         pytest.fail("both forms are stored")
 
 
+@known("the requests are those of one save that is repeated without its refused feature")
+def test_a_copy_that_follows_a_refused_feature_is_stored_or_refused(live):
+    poles = live.collection(enforce=True, schema={"properties": {"n": {"maximum": 9}}})
+    layer = qgis_layer(live, poles)
+    assert [save(layer, point(1, 1, n=n)) for n in (1, 30)] == [201, 422]
+    if save(layer, point(1, 1, n=1)) == 201 and len(live.ids(poles)) == 1:
+        pytest.fail("the copy is lost")
+
+
 @known("the requests are those of a joint that was drawn there, and is untouched")
 def test_an_added_joint_can_be_moved_by_less_than_the_rounding_along_with_another_vertex(live, roads):
     layer = qgis_layer(live, roads)

@@ -23,10 +23,15 @@ def test_a_client_with_the_headers_of_gdal_gets_the_stored_values(live, name):
         assert {one["id"]: one["properties"] for one in reader.get(items)["features"]} == stored
 
 
-def test_a_nameless_client_that_reads_no_schema_gets_flat_properties(live, roads):
-    live.add(roads, point(1, 1, built="2024-02-29"))
+def test_a_nameless_client_gets_stored_values_until_it_fetches_the_schema_of_gdal(cluster, live, roads):
+    stored = {"built": "2024-02-29", "refs": ["E6"]}
+    live.add(roads, point(1, 1, **stored))
     layer = gdal_links(live, roads, LIKE_GDAL | {"User-Agent": ""})
-    assert layer.get("/items")["features"][0]["properties"] == {"built": "2024-02-29"}
+    layer.get("/schema")
+    assert layer.get("/items")["features"][0]["properties"] == stored
+    layer.get("/schema", profile="geojson")
+    [shown] = at_another_node(cluster, layer).get("/items")["features"]
+    assert shown["properties"]["properties"]["refs"] == '["E6"]'
 
 
 @pytest.mark.parametrize("in_workspace", [False, True])

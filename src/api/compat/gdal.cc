@@ -23,6 +23,7 @@ Reply get_queryables_for_gdal(Call& call) {
 // GDAL finds a layer's fields in these two steps. If either fails, it goes on without those fields and
 // reports success. So each is recorded, and features follow only on both.
 constexpr std::string_view kSchema = "schema", kSample = "first page";
+constexpr Format kStepsFormat = 4;  // From here on every node records them.
 
 std::string name_of_step(const Call& call, std::string_view step) {
   return fmt::format("{} {} gave its {}", call.opening->token, call.collection, step);
@@ -33,7 +34,8 @@ std::string_view step_of(const Call& call) {
   if (!call.opening || call.collection.empty() || !call.id.empty()) return {};
   std::string_view query = call.request.target;
   const std::string_view path = take_until(query, '?');
-  if (path.ends_with("/schema")) return kSchema;
+  if (path.ends_with("/schema"))
+    return call.parameter("profile") || !name_of_client(call).empty() ? kSchema : "";
   return path.ends_with("/items") && call.parameters.size() == 1 && call.parameter("limit") ? kSample : "";
 }
 
@@ -44,30 +46,29 @@ Task<> record_step(Call& call, std::string_view step, Status end) {
   if (!end && end.error().detail.size() > kLongestText) end = Error{end.error().code, "it was refused"};
   if (end && call.session.gone && call.session.gone()) end = Error{Errc::unavailable, "its connection ended"};
   call.recent_steps->record(name_of_step(call, step), end);
-  if (!end || call.profile_root.empty()) co_return;
+  if (!end) co_return;
   std::ignore = co_await call.database.keys().note(name_of_step(call, step), call.opening->home(),
                                                    call.env.now() + kCatalogPatience);
 }
 
+// Nothing if no node is known to have answered it.
+Task<Result<std::optional<Status>>> end_of_step(Call& call, std::string_view step) {
+  std::string name = name_of_step(call, step);
+  std::optional<Status> end = call.recent_steps->find(name);
+  if (!end && CO_TRY(co_await call.database.keys().is_noted(name, call.opening->home(), call.deadline())))
+    call.recent_steps->record(std::move(name), end.emplace(Done{}));
+  co_return end;
+}
+
 Task<Status> check_step(Call& call, std::string_view step) {
-  std::optional<Status> end = call.recent_steps->find(name_of_step(call, step));
-  // Without the root in its URLs, an older node may have served the step, or the client is not known to be
-  // GDAL.
-  if (!end && !call.profile_root.empty() && step != step_of(call) &&
-      !CO_TRY(co_await call.database.keys().is_noted(name_of_step(call, step), call.opening->home(),
-                                                     call.deadline())))
+  std::optional<Status> end = CO_TRY(co_await end_of_step(call, step));
+  // Without the root in its URLs, an older node may have served the step, or the client may not be GDAL.
+  if (!end && !call.profile_root.empty() && step != step_of(call))
     end = Error{Errc::invalid, "no node is known to have sent it"};
   if (!end || *end) co_return Done{};
   co_return fail(end->error().code,
                  "GDAL did not get this layer's {}, and so lacks fields; open it again: {}", step,
                  end->error().detail);
-}
-
-// Before 3.7 it asks for its first page just as for its sample. Below the root, prepare() has checked the
-// rest.
-bool has_its_fields(const Call& call) {
-  if (call.profile_root.empty() && !call.recent_steps->find(name_of_step(call, kSchema))) return false;
-  return step_of(call) != kSample || call.recent_steps->find(name_of_step(call, kSample));
 }
 
 class Gdal final : public Profile {
@@ -124,10 +125,17 @@ class Gdal final : public Profile {
   }
 
   Task<Status> show(Call& call, const Dataset& dataset, Page& page) const override {
+    const bool has_schema = call.opening && CO_TRY(co_await end_of_step(call, kSchema));
+    // A client without a name shows that it is GDAL by fetching the schema that only GDAL reads.
+    if (!has_schema && call.profile_root.empty() && name_of_client(call).empty() &&
+        call.catalog.format() >= kStepsFormat)
+      co_return Done{};
     if (is_sample_for_gdal(call)) CO_TRY(co_await widen_sample_for_gdal(call, dataset.id, page));
     if (!call.opening && !call.id.empty()) co_return Done{};
     CO_TRY(co_await spell_for_gdal(call, dataset, page));
-    if (call.opening && has_its_fields(call)) co_await keep_text_for_gdal(call.env, page);
+    // Before 3.7 it asks for its first page just as for its sample.
+    if (has_schema && (step_of(call) != kSample || CO_TRY(co_await end_of_step(call, kSample))))
+      co_await keep_text_for_gdal(call.env, page);
     co_return Done{};
   }
 };
