@@ -15,6 +15,7 @@ WORKSPACE = "00000000000000ab"
 ARGUMENTS = {
     "account add": "kari --role reader",
     "account revoke": "kari",
+    "admin accept-loss": "0-1",
     "admin drain": "4",
     "admin remove": "4",
     "admin trust-disk": "4 --accept-loss",

@@ -87,6 +87,7 @@ const std::vector<Route>& routes() {
       {"DELETE", kDrain, live, drain_node, "Stop draining a node", {}, "", 204},
       {"POST", "/cluster/nodes/{nodeId}/trust-disk", live, trust_disk,
        "Let a node's replicas resume without their dead peers, at the risk of losing commits", {}, "Override"},
+      {"DELETE", "/cluster/lost-areas/{areaId}", live, accept_loss, "Let an area that no disk has go on empty", {}, "", 204},
       {"DELETE", "/cluster/nodes/{nodeId}", live, remove_node, "Forget a drained node", {}, "", 204},
       {"POST", "/cluster/backups", live, begin_backup, "For varde backup: pin the present", {}, "", 201},
       {"PUT", "/cluster/backups/{backupId}", live, renew_backup, "Renew a backup's pins", {}, "", 204},

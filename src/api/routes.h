@@ -123,6 +123,7 @@ Reply admit_node(Call& call);
 Reply drain_node(Call& call);
 Reply remove_node(Call& call);
 Reply trust_disk(Call& call);
+Reply accept_loss(Call& call);
 Reply get_settings(Call& call);
 Reply patch_settings(Call& call);
 Reply split_shards(Call& call);

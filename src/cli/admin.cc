@@ -15,7 +15,7 @@ struct Options {
   NodeId node = 0;
   bool cancel = false, accept_loss = false;
   SettingsFlags settings;
-  std::string account, role;
+  std::string account, role, area;
 
   [[nodiscard]] std::string node_path() const { return fmt::format("/cluster/nodes/{}", node); }
   [[nodiscard]] std::string account_path() const { return "/accounts/" + api::percent_encode(account); }
@@ -68,10 +68,15 @@ Status trust_disk(const Options& options) {
   fmt::print("{} replicas of node {} were waiting, and now go on.\n", uint64_t(reply["replicas"]),
              options.node);
   fmt::print(stderr,
-             "Commits that only other disks held are lost, some perhaps in part. `varde status` names any "
-             "area that goes on empty.\n"
-             "Searches can be wrong until it no longer says that copies are being compared. If a majority of "
-             "disks was lost, see \"After an override\" in operations.md.\n");
+             "Commits that only other disks held are lost, some perhaps in part. Their shards answer once "
+             "`varde status` no longer says that copies are being compared.\n"
+             "If a majority of disks was lost, see \"After an override\" in operations.md.\n");
+  return Done{};
+}
+
+Status accept_loss(const Options& options) {
+  TRY(options.remote.call("DELETE", "/cluster/lost-areas/" + api::percent_encode(options.area)));
+  fmt::print("The area {} goes on without its features.\n", options.area);
   return Done{};
 }
 
@@ -132,6 +137,9 @@ void add_admin_command(CLI::App& app) {
   of_node("remove", "Drain a node, alive or dead, and bar it and its certificate", remove);
   of_node("trust-disk", "Let a node's waiting replicas go on with the data that they have", trust_disk)
       ->add_flag("--accept-loss", options.accept_loss, "Even if that loses acknowledged commits");
+  admin.add("accept-loss", "Let an area that no disk has go on empty", accept_loss)
+      ->add_option("area", options.area, "Its id, as `varde status` shows it")
+      ->required();
   options.settings.add_options(*admin.add("settings", "Show or change the cluster's settings", settings));
 }
 

@@ -101,7 +101,7 @@ void Reshaper::look_for_successors() {
 
 bool Reshaper::awaits_acceptance(const command::Reclaim& reclaim) {
   const KeyRange keys{ledger().keys.end, reclaim.end};
-  if (keys.begin == keys.end) return false;
+  if (keys.begin == keys.end || catalog_.release().format < 4) return false;
   if (!lost_area_ || lost_area_->keys != keys) {
     spdlog::error("no disk has the keys from {:x} to {:x}: see `varde status`", keys.begin, keys.end);
     lost_area_ = router_.lost_areas().add({group_.id(), keys});
@@ -127,7 +127,7 @@ Task<> Reshaper::answer_successors() {
     if (reclaim != nullptr && reclaim->end == shard.keys.end) {
       // Its prepared parts cannot drain, since they may wait for a shard that has yet to do the same.
       std::ignore = co_await group_.propose(tenure_.entry_for(*answer), /*urgent=*/true);
-    } else {
+    } else if (reclaim == nullptr || !awaits_acceptance(*reclaim)) {
       std::ignore = co_await reshape({*answer}, kHotDrainPatience);
     }
   }

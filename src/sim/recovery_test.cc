@@ -698,6 +698,31 @@ class Override : public Recovery {
   const std::vector<NodeId> team_ = stage_.shard_of(0).replicas;
 };
 
+TEST_F(Override, ALostAreaAnswersOnlyOnceItsLossIsAccepted) {
+  lose_an_area();
+  const std::vector<std::string> named = lost_areas();
+  ASSERT_THAT(named, testing::SizeIs(1));
+  EXPECT_EQ(stage_.ask(1, {"DELETE", "/cluster/lost-areas/0000000000000000-0000000000000001"}).status, 404);
+  for (const NodeId id : team_) upgrade(id);  // Only restarts them.
+  EXPECT_EQ(lost_areas(), named);
+  std::vector<Answered> before;
+  for (int32_t index = 0; index < kTowns; ++index) before.push_back(stage_.search(team_[1], town(index)));
+  EXPECT_EQ(stage_.commit(team_[1], {house_in(town(1))}).status, 503);
+
+  accept_losses();
+  int32_t emptied = 0;
+  for (int32_t index = 0; index < kTowns; ++index) {
+    const Answered found = stage_.search(team_[0], town(index));
+    ASSERT_EQ(found.status, 200) << found.body;
+    if (!found.document.features.empty()) continue;
+    EXPECT_TRUE(is_named_as_lost(key_at({town(index).west, town(index).south})));
+    EXPECT_EQ(before[index].status, 503);
+    EXPECT_THAT(before[index].body, HasSubstr("accept its loss"));
+    ++emptied;
+  }
+  EXPECT_GT(emptied, 0);
+}
+
 class OverrideAmongMany : public Override {
  protected:
   OverrideAmongMany() : Override(12) {}
