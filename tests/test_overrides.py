@@ -2,10 +2,11 @@
 
 import pytest
 import requests
-from cluster import varde, wait_until
+from cluster import Node, varde, wait_until
 from test_lost_disks import ITEMS, make_collection
 
 IDS = [str(number) for number in range(100)]
+TEARABLE = {"nodes": 4, "shard_features": 10, "repair_after": "1h"}
 
 
 def point(name, step):
@@ -28,10 +29,8 @@ def searches_agree_with_reads(url):
     return places[0] == places[1]
 
 
-@pytest.fixture(scope="module")
-def overruled(make_module_cluster):
+def tear_and_overrule(cluster, start=Node.start):
     """All features moved while node 1 was down. Only its copy is left of the shards that node 4 lacks."""
-    cluster = make_module_cluster(nodes=4, shard_features=10, repair_after="1h")
     url = cluster.node(4).url
     assert make_collection(url) == 201
     features = [{"type": "Feature", "id": name, "geometry": point(name, 0), "properties": {}} for name in IDS]
@@ -49,7 +48,7 @@ def overruled(make_module_cluster):
     for node in (2, 3):
         cluster.node(node).wipe()
     for node in (1, 2, 3):
-        cluster.node(node).start()
+        start(cluster.node(node))
 
     def overrule():
         for node in (1, 2, 3, 4):
@@ -58,6 +57,11 @@ def overruled(make_module_cluster):
 
     wait_until(overrule, timeout=60)
     return url
+
+
+@pytest.fixture(scope="module")
+def overruled(make_module_cluster):
+    return tear_and_overrule(make_module_cluster(**TEARABLE))
 
 
 def test_searches_agree_with_reads_by_id(overruled):

@@ -9,10 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
 import cluster as harness
+import pytest
 import requests
 from cluster import ROOT, varde, wait_until
 from faults import WINDOW, checked
 from service import Service, insert, point
+from test_overrides import TEARABLE, searches_agree_with_reads, tear_and_overrule
 from test_versions import FORMAT
 
 RELEASE = os.environ.get("VARDE_RELEASE", ROOT / ".cache/release/build/bin/varde")
@@ -133,20 +135,21 @@ def test_the_main_job_runs_through_a_rolling_upgrade(make_cluster, monkeypatch, 
         split_and_merge(second, 3)
 
 
-def test_an_override_waits_until_the_catalogues_nodes_are_upgraded(make_cluster, monkeypatch):
+@pytest.mark.parametrize("upgraded", [(1,), (2, 3), (1, 2, 3)])
+def test_an_override_during_the_upgrade_leaves_one_map(make_cluster, monkeypatch, upgraded):
+    def start(node):
+        with monkeypatch.context() as released:
+            if node.id not in upgraded:
+                released.setattr(harness, "VARDE", RELEASE)
+            node.start()
+
     with monkeypatch.context() as released:
         released.setattr(harness, "VARDE", RELEASE)
-        cluster = make_cluster(nodes=3)
-    first, second, third = cluster.nodes
-    first.stop()
-    first.start()
-    wait_until(lambda: is_well(first), PATIENCE)
-    third.kill()
-    trust = ("admin", "trust-disk", 1, "--accept-loss", "--url", first.url)
-    assert "upgrade node 2 first" in varde(*trust, check=False).stderr
-    second.stop()
-    second.start()
-    varde(*trust)
+        cluster = make_cluster(**TEARABLE)
+    tear_and_overrule(cluster, start)
+    assert cluster.status()["format"] == FORMAT - 1
+    for node in cluster.nodes:
+        assert searches_agree_with_reads(node.url)
 
 
 def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cluster, monkeypatch):

@@ -126,7 +126,11 @@ bool concerns_the_map(const Call& call, const Route& route) {
 }
 
 // Null if the map is open to clients.
-const char* why_closed(const CatalogView& view) {
+const char* why_closed(const Catalog& catalog) {
+  const CatalogView& view = catalog.view();
+  if (view.format + 1 < catalog.release().format)
+    return "this version of Varde cannot serve beside nodes that are over one format older. It serves once "
+           "every node runs and has been upgraded: see `varde status`";
   if (view.restoring()) return "a backup is being restored; if `varde restore` has stopped, run it again";
   if (view.forming)
     return "the cluster is forming, and serves once a second node has joined and copied its shards";
@@ -206,9 +210,9 @@ Reply dispatch(Call& call) {
     CO_TRY(read_parameters(call, route, query));
     CO_TRY(check_nothing_unread(call, route));
     CO_TRY(check_preconditions(call, route));
-    if (why_closed(call.catalog.view()) != nullptr && concerns_the_map(call, route)) {
+    if (why_closed(call.catalog) != nullptr && concerns_the_map(call, route)) {
       co_await refresh_if_possible(call);
-      if (const char* why = why_closed(call.catalog.view())) co_return Error{Errc::unavailable, why};
+      if (const char* why = why_closed(call.catalog)) co_return Error{Errc::unavailable, why};
     }
     if (method != "GET") CO_TRY(call.retry_key());
     // Not a write, which may be the repeat of a commit that the backup has.

@@ -11,6 +11,12 @@ std::optional<CatalogState> first_state(const Member::Config& config) {
   if (!config.founding) return std::nullopt;
   CatalogState state =
       founding_state(config.founding->founders, config.founding->settings, config.founding->secret);
+  // Founders run one program, so a new cluster need not wait for their reports to have its format.
+  command::Observe founders;
+  for (const auto& [id, node] : state.nodes)
+    founders.nodes.push_back({.id = id, .release = {.format = config.node.release.format}});
+  VARDE_CHECK(execute(state, founders));
+  state.view.edition = 1;
   state.shared = state.view.forming = config.replicas.awaits_peers && state.view.settings.replicas > 1;
   return state;
 }

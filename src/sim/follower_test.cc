@@ -189,16 +189,5 @@ TEST_F(FollowersOfAShortWindow, GiveNoSnapshotThatIsHalfExpired) {
   EXPECT_EQ(search(follower_, token_, "here").houses, 1);
 }
 
-class FollowersBeforeAnUpgrade : public Followers {
- protected:
-  FollowersBeforeAnUpgrade() : Followers({.nodes = 5, .release = kFirstRelease}) {}
-};
-
-TEST_F(FollowersBeforeAnUpgrade, LeaveEverySearchToTheLeader) {
-  for (int i = 0; i < 40; ++i) EXPECT_EQ(search(follower_, token_, "here").status, 200);
-  EXPECT_EQ(searches_at_leader_, 40);
-  EXPECT_EQ(grant_messages_, 0);
-}
-
 }  // namespace
 }  // namespace varde::sim

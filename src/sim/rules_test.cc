@@ -154,14 +154,6 @@ TEST(Rules, ThatHaveEndedStillHoldInEarlierSnapshots) {
   EXPECT_GT(covered, 3);
 }
 
-TEST(Rules, WaitForTheEndOfAnUpgrade) {
-  Stage stage({.release = kFirstRelease});
-  EXPECT_EQ(stage.ask(1, patch(kNoOverlap)).status, 503);
-  EXPECT_EQ(stage.ask(1, check::post("/collections", R"({"id":"plots","enforce":true})")).status, 503);
-  EXPECT_EQ(stage.ask(1, {"DELETE", kRoads}).status, 503);
-  EXPECT_EQ(stage.commit(1, {plot(0, 0), plot(0, 0)}).status, 200);
-}
-
 // The upgrade ends at some moment of the request, which has read its schema by then.
 TEST(Rules, AskedForAsAnUpgradeEndsHaveTheWholeSchema) {
   constexpr std::string_view kWanted = R"("enforce":true,"schema":{"required":["name"],"properties":{}}})";

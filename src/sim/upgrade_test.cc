@@ -56,6 +56,11 @@ class FirstUpgrade : public Upgrade {
   FirstUpgrade() : Upgrade(kFirstRelease) {}
 };
 
+class SecondUpgrade : public Upgrade {
+ protected:
+  SecondUpgrade() : Upgrade(kSecondRelease) {}
+};
+
 TEST_F(Upgrade, TheNewFormatBeginsWhenTheLastNodeHasIt) {
   for (const NodeId id : {1, 2, 3}) {
     run_release(id, kNewRelease);
@@ -70,7 +75,7 @@ TEST_F(Upgrade, TheNewFormatBeginsWhenTheLastNodeHasIt) {
 }
 
 // Each node in turn rebases before it has heard of the deletion.
-TEST_F(Upgrade, ARebaseHidesNoDeletionFromAnOlderWorkspace) {
+TEST_F(SecondUpgrade, ARebaseHidesNoDeletionFromAnOlderWorkspace) {
   std::map<NodeId, std::string> roots;
   const auto collection_of = [](NodeId node) { return fmt::format("/collections/c{}", node); };
   for (const NodeId node : {2, 3, 4}) {
@@ -93,7 +98,7 @@ TEST_F(Upgrade, ARebaseHidesNoDeletionFromAnOlderWorkspace) {
 }
 
 // Format 2 cannot mark a workspace's edits as those of a revert.
-TEST_F(Upgrade, AnOlderRevertListsANullThatItBringsBack) {
+TEST_F(SecondUpgrade, AnOlderRevertListsANullThatItBringsBack) {
   check::Write house = house_in(town(0));
   house.item.fields[2] = check::kNull;
   house.ref.id = stage_.commit(1, {house}).document.ids.at(0);
@@ -105,21 +110,19 @@ TEST_F(Upgrade, AnOlderRevertListsANullThatItBringsBack) {
   const HttpRequest listing = check::get("/workspaces/" + opened.document.id + "/changes");
   for (const NodeId id : {1, 2, 3, 4}) {
     run_release(id, kNewRelease);
-    EXPECT_THAT(stage_.ask(1, listing).body, HasSubstr(R"("c":null)")) << "after node " << id;
+    EXPECT_THAT(stage_.ask(4, listing).body, HasSubstr(R"("c":null)")) << "after node " << id;
   }
 }
 
-using OpenUpgrade = Upgrade;
-
 // Only from format 3 does the catalogue keep such a refusal.
-TEST_F(OpenUpgrade, AKeyed404ForAMissingCollectionIsFinal) {
+TEST_F(SecondUpgrade, GivesNoKeyed404ThatIsNotFinal) {
   const auto write_to = [](const std::string& collection) {
     return check::with_retry_key(check::post("/collections/" + collection + "/items",
                                              R"({"type":"Feature","id":7,"geometry":null,"properties":{}})"),
                                  1);
   };
   run_release(1, kNewRelease);
-  ASSERT_EQ(stage_.ask(1, write_to("wells")).status, 404);
+  ASSERT_EQ(stage_.ask(1, write_to("wells")).status, 503);
   for (const NodeId id : {2, 3, 4}) run_release(id, kNewRelease);
   stage_.world.run_for(10s);
   ASSERT_EQ(stage_.ask(1, write_to("poles")).status, 404);
@@ -127,9 +130,36 @@ TEST_F(OpenUpgrade, AKeyed404ForAMissingCollectionIsFinal) {
     ASSERT_EQ(stage_.ask(1, check::post("/collections", R"({"ids":"client","id":")" + name + "\"}")).status,
               201);
   ASSERT_EQ(stage_.ask(1, write_to("poles")).status, 404);
-  const int status = stage_.ask(1, write_to("wells")).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 404), "201");
+  EXPECT_EQ(stage_.ask(1, write_to("wells")).status, 201);
 }
+
+TEST_F(SecondUpgrade, ServesNoClientAndTakesNoOverrideUntilItsEnd) {
+  ASSERT_EQ(stage_.commit(1, {river()}).status, 200);
+  const HttpRequest override = check::post("/cluster/nodes/1/trust-disk", R"({"acceptLoss":true})");
+  for (const NodeId id : {1, 2, 3}) {
+    run_release(id, kNewRelease);
+    for (const Answered& refused : {stage_.search(id, kValley), stage_.commit(id, {river()})}) {
+      EXPECT_EQ(refused.status, 503);
+      EXPECT_THAT(refused.body, HasSubstr("cannot serve beside"));
+    }
+    EXPECT_EQ(stage_.ask(id, override).status, 409);
+  }
+  stage_.cluster.node(4).crash(Crash::power);
+  stage_.world.run_for(2min);
+  ASSERT_EQ(stage_.ask(1, {"DELETE", "/cluster/nodes/4"}).status, 204);
+  EXPECT_EQ(stage_.search(1, kValley).document.features.size(), 1);
+  EXPECT_EQ(stage_.ask(1, override).status, 200);
+}
+
+TEST(NewCluster, ServesThoughAFounderNeverReports) {
+  World world(1);
+  Cluster cluster(world, {});
+  cluster.node(3).crash(Crash::power);
+  world.run_for(5s);
+  EXPECT_EQ(cluster.call(1, check::post("/collections", R"({"id":"plots","enforce":true})"))->status, 201);
+}
+
+using OpenUpgrade = SecondUpgrade;
 
 // An older workspace has no list of the collections that it wrote to.
 TEST_F(OpenUpgrade, AnOlderWorkspaceLandsAfterTheDeletionOfAnotherCollection) {
