@@ -29,14 +29,14 @@ test: build
 	@scripts/install-packages test
 	@ninja -C build -j $(JOBS)
 	ctest --test-dir build -j $(JOBS) --output-on-failure
-	/usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile --ignore tests/test_faults.py --ignore tests/test_upgrade.py
+	/usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile --ignore tests/test_faults.py --ignore tests/test_upgrade.py --ignore tests/test_old_keys.py
 	/usr/bin/python3 -m pytest -n $(TEST_JOBS) tests/test_faults.py
 
 # Builds the last release from the repository's history, and upgrades a cluster of it under load.
 test-upgrade: build
 	@scripts/install-packages test
 	@scripts/build-release
-	/usr/bin/python3 -m pytest tests/test_upgrade.py
+	/usr/bin/python3 -m pytest tests/test_upgrade.py tests/test_old_keys.py
 
 # Debian 12's QGIS cannot edit, so this takes conda-forge's: about 3 GB.
 test-qgis: export QGIS_PREFIX_PATH ?= $(CURDIR)/.cache/qgis

@@ -1,10 +1,9 @@
 #include "api/edit.h"
 
-#include <ranges>
-
 #include "api/keys.h"
+#include "api/old_keys.h"
 #include "api/profile.h"
-#include "db/keys.h"
+#include "api/write_keys.h"
 
 namespace varde::api {
 namespace {
@@ -99,147 +98,97 @@ Duration cost_to_check(const Target& target, const Stated& stated) {
 
 }  // namespace
 
-Task<Result<Edit>> Edit::of(Call& call, FunctionRef<Task<Status>(Edit&)> read) {
+Task<Result<Edit>> Edit::of(Call& call, Read read) {
   // Smaller bodies are bounded by the limit on bodies in memory.
   constexpr size_t kSmallBody = 4 << 20, kMemoryPerByte = 6;
   Edit edit(call);
   edit.transaction = {.workspace = call.workspace, .retry_key = CO_TRY(call.retry_key())};
+  CO_TRY(withdrawal_of(call));
   edit.transaction.conditions.tracked = CO_TRY(call.flag("track", true));
   if (const size_t bytes = call.request.body.size(); bytes > kSmallBody) {
     edit.reserved_ =
         CO_TRY(co_await call.database.reserve(kMemoryPerByte * bytes, call.env.now() + kRequestTime / 2));
   }
-  Status was_read = co_await read(edit);
-  if (edit.transaction.retry_key.empty()) {
-    CO_TRY(was_read);
-    co_return std::move(edit);
-  }
-  if (was_read && edit.converts_) edit.transaction.retry.as_sent = co_await digest_of(call);
-  if (const Status unrefused = co_await check_not_refused(call, edit.topics_); !unrefused) {
-    // A cluster that was still empty may have refused what its backup turned out to have.
-    if (!was_read || !call.catalog.view().restore) co_return unrefused.error();
-    const Result<Database::Tried> tried = co_await edit.was_tried();
-    if (!tried && !tried.is(Errc::deleted)) co_return tried.error();
-    if (!tried || *tried == Database::Tried::never || *tried == Database::Tried::refused)
-      co_return unrefused.error();
-  }
-  // The search for the missing one has brought news, perhaps of those before it. So it is run again.
-  if (edit.missing_ && edit.is_outdated()) co_return collection_deleted();
-  if (was_read || edit.misfit_ || (edit.missing_ && is_final(was_read.error()))) {
-    std::optional<Edit> first = CO_TRY(co_await edit.find_first_reading(read));
-    if (first) {
-      first->reserved_ = std::move(edit.reserved_);
-      co_return *std::move(first);
-    }
-  }
-  was_read = co_await edit.settle(std::move(was_read));
-  if (edit.missing_ && was_read.is(Errc::stale)) {
-    if (edit.is_outdated()) co_return collection_deleted();
-    // That collection has just been made, and is the first of its name.
-    edit.reserved_.reset();
-    co_return co_await of(call, read);
-  }
-  if (edit.misfit_ && !edit.missing_)
-    CO_TRY(co_await remember_misfit(call, *edit.misfit_, was_read.error(), edit.deadline_));
+  const Status was_read = co_await read(edit);
+  if (!edit.transaction.retry_key.empty()) co_return co_await under_its_key(std::move(edit), was_read, read);
   CO_TRY(was_read);
   co_return std::move(edit);
 }
 
-// Each other way in which its collections have read it, together, while retry keys are remembered.
-std::set<Edit::Dialects> Edit::earlier_dialects() const {
-  const CatalogView& view = call_->catalog.view();
-  std::set<Dialects> earlier;
-  if (dialects_.empty() || (!missing_ && transaction.successors.since < view.retries_horizon)) return earlier;
-  Dialects then = dialects_;
-  for (const Tombstone& tombstone : std::views::reverse(view.tombstones)) {
-    const auto named = then.find(tombstone.name);
-    if (named == then.end() || named->second == tombstone.dialect || tombstone.fenced < view.retries_horizon)
-      continue;
-    named->second = tombstone.dialect;
-    if (then != dialects_) earlier.insert(then);
+Edit Edit::anew() const {
+  Edit edit(*call_);
+  edit.transaction = {.workspace = transaction.workspace, .retry_key = transaction.retry_key};
+  edit.deadline_ = deadline_;
+  edit.revision_ = revision_;
+  return edit;
+}
+
+Status Edit::place_by(const Stated& first) {
+  if (transaction.retry_key.empty() || std::exchange(is_placed_, true)) return Done{};
+  place_ = TRY(place_as_sent(*call_, first));
+  return Done{};
+}
+
+Task<Result<Edit>> Edit::under_its_key(Edit edit, Status was_read, Read read) {
+  Call& call = *edit.call_;
+  if (!was_read && !is_final(was_read.error())) co_return was_read.error();
+  const FeatureId record = co_await record_as_sent(call, edit.place_);
+  Edit refusing = edit.anew();
+  refusing.transaction.retry = {{record}, edit.transaction.retry.collections};
+  refusing.reserved_ = std::move(edit.reserved_);
+
+  const bool has_old_keys = may_have_old_keys(call.catalog.view());
+  if (has_old_keys) {
+    was_read = co_await heed_old_keys(edit, std::move(was_read), read);
+  } else if (edit.missing_) {
+    was_read = edit.missing_->second;
   }
-  return earlier;
+  const std::optional<Error> withdrawn = CO_TRY(withdrawal_of(call));
+  if (was_read) {
+    edit.transaction.retry.records.push_back(record);
+    if (withdrawn) edit.transaction.retry.refusal = withdrawn;
+    edit.reserved_ = std::move(refusing.reserved_);
+    co_return std::move(edit);
+  }
+  if (!is_final(was_read.error()) || was_read.is(Errc::deleted) || call.catalog.format() < 4)
+    co_return was_read.error();
+  const Error why = withdrawn && !has_old_keys ? *withdrawn : was_read.error();
+  co_return co_await refusing.refuse(why, read);
 }
 
-bool Edit::was_read_so(Timestamp at) const {
-  const std::vector<Tombstone>& tombstones = call_->catalog.view().tombstones;
-  return std::ranges::all_of(dialects_, [&](const auto& present) {
-    const auto then = std::ranges::find_if(tombstones, [&](const Tombstone& tombstone) {
-      return tombstone.name == present.first && (tombstone.fenced == kNever || at <= tombstone.fenced);
-    });
-    const auto former = former_dialects_.find(present.first);
-    return (then == tombstones.end() ? present.second : then->dialect) ==
-           (former == former_dialects_.end() ? present.second : former->second);
-  });
-}
-
-Task<Result<Database::Tried>> Edit::was_tried() {
-  const auto read_so = [this](Timestamp at) { return was_read_so(at); };
-  co_return co_await call_->database.was_tried(call_->session, transaction, read_so, deadline_);
-}
-
-Task<Result<std::optional<Edit>>> Edit::find_first_reading(FunctionRef<Task<Status>(Edit&)> read) {
+Task<Result<Edit>> Edit::refuse(Error why, Read read) {
   Call& call = *call_;
-  using enum Database::Tried;
-  bool misfitted = misfit_ && missing_;
-  // A refusal may have been recorded and never told, since the name was taken just then. So any other result
-  // wins.
-  std::optional<Edit> first;
-  std::optional<Edit> alike;  // It finds the commit, but may name its features otherwise.
-  std::set<Dialects> untried = earlier_dialects();
-  while (!untried.empty()) {
-    Dialects dialects = std::move(untried.extract(untried.begin()).value());
-    Edit earlier(call);
-    earlier.transaction = {.workspace = call.workspace, .retry_key = transaction.retry_key};
-    earlier.former_dialects_ = std::move(dialects);
-    earlier.deadline_ = deadline_;
-    earlier.revision_ = revision_;
-    Database::Tried tried = never;
-    if (co_await read(earlier)) {
-      if (earlier.converts_) earlier.transaction.retry.as_sent = co_await digest_of(call);
-      tried = CO_TRY(co_await earlier.was_tried());
-    }
-    misfitted |= earlier.misfit_.has_value();
-    // A reading ends at the first write that does not fit, so this one may have met further collections.
-    const size_t known = dialects_.size();
-    dialects_.merge(earlier.dialects_);
-    if (dialects_.size() > known) untried = earlier_dialects();
-    if (tried == never || !earlier.missing_) continue;
-    if (tried == committed) co_return std::optional(std::move(earlier));
-    if (tried == lookalike) {
-      if (!alike) alike = std::move(earlier);
-      continue;
-    }
-    // If the present reading names no missing collection, the catalogue has kept that refusal from being
-    // told.
-    if (!first && (missing_ || !misfit_ || call.catalog.format() < kKeyedRequestsFormat))
-      first = std::move(earlier);
+  const Error recorded = *(transaction.retry.refusal = as_recorded(why));
+  const Result<Outcome> first = co_await call.database.commit(call.session, transaction, deadline_);
+  if (!first) co_return first.is(why.code) && first.error().detail == recorded.detail ? why : first.error();
+
+  // That result names features as its collections did then, which their tombstones tell.
+  if (const Status fresh = co_await call.catalog.refresh(call.env.now() + kRefreshPatience); !fresh)
+    co_return Error{Errc::outcome_unknown, fresh.error().detail};
+  Edit then = anew();
+  for (const Tombstone& tombstone : call.catalog.view().tombstones) {
+    if (tombstone.fenced == kNever || first->at <= tombstone.fenced)
+      then.former_dialects_.try_emplace(tombstone.name, tombstone.dialect);
   }
-  if (alike) {
-    if (!misfit_ && CO_TRY(co_await was_tried()) == committed) alike.reset();
-    co_return std::move(alike);
+  if (const Status was_read = co_await read(then); !was_read) {
+    co_return fail(is_final(was_read.error()) ? Errc::history_gone : Errc::outcome_unknown,
+                   "an earlier try was {} at {}, and its reply cannot be given again: {}",
+                   first->refused ? "refused" : "committed", format_timestamp(first->at),
+                   was_read.error().detail);
   }
-  if (first && !misfit_ && CO_TRY(co_await was_tried()) != never) co_return std::optional<Edit>();
-  if (misfitted) CO_TRY(co_await call.database.keys().check_no_misfit(co_await digest_of(call), deadline_));
-  co_return std::move(first);
+  then.transaction.retry.records = transaction.retry.records;
+  then.transaction.retry.refusal = recorded;
+  then.reserved_ = std::move(reserved_);
+  co_return std::move(then);
 }
 
-Task<Status> Edit::settle(Status read) {
-  Call& call = *call_;
-  if (read || !missing_ || read.is(Errc::unavailable)) co_return read;
-  const Error refusal = read.is(Errc::not_found) ? read.error() : missing_->second;
-  const Status remembered = co_await remember_missing(call, missing_->first, revision_, refusal);
-  co_return remembered ? refusal : remembered.error();
-}
-
-// An earlier try may have been committed before the deletion, also to other collections. To find its record,
-// the request must be read as it was then.
+// An earlier try may have been committed before the deletion, also to other collections. To give its
+// result, the request must be read as it was then.
 Result<Dataset> Edit::deleted_dataset(std::string_view collection, Error missing) {
   missing_ = {std::string(collection), missing};
   const Tombstone* tombstone = call_->catalog.view().last_tombstone(collection);
   if (tombstone == nullptr || transaction.retry_key.empty()) return missing;
   if (!transaction.retry.refusal) transaction.retry.refusal = std::move(missing);
-  transaction.retry.names_a_missing_collection = true;
   dialects_.try_emplace(std::string(collection), tombstone->dialect);
   Dataset dataset{.id = tombstone->lineage};
   std::tie(dataset.client_ids, dataset.storage) = TRY((decode<std::pair<bool, Crs>>(tombstone->dialect)));
@@ -260,6 +209,7 @@ Task<Status> Edit::aim_at(std::string_view collection) {
   Call& call = *call_;
   if (!transaction.retry_key.empty()) topics_.insert(topic_of(collection));
   Result<Dataset> found = co_await look_up(call, [&] { return find_dataset(call, collection); });
+  if (found && !transaction.retry_key.empty()) transaction.retry.collections.insert(found->id);
   if (found.is(Errc::not_found)) found = deleted_dataset(collection, found.error());
   Dataset dataset = CO_TRY(std::move(found));
   if (const std::optional<Succession> succession = dataset.succession) {
@@ -278,6 +228,7 @@ Task<Status> Edit::aim_at(std::string_view collection) {
 
 Task<Status> Edit::add(Stated& stated) {
   Call& call = *call_;
+  CO_TRY(place_by(stated));
   if (!last_target_ || last_target_->first != stated.collection) CO_TRY(co_await aim_at(stated.collection));
   const Target& target = last_target_->second;
   const Duration cost = cost_to_check(target, stated);
@@ -295,7 +246,7 @@ Task<Status> Edit::add(Stated& stated) {
 
 Status Edit::append(Result<Write>&& write, Bytes&& client_id) {
   if (!write) {
-    misfit_ = dataset().id;
+    if (is_final(write.error())) misfit_ = dataset().id;
     return write.error();
   }
   converts_ |= write->converted.geometry != nullptr;
@@ -308,19 +259,7 @@ Status Edit::append(Result<Write>&& write, Bytes&& client_id) {
 }
 
 Task<Result<Outcome>> Edit::commit() {
-  Result<Outcome> outcome =
-      co_await call_->database.commit(call_->session, std::move(transaction), deadline_);
-  if (missing_ && outcome) {
-    // That is another try's result, whose ids this reading gives only if no successor has made them.
-    if (const Status fresh = co_await call_->catalog.refresh(call_->env.now() + kRefreshPatience); !fresh)
-      co_return Error{Errc::outcome_unknown, fresh.error().detail};
-    if (is_outdated()) co_return collection_deleted();
-  }
-  if (!missing_ || outcome || !is_final(outcome.error())) co_return std::move(outcome);
-  // A successor may read the request otherwise, and then not find that record.
-  const Status remembered = co_await remember_missing(*call_, missing_->first, revision_, outcome.error());
-  if (remembered.is(Errc::stale)) co_return collection_deleted();  // It may have had one, so it is run again.
-  co_return remembered ? outcome.error() : remembered.error();
+  return call_->database.commit(call_->session, std::move(transaction), deadline_);
 }
 
 }  // namespace varde::api

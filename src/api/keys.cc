@@ -41,12 +41,6 @@ bool changes_a_workspace(const Route& route) {
                            drop_dependencies, rebase_workspace});
 }
 
-Error as_recorded(Error refusal) {
-  if (refusal.detail.size() > kLongestDetail || !simdjson::validate_utf8(refusal.detail))
-    refusal.detail = "an earlier try of this request was refused";
-  return refusal;
-}
-
 // A request over very many shards may have taken longer than others have.
 Instant unless_overrun(const Call& call, Instant deadline) {
   return call.env.now() < deadline ? deadline : call.env.now() + kTimeToRecord;
@@ -70,21 +64,6 @@ Reply run_without_key(Call& call, const Route& route) {
                                  call.session.gone);
   CO_TRY(call.session.unkeyed->allowance(call.env.now()));
   co_return co_await route.handler(call);
-}
-
-uint64_t digest_of_key(const Call& call) {
-  return hash128(encode(std::string(*call.header("idempotency-key"))) + call.session.user)[0];
-}
-
-Task<KeyedRequest> new_record(Call& call, bool frequent) {
-  const RequestDigest digest = co_await digest_of(call);
-  Session present;
-  call.database.catch_up(present);
-  co_return KeyedRequest{.digest = digest,
-                         .attempt = call.env.random().next(),
-                         .at = *present.token,
-                         .frequent = frequent,
-                         .edition = call.catalog.view().edition};
 }
 
 Reply replay(Call& call, const Route& route, KeyedRequest record) {
@@ -194,48 +173,32 @@ Task<RequestDigest> digest_of(const Call& call) {
   co_return RequestDigest{digest_of_key(call), hasher.finish()[0]};
 }
 
+Error as_recorded(Error refusal) {
+  if (refusal.detail.size() > kLongestDetail || !simdjson::validate_utf8(refusal.detail))
+    refusal.detail = "an earlier try of this request was refused";
+  return refusal;
+}
+
+uint64_t digest_of_key(const Call& call) {
+  return hash128(encode(std::string(*call.header("idempotency-key"))) + call.session.user)[0];
+}
+
+Task<KeyedRequest> new_record(Call& call, bool frequent) {
+  const RequestDigest digest = co_await digest_of(call);
+  Session present;
+  call.database.catch_up(present);
+  co_return KeyedRequest{.digest = digest,
+                         .attempt = call.env.random().next(),
+                         .at = *present.token,
+                         .frequent = frequent,
+                         .edition = call.catalog.view().edition};
+}
+
 Task<Status> remember(Call& call, Instant deadline) {
   if (!call.keyed) co_return Done{};
   const Status remembered = co_await call.catalog.remember(*call.keyed, "", std::nullopt, deadline);
   if (remembered) co_return Done{};
   co_return Error{Errc::unavailable, remembered.error().detail};
-}
-
-Task<Status> remember_missing(Call& call, std::string collection, uint64_t revision, Error refusal) {
-  if (call.catalog.format() < kKeyedRequestsFormat) co_return Done{};
-  KeyedRequest record = co_await new_record(call, /*frequent=*/true);
-  const uint16_t topic = record.topic = topic_of(collection);
-  record.refusal = as_recorded(std::move(refusal));
-  const Status remembered = co_await call.catalog.remember(std::move(record), std::move(collection), revision,
-                                                           call.env.now() + kCatalogPatience);
-  if (remembered || remembered.is(Errc::stale)) co_return remembered;
-  CO_TRY(co_await check_not_refused(call, {topic}));
-  co_return Error{Errc::unavailable, remembered.error().detail};
-}
-
-Task<Status> check_not_refused(const Call& call, std::set<uint16_t> topics) {
-  const CatalogView& view = call.catalog.view();
-  if (view.requests.empty()) co_return Done{};
-  KeyedRequest request{.frequent = true};
-  const auto is_marked = [&](uint16_t topic) {
-    request.topic = topic;
-    return view.request_with(request.mark()) != nullptr;
-  };
-  const uint64_t key = digest_of_key(call);
-  const auto alike = view.requests.lower_bound({key, 0});
-  if ((alike == view.requests.end() || alike->first[0] != key) && std::ranges::none_of(topics, is_marked))
-    co_return Done{};
-  request.digest = co_await digest_of(call);
-  // A stored record lies in the same place whatever its topic, so any mark will do.
-  std::ignore = std::ranges::any_of(topics, is_marked);
-  const std::optional<KeyedRequest> record = CO_TRY(
-      harmless(co_await call.database.keys().find(std::move(request), call.env.now() + kCatalogPatience)));
-  co_return record && record->refusal ? Status(*record->refusal) : Done{};
-}
-
-Task<Status> remember_misfit(Call& call, CollectionId collection, Error refusal, Instant deadline) {
-  co_return co_await call.database.keys().refuse_misfit(co_await digest_of(call), collection,
-                                                        as_recorded(std::move(refusal)), deadline);
 }
 
 }  // namespace varde::api

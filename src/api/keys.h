@@ -17,18 +17,12 @@ bool is_final(const Error& error);
 
 // Of the key, the user and the request as it was sent. It needs a key.
 Task<RequestDigest> digest_of(const Call& call);
+uint64_t digest_of_key(const Call& call);  // The first half of that.
+
+Error as_recorded(Error refusal);  // Short, and fit for a backup.
+Task<KeyedRequest> new_record(Call& call, bool frequent);
 
 // Records Call::keyed now, for a request that finds its change made, and that may yet fail.
 Task<Status> remember(Call& call, Instant deadline);
-
-// For a keyed write, which cannot tell where its record belongs while its collection does not exist. The
-// catalogue keeps the refusal instead, so that whoever learns of the collection has learnt of that too.
-// Errc::stale if the collection has just been made, or the definitions have changed after that revision.
-Task<Status> remember_missing(Call& call, std::string collection, uint64_t revision, Error refusal);
-// After the write has looked for its collections, whose topics these are.
-Task<Status> check_not_refused(const Call& call, std::set<uint16_t> topics);
-
-// As in ../db/keys.h.
-Task<Status> remember_misfit(Call& call, CollectionId collection, Error refusal, Instant deadline);
 
 }  // namespace varde::api

@@ -14,7 +14,7 @@ using Op = Write::Op;
 constexpr size_t kPieceBytes = 32 << 10;
 constexpr Duration kBinaryKilobyte = 3us;
 
-Result<Stated> read_write(JsonElement element) {
+Result<Stated> read_write(JsonElement element, Foreign foreign) {
   const JsonObject any =
       TRY(JsonObject::of(element, "a write", {"op", "collection", "id", "feature", "patch", "ifMatch"}));
   const auto op = TRY(any.require<std::string_view>("op"));
@@ -36,15 +36,27 @@ Result<Stated> read_write(JsonElement element) {
   }
   if (stated.op != Op::insert && stated.op != Op::upsert) stated.id = TRY(any.require<JsonId>("id")).json;
   if (stated.op == Op::update) {
-    stated.patch = TRY(parse_patch(TRY(any.require<JsonElement>("patch")), name_of_client_id(stated.id)));
+    stated.patch =
+        TRY(parse_patch(TRY(any.require<JsonElement>("patch")), name_of_client_id(stated.id), foreign));
   } else if (stated.op != Op::erase) {
-    stated.feature = TRY(parse_feature(TRY(any.require<JsonElement>("feature")), Foreign::refused));
+    stated.feature = TRY(parse_feature(TRY(any.require<JsonElement>("feature")), foreign));
   }
   if (const auto tags = TRY(any.find<std::string_view>("ifMatch"))) stated.if_match = parse_if_match(*tags);
   return stated;
 }
 
-Result<Stated> read_write(const binary::Write& write) {
+Status check_nothing_stray(const binary::Write& write, bool takes_id) {
+  if (write.id && !takes_id)
+    return Error{Errc::invalid,
+                 "an insert or upsert takes no id; a client-chosen one goes inside the feature"};
+  if (!write.properties.empty() && write.op != binary::Write::Op::update)
+    return Error{Errc::invalid, "only an update takes properties beside its feature"};
+  if (!write.feature.empty() && write.op == binary::Write::Op::erase)
+    return Error{Errc::invalid, "a delete takes no feature"};
+  return Done{};
+}
+
+Result<Stated> read_write(const binary::Write& write, Foreign foreign) {
   if (write.op > binary::Write::Op::insert_as) return Error{Errc::invalid, "unknown op"};
   if (!simdjson::validate_utf8(write.collection)) return Error{Errc::invalid, "the collection is not UTF-8"};
   Stated stated{.op = write.op == binary::Write::Op::insert_as ? Op::insert : static_cast<Op>(write.op),
@@ -54,13 +66,8 @@ Result<Stated> read_write(const binary::Write& write) {
   if (takes_id && !(write.id && parse_id(format_id(*write.id)))) {
     return Error{Errc::invalid, "the id is missing or malformed"};
   }
-  if (write.id && !takes_id)
-    return Error{Errc::invalid,
-                 "an insert or upsert takes no id; a client-chosen one goes inside the feature"};
-  if (!write.properties.empty() && stated.op != Op::update)
-    return Error{Errc::invalid, "only an update takes properties beside its feature"};
-  if (!write.feature.empty() && stated.op == Op::erase)
-    return Error{Errc::invalid, "a delete takes no feature"};
+  if (foreign == Foreign::refused) TRY(check_nothing_stray(write, takes_id));
+  if (!takes_id) stated.binary_id.reset();
   if (write.if_match) stated.if_match.emplace({*write.if_match});
   if (stated.op == Op::update) {
     if (!write.properties.empty()) {
@@ -70,7 +77,7 @@ Result<Stated> read_write(const binary::Write& write) {
     }
     if (write.feature.empty()) return stated;
     const Feature shape = TRY(Feature::validate(write.feature));
-    if (shape.properties() != "null" && shape.properties() != "{}")
+    if (foreign == Foreign::refused && shape.properties() != "null" && shape.properties() != "{}")
       return Error{Errc::invalid, "an update's feature gives only the geometry; its properties go beside it"};
     stated.patch.geometry = shape.bytes();
   } else if (stated.op != Op::erase) {
@@ -85,25 +92,25 @@ struct Piece {
   std::vector<Result<Stated>> writes;
 };
 
-Result<Piece> read_members(const JsonObject& body) {
+Result<Piece> read_members(const JsonObject& body, Foreign foreign) {
   Piece piece{TRY(body.find<std::vector<std::string>>("reads")).value_or(std::vector<std::string>())};
   for (const JsonElement write : TRY(body.require<JsonArray>("writes"))) {
-    if (!piece.writes.emplace_back(read_write(write))) break;
+    if (!piece.writes.emplace_back(read_write(write, foreign))) break;
   }
   return piece;
 }
 
-Result<Piece> read_json(std::string_view text) {
+Result<Piece> read_json(std::string_view text, Foreign foreign) {
   return with_json_parser(text.size(), [&](JsonParser& parser) -> Result<Piece> {
-    return read_members(TRY(JsonObject::parse(parser, text, {"reads", "writes"})));
+    return read_members(TRY(JsonObject::parse(parser, text, {"reads", "writes"})), foreign);
   });
 }
 
-Result<Piece> read_receipts(std::string_view run) {
-  return read_json(fmt::format(R"({{"reads":[{}],"writes":[]}})", run));
+Result<Piece> read_receipts(std::string_view run, Foreign foreign) {
+  return read_json(fmt::format(R"({{"reads":[{}],"writes":[]}})", run), foreign);
 }
-Result<Piece> read_writes(std::string_view run) {
-  return read_json(fmt::format(R"({{"writes":[{}]}})", run));
+Result<Piece> read_writes(std::string_view run, Foreign foreign) {
+  return read_json(fmt::format(R"({{"writes":[{}]}})", run), foreign);
 }
 
 // The numbers of the arrays that hold the receipts and the writes.
@@ -116,11 +123,11 @@ Result<std::array<std::optional<uint64_t>, 2>> read_skeleton(std::string_view te
   return std::array{reads ? std::optional(number(*reads)) : std::nullopt, std::optional(writes)};
 }
 
-Result<Piece> read_binary_writes(BytesView run) {
+Result<Piece> read_binary_writes(BytesView run, Foreign foreign) {
   Piece piece;
   piece.writes.reserve(std::min(run.size(), kPieceBytes) / 128);
   for (Decoder decoder(run); !decoder.rest().empty();) {
-    if (!piece.writes.emplace_back(read_write(decoder.read<binary::Write>()))) break;
+    if (!piece.writes.emplace_back(read_write(decoder.read<binary::Write>(), foreign))) break;
   }
   return piece;
 }
@@ -170,8 +177,12 @@ class BodyReader {
     if (receipts.size() <= Transaction::kMostReceipts) receipts.emplace_back(receipt);
   }
 
-  Task<Status> add(std::string_view text, Duration kilobyte, Result<Piece> (*read)(std::string_view)) {
-    Piece piece = CO_TRY(co_await parse_text(call_.env, meter_, text, kilobyte, read));
+  Task<Status> add(std::string_view text, Duration kilobyte,
+                   Result<Piece> (*read)(std::string_view, Foreign)) {
+    const auto parse = [read, foreign = edit_.foreign](std::string_view piece) {
+      return read(piece, foreign);
+    };
+    Piece piece = CO_TRY(co_await parse_text(call_.env, meter_, text, kilobyte, parse));
     for (const std::string& receipt : piece.receipts) add_receipt(receipt);
     for (Result<Stated>& write : piece.writes) {
       if (meter_.spent()) co_await meter_.refill();

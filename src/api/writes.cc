@@ -1,4 +1,6 @@
 // Transactions, and the single-feature writes of OGC API - Features Part 4.
+#include "db/writes.h"
+
 #include "api/binary.h"
 #include "api/conflicts.h"
 #include "api/json_pieces.h"
@@ -7,7 +9,6 @@
 #include "api/profile.h"
 #include "api/routes.h"
 #include "api/transaction_body.h"
-#include "base/hash.h"
 #include "feature/geojson.h"
 
 namespace varde::api {
@@ -15,16 +16,24 @@ namespace {
 
 using Op = Write::Op;
 
-// It is the same on every retry.
-Bytes invent_client_id(const std::optional<std::string>& key, std::string_view body, uint64_t random) {
-  if (!key) return made_up_client_id(random);
-  Hasher hasher;
-  hasher.add(*key);
-  hasher.add(body);
-  return made_up_client_id(hasher.finish()[0]);
+// The id is the same on every retry.
+Task<Bytes> with_invented_id(Call& call, Bytes feature) {
+  uint64_t number = call.env.random().next();
+  if (const std::optional<std::string_view> key = call.header("idempotency-key")) {
+    Hasher hasher;
+    hasher.add(*key);
+    Meter meter(call.env);
+    co_await hash_in_slices(meter, hasher, call.request.body);
+    number = hasher.finish()[0];
+  }
+  const Duration cost = per_kilobyte(200ns, feature.size());
+  auto name = [feature = std::move(feature), number] {
+    return with_id(Feature(feature), Feature(feature).id(), made_up_client_id(number));
+  };
+  co_return co_await run_whole(call.env, cost, std::move(name));
 }
 
-Task<Result<Stated>> read_single_write(Call& call, const Dataset& dataset, Op op) {
+Task<Result<Stated>> read_single_write(Call& call, Op op, Foreign foreign) {
   if (call.sent_binary()) co_return Error{Errc::invalid, "binary writes go to /transactions"};
   Stated head{.op = op, .collection = call.collection};
   if (op != Op::insert) {
@@ -33,40 +42,30 @@ Task<Result<Stated>> read_single_write(Call& call, const Dataset& dataset, Op op
     head.if_none_match = if_none_match(call);
   }
   if (op == Op::erase) co_return head;
-  auto parse = [stated = std::move(head), name = call.id, needs_id = op == Op::insert && dataset.client_ids,
-                key = std::optional<std::string>(call.header("idempotency-key")),
-                random = call.env.random().next()](std::string_view body) mutable -> Result<Stated> {
+  auto parse = [stated = std::move(head), name = call.id,
+                foreign](std::string_view body) mutable -> Result<Stated> {
     if (stated.op == Op::update) {
-      stated.patch = TRY(parse_patch(body, name));
+      stated.patch = TRY(parse_patch(body, name, foreign));
       return std::move(stated);
     }
-    stated.feature = TRY(parse_feature(body, Foreign::refused));
-    if (const Feature feature(stated.feature); needs_id && feature.client_id().empty())
-      stated.feature = with_id(feature, feature.id(), invent_client_id(key, body, random));
+    stated.feature = TRY(parse_feature(body, foreign));
     return std::move(stated);
   };
   Meter meter(call.env);
   co_return co_await parse_text(call.env, meter, call.request.body, kJsonKilobyte, std::move(parse));
 }
 
-// The request then only settles its retry key, so that no try that is still on its way can apply.
-Status withdraw_if_asked(const Call& call, Transaction& transaction) {
-  const std::optional<std::string_view> asked = call.header("varde-withdraw");
-  if (!asked) return Done{};
-  if (*asked != "true" || transaction.retry_key.empty())
-    return Error{Errc::invalid, "Varde-Withdraw must be true, and needs the request's Idempotency-Key"};
-  transaction.retry.refusal = Error{Errc::stale, "this request has been withdrawn"};
-  return Done{};
-}
-
 Reply try_to_write(Call& call, Op op, Save& save) {
   const auto read = [&](Edit& edit) -> Task<Status> {
+    Result<Stated> sent = co_await read_single_write(call, op, edit.foreign);
+    if (sent) CO_TRY(edit.place_by(*sent));
     CO_TRY(co_await edit.aim_at(call.collection));
-    Stated stated = CO_TRY(co_await read_single_write(call, edit.dataset(), op));
+    Stated stated = CO_TRY(std::move(sent));
+    if (op == Op::insert && edit.dataset().client_ids && Feature(stated.feature).client_id().empty())
+      stated.feature = co_await with_invented_id(call, std::move(stated.feature));
     co_return co_await save.add(edit, stated);
   };
   Edit edit = CO_TRY(co_await Edit::of(call, read));
-  CO_TRY(withdraw_if_asked(call, edit.transaction));
   const Outcome outcome = CO_TRY(co_await save.commit(edit));
   if (outcome.refused) co_return co_await refuse(call, *outcome.refused);
 
@@ -99,7 +98,6 @@ Reply delete_item(Call& call) { return write_item(call, Op::erase); }
 Reply commit_transaction(Call& call) {
   const auto read = [&](Edit& edit) { return read_transaction(call, edit); };
   Edit edit = CO_TRY(co_await Edit::of(call, read));
-  CO_TRY(withdraw_if_asked(call, edit.transaction));
   Outcome outcome = CO_TRY(co_await edit.commit());
   if (outcome.refused) co_return co_await refuse(call, *outcome.refused);
   if (call.wants_binary()) {

@@ -22,6 +22,8 @@ void begin_stamping(CatalogState& state) {
 void begin_residues(CatalogState& state) {
   if (state.last_collection == 0) {
     state.view.definitions.residues_from = kNever;
+    const auto is_new = [](const auto& node) { return node.second.release.format >= 4; };
+    if (std::ranges::all_of(state.nodes, is_new)) state.view.definitions.old_keys_until = kNever;
   } else {
     state.upgraded = state.age;
   }
@@ -34,6 +36,8 @@ void advance_history(CatalogState& state, TrailingTime::Mark now) {
     if (view.format >= kResiduesFormat && !view.definitions.residues_from)
       view.definitions.residues_from = now.time;
   }
+  if (view.format >= 4 && !view.definitions.old_keys_until)
+    view.definitions.old_keys_until = now.time + kHostsHearWithin;
   // A backup copies the history that its manifest names.
   const auto backup = state.leases.lower_bound({Pin::Kind::backup, 0});
   if (view.format < kHistoryFormat ||

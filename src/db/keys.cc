@@ -50,6 +50,10 @@ Task<Result<Workspace>> Keys::refuse_opening(Session& session, const std::string
   return workspaces_.refuse_opening(session, retry_key, std::move(why), deadline);
 }
 
+Task<Result<std::optional<Row>>> Keys::find(FeatureId record, Instant deadline) {
+  return find_retry_record(context_, retry_row(record), deadline);
+}
+
 Task<Status> Keys::refuse_misfit(RequestDigest request, CollectionId collection, Error why,
                                  Instant deadline) {
   const Change record = record_of_misfit(request, std::move(why));

@@ -31,8 +31,11 @@ class Keys {
     return stored_.find(std::move(request), deadline);
   }
 
-  // For a write that does not fit its collection's kind of ids or CRS, and so has no place for a record of
-  // the usual kind. It is recorded before any successor exists, or else fails with Errc::deleted.
+  // Of a write of features, which makes its record in transactions.h.
+  Task<Result<std::optional<Row>>> find(FeatureId record, Instant deadline);
+
+  // For ../api/old_keys.h: 0.3.0's record of a write that does not fit its collection's kind of ids or CRS.
+  // It is recorded before any successor exists, or else fails with Errc::deleted.
   Task<Status> refuse_misfit(RequestDigest request, CollectionId collection, Error why, Instant deadline);
   Task<Status> check_no_misfit(RequestDigest request, Instant deadline);  // Fails with that refusal.
 

@@ -23,6 +23,8 @@ struct Refusal {
   uint64_t no_seed = 0;  // Makes it longer than any seed.
   Error error;
   std::optional<Conflicts> conflicts;
+  bool of_the_reading = false;  // The request could not be read. Successors of its collections tell it too.
+  static constexpr std::tuple kAdded{Added{4, &Refusal::of_the_reading}};
 
   // Other records may happen to decode as one, but none of them starts with a zero.
   static std::optional<Refusal> from(BytesView record) {

@@ -64,10 +64,11 @@ struct Transaction {
   } successors;
   struct Retry {
     static constexpr bool kLeftOutOfEncoding = true;
-    // A digest of the request, if a geometry was converted. Nodes need not convert alike to the last bit.
+    // Where its result is recorded, if it has a key. All but the last are for earlier releases.
+    std::vector<FeatureId> records;
+    std::set<CollectionId> collections;  // That it names, as far as it could be read and they exist.
+    std::optional<Error> refusal;        // Its result, unless an earlier try has had another.
     std::optional<std::array<uint64_t, 2>> as_sent;
-    std::optional<Error> refusal;             // Its result, unless an earlier try has had another.
-    bool names_a_missing_collection = false;  // The catalogue then records its refusal too.
   } retry;
   // In a workspace: whether `if_match` holds until its commit. A retry is recognised without it.
   struct Conditions {

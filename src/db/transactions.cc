@@ -30,14 +30,8 @@ class ShortTransaction {
   Task<Result<Outcome>> run(Workspaces& workspaces) {
     const uint64_t seed = context_.env.random().next();
     outcome_.ids = co_await rewriter_.identify(seed);
-    if (!transaction_.retry_key.empty() && enforced("retry-keys")) {
-      retry_records_.push_back(
-          make_retry_record(co_await fingerprint(context_.env, transaction_, session_.user),
-                            first_home(transaction_), encode(seed)));
-      // The first is the only one that 0.2.0 knows.
-      if (const auto& digest = transaction_.retry.as_sent)
-        retry_records_.push_back(
-            make_retry_record(encode(*digest), first_home_as_sent(transaction_), result_as_sent(seed)));
+    for (const FeatureId record : transaction_.retry.records) {
+      if (enforced("retry-keys")) retry_records_.push_back(make_retry_record(record, result_for(seed)));
     }
     if (transaction_.retry.refusal) {
       error_ = transaction_.retry.refusal;
@@ -89,7 +83,7 @@ class ShortTransaction {
     }
   }
 
-  [[nodiscard]] Bytes result_as_sent(uint64_t seed) const {
+  [[nodiscard]] Bytes result_for(uint64_t seed) const {
     if (rewriter_.converted_inserts().empty() || context_.catalog.format() < kKeyedRequestsFormat)
       return encode(seed);
     ConvertedIds ids{seed};
@@ -137,16 +131,10 @@ class ShortTransaction {
     co_return Done{};
   }
 
-  // None if one is known to be missing, since the catalogue then has the last word on a refusal.
-  [[nodiscard]] std::vector<CollectionId> cached_collections() const {
-    return transaction_.retry.names_a_missing_collection ? std::vector<CollectionId>()
-                                                         : rewriter_.collections();
-  }
-
   // By the fence at the home of `id`, which needs no catalogue.
   Task<Status> check_collections_exist(FeatureId id, Instant deadline) {
     std::vector<FetchRequest::Wanted> wanted;
-    for (const CollectionId collection : cached_collections())
+    for (const CollectionId collection : transaction_.retry.collections)
       wanted.push_back({{live_layer(collection), id}});
     if (wanted.empty()) co_return Done{};
     const auto reply = co_await Reader(context_, deadline).fetch(std::move(wanted), {ReadTime::Mode::fresh});
@@ -164,12 +152,13 @@ class ShortTransaction {
     const BytesView result = record->feature().payload();
     // This host may not have heard of a successor, which changes the answer and may have made the record.
     CO_TRY(co_await check_collections_exist(record->feature().id(), deadline));
-    if (record->version <= transaction_.successors.since) {
+    std::optional<Refusal> refusal = Refusal::from(result);
+    if (record->version <= transaction_.successors.since && !(refusal && refusal->of_the_reading)) {
       error_ = key_of_predecessor();
       outcome_.refused.reset();
-    } else if (std::optional<Refusal> refusal = Refusal::from(result)) {
+    } else if (refusal) {
       error_ = std::move(refusal->error);
-      outcome_.refused = std::move(refusal->conflicts);
+      outcome_ = {.at = record->version, .refused = std::move(refusal->conflicts)};
       advance(session_, record->version);
     } else {
       error_.reset();
@@ -185,12 +174,13 @@ class ShortTransaction {
     if (retry_records_.empty() || error_->code == Errc::outcome_unknown) co_return Done{};
     const Instant deadline = last_look_deadline(context_.env, deadline_);
     if ((transaction_.retry.refusal || !invites_a_retry(*error_)) && enforced("final-refusals")) {
-      const Bytes result = encode(Refusal{0, *error_, outcome_.refused});
+      const bool is_unread = transaction_.size() == 0 && context_.catalog.format() >= 4;
+      const Bytes result = encode(Refusal{0, *error_, outcome_.refused, is_unread});
       Plan plan{.after = transaction_.successors.since};
       for (const Change& own : retry_records_) plan.changes.push_back(make_retry_record(own.row.id, result));
       // A successor must find the record to be older than itself, so that goes under the collections' fences.
       const FeatureId id = retry_records_.front().row.id;
-      for (const CollectionId collection : cached_collections())
+      for (const CollectionId collection : transaction_.retry.collections)
         plan.premises.push_back({{.collection = collection, .id = id}, context_.clock.now()});
       const auto refuse = [&](std::optional<Vote::Kind> refusal) -> Task<Result<Plan>> {
         if (refusal == Vote::Kind::mismatched) CO_TRY(co_await find_earlier_try(deadline));

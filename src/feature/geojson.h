@@ -34,8 +34,10 @@ Result<Bytes> parse_feature(simdjson::dom::element json, Foreign foreign = Forei
 // A merge patch of a feature: {"geometry": ..., "properties": {...}}. As in OGC API - Features Part 4,
 // properties may also stand at the top level. What could be either a property or one of GeoJSON's own members
 // is refused, and so is an `id` other than the feature's `name`, if that is given.
-Result<Patch> parse_patch(std::string_view text, std::string_view name = {});
-Result<Patch> parse_patch(simdjson::dom::element json, std::string_view name = {});
+Result<Patch> parse_patch(std::string_view text, std::string_view name = {},
+                          Foreign foreign = Foreign::refused);
+Result<Patch> parse_patch(simdjson::dom::element json, std::string_view name = {},
+                          Foreign foreign = Foreign::refused);
 
 // Errc::io if a stored geometry does not decode. The writer cannot fail in mid-reply, and would give null.
 Status check_geometry(Feature feature);

@@ -218,7 +218,7 @@ bool is_text(element json, std::string_view text) {
 
 // False for a member that a whole GeoJSON feature has beside its geometry and properties.
 Result<bool> is_flat_property(simdjson::dom::object patch, simdjson::dom::key_value_pair member,
-                              std::string_view name) {
+                              std::string_view name, Foreign foreign) {
   const auto [key, value] = member;
   if (key == "type") return !is_text(value, "Feature");
   const auto has = [&](std::string_view other) { return patch[other].error() == simdjson::SUCCESS; };
@@ -234,7 +234,7 @@ Result<bool> is_flat_property(simdjson::dom::object patch, simdjson::dom::key_va
   }
   const bool could_be_geojson = (key == "crs" ? value.is_object() : value.is_array()) || value.is_null();
   if (!could_be_geojson || !(is_feature || has("geometry"))) return true;
-  if (is_feature && key == "crs" && !value.is_null()) return crs_is_not_read();
+  if (foreign == Foreign::refused && is_feature && key == "crs" && !value.is_null()) return crs_is_not_read();
   if (is_feature) return false;
   return fail(Errc::invalid,
               R"(leave "{}" out of the patch, or if it is a property, put it inside "properties")", key);
@@ -286,18 +286,18 @@ Result<Bytes> parse_feature(std::string_view text, Foreign foreign) {
   return read_text(text, [&](element json) { return parse_feature(json, foreign); });
 }
 
-Result<Patch> parse_patch(element json, std::string_view name) {
+Result<Patch> parse_patch(element json, std::string_view name, Foreign foreign) {
   Patch patch;
   Bytes flat;
   const simdjson::dom::object object = TRY(object_of(json, "a patch"));
   for (const auto member : object) {
     const std::string_view key = member.key;
     if (key == "geometry") {
-      patch.geometry = TRY(layout::join_with_geometry({.properties = "null"},
-                                                      TRY(read_geometry(member.value, Foreign::refused))));
+      patch.geometry =
+          TRY(layout::join_with_geometry({.properties = "null"}, TRY(read_geometry(member.value, foreign))));
     } else if (key == "properties") {
       patch.properties = TRY(read_properties(member.value));
-    } else if (TRY(is_flat_property(object, member, name))) {
+    } else if (TRY(is_flat_property(object, member, name, foreign))) {
       flat += flat.empty() ? '{' : ',';
       json::append_string(flat, key);
       flat += ':';
@@ -316,8 +316,8 @@ Result<Patch> parse_patch(element json, std::string_view name) {
   return patch;
 }
 
-Result<Patch> parse_patch(std::string_view text, std::string_view name) {
-  return read_text(text, [&](element json) { return parse_patch(json, name); });
+Result<Patch> parse_patch(std::string_view text, std::string_view name, Foreign foreign) {
+  return read_text(text, [&](element json) { return parse_patch(json, name, foreign); });
 }
 
 Result<Bytes> make_feature(const Geometry& geometry, std::string_view properties,

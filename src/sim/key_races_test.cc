@@ -3,14 +3,28 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
 namespace {
 
-class KeyRace : public testing::Test {
+// With the records of 0.3.0 only, with both kinds, and with today's only.
+enum class Upgrade : uint8_t { under_way, recent, none };
+
+class KeyRace : public testing::TestWithParam<Upgrade> {
  protected:
   static constexpr NodeId kStalling = 6;
+
+  void SetUp() override {
+    if (GetParam() != Upgrade::recent) return;
+    for (NodeId id = 1; id <= kStalling; ++id) {
+      stage_.cluster.node(id).crash(Crash::process);
+      stage_.cluster.node(id).install(kNewRelease);
+      stage_.cluster.node(id).start();
+    }
+    stage_.world.run_for(10s);
+  }
 
   // Each round has a collection and a key of its own.
   void for_each_step(FunctionRef<void()> round, std::string_view prefix = "wells") {
@@ -63,12 +77,14 @@ class KeyRace : public testing::Test {
  private:
   static Task<HttpResponse> awaited(Future<Result<HttpResponse>> reply) { co_return *(co_await reply); }
 
-  Stage stage_{{.nodes = 6}};
+  Stage stage_{{.nodes = kStalling, .release = GetParam() == Upgrade::none ? kNewRelease : kOldRelease}};
   Duration delay_{};
   std::string name_;
 };
 
-TEST_F(KeyRace, ARefusalThatWasNeverToldDoesNotHideTheCommit) {
+INSTANTIATE_TEST_SUITE_P(, KeyRace, testing::Values(Upgrade::under_way, Upgrade::recent, Upgrade::none));
+
+TEST_P(KeyRace, ARefusalThatWasNeverToldDoesNotHideTheCommit) {
   int commits = 0;
   for_each_step([&] {
     drop();
@@ -80,7 +96,7 @@ TEST_F(KeyRace, ARefusalThatWasNeverToldDoesNotHideTheCommit) {
   EXPECT_GT(commits, 0);
 }
 
-TEST_F(KeyRace, AWithdrawalBesideADeletionIsFinal) {
+TEST_P(KeyRace, AWithdrawalBesideADeletionIsFinal) {
   int withdrawals = 0;
   for_each_step([&] {
     HttpRequest withdrawal = write();
@@ -95,7 +111,7 @@ TEST_F(KeyRace, AWithdrawalBesideADeletionIsFinal) {
   EXPECT_GT(withdrawals, 0);
 }
 
-TEST_F(KeyRace, ATryThatFoundTheNameFreeDoesNotRefuseWhatASuccessorTook) {
+TEST_P(KeyRace, ATryThatFoundTheNameFreeDoesNotRefuseWhatASuccessorTook) {
   int commits = 0;
   for_each_step([&] {
     drop();
@@ -113,7 +129,7 @@ TEST_F(KeyRace, ATryThatFoundTheNameFreeDoesNotRefuseWhatASuccessorTook) {
   EXPECT_GT(commits, 0);
 }
 
-TEST_F(KeyRace, ATryThatFoundTheNameFreeGivesTheIdsOfTheCommit) {
+TEST_P(KeyRace, ATryThatFoundTheNameFreeGivesTheIdsOfTheCommit) {
   ASSERT_EQ(status_of(check::post("/collections", R"({"id":"utm","storageCrs":"EPSG:25833"})")), 201);
   int commits = 0;
   int other_results = 0;
@@ -134,7 +150,7 @@ TEST_F(KeyRace, ATryThatFoundTheNameFreeGivesTheIdsOfTheCommit) {
   EXPECT_EQ(other_results, 0);
 }
 
-TEST_F(KeyRace, AWriteThatDoesNotFitASuccessorAndNamesAMissingCollectionHasOneRefusal) {
+TEST_P(KeyRace, AWriteThatDoesNotFitASuccessorAndNamesAMissingCollectionHasOneRefusal) {
   std::set<int> seen;
   for (const bool existed : {false, true}) {
     for_each_step(
