@@ -225,7 +225,8 @@ def test_backups_have_what_there_was_when_they_began(make_cluster: Make, tmp_pat
             replace(live, during)
 
     with relay(source, meddle) as url:
-        assert before not in varde("backup", "--url", url, "--threads", 1, tmp_path / "backup").stdout
+        told = varde("backup", "--url", url, "--threads", 1, tmp_path / "backup").stdout
+        assert f" {kept}: " in told and f" {before}: " not in told
     target = make_cluster(nodes=1)
     restored = Service(target.url)
     varde("restore", "--url", target.url, tmp_path / "backup")
