@@ -6,6 +6,11 @@ namespace {
 constexpr Duration kWatchPeriod = 100ms;
 constexpr Duration kFirstResend = 500ms;
 constexpr Duration kLongestPause = 50ms;
+// However many calls wait, they look again this often in all, though each does twice a second.
+constexpr Duration kPollGap = 250us, kLongestPauseInACrowd = 500ms;
+// A crowd that has waited for a leader comes to it no faster than it can serve them.
+constexpr int64_t kWokenAtOnce = 256;
+constexpr Duration kWakeGap = 100us;
 constexpr Duration kTroubleLifetime = 1s;
 constexpr Duration kLongestInquiryGap = 1s;
 constexpr Duration kTooShortToTell = 1s, kLongSilence = 3 * kLongestInquiryGap;
@@ -14,7 +19,7 @@ constexpr size_t kMaxInquiries = 4096;
 
 }  // namespace
 
-Router::Router(Rpc& rpc) : rpc_(rpc), env_(rpc.env()), changed_(env_) {
+Router::Router(Rpc& rpc) : rpc_(rpc), env_(rpc.env()) {
   rpc_.on<Locate>([this](HostId from, Locate locate) {
     rpc_.send(from, locate_here(locate.key));
     const ShardInfo& shard = map_.at(locate.key).shard;
@@ -22,7 +27,8 @@ Router::Router(Rpc& rpc) : rpc_(rpc), env_(rpc.env()), changed_(env_) {
   });
   rpc_.on<Located>([this](HostId from, const Located& located) {
     last_heard_[from] = env_.now();
-    if (suspects_.erase(from) != 0) changed_.notify();
+    if (suspects_.erase(from) != 0)
+      wake({0, kEndKey}, [&](const ShardInfo& shard) { return shard.leader == from; });
     for (const ShardInfo& shard : located.shards) learn(shard);
     const auto inquiry = inquiries_.find(located.troubled);
     const auto leads = [&](const ShardInfo& shard) {
@@ -47,7 +53,7 @@ void Router::set_cluster_size(size_t nodes) {
 void Router::learn(const ShardInfo& shard) {
   const HostId last_leader = map_.at(shard.keys.begin).shard.leader;
   if (!map_.learn(shard)) return;
-  changed_.notify();
+  wake(shard.keys, [](const ShardInfo& /*shard*/) { return true; });
   if (shard.leader == rpc_.self() && last_leader != rpc_.self()) tell_askers(shard, last_leader);
 }
 
@@ -101,9 +107,12 @@ Task<> Router::watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<voi
   if (errand.tries == 0) {
     co_await sleep(env_, kWatchPeriod);
   } else {
-    co_await changed_.wait_until(env_.now() + kWatchPeriod);
+    co_await pause(errand, kWatchPeriod);
   }
-  for (;; co_await changed_.wait_until(env_.now() + kWatchPeriod)) {
+  const auto period = [&] {
+    return std::clamp(env_.now() - errand.asked_at, kWatchPeriod, longest_pause(kWatchPeriod));
+  };
+  for (std::optional<Instant> inquired;; co_await pause(errand, period())) {
     locate_here(errand.key);
     if (map_.at(errand.key).shard.leader != errand.asked) break;
     if (env_.now() > errand.gives_up && env_.now() > last_heard_[errand.asked] + kLongSilence) {
@@ -111,9 +120,12 @@ Task<> Router::watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<voi
       break;
     }
     locate(errand.key, kWatchPeriod / 2);
+    const bool silent =
+        inquired.value_or(env_.now()) > last_heard_[errand.asked] + 2 * kWatchPeriod + inquiry_gap_;
+    if (silent && inquired && !errand.sidelined) errand.sidelined.emplace(env_.sidelined(), env_.now());
+    inquired = env_.now();
     // A host that answers no inquiry may be sending a long reply, which a repeat would only double.
-    if (env_.now() < resend_at || env_.now() > last_heard_[errand.asked] + 3 * kWatchPeriod + inquiry_gap_)
-      continue;
+    if (env_.now() < resend_at || silent) continue;
     errand.in_doubt = true;
     resend();
     patience *= 2;
@@ -149,13 +161,39 @@ Task<bool> Router::find_leader(Errand& errand) {
   const HostId next = leader_for(errand.key);
   const uint32_t tries = errand.tries++;
   if (next == kNoHost || next == errand.asked || tries >= kFreeRedirects) {
-    const Duration pause = std::min<Duration>(kLongestPause, 500us * (1 << std::min(tries, 8U)));
-    locate(errand.key, pause / 2);
-    co_await changed_.wait_until(std::min(errand.deadline, env_.now() + pause));
+    const Duration backoff = 500us * (1 << std::min(tries, 10U));
+    locate(errand.key, std::min(backoff, kLongestPause) / 2);
+    if (!errand.sidelined && env_.now() > errand.began + kLongestPause)
+      errand.sidelined.emplace(env_.sidelined(), env_.now());
+    co_await pause(errand, std::min({backoff, longest_pause(kLongestPause), errand.deadline - env_.now()}));
   }
   // A leader that was at work for so long has not been missed.
   if (env_.now() > errand.asked_at + kLongestAtALeader) errand.gives_up = env_.now() + kRequestTime;
   co_return env_.now() < std::min(errand.deadline, errand.gives_up);
+}
+
+Duration Router::longest_pause(Duration usual) const {
+  return std::clamp(kPollGap * std::ssize(paused_), usual, kLongestPauseInACrowd);
+}
+
+Task<> Router::pause(const Errand& errand, Duration time) {
+  if (time <= 0ns) co_return;
+  const std::pair name(errand.key, ++pauses_);
+  const Finally leave([&] { paused_.erase(name); });
+  const Duration delay = co_await within(env_, time, paused_.emplace(name, env_).first->second, 0ns);
+  if (delay > 0ns) co_await sleep(env_, std::min(delay, errand.deadline - env_.now()));
+}
+
+void Router::wake(KeyRange keys, FunctionRef<bool(const ShardInfo&)> concerns) {
+  int64_t woken = 0;
+  for (auto next = paused_.lower_bound({keys.begin, 0});
+       next != paused_.end() && next->first.first < keys.end;) {
+    const auto& cell = map_.at(next->first.first);
+    const auto end = paused_.lower_bound({cell.keys.end, 0});
+    if (!concerns(cell.shard)) next = end;
+    for (; next != end; next = paused_.erase(next))
+      next->second.set(kWakeGap * std::max<int64_t>(++woken - kWokenAtOnce, 0));
+  }
 }
 
 Error Router::out_of_time(const Errand& errand) {

@@ -69,6 +69,9 @@ class Router {
       Result<Reply> reply =
           errand.asked == rpc_.self() ? co_await ask_here(request, deadline) : co_await ask(request, errand);
       if (reply) co_return reply;
+      if constexpr (requires { Request::kSheddable; }) {
+        if (reply.is(Errc::overloaded)) co_return reply;  // It changes nothing, so nothing is in doubt.
+      }
       if (std::optional<Error> verdict = judge(errand, reply.error())) co_return *std::move(verdict);
     } while (co_await find_leader(errand));
     co_return out_of_time(errand);
@@ -142,6 +145,7 @@ class Router {
     uint32_t tries = 0;
     bool in_doubt = false;  // Some try may have been acted on.
     std::string excuse;     // The last one given.
+    std::optional<Roll::Entry> sidelined;
   };
 
   template <class Request, class Answer = typename Routed<Request>::Reply>
@@ -200,6 +204,10 @@ class Router {
   // The error to return, or nothing to try again.
   std::optional<Error> judge(Errand& errand, const Error& error);
   Task<bool> find_leader(Errand& errand);  // False at the deadline.
+  // Ends early at news of the errand's own shard, and of no other.
+  Task<> pause(const Errand& errand, Duration time);
+  [[nodiscard]] Duration longest_pause(Duration usual) const;
+  void wake(KeyRange keys, FunctionRef<bool(const ShardInfo&)> concerns);
   [[nodiscard]] Error out_of_time(const Errand& errand);
   // Asks the shard's replicas who leads, unless that was done within `gap`.
   void locate(Key key, Duration gap);
@@ -219,8 +227,9 @@ class Router {
   std::map<GroupId, Inquiry> inquiries_;
   std::map<HostId, Instant> next_inquiry_, last_heard_;
   std::map<HostId, Asker> askers_;
-  Duration inquiry_gap_{};  // To one host, about whichever shard.
-  Signal changed_;
+  Duration inquiry_gap_{};                                       // To one host, about whichever shard.
+  std::map<std::pair<Key, uint64_t>, Future<Duration>> paused_;  // Each is told how soon to go on.
+  uint64_t pauses_ = 0;
   // A longer slice than new requests get, since work has been spent on these. Refusing them costs little.
   AdmissionQueue<Env> admission_{env_, {.slice = 4ms, .refusals_per_start = 20}};
   std::array<std::shared_ptr<void>, 256> servers_;

@@ -11,6 +11,9 @@ constexpr Duration kVotePatience = 3s;
 constexpr Duration kLongestBackoff = 32ms, kLongestRelief = 500ms;
 // For a round of votes between distant nodes. An attempt that the deadline cuts short is left in doubt.
 constexpr Duration kTimeToSettle = 350ms;
+constexpr Duration kLookAtClient = 1100ms;  // Just after the whole seconds at which clients give up.
+
+Error too_many_writers() { return {Errc::overloaded, "too many commits are waiting for the same feature"}; }
 
 // Whether the leaders all say yes before `until`.
 template <class Request>
@@ -36,12 +39,14 @@ Task<Result<Timestamp>> Committer::commit(Planner planner, Instant deadline, boo
 
 Task<Result<Timestamp>> Committer::commit_for(const Session& session, Planner planner, Instant deadline,
                                               bool crowded) {
-  return commit(std::move(planner), deadline, Standing{.crowded = crowded, .unkeyed = session.unkeyed});
+  return commit(std::move(planner), deadline,
+                Standing{.crowded = crowded, .unkeyed = session.unkeyed, .session = &session});
 }
 
 Task<Result<Timestamp>> Committer::commit(Planner planner, Instant deadline, Standing standing) {
   standing.first_tried = context_.clock.now();
   Result<Timestamp> at = co_await keep_trying(planner, standing, deadline);
+  if (at && standing.ticket) standing.ticket->note_commit();
   leave(standing.places);
   co_return at;
 }
@@ -76,6 +81,15 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
         (planned.is(Errc::unavailable) || planned.is(Errc::outcome_unknown)))
       co_return give_up();
     Plan plan = CO_TRY(std::move(planned));
+    if (!lines_.empty() && !refusal && !plan.landing) {
+      const auto is_crowded = [&](const Change& change) { return lines_.is_crowded(change.row); };
+      if (const auto wanted = std::ranges::find_if(plan.changes, is_crowded); wanted != plan.changes.end()) {
+        standing.crowded = true;
+        refusal = busy;
+        CO_TRY(co_await await_turn(standing, wanted->row, deadline));
+        continue;
+      }
+    }
     const Timestamp after = plan.after;
     const bool insists = plan.insists;
     const Parts parts = CO_TRY(co_await divide(context_, std::move(plan), standing.first_tried, revision));
@@ -125,6 +139,8 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
         parts, [&](const auto& part) { return outcome && outcome->held == part->keys.begin; });
     if (held != parts.end()) {
       leave(std::exchange(standing.places, {}));
+      standing.ticket.reset();
+      const Roll::Entry sidelined(env.sidelined(), env.now());
       std::vector<ClearanceRequest> clearance{{*outcome->held, *held}};
       const Result<bool> cleared = co_await keep_asking(context_, std::move(clearance), last_try(), deadline);
       if (!cleared || !*cleared) co_return give_up();
@@ -141,13 +157,31 @@ Task<Status> Committer::await_turn(Standing& standing, RowKey row, Instant deadl
   if (!standing.last_turn) standing.last_turn = deadline - (deadline - context_.env.now()) / 4;
   std::erase_if(standing.places, [&](const TurnRequest& place) { return place.row == row; });
   leave(standing.places);
-  standing.places.push_back({row.id.home, row, standing.first_tried});
+  const Roll::Entry sidelined(context_.env.sidelined(), context_.env.now());
+  const TurnRequest place{row.id.home, row, standing.first_tried};
+  CO_TRY(co_await wait_in_line(standing, place, deadline));
+  standing.places.push_back(place);
   std::vector newest{standing.places.back()};
   bool first = CO_TRY(co_await keep_asking(context_, std::move(newest), *standing.last_turn, deadline));
   if (first && standing.places.size() > 1)
     first = CO_TRY(co_await keep_asking(context_, standing.places, *standing.last_turn, deadline));
-  if (!first) co_return Error{Errc::overloaded, "too many commits are waiting for the same feature"};
+  if (!first) co_return too_many_writers();
   co_return Done{};
+}
+
+Task<Status> Committer::wait_in_line(Standing& standing, TurnRequest place, Instant deadline) {
+  if (!standing.ticket || standing.ticket->row() != place.row)
+    standing.ticket = std::make_unique<RowLines::Ticket>(lines_, place.row, place.first_tried);
+  RowLines::Ticket& ticket = *standing.ticket;
+  while (!ticket.has_passed() && context_.env.now() < *standing.last_turn) {
+    co_await ticket.wait(std::min(*standing.last_turn, context_.env.now() + kLookAtClient));
+    if (standing.session && standing.session->gone && standing.session->gone()) co_return client_has_gone();
+  }
+  if (ticket.has_passed()) co_return Done{};
+  // The home says whether a fault is to blame.
+  if (!ticket.line_moves())
+    CO_TRY(harmless(co_await context_.router.call(standing.places.emplace_back(place), deadline)));
+  co_return too_many_writers();
 }
 
 void Committer::leave(std::span<const TurnRequest> places) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "db/plan.h"
+#include "db/row_lines.h"
 
 namespace varde {
 
@@ -32,18 +33,22 @@ class Committer {
     std::optional<Instant> last_turn;  // Set while it loses to other writers only.
     bool crowded = false;              // What last stopped it was other work, and not a fault.
     std::optional<UnkeyedChange> unkeyed;
+    const Session* session = nullptr;
+    std::unique_ptr<RowLines::Ticket> ticket;  // For the last of its places.
   };
 
   Task<Result<Timestamp>> commit(Planner planner, Instant deadline, Standing standing);
   Task<Result<Timestamp>> insist(Plan plan, Instant deadline);
   Task<Result<Timestamp>> keep_trying(const Planner& planner, Standing& standing, Instant deadline);
   Task<Status> await_turn(Standing& standing, RowKey row, Instant deadline);
+  Task<Status> wait_in_line(Standing& standing, TurnRequest place, Instant deadline);
   void leave(std::span<const TurnRequest> places);
   // A part that is silent at `last_vote` is asked to refuse.
   Task<Result<Vote>> attempt(TxnId txn, const Parts& parts, std::optional<Timestamp> expiry,
                              Instant last_vote, Instant deadline);
 
   const Context& context_;
+  RowLines lines_{context_.env};
   Scope announcements_, apart_;
 };
 

@@ -94,7 +94,10 @@ class AdmissionQueue {
       const Duration waited = now - waiting_.front()->since_;
       const bool full = is_full(), standing = waiting_.size() > kShortQueue && waited > rules_.long_wait;
       const Duration newest_waited = now - waiting_.back()->since_;
-      if ((standing && (refusals_ >= 1 || waited > kLongestWait)) || (full && waited > kLatestStart)) {
+      if (full) last_full_ = now;
+      // Those in progress may only have met a stall, after which the queue will soon be gone.
+      const bool hopeless = waited > kLatestStart || waiting_.front()->since_ > last_full_;
+      if (standing ? (hopeless && refusals_ >= 1) || waited > kLongestWait : full && hopeless) {
         refusals_ = std::max(refusals_ - 1, 0.0);
         waiting_.front()->end(false);
       } else if (full) {
@@ -116,6 +119,7 @@ class AdmissionQueue {
   std::function<bool()> full_;
   std::list<Wait*> waiting_;
   double refusals_ = kMostSavedRefusals;  // That may be given early.
+  Instant last_full_ = Instant::min();
   std::optional<typename Loop::TimerId> timer_;
 };
 

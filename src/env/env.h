@@ -14,6 +14,7 @@
 #include "base/random.h"
 #include "base/result.h"
 #include "base/types.h"
+#include "env/roll.h"
 
 namespace varde {
 
@@ -145,6 +146,13 @@ class Env {
   // them. Empty where there is no such memory.
   virtual std::span<char> note() { return {}; }
   virtual Network& network() = 0;
+
+  // Requests that wait for one shard or feature, such as for a leader or a turn. They cost this host next to
+  // nothing, and may be very many, so they must keep no other request from starting.
+  Roll& sidelined() { return sidelined_; }
+
+ private:
+  Roll sidelined_;
 };
 
 }  // namespace varde

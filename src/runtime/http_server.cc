@@ -186,12 +186,15 @@ Task<HttpResponse> HttpServer::answer(HttpRequest request) {
   const bool read = request.method == "GET";
   const Charge buffered(metrics_.buffered_bytes, request.body.size() + request.target.size());
   const bool lists = read && lists_the_cluster(request.target);
-  AdmissionQueue<Loop>& of_writes = request.target == "/workspaces" ? openings_ : writes_;
-  AdmissionQueue<Loop>& queue = lists ? listings_ : read ? reads_ : of_writes;
+  auto& door = read                              ? intake_.reads()
+               : request.target == "/workspaces" ? intake_.openings()
+                                                 : intake_.writes();
+  AdmissionQueue<Loop>& queue = lists ? listings_ : door.queue();
   if ((lists || !watches_the_node(request)) && !co_await queue.wait()) {
     co_return overloaded("requests waiting").response();
   }
-  const Charge started(started_, 1), listing(listing_, lists ? 1 : 0);
+  const Roll::Entry started = door.start();
+  const Charge listing(listing_, lists ? 1 : 0);
   HttpResponse response;
   try {
     response = co_await handler_(std::move(request));

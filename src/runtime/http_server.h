@@ -1,6 +1,6 @@
 #pragma once
 
-#include "env/admission.h"
+#include "env/intake.h"
 #include "runtime/http_parser.h"
 #include "runtime/metrics.h"
 #include "runtime/stream.h"
@@ -10,7 +10,7 @@ namespace varde {
 
 struct HttpLimits {
   int64_t connections = 50'000;        // Of the whole node. The others are for each lane.
-  int64_t requests = 4'096;            // In progress.
+  size_t requests = kMostRequests;     // In progress.
   int64_t buffered_bytes = 256 << 20;  // Large bodies on their way in or out.
   Duration idle = 10min;               // Between requests.
   Duration patience = 20s;             // For a whole head, and for any progress on a body.
@@ -35,8 +35,14 @@ class HttpServer {
  public:
   using Handler = std::function<Task<HttpResponse>(HttpRequest)>;
 
-  HttpServer(Loop& loop, Metrics& metrics, HttpLimits limits, Handler handler, HttpLanes* lanes = nullptr)
-      : loop_(loop), metrics_(metrics), limits_(limits), handler_(std::move(handler)), lanes_(lanes) {}
+  HttpServer(Loop& loop, Metrics& metrics, Roll& sidelined, HttpLimits limits, Handler handler,
+             HttpLanes* lanes = nullptr)
+      : loop_(loop),
+        metrics_(metrics),
+        limits_(limits),
+        handler_(std::move(handler)),
+        lanes_(lanes),
+        intake_(loop, sidelined, limits.requests) {}
 
   void adopt(Connection connection);
   // From now on each reply ends its connection, so that clients move to another node.
@@ -65,7 +71,6 @@ class HttpServer {
   Task<bool> reply_in_parts(Stream& stream, HttpResponse response, bool with_body, bool keep_alive,
                             bool chunked);
   [[nodiscard]] bool can_buffer(uint64_t bytes) const;
-  [[nodiscard]] bool full() const { return started_.get() >= limits_.requests; }
 
   Loop& loop_;
   Metrics& metrics_;
@@ -73,15 +78,10 @@ class HttpServer {
   Handler handler_;
   HttpLanes* lanes_;
   bool winding_down_ = false;
-  Counter started_;  // Requests that were admitted and are not yet answered.
   static constexpr int64_t kMostListings = 4;
-  Counter listing_;  // Those of them that list the cluster.
+  Counter listing_;  // Requests in progress that list the cluster.
   Throttle failures_;
-  // Writes queue apart, since most finish work that their clients' reads began.
-  AdmissionQueue<Loop> reads_{loop_, kClientAdmission, [this] { return full(); }};
-  AdmissionQueue<Loop> writes_{loop_, kClientAdmission, [this] { return full(); }};
-  // Editors open their workspaces when their day begins.
-  AdmissionQueue<Loop> openings_{loop_, kBurstAdmission, [this] { return full(); }};
+  Intake<Loop> intake_;
   // These have no time to wait behind others, but each lists every shard.
   AdmissionQueue<Loop> listings_{loop_, kBurstAdmission, [this] { return listing_.get() >= kMostListings; }};
   Scope connections_;

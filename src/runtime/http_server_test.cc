@@ -41,7 +41,7 @@ class HttpServerTest : public testing::Test {
 
   Fd connect() {
     if (!server_) {
-      server_.emplace(loop_, metrics_, limits_,
+      server_.emplace(loop_, metrics_, sidelined_, limits_,
                       [this](HttpRequest request) { return echo(std::move(request)); });
     }
     std::array<int, 2> ends{};
@@ -96,6 +96,7 @@ class HttpServerTest : public testing::Test {
   HttpLimits limits_;
   std::coroutine_handle<> parked_;
   int answered_ = 0;
+  Roll sidelined_;
   std::optional<HttpServer> server_;
 };
 

@@ -118,7 +118,7 @@ void Node::run_lane(Running& running, uint8_t index, std::promise<Status> opened
   if (!service) return opened.set_value(service.error());
   running.service = *std::move(service);
   http_.servers[index] = &running.http.emplace(
-      running.lane->loop(), running.lane->metrics(), setup_.limits,
+      running.lane->loop(), running.lane->metrics(), running.lane->sidelined(), setup_.limits,
       [this, &running](HttpRequest request) { return answer(running, std::move(request)); }, &http_);
   opened.set_value(Done{});
   running.lane->loop().run();

@@ -19,7 +19,11 @@ Leader::Leader(ShardContext context, Group& group, ShardState& state)
       popularity_(context.router.popularity()) {}
 
 void Leader::applied(const Command& command) {
-  tenure_.applied(command);  // First, so that waiting votes go before the readers who will be their rivals.
+  tenure_.applied(command);
+  if (const auto* accept = std::get_if<command::Accept>(&command))
+    tenure_.waiters().wake({Awaited::Kind::vote, accept->txn.nonce});
+  if (const auto* refuse = std::get_if<command::Refuse>(&command))
+    tenure_.waiters().wake({Awaited::Kind::vote, refuse->vote.txn.nonce});
   concurrency_.applied(command);
   reshaper_.applied(command);
 }

@@ -61,6 +61,7 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
     Instant until = arrived + kVoteWait;
     Awaited awaited = kProgress;
     if (voting || !tenure_.serving()) {
+      if (voting) awaited = {Awaited::Kind::vote, key.txn.nonce};
       if (env_.now() >= until) {
         co_return Error{voting ? Errc::outcome_unknown : Errc::moved,
                         "a majority of its replicas does not answer"};
@@ -78,7 +79,7 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
     } else if (may_have_lost_rows(*request.part,
                                   std::max(catalog_.view().horizon, ledger().dropped_horizon))) {
       co_return co_await cast(key, {clashed}, std::nullopt);
-    } else if (concurrency_.is_full() && !request.part->landing) {
+    } else if (concurrency_.is_full() && !request.part->others.empty() && !request.part->landing) {
       co_return co_await cast(key, {overloaded, {}, "a shard has too many commits in progress"},
                               std::nullopt);
     } else if (env_.now() < arrived + kRoomWait && !group_.has_room(/*bulky=*/false)) {

@@ -11,17 +11,20 @@ namespace varde {
 struct Awaited {
   enum class Kind : uint8_t {
     progress,  // Any entry of the log, or a change of phase.
+    phase,     // Only the latter.
+    vote,      // The entry that holds a transaction's vote.
     outcome,   // Of one pending part.
     way,       // The same for a vote, which is woken before the readers who will be its rivals.
     release,   // Of any hold.
     turn,      // Of one place in the queue for a row.
   };
   Kind kind{};
-  uint64_t serial = 0;  // Of the part or the place.
+  uint64_t serial = 0;  // Of the part or the place, or the transaction's nonce.
   auto operator<=>(const Awaited&) const = default;
 };
 
-inline constexpr Awaited kProgress{Awaited::Kind::progress}, kRelease{Awaited::Kind::release};
+inline constexpr Awaited kProgress{Awaited::Kind::progress}, kPhase{Awaited::Kind::phase},
+    kRelease{Awaited::Kind::release};
 
 class WaitQueue {
  public:

@@ -34,8 +34,7 @@ void SimNode::start() {
       return crash(Crash::process);
     }
     lane.host = *std::move(host);
-    for (auto* queue : {&lane.reads, &lane.writes})
-      *queue = std::make_unique<AdmissionQueue<Env>>(lane.env, kClientAdmission);
+    lane.intake = std::make_unique<Intake<Env>>(lane.env, lane.env.sidelined());
     lane.tasks = std::make_unique<Scope>();
   }
 }
@@ -115,8 +114,7 @@ void SimNode::crash(Crash how) {
   for (Lane& lane : lanes_) {
     lane.env.crash(how);
     lane.tasks.reset();
-    lane.reads.reset();
-    lane.writes.reset();
+    lane.intake.reset();
     lane.host.reset();
   }
   for (const auto& [number, reply] : std::exchange(unanswered_, {})) {
@@ -164,9 +162,10 @@ void SimNode::serve(HttpRequest request, Future<Result<HttpResponse>> reply) {
 Task<HttpResponse> SimNode::admit_and_handle(Lane& lane, HttpRequest request) {
   lane.env.charge(&CpuCosts::packet);
   lane.env.charge(&CpuCosts::network_byte, request.body.size());
-  const bool queues = world_.costs && !request.target.starts_with("/cluster");
-  if (queues && !co_await (request.method == "GET" ? lane.reads : lane.writes)->wait())
+  auto& door = request.method == "GET" ? lane.intake->reads() : lane.intake->writes();
+  if (!request.target.starts_with("/cluster") && !co_await door.queue().wait())
     co_return HttpResponse{.status = 429};
+  const Roll::Entry started = door.start();
   lane.env.charge(&CpuCosts::request);
   co_return co_await lane.host->handle(std::move(request));
 }

@@ -3,6 +3,7 @@
 
 #include "check/history.h"
 #include "env/admission.h"
+#include "env/intake.h"
 #include "host/host.h"
 #include "simenv/world.h"
 
@@ -67,7 +68,7 @@ class SimNode {
   struct Lane {
     SimEnv& env;
     std::unique_ptr<Host> host;
-    std::unique_ptr<AdmissionQueue<Env>> reads, writes;  // Used only where work has costs.
+    std::unique_ptr<Intake<Env>> intake;
     std::unique_ptr<Scope> tasks;
   };
 
