@@ -95,6 +95,29 @@ def test_the_panel_says_when_there_is_no_majority_or_no_answer(make_cluster, pag
     wait_until(lambda: page.find("#health").text == "" and page.find("#nodes").text.count(": up") == 3)
 
 
+def test_a_shard_whose_count_is_unknown_is_not_labelled_empty(make_cluster, page):
+    page.expects_failed_requests = True
+    cluster = make_cluster()
+    live = Service(cluster.url)
+    live.add(live.collection(), point(*HERE))
+    page.visit(cluster.url)
+    page.browser.execute_script("""
+        window.painted = [];
+        const { prototype } = CanvasRenderingContext2D, { fillText } = prototype;
+        prototype.fillText = function (...all) { painted.push(all[0]); fillText.apply(this, all); };""")
+
+    def label():
+        return page.browser.execute_script("return painted.at(-1)")
+
+    page.click("#shards")
+    wait_until(lambda: label() == "1 feature")
+    for node in cluster.nodes[1:]:
+        node.kill()
+    page.wait_for("#health", "catalogue has no majority")
+    wait_until(lambda: label() != "1 feature")
+    assert label() == "count unknown"
+
+
 def test_signing_in_on_a_tls_cluster(make_cluster, page):
     page.expects_failed_requests = True
     cluster = make_cluster(tls=True)

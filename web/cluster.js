@@ -31,6 +31,12 @@ function describe({ id, up, trouble, waiting }, { shards, catalogue }) {
   return element("div", { className: up && !trouble ? "" : "down" }, swatch(colourOf(id)), text);
 }
 
+// Counts come from a shard's leader, through the catalogue.
+function asKnown(shard, { nodes, catalogue }) {
+  const isHeard = !catalogue.trouble && nodes.some((node) => node.up && node.id === shard.leader);
+  return isHeard ? shard : { ...shard, leader: null, features: null };
+}
+
 export function showCluster(map) {
   let shards = [];
   const overlay = map.overlay();
@@ -50,9 +56,7 @@ export function showCluster(map) {
       const cluster = await get("/cluster", { patience: PATIENCE_MILLISECONDS, isUrgent: true });
       // A new leader of the catalogue may not have heard yet from the node that has just answered.
       for (const node of cluster.nodes) node.up ||= node.url === location.origin;
-      shards = cluster.shards.map((shard) =>
-        cluster.catalogue.trouble ? { ...shard, leader: null } : shard,
-      );
+      shards = cluster.shards.map((shard) => asKnown(shard, cluster));
       show(
         problemsOf(cluster),
         cluster.nodes.map((node) => describe(node, cluster)),

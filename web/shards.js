@@ -53,7 +53,8 @@ export function shapesOf(map, shard, index) {
   const shapes = [[{ type: "MultiPolygon", coordinates: rings }, style]];
   const largest = boxes.toSorted((a, b) => ol.getArea(b) - ol.getArea(a))[0];
   if (largest && ol.getArea(largest) > ol.getArea(view) / 50) {
-    const label = labelOf(counted(shard.features, "feature"), colour);
+    const count = shard.features === null ? "count unknown" : counted(shard.features, "feature");
+    const label = labelOf(count, colour);
     shapes.push([{ type: "Point", coordinates: ol.getCenter(largest) }, label]);
   }
   return shapes;
