@@ -72,6 +72,26 @@ def test_a_commit_that_needs_a_rebase_without_clashes_offers_one(office, page): 
     assert client("kari", workspace).item("paths", id)["properties"] == {"a": 2, "b": 2}
 
 
+@pytest.mark.parametrize(("theirs", "answer"), [({"n": 3}, "mine"), ({"m": 3}, "mine"), ({"n": 3}, "theirs")])
+def test_an_answer_is_only_to_what_its_card_shows(own_map, page, theirs, answer):
+    page.expects_failed_requests = True
+    (id,) = own_map.add("paths", point(*HERE, n=1, m=1))
+    workspace = own_map.workspace()
+    workspace.features("paths")
+    workspace.commit(update("paths", id, n=2))
+    own_map.commit(update("paths", id, **theirs))
+    page.visit(own_map.url, id_of(workspace))
+    page.click("#commit", then="Clashes: 1")
+    page.click(f"#all-{answer}")
+    workspace.commit(update("paths", id, n=777))
+    page.click("#rebase", then="Not rebased")
+    assert "777" in page.find("#clashes table").text and page.value("#clashes select") == ""
+    page.click("#all-mine")
+    page.click("#rebase", then="No clashes")
+    page.click("#commit", then="Committed")
+    assert properties_in(own_map) == [{"m": 1} | theirs | {"n": 777}]
+
+
 def test_every_change_has_a_retry_key_that_only_its_repeat_shares(own_map, proxy, page, monkeypatch):
     sent = []
 

@@ -94,7 +94,9 @@ export class Clashes {
     const resolve = this.#cards.map((card) => card.resolution);
     if (resolve.some(({ keep }) => !keep)) throw new Error("Choose what to keep for every clash first.");
     const root = this.layers.root;
-    const refusal = await request("POST", `${root}/rebase`, { body: { upTo: this.#upTo, resolve } }).then(
+    // Another tab may have written in this workspace since the cards were made.
+    const body = { upTo: this.#upTo, resolve, exact: true };
+    const refusal = await request("POST", `${root}/rebase`, { body }).then(
       () => null,
       (error) => error,
     );
@@ -103,6 +105,8 @@ export class Clashes {
       await Promise.all([this.layers.load(), this.onRebase()]);
       if (root === this.layers.root) await this.load();
     }
+    if (refusal?.status === 409 && this.#cards.length > 0)
+      throw new Error("Not rebased: the clashes have changed since you were shown them. Look them over again.");
     if (refusal) throw refusal;
   }
 }

@@ -157,8 +157,10 @@ Result<Rebase::Keep> parse_keep(std::string_view text) {
 
 Result<Rebase> parse_rebase(const Call& call) {
   JsonParser parser;
-  const JsonObject body = TRY(JsonObject::parse(parser, call.request.body, {"upTo", "resolve", "others"}));
-  Rebase rebase{.up_to = std::string(TRY(body.require<std::string_view>("upTo")))};
+  const JsonObject body =
+      TRY(JsonObject::parse(parser, call.request.body, {"upTo", "resolve", "others", "exact"}));
+  Rebase rebase{.up_to = std::string(TRY(body.require<std::string_view>("upTo"))),
+                .exact = TRY(body.find<bool>("exact")).value_or(false)};
   if (const auto others = TRY(body.find<std::string_view>("others")))
     rebase.others = TRY(parse_keep(*others));
   const auto answers = TRY(body.find<JsonArray>("resolve"));
@@ -298,7 +300,8 @@ Reply rebase_workspace(Call& call) {
       call, *outcome.refused,
       R"(nothing was written: these clashes need an answer. "merge" does not answer one )"
       R"(in which something is contested, "theirs" does not answer for a feature written )"
-      R"(after the listing, nor "mine" for one in which more is contested since, and nothing )"
+      R"(after the listing, nor does any answer with "exact", nor "mine" for one in which more is )"
+      "contested since, and nothing "
       "answers a clash that was not listed");
 }
 

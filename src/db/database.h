@@ -145,6 +145,7 @@ struct Rebase {
   std::string up_to;
   std::vector<Answer> answers;
   std::optional<Keep> others;
+  bool exact = false;  // No answer holds for a feature that the workspace has written since the listing.
 };
 
 // The commits in (since, until] that changed the answer to any of the queries.

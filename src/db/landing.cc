@@ -328,7 +328,7 @@ Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
   }
   const auto check = [&](const Finding& clash, const Own& own, const Lookup& live) -> Result<bool> {
     const bool is_new = own.edit && own.edit->version > up_to;
-    if (answer_to(clash) == theirs) unseen |= is_new;
+    if (answer_to(clash) == theirs || rebase.exact) unseen |= is_new;
     if (answer_to(clash) == mine && is_new) rewritten.push_back(clash);
     if (answer_to(clash) == merge && !merge_of(own, live).contested.empty()) unanswered.push_back(clash);
     return !unseen;
