@@ -1,7 +1,6 @@
 """Known issues with QGIS and GDAL. Only `pytest.fail` is excused."""
 
 import json
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -118,12 +117,3 @@ def test_an_old_gdal_gets_no_features_after_a_proxy_has_refused_their_fields(liv
         layer.get(path)
     if layer.call("GET", "/items?limit=10", None).ok:
         pytest.fail("it goes on without fields")
-
-
-@known("GDAL types each page by itself, and the form that prevents that has a use for this name")
-def test_gdal_keeps_a_type_that_looks_like_a_date(live, roads):
-    live.add(roads, point(1, 1, type="1-2-3"))
-    command = ["ogr2ogr", "-f", "GeoJSON", "/vsistdout/", f"OAPIF:{live.url}", roads]
-    [found] = json.loads(subprocess.check_output(command))["features"]
-    if found["properties"]["type"] != "1-2-3":
-        pytest.fail("it is respelled")

@@ -88,9 +88,10 @@ def test_no_node_gives_gdal_features_before_their_fields(cluster, live, roads, g
 
 
 RECENT = ["micromamba", "run", "-p", test_api_qgis.PREFIX, "ogr2ogr"]
+BOTH = [["ogr2ogr"], pytest.param(RECENT, marks=test_api_qgis.pytestmark)]
 
 
-@pytest.mark.parametrize("ogr2ogr", [["ogr2ogr"], pytest.param(RECENT, marks=test_api_qgis.pytestmark)])
+@pytest.mark.parametrize("ogr2ogr", BOTH)
 @pytest.mark.parametrize(("root", "size"), [("", 1), ("", 100), ("/gdal", 2)])
 def test_gdal_keeps_text_that_looks_like_a_date(live, ogr2ogr, root, size):
     roads = live.collection(ids="client")
@@ -107,3 +108,41 @@ def test_gdal_keeps_text_that_looks_like_a_date(live, ogr2ogr, root, size):
     found = {one["id"]: one["properties"] for one in json.loads(subprocess.check_output(command))["features"]}
     assert {name for values in found.values() for name in values} == {name for one in stored for name in one}
     assert [{k: v for k, v in found[id].items() if v is not None} for id in range(4)] == stored
+
+
+def read_with(ogr2ogr, live, roads, size):
+    options = ["-preserve_fid", "-oo", f"PAGE_SIZE={size}", "-lco", "ID_GENERATE=YES"]
+    command = [*ogr2ogr, "-f", "GeoJSON", "/vsistdout/", *options, f"OAPIF:{live.url}", roads]
+    done = subprocess.run(command, capture_output=True, text=True)
+    if "ERROR" in done.stderr:
+        return done.stderr
+    found = sorted(json.loads(done.stdout)["features"], key=lambda one: one["geometry"]["coordinates"])
+    return [{k: v for k, v in one["properties"].items() if v is not None} for one in found]
+
+
+def collection_of(live, stored):
+    roads = live.collection(ids="client")
+    live.add(roads, *(point(id, 1) | {"id": id, "properties": values} for id, values in enumerate(stored)))
+    return roads
+
+
+@pytest.mark.parametrize("ogr2ogr", BOTH)
+@pytest.mark.parametrize("size", [1, 100])
+def test_gdal_keeps_such_text_under_any_name(live, ogr2ogr, size):
+    names = ["type", "properties", "_id", "_rev", "id", "km/h"]
+    stored = [{"n": 1}, dict.fromkeys(names, "1-2-3"), dict.fromkeys(names, "4/5/6")]
+    assert read_with(ogr2ogr, live, collection_of(live, stored), size) == stored
+
+
+@pytest.mark.parametrize("ogr2ogr", BOTH)
+@pytest.mark.parametrize("size", [1, 100])
+def test_such_text_costs_gdal_no_value_of_another_field(live, ogr2ogr, size):
+    others = dict.fromkeys(["TYPE", "Properties", "_ID", "_Rev"], "road")
+    stored = [{"code": "1-2-3"}, others | {"code": "4-5-6"}, dict.fromkeys(others, "7-8-9")]
+    assert read_with(ogr2ogr, live, collection_of(live, stored), size) == stored
+
+
+@pytest.mark.parametrize("ogr2ogr", BOTH)
+def test_gdal_is_refused_such_text_where_it_would_go_to_a_namesake(live, ogr2ogr):
+    roads = collection_of(live, [{"type": "1-2-3"}, {"Type": "road"}])
+    assert "rename" in read_with(ogr2ogr, live, roads, 1)

@@ -133,9 +133,11 @@ class Gdal final : public Profile {
     if (is_sample_for_gdal(call)) CO_TRY(co_await widen_sample_for_gdal(call, dataset.id, page));
     if (!call.opening && !call.id.empty()) co_return Done{};
     CO_TRY(co_await spell_for_gdal(call, dataset, page));
+    if (!has_schema) co_return Done{};
     // Before 3.7 it asks for its first page just as for its sample.
-    if (has_schema && (step_of(call) != kSample || CO_TRY(co_await end_of_step(call, kSample))))
-      co_await keep_text_for_gdal(call.env, page);
+    if (step_of(call) != kSample || CO_TRY(co_await end_of_step(call, kSample)))
+      co_return co_await keep_text_for_gdal(call, page);
+    if (call.catalog.format() >= kStepsFormat) co_await type_text_for_gdal(call.env, page);
     co_return Done{};
   }
 };

@@ -2,9 +2,11 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
+#include <ranges>
 
 #include "api/compat/page_values.h"
 #include "api/profile.h"
+#include "api/schema.h"
 #include "feature/json.h"
 #include "feature/patch.h"
 #include "feature/traits.h"
@@ -17,7 +19,7 @@ using enum ValueKind;
 // Newer releases sample so many. If that is refused, they go on without fields, so their next request, for a
 // longer page and perhaps with `crs`, must be refused too.
 constexpr size_t kShortSample = 20;
-constexpr BytesView kId = R"("id")";
+constexpr BytesView kId = R"("id")", kAnyText = R"("text")";
 constexpr uint32_t kIntegers = bits_of(int32, int53, int64), kLong = bits_of(int53, int64);
 constexpr uint32_t kDoubles = bits_of(int32, int53, real), kTimes = bits_of(date, date_time);
 constexpr uint32_t kLists = bits_of(empty_list, boolean_list, int32_list, number_list, text_list, other_list);
@@ -121,6 +123,24 @@ Task<Status> spell_ids(Call& call, const Dataset& dataset, Page& page) {
   co_return Done{};
 }
 
+// Whether GeoCouch's form has a use for the name. A field of that name can be typed only in capitals.
+bool is_of_form(BytesView key) {
+  return key == R"("type")" || key == R"("properties")" || key == R"("_id")" || key == R"("_rev")";
+}
+
+Task<Status> check_no_namesake(Call& call, BytesView key) {
+  Collection collection;
+  const Schema schema = CO_TRY(co_await schema_of(call, collection));
+  for (const Schema::Field& field : schema.fields) {
+    if (field.key == key || !boost::iequals(field.key, key)) continue;
+    co_return fail(
+        Errc::invalid,
+        "GDAL would take the text in {} for dates, or put it in {}; use `varde export`, or rename one", key,
+        field.key);
+  }
+  co_return Done{};
+}
+
 }  // namespace
 
 // It takes a slash for a path, and 3.6 drops an empty name. To a listed `id` it adds a second, which gets the
@@ -197,30 +217,50 @@ Task<Status> spell_for_gdal(Call& call, const Dataset& dataset, Page& page) {
   co_return Done{};
 }
 
+Task<> type_text_for_gdal(Env& env, Page& sample) {
+  const auto spell = [](const json::Member& member) {
+    const bool misleads =
+        gdal_must_sample(member.key) && kind_of(member.value) == text && looks_like_a_date(member.value);
+    return Bytes(misleads ? kAnyText : member.value);
+  };
+  co_await rewrite_rows(env, sample, [&](Feature feature) { return respelt(feature, spell); });
+}
+
 // GDAL knows GeoCouch's form of a feature, whose properties lie one level deeper. What the first feature has
-// beside them types the fields, and is never given out as a value.
-Task<> keep_text_for_gdal(Env& env, Page& page) {
+// beside them types the fields, and is never given out as a value. GDAL then copies the page's fields in
+// their order, each to the layer's field of that name, or else to one that differs only in case.
+Task<Status> keep_text_for_gdal(Call& call, Page& page) {
   constexpr uint32_t kLikeADate = 1, kOtherText = 2;
-  const FieldMarks fields = co_await marks_on(env, page, [](BytesView value) {
+  const FieldMarks fields = co_await marks_on(call.env, page, [](BytesView value) {
     return looks_like_a_date(value) ? kLikeADate : value.starts_with('"') ? kOtherText : 0;
   });
-  constexpr BytesView kType = R"("type")", kProperties = R"("properties")";
-  Bytes lead;
+  if (std::ranges::count(fields | std::views::values, kLikeADate) == 0) co_return Done{};
+  Bytes lead = R"("_id":null,"_rev":null,)";
+  std::map<Bytes, Bytes, std::less<>> capitals;
   for (const auto& [key, marks] : fields) {
-    const bool is_of_form =
-        key == kType || key == R"("_id")" || key == R"("_rev")" || boost::iequals(key, kProperties);
-    if (marks == kLikeADate && !is_of_form && !gdal_must_sample(key)) lead += key + R"(:"text",)";
+    if (marks == kLikeADate && is_of_form(key)) {
+      CO_TRY(co_await check_no_namesake(call, key));
+      capitals[key] = boost::to_upper_copy(key);
+      lead += fmt::format("{}:{},", capitals[key], kAnyText);
+    } else if (marks == kLikeADate) {
+      lead += fmt::format("{}:{},", key, kAnyText);
+    } else if (!is_of_form(key) && is_of_form(boost::to_lower_copy(key))) {
+      lead += key + ":null,";  // It must be copied after the form's own.
+    }
   }
-  if (lead.empty()) co_return;
-  lead += R"("_id":null,"_rev":null,"type":"Feature",)";
-  co_await rewrite_rows(env, page, [&](Feature feature) {
+  lead += R"("type":"Feature",)";
+  co_await rewrite_rows(call.env, page, [&](Feature feature) {
+    json::ObjectWriter inner;
+    for (json::Members walk(feature.properties()); const std::optional<json::Member> member = walk.next();) {
+      const auto renamed = capitals.find(member->key);
+      inner.add({renamed == capitals.end() ? member->key : BytesView(renamed->second), member->value});
+    }
     // GDAL drops the form's `type` from its fields, but goes on counting it, so another must take its place.
-    const Bytes whole = respelt(
-        feature, [](const json::Member& member) { return Bytes(member.value); },
-        lead.empty() ? json::Member{} : json::Member{kType, "null"});
-    return with_properties(feature, fmt::format("{{{}{}:{}}}", std::exchange(lead, ""), kProperties,
-                                                Feature(whole).properties()));
+    if (!lead.empty()) inner.add({R"("varde:unused")", "null"});
+    return with_properties(feature,
+                           fmt::format(R"({{{}"properties":{}}})", std::exchange(lead, ""), inner.finish()));
   });
+  co_return Done{};
 }
 
 }  // namespace varde::api

@@ -18,6 +18,8 @@ Task<Status> spell_for_gdal(Call& call, const Dataset& dataset, Page& page);
 
 // It also types each later page by itself, and would give the text 1-2-3 as 2001/02/03. This prevents that.
 // It is not for the sample, to which it would add fields.
-Task<> keep_text_for_gdal(Env& env, Page& page);
+Task<Status> keep_text_for_gdal(Call& call, Page& page);
+// Likewise for the fields that the sample types. GDAL gives out none of the sample's values.
+Task<> type_text_for_gdal(Env& env, Page& sample);
 
 }  // namespace varde::api
