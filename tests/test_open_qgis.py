@@ -33,8 +33,8 @@ def test_a_feature_that_is_changed_after_an_unseen_failure_is_stored_once(live, 
         pytest.fail("both forms are stored")
 
 
-@known("the requests are those of one save that is repeated without its refused feature")
-def test_a_copy_that_follows_a_refused_feature_is_stored_or_refused(live):
+@known("the requests and their times are those of one save that is repeated without its refused feature")
+def test_a_scripts_copy_that_follows_a_refused_feature_is_stored_or_refused(live):
     poles = live.collection(enforce=True, schema={"properties": {"n": {"maximum": 9}}})
     layer = qgis_layer(live, poles)
     assert [save(layer, point(1, 1, n=n)) for n in (1, 30)] == [201, 422]

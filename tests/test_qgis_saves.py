@@ -193,6 +193,17 @@ def test_a_copy_of_a_saved_feature_is_refused_also_after_a_mended_save(live, pol
     assert [save(layer, ONE), save(layer, BAD), save(layer, MENDED), save(layer, ONE)] == [201, 422, 201, 409]
 
 
+def test_a_copy_of_a_feature_from_an_earlier_save_is_refused_also_after_a_refusal(live, roads):
+    layer, bad = qgis_layer(live, roads), {"type": "Feature", "geometry": 1}
+    assert save(layer, ONE) == 201
+    time.sleep(3)  # The user draws.
+    assert [save(layer, TWO, bad) for _ in range(2)] == [400, 400]
+    assert [save(layer, ONE) for _ in range(2)] == [409, 409]
+    confirm_repeat(layer, ONE)  # The save had only stalled.
+    assert save(layer, ONE, TWO) == 201
+    assert numbers(live, roads) == [1, 2]
+
+
 def test_a_lone_copy_is_refused_however_often_it_is_saved(live, poles):
     layer = qgis_layer(live, poles)
     assert [save(layer, ONE) for _ in range(4)] == [201, 409, 409, 409]
@@ -211,6 +222,7 @@ def test_an_insert_that_is_repeated_without_being_read_back_needs_the_users_word
 def test_a_mended_save_needs_no_further_try(live, poles):
     layer = qgis_layer(live, poles)
     assert [save(layer, ONE, TWO, BAD) for _ in range(3)] == [422] * 3
+    time.sleep(3)  # The user mends it.
     assert save(layer, ONE, TWO, MENDED, point(4, 4, n=4)) == 201
     assert numbers(live, poles) == [1, 2, 3, 4]
 

@@ -15,8 +15,17 @@ constexpr std::string_view kBegun = "begun", kWarned = "warned", kPastRepeats = 
 constexpr uint64_t kAnyTry = UINT64_MAX;
 constexpr std::string_view kArrival = "arrival";
 constexpr std::string_view kWord = "word of repeat";  // These have numbers of their own.
+// So have the pauses that followed a stored feature, and the seconds of cluster time in which one was stored.
+constexpr std::string_view kPause = "pause", kBusy = "busy second", kAnswered = "answered";
+
+std::string since_pause(std::string_view what) { return fmt::format("since the pause: {}", what); }
 
 }  // namespace
+
+Status noted_before_writing(const Status& noted) {
+  if (noted || noted.is(Errc::exists)) return Done{};
+  return noted.is(Errc::outcome_unknown) ? Error{Errc::unavailable, noted.error().detail} : noted.error();
+}
 
 // The step doubles until it passes the last, and then halves.
 Task<Result<uint64_t>> count_notes(std::function<Task<Result<bool>>(uint64_t)> is_noted) {
@@ -35,6 +44,7 @@ Task<Status> InsertTries::admit(Feature sent, std::optional<FeatureId> stored) {
   values_ = fmt::format("values {:x}", hash64(sent.properties()));
   const Instant deadline = call_.deadline();
   CO_TRY(co_await find_present(deadline));
+  CO_TRY(co_await note_any_pause(deadline));
   doubted_ = CO_TRY(co_await (stored ? may_be_a_second(*stored, deadline) : may_be_changed(deadline)));
   if (!doubted_) co_return Done{};
   if (!stored) {
@@ -51,26 +61,47 @@ Task<Status> InsertTries::admit(Feature sent, std::optional<FeatureId> stored) {
                  call_.collection_url(call_.collection));
 }
 
+// QGIS sends a save's requests without a break, so a pause after a success is most likely the end of a save.
+// A wrong clock or a stall costs only a refusal.
+Task<Status> InsertTries::note_any_pause(Instant deadline) {
+  const uint64_t now = present_second();
+  pauses_ = CO_TRY(co_await count(kPause, deadline));
+  if (!CO_TRY(co_await knows(*present_, kAnswered, deadline))) co_return Done{};
+  for (const uint64_t lately : {now, now - 1, now - 2, now + 1}) {
+    if (CO_TRY(co_await knows(lately, kBusy, deadline))) co_return Done{};
+  }
+  co_return co_await must_note(++pauses_, kPause, deadline);
+}
+
+uint64_t InsertTries::present_second() const {
+  Session present = call_.session;
+  call_.database.catch_up(present);
+  return static_cast<uint64_t>(Duration(raw(*present.token)) / 1s);
+}
+
 // A repeat comes once in a try that a refusal began, before anything new. Or else its first has had no reply.
 Task<Result<bool>> InsertTries::may_be_a_second(FeatureId id, Instant deadline) {
-  const uint64_t words = CO_TRY(co_await count_words(deadline));
+  const uint64_t words = CO_TRY(co_await count(kWord, deadline));
   second_ = fmt::format("{} refused after word {}", format_id(id), words);
   if (CO_TRY(co_await knows(kAnyTry, second_, deadline))) co_return true;
   if (CO_TRY(co_await knows(*present_, format_id(id), deadline))) co_return true;
+  if (pauses_ > 0 && !CO_TRY(co_await knows(pauses_, since_pause(format_id(id)), deadline))) {
+    if (!CO_TRY(co_await knows(pauses_, since_pause(kWord), deadline))) co_return true;
+  }
   if (!CO_TRY(co_await knows(*present_, kPastRepeats, deadline))) co_return false;
   co_return co_await has_arrived(id, deadline);
 }
 
-Task<Result<uint64_t>> InsertTries::count_words(Instant deadline) {
-  return count_notes([this, deadline](uint64_t number) { return knows(number, kWord, deadline); });
+Task<Result<uint64_t>> InsertTries::count(std::string_view what, Instant deadline) {
+  return count_notes([this, what, deadline](uint64_t number) { return knows(number, what, deadline); });
 }
 
 Task<Status> InsertTries::note_word_of_repeat() {
   const Instant deadline = call_.deadline();
-  const uint64_t words = CO_TRY(co_await count_words(deadline));
-  const Status noted =
-      co_await call_.database.keys().note(fact(words + 1, kWord), call_.opening->home(), deadline);
-  co_return noted.is(Errc::exists) ? Done{} : noted;
+  const uint64_t pauses = CO_TRY(co_await count(kPause, deadline));
+  CO_TRY(co_await must_note(pauses, since_pause(kWord), deadline));
+  const uint64_t words = CO_TRY(co_await count(kWord, deadline));
+  co_return co_await must_note(words + 1, kWord, deadline);
 }
 
 Reply take_word_of_repeat(Call& call) {
@@ -106,16 +137,21 @@ Task<> InsertTries::note_insert() {
 }
 
 Task<> InsertTries::note_reply(FeatureId id) {
-  co_await note(*present_, format_id(id), call_.env.now() + kRefreshPatience);
+  const Instant deadline = call_.env.now() + kRefreshPatience;
+  const std::string name = format_id(id), recent = since_pause(name);
+  std::vector<Task<Status>> notes;
+  notes.push_back(must_note(*present_, name, deadline));
+  notes.push_back(must_note(*present_, kAnswered, deadline));
+  notes.push_back(must_note(pauses_, recent, deadline));
+  notes.push_back(must_note(present_second(), kBusy, deadline));
+  std::ignore = co_await all(call_.env, std::move(notes));
 }
 
 Task<> InsertTries::note_refusal(Instant deadline) {
   if (call_.env.now() >= deadline || !co_await find_present(deadline)) co_return;
   if (doubted_ && !second_.empty()) {
     // Without this note, no other try may begin: it would take the feature for a repeat.
-    const Status noted =
-        co_await call_.database.keys().note(fact(kAnyTry, second_), call_.opening->home(), deadline);
-    if (!noted && !noted.is(Errc::exists)) co_return;
+    if (!co_await must_note(kAnyTry, second_, deadline)) co_return;
   }
   for (const std::string_view what : {doubted_ ? kWarned : std::string_view(), std::string_view(shape_),
                                       std::string_view(values_), kBegun}) {
@@ -146,7 +182,12 @@ Task<Result<bool>> InsertTries::knows(uint64_t number, std::string_view what, In
 }
 
 Task<> InsertTries::note(uint64_t number, std::string_view what, Instant deadline) {
-  std::ignore = co_await call_.database.keys().note(fact(number, what), call_.opening->home(), deadline);
+  std::ignore = co_await must_note(number, what, deadline);
+}
+
+Task<Status> InsertTries::must_note(uint64_t number, std::string_view what, Instant deadline) {
+  co_return noted_before_writing(
+      co_await call_.database.keys().note(fact(number, what), call_.opening->home(), deadline));
 }
 
 }  // namespace varde::api

@@ -10,6 +10,9 @@
 
 namespace varde::api {
 
+// What the result of a note means while nothing that the user has asked for has been written.
+Status noted_before_writing(const Status& noted);
+
 // Of a series that is numbered from 1, without gaps.
 Task<Result<uint64_t>> count_notes(std::function<Task<Result<bool>>(uint64_t)> is_noted);
 
@@ -32,15 +35,19 @@ class InsertTries {
   [[nodiscard]] Bytes fact(uint64_t number, std::string_view what) const;
   Task<Result<bool>> knows(uint64_t number, std::string_view what, Instant deadline);
   Task<> note(uint64_t number, std::string_view what, Instant deadline);
+  Task<Status> must_note(uint64_t number, std::string_view what, Instant deadline);
   Task<Status> find_present(Instant deadline);
   Task<Result<bool>> may_be_a_second(FeatureId id, Instant deadline);
   Task<Result<bool>> has_arrived(FeatureId id, Instant deadline);  // In any try.
-  Task<Result<uint64_t>> count_words(Instant deadline);
+  Task<Result<uint64_t>> count(std::string_view what, Instant deadline);
+  Task<Status> note_any_pause(Instant deadline);
+  [[nodiscard]] uint64_t present_second() const;
   Task<Result<bool>> may_be_changed(Instant deadline);
 
   Call& call_;
   std::optional<uint64_t> present_;  // The number of refusals so far.
   std::string shape_, values_;       // Digests of what was sent. The first is empty without a geometry.
+  uint64_t pauses_ = 0;
   bool doubted_ = false;
   std::string second_;  // If it is refused as a second: the fact that says so.
 };
