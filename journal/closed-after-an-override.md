@@ -1,0 +1,33 @@
+# What answers after an override
+
+**Problem.** An overruled shard served at once, though its rows might disagree with their copies elsewhere until the mender had passed. An area that no disk had
+answered 200 with nothing in it. Both were said in `varde status`, which a client does not read.
+
+## Until the copies have been compared
+
+| Option | Why not, or why |
+| --- | --- |
+| Close the whole map while the catalogue has an unmended override | Simplest. But the pass needs every shard and goes a page at a time, so one shard's override would stop a national map. Not built |
+| Close the overruled shards | Chosen. A group already stored an override's name until the catalogue had it; it now keeps it until it is mended, and its children inherit it |
+
+The other shards all hold the last acknowledged version of each feature, so they agree among themselves. The old pass could spoil that: from a rolled-back home it wrote the older
+version to its old place before it came to the newer copy. It now ends a layer's stray copies first, which moves a feature in one commit, and visits homes with missing copies again afterwards.
+
+The mender reads homes as clients do, so its reads carry a flag. That is a field of format 4: during an upgrade from 0.3.0 reads by id still pass. They give the home's version, which is the one that stays.
+Votes always pass, since one pass is enough while clients write. A shard that a node of 0.3.0 leads behaves as in 0.3.0.
+
+Merges were refused when offered, but a neighbour that had already frozen was still taken in. It is now declined.
+
+The price: if some other shard has no majority, an overruled one stays closed with it, where it used to serve.
+
+## Areas that no disk has
+
+| Option | Why not, or why |
+| --- | --- |
+| Take the keys on, and refuse requests that touch them | Needs a stored mark that follows splits, a command to clear it, and format 4. Not built |
+| Do not take them on until the operator says so | Chosen. The existing `Reclaim` entry is the record of the acceptance, so nothing new is stored, it works during an upgrade, and nothing has been given up if a disk is found meanwhile |
+
+## Before format 3
+
+Format 2 neither passes an override's name on nor looks for later copies, so an override is refused there. A new cluster used to begin at format 1 and rise when all founders had reported.
+With the map closed below format 3, a founder that died first would have closed it for good, so a cluster is now founded at its program's format.
