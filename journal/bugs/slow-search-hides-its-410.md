@@ -6,3 +6,4 @@
 - **Fix.** Only the last try counts. With nothing else changed, that seed's search got its 410.
 - **Test.** `SlowSearches.OneOutsideAWorkspacesBoxIsToldThatTheHistoryIsGone`.
 - **Cost.** None.
+- **Again,** when a handover made the last try slow. A search whose area is outside the workspace's pin now keeps its 410 however long it took. One by id or by distance is still judged by its time.

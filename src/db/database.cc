@@ -141,11 +141,16 @@ Status Database::check_not_lost(std::string_view session) const {
 
 Task<Result<Page>> Database::search(Session& session, Search search) {
   const Context& context = parts_->context;
-  const bool begins_in_workspace = search.workspace != kLiveMap && search.cursor.empty();
+  std::optional<Query> first_in_workspace;
+  if (search.workspace != kLiveMap && search.cursor.empty()) first_in_workspace = search.query;
+  const auto may_have_a_pinned_base = [&context, space = search.workspace](const Query& query) {
+    const std::optional<Pin> pin = context.catalog.pin_of(Pin::Kind::workspace, space);
+    return !pin || !pin->area || query.near || query.id || pin->area->contains(Predicate::area_of(query));
+  };
   Instant tried_at = context.env.now();
   Result<Page> page = co_await search_page(context, parts_->workspaces, session, std::move(search), tried_at);
-  // What has gone may be only the workspace's state of that time. Its base is pinned.
-  if (page.is(Errc::history_gone) && begins_in_workspace &&
+  // What has gone may be only the workspace's state of that time.
+  if (page.is(Errc::history_gone) && first_in_workspace && may_have_a_pinned_base(*first_in_workspace) &&
       tried_at + context.catalog.view().settings.recent_window / 2 < context.env.now())
     co_return Error{Errc::unavailable, "the search took too long"};
   co_return std::move(page);
