@@ -94,14 +94,14 @@ TEST_F(OnlyReplica, KeepsFilesThatNoRecordNamesUntilItsLossIsAccepted) {
 TEST(BadBlock, AtTheEndOfTheLogIsNoTornWrite) {
   constexpr uint64_t kBlock = 4096;
   for (const Crash how : {Crash::process, Crash::power}) {
-    for (const bool sealed : {false, true}) {
-      if (how == Crash::power && !sealed) continue;  // That is what a torn write leaves.
+    for (const bool capped : {false, true}) {
+      if (how == Crash::power && !capped) continue;  // That is what a torn write leaves.
       Cluster cluster(1, 1, 1, {.reserve_bytes = 0});
       for (int i = 0; i < 20; ++i) ASSERT_TRUE(cluster.write(kGroup, 400));
       const std::shared_ptr<File> log = *cluster.disk(1).open(files_of(cluster.disk(1), ".log").back());
       Bytes bytes(log->size(), '\0');
       ASSERT_TRUE(log->read(0, bytes.data(), bytes.size()));
-      if (sealed) cluster.world.run_for(1s);
+      if (capped) cluster.world.run_for(1s);
       cluster.crash(1, how);
       const uint64_t block = bytes.rfind("xxxxxxxx") / kBlock * kBlock;
       ASSERT_TRUE((*cluster.disk(1).open(files_of(cluster.disk(1), ".log").back()))

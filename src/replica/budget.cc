@@ -40,7 +40,7 @@ void Budget::tick() {
   const bool idle = std::exchange(durable_at_tick_, hub_.wal.durable()) == hub_.wal.durable();
   stuck_ticks_ = idle && hub_.wal.writing() ? stuck_ticks_ + 1 : 0;
   hub_.wal.hurry();
-  idle ? hub_.wal.seal() : hub_.wal.submit();
+  idle ? hub_.wal.cap() : hub_.wal.submit();
   if (unfinished_) review_soon();
 }
 

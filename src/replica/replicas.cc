@@ -104,7 +104,7 @@ Task<> Replicas::retire() {
     }
     if (busy) co_await sleep(hub_->env, kRetirePoll);
   }
-  hub_->wal.seal();
+  hub_->wal.cap();
 }
 
 Task<> Replicas::seal() { return hub_->custody.seal(); }

@@ -95,8 +95,8 @@ void Wal::release(BatchNumber oldest) {
   forced_ |= segments_.size() > 1 && segments_.front().last < open_.oldest;
 }
 
-void Wal::seal() {
-  forced_ |= !sealed_;
+void Wal::cap() {
+  forced_ |= !capped_;
   submit();
 }
 
@@ -109,7 +109,7 @@ void Wal::close() {
 void Wal::submit() {
   if (open_.number > final_) return;
   if (writing_ || !(forced_ || hurried_ || open_.framed.size() >= kLargeBatchBytes)) return;
-  sealed_ = open_.is_seal();
+  capped_ = open_.is_cap();
   forced_ = hurried_ = false;
   spare_.assign(kBatchHeaderBytes, '\0');
   writing_ =
@@ -125,8 +125,8 @@ void Wal::write() {
     segments_.push_back({name, writing_->number});
     tail_ = std::make_shared<Tail>(Tail{name});
   }
-  // A seal proves nothing if one bad block takes it together with the batches before it.
-  if (const uint64_t block = std::min(kBlockBytes, segment_bytes_ / 64); writing_->is_seal() && block > 0) {
+  // A cap proves nothing if one bad block takes it together with the batches before it.
+  if (const uint64_t block = std::min(kBlockBytes, segment_bytes_ / 64); writing_->is_cap() && block > 0) {
     const uint64_t gap = (block - tail_->end % block) % block;
     tail_->end += gap;
     segments_.back().bytes += gap;
@@ -177,7 +177,7 @@ void Wal::finish() {
   VARDE_CHECK(batch->number == durable_ + 1);
   if (batch->framed.size() < kSmallBatchBytes) last_small_write_ = env_.now() - write_began_;
   durable_ = segments_.back().last = batch->number;
-  if (!batch->is_seal()) on_durable_();
+  if (!batch->is_cap()) on_durable_();
   segments_.back().bytes += batch->framed.size();
   disk_bytes_ += batch->framed.size();
   if (tail_->end >= segment_bytes_) tail_.reset();

@@ -38,7 +38,7 @@ class Wal {
   // Starts writing what has gathered, if it is waited for or large, unless a batch is still on its way.
   void submit();
   // Follows the newest batch with an empty one, so that damage to it cannot pass for a torn write.
-  void seal();
+  void cap();
   // Writes the open batch as the last one, so that nothing later becomes durable, or is promised.
   void close();
 
@@ -66,8 +66,8 @@ class Wal {
     Bytes framed = Bytes(kBatchHeaderBytes, '\0');
     std::vector<Env::Callback> callbacks;
 
-    [[nodiscard]] bool is_seal() const { return framed.size() == kBatchHeaderBytes; }
-    [[nodiscard]] bool empty() const { return is_seal() && callbacks.empty(); }
+    [[nodiscard]] bool is_cap() const { return framed.size() == kBatchHeaderBytes; }
+    [[nodiscard]] bool empty() const { return is_cap() && callbacks.empty(); }
   };
   // The log thread owns this while a batch is on its way.
   struct Tail {
@@ -93,7 +93,7 @@ class Wal {
   std::shared_ptr<Pending> writing_;
   Bytes spare_;  // The buffer of the last batch, so that the next need not grow one.
   BatchNumber durable_ = 0, final_ = UINT64_MAX;
-  bool sealed_ = true, forced_ = false, hurried_ = false;
+  bool capped_ = true, forced_ = false, hurried_ = false;
   std::optional<Error> failure_;
   uint64_t disk_bytes_ = 0, syncs_ = 0;
   Instant write_began_;

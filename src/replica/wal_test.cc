@@ -83,10 +83,10 @@ TEST_F(WalTest, AFileWithACorruptEndStaysWhileThatEndIsNeeded) {
   EXPECT_TRUE(found->lossy);
 }
 
-TEST_F(WalTest, ASealExposesDamageToTheLastBatch) {
+TEST_F(WalTest, ACapExposesDamageToTheLastBatch) {
   reopen();
   ASSERT_TRUE(write(1));
-  wal_->seal();
+  wal_->cap();
   world_.run_for(1s);
   garble(1);
   EXPECT_TRUE(reopen().lossy);
