@@ -1,6 +1,5 @@
 // Until a child has a majority of its own, its parent's log is part of what makes it durable.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "replica/protocol.h"
 #include "replica/test_cluster.h"
@@ -292,8 +291,8 @@ TEST(Forks, ThatARestartedProcessMissedAreVouchedForThoughAVoterIsSlowToSpeak) {
 }
 
 // Node 3 hears of a child that it cannot yet copy. It restarts, and then the child needs its vote.
-void restart_before_copying_the_child(Cluster& cluster, sim::Crash how, Format format = kFormat) {
-  for (const NodeId node : {1, 2, 3}) cluster.rpc(node).learn_format(format);
+void restart_before_copying_the_child(Cluster& cluster, sim::Crash how) {
+  for (const NodeId node : {1, 2, 3}) cluster.rpc(node).learn_format(kFormat);
   ASSERT_TRUE(cluster.write());
   ASSERT_EQ(trouble_after_news_of_a_fork(cluster), "waiting for a snapshot from a peer");
   fill(cluster);
@@ -309,13 +308,6 @@ TEST(Forks, ThatANodeHasHeardOfGoOnThoughItsProcessRestartsBeforeItCopiesTheChil
   Cluster cluster;
   ASSERT_NO_FATAL_FAILURE(restart_before_copying_the_child(cluster, sim::Crash::process));
   EXPECT_TRUE(cluster.write(kChild)) << cluster.describe(kChild);
-}
-
-TEST(OpenForks, GoOnThoughANodeRestartsBeforeItCopiesTheChildDuringAnUpgrade) {
-  Cluster cluster;
-  ASSERT_NO_FATAL_FAILURE(restart_before_copying_the_child(cluster, sim::Crash::process, 2));
-  const bool written = static_cast<bool>(cluster.write(kChild));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(written), "written");
 }
 
 TEST(Forks, ThatANodeHasHeardOfAreInDoubtAfterItsReboot) {

@@ -142,8 +142,10 @@ void Lives::seal(std::map<GroupId, std::vector<HostId>> custodians) {
 }
 
 // A crash may yet erase the run. Batches that a peer remembered of it would then pass for lost ones.
+// So would those that a stale copy of the folder writes in doubt, though they promise nothing.
 LifeSeen Lives::to_tell(BatchNumber durable) const {
-  return {current_.life, current_.run, durable >= run_batch_ ? durable : 0, succession_};
+  const BatchNumber promised = has_counted_ ? durable : recovered_.durable;
+  return {current_.life, current_.run, durable >= run_batch_ ? promised : 0, succession_};
 }
 
 Run Lives::run_of(HostId peer) const {

@@ -28,6 +28,7 @@ class Lives {
   void note_format(Format format);
   void note(BatchNumber durable);  // Before anybody is told of that batch.
   void hear(HostId from, const Ping& ping);
+  void note_soundness() { has_counted_ = true; }  // Of any replica.
   void note_company(HostId peer);
   // The disk has proved to be old. It takes a new name, which no membership has. Once in a life is enough.
   void renew_disk();
@@ -78,6 +79,7 @@ class Lives {
   LifeRecord current_;
   LifeSeen recovered_;  // How the disk says that the last life ended.
   bool renewed_ = false;
+  bool has_counted_ = false;  // Some replica has been sound in this life.
   std::string_view finding_;
   Note note_;
   BatchNumber first_batch_ = 0;  // The first that the note may name.

@@ -259,6 +259,35 @@ TEST(Disks, AreNotAccusedOfLackingWhatThoseThatTheyReplacedHave) {
   EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
 }
 
+// Two nodes have moved. After a power cut the folders that they left start first, and write for a while.
+TEST(Disks, AreNotAccusedOfLackingWhatTheirStaleCopiesWroteInDoubt) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write());
+  std::map<NodeId, sim::SimDisk::Image> other;
+  for (const NodeId node : {1, 2}) other[node] = cluster.disk(node).image();
+  ASSERT_TRUE(cluster.write());
+  for (const NodeId node : {1, 2, 3}) cluster.crash(node, Crash::power);
+  const auto boot_the_other_copy = [&](NodeId node) {
+    cluster.disk(node).restore(std::exchange(other[node], cluster.disk(node).image()));
+    cluster.start(node);
+  };
+  cluster.start(3);
+  for (const NodeId node : {1, 2}) {
+    boot_the_other_copy(node);
+    // Each new run of a peer takes a batch.
+    for (uint64_t run = 1; run <= 20; ++run) {
+      Rpc stranger(cluster.env(4), host(4));
+      stranger.send(host(node), Ping{.self = {.life = {run, run}, .run = {run, run}}, .watching = true});
+      cluster.world.run_for(100ms);
+      cluster.env(4).crash(Crash::process);
+      cluster.env(4).restart();
+    }
+    cluster.crash(node, Crash::power);
+  }
+  for (const NodeId node : {1, 2}) boot_the_other_copy(node);
+  EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+}
+
 TEST(OpenDisks, AreNotAccusedOfLackingWhatOlderOnesOfTheSameSuccessionHave) {
   Cluster cluster;
   ASSERT_NO_FATAL_FAILURE(start_the_replaced_disks_first(cluster, 0));
