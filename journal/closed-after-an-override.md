@@ -29,5 +29,6 @@ The price: if some other shard has no majority, an overruled one stays closed wi
 
 ## Before format 3
 
-Format 2 neither passes an override's name on nor looks for later copies, so an override is refused there. A new cluster used to begin at format 1 and rise when all founders had reported.
+Format 2 neither passes an override's name on nor looks for later copies, so an override is refused there. My first refusal left an old cluster that had lost its majority no way on, since only the catalogue raises the format. So if every node answers that it knows format 3, replication uses that at once.
+A new cluster used to begin at format 1 and rise when all founders had reported.
 With the map closed below format 3, a founder that died first would have closed it for good, so a cluster is now founded at its program's format.

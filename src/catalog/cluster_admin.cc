@@ -187,11 +187,15 @@ Task<Result<uint64_t>> ClusterAdmin::trust_disk(NodeId node, Instant deadline) {
   const auto known = catalog_.state().nodes.find(node);
   if (known == catalog_.state().nodes.end()) co_return fail(Errc::not_found, "there is no node {}", node);
   const uint8_t lanes = known->second.lanes;
-  // Earlier formats can neither find later copies, nor say which shards have to be compared afterwards.
-  if (catalog_.format() < kResumeFormat) {
-    co_return Error{Errc::conflict,
-                    "an override needs a cluster whose upgrade from 0.2.0 or earlier has ended. Start or "
-                    "replace the nodes that are down, or restore a backup"};
+  // Earlier formats can neither find later copies, nor say which shards have to be compared afterwards. The
+  // catalogue may need the override before it can raise the format, so replication goes ahead of it.
+  if (rpc_.cluster_format() < kResumeFormat) {
+    if (!co_await catalog_.all_know(kResumeFormat)) {
+      co_return Error{Errc::conflict,
+                      "during an upgrade from 0.2.0 or earlier, an override needs every node to run the new "
+                      "version. Start those that are down, with --replace if a disk is gone"};
+    }
+    rpc_.learn_format(kResumeFormat);
   }
   // If the first thread refuses, the others may not yet know that their disk is old.
   uint64_t resumed = CO_TRY(co_await rpc_.call(host_id(node, 0), TrustDisk{}, deadline - rpc_.env().now()));

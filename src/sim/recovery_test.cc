@@ -254,6 +254,22 @@ TEST_F(RecoveryInAnUpgrade, TheCacheOfAnOldNodeThatWasAwayIsReplaced) {
   expect_one_map("not-found");
 }
 
+class RecoveryOfAnOldFolder : public RecoveryOfThree {
+ protected:
+  RecoveryOfAnOldFolder() : RecoveryOfThree(kSecondRelease) {}
+};
+
+TEST_F(RecoveryOfAnOldFolder, TakesAnOverrideOnceEveryNodeRunsThisRelease) {
+  lose_the_lakes();
+  for (const NodeId id : {1, 2, 3}) upgrade(id);
+  EXPECT_EQ(overrule(1), 409);
+  upgrade(4);
+  start_and_overrule({1, 2, 3});
+  expect_houses(kTowns);
+  ASSERT_EQ(create(1, "rivers"), 201);
+  expect_one_map(R"("count":0)");
+}
+
 TEST_F(RecoveryOfThree, ASurvivorThatMissedSplitsServesAllItsKeys) {
   node(1).crash(Crash::process);
   for (const int32_t x : {0, 32})
