@@ -17,8 +17,8 @@ inline bool is_check_of(std::string_view path, const HttpRequest& request) {
 }
 
 inline HttpResponse all_is_well() {
-  return with_blank_session({.headers = {{"Content-Type", "application/json"}, {"Cache-Control", "no-store"}},
-                             .body = R"({"status":"ok"})"});
+  return with_blank_session(
+      {.headers = {{"Content-Type", "application/json"}}, .body = R"({"status":"ok"})"});
 }
 
 }  // namespace varde
