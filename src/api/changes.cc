@@ -1,6 +1,7 @@
 // The change feed.
 #include "api/json_stream.h"
 #include "api/query.h"
+#include "api/resume_token.h"
 #include "api/routes.h"
 #include "feature/geojson.h"
 
@@ -21,15 +22,16 @@ struct Request {
 };
 
 Result<Request> parse_request(const Call& call) {
-  const std::optional<Timestamp> since = TRY(timestamp_parameter(call, "since"));
+  const std::optional<Timestamp> since = TRY(time_in(call, "since"));
   std::string_view names = call.parameter("collections").value_or("");
-  if (!since || names.empty())
+  if (!call.parameter("since") || names.empty())
     return Error{Errc::invalid, "the feed needs the parameters collections and since"};
-  Request request{{.since = *since,
-                   .until = TRY(timestamp_parameter(call, "until")),
+  Request request{{.since = since.value_or(kNever),
+                   .until = TRY(time_in(call, "until")),
                    .net = TRY(call.flag("net", false)),
                    .limit = TRY(call.limit(kDefaultLimit)),
-                   .cursor = std::string(call.parameter("cursor").value_or(""))}};
+                   .cursor = std::string(call.parameter("cursor").value_or("")),
+                   .from_now = !since}};
   std::map<uint32_t, size_t> queries;  // By the collection's CRS, which is all that they depend on.
   while (!names.empty()) {
     const std::string_view name = take_until(names, ',');
@@ -112,7 +114,9 @@ Reply list_changes(Call& call) {
     Bytes().swap(change.feature);
   }
   const JsonText next = page.next.empty() ? JsonText() : link("next", kJson, call.page_url(page.next));
-  JsonText rest = JsonText::object({{"upTo", page.up_to}, {"links", JsonText::array({next})}});
+  JsonText rest = JsonText::object({{"upTo", page.up_to},
+                                    {"resume", resume_token(call.catalog, page.up_to)},
+                                    {"links", JsonText::array({next})}});
   co_return respond_with_list(
       kJson, std::move(rest), "commits", 2 * count,
       [page = std::move(page), request = std::move(request)](size_t step, Bytes& text) mutable {

@@ -1,6 +1,6 @@
 #include "api/dataset.h"
 
-#include "api/query.h"
+#include "api/resume_token.h"
 
 namespace varde::api {
 namespace {
@@ -147,7 +147,7 @@ Result<Dataset> find_dataset(const Call& call, std::string_view name) {
   const Collection& collection = *TRY(cached(call, name));
   for (const std::string_view parameter : {"snapshot", "since"}) {
     if (!collection.succession) break;
-    if (TRY(timestamp_parameter(call, parameter)).value_or(kForever) < collection.succession->since)
+    if (TRY(time_in(call, parameter)).value_or(kForever) < collection.succession->since)
       return fail(Errc::deleted, "'{}' has been deleted and made anew since that time: search again", name);
   }
   return Dataset::of(collection);

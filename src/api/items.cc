@@ -5,6 +5,7 @@
 #include "api/preconditions.h"
 #include "api/profile.h"
 #include "api/query.h"
+#include "api/resume_token.h"
 #include "api/routes.h"
 #include "env/sort.h"
 #include "feature/geojson.h"
@@ -62,7 +63,7 @@ Result<Search> parse_search(const Call& call, const Dataset& dataset) {
   return Search{.workspace = call.workspace,
                 .query = std::move(query),
                 .limit = TRY(call.limit(kDefaultLimit)),
-                .snapshot = TRY(timestamp_parameter(call, "snapshot")),
+                .snapshot = TRY(time_in(call, "snapshot")),
                 .cursor = std::string(call.parameter("cursor").value_or("")),
                 .track = TRY(call.flag("track", true)),
                 .ordered = call.wants_order(),

@@ -3,6 +3,7 @@
 #include "api/dataset.h"
 #include "api/json_object.h"
 #include "api/json_stream.h"
+#include "api/resume_token.h"
 #include "api/routes.h"
 
 namespace varde::api {
@@ -10,8 +11,11 @@ namespace {
 
 constexpr Duration kDefaultLifetime = 30 * 24h;
 
-JsonText describe(uint64_t id, Timestamp at, Duration lifetime) {
-  return JsonText::object({{"id", format_hex(id)}, {"snapshot", at}, {"seconds", seconds(lifetime)}});
+JsonText describe(const Catalog& catalog, uint64_t id, Timestamp at, Duration lifetime) {
+  return JsonText::object({{"id", format_hex(id)},
+                           {"snapshot", at},
+                           {"resume", resume_token(catalog, at)},
+                           {"seconds", seconds(lifetime)}});
 }
 
 // From a fresh catalogue, since another node may just have made or released one.
@@ -39,7 +43,9 @@ Task<Result<Pin>> named_snapshot(Call& call) {
 
 Reply list_snapshots(Call& call) {
   co_return respond_with_each(JsonText::object({}), "snapshots", CO_TRY(co_await pinned_snapshots(call)),
-                              [](const Pin& pin) { return describe(pin.owner, pin.at, pin.lifetime); });
+                              [&catalog = call.catalog](const Pin& pin) {
+                                return describe(catalog, pin.owner, pin.at, pin.lifetime);
+                              });
 }
 
 Reply create_snapshot(Call& call) {
@@ -54,12 +60,12 @@ Reply create_snapshot(Call& call) {
   const Snapshot snapshot = CO_TRY(
       co_await call.database.pin_snapshot(call.session, scope, lifetime, key, call.keyed, call.earlier));
   co_return created(call.origin() + "/snapshots/" + format_hex(snapshot.id),
-                    describe(snapshot.id, snapshot.at, lifetime));
+                    describe(call.catalog, snapshot.id, snapshot.at, lifetime));
 }
 
 Reply get_snapshot(Call& call) {
   const Pin pin = CO_TRY(co_await named_snapshot(call));
-  co_return respond(200, describe(pin.owner, pin.at, pin.lifetime));
+  co_return respond(200, describe(call.catalog, pin.owner, pin.at, pin.lifetime));
 }
 
 Reply renew_snapshot(Call& call) {
@@ -70,7 +76,7 @@ Reply renew_snapshot(Call& call) {
   const Instant deadline = call.deadline();
   const Pin pin = CO_TRY(co_await named_snapshot(call));
   if (lifetime) CO_TRY(co_await call.database.await_format(2, deadline));
-  const Bytes reply = describe(pin.owner, pin.at, lifetime.value_or(pin.lifetime)).text();
+  const Bytes reply = describe(call.catalog, pin.owner, pin.at, lifetime.value_or(pin.lifetime)).text();
   const Status renewed =
       co_await call.catalog.renew_pins(pin.kind, pin.owner, lifetime, call.errand(deadline, reply));
   if (renewed.is(Errc::history_gone)) co_return no_such_snapshot(call);

@@ -13,6 +13,7 @@ from .errors import (
 )
 from .history import Ambiguous, Version, Versions
 from .map import Map, Transaction
+from .mirror import Mirror
 from .pins import Pin
 from .values import BBox, Change, Changes, Clash, Commit, Count, Feature, FeatureId, Features, Keep, Review
 from .workspace import Difference, Differences, Workspace
@@ -35,6 +36,7 @@ __all__ = [
     "HistoryGone",
     "Keep",
     "Map",
+    "Mirror",
     "NotFound",
     "OutcomeUnknown",
     "Pin",

@@ -12,6 +12,7 @@ from urllib.parse import quote
 from .definitions import Definitions
 from .history import History
 from .map import Map
+from .mirror import Mirror
 from .pins import Pin
 from .transport import Transport, next_cursor
 from .values import BBox, Change, Changes, Json
@@ -100,6 +101,12 @@ class Client(Definitions, History, Map):
         finally:
             pin.release()
 
+    def mirror(
+        self, collections: str | Sequence[str], bbox: BBox | None = None, *, filter: str | None = None
+    ) -> Mirror:
+        """Downloads an area. Its sync() then keeps the copy in step, also after days without a link."""
+        return Mirror(self, [collections] if isinstance(collections, str) else collections, bbox, filter)
+
     def changes(
         self,
         collections: str | Sequence[str],
@@ -110,9 +117,10 @@ class Client(Definitions, History, Map):
         until: str | None = None,
         net: bool = False,
     ) -> Changes:
-        """What has been committed to an area after `since`: a search's `snapshot`, or an earlier `up_to`.
+        """What has been committed to an area after `since`: an earlier `resume`, a timestamp or "now".
 
         With `net` it gives only the difference, and `since` may be an old snapshot that is pinned.
+        To keep a copy in step, use mirror().
         """
         query = self._area_query(bbox, filter) | {
             "collections": collections if isinstance(collections, str) else ",".join(collections),
@@ -128,7 +136,7 @@ class Client(Definitions, History, Map):
             )
             query["cursor"] = next_cursor(page)
             if query["cursor"] is None:
-                return Changes(changes, page["upTo"])
+                return Changes(changes, page["upTo"], page.get("resume"))
 
     def follow(
         self,
@@ -142,7 +150,7 @@ class Client(Definitions, History, Map):
         """Polls changes() for ever, and yields each answer. After an empty one it waits `every` seconds."""
         while True:
             changes = self.changes(collections, since, bbox, filter=filter)
-            since, idle = changes.up_to, not changes
+            since, idle = changes.resume, not changes
             yield changes
             if idle:
                 time.sleep(every)

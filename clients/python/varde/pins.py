@@ -16,6 +16,7 @@ class Pin:
         self._transport = transport
         self.id: str = description["id"]
         self.snapshot: str = description["snapshot"]
+        self.resume: str = description.get("resume", self.snapshot)  # The same, signed by the cluster.
         self.seconds: float = description["seconds"]
 
     def renew(self, seconds: float | None = None) -> None:

@@ -205,11 +205,15 @@ class Change:
 
 
 class Changes(list[Change]):
-    """In order of commit. A copy that has applied them all equals a search at `up_to`."""
+    """In order of commit. A copy that has applied them all equals a search at `up_to`.
 
-    def __init__(self, changes: Iterable[Change], up_to: str) -> None:
+    Go on from `resume`, which is the same time, but which no other cluster accepts.
+    """
+
+    def __init__(self, changes: Iterable[Change], up_to: str, resume: str | None = None) -> None:
         super().__init__(changes)
         self.up_to = up_to
+        self.resume = resume or up_to
 
 
 @dataclass(frozen=True)
