@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 
+#include "api/fixed_conversions.h"
 #include "api/http.h"
 #include "api/opening.h"
 #include "base/task.h"
@@ -12,9 +13,7 @@
 namespace varde {
 
 class Admin;
-class Catalog;
 class Database;
-class Env;
 
 // What checks the tokens that belong to no account.
 struct Access {
@@ -35,7 +34,10 @@ struct Services {
 
 class Api {
  public:
-  explicit Api(Services services) : services_(services) {}
+  explicit Api(Services services) : services_(services) {
+    chores_.spawn(api::fix_older_conversions(services.env, services.catalog));
+    chores_.spawn(api::log_conversion_trouble(services.env));
+  }
 
   // Answers any request, however malformed. Every reply carries Varde-Session.
   Task<HttpResponse> handle(HttpRequest request);
@@ -43,6 +45,7 @@ class Api {
  private:
   Services services_;
   api::RecentSteps recent_steps_;
+  Scope chores_;
 };
 
 }  // namespace varde

@@ -2,6 +2,7 @@
 #include "db/backups.h"
 
 #include "api/binary.h"
+#include "api/fixed_conversions.h"
 #include "api/manifest.h"
 #include "api/routes.h"
 
@@ -64,6 +65,7 @@ Reply restore_collections(Call& call) {
   const uint64_t id = CO_TRY(named_backup(call));
   auto collections = CO_TRY(binary::read<std::vector<Collection>>(call.request.body));
   for (const Collection& collection : collections) CO_TRY(check_collection(collection));
+  CO_TRY(co_await fix_conversions(call.env, call.catalog, collections));
   CO_TRY(co_await call.database.backups().restore_collections(id, std::move(collections)));
   co_return no_content();
 }
@@ -77,7 +79,10 @@ Reply finish_restore(Call& call) {
     if (std::ranges::count(manifest.collections, name, &Collection::name) == 0) ahead.push_back(&collection);
   }
   // Otherwise nothing will come of the manifest, and the collections may have changed since.
-  if (view.restoring()) CO_TRY(check_manifest(manifest, std::move(ahead)));
+  if (view.restoring()) {
+    CO_TRY(check_manifest(manifest, std::move(ahead)));
+    CO_TRY(co_await fix_conversions(call.env, call.catalog, manifest.collections));
+  }
   CO_TRY(co_await call.database.backups().finish_restore(std::move(manifest)));
   co_return no_content();
 }

@@ -3,6 +3,7 @@
 
 #include "api/approval.h"
 #include "api/dataset.h"
+#include "api/fixed_conversions.h"
 #include "api/json_object.h"
 #include "api/json_stream.h"
 #include "api/names.h"
@@ -228,6 +229,7 @@ Task<Result<Collection>> make(Call& call, const JsonObject& body, Collection& wa
   CO_TRY(co_await check_can_enforce(call, body, deadline));
   wanted.description = CO_TRY(amended(call, Description::of(wanted), body));  // The upgrade may have ended.
   CO_TRY(co_await add_rules(call, body, wanted));
+  CO_TRY(co_await fix_conversions(call.env, call.catalog, {&wanted, 1}));
   Result<Collection> made = co_await call.catalog.create_collection(wanted, call.errand(deadline));
   while (made.is(Errc::stale)) {
     if (!co_await call.database.fence(deadline) || call.env.now() >= deadline)

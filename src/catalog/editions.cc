@@ -1,6 +1,7 @@
 #include "catalog/editions.h"
 
 #include "base/codec.h"
+#include "catalog/conversions.h"
 
 namespace varde::catalog {
 namespace {
@@ -62,11 +63,13 @@ Result<Editions::News> Editions::accept(const CatalogUpdate& update) {
     TRY(execute(command));
     note(news, command);
   }
+  if (news.more_than_time) follow_recipes(edition(), recipes_in(state_.view));
   return news;
 }
 
 Editions::News Editions::install(CatalogState state) {
   if (state.view.edition <= edition()) return {};
+  follow_recipes(state.view.edition, recipes_in(state.view));
   News news{.shards = state.shards.shards(), .any = true, .more_than_time = true};
   for (const auto& [id, node] : state.nodes) {
     const auto known = state_.nodes.find(id);

@@ -174,7 +174,8 @@ Task<std::vector<FeatureId>> Rewriter::identify(uint64_t seed) {
     ids.push_back(write.id ? *write.id : FeatureId{home_of(write).value_or(off_map_key(tag)), tag});
     steps_.push_back({{write.collection, ids.back()}, index, !write.id});
     if (write.converted.geometry && !write.id) converted_inserts_.push_back(index);
-    if (write.converted.geometry) frames_.try_emplace(write.collection, write.converted.geometry->frame());
+    if (write.converted.geometry)
+      showings_.try_emplace(write.collection, write.converted.geometry->showing());
   }
   co_await sort_in_slices(meter_, steps_);
   co_return ids;
@@ -202,7 +203,8 @@ Task<std::vector<GridBox>> Rewriter::homes() {
 Task<Status> Rewriter::run(View view, Take take) {
   shown_.clear();
   inspection_.restart();
-  for (const auto& [collection, frame] : frames_) shown_[collection] = std::make_shared<ShownVertices>(frame);
+  for (const auto& [collection, showing] : showings_)
+    shown_[collection] = std::make_shared<ShownVertices>(showing);
   return run(view, steps_, take);
 }
 

@@ -92,8 +92,8 @@ class Rewriter {
   Instant deadline_;
   Meter meter_;
   Inspection inspection_;
-  std::vector<Step> steps_;               // Sorted.
-  std::map<CollectionId, Frame> frames_;  // Of the collections whose geometries came in another CRS.
+  std::vector<Step> steps_;                      // Sorted.
+  std::map<CollectionId, Projection> showings_;  // Of the collections whose geometries came in another CRS.
   std::vector<uint32_t> converted_inserts_;
   Shown shown_;
   Timestamp read_at_{};

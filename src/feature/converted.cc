@@ -14,10 +14,8 @@ Path vertices_of(const Geometry& geometry) {
 }  // namespace
 
 void ShownVertices::add(Feature feature) {
-  const Result<Projection> showing = Projection::between(frame_.storage, frame_.epsg);
-  if (!showing) return;
   for (const Vertex& vertex : vertices_of(feature.geometry())) {
-    if (const std::optional<Vertex> shown = showing->apply(vertex))
+    if (const std::optional<Vertex> shown = showing_.apply(vertex))
       stored_.try_emplace({shown->x, shown->y}, vertex);
   }
 }
@@ -31,7 +29,7 @@ Result<Converted> Converted::of(Geometry sent, const Frame& frame) {
   const Projection to_degrees = TRY(Projection::between(frame.epsg, kWgs84));
   const Chart chart = TRY(Chart::of(frame.storage));
   Converted converted;
-  converted.frame_ = frame;
+  converted.showing_ = TRY(Projection::between(frame.storage, frame.epsg));
   std::optional<Vertex> stray;
   for_each_vertex(sent, [&](Vertex& vertex) {
     if (stray) return;
@@ -51,9 +49,8 @@ Result<Converted> Converted::of(Geometry sent, const Frame& frame) {
 
 Geometry Converted::settled(std::optional<Feature> before, const ShownVertices& known) const {
   const Path old = before ? vertices_of(before->geometry()) : Path();
-  const Result<Projection> showing = Projection::between(frame_.storage, frame_.epsg);
   const auto shows = [&](const Vertex& stored, const Vertex& at) {
-    const std::optional<Vertex> shown = showing ? showing->apply(stored) : std::nullopt;
+    const std::optional<Vertex> shown = showing_.apply(stored);
     return shown && shown->x == at.x && shown->y == at.y;
   };
   Geometry geometry = placed_;

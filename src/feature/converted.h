@@ -12,12 +12,12 @@ namespace varde {
 // The stored vertices of some features, by where a client was shown them. Any thread may use it.
 class ShownVertices {
  public:
-  explicit ShownVertices(const Frame& frame) : frame_(frame) {}
+  explicit ShownVertices(const Projection& showing) : showing_(showing) {}
   void add(Feature feature);
   [[nodiscard]] const Vertex* find(const Vertex& shown) const;
 
  private:
-  Frame frame_;
+  Projection showing_;
   boost::unordered_flat_map<std::pair<double, double>, Vertex> stored_;
 };
 
@@ -25,13 +25,15 @@ class Converted {
  public:
   static Result<Converted> of(Geometry sent, const Frame& frame);
 
-  [[nodiscard]] const Frame& frame() const { return frame_; }
+  [[nodiscard]] const Projection& showing() const {
+    return showing_;
+  }  // From storage to the CRS that it came in.
   // What is to be stored in place of `before`. A vertex that was sent exactly as a known one is shown is that
   // one, bit for bit. Any other is put so that it will be shown where it was sent.
   [[nodiscard]] Geometry settled(std::optional<Feature> before, const ShownVertices& known) const;
 
  private:
-  Frame frame_;
+  Projection showing_;
   Path sent_;  // East first.
   Geometry placed_;
 };

@@ -2,6 +2,7 @@
 
 #include "base/rules.h"
 #include "shard/history.h"
+#include "shard/known_conversions.h"
 
 namespace varde {
 namespace {
@@ -53,7 +54,9 @@ Status Follower::has(Key key) const {
 }
 
 Task<Result<SearchReply>> Follower::serve(const SearchRequest& request) {
-  if (request.overlay || request.kind != Layer::Kind::features) co_return ask_the_leader();
+  if (request.overlay || request.kind != Layer::Kind::features ||
+      !knows_conversions(catalog_.view(), request))
+    co_return ask_the_leader();
   const Predicate read = CO_TRY(co_await compiler_.compile(request.query));
   if (request.bulky) co_await give_way(env_);
   SearchReply reply{.at = CO_TRY(co_await await_time(request, read.area()))};

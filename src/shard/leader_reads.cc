@@ -3,6 +3,7 @@
 #include "base/finally.h"
 #include "base/rules.h"
 #include "shard/history.h"
+#include "shard/known_conversions.h"
 #include "shard/leader.h"
 #include "shard/scans.h"
 
@@ -93,6 +94,7 @@ Status Leader::check_open(WorkspaceId space) const {
 }
 
 Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
+  if (!knows_conversions(catalog_.view(), request)) co_return co_await hear_of_collections(env_, catalog_);
   const Predicate read = CO_TRY(co_await compiler_.compile(request.query));
   if (request.bulky) co_await give_way(env_);
   CO_TRY(tenure_.owns(request.key));
@@ -229,6 +231,8 @@ Task<Result<ReviewRequest::Reply>> Leader::serve(const ReviewRequest& request) {
   const auto any = [](const Pending& /*pending*/) { return true; };
   CO_TRY(co_await admit(request.key, newest, any, [&] { return state_.fold_some(); }));
 
+  if (!knows_conversions(catalog_.view(), state_.store(), request.space))
+    co_return co_await hear_of_collections(env_, catalog_);
   Judge judge(env_, SIZE_MAX);
   Review review(concurrency_.tools(judge), ledger().keys, request);
   while (true) {
@@ -266,6 +270,7 @@ Task<Result<ChangesRequest::Reply>> Leader::serve(const ChangesRequest& request)
   FirstMarks marks(request.limit);
   Judge judge(env_, SIZE_MAX);
   for (const Query& query : request.queries) {
+    if (!knows_conversions(catalog_.view(), query)) co_return co_await hear_of_collections(env_, catalog_);
     const Predicate read = CO_TRY(co_await compiler_.compile(query));
     for (const CollectionId collection : collections_of(query, request.alike)) {
       if (judge.meter().spent()) CO_TRY(co_await judge.wait());

@@ -119,7 +119,7 @@ Task<Result<Bytes>> QgisSave::result_of(const Write& write) {
   const Duration cost = 2 * cost_to_convert(old_.size() + result.size());
   auto settle = [result = std::move(result), old = old_, converted = write.converted.geometry] {
     const auto before = old.empty() ? std::nullopt : std::optional(Feature(old));
-    ShownVertices shown(converted->frame());
+    ShownVertices shown(converted->showing());
     if (before) shown.add(*before);
     return with_geometry(Feature(result), converted->settled(before, shown));
   };
