@@ -93,6 +93,8 @@ double Cost::of_move(const Weight& shard, const Seat& from, int copies) const {
          kStrain * square(from.load) * std::min(shard.load, detours_);
 }
 
+double Cost::of_a_stranger(const Weight& shard) { return kCopy * shard.size / 2; }
+
 double Cost::crowding(double nearness, bool leads) {
   return kCrowding * nearness * (leads ? 1 : kReaderShare);
 }

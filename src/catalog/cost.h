@@ -30,6 +30,8 @@ class Cost {
   // About the least that any team of so many could cost.
   [[nodiscard]] double of_ideal_team(const Weight& shard, size_t members) const;
   [[nodiscard]] double of_move(const Weight& shard, const Seat& from, int copies) const;
+  // What must be gained to give a shard to a host that is no neighbour of its team, and so a new peer.
+  static double of_a_stranger(const Weight& shard);
 
   // What a replica adds to Seat::crowding, for a shard that is `nearness` from it: one for the next, and
   // nothing for one beyond the breadth of a place.

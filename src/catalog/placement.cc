@@ -6,17 +6,16 @@
 
 #include "catalog/cost.h"
 #include "catalog/grain.h"
+#include "catalog/pace.h"
 
 namespace varde::catalog::placement {
 namespace {
 
 constexpr double kMostHiddenDemand = 5;
 
-// What one host may have under way. A move stalls its shard for a few log rounds, so moving little of a
-// host's load at a time keeps moves out of the slowest hundredth of requests.
-constexpr double kShardsAtOnce = 256, kBytesAtOnce = 128 << 20, kLoadAtOnce = 0.02;
-// Rebuilding a zone of small shards all at once would saturate the two that are left.
-constexpr double kShardsAtOnceWhileServing = 4;
+// A move stalls its shard for a few log rounds, so moving little of a host's load at a time keeps moves out
+// of the slowest hundredth of requests.
+constexpr double kHandoversAtOnce = 256, kLoadAtOnce = 0.02;
 constexpr size_t kMaxMovesPerPlan = 5000;
 // Twice what a host needs to take writes. An only replica goes nowhere that it would leave with less.
 constexpr uint64_t kAmpleBytes = 512 << 20;
@@ -40,6 +39,18 @@ Team without(Team team, const Seat* seat) {
 Team with(Team team, Seat* seat) {
   team.push_back(seat);
   return team;
+}
+
+bool lacks_a_member(const Team& team) { return std::ranges::any_of(team, &Seat::leaving); }
+
+// How many more of its members may fail.
+int margin_of(const Team& team) {
+  return static_cast<int>(std::ranges::count(team, true, &Seat::up) - (std::ssize(team) / 2 + 1));
+}
+
+// Every commit then waits for one of them.
+bool is_mostly_slow(const Team& team) {
+  return team.size() > 1 && 2 * std::ranges::count(team, true, &Seat::slow) > std::ssize(team);
 }
 
 class Planner {
@@ -76,11 +87,10 @@ class Planner {
   }
 
   Plan plan() && {
-    for (Shard& shard : shards_) {
-      const bool urgent = std::ranges::any_of(shard.team, [](const Seat* seat) { return !seat->up; });
-      if (is_free(shard) && shard.leader->can_send() && (urgent || shard.leader->can_be_disturbed()) &&
-          may_need_repair(shard))
-        weigh(shard, &Planner::repair);
+    for (Shard* shard : most_endangered_first()) {
+      const bool urgent = !std::ranges::all_of(shard->team, &Seat::up) || is_mostly_slow(shard->team);
+      if (is_free(*shard) && shard->leader->can_send() && (urgent || shard->leader->can_be_disturbed()))
+        weigh(*shard, &Planner::repair);
     }
     improving_ = true;
     for (Shard* shard : busiest_first()) {
@@ -132,19 +142,25 @@ class Planner {
         std::ranges::count_if(team, [&](const Seat* seat) { return !has(shard.team, seat); }));
   }
 
+  // A copy that repairs nothing may be what relieves a busy host.
+  [[nodiscard]] Pace pace_of(const Seat& seat, const Shard& shard) const {
+    if (!may_need_repair(shard)) return serving_ ? Pace::serving : Pace::idle;
+    if (!serving_ && seat.measured <= kServing) return Pace::idle;
+    return pace_of_repair(seat.measured, margin_of(shard.team));
+  }
+
   void reassign(Shard& shard, Team team, Seat* leader) {
-    const double bytes = static_cast<double>(shard.group.bytes + shard.group.dead_bytes) / kBytesAtOnce;
+    const uint64_t bytes = shard.group.bytes + shard.group.dead_bytes;
     shard.leader->disturbed += shard.weight.load / kLoadAtOnce;
-    const double at_once = serving_ && shard.group.bytes > 0 ? kShardsAtOnceWhileServing : kShardsAtOnce;
     for (Seat* seat : team) {
       if (has(shard.team, seat)) continue;
-      seat->receiving += 1 / at_once + bytes;
-      incoming_bytes_[node_of(seat->id)] += shard.group.bytes + shard.group.dead_bytes;
+      seat->receiving += share_of_copies(1, bytes, pace_of(*seat, shard));
+      incoming_bytes_[node_of(seat->id)] += bytes;
     }
     if (const int copies = copies_for(shard, team); copies == 0) {
-      shard.leader->handing_over += 1 / kShardsAtOnce;
+      shard.leader->handing_over += 1 / kHandoversAtOnce;
     } else {
-      shard.leader->sending += 1 / at_once + copies * bytes;
+      shard.leader->sending += share_of_copies(copies, bytes, pace_of(*shard.leader, shard));
     }
     account(shard, -1);
     shard.team = std::move(team);
@@ -230,7 +246,10 @@ class Planner {
 
   [[nodiscard]] Seat* recruit(const Shard& shard, const Team& team, bool to_lead) const {
     const auto price = [&](const Seat& seat) { return cost_->of_replica(shard.weight, seat, to_lead); };
-    return ring_.recruit(team, price, Random(shard.group.id).next());
+    Seat* near = ring_.recruit(team, price, Random(shard.group.id).next());
+    if (!near || team.empty() || !lacks_a_member(shard.team)) return near;
+    // A lost host's few neighbours would take all that it had, and then pass most of it on.
+    return ring_.further_than(*near, team, price, Cost::of_a_stranger(shard.weight));
   }
 
   [[nodiscard]] Seat* most_dispensable(const Shard& shard, const Team& team) const {
@@ -291,7 +310,22 @@ class Planner {
   [[nodiscard]] bool may_need_repair(const Shard& shard) const {
     return shard.group.has_learners || shard.team.size() != replicas_ || shares_a_node(shard.team) ||
            is_stuck(shard.team) || is_stranded(shard.team) || must_yield(shard.leader, shard.team) ||
-           ring_.crowded(shard.team) || std::ranges::any_of(shard.team, &Seat::leaving);
+           ring_.crowded(shard.team) || lacks_a_member(shard.team) || is_mostly_slow(shard.team);
+  }
+
+  static bool gives_up_a_zone(const Shard& shard, const Team& team) {
+    return team.size() == shard.team.size() && Ring::zone_pairs(team) > Ring::zone_pairs(shard.team);
+  }
+
+  [[nodiscard]] Team with_one_fewer_slow(const Shard& shard, const Team& team) const {
+    Option best{team};
+    for (Seat* out : team) {
+      if (!out->slow) continue;
+      const Team rest = without(team, out);
+      Seat* in = recruit(shard, rest, /*to_lead=*/false);
+      if (in && !in->slow && !gives_up_a_zone(shard, with(rest, in))) consider(shard, with(rest, in), best);
+    }
+    return best.team;
   }
 
   [[nodiscard]] Option repair(const Shard& shard) const {
@@ -311,6 +345,8 @@ class Planner {
       const Team rest = without(team, out);
       Seat* in = recruit(shard, rest, /*to_lead=*/false);
       if (in && ring_.misfit(*in, rest).same_zone < ring_.misfit(*out, rest).same_zone) team = with(rest, in);
+    } else if (team.size() == replicas_ && is_mostly_slow(team)) {
+      team = with_one_fewer_slow(shard, team);
     }
     if (!fill(shard, team)) {
       // A replica that cannot be replaced stays, since its host may come back. An even team gains nothing.
@@ -320,11 +356,26 @@ class Planner {
       }
       if (team.size() % 2 == 0) team = shard.team;
     }
+    if (std::ranges::all_of(shard.team, &Seat::up) && gives_up_a_zone(shard, team) &&
+        ring_.crowded_until_some_return(team))
+      team = shard.team;
     Option best;
     if (shard.group.has_learners || must_yield(shard.leader, team) ||
         !std::ranges::is_permutation(team, shard.team))
       consider(shard, team, best);
     return best;
+  }
+
+  std::vector<Shard*> most_endangered_first() {
+    std::vector<Shard*> order;
+    for (Shard& shard : shards_) {
+      if (is_free(shard) && may_need_repair(shard)) order.push_back(&shard);
+    }
+    std::ranges::sort(order, {}, [](const Shard* shard) {
+      return std::tuple(margin_of(shard->team), shard->group.id != kCatalogGroup, -shard->weight.load,
+                        shard->index);
+    });
+    return order;
   }
 
   std::vector<Shard*> busiest_first() {
@@ -374,7 +425,8 @@ class Planner {
       worst.strangers = 0;
       if (in && in != out && ring_.misfit(*in, rest) <= worst) consider(shard, with(rest, in), best);
     }
-    if (Team far; may_pay(2) && fill(shard, far) && !ring_.crowded(far)) consider(shard, far, best);
+    if (Team far; may_pay(2) && fill(shard, far) && !ring_.crowded(far) && !gives_up_a_zone(shard, far))
+      consider(shard, far, best);
     return best;
   }
 

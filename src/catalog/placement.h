@@ -1,8 +1,9 @@
 // Decides where replicas and leaders go. It does no I/O and keeps nothing between calls.
 //
 // Repairs come first: the right number of replicas, on different nodes, in different zones where there are
-// enough, and none on a host that is leaving. Then each shard, the busiest first, takes the move that lowers
-// the cost (cost.h) by most. Only so much may be under way to or from each host.
+// enough, none on a host that is leaving, and no majority on slow ones. The shards that are nearest to losing
+// their majority begin. Then each shard, the busiest first, takes the move that lowers the cost (cost.h) by
+// most. Only so much may be under way to or from each host.
 #pragma once
 
 #include <cmath>

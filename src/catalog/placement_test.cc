@@ -429,6 +429,97 @@ TEST_F(PlacementTest, ShardsThatWereSplitInTheMiddleOfAMoveAreTrimmedAndSpreadTo
   expect_apart(3);
 }
 
+class Repair : public PlacementTest {
+ protected:
+  void spread_out(NodeId nodes, size_t shards) {
+    add_nodes(nodes);
+    add_shards(shards);
+    settle();
+    for (Group& group : cluster_.groups) group.bytes = 1 << 20;
+  }
+  void lose(NodeId node) {
+    host(host_id(node, 0)).up = false;
+    host(host_id(node, 0)).leaving = true;
+  }
+  std::map<NodeId, size_t> holdings() {
+    std::map<NodeId, size_t> held;
+    for (const Group& group : cluster_.groups) {
+      for (const HostId id : group.replicas) ++held[node_of(id)];
+    }
+    return held;
+  }
+};
+
+TEST_F(Repair, OfOneNodeSpreadsOverManyAndCopiesEachReplicaAboutOnce) {
+  spread_out(120, 4000);
+  std::map<NodeId, size_t> before = holdings();
+  lose(7);
+  EXPECT_LE(settle(), before[7] * 11 / 10);
+  expect_apart(3);
+  for (const auto& [node, held] : holdings()) EXPECT_LE(held, before[node] + before[7] / 6) << node;
+  EXPECT_LE(most_peers(), 32);
+}
+
+TEST_F(Repair, SlowsDownAsHostsHaveLessToSpareButNeverStops) {
+  spread_out(12, 600);
+  host(host_id(7, 0)).up = false;
+  round();
+  lose(7);
+  size_t faster = SIZE_MAX;
+  for (const double load : {0.0, 0.3, 0.6, 0.95}) {
+    for (Host& each : cluster_.hosts) each.other_load = load;
+    const size_t begun = plan(cluster_).moves.size();
+    EXPECT_LT(begun, std::exchange(faster, begun)) << load;
+  }
+  EXPECT_GT(faster, 0);
+}
+
+TEST_F(Repair, BeginsWithTheShardThatIsNearestToLosingItsMajority) {
+  cluster_.replicas = 5;
+  add_nodes(8, 1);
+  add_shards(50, 5);
+  for (Group& group : cluster_.groups) group.bytes = 200 << 20;
+  cluster_.groups[40].replicas = {host_id(1, 0), host_id(2, 0), host_id(3, 0), host_id(5, 0), host_id(6, 0)};
+  lose(5);
+  lose(6);
+  const auto moves = plan(cluster_).moves;
+  ASSERT_EQ(moves.size(), 1);
+  EXPECT_EQ(moves[0].first, 40);
+}
+
+TEST_F(Repair, TakesEveryShardOffTwoSlowHostsInABusyCluster) {
+  spread_out(12, 600);
+  for (Host& each : cluster_.hosts) each.other_load = 0.5;
+  cluster_.allowance = {0, 0, 0};
+  for (const HostId id : std::span(cluster_.groups[0].replicas).first(2)) host(id).slow = true;
+  const auto is_on_both = [&](const Group& group) {
+    return std::ranges::count_if(group.replicas, [&](HostId id) { return host(id).slow; }) == 2;
+  };
+  const auto shared = std::ranges::count_if(cluster_.groups, is_on_both);
+  EXPECT_EQ(settle(), shared);
+  EXPECT_TRUE(std::ranges::none_of(cluster_.groups, is_on_both));
+  expect_apart(3);
+}
+
+TEST_F(Repair, OfADrainWaitsForTheOtherNodeOfItsZoneToRestart) {
+  spread_out(6, 60);
+  host(host_id(6, 0)).up = false;
+  host(host_id(3, 0)).leaving = true;
+  EXPECT_EQ(settle(), 0);
+  host(host_id(6, 0)).up = true;
+  settle();
+  EXPECT_EQ(holdings()[6], 60);
+}
+
+TEST_F(Repair, OfAHotSpotGivesUpNoZoneWhoseNodesAreUnfit) {
+  add_nodes(18);
+  add_shards(16);
+  for (Host& each : cluster_.hosts) each.fit = each.zone != kZones[0];
+  for (Group& piece : cluster_.groups) piece.load = 0.2;
+  settle();
+  expect_apart(3);
+}
+
 TEST_F(PlacementTest, LearnersLeftByAnAbandonedMoveAreDropped) {
   add_nodes(3);
   add_shards(1);

@@ -28,7 +28,7 @@ std::vector<int> fewest_pairs(const std::vector<int>& nodes_in_zone, uint32_t la
 Ring::Ring(const Cluster& cluster) : reach_(3 + cluster.replicas) {
   struct Node {
     std::vector<Seat*> lanes;
-    bool open = false;
+    bool open = false, silent = false;
   };
   std::map<std::string_view, std::map<uint64_t, Node>> zones;
   for (const Host& host : cluster.hosts) {
@@ -42,16 +42,19 @@ Ring::Ring(const Cluster& cluster) : reach_(3 + cluster.replicas) {
     Node& node = zones[host.zone][scatter(node_of(host.id))];
     node.lanes.push_back(&added);
     node.open |= added.open;
+    node.silent |= !added.up;
   }
 
   // Each zone is stretched round the whole ring, once for each lane.
   std::vector<std::pair<double, Seat*>> angles;
-  std::vector<int> open_nodes;
+  std::vector<int> open_nodes, open_soon;
   for (const auto& [name, nodes] : zones) {
     open_nodes.push_back(0);
+    open_soon.push_back(0);
     double rank = 0;
     for (const auto& [order, node] : nodes) {
       open_nodes.back() += node.open ? 1 : 0;
+      open_soon.back() += node.open || node.silent ? 1 : 0;
       double turns = (rank++ + 0.5) / static_cast<double>(nodes.size());
       for (Seat* lane : node.lanes) {
         lane->zone = static_cast<uint32_t>(open_nodes.size());
@@ -66,6 +69,7 @@ Ring::Ring(const Cluster& cluster) : reach_(3 + cluster.replicas) {
     ring_.push_back(placed);
   }
   least_zone_pairs_ = fewest_pairs(open_nodes, cluster.replicas);
+  least_zone_pairs_soon_ = fewest_pairs(open_soon, cluster.replicas);
 }
 
 double Ring::mean(Measure measure) const {
@@ -99,15 +103,18 @@ Ring::Misfit Ring::misfit(const Seat& seat, const Team& team) const {
   return misfit;
 }
 
-Seat* Ring::best_among(size_t first, size_t count, size_t step, const Team& team, Price price) const {
+Seat* Ring::best_among(size_t first, size_t count, size_t step, const Team& team, Price price,
+                       bool minds_strangers) const {
   Seat* best = nullptr;
-  std::pair<Misfit, bool> best_fit;
+  std::tuple<int, bool, int, bool> best_fit;
   double best_price = 0;
   for (size_t i = 0; i < count; ++i) {
     Seat* candidate = ring_[(first + i * step) % ring_.size()];
     if (!candidate->open) continue;
-    const std::pair fit(misfit(*candidate, team), !candidate->can_receive());
-    if (fit.first.same_node > 0 || (best && best_fit < fit)) continue;
+    const auto [same_node, same_zone, strangers] = misfit(*candidate, team);
+    const std::tuple fit(same_zone, candidate->slow, minds_strangers ? strangers : 0,
+                         !candidate->can_receive());
+    if (same_node > 0 || (best && best_fit < fit)) continue;
     const double asked = price(*candidate);
     if (best && best_fit == fit && best_price <= asked) continue;
     best = candidate;
@@ -115,6 +122,16 @@ Seat* Ring::best_among(size_t first, size_t count, size_t step, const Team& team
     best_price = asked;
   }
   return best;
+}
+
+Seat* Ring::further_than(Seat& near, const Team& team, Price price, double gain) const {
+  const size_t count = std::min<size_t>(8 * reach_ + 1, ring_.size());
+  Seat* far = best_among(team.front()->place + ring_.size() - count / 2, count, 1, team, price,
+                         /*minds_strangers=*/false);
+  const bool pays = far && far->slow <= near.slow &&
+                    misfit(*far, team).same_zone <= misfit(near, team).same_zone &&
+                    price(*far) + gain < price(near);
+  return pays ? far : &near;
 }
 
 Seat* Ring::recruit(const Team& team, Price price, uint64_t salt) const {

@@ -55,20 +55,29 @@ class Ring {
   [[nodiscard]] bool crowded(const Team& team) const {
     return zone_pairs(team) > least_zone_pairs_[team.size()];
   }
+  // The same, if the hosts that are silent but not yet dead came back.
+  [[nodiscard]] bool crowded_until_some_return(const Team& team) const {
+    return zone_pairs(team) > least_zone_pairs_soon_[team.size()];
+  }
 
   // The open host on another node that suits the team best, and of those the cheapest. Null if there is none.
   // A first member comes from a sample of the whole ring, which `salt` chooses.
   [[nodiscard]] Seat* recruit(const Team& team, Price price, uint64_t salt) const;
 
- private:
+  // A host from several times as far round the ring, if one suits as well and is cheaper by `gain`. Otherwise
+  // `near`.
+  [[nodiscard]] Seat* further_than(Seat& near, const Team& team, Price price, double gain) const;
+
   static int zone_pairs(const Team& team);
-  [[nodiscard]] Seat* best_among(size_t first, size_t count, size_t step, const Team& team,
-                                 Price price) const;
+
+ private:
+  [[nodiscard]] Seat* best_among(size_t first, size_t count, size_t step, const Team& team, Price price,
+                                 bool minds_strangers = true) const;
 
   std::unordered_map<HostId, Seat> seats_;  // Never iterated.
   std::vector<Seat*> ring_;
   uint32_t reach_;
-  std::vector<int> least_zone_pairs_;  // By the size of the team.
+  std::vector<int> least_zone_pairs_, least_zone_pairs_soon_;  // By the size of the team.
 };
 
 }  // namespace varde::catalog::placement

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+
 #include "base/hash.h"
 #include "replica/hub.h"
 
@@ -18,9 +20,18 @@ constexpr Duration kLease = 10s;
 constexpr int kChunkAttempts = 3;
 // Between idle and this share of a core, a host has clients whose latency is worth guarding.
 constexpr double kNearlySaturatedHost = kSaturatedHost - 0.05;
-constexpr uint64_t kGentleSlowdown = 5;
+constexpr double kGentleShare = 0.2;  // Of the full rate.
 
 Error not_now(GroupId group) { return fail(Errc::unavailable, "no snapshot of shard {} is ready", group); }
+
+// Only a leader can tell.
+bool survives_a_failure(const Replica& replica, HostId self) {
+  const Membership& members = replica.members();
+  return replica.core().leading() && std::ranges::all_of(members.voters, [&](HostId lost) {
+           return members.is_majority(
+               [&](HostId voter) { return voter != lost && (voter == self || replica.core().lag(voter)); });
+         });
+}
 
 }  // namespace
 
@@ -90,15 +101,16 @@ Task<Result<OpenSnapshot::Reply>> Snapshots::open(HostId from, OpenSnapshot requ
   co_return not_now(request.group);
 }
 
-// Repair is urgent, and so is relief for a saturated host. Other moves can take their time.
+// Relief for a saturated host goes at full speed. A shard that one more failure would stop gets what the host
+// can spare, and other moves can take their time.
 uint64_t Snapshots::bytes_per_second(GroupId group) const {
   const Replica* replica = hub_.find(group);
-  const auto keeps_up = [&](HostId voter) { return voter == hub_.self || replica->core().lag(voter); };
-  const bool whole = replica != nullptr && replica->core().leading() &&
-                     replica->members().voters.size() > 1 &&
-                     std::ranges::all_of(replica->members().voters, keeps_up);
-  const bool gentle = whole && hub_.vitals.busy() > kIdleHost && hub_.vitals.busy() < kNearlySaturatedHost;
-  return hub_.options.snapshot_bytes_per_second / (gentle ? kGentleSlowdown : 1);
+  const double busy = hub_.vitals.busy();
+  double share = busy > kIdleHost && busy < kNearlySaturatedHost ? kGentleShare : 1;
+  if (replica == nullptr || !survives_a_failure(*replica, hub_.self))
+    share = std::clamp((kSaturatedHost - busy) / (kSaturatedHost / 2), kGentleShare, 1.0);
+  return static_cast<uint64_t>(
+      std::ceil(share * static_cast<double>(hub_.options.snapshot_bytes_per_second)));
 }
 
 Task<Result<ReadSnapshot::Reply>> Snapshots::read(ReadSnapshot request) {
