@@ -22,9 +22,7 @@ from servers import HERE, Setup, Varde, varde
 sys.path.insert(0, str(HERE.parent.parent / "clients/python"))
 from varde.routing import key_of  # noqa: E402
 
-NODES = 6
 WARM_UP = 10
-SETTLING_SECONDS = 3
 
 
 def point_in(shard: dict[str, Any]) -> list[float] | None:
@@ -90,23 +88,25 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     Setup.add_arguments(parser, features="3M")
     parser.add_argument("--rate", type=int, help="operations a second [the highest inside the gates]")
+    parser.add_argument("--nodes", type=int, default=6, help="[%(default)s]")
+    parser.add_argument("--pause", type=float, default=3, help="seconds before each fault [%(default)s]")
     parser.add_argument("--kills", type=int, default=50, help="[%(default)s]")
     parser.add_argument("--freeze", action="store_true", help="stop the process, so that it falls silent")
     given = parser.parse_args()
 
     waits: dict[str, list[float]] = {"shards that it led": [], "other shards": [], "with no fault": []}
     led, others, unharmed = waits.values()
-    with varde(Setup.of(given), nodes=NODES) as cluster:
+    with varde(Setup.of(given), nodes=given.nodes) as cluster:
         cluster.load()
         cluster.call("POST", "/collections", {"id": "probes"})
-        rate = given.rate or cluster.highest_rate(4000 * NODES)
+        rate = given.rate or cluster.highest_rate(4000 * given.nodes)
         mix = [*cluster.generator(), "--threads", given.threads, "--rate", rate, "--seconds", 3600]
         load = subprocess.Popen(cluster.setup.as_client(*mix, "--samples", 50))
         try:
             time.sleep(WARM_UP)
             while len(led) < given.kills:
-                time.sleep(SETTLING_SECONDS)
-                victim = cluster.listing()[len(others) % NODES]
+                time.sleep(given.pause)
+                victim = cluster.listing()[len(others) % given.nodes]
                 unharmed.append(max(slowest_writes(cluster, victim, signal.SIGCONT).values()))
                 try:
                     slowest = slowest_writes(
@@ -119,6 +119,7 @@ def main() -> None:
                     cluster.cluster("start", "--node", victim["id"])
                 led += [slowest[True]] if True in slowest else []
                 others.append(slowest[False])
+            lead = int(cluster.status()["clock"], 16) / 1e9 - time.time()
             if load.poll() is not None:
                 sys.exit("the load generator stopped early")
         finally:
@@ -130,6 +131,7 @@ def main() -> None:
         seconds.sort()
         median, p99 = (seconds[math.ceil(share * len(seconds)) - 1] for share in (0.5, 0.99))
         print(f"{name}: median {median:.3f} s, p99 {p99:.3f} s, of {len(seconds)}")
+    print(f"cluster time ended {lead:.2f} s ahead of the wall clock")
     if wrong:
         sys.exit("the load generator found a wrong answer")
 

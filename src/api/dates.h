@@ -1,5 +1,4 @@
-// Dates are read by the eras in this host's cached catalogue, which may lack the latest leaps of cluster
-// time.
+// Dates are read by the eras in this host's cached catalogue, which may lack the latest.
 #pragma once
 
 #include "api/routes.h"
@@ -8,7 +7,7 @@ namespace varde::api {
 
 bool depends_on_dates(const Call& call, const Route& route);
 
-// Runs a read, and again if it turns out that it had the wrong eras.
+// Runs a read once the eras fit the clocks.
 Reply read_by_dates(Call& call, const Route& route);
 
 }  // namespace varde::api

@@ -101,7 +101,7 @@ Result<std::optional<Timestamp>> timestamp_parameter(const Call& call, std::stri
   const Timestamp date = moment->seconds < 0
                              ? kNever
                              : kNever + std::chrono::seconds(moment->seconds) + Duration(moment->nanoseconds);
-  return history.time_of(date);
+  return std::optional(TRY(history.time_of(date, *present.token)));
 }
 
 }  // namespace varde::api

@@ -58,6 +58,8 @@ class Catalog {
   virtual Task<Status> refresh(Instant deadline) = 0;
   // Whether the catalogue has answered since this host started. Until then its clock may trail the horizon.
   [[nodiscard]] virtual bool has_answered() const = 0;
+  // Waits until the lead of the view's last era is the one that the clocks show, and returns it.
+  virtual Task<Result<Duration>> await_present_lead(Instant deadline) = 0;
   // The format that this host may write and send. Behaviour that came with a later one must wait.
   [[nodiscard]] Format format() const { return std::min(view().format, release().format); }
   [[nodiscard]] virtual const Release& release() const = 0;  // This node's.

@@ -6,12 +6,13 @@
 
 #include "base/hash.h"
 #include "base/rules.h"
+#include "catalog/clock_terms.h"
 #include "catalog/resumption.h"
 
 namespace varde::catalog {
 namespace {
 
-constexpr Duration kHeartbeatTime = 10s, kRelayTime = 2s, kOverdueTime = 500ms;
+constexpr Duration kHeartbeatTime = 10s, kRelayTime = 2s, kOverdueTime = 500ms, kRetryOfDates = 50ms;
 constexpr Duration kSavingDelay = 1min;
 constexpr size_t kMaxRefreshWaiters = 100'000;
 
@@ -38,7 +39,6 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
       node_(std::move(config.node)),
       editions_(rpc.self()),
       file_(env_, editions_.state()),
-      clock_file_(env_, rpc.clock()),
       link_(rpc, replicas, editions_.state(), config.seeds, [&server] { return server.leading(); }),
       deputy_(rpc, link_, editions_,
               {.accept = [this](const CatalogUpdate& update) { accept(update); },
@@ -56,6 +56,7 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
       hurried_(env_) {
   // Seeds are from the day that the node joined, so the cache overrides them.
   for (const NodeAddress& seed : config.seeds) env_.network().set_address(seed.id, seed.peer);
+  set_clock();
   loaded_ = load_cache();
   if (config.founding) accept({.image = image_of(*config.founding)});
   rpc_.on<Rouse>([this](HostId from, Rouse /*rouse*/) {
@@ -90,7 +91,6 @@ void CatalogClient::start(std::function<std::vector<ShardReport>()> reports,
   reports_ = std::move(reports);
   regrouping_ = std::move(regrouping);
   if (view().edition != 0) file_.save_within(0s);
-  clock_file_.start();
   scope_.spawn(keep_beating());
 }
 
@@ -120,11 +120,10 @@ Task<bool> CatalogClient::accept_in_full(const CatalogUpdate& update, Instant de
   return await_edition(update.backlog ? update.backlog->edition : 0, deadline);
 }
 
+void CatalogClient::set_clock() { set_clock_by(state(), rpc_.clock(), /*at_start=*/!reports_); }
+
 void CatalogClient::act_on(const Editions::News& news) {
-  // The horizon will pass through these times, which after a restart of every node no clock may have reached.
-  rpc_.clock().observe(std::max(view().horizon, state().recent.newest()));
-  if (view().restore) rpc_.clock().observe(view().restore->resumed);
-  rpc_.clock().keep_ahead(view().lead_of_restore());
+  set_clock();
   rpc_.learn_format(view().format);
   for (const NodeInfo& node : news.nodes) {
     if (!node.peer_address.empty()) env_.network().set_address(node.id, node.peer_address);
@@ -248,10 +247,13 @@ Task<> CatalogClient::beat(bool urgent) {
                       .clock = rpc_.clock().now(),
                       .host = host_,
                       .warning = format() >= kRollCallFormat ? replicas_.warning() : ""};
+  const ClockReading clocks = rpc_.clock().reading();
+  if (format() >= kMajorityTimeFormat) heartbeat.clocks = clocks;
   Digests digests = add_reports(heartbeat);
   active_ = !heartbeat.shards.empty();
   const bool quiet = !active_ && heartbeat.trouble.empty() && heartbeat.waiting.empty() &&
-                     host_.busy < kIdleHost && host_.lag < kNoticeableLag;
+                     host_.busy < kIdleHost && host_.lag < kNoticeableLag && clocks.agreed_lead &&
+                     view().history.last_era().fits(clocks.own_lead);
   if (quiet && env_.now() + period_ < rest_until_) co_return;
   rest_until_ = quiet ? env_.now() + rest_ : Instant{};
   Scope meanwhile;
@@ -266,7 +268,7 @@ Task<> CatalogClient::beat(bool urgent) {
     co_return;
   }
   trouble_.clear();
-  clock_file_.note_in_step();
+  if (reply->clocks) rpc_.clock().hear_majority(*reply->clocks);
   period_ = reply->period;
   rest_ = reply->rest;
   cluster_load_ = reply->load;
@@ -282,22 +284,6 @@ Task<> CatalogClient::beat(bool urgent) {
     co_await fetch_from(std::get<HostAddress>(reply->update));
   }
   for (const HostId host : state().catalog_replicas) replicas_.note_company(host);
-  if (dater_.size() == 0) dater_.spawn(report_missed_eras());
-}
-
-Task<> CatalogClient::report_missed_eras() {
-  while (format() >= kMissedErasFormat && !clock_file_.witnessed().empty()) {
-    const std::span<const ClusterClock::Leap> witnessed = clock_file_.witnessed();
-    std::vector leaps(witnessed.begin(), witnessed.end());
-    // The times before a restore are another cluster's.
-    if (const std::optional<Restore>& restore = view().restore)
-      std::erase_if(leaps,
-                    [&](const auto& leap) { return leap.from < std::max(restore->at, restore->resumed); });
-    const Timestamp now = rpc_.clock().now();
-    leaps.push_back({now, now, env_.now()});  // So that what it has gained since counts too.
-    const std::optional<Era> missed = view().history.missed_era(leaps);
-    if (!missed || !co_await change(command::InsertEra{*missed}, env_.now() + kHeartbeatTime)) co_return;
-  }
 }
 
 std::vector<HostId> CatalogClient::hosts() const {
@@ -355,6 +341,25 @@ Task<Status> CatalogClient::refresh(Instant deadline) {
   if (refresher_.size() == 0) refresher_.spawn(run_refreshes());
   co_return co_await within(env_, deadline - env_.now(), done,
                             Error{Errc::unavailable, link_.why_unreachable()});
+}
+
+Task<Result<Duration>> CatalogClient::await_present_lead(Instant deadline) {
+  const auto fits = [&] {
+    const std::optional<Duration> lead = rpc_.clock().lead();
+    return lead && view().history.last_era().fits(*lead);
+  };
+  // In format 3 it goes by its own wall clock, which may be the wrong one.
+  const Instant enough = format() < kMajorityTimeFormat ? env_.now() + 6 * kRetryOfDates : Instant::max();
+  while (!fits()) {
+    if (const Status refreshed = co_await refresh(deadline); !refreshed)
+      co_return fail(Errc::unavailable, "dates need the catalogue just now, and {}",
+                     refreshed.error().detail);
+    if (fits() || env_.now() >= enough) break;
+    if (env_.now() + kRetryOfDates >= deadline)
+      co_return Error{Errc::unavailable, "the nodes' clocks keep changing"};
+    co_await sleep(env_, kRetryOfDates);
+  }
+  co_return view().history.last_era().lead;
 }
 
 Task<> CatalogClient::run_refreshes() {

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "catalog/catch_up.h"
-#include "catalog/clock_file.h"
 #include "catalog/deputy.h"
 #include "catalog/grain.h"
 #include "catalog/machine.h"
@@ -48,6 +47,7 @@ class CatalogClient final : public Catalog {
   [[nodiscard]] const CatalogView& view() const override { return state().view; }
   [[nodiscard]] std::optional<Pin> pin_of(Pin::Kind kind, uint64_t owner) const override;
   Task<Status> refresh(Instant deadline) override;
+  Task<Result<Duration>> await_present_lead(Instant deadline) override;
   [[nodiscard]] bool has_answered() const override { return roll_call_ != 0; }
   [[nodiscard]] const Release& release() const override { return node_.release; }
   [[nodiscard]] bool leading() const override { return server_.leading(); }
@@ -87,13 +87,13 @@ class CatalogClient final : public Catalog {
 
   Status load_cache();
   void accept(const CatalogUpdate& update);
+  void set_clock();
   void act_on(const Editions::News& news);
   Task<bool> accept_in_full(const CatalogUpdate& update, Instant deadline);  // False at the deadline.
   Task<bool> await_edition(uint64_t edition, Instant deadline);
   Task<> keep_beating();
   Task<> beat(bool urgent);
   Task<> learn_elsewhere();
-  Task<> report_missed_eras();
   Task<Result<Submit::Reply>> send_while_awaited(Submit request, UnkeyedChange change, Instant deadline);
   std::vector<GroupId> waiting();
   Task<Result<WhatWaits::Reply>> answer(WhatWaits request);
@@ -113,7 +113,6 @@ class CatalogClient final : public Catalog {
   NodeInfo node_;
   Editions editions_;
   ViewFile file_;
-  ClockFile clock_file_;
   LeaderLink link_;
   Deputy deputy_;
   Signal updated_;
@@ -136,7 +135,7 @@ class CatalogClient final : public Catalog {
 
   std::vector<Future<Status>> next_refresh_;  // Callers whose round has not begun.
   Instant refresh_deadline_;                  // The latest of any caller.
-  Scope refresher_, dater_, scope_;
+  Scope refresher_, scope_;
 };
 
 }  // namespace varde::catalog

@@ -27,6 +27,7 @@ void note(Editions::News& news, const Command& command) {
     news.nodes.insert(news.nodes.end(), observe->nodes.begin(), observe->nodes.end());
     news.shards.insert(news.shards.end(), observe->shards.begin(), observe->shards.end());
   }
+  if (const auto* tick = std::get_if<command::Tick>(&command)) news.more_than_time |= tick->era.has_value();
   news.more_than_time |= !std::holds_alternative<command::AddPin>(command) &&
                          !std::holds_alternative<command::ReleasePins>(command) &&
                          !std::holds_alternative<command::Remember>(command) &&

@@ -4,25 +4,31 @@
 #include <map>
 #include <optional>
 #include <set>
-#include <span>
 #include <vector>
 
 #include "base/format.h"
+#include "base/result.h"
 #include "base/types.h"
 #include "rpc/clock.h"
 
 namespace varde {
 
-inline constexpr Format kHistoryFormat = 2, kMissedErasFormat = 3;
+inline constexpr Format kHistoryFormat = 2;
 
-// From this timestamp on, cluster time was so far ahead of the wall clock. A restore makes it leap.
+// From this timestamp on, cluster time was so far ahead of the wall clocks of a majority. One begins where
+// cluster time has leapt, as over a restore or a stop, and where those clocks were set back.
 struct Era {
+  static constexpr Duration kPrecision = 900ms;
+
   Timestamp from{};
   Duration lead{};
+  Timestamp after{};  // How far the one before was seen to run. Format 3 did not record that.
+  static constexpr std::tuple kAdded{Added{4, &Era::after}};
 
   bool operator==(const Era&) const = default;
-  [[nodiscard]] bool fits(Timestamp now, Timestamp wall) const;  // One host's clocks.
+  [[nodiscard]] bool fits(Duration measured) const { return std::chrono::abs(measured - lead) <= kPrecision; }
 };
+static_assert(ClusterClock::kLargestDebt < Era::kPrecision);
 
 // Invariant: no horizon falls from one edition to a later one. A collection that begins to keep history
 // starts at the view's own horizon. So whatever a shard has dropped, it is below the horizons of every view
@@ -48,21 +54,14 @@ struct LongHistory {
     return names;
   }
   [[nodiscard]] Era last_era() const { return eras.empty() ? Era{} : eras.back(); }
-  // Dates are readings of a wall clock.
+  // Dates are readings of a majority's wall clocks.
   [[nodiscard]] Timestamp date_of(Timestamp at) const;
-  [[nodiscard]] Timestamp time_of(Timestamp date) const;
-  struct Clocks {
-    Timestamp now{}, wall{};
-    Instant at;
-    std::span<const ClusterClock::Leap> leaps;  // Not empty.
-  };
-  // The era to begin if the last one no longer fits what one host's clocks say.
-  [[nodiscard]] std::optional<Era> next_era(const Clocks& clocks) const;
+  // Errc::invalid if the clocks have shown that date twice by `now`.
+  [[nodiscard]] Result<Timestamp> time_of(Timestamp date, Timestamp now) const;
+  // For the catalogue's leader: the era that its clock calls for. Earlier leaders have `watched` so far.
+  [[nodiscard]] std::optional<Era> next_era(ClusterClock& clock, Timestamp watched) const;
   void begin(Era era, Format format = kFormat);  // In place of any that begin later.
-  // A leap that the catalogue was down for may have got its era only later. This is the era that it lacks,
-  // by a host that has kept cluster time since before `leaps`.
-  [[nodiscard]] std::optional<Era> missed_era(std::span<const ClusterClock::Leap> leaps) const;
-  bool insert(Era missed);  // False if it no longer fits between its neighbours.
+  bool insert(Era missed);                       // For a command of format 3. False if it does not fit.
 };
 
 }  // namespace varde

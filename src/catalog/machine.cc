@@ -226,10 +226,6 @@ Task<Result<Heartbeats::Reply>> CatalogServer::answer(HostId from, Heartbeats re
 }
 
 Task<Result<CatalogUpdate>> CatalogServer::answer(HostId /*from*/, Refresh refresh) {
-  // The caller may be about to read by date, and its own message may have brought news of a leap.
-  for (const Instant until = rpc_.env().now() + 200ms;
-       leader_ && leader_->steward_->owes_an_era() && rpc_.env().now() < until;)
-    co_await sleep(rpc_.env(), 5ms);
   if (!leader_) co_return not_leading();
   CO_TRY(co_await within(rpc_.env(), kLongestRound, leader_->group_.confirm(), not_leading()));
   if (!leader_) co_return not_leading();

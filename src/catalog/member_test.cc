@@ -89,7 +89,7 @@ TEST_F(TestCluster, TheHorizonFollowsRealTimeThroughAClockJump) {
   world_.run_for(1min);
   const Timestamp before = nodes_[1]->rpc.clock().now();
   EXPECT_GT(catalog(2).view().horizon, before - 30s);
-  nodes_[3]->env.wall_clock_error = 1000h;
+  for (const NodeId id : {2, 3}) nodes_[id]->env.wall_clock_error = 1000h;
   world_.run_for(19s);
   EXPECT_LT(catalog(2).view().horizon, before);
   world_.run_for(11s);

@@ -39,7 +39,9 @@ struct Heartbeat {
   Timestamp clock{};
   HostReport host;
   std::string warning;  // As in Replicas.
-  static constexpr std::tuple kAdded{Added{2, &Heartbeat::clock}, Added{3, &Heartbeat::warning}};
+  std::optional<ClockReading> clocks;
+  static constexpr std::tuple kAdded{Added{2, &Heartbeat::clock}, Added{3, &Heartbeat::warning},
+                                     Added{4, &Heartbeat::clocks}};
 
   struct Reply {
     uint64_t term = 0;  // Names a roll call. When it changes, the host reports every shard again.
@@ -50,7 +52,8 @@ struct Heartbeat {
     std::variant<CatalogUpdate, HostAddress> update;
     HostId deputy = kNoHost;  // Who is to carry its next heartbeats.
     ClusterLoad load;
-    static constexpr std::tuple kAdded{Added{2, &Reply::deputy}};
+    std::optional<ClockReading> clocks;
+    static constexpr std::tuple kAdded{Added{2, &Reply::deputy}, Added{4, &Reply::clocks}};
   };
 };
 

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/too_old.h"
+#include "catalog/clock_terms.h"
 #include "catalog/departures.h"
 
 namespace varde::catalog {
@@ -16,6 +17,10 @@ constexpr size_t kMostDirectHosts = 128;  // So few cost the leader little, and 
 // Work that grows with the cluster is done less often in a large one, so that its share of the core is flat.
 Duration batching_time(const CatalogState& state) {
   return 10ms + static_cast<int64_t>(state.shards.cells().size() + state.nodes.size()) * 20us;
+}
+
+Duration tick_period(const CatalogState& state) {
+  return std::min(kLongestTick, state.view.settings.recent_window / 5);
 }
 
 bool describes(const NodeInfo& known, const NodeInfo& heard) {
@@ -36,9 +41,8 @@ Steward::Steward(Rpc& rpc, Group& group, const Editions& editions, Propose propo
       slowest_clock_(state_, env_.now()),
       observed_(env_),
       disturbed_(env_),
-      alarmed_(env_),
-      leapt_(env_) {
-  rpc_.clock().observe(state_.recent.newest());  // This host's cached catalogue may be older.
+      alarmed_(env_) {
+  set_clock_by(state_, rpc_.clock());  // This host's cached catalogue may be older.
   scope_.spawn(log_observations());
   scope_.spawn(keep_time());
   scope_.spawn(place_replicas());
@@ -50,7 +54,7 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
   }
   if (const Format known = heartbeat.node.release.format; known < state_.view.format)
     return Error{Errc::forbidden, needs_newer("the cluster", state_.view.format, known)};
-  owes_an_era();
+  if (heartbeat.clocks) rpc_.clock().hear(node_of(from), *heartbeat.clocks);
   slowest_clock_.hear(from, heartbeat.clock, env_.now());
   if (census_.hear(from, heartbeat, env_.now())) look_again();
   if (census_.in_distress(from)) {
@@ -76,6 +80,7 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
                          .period = census_.heartbeat_period(),
                          .rest = census_.longest_rest(),
                          .load = census_.load()};
+  if (heartbeat.clocks) reply.clocks = rpc_.clock().reading();
   if (census_.hosts().size() > kMostDirectHosts && state_.view.format >= 2 && from != rpc_.self())
     reply.deputy = census_.relay_for(from);
   return reply;
@@ -201,29 +206,21 @@ Task<> Steward::log_observations() {
 
 std::optional<Era> Steward::next_era() {
   if (state_.view.format < kHistoryFormat) return std::nullopt;
-  return state_.view.history.next_era(
-      {rpc_.clock().now(), env_.wall_clock(), env_.now(), rpc_.clock().leaps()});
-}
-
-bool Steward::owes_an_era() {
-  if (!next_era()) return false;
-  leapt_.notify();
-  return true;
+  set_clock_by(state_, rpc_.clock());
+  std::optional<Era> era = state_.view.history.next_era(rpc_.clock(), state_.recent.newest());
+  if (era && rpc_.cluster_format() < kMajorityTimeFormat) era->after = kNever;
+  return era;
 }
 
 Task<> Steward::keep_time() {
-  bool logged_an_era = false;  // More may be owed.
-  for (Instant ticked_at = env_.now();;) {
-    // Short naps, so that a change of settings takes effect soon.
-    if (!std::exchange(logged_an_era, false))
-      co_await leapt_.wait_until(env_.now() + std::min<Duration>(state_.view.settings.recent_window / 5, 1s));
+  constexpr Duration kNap = 250ms;
+  while (!rpc_.clock().try_to_reach(kNever)) co_await sleep(env_, kNap / 10);
+  for (Instant ticked_at = env_.now();; co_await sleep(env_, std::min(kNap, tick_period(state_)))) {
     const Instant now = env_.now();
     const std::optional<Era> era = next_era();
-    if (!era && now - ticked_at < std::min(kLongestTick, state_.view.settings.recent_window / 5)) continue;
+    if (!era && now - ticked_at < tick_period(state_) && !state_.recent.marks.empty()) continue;
     const Timestamp reached = std::min(rpc_.clock().now(), slowest_clock_.at(now, env_.wall_clock()));
-    if (!co_await propose_(command::Tick{now - ticked_at, reached, era})) continue;
-    ticked_at = now;
-    logged_an_era = era.has_value();
+    if (co_await propose_(command::Tick{now - ticked_at, reached, era})) ticked_at = now;
   }
 }
 

@@ -20,8 +20,6 @@ class Steward {
   Status vet(Command& command);
   void applied(const Command& command);
   [[nodiscard]] ClusterStatus status() const;
-  // Whether the eras lack what this host's clocks say. It then hurries to log that.
-  bool owes_an_era();
 
  private:
   Result<Heartbeat::Reply> record(HostId from, Heartbeat& heartbeat);
@@ -55,7 +53,7 @@ class Steward {
   uint64_t roll_calls_ = 0;
   Instant next_roll_call_;
   bool replan_ = true, distress_ = false;
-  Signal observed_, disturbed_, alarmed_, leapt_;
+  Signal observed_, disturbed_, alarmed_;
   NodeId last_dismissed_ = 0;
   Scope scope_;
 };

@@ -97,6 +97,11 @@ Task<Result<std::vector<KeyRange>>> send_shares(const Context& context, const Sh
   co_return left;
 }
 
+Duration present_lead(const Context& context) {
+  const ClockReading reading = context.clock.reading();
+  return std::max<Duration>(reading.agreed_lead.value_or(reading.own_lead), 0s);
+}
+
 }  // namespace
 
 Task<Result<Manifest>> Backups::begin() {
@@ -179,8 +184,7 @@ Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline, Unpinn
       manifest.gaps.push_back({view.restore->at, view.restore->resumed});
     }
   }
-  manifest.lead =
-      std::max(context_.lead_at(manifest.at), Duration(raw(manifest.at) - raw(context_.env.wall_clock())));
+  manifest.lead = present_lead(context_);
   for (const auto& [name, collection] : view.collections) manifest.collections.push_back(collection);
   manifest.accounts.insert(view.accounts.begin(), view.accounts.end());
   co_return std::move(manifest);
@@ -260,10 +264,8 @@ Task<Status> Backups::finish_restore(Manifest manifest) {
   CO_TRY(co_await Reader(context_, deadline).settled_time());
   if (const std::optional<Restore>& restore = context_.catalog.view().restore;
       restore && restore->resumed != kNever && context_.catalog.format() >= kHistoryFormat) {
-    // Every host will keep this far ahead of its own wall clock, and any may be slow. Dates go by that of the
-    // catalogue's leader, which has normally logged the restore's leap.
-    const Era logged = context_.catalog.view().history.last_era();
-    const Duration lead = logged.from + 1s > restore->resumed ? logged.lead : context_.lead_at(kLatest);
+    // Every host will keep this far ahead of the wall clocks.
+    const Duration lead = CO_TRY(co_await context_.catalog.await_present_lead(deadline));
     manifest.history.begin({restore->resumed, std::min(lead, manifest.lead + kLongestLeap)});
   }
   catalog::command::FinishRestore finish{manifest.id,

@@ -31,13 +31,6 @@ struct Context {
   mutable SharedRound fresh_everywhere{env}, settled_everywhere{env};
 
   [[nodiscard]] Instant deadline() const { return env.now() + kRequestTime; }
-  // How far restores have put this time ahead of the wall clock, as far as can still be told.
-  [[nodiscard]] Duration lead_at(Timestamp at) const {
-    const std::optional<Restore>& restore = catalog.view().restore;
-    if (!restore || at <= restore->at) return 0s;
-    const Timestamp wall = env.wall_clock();
-    return Duration(raw(clock.now()) - raw(wall));
-  }
 };
 
 inline void advance(Session& session, Timestamp seen) {

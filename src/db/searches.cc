@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "base/rules.h"
 #include "db/cells.h"
 #include "db/counts.h"
 #include "db/feed.h"
@@ -12,7 +13,7 @@
 namespace varde {
 namespace {
 
-constexpr Duration kHarmlessLeap = 100ms;
+constexpr Duration kPatienceForFarShards = 2s;
 
 // An old overlay is no collection's history.
 Pin pin_of(const Context& context, const Predicate& read, const Cursor& cursor, uint64_t owner) {
@@ -59,21 +60,6 @@ Task<> renew_pin(const Context& context, const Predicate& read, Cursor& cursor) 
   if (co_await add_cursor_pin(context, pin)) note_pin(context, cursor, now, pin.lifetime);
 }
 
-// Tells whether cluster time has leapt here, as when a reply shows that this host's clock was behind.
-class LeapWatch {
- public:
-  explicit LeapWatch(const Context& context) : context_(context) {}
-
-  [[nodiscard]] bool has_leapt() const {
-    return context_.clock.now() > then_ + (context_.env.now() - began_) + kHarmlessLeap;
-  }
-
- private:
-  const Context& context_;
-  Timestamp then_ = context_.clock.now();
-  Instant began_ = context_.env.now();
-};
-
 // Whether a host that has just started may have chosen a snapshot that will soon expire. The shards' replies
 // have set its clock right. But after a restart of every node the catalogue alone may know, and a cursor must
 // last.
@@ -83,50 +69,31 @@ Task<bool> was_behind(const Context& context, const Answer& answer, Instant dead
   co_return answer.at + context.catalog.view().settings.recent_window / 4 < context.clock.now();
 }
 
-// The first page by distance is fresh only within its circle. A shard beyond it may have been ahead in time,
-// as behind a cut, and have acknowledged commits above the snapshot. Cluster time runs no slower than the
-// wall clock, so its present bounds what it was when the search began.
-struct LatestBeginning {
-  Timestamp then{};
-  Duration doubt{};  // Clocks that are in order may make it so much too late.
-};
-
-Task<Result<LatestBeginning>> latest_beginning(Reader& reader, GridBox area, Cursor::Beginning began) {
-  const std::optional<Duration> offset = co_await reader.context().wall_clocks.offset_of(began.host);
-  const Timestamp now = CO_TRY(co_await reader.fresh_time({area}));
-  const Timestamp wall = std::max(reader.env().wall_clock() + offset.value_or(0s), began.on_its_wall);
-  const Duration passed(raw(wall) - raw(began.on_its_wall));
-  // NTP changes a clock's rate by one part in 2,000 at most.
-  co_return LatestBeginning{now - passed,
-                            offset ? std::min(1ms + passed / 2000, kHarmlessLeap) : kHarmlessLeap};
+// The first page by distance is otherwise fresh only within its circle. A shard beyond it may be ahead in
+// time, and have acknowledged commits above the snapshot. No page needs this, so it may fail.
+Task<Result<Timestamp>> time_for_all_pages(Reader& reader, GridBox area) {
+  size_t shards = 0;
+  for_each_cell(reader.context().router, area, {},
+                [&](Key /*key*/, KeyRange /*cell*/) { return ++shards <= kOrdinaryShards; });
+  if (shards > kOrdinaryShards) co_return Error{Errc::too_large};
+  co_return co_await within(reader.env(), kPatienceForFarShards, reader.fresh_time({area}),
+                            Error{Errc::unavailable});
 }
 
-Task<Status> check_was_fresh(Reader& reader, Receipt receipt, Cursor::Beginning began) {
-  const auto [then, doubt] =
-      CO_TRY(co_await latest_beginning(reader, Predicate::area_of(receipt.query), began));
-  if (then <= receipt.at + doubt) co_return Done{};
-  if (!CO_TRY(co_await renew(reader, {&receipt, 1}, {ReadTime::exactly(then)}))) co_return Done{};
+// Without that, a later page must be the same in the present. Only a clock could tell whether a change that
+// it lacks was acknowledged before the search began.
+Task<Status> check_lacks_no_commit(Reader& reader, Receipt shown) {
+  const Timestamp now = CO_TRY(co_await reader.fresh_time({Predicate::area_of(shown.query)}));
+  // Most often nothing has changed around it, which is much cheaper to learn.
+  Feed around{.queries = {shown.query}, .since = shown.at, .until = now, .net = true, .limit = 1};
+  around.queries.front().near.reset();
+  Session session;
+  const Result<FeedPage> changes = co_await read_feed(reader.context(), session, std::move(around));
+  if (changes && changes->changes.empty() && changes->next.empty()) co_return Done{};
+  if (!CO_TRY(co_await renew(reader, {&shown, 1}, {ReadTime::exactly(now)}))) co_return Done{};
   co_return Error{Errc::history_gone,
-                  "this search may have begun before a commit was heard of: search again"};
-}
-
-// No pin keeps the time that each page is checked at. So a long search tries to settle it for all its pages.
-Task<bool> was_fresh_everywhere(const Context& context, Reader& reader, const Predicate& read, Timestamp at,
-                                Cursor::Beginning began) {
-  const auto ask = [&]() -> Task<Result<bool>> {
-    const Timestamp then = CO_TRY(co_await latest_beginning(reader, read.area(), began)).then;
-    if (then <= at + kHarmlessLeap) co_return true;
-    Feed leap{.queries = {read.query()}, .since = at, .until = then, .net = true, .limit = 1};
-    leap.queries.front().near.reset();
-    Session session;
-    const FeedPage missed = CO_TRY(co_await read_feed(context, session, std::move(leap)));
-    co_return missed.changes.empty() && missed.next.empty();
-  };
-  // The page does not need the far shards, so it does not wait long for one that is down.
-  const Duration patience =
-      std::min<Duration>(1s + time_for_shards(context, read.area()), reader.deadline() - context.env.now());
-  const Result<bool> was_fresh = co_await within(context.env, patience, ask(), Error{Errc::unavailable});
-  co_return was_fresh && *was_fresh;
+                  "this search may have begun before a commit was heard of: search again, with this reply's "
+                  "Varde-Session or with a smaller bbox"};
 }
 
 Task<Result<Answer>> read_page(Reader& reader, const Predicate& read, View view, Position from,
@@ -194,13 +161,11 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
 
   Cursor cursor;
   View view{present_for(session)};
-  bool is_ageing = false;
   if (!search.cursor.empty()) {
     cursor = CO_TRY(verify<Cursor>(context, search.cursor));
     if (cursor.query_hash != query_hash())
       co_return Error{Errc::invalid, "the cursor belongs to another search"};
     view = {ReadTime::exactly(cursor.at), cursor.overlay};
-    is_ageing = needs_pinning(context, cursor.pinned, cursor.lifetime);
     co_await renew_pin(context, read, cursor);
   } else if (search.snapshot) {
     CO_TRY(co_await await_snapshot(context, *search.snapshot));
@@ -208,9 +173,8 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   }
 
   std::optional<Cursor::Beginning> began = cursor.began;
-  if (read.query().near && view.time.mode == ReadTime::Mode::fresh && search.workspace == kLiveMap &&
-      context.catalog.format() >= 3)
-    began = {context.wall_clocks.self(), context.env.wall_clock()};
+  const bool is_fresh_by_distance =
+      read.query().near && view.time.mode == ReadTime::Mode::fresh && search.workspace == kLiveMap;
 
   bool may_start_over = view.time.mode != ReadTime::Mode::exact;
   bool unsure_of_time = may_start_over && !context.catalog.has_answered();
@@ -224,12 +188,17 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
       draft = CO_TRY(co_await Draft::read_open(reader, session, search.workspace, time));
       if (search.cursor.empty() || cursor.overlay->edition == draft->record.edition) view = draft->view();
     }
+    if (is_fresh_by_distance && enforced("fresh-later-pages")) {
+      const Result<Timestamp> at = co_await time_for_all_pages(reader, read.area());
+      view.time = at ? ReadTime::exactly(*at) : ReadTime{ReadTime::Mode::fresh};
+      began = at ? std::nullopt
+                 : std::optional(Cursor::Beginning{context.wall_clocks.self(), context.env.wall_clock()});
+    }
     view.ordered = search.ordered;
     if (search.workspace == kLiveMap) view.from = search.from;
     const bool afar = search.compact_from_afar && !context.router.is_led_on_this_node(first_key(read.area()));
     view.compact = (search.compact || afar) && context.catalog.format() >= 2;
     PageRoom room(context, session);
-    const LeapWatch clock(context);
     Result<Answer> found = co_await room.fill(last_for_room, [&](size_t& bytes) -> Task<Result<Answer>> {
       Result<Answer> page = co_await read_page(reader, read, view, cursor.from, search.limit, room);
       if (page) bytes = page->rows.size();
@@ -241,8 +210,9 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     if (again) continue;
     answer = CO_TRY(std::move(found));
     if (std::exchange(unsure_of_time, false)) again = co_await was_behind(context, answer, deadline);
-    // Then the time that it chose for several shards may lie beneath commits that are long acknowledged.
-    if (std::exchange(unsure_of_clock, false) && clock.has_leapt()) again = true;
+    // If it was behind, the time that it chose for several shards may lie beneath commits that are long
+    // acknowledged.
+    if (std::exchange(unsure_of_clock, false) && context.clock.last_leap().to > answer.at) again = true;
     if (again) continue;
     if (covered.near) {
       covered = nearer_than(read, edge_as_shown(answer, search.limit, cursor.edge.value_or(cursor.from)));
@@ -271,9 +241,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   if (cursor.began) {
     // The last page also says that nothing lies beyond it.
     const Receipt shown{answer.next ? receipt.query : read.query(), answer.at, {}, cursor.digest};
-    CO_TRY(co_await check_was_fresh(reader, shown, *cursor.began));
-    if (is_ageing && answer.next && co_await was_fresh_everywhere(context, reader, read, answer.at, *began))
-      began.reset();
+    CO_TRY(co_await check_lacks_no_commit(reader, shown));
   }
   if (search.cursor.empty()) receipt.roster = take_roster(read, answer);
   Page page{std::move(answer.rows), answer.count, view.overlay ? view.overlay->base : answer.at,

@@ -9,6 +9,8 @@
 
 namespace varde {
 
+inline constexpr Format kHostCeilingFormat = 4;
+
 // The state of one replica. Replication calls it from the event loop, never from inside a Group call, and
 // may destroy it at any such moment: to install a snapshot, or because the replica has left the group.
 // Any call may throw Damaged, and the replica is then rebuilt from a peer.
@@ -27,6 +29,9 @@ class Machine {
   virtual void caught_up() {}
   // This replica leads, and has applied everything that earlier leaders committed.
   virtual void lead() = 0;
+  // Whether it serves reads beneath Group::await_ceiling(). If so, the clock is above those of all earlier
+  // leaders by the time of lead().
+  [[nodiscard]] virtual bool reads_beneath_ceilings() const { return false; }
   // It leads no more. Comes before any command of a later leader is applied.
   virtual void follow() = 0;
   // Awaited before a planned change of leader, while proposals are still accepted.
@@ -88,6 +93,9 @@ class Group {
   [[nodiscard]] virtual std::optional<Witness> witness() const = 0;  // None if its word would not count.
   // Whether this leader and the witness are a majority in one term, which makes confirm() needless.
   [[nodiscard]] virtual bool confirmed_by(const Witness& witness) const = 0;
+  // Nothing if every later leader's clock will start above `at`. Otherwise it is set when asking again is
+  // worth while. Needs kHostCeilingFormat.
+  virtual std::optional<Future<Done>> await_ceiling(Timestamp at) = 0;
 
   [[nodiscard]] virtual uint64_t applied_index() const = 0;
   // Whether this replica is sound, and its machine has all that another's had at that applied_index().

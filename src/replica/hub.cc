@@ -10,7 +10,7 @@ namespace varde::replica {
 namespace {
 
 constexpr Duration kGroupTick = 50ms;
-constexpr Duration kHedgeDelay = 8ms;
+constexpr Duration kHedgeDelay = 8ms, kLater = 10ms;
 constexpr uint64_t kApplyBytesPerTurn = 1 << 20;
 constexpr uint64_t kTicksPerInquiry = 8;
 constexpr const char* kRefillingMark = "refilling";  // How data format 1 marked a replaced disk.
@@ -39,7 +39,9 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
                  },
              .recorded = [this](HostId peer) { recorded(peer); },
              .superseded = [this] { doubt_again(); }}),
-      peers(rpc, lives, vitals,
+      ceilings(rpc, wal, lives,
+               {.ping = [this](HostId peer) { peers.ping(peer); }, .logged = [this] { schedule_flush(); }}),
+      peers(rpc, lives, ceilings, vitals,
             {.changed =
                  [this](HostId peer) {
                    for (const auto& [id, replica] : replicas_) replica->peer_changed(peer);
@@ -51,6 +53,7 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
       pacer(*this),
       snapshots(*this),
       yield_(env),
+      later_timer_(env),
       hedge_timer_(env),
       group_timer_(env),
       timer_(env) {
@@ -130,6 +133,7 @@ Status Hub::read_and_resume() {
   }
   if (options.node.on_first_sync)
     wal.when_durable([this] { env.offload(Work::log, options.node.on_first_sync, [] {}); });
+  ceilings.recover(recovery.ceiling);
   tombstones_ = std::move(recovery.tombstones);
   rewrite_own_records(UINT64_MAX);
 
@@ -170,6 +174,7 @@ bool Hub::has_unrepaired_loss() const {
 BatchNumber Hub::rewrite_own_records(BatchNumber keep_from) {
   if (own_batch_ >= keep_from) return own_batch_;
   lives.write_records();
+  ceilings.write_record();
   for (const auto& [group, record] : tombstones_) wal.append(record);
   for (const auto& [group, record] : blank_ballots_) wal.append(record);
   return own_batch_ = wal.open_batch();
@@ -305,6 +310,7 @@ void Hub::receive(HostId from, const RaftMessage& message) {
   }
   if (replica == nullptr) replica = &find_or_add(message.group);
   replica->hear_of_overrides(message.overrides);
+  replica->pledges().hear(from, message);
   replica->receive(from, message.message);
 }
 
@@ -358,6 +364,17 @@ void Hub::advance_soon(Replica& replica) {
   if (!std::exchange(advance_scheduled_, true)) env.post([this] { advance(); });
 }
 
+void Hub::advance_later(Replica& replica) {
+  if (later_.empty()) later_timer_.start(kLater, [this] { advance_all(std::exchange(later_, {})); });
+  later_.push_back(replica.id());
+}
+
+void Hub::advance_all(const std::vector<GroupId>& groups) {
+  for (const GroupId id : groups) {
+    if (Replica* replica = find(id)) advance_soon(*replica);
+  }
+}
+
 void Hub::flush_soon(Replica& replica) {
   if (!std::exchange(replica.to_flush, true)) to_flush_.push_back(replica.id());
   schedule_flush();
@@ -392,11 +409,7 @@ void Hub::advance() {
   if (unfinished.empty()) return;
   std::ranges::rotate(unfinished, unfinished.begin() + 1);
   backlog_.insert(backlog_.end(), unfinished.begin(), unfinished.end());
-  yield_.start(0ns, [this] {
-    for (const GroupId id : std::exchange(backlog_, {})) {
-      if (Replica* replica = find(id)) advance_soon(*replica);
-    }
-  });
+  yield_.start(0ns, [this] { advance_all(std::exchange(backlog_, {})); });
 }
 
 void Hub::remove(Replica& replica, Membership tombstone) {
@@ -491,6 +504,7 @@ void Hub::tick() {
   timer_.start(Peers::kTick, [this] { tick(); });
   if (std::exchange(survey_due_, false)) survey();
   vitals.tick();
+  ceilings.tick();
   budget.tick();
   update_fitness();
   peers.tick();

@@ -39,6 +39,7 @@ class Hub {
   void reconsider_doubts();
 
   void advance_soon(Replica& replica);
+  void advance_later(Replica& replica);  // In a few milliseconds.
   void flush_soon(Replica& replica);
   void schedule_flush();
   // All groups ask the same follower first, so that one packet and one sync of its disk serve them all.
@@ -63,6 +64,7 @@ class Hub {
   Vitals vitals{env};
   Wal wal;
   Lives lives;
+  Ceilings ceilings;
   Peers peers;
   Solitude solitude;
   Custody custody{*this};
@@ -93,6 +95,7 @@ class Hub {
   void log_written();
   void update_fitness();
 
+  void advance_all(const std::vector<GroupId>& groups);
   void advance();
   void flush();
   void flush_replicas();
@@ -113,7 +116,7 @@ class Hub {
   Fitness fitness_ = Fitness::fit;
 
   std::deque<GroupId> to_advance_;
-  std::vector<GroupId> backlog_, to_flush_, ticking_, deferring_;
+  std::vector<GroupId> backlog_, later_, to_flush_, ticking_, deferring_;
   std::vector<HostId> preferred_;  // Followers that all groups are to ask first, the best last.
   std::deque<Hedge> hedges_;
   std::vector<GroupId> unsettled_;                     // Without a leader or a state, as of the last survey.
@@ -121,7 +124,7 @@ class Hub {
   bool advance_scheduled_ = false, flush_scheduled_ = false, group_tick_scheduled_ = false,
        survey_due_ = true;
   uint64_t ticks_ = 0;
-  Timer yield_, hedge_timer_, group_timer_, timer_;
+  Timer yield_, later_timer_, hedge_timer_, group_timer_, timer_;
   std::map<GroupId, std::unique_ptr<Replica>> replicas_;
   Scope tasks_;
 };

@@ -19,8 +19,13 @@ void Peers::Peer::hear(Instant now) {
   silent = false;
 }
 
-Peers::Peers(Rpc& rpc, Lives& lives, Vitals& vitals, Listener listener)
-    : rpc_(rpc), env_(rpc.env()), lives_(lives), vitals_(vitals), listener_(std::move(listener)) {
+Peers::Peers(Rpc& rpc, Lives& lives, Ceilings& ceilings, Vitals& vitals, Listener listener)
+    : rpc_(rpc),
+      env_(rpc.env()),
+      lives_(lives),
+      ceilings_(ceilings),
+      vitals_(vitals),
+      listener_(std::move(listener)) {
   rpc.on<Ping>([this](HostId from, const Ping& ping) { receive(from, ping); });
   rpc.on_closed([this](HostId host) { closed(host); });
 }
@@ -173,6 +178,8 @@ void Peers::receive(HostId from, const Ping& ping) {
     vitals_.note_round_trip(from, env_.now().time_since_epoch() - *ping.echo);
   peer.closed = false;
   peer.hear(env_.now());
+  if (ping.clocks) rpc_.clock().hear(node_of(from), *ping.clocks);
+  if (!is_superseded(from)) ceilings_.hear(from, ping);
   if (!same_life || !was_audible) send_ping(from, peer);
   update(from, peer, changed);
 }
@@ -185,21 +192,24 @@ void Peers::closed(HostId host) {
 }
 
 void Peers::send_ping(HostId to, const Peer& peer) {
-  rpc_.send(to, Ping{.self = lives_.to_tell(durable_),
-                     .fitness = fitness_,
-                     .overruled = overruled_,
-                     .watching = peer.shared.has_value(),
-                     .hears_you = peer.audible(),
-                     .leads = peer.shared.value_or(Shared{}).led,
-                     .sent_at = env_.now().time_since_epoch(),
-                     .your_nonce = peer.ping ? peer.ping->self.life.nonce : 0,
-                     .your_run = lives_.run_of(to),
-                     .your_last_life = peer.last_life,
-                     .brisk = peer.brisk,
-                     .echo = peer.ping ? std::optional(peer.ping->sent_at + (env_.now() - peer.pinged_at))
-                                       : std::nullopt,
-                     .your_earlier_life = rpc_.cluster_format() >= 3 ? peer.earlier_life : std::nullopt,
-                     .short_of_room = rpc_.cluster_format() >= 3 && short_of_room_});
+  Ping ping{
+      .self = lives_.to_tell(durable_),
+      .fitness = fitness_,
+      .overruled = overruled_,
+      .watching = peer.shared.has_value(),
+      .hears_you = peer.audible(),
+      .leads = peer.shared.value_or(Shared{}).led,
+      .sent_at = env_.now().time_since_epoch(),
+      .your_nonce = peer.ping ? peer.ping->self.life.nonce : 0,
+      .your_run = lives_.run_of(to),
+      .your_last_life = peer.last_life,
+      .brisk = peer.brisk,
+      .echo = peer.ping ? std::optional(peer.ping->sent_at + (env_.now() - peer.pinged_at)) : std::nullopt,
+      .your_earlier_life = rpc_.cluster_format() >= 3 ? peer.earlier_life : std::nullopt,
+      .short_of_room = rpc_.cluster_format() >= 3 && short_of_room_};
+  if (rpc_.cluster_format() >= kMajorityTimeFormat) ping.clocks = rpc_.clock().reading();
+  ceilings_.add_to(ping, to);
+  rpc_.send(to, ping);
 }
 
 void Peers::ping(HostId peer) {

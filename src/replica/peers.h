@@ -1,12 +1,14 @@
 #pragma once
 
+#include "replica/ceilings.h"
 #include "replica/lives.h"
 #include "replica/vitals.h"
 
 namespace varde::replica {
 
-// Failure detection between hosts that share a group. Their pings also carry what Lives needs.
-// Silence must also span several of this host's own ticks, so a host that was itself stalled suspects nobody.
+// Failure detection between hosts that share a group. Their pings also carry what Lives, Ceilings and the
+// clock need. Silence must also span several of this host's own ticks, so a host that was itself stalled
+// suspects nobody.
 class Peers {
  public:
   static constexpr Duration kTick = 250ms;
@@ -20,7 +22,7 @@ class Peers {
     std::function<void(HostId)> disagrees;  // About which groups it leads for us.
   };
 
-  Peers(Rpc& rpc, Lives& lives, Vitals& vitals, Listener listener);
+  Peers(Rpc& rpc, Lives& lives, Ceilings& ceilings, Vitals& vitals, Listener listener);
 
   void watch(const std::map<HostId, Shared>& peers);  // Replaces the earlier set.
   void tick();
@@ -67,6 +69,7 @@ class Peers {
   Rpc& rpc_;
   Env& env_;
   Lives& lives_;
+  Ceilings& ceilings_;
   Vitals& vitals_;
   Listener listener_;
   std::map<HostId, Peer> peers_;

@@ -16,7 +16,9 @@ struct RaftMessage {
   std::optional<Claim> claim;       // With a request for a vote.
   uint64_t run = 0;                 // The number of the sender's. Zero if it does not say.
   std::vector<uint64_t> overrides;  // As in Group.
-  static constexpr std::tuple kAdded{Added{3, &RaftMessage::run}};
+  uint64_t pledge = 0;              // To a leader: promises under this name hold for this group and term.
+  Timestamp floor{};                // As in pledges.h.
+  static constexpr std::tuple kAdded{Added{3, &RaftMessage::run}, Added{4, &RaftMessage::pledge}};
 };
 
 // How far one life of a host had come.
@@ -29,6 +31,14 @@ struct LifeSeen {
 };
 
 enum class Fitness : uint8_t { fit, retiring, bad_disk };
+
+// In each group where the sender has given this pledge, it will help to elect only leaders that start above
+// the ceiling.
+struct Promise {
+  uint64_t pledge = 0;
+  Timestamp ceiling{};
+  bool operator==(const Promise&) const = default;
+};
 
 struct Ping {
   static constexpr Verb kVerb = 2;
@@ -48,7 +58,12 @@ struct Ping {
   // One before `your_last_life`, if no life since has heard from the sender.
   std::optional<LifeSeen> your_earlier_life;
   bool short_of_room = false;  // As in Budget.
-  static constexpr std::tuple kAdded{Added{2, &Ping::brisk}, Added{3, &Ping::your_earlier_life}};
+  std::optional<ClockReading> clocks;
+  Timestamp wanted{};  // The sender would like to be promised a ceiling, and none above this.
+  bool wanted_at_once = false;
+  Promise promise;
+  static constexpr std::tuple kAdded{Added{2, &Ping::brisk}, Added{3, &Ping::your_earlier_life},
+                                     Added{4, &Ping::clocks}};
 };
 
 // The groups in which the sender follows the receiver. Sent when Ping::leads disagrees.

@@ -93,6 +93,13 @@ struct TombstoneRecord {
   static constexpr std::tuple kAdded{Added{3, &TombstoneRecord::forks}};
 };
 
-using Record = std::variant<LifeRecord, BallotRecord, EntriesRecord, BaseRecord, TombstoneRecord, PeerRecord>;
+// The last one counts. See ceilings.h.
+struct CeilingRecord {
+  Timestamp ceiling{};
+  Timestamp clock{};  // When it was logged.
+};
+
+using Record = std::variant<LifeRecord, BallotRecord, EntriesRecord, BaseRecord, TombstoneRecord, PeerRecord,
+                            CeilingRecord>;
 
 }  // namespace varde::replica

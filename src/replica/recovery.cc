@@ -22,6 +22,8 @@ raft::Log Recovery::Stored::take_log() {
 void Recovery::add(Record record) {
   if (const auto* started = std::get_if<LifeRecord>(&record)) {
     life = *started;
+  } else if (const auto* raised = std::get_if<CeilingRecord>(&record)) {
+    ceiling = *raised;
   } else if (const auto* peer = std::get_if<PeerRecord>(&record)) {
     peers[peer->host] = peer->run;
   } else if (const auto* ballot = std::get_if<BallotRecord>(&record)) {

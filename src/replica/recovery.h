@@ -19,6 +19,7 @@ struct Recovery {
   void add(Record record);
 
   std::optional<LifeRecord> life;
+  CeilingRecord ceiling;
   std::map<HostId, Run> peers;
   std::map<GroupId, Stored> groups;
   std::map<GroupId, TombstoneRecord> tombstones;

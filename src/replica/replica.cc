@@ -193,6 +193,11 @@ bool Replica::confirmed_by(const Witness& witness) const {
   return serving() && (enough || !enforced("witness"));
 }
 
+std::optional<Future<Done>> Replica::await_ceiling(Timestamp at) {
+  if (serving() && pledges_.cover(at)) return std::nullopt;
+  return hub_.ceilings.next_change();
+}
+
 void Replica::inform(HostId follower) {
   if (!serving()) return;
   core_.inform(follower);
@@ -362,6 +367,7 @@ void Replica::take_machine(std::unique_ptr<Machine> machine) {
 
 void Replica::start_leading() {
   VARDE_CHECK(std::holds_alternative<Applying>(phase_) && core_.sound());
+  if (machine_->reads_beneath_ceilings() && !pledges_.try_to_reach_floor()) return hub_.advance_later(*this);
   phase_ = Leading{core_.term()};
   ++hub_.stats.elections;
   hear_of_overrides(overruled_voters());  // Before format 3, only their pings tell.
@@ -413,6 +419,7 @@ void Replica::send(HostId to, uint64_t members_version, uint64_t run, raft::Mess
     sent.run = run;
     sent.overrides = overrides_;
   }
+  pledges_.add_to(sent, to);
   hub_.rpc.send(to, sent);
 }
 

@@ -5,6 +5,7 @@
 #include "base/function_ref.h"
 #include "replica/group.h"
 #include "replica/phases.h"
+#include "replica/pledges.h"
 #include "replica/protocol.h"
 #include "replica/recovery.h"
 
@@ -44,6 +45,7 @@ class Replica final : public Group {
   Future<Status> confirm() override;
   [[nodiscard]] std::optional<Witness> witness() const override;
   [[nodiscard]] bool confirmed_by(const Witness& witness) const override;
+  std::optional<Future<Done>> await_ceiling(Timestamp at) override;
   [[nodiscard]] uint64_t applied_index() const override { return static_cast<uint64_t>(applied_); }
   [[nodiscard]] bool has_applied(uint64_t index) const override {
     return core_.sound() && is<Staying>() && index <= applied_index();
@@ -59,6 +61,7 @@ class Replica final : public Group {
 
   [[nodiscard]] const raft::Core& core() const { return core_; }
   [[nodiscard]] Machine* machine() const { return machine_.get(); }
+  Pledges& pledges() { return pledges_; }
   void receive(HostId from, const raft::Message& message);
   void hear_of_overrides(const std::vector<uint64_t>& names);
   void peer_changed(HostId peer);
@@ -212,6 +215,7 @@ class Replica final : public Group {
   Hub& hub_;
   GroupId id_;
   raft::Core core_;
+  Pledges pledges_{hub_, *this, core_};
   raft::Index applied_{};
   bool awaiting_disk_ = false;  // To apply the next entry.
   Membership members_;          // As of applied_.

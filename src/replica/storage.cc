@@ -34,6 +34,7 @@ void Replica::write_entries(raft::Index first) {
   const BatchNumber batch = hub_.wal.open_batch();
   if (batches_.empty() || batches_.back().second != batch) batches_.emplace_back(first, batch);
   hub_.lives.note_format(hub_.rpc.cluster_format());
+  if (core_.log().members_index() >= first) pledges_.log_clock();
   hub_.wal.append(EntriesRecord{id_, core_.log().id(first - 1), core_.log().read(first)});
 }
 
@@ -46,6 +47,7 @@ void Replica::write_base() {
     for (const FileHandle& file : base_.checkpoint->files) record.checkpoint->files.push_back(file->id);
   }
   hub_.lives.note_format(hub_.rpc.cluster_format());
+  pledges_.log_clock();
   hub_.wal.append(std::move(record));
   write_ballot();
   hub_.wal.hurry();  // Files and log space wait for it.

@@ -7,7 +7,11 @@
 namespace varde {
 
 Rpc::Rpc(Env& env, HostId self, Format own_format)
-    : env_(env), self_(self), clock_(env), own_format_(own_format), next_call_(env.random().next() >> 1) {
+    : env_(env),
+      self_(self),
+      clock_(env, node_of(self)),
+      own_format_(own_format),
+      next_call_(env.random().next() >> 1) {
   handlers_[kReply] = [this](HostId from, BytesView body) {
     Decoder decoder(body);
     const auto found = pending_.find(decoder.varint());

@@ -36,14 +36,12 @@ class UnkeyedChange {
   Duration allowance_ = 500ms;
 };
 
-// For the leader. A leap of its clock just before the expiry took no time.
+// For the leader. A leap of its clock just before the expiry, as at a failover, took no time.
 inline bool has_lapsed(std::optional<Timestamp> expiry, ClusterClock& clock) {
   if (!expiry || clock.now() <= *expiry) return false;
-  for (const ClusterClock::Leap& leap : clock.leaps()) {
-    if (leap.from <= *expiry && *expiry < std::min(leap.to, leap.from + 1s))
-      expiry = leap.to + Duration(raw(*expiry) - raw(leap.from));
-  }
-  return clock.now() > *expiry;
+  const auto [from, to, at_start] = clock.last_leap();
+  return at_start || *expiry < from || *expiry >= std::min(to, from + 1s) ||
+         clock.now() > to + Duration(raw(*expiry) - raw(from));
 }
 
 }  // namespace varde

@@ -16,9 +16,9 @@ constexpr Duration kFarthestBack = 1s;  // How far into the past a commit may go
 
 Concurrency::Concurrency(ShardState& state, ClusterClock& clock, WaitQueue& waiters, Instant now)
     : state_(state), clock_(clock), waiters_(waiters) {
-  // No earlier lock was above the ceiling or the newest commit.
-  lock_all(std::max(enforced("new-leader-floor") ? ledger().ceiling : kNever,
-                    enforced("floor-above-commits") ? ledger().newest : kNever));
+  // No earlier lock was above the logged ceiling, the newest commit, or the clock as replication has set it.
+  if (enforced("floor-above-commits")) clock.observe(ledger().newest);
+  if (enforced("new-leader-floor")) lock_all(std::max(ledger().ceiling, clock.now()));
   take_over_holds(now);
   for (const auto& [txn, part] : ledger().prepared) {
     for (const RowWrite& write : part->writes) state.fold(write.row);

@@ -107,12 +107,11 @@ Concurrency::Leases Concurrency::holds_in_force(Instant now) const {
 // more than its longest life left at a leap, unless whoever set it had made that leap already.
 void Concurrency::take_over_holds(Instant now) {
   const Timestamp present = clock_.now();
+  const ClusterClock::Leap leap = clock_.last_leap();
   for (const auto& [key, hold] : ledger().holds) {
     Timestamp end = hold.until;
-    for (const ClusterClock::Leap& leap : clock_.leaps()) {
-      if (hold.taken <= leap.from && leap.from < end && end <= leap.from + kLongestHold)
-        end = leap.to + time_until(end, leap.from);
-    }
+    if (!leap.at_start && hold.taken <= leap.from && leap.from < end && end <= leap.from + kLongestHold)
+      end = leap.to + time_until(end, leap.from);
     leases_.try_emplace(key, hold.taken, now + time_until(end, present));
   }
 }

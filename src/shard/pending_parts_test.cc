@@ -34,7 +34,7 @@ class BacklogTest : public testing::Test, protected TestHost {
     return txn;
   }
 
-  ClusterClock clock_{env};
+  ClusterClock clock_{env, 1};
   WaitQueue waiters_{env};
   ShardState state_ = *ShardState::restore(context(), ShardState::first_checkpoint({0, kOffMap}));
   Concurrency concurrency_{state_, clock_, waiters_, env.now()};

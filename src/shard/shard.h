@@ -18,6 +18,7 @@ class Shard : public Machine {
   std::optional<Task<Status>> try_apply(BytesView command) override;
   void lead() override;
   void follow() override;
+  [[nodiscard]] bool reads_beneath_ceilings() const override { return true; }
   void caught_up() override {
     if (follower_) follower_->caught_up();
   }

@@ -222,7 +222,8 @@ void Shards::tick() {
   }
   measure_load();
   // Raising them all shares a few packets and syncs, where each shard's first reader would wait for its own.
-  if (context_.catalog.breadth() > 1 && vitals_.busy() > kIdleHost) {
+  if (context_.catalog.format() < kHostCeilingFormat && context_.catalog.breadth() > 1 &&
+      vitals_.busy() > kIdleHost) {
     for (const auto& [key, shard] : serving_) shard->leader()->keep_ceiling_ahead();
   }
   tick_shards(long_ago);

@@ -8,9 +8,9 @@ namespace {
 constexpr Duration kReplicationPatience = 2s;
 constexpr Duration kStalest = 2s;
 
-// How far ahead of its reads a leader keeps the ceiling. Cluster time leaps by up to this at a failover.
-// Where places are cut finely, most shards are read only now and then, and each such read would wait for the
-// log.
+// Before format 4, a leader logs a ceiling so far ahead of its reads. Cluster time leaps by up to this at a
+// failover. Where places are cut finely, most shards are read only now and then, and each such read would
+// wait for the log.
 Duration ceiling_lead(const Catalog& catalog) {
   const Duration longest = std::max<Duration>(2s, catalog.view().settings.recent_window / 10);
   return std::min<Duration>(2s * static_cast<int64_t>(catalog.breadth()), longest);
@@ -120,6 +120,7 @@ Task<Status> Tenure::confirm() {
 // A ceiling that is no further ahead says as much, since a majority raised it. While reads keep coming, none
 // waits.
 bool Tenure::was_lately_confirmed() {
+  if (catalog_.format() >= kHostCeilingFormat) return true;
   if (ceiling_lead(catalog_) <= kStalest && state_.ledger().ceiling <= clock_.now() + kStalest) return true;
   if (env_.now() > confirmed_at_ + kStalest || env_.wall_clock() > confirmed_on_the_wall_ + kStalest)
     return false;
@@ -133,6 +134,21 @@ bool Tenure::was_lately_confirmed() {
 bool Tenure::under_ceiling(Timestamp at) {
   if (!enforced("ceiling")) return true;
   if (lowering_ceiling()) return false;
+  if (catalog_.format() < kHostCeilingFormat) return under_logged_ceiling(at);
+  // The heirs of its keys know only the ceiling that it has just logged.
+  if (phase_ == Phase::changing && enforced("no-read-after-cut")) return false;
+  std::optional<Future<Done>> change = group_.await_ceiling(at);
+  if (change && !std::exchange(awaits_ceiling_, true)) spawn(wake_at(*change));
+  return !change;
+}
+
+Task<> Tenure::wake_at(Future<Done> change) {
+  co_await change;
+  awaits_ceiling_ = false;
+  waiters_.wake(kProgress);
+}
+
+bool Tenure::under_logged_ceiling(Timestamp at) {
   const Timestamp ceiling = state_.ledger().ceiling;
   const Duration lead = ceiling_lead(catalog_);
   if (serving() && at + lead / 2 > std::max(ceiling, ceiling_asked_)) {

@@ -17,7 +17,7 @@
 namespace varde {
 
 enum class Phase : uint8_t {
-  serving,       // The only phase in which votes are cast and the ceiling is raised.
+  serving,       // The only phase in which votes are cast.
   draining,      // Prepared parts are given time to finish.
   changing,      // A change of extent is in the log.
   handing_over,  // Another replica is about to lead.
@@ -55,13 +55,15 @@ class Tenure {
 
   // Whether a read at `at` may be served. Keeps the ceiling ahead of it.
   bool under_ceiling(Timestamp at);
-  // Lowers it to the present, where it stands in for all locks. Reads wait until it has been raised anew.
+  // Logs the present as the shard's own ceiling, where it stands in for all locks. Reads wait meanwhile.
   // False if the log refused.
   bool lower_ceiling();
   [[nodiscard]] bool lowering_ceiling() const { return lowerings_ > 0; }
 
  private:
   Task<> guarded(Task<> task);
+  Task<> wake_at(Future<Done> change);
+  bool under_logged_ceiling(Timestamp at);
 
   Env& env_;
   ClusterClock& clock_;
@@ -71,6 +73,7 @@ class Tenure {
 
   Phase phase_ = Phase::serving;
   WaitQueue waiters_{env_};
+  bool awaits_ceiling_ = false;
   Timestamp ceiling_asked_{};
   // When the last confirmation began. Only the wall clock may have run while the machine was suspended.
   Instant confirmed_at_ = env_.now();

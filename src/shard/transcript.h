@@ -27,6 +27,7 @@ class QuietCatalog : public Catalog {
   MOCK_METHOD(std::optional<Pin>, pin_of, (Pin::Kind, uint64_t), (const, override));
   MOCK_METHOD(Task<Status>, refresh, (Instant), (override));
   MOCK_METHOD(bool, has_answered, (), (const, override));
+  MOCK_METHOD(Task<Result<Duration>>, await_present_lead, (Instant), (override));
   MOCK_METHOD(bool, has_grown, (), (const, override));
   MOCK_METHOD(bool, leading, (), (const, override));
   MOCK_METHOD(bool, has_other_hosts, (), (const, override));
@@ -72,6 +73,7 @@ class HeldLog : public Group {
     confirmed.set(Done{});
     return confirmed;
   }
+  std::optional<Future<Done>> await_ceiling(Timestamp /*at*/) override { return std::nullopt; }
   [[nodiscard]] const Membership& members() const override { return members_; }
   [[nodiscard]] uint64_t applied_index() const override { return applied; }
   MOCK_METHOD(GroupId, id, (), (const, override));

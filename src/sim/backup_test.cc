@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "api/binary.h"
+#include "sim/leaps.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -10,7 +11,7 @@ namespace {
 
 TEST(Backup, IsRestoredToAClusterWhoseClockIsBehind) {
   Stage stage;
-  stage.for_each_env([](SimEnv& env) { env.wall_clock_error = 24h; });
+  stage.for_each_env([](SimEnv& env) { set_both_clocks(env, 24h); });
   ASSERT_EQ(stage.commit(1, {river()}).status, 200);
   const Result<Backup> backup = stage.cluster.run(take_backup(stage.cluster)).value();
   ASSERT_TRUE(backup);
@@ -23,7 +24,7 @@ TEST(Backup, IsRestoredToAClusterWhoseClockIsBehind) {
 
 TEST(Backup, IsRestoredAlthoughAClockWasOnceYearsAhead) {
   Stage stage;
-  stage.for_each_env([](SimEnv& env) { env.wall_clock_error = 2 * 365 * 24h; });
+  stage.for_each_env([](SimEnv& env) { set_both_clocks(env, 2 * 365 * 24h); });
   ASSERT_EQ(stage.commit(1, {river()}).status, 200);
   stage.for_each_env([](SimEnv& env) { env.wall_clock_error = 0s; });
   stage.world.run_for(5s);
@@ -81,7 +82,8 @@ class RestoredDates : public testing::Test {
     set_clock(node, 0s);
     world_.run_for(20s);
     const LongHistory restored = standby_.run(take_backup(standby_)).value()->manifest.history;
-    EXPECT_EQ(restored.time_of(manifest.taken()), manifest.history.time_of(manifest.taken()));
+    EXPECT_EQ(*restored.time_of(manifest.taken(), kLatest),
+              *manifest.history.time_of(manifest.taken(), kLatest));
   }
 
   World world_{2};
@@ -89,7 +91,7 @@ class RestoredDates : public testing::Test {
 };
 
 TEST_F(RestoredDates, OweNothingToALeapOfTheStandby) {
-  set_clock(1, 10s);
+  standby_.node(1).for_each_env([](SimEnv& env) { set_both_clocks(env, 10s); });
   world_.run_for(2s);
   set_clock(1, 0s);
   expect_to_stay_after_a_restore_at(1);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "sim/leaps.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -165,7 +166,7 @@ TEST(Bbox, OfAPinOrAWorkspaceDoesNotHideACommitToAProjectedCollection) {
     ASSERT_LT(index, kTowns) << "the placement has no leader apart from the last shard and the catalogue";
     const NodeId near = stage.shard_of(index).leader;
 
-    stage.world.host(host_id(far.leader, 0)).wall_clock_error = 1h;
+    set_both_clocks(stage.world.host(host_id(far.leader, 0)), 1h);
     const std::string well = R"({"type":"Feature","geometry":{"type":"Point","coordinates":[15,60]}})";
     const Answered made = stage.ask(far.leader, check::post("/collections/wells/items", well));
     ASSERT_EQ(made.status, 201) << made.body;

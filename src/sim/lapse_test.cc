@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "db/database.h"
+#include "sim/leaps.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -79,8 +80,8 @@ class SlowClock : public testing::Test {
   }
 
   [[nodiscard]] bool is_apart(NodeId node) const { return std::ranges::count(apart_, node) > 0; }
-  void set_wall_clock(NodeId node, Duration error) {
-    stage_.cluster.node(node).for_each_env([error](SimEnv& env) { env.wall_clock_error = error; });
+  void set_clocks(NodeId node, Duration error) {
+    stage_.cluster.node(node).for_each_env([error](SimEnv& env) { set_both_clocks(env, error); });
   }
 
   Answered search_after_a_restart_apart() {
@@ -117,7 +118,7 @@ class SlowClock : public testing::Test {
 TEST_F(SlowClock, OfNodesThatWereCutOffFromALeap) {
   for (NodeId node = 1; node <= 6; ++node) {
     if (is_apart(node)) continue;
-    set_wall_clock(node, 1h);
+    set_clocks(node, 1h);
     for (const NodeId other : apart_) {
       stage_.world.cut(node, other);
       stage_.world.cut(other, node);
@@ -130,10 +131,10 @@ TEST_F(SlowClock, OfNodesThatWereCutOffFromALeap) {
 }
 
 TEST_F(SlowClock, OfNodesThatRestartedBeforeTheCatalogue) {
-  for (NodeId node = 1; node <= 6; ++node) set_wall_clock(node, 1h);
+  for (NodeId node = 1; node <= 6; ++node) set_clocks(node, 1h);
   stage_.world.run_for(4 * kLongerWindow);
   for (NodeId node = 1; node <= 6; ++node) stage_.cluster.node(node).crash(Crash::process);
-  for (NodeId node = 1; node <= 6; ++node) set_wall_clock(node, 0h);
+  for (NodeId node = 1; node <= 6; ++node) set_clocks(node, 0h);
   for (const NodeId node : apart_) stage_.cluster.node(node).start();
   stage_.world.run_for(5s);
   const Answered search = stage_.search(apart_[0], town(0));
@@ -142,9 +143,9 @@ TEST_F(SlowClock, OfNodesThatRestartedBeforeTheCatalogue) {
 }
 
 TEST_F(SlowClock, OfNodesThatRestartedOutOfTheCataloguesReach) {
-  set_wall_clock(1, 1h);
+  set_clocks(1, 1h);
   stage_.world.run_for(kLongerWindow);
-  set_wall_clock(1, 0h);
+  set_clocks(1, 0h);
   stage_.world.run_for(4 * kLongerWindow);
   expect_to_last(search_after_a_restart_apart());
 }
@@ -153,7 +154,7 @@ using OpenSlowClock = SlowClock;
 
 // The horizon cannot know how far behind they are.
 TEST_F(OpenSlowClock, OfNodesThatRestartedApartWithSlowWallClocks) {
-  for (const NodeId node : apart_) set_wall_clock(node, -1h);
+  for (const NodeId node : apart_) set_clocks(node, -1h);
   const Answered search = search_after_a_restart_apart();
   ASSERT_EQ(search.status, 200) << search.body;
   stage_.world.run_for(kLongerWindow / 2);
@@ -170,7 +171,7 @@ TEST_F(SlowClock, OfANodeThatHasJustRestarted) {
                                find_header(stage_.cluster.call(1, request)->headers, "varde-session"));
   stage_.world.run_for(1s);
   stage_.cluster.node(apart_[0]).crash(Crash::process);
-  set_wall_clock(1, kLongerWindow - 1s);
+  set_clocks(1, kLongerWindow - 1s);
   stage_.world.run_for(4 * kLongerWindow);
   stage_.cluster.node(apart_[0]).start();
   stage_.world.isolate(apart_[0]);

@@ -4,6 +4,7 @@
 #include "replica/protocol.h"
 #include "shard/messages.h"
 #include "sim/backup.h"
+#include "sim/leaps.h"
 
 namespace varde::sim {
 namespace {
@@ -47,7 +48,7 @@ TEST_F(Narrow, AFreshReadOfAShardThatHasNotHeardOfTheCommit) {
   };
   deafen(shards[fast].leader);
   world.after(kClientLatency + 1us,
-              [&] { world.host(host_id(shards[fast].leader, 0)).wall_clock_error = 1h; });
+              [&] { set_both_clocks(world.host(host_id(shards[fast].leader, 0)), 1h); });
   world.after(kClientLatency + world.network.latency + world.network.jitter + 1us, [&] {
     for (NodeId node = 1; node <= 6; ++node) {
       if (outside(node)) deafen(node);

@@ -1,7 +1,7 @@
 // Searches by distance, and counts, that reach from one shard into others.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include "sim/leaps.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -34,7 +34,7 @@ class NearestAcross : public testing::Test {
         if (outside(from)) world.cut(from, to);
       }
     }
-    world.host(host_id(fast_, 0)).wall_clock_error = lead;
+    set_both_clocks(world.host(host_id(fast_, 0)), lead);
     ASSERT_EQ(stage_.commit(fast_, {house_at(town(index).west + 1)}).status, 200);
   }
 
@@ -116,7 +116,7 @@ TEST_F(NearestAcross, NorDoesTheBaseOfARebase) {
 
 // The box is in degrees, and says nothing of where a collection in metres lies.
 TEST(RebaseWithABox, IsFreshForAProjectedCollection) {
-  Stage stage({.nodes = 9});
+  Stage stage({.nodes = 9}, /*seed=*/3);
   ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells","storageCrs":"EPSG:25832"})")).status,
             201);
   const Key place = key_of({to_grid(500'000.0), to_grid(6'650'000.0)});
@@ -137,7 +137,7 @@ TEST(RebaseWithABox, IsFreshForAProjectedCollection) {
       if (!has_wells(to)) stage.world.cut(from, to);
     }
   }
-  stage.world.host(host_id(wells.leader, 0)).wall_clock_error = 1min;
+  set_both_clocks(stage.world.host(host_id(wells.leader, 0)), 1min);
   HttpRequest insert = check::post(
       "/collections/wells/items",
       R"({"type":"Feature","geometry":{"type":"Point","coordinates":[500000,6650000]},"properties":{}})");
@@ -193,21 +193,19 @@ TEST_F(LaterPage, IsNotRefusedAtANodeWithASlowClock) {
   EXPECT_EQ(page.status, 200) << page.body;
 }
 
-using OpenNearest = LaterPage;
-
-TEST_F(OpenNearest, ALaterPageHasACommitAtAFastNodeWhileTheFirstIsDown) {
+TEST_F(LaterPage, ALaterPageHasACommitAtAFastNodeWhileTheFirstIsDown) {
   const bool is_fresh = is_fresh_after_a_leap_of(1min, /*at_the_fast_node=*/true, /*first_node_dies=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_fresh), "");
+  EXPECT_TRUE(is_fresh);
 }
 
-TEST_F(OpenNearest, ALeapAfterTheFirstPageDoesNotEndTheSearch) {
+TEST_F(LaterPage, ALeapAfterTheFirstPageDoesNotEndTheSearch) {
   Answered page = nearest(deaf_.leader, kFar, 1);
   ASSERT_EQ(stage_.commit(1, {house_at(2)}).status, 200);
   stage_.for_each_env([](SimEnv& env) { env.wall_clock_error = 1min; });
   stage_.world.run_for(1s);
   stage_.for_each_env([](SimEnv& env) { env.wall_clock_error = 0s; });
   while (!page.document.next.empty()) page = stage_.ask(deaf_.leader, check::get(page.document.next));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(page.status, 200), "410");
+  EXPECT_EQ(page.status, 200);
 }
 
 TEST_F(NearestAcross, AShardBeyondTheCircleNeedNotAnswer) {

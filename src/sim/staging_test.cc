@@ -2,6 +2,7 @@
 // client is told, the map or workspace must get all of them or none. The general workload hardly ever waits
 // so long at such a moment.
 #include "shard/messages.h"
+#include "sim/leaps.h"
 #include "sim/narrow.h"
 
 namespace varde::sim {
@@ -82,7 +83,8 @@ class HeldUpStaging : public Narrow, public testing::WithParamInterface<uint64_t
       const NodeId only = random_.chance(0.5) ? 1 + random_.below(6) : 0;
       for (NodeId node = 1; node <= 6; ++node) {
         if (only == 0 || node == only)
-          stage_.cluster.node(node).for_each_env([](SimEnv& env) { env.wall_clock_error += 1h; });
+          stage_.cluster.node(node).for_each_env(
+              [](SimEnv& env) { set_both_clocks(env, env.wall_clock_error + 1h); });
       }
     }
     const Duration before = random_.between(0s, outage);

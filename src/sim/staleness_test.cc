@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "sim/leaps.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -15,9 +16,9 @@ HttpRequest with_token(Stage& stage, NodeId node, const check::Query& query) {
   return request;
 }
 
-// Cluster time leaps ahead of the wall clocks, as failovers make it.
+// Cluster time leaps ahead of the wall clocks.
 void leap(Stage& stage, Duration by) {
-  stage.cluster.node(1).for_each_env([by](SimEnv& env) { env.wall_clock_error = by; });
+  stage.cluster.node(1).for_each_env([by](SimEnv& env) { set_both_clocks(env, by); });
   stage.world.run_for(2s);
 }
 

@@ -51,6 +51,10 @@ class SimEnv final : public Env, Network {
   void stick_disk(bool stuck);
   // How fast the monotonic clock runs; 1 is true. Timers that are already set keep their time.
   void set_clock_rate(double rate);
+  // The program gets it at once, as if from itself. It is lost if none is running.
+  void inject(BytesView message) {
+    if (receiver_ != nullptr && !crashed_) receiver_->receive(id_, message);
+  }
 
   // Where the world has costs, the rest of this turn happens that much later.
   void charge(Duration CpuCosts::* price, uint64_t count = 1);
