@@ -41,6 +41,7 @@ Task<Status> Searcher::in_steps(const SearchRequest& request, const Predicate& r
     CO_TRY(check());
     if (work.step(state_, judge, reply)) break;
     CO_TRY(co_await judge.wait());
+    if constexpr (requires { work.prepare(env_); }) co_await work.prepare(env_);
   }
   count(reply.rows.size());
   co_return Done{};

@@ -3,7 +3,7 @@
 namespace varde {
 namespace {
 
-constexpr Duration kLongestRequest = 100ms;
+constexpr Duration kLongestRequest = 100ms, kSweptRow = 200ns;
 constexpr size_t kMostUnsure = 1024, kSampled = 16;
 constexpr int kMostFailures = 4;
 
@@ -47,7 +47,10 @@ bool Tally::stride(const Store& store, const Stack& stack, Judge& judge, SearchR
     const auto visit = [&](const Version& row, size_t /*level*/) {
       if (effort.total - began > 2 * slice) keys.end = 0;
       const std::optional<Key> key = row.feature.first_key_in(read_.area());
-      if (!key || !keys.contains(*key)) return;
+      if (!key || !keys.contains(*key)) {
+        ++passed_over_;
+        return;
+      }
       if (rows++ % kSampled == 0) sample.push_back(*key);
       consider(judge, row, part);
     };
@@ -79,7 +82,12 @@ bool Tally::stride(const Store& store, const Stack& stack, Judge& judge, SearchR
 bool Tally::walk(const Store& store, Stack& stack, Judge& judge, SearchReply& reply) {
   if (!walk_) walk_.emplace(read_.area(), Position{from_}, reply.end);
   bool knows_hidden = false;
-  const auto scan = [&](const KeyRange& keys, Walk::Offer offer) { stack.scan(keys, offer); };
+  const auto scan = [&](const KeyRange& keys, Walk::Offer offer) {
+    stack.scan(keys, [&](const Version& row, size_t level) {
+      ++passed_over_;
+      offer(row, level);
+    });
+  };
   const auto visit = [&](const Version& row, size_t level) {
     const std::optional<Key> key = row.feature.first_key_in(read_.area());
     if (!key) return true;
@@ -88,6 +96,7 @@ bool Tally::walk(const Store& store, Stack& stack, Judge& judge, SearchReply& re
       return false;
     }
     from_ = *key;
+    passed_over_ -= passed_over_ > 0 ? 1 : 0;
     if (!std::exchange(knows_hidden, true)) stack.find_hidden(walk_->keys_at_hand());
     if (!stack.hides(row.feature.id(), level)) consider(judge, row, reply);
     return true;
@@ -96,10 +105,38 @@ bool Tally::walk(const Store& store, Stack& stack, Judge& judge, SearchReply& re
   return walk_->step(store, judge, {scan, layer, read_.cost()}, visit);
 }
 
+bool Tally::sweep(const Store& store, Judge& judge, SearchReply& reply) {
+  for (std::vector<Bytes>& features = sweep_->features(); !features.empty();) {
+    const Version row{Feature(features.back()), kNever, kForever};
+    const std::optional<Key> key = row.feature.first_key_in(read_.area());
+    charge(kSweptRow);
+    if (key && KeyRange{request_.key, reply.end}.contains(*key) &&
+        !judge.attempt(store, [&] { consider(judge, row, reply); }))
+      return false;
+    features.pop_back();
+    if (judge.meter().spent()) break;
+  }
+  return sweep_->ended();
+}
+
+Task<> Tally::prepare(Env& env) {
+  if (sweep_) co_await sweep_->refill(env);
+}
+
 bool Tally::step(const ShardState& state, Judge& judge, SearchReply& reply) {
   const Store& store = state.store();
+  if (sweep_) return sweep(store, judge, reply);
   std::optional<Stack> stack;
   if (!judge.attempt(store, [&] { stack.emplace(state, request_, read_.area(), reply.at); })) return false;
+  if (const auto layer = store.layers().find(stack->bottom());
+      stack->flat() && layer != store.layers().end() &&
+      passed_over_ > layer->second.rows + layer->second.old_versions) {
+    sweep_.emplace(store, layer->first, request_.overlay ? request_.overlay->base : reply.at, read_.area());
+    reply.count = reply.digest = 0;  // It begins again.
+    reply.roster.clear();
+    reply.unsure.clear();
+    return false;
+  }
   const Duration before = effort.total;
   const bool walks = walk_ || !stack->flat() || failures_ >= kMostFailures;
   const bool ended = walks ? walk(store, *stack, judge, reply) : stride(store, *stack, judge, reply);

@@ -201,6 +201,7 @@ class Store {
  private:
   friend class PatientRead;
   friend class Surveyor;
+  friend class Sweep;
   struct Impl;
   std::shared_ptr<Impl> impl_;  // Background work holds it weakly.
 };

@@ -2,14 +2,14 @@
 
 #include <thread>
 
-#include "store/store_impl.h"
+#include "store/extract.h"
 #include "store/witnesses.h"
 
 namespace varde {
 
+using storage::Extract;
 using storage::IdSet;
 using storage::Memtable;
-using storage::Part;
 using storage::Row;
 using storage::Run;
 using storage::Sight;
@@ -18,28 +18,6 @@ using storage::Witnesses;
 namespace {
 
 constexpr size_t kRowsPerSlice = 256;
-
-// One layer of one run, as it was at one moment.
-struct Extract {
-  Part part;
-  Layer layer;
-  size_t slots = 0;  // Of a memtable, which may grow meanwhile.
-
-  [[nodiscard]] const Memtable* memtable() const { return dynamic_cast<const Memtable*>(part.run.get()); }
-};
-
-std::vector<Extract> extracts_of(std::span<const storage::Tier* const> tiers, Surveyor::Level level) {
-  const Lifetimes visible = Lifetimes::visible_at(level.at);
-  std::vector<Extract> extracts;
-  for (const storage::Tier* tier : tiers) {
-    for (const Part& part : tier->parts) {
-      if (!part.run->summary().bounds.may_hold(visible) || !part.run->has(level.layer)) continue;
-      Extract& extract = extracts.emplace_back(part, level.layer);
-      if (const Memtable* table = extract.memtable()) extract.slots = table->slots(level.layer);
-    }
-  }
-  return extracts;
-}
 
 // Of a memtable, it visits the slots from `next` on, and advances that. `visit` must own what it touches.
 Task<> walk(Env& env, const Extract& extract, size_t& next, std::function<void(const Row&)> visit) {
@@ -103,9 +81,10 @@ Surveyor::~Surveyor() = default;
 
 Task<Result<Traits>> Surveyor::survey(const Store& store, View view) {
   std::erase_if(memory_->runs, [](const auto& run) { return run.first.expired(); });
-  const std::array<const storage::Tier*, 2> tiers{&store.impl_->live, &store.impl_->history};
   const auto source_of = [&](const std::optional<Level>& level) {
-    return level ? Source{extracts_of(tiers, *level), {level->at}} : Source{};
+    if (!level) return Source{};
+    return Source{storage::extracts_of({&store.impl_->live, &store.impl_->history}, level->layer, level->at),
+                  {level->at}};
   };
   Source base = source_of(view.base);
   const Source edits = source_of(view.edits), images = source_of(view.images);
