@@ -38,9 +38,10 @@ Task<Result<Timestamp>> Committer::commit(Planner planner, Instant deadline, boo
 }
 
 Task<Result<Timestamp>> Committer::commit_for(const Session& session, Planner planner, Instant deadline,
-                                              bool crowded) {
-  return commit(std::move(planner), deadline,
-                Standing{.crowded = crowded, .unkeyed = session.unkeyed, .session = &session});
+                                              bool crowded, std::optional<RowKey> row) {
+  return commit(
+      std::move(planner), deadline,
+      Standing{.crowded = crowded, .unkeyed = session.unkeyed, .session = &session, .known_row = row});
 }
 
 Task<Result<Timestamp>> Committer::commit(Planner planner, Instant deadline, Standing standing) {
@@ -70,6 +71,10 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
   const auto give_up = [&] { return standing.crowded ? Error{Errc::overloaded, excuse.detail} : excuse; };
   std::optional<Vote::Kind> refusal;
   Duration relief = 4ms;
+  if (standing.known_row && lines_.is_crowded(*standing.known_row)) {
+    standing.crowded = true;
+    CO_TRY(co_await await_turn(standing, *standing.known_row, deadline));
+  }
   for (Duration backoff = 250us;; backoff = std::min(2 * backoff, kLongestBackoff)) {
     // Other commits have used up most of its time, so if the rest runs out, that is no sign of a fault.
     const bool hurried = standing.crowded && env.now() + kRequestTime / 2 > deadline;
@@ -81,15 +86,6 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
         (planned.is(Errc::unavailable) || planned.is(Errc::outcome_unknown)))
       co_return give_up();
     Plan plan = CO_TRY(std::move(planned));
-    if (!lines_.empty() && !refusal && !plan.landing) {
-      const auto is_crowded = [&](const Change& change) { return lines_.is_crowded(change.row); };
-      if (const auto wanted = std::ranges::find_if(plan.changes, is_crowded); wanted != plan.changes.end()) {
-        standing.crowded = true;
-        refusal = busy;
-        CO_TRY(co_await await_turn(standing, wanted->row, deadline));
-        continue;
-      }
-    }
     const Timestamp after = plan.after;
     const bool insists = plan.insists;
     const Parts parts = CO_TRY(co_await divide(context_, std::move(plan), standing.first_tried, revision));

@@ -19,9 +19,10 @@ class Committer {
   // One that loses its time to other commits ends in Errc::overloaded; `crowded` says that it has lost some
   // already.
   Task<Result<Timestamp>> commit(Planner planner, Instant deadline, bool crowded = false);
-  // The same for the commit by which the session's request takes effect.
+  // The same for the commit by which the session's request takes effect. If it is known to write `row`, and
+  // others queue for that, it plans only when its turn has come.
   Task<Result<Timestamp>> commit_for(const Session& session, Planner planner, Instant deadline,
-                                     bool crowded = false);
+                                     bool crowded = false, std::optional<RowKey> row = {});
   // For rows that only this coordinator writes. It insists, and goes on if the caller does not.
   Future<Result<Timestamp>> commit_apart(Plan plan, Instant deadline);
 
@@ -34,6 +35,7 @@ class Committer {
     bool crowded = false;              // What last stopped it was other work, and not a fault.
     std::optional<UnkeyedChange> unkeyed;
     const Session* session = nullptr;
+    std::optional<RowKey> known_row;
     std::unique_ptr<RowLines::Ticket> ticket;  // For the last of its places.
   };
 

@@ -15,7 +15,6 @@ class RowLines {
   class Ticket;
   explicit RowLines(Env& env) : env_(env) {}
 
-  [[nodiscard]] bool empty() const { return lines_.empty(); }
   // Whether a commit that has no place in the queue is sure to be refused.
   [[nodiscard]] bool is_crowded(const RowKey& row) const;
 

@@ -76,9 +76,12 @@ class ShortTransaction {
  private:
   // Any wait can outlast a short recent window, and with it the history that staged writes rest on.
   Task<Result<Timestamp>> commit_to_the_map(ApprovalGuard& guard) {
+    std::optional<RowKey> row;
+    if (!transaction_.writes.empty())
+      row = {live_layer(transaction_.writes.front().collection), outcome_.ids.front()};
     for (;; staged_.reset()) {
       Result<Timestamp> at = co_await committer_.commit_for(
-          session_, [&](auto refusal) { return plan(guard, refusal); }, deadline_);
+          session_, [&](auto refusal) { return plan(guard, refusal); }, deadline_, /*crowded=*/false, row);
       if (!at.is(Errc::history_gone) || !staged_ || context_.env.now() >= deadline_) co_return at;
     }
   }
@@ -172,6 +175,7 @@ class ShortTransaction {
   // way. So a refusal takes the retry record's place before it is told, and no other try can commit.
   Task<Status> settle_failure() {
     if (retry_records_.empty() || error_->code == Errc::outcome_unknown) co_return Done{};
+    if (invites_a_retry(*error_) && session_.gone && session_.gone()) co_return Done{};  // Nobody is told.
     const Instant deadline = last_look_deadline(context_.env, deadline_);
     if ((transaction_.retry.refusal || !invites_a_retry(*error_)) && enforced("final-refusals")) {
       const bool is_unread = transaction_.size() == 0 && context_.catalog.format() >= 4;
