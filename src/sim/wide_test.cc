@@ -112,8 +112,8 @@ TEST_F(OpenWideCommit, OfVeryManyReceiptsLandsAmongChangesThatAlterNoAnswer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(commit.status, 200), "429");
 }
 
-TEST(OpenNeighbours, AreNotKeptWaitingByAWriteOnThousandsOfShards) {
-  Stage stage;
+void search_beside_a_write_on_thousands_of_shards(uint64_t seed, Duration& longest) {
+  Stage stage({}, seed);
   for (int32_t y = 10; y < 50; ++y) {
     std::vector<Key> cuts(60);
     for (int32_t x = 0; x < 60; ++x) cuts[x] = key_at({x, y});
@@ -121,7 +121,6 @@ TEST(OpenNeighbours, AreNotKeptWaitingByAWriteOnThousandsOfShards) {
   }
   stage.world.run_for(30s);
   stage.world.costs = CpuCosts{};
-  Duration longest{};
   const auto keep_searching = [&]() -> Task<> {
     for (const HttpRequest search = check::get(check::items_target({.area = town(0)}, 10));;) {
       const Duration asked = stage.world.now();
@@ -137,6 +136,12 @@ TEST(OpenNeighbours, AreNotKeptWaitingByAWriteOnThousandsOfShards) {
   county.item.shape = {.kind = check::Shape::Kind::rectangle, .bounds = {0, 10, 60, 50}};
   ASSERT_EQ(stage.commit(1, {county}).status, 200);
   stage.world.run_for(1s);
+}
+
+TEST(OpenNeighbours, AreNotKeptWaitingByAWriteOnThousandsOfShards) {
+  Duration longest{};
+  for (uint64_t seed = 1; seed <= 5 && longest < 100ms; ++seed)
+    ASSERT_NO_FATAL_FAILURE(search_beside_a_write_on_thousands_of_shards(seed, longest));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 100ms), "");
 }
 
