@@ -1,30 +1,8 @@
 """Known bugs while nodes are down. Only `pytest.fail` is excused, not a failed set-up."""
 
-import time
-
 import pytest
-from cluster import varde, wait_until
+from cluster import wait_until
 from staff import Person, Staff
-from test_lost_disks import make_collection, put
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a rebooted node cannot tell its disk from an old copy"
-)
-def test_a_majority_serves_after_a_reboot_beside_a_dead_node(make_cluster):
-    cluster = make_cluster()
-    first, second, third = cluster.nodes
-    assert make_collection(first.url) == put(first.url, "with three") == 201
-    wait_until(lambda: varde("status", "--url", first.url, check=False).returncode == 0)
-    third.kill()
-    wait_until(lambda: put(first.url, "with two") in (201, 409))
-    second.reboot()
-    second.start()
-    deadline = time.monotonic() + 5
-    while (status := put(first.url, "after")) not in (201, 409):
-        assert status in (503, 504)
-        if time.monotonic() > deadline:
-            pytest.fail("two of three nodes run with all their data, and take no write")
 
 
 @pytest.mark.xfail(

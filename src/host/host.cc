@@ -149,6 +149,8 @@ void Host::for_each_group(FunctionRef<void(const Group&)> visit) const {
   parts_->member.replicas().for_each([&](const Group& group, Machine* /*machine*/) { visit(group); });
 }
 
+Task<> Host::seal() { return parts_->member.replicas().seal(); }
+
 FollowerStats Host::follower_stats() const { return parts_->shards.follower_stats(); }
 
 Format Host::format() const { return parts_->member.catalog().format(); }

@@ -44,6 +44,8 @@ class Host {
   Task<HttpResponse> handle(HttpRequest request);
   // For a planned stop: hands over what it leads, and lets requests in progress finish.
   Task<> retire();
+  // Once all the node's hosts have retired, and just before the exit: as Replicas::seal().
+  Task<> seal();
 
   void for_each_group(FunctionRef<void(const Group&)> visit) const;
   [[nodiscard]] ReplicaStats stats() const;

@@ -73,7 +73,8 @@ void Custody::start() {
     const auto is_party = [&](HostId voter) {
       return voter == hub_.self || std::ranges::count(custodians, voter) > 0;
     };
-    if (log.members().is_majority(is_party)) sealed_[id] = {{log.last(), replica->applied()}, custodians};
+    if (log.members().is_majority(is_party))
+      sealed_[id] = {{replica->core().term(), log.last(), replica->applied()}, custodians};
   }
   quiet_until_ = hub_.env.now() + kQuietTime;
   if (!sealed_.empty()) tasks_.spawn(redeem(life.run));
@@ -127,7 +128,9 @@ Task<Result<Custody::Redeem::Reply>> Custody::vouch(Redeem request) {
     if (own == nullptr || !own->core().sound() || own->core().blank()) continue;
     // The sender would trust a child that it has yet to make, which no seal covers.
     const bool has_forked = own->forks().upper_bound(mark.applied) != own->forks().end();
-    if (!has_forked && has_only_commands_after(own->core().log(), mark.last)) vouched.push_back(id);
+    if (!has_forked && own->core().term() <= mark.term &&
+        has_only_commands_after(own->core().log(), mark.last))
+      vouched.push_back(id);
   }
   co_return vouched;
 }

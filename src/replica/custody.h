@@ -27,6 +27,7 @@ class Custody {
  private:
   // How far a replica had come when it was sealed.
   struct Mark {
+    raft::Term term{};
     raft::EntryId last;
     raft::Index applied{};
   };

@@ -71,7 +71,7 @@ class Node {
   size_t next_lane_ = 0;
   HttpLanes http_{std::vector<HttpServer*>(setup_.lane_folders.size())};
   std::atomic<bool> expelled_ = false;
-  std::atomic<size_t> stopped_lanes_ = 0;
+  std::atomic<size_t> quiet_lanes_ = 0, stopped_lanes_ = 0;
   std::optional<Scope> http_port_{std::in_place};
   Scope tasks_;
 };
@@ -213,6 +213,9 @@ Task<> Node::stop_lane(Running& running, bool hand_over) {
   while (http_.moving > 0 || running.lane->metrics().requests.get() > 0) co_await sleep(*running.lane, 5ms);
   // An exit may be slow, or wait for another lane, and a request sent meanwhile would be lost.
   running.http.reset();
+  // Another lane's requests may need this one's replicas.
+  for (++quiet_lanes_; quiet_lanes_ < lanes_.size();) co_await sleep(*running.lane, 5ms);
+  if (hand_over) co_await running.service.seal();
   if (++stopped_lanes_ == lanes_.size()) exit_stopped();
 }
 

@@ -13,6 +13,7 @@ struct Service {
   std::function<Task<>()> retire;
   // The same ones on every lane. /metrics shows their sums.
   std::function<std::vector<Figure>()> figures = [] { return std::vector<Figure>(); };
+  std::function<Task<>()> seal = []() -> Task<> { co_return; };  // Once every lane has retired.
 };
 
 struct NodeSetup {

@@ -166,6 +166,13 @@ Nemesis::Undo Nemesis::strike_process(Fault fault, SimNode& node) {
       for (SimNode* each : dark) world_.after(draw_span(1ms, 1s), [this, each] { bring_back(*each); });
     };
   }
+  if (fault == Fault::reboot && random_.chance(0.5)) {
+    node.retire();
+    return [this, &node] {
+      if (!node.up()) reboot(node);
+      bring_back(node);
+    };
+  }
   if (fault == Fault::planned_stop) node.retire();
   if (fault == Fault::kill) node.crash(Crash::process);
   if (fault == Fault::power_loss) node.crash(Crash::power);

@@ -136,12 +136,14 @@ void SimNode::pause(bool paused) {
 void SimNode::retire() {
   if (!up_ || lanes_retiring_) return;
   spdlog::info("node {} retires", id());
-  lanes_retiring_ = lanes_.size();
+  lanes_retiring_ = lanes_serving_ = lanes_.size();
   for (Lane& lane : lanes_) lane.env.post([this, &lane] { lane.tasks->spawn(retire(lane)); });
 }
 
 Task<> SimNode::retire(Lane& lane) {
   co_await lane.host->retire();
+  for (--lanes_serving_; lanes_serving_ > 0;) co_await sleep(lane.env, 5ms);
+  co_await lane.host->seal();
   if (--*lanes_retiring_ > 0) co_return;
   world_.after(0ns, [this] {
     if (lanes_retiring_ == 0) crash(Crash::process);

@@ -83,6 +83,7 @@ class SimNode {
   std::vector<Lane> lanes_;
   bool up_ = false, has_rebooted_ = false;
   std::optional<size_t> lanes_retiring_;
+  size_t lanes_serving_ = 0;  // Of those, the ones that are not yet ready for the seal.
   uint64_t interruptions_ = 0, requests_ = 0;
   std::map<uint64_t, Future<Result<HttpResponse>>> unanswered_;
 };

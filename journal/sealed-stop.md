@@ -1,0 +1,51 @@
+# The sealed stop
+
+**Problem.** With one node dead, an orderly reboot of a second stopped their shards, and so did any restart in a new container. [No witness can vouch](restart-rule.md#is-there-a-safe-rule-at-all)
+after a power cut. But a host that stops in order can decide, before it stops, who must hear of its next life. [The rule](../src/replica/README.md#the-sealed-stop) is beside the code.
+On three processes the majority now takes writes 0.4 s after such a start (one run), where it waited for good.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| One custodian for a host, without whom no life counts | A first model without terms found it safe. But a dead custodian would hold up groups that have a majority without both. Not built |
+| Custodians for each group that depends on the host, with the peers' records of runs as the spending | Chosen. Barriers and elections are unchanged, and custodians store nothing new |
+| Let a custodian in doubt vouch, so that both live nodes may reboot together | Two old disks would vouch for each other, where today they wait. `Seal.NeedsACustodianThatIsSureOfItsOwnDisk` |
+| Seal at every stop | With all voters up, nobody knows which will die. Naming one helps in half the cases, and takes the note away in the other half |
+
+## The model
+
+`tests/models/sealed_stop.py ENTRIES TERMS RESTARTS [RULE]` has four nodes, three or four voters, and one disk that may be rolled back. It looks for a lost commit, and for a term that is led twice, which comes a step earlier.
+
+| Bounds | Rule left out | Result |
+| --- | --- | --- |
+| 2 1 2 | same term | Safe in 11,049,941 states |
+| 1 1 3 | same term | Safe in 5,435,389 |
+| 1 2 2 | same term | **Broken** |
+| 2 1 2 | same term, plain tail | Broken: a barrier is passed among new voters, and the custodian never meets that life |
+| 0 1 2 | named custodians; note spends the seal; first run | Each is broken |
+
+The first two rows also hold with every rule, since a rule only takes steps away.
+
+**My wrong guess** was that a unanimous election always tells a custodian of the run. With a fourth voter in the leader's log, the two others suffice, and the custodian's only trace is the term that it voted in.
+I had argued the term away, and built the rule without it, before the search with two elections ended.
+
+**A hole that is older than the seal.** With memberships of two allowed, the model breaks without any seal. A leader appends the removal of one of three voters and is cut off. The other two go on. The one that is to stay is rolled back, and
+elects the old leader "unanimously". Only a shard that shrinks to one replica takes that step, and the bad disk is then one of its two voters. A seal has the same gap. It is not fixed, and not reproduced on the real code.
+
+## What it costs, and what still waits
+
+| Case | Why waiting is the only safe rule |
+| --- | --- |
+| A power cut beside a dead node | As before |
+| The other node dies while this one is off | Either of two peers would have to be able to vouch, which the model breaks |
+| **New:** a sealed node's process restarts, its custodian is gone, and the absent node is back | The note would let it commit unknown to the custodian, who would later vouch for an image of the seal. So of three nodes that were stopped one after another, the first two do not serve by themselves. Nodes that are stopped together do not seal |
+| A kill during the sync of the seal | The note is blanked for that moment, since a disk without the seal would otherwise go on without spending it |
+
+## The other waits of a running majority
+
+| Case | Verdict |
+| --- | --- |
+| A node restarts while it lags behind a split | The common way needed format 2, in which this version serves nobody. After a reboot its blank child is the same as one that promised and was rolled back, so it is the power cut again; a seal covers no blank replica. After a mere restart it needs a voter that is silent for 600 ms to 1 s just then. That could be closed by a longer doubt, and is not |
+| Stale copies boot first | [Fixed](bugs/old-machines-discredit-their-replacements.md), unless they start with the longer log |
+| A shrunk cluster's `--join` names an unknown URL | Let that URL be a node that joined after the disk's image was taken, and is cut off. Disk, options and messages are the same, and serving would lose that node's commits |
