@@ -8,6 +8,7 @@
 #include <charconv>
 #include <csignal>
 #include <filesystem>
+#include <future>
 
 #include "base/hash.h"
 #include "bulk/content_ids.h"
@@ -259,14 +260,21 @@ class Import {
     }
     TRY(check_not_stored(io, client));
     const uint64_t features = file_bytes_ * first_chunk_->records.size() / (first_chunk_->text.size() + 1);
-    const Status spread =
-        block_on(io, spread_shards(client, {sample_keys(file_), features, file_bytes_ / 2}, true));
-    if (!spread) progress_.note("shards will split as the data arrives: " + spread.error().detail);
+    const LoadEstimate estimate{sample_keys(file_), features, file_bytes_ / 2};
+    shards_ready_ = std::async(std::launch::async, [this, estimate] { prepare_shards(estimate); });
     if (options_.own != nullptr) {
+      shards_ready_.wait();
       TRY(options_.own->open(cluster_, "import into " + options_.collection));
       workspace_ = options_.own->id();
     }
     return Done{};
+  }
+
+  void prepare_shards(const LoadEstimate& estimate) {
+    boost::asio::io_context io(1);
+    Client client(io, cluster_);
+    const Status spread = block_on(io, spread_shards(client, estimate, true));
+    if (!spread) progress_.note("shards will split as the data arrives: " + spread.error().detail);
   }
 
   Status read_base(boost::asio::io_context& io, Client& client, const FirstLook& look) {
@@ -410,6 +418,7 @@ class Import {
         return procession_.advance(taken.index, first, workspace_.empty() ? last : kEndKey);
       };
       whole = true;
+      shards_ready_.wait();
       if (!TRY(loader.store_in_turn(name, std::move(records), await_turn))) break;
       procession_.leave(taken.index);
       // No run may skip a chunk of upserts, which an earlier one that is stored late can undo.
@@ -524,6 +533,9 @@ class Import {
   std::string crs_at_end_;
   bool resumable_ = true;
   uint64_t chunks_read_ = 0;
+
+  // The first chunks are parsed meanwhile. It needs no guard, and comes last so that it ends first.
+  std::shared_future<void> shards_ready_;
 };
 
 Status read_and_store(Reading options) {

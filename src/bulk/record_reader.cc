@@ -88,6 +88,7 @@ std::vector<std::string> crs_names_in(BytesView feature) {
 Result<RecordChunk> RecordReader::next(size_t chunk_bytes) {
   if (!std::exchange(started_, true)) TRY(start());
   RecordChunk chunk;
+  chunk.text.reserve(std::min(chunk_bytes, kMaxRecordBytes) + kReadBytes);
   while (chunk.text.size() < chunk_bytes) {
     const Result<BytesView> record = by_line_ ? next_line() : next_in_document();
     if (std::ferror(input_) != 0) return fail(Errc::io, "cannot read the input: {}", std::strerror(errno));
