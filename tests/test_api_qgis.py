@@ -297,6 +297,20 @@ assert not layer.dataProvider().addFeatures([new, new], QgsFeatureSink.FastInser
     assert len(live.ids(roads)) == 2
 
 
+def test_a_copied_number_among_text_is_stored_as_the_user_says(live, roads, tmp_path):
+    live.add(roads, point(0, 0, code=2), point(1, 1, code="A"))
+    changes = """
+import re, urllib.request
+copy = next(feature for feature in layer.getFeatures() if feature["code"] == "2")
+copy.setGeometry(QgsGeometry.fromWkt("POINT (9 9)"))
+layer.addFeature(copy)
+assert not layer.commitChanges()
+urllib.request.urlopen(re.search("Open (http[^ ]+) in a browser", "".join(layer.commitErrors()))[1])
+"""
+    edit_in_qgis(tmp_path, live.url, roads, changes)
+    assert [one["properties"] for one in live.features(roads, bbox="8,8,10,10")] == [{"code": 2}]
+
+
 SPLIT = """
 list(layer.getFeatures())
 layer.splitFeatures([QgsPointXY(21, 69), QgsPointXY(21, 71)])

@@ -7,7 +7,7 @@ import pytest
 import test_api_qgis
 from gis import LIKE_GDAL, gdal_links, qgis_layer
 from service import line, point, update
-from test_qgis_saves import BESIDE_JOINT, add_joined_lines, draw, reshape, save
+from test_qgis_saves import BESIDE_JOINT, add_joined_lines, patch, reshape, save
 
 
 def known(reason):
@@ -50,11 +50,11 @@ def test_an_added_joint_can_be_moved_by_less_than_the_rounding_along_with_anothe
         pytest.fail("it has stayed")
 
 
-@known("QGIS sends a field of several types as text")
-def test_a_number_that_is_copied_in_a_field_with_text_stays_a_number(live, roads):
-    live.add(roads, point(1, 1, code=2), point(2, 2, code="A"))
-    copy = draw(qgis_layer(live, roads), point(9, 9, code="2"))
-    if live.item(roads, copy)["properties"] != {"code": 2}:
+@known("the request is that of typing the text, and QGIS shows no reason for a refused change")
+def test_a_number_that_is_copied_into_a_cell_of_a_field_with_text_stays_a_number(live, roads):
+    _, other = live.add(roads, point(1, 1, code=2), point(2, 2, code="A"))
+    patch(qgis_layer(live, roads), other, code="2")
+    if live.item(roads, other)["properties"] != {"code": 2}:
         pytest.fail("it is text")
 
 

@@ -457,6 +457,22 @@ def test_a_far_piece_of_a_large_shape_keeps_its_vertices_when_history_has_lost_t
     assert piece["geometry"]["coordinates"][-1] == C[0]
 
 
+@pytest.mark.parametrize("piece", [[CUT, B[0], C[0]], [[9.1, 47.05], C[0]]])
+def test_a_late_piece_keeps_its_vertices_whatever_was_reshaped_since(make_cluster, tmp_path, piece):
+    live = Service(make_cluster(nodes=1).url)
+    roads = live.collection()
+    start = [9.1, 47.07]
+    road, *others = live.add(roads, line(A[0], B[0], C[0]), *[line(start, [9.2, 47.07])] * 42)
+    layer = qgis_layer(live, roads)
+    for id in [*others[:2], road, *others[2:]]:
+        reshape(live, roads, layer, id, *([A[0], CUT] if id == road else [start, [9.3, 47.07]]))
+    reshape(live, roads, layer, road, [8, 47], CUT)
+    outlast_window(live)
+    assert live.item(roads, draw(layer, line(*rounded(piece, 1e6))))["geometry"]["coordinates"] == piece
+    varde("backup", "--url", live.url, tmp_path / "backup")
+    varde("backup", "verify", tmp_path / "backup")
+
+
 def test_a_vertex_that_may_be_one_of_several_is_refused_and_can_be_moved_there(live, roads):
     live.add(roads, line(*A, *B, *C))
     layer = qgis_layer(live, roads)
@@ -471,6 +487,23 @@ def test_text_is_json_only_in_a_field_that_has_such_values(live):
     patch(qgis_layer(live, roads), road, **sent)
     expected = {"refs": [2, 3], "tags": {"b": None}, "declared": [], "name": "[4]", "big": 7}
     assert live.item(roads, road)["properties"] == expected
+
+
+@pytest.mark.parametrize("field", ["code", "a b&å"])
+def test_digits_in_a_field_with_numbers_and_text_need_the_users_word(live, roads, field):
+    [road, _] = live.add(roads, point(1, 1, **{field: 2}), point(2, 2, **{field: "A"}))
+    layer = qgis_layer(live, roads)
+    plain, copy, other = (point(x, 9, **{field: value}) for x, value in enumerate(["B", "2", "3"]))
+    assert [save(layer, plain, copy) for _ in range(2)] == [409, 409]
+    as_numbers, as_text = re.findall(r"http\S+", layer.post("/items", copy, 409)["detail"])
+    for link, features in ((as_numbers, [plain, copy]), (as_text, [other])):
+        assert all("save again" in requests.get(link).text for _ in range(2))
+        assert save(layer, *features) == 201
+    requests.get(as_numbers)
+    patch(layer, road, **{field: "4"})
+    stored = [one["properties"][field] for one in live.features(roads)]
+    assert sorted(stored, key=str) == [2, "3", 4, "A", "B"]
+    assert save(qgis_layer(live, roads), point(7, 7, **{field: "2"})) == 409
 
 
 def test_a_layer_from_before_a_restore_saves_nothing(make_cluster, tmp_path):

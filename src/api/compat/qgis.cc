@@ -4,6 +4,7 @@
 #include "api/compat/escaped_ids.h"
 #include "api/compat/gdal.h"
 #include "api/compat/page_values.h"
+#include "api/compat/qgis_digits.h"
 #include "api/compat/qgis_filters.h"
 #include "api/compat/qgis_saves.h"
 #include "api/compat/qgis_schema.h"
@@ -54,6 +55,7 @@ class Qgis final : public Profile {
                                             {get_queryables, get_queryables_for_qgis},
                                             {get_schema, get_schema_for_qgis}});
       own.push_back({"GET", kRepeatPath, Route::Root::both, take_word_of_repeat});
+      own.push_back({"GET", kDigitsPath, Route::Root::both, take_word_on_digits, "", {"numbers", "text"}});
       return own;
     }();
     return table;

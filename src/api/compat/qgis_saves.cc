@@ -3,6 +3,8 @@
 #include <ranges>
 
 #include "api/compat/escaped_ids.h"
+#include "api/compat/qgis_digits.h"
+#include "api/compat/qgis_reshaped.h"
 #include "api/compat/qgis_schema.h"
 #include "api/compat/qgis_values.h"
 #include "base/hash.h"
@@ -24,12 +26,6 @@ constexpr std::array<Duration, 4> kAgesOfSave{2s, 10s, 1min, 4min};
 constexpr size_t kMostKeptBytesInDegrees = 15 << 20, kMostKeptBytesInMetres = 1 << 20, kMostKeptShapes = 32;
 
 Bytes shape_of(Feature feature) { return with_id(Feature(with_properties(feature, "null")), {}, ""); }
-
-// Nothing that the user has asked for has been written yet.
-Status before_writing(const Status& noted) {
-  if (noted || noted.is(Errc::exists)) return Done{};
-  return noted.is(Errc::outcome_unknown) ? Error{Errc::unavailable, noted.error().detail} : noted.error();
-}
 
 class Values {
  public:
@@ -95,11 +91,11 @@ Task<Result<Outcome>> QgisSave::commit(Edit& edit) {
   // A repeat. Its result is settled already, so a second commit would have no note to fall back on.
   if (own_ && with_id(Feature(result), {}, "") == with_id(Feature(old_), {}, ""))
     co_return Outcome{*own_, {id_}};
-  if (write.op == Op::update) CO_TRY(before_writing(co_await keep_former_shape(Feature(result))));
-  CO_TRY(before_writing(co_await note_joints(with_id(Feature(result), id_, ""))));
+  if (write.op == Op::update) CO_TRY(noted_before_writing(co_await keep_former_shape(Feature(result))));
+  CO_TRY(noted_before_writing(co_await note_joints(with_id(Feature(result), id_, ""))));
   const Turn turn = CO_TRY(co_await open_turn(Feature(result)));
-  CO_TRY(
-      before_writing(co_await call_.database.keys().note(note_of(Stage::sent, turn), id_.home, deadline_)));
+  CO_TRY(noted_before_writing(
+      co_await call_.database.keys().note(note_of(Stage::sent, turn), id_.home, deadline_)));
   Result<Outcome> outcome = co_await edit.commit();
   if (outcome.is(Errc::outcome_unknown)) co_return std::move(outcome);
   const bool is_written = outcome && !outcome->refused;
@@ -163,50 +159,16 @@ Task<Status> QgisSave::keep_former_shape(Feature result) {
   if (old_.size() > kMostKeptBytesInDegrees)
     co_return Error{Errc::too_large,
                     "QGIS would round the vertices of a piece of so large a shape in degrees"};
-  Keys& keys = call_.database.keys();
-  const Status kept = co_await keys.keep_shape(name_of_shape("before", result), id_.home, old_, deadline_);
+  const Bytes name = name_of_shape("before", result);
+  const Status kept = co_await call_.database.keys().keep_shape(name, id_.home, old_, deadline_);
   if (!crs_.geographic || (!kept && !kept.is(Errc::exists))) co_return kept;
-  const Box area = from_grid(box);
-  const Bytes corners = CO_TRY(as_points({{area.min_x, area.min_y}, {area.max_x, area.max_y}}));
-  const uint64_t count = CO_TRY(co_await count_reshaped());
-  co_return co_await keys.keep_shape(name_of_reshaped(count + 1), call_.opening->home(),
-                                     with_id(Feature(corners), id_, ""), deadline_);
+  co_return co_await Reshapings(call_, dataset_.id, deadline_).add(Feature(old_), result, name);
 }
 
-// A layer in degrees lists the features that it has reshaped, each with the corners of its former box.
-Bytes QgisSave::name_of_reshaped(uint64_t number) const {
-  return fmt::format("{} {} {} reshaped {}", call_.opening->token, call_.workspace, dataset_.id, number);
-}
-
-Task<Result<std::optional<Bytes>>> QgisSave::reshaped(uint64_t number) {
-  return call_.database.keys().kept_shape(name_of_reshaped(number), call_.opening->home(), deadline_);
-}
-
-Task<Result<uint64_t>> QgisSave::count_reshaped() {
-  return count_notes([this](uint64_t number) -> Task<Result<bool>> {
-    co_return CO_TRY(co_await reshaped(number)).has_value();
-  });
-}
-
-// A piece of a split may lie apart from what is left of its feature. These are the rows that it may come
-// from.
-Task<Result<Bytes>> QgisSave::rows_that_were_around(Feature sent, BytesView present) {
-  if (!crs_.geographic || !sent.has_geometry()) co_return Bytes();
-  const uint64_t count = CO_TRY(co_await count_reshaped());
-  if (count == 0) co_return Bytes();
-  std::vector<Task<Result<std::optional<Bytes>>>> latest;
-  for (uint64_t number = count; number > 0 && latest.size() < kMostKeptShapes; --number)
-    latest.push_back(reshaped(number));
-  const GridBox box = Feature(CO_TRY(co_await as_stored(sent))).box();
-  std::set<FeatureId> known;
-  for_each_row(present, [&](Feature feature, Timestamp /*version*/) { known.insert(feature.id()); });
-  Bytes rows;
-  for (auto& found : co_await all(call_.env, std::move(latest))) {
-    const std::optional<Bytes> entry = CO_TRY(std::move(found));
-    if (entry && Feature(*entry).box().touches(box) && known.insert(Feature(*entry).id()).second)
-      rows += CO_TRY(co_await read(Feature(*entry).id())).rows;
-  }
-  co_return rows;
+// In stored coordinates, with room for what QGIS has rounded off.
+Task<Result<Box>> QgisSave::box_around(Feature sent) {
+  const Bytes stored = CO_TRY(co_await as_stored(sent));
+  co_return from_grid(Feature(stored).box()).grown(dataset_.storage.geographic ? 1e-6 : 0.2);
 }
 
 Task<Result<Bytes>> QgisSave::as_stored(Feature sent) {
@@ -392,17 +354,15 @@ Task<Result<Bytes>> QgisSave::values_of_piece(BytesView sent, BytesView whole) {
 // `at_base` reads the live map in place of the workspace. What is no longer kept gives no rows.
 Task<Result<Bytes>> QgisSave::rows_around(Feature sent, std::optional<Timestamp> past, bool at_base) {
   if (!sent.has_geometry()) co_return Bytes();
-  const Bytes stored = CO_TRY(co_await as_stored(sent));
-  const double rounding = dataset_.storage.geographic ? 1e-6 : 0.2;
+  const Box box = CO_TRY(co_await box_around(sent));
   Session session = call_.session;
-  Result<Page> page = co_await call_.database.search(
-      session,
-      {.workspace = at_base ? kLiveMap : call_.workspace,
-       .query = {.collection = dataset_.id, .bbox = from_grid(Feature(stored).box()).grown(rounding)},
-       .limit = kMostNeighbours,
-       .snapshot = past,
-       .track = false,
-       .storage = dataset_.storage.epsg});
+  Result<Page> page =
+      co_await call_.database.search(session, {.workspace = at_base ? kLiveMap : call_.workspace,
+                                               .query = {.collection = dataset_.id, .bbox = box},
+                                               .limit = kMostNeighbours,
+                                               .snapshot = past,
+                                               .track = false,
+                                               .storage = dataset_.storage.epsg});
   if (page.is(Errc::history_gone) || (past && (page.is(Errc::deleted) || page.is(Errc::not_found))))
     co_return Bytes();
   co_return std::move(CO_TRY(std::move(page)).rows);
@@ -427,9 +387,11 @@ Task<Result<Bytes>> QgisSave::kept_rows_before(BytesView present) {
 Task<Result<Bytes>> QgisSave::former_rows_around(Feature sent, BytesView present) {
   std::set<std::pair<FeatureId, Timestamp>> known;
   for_each_row(present, [&](Feature feature, Timestamp version) { known.emplace(feature.id(), version); });
-  const Bytes elsewhere = CO_TRY(co_await rows_that_were_around(sent, present));
   Bytes former = CO_TRY(co_await kept_rows_before(present));
-  former += CO_TRY(co_await kept_rows_before(elsewhere));
+  if (crs_.geographic && sent.has_geometry()) {
+    const Box box = CO_TRY(co_await box_around(sent));
+    former += CO_TRY(co_await Reshapings(call_, dataset_.id, deadline_).shapes_that_gave_up_vertices_in(box));
+  }
   const auto add = [&](Feature feature, Timestamp version) {
     if (known.emplace(feature.id(), version).second) append_row(former, feature, version);
   };
@@ -516,6 +478,16 @@ Task<Status> QgisSave::keep_added_joints(Bytes& patch, Bytes known) {
   co_return Done{};
 }
 
+// Where the field's other values leave it open, a new feature waits for the user's word. A change cannot,
+// since QGIS does not show why that is refused.
+Task<Result<bool>> QgisSave::means_json(BytesView key, ValueKind spelt, uint32_t kinds) {
+  if (!may_be_number_or_text(spelt, kinds)) co_return is_meant_as_json(spelt, kinds);
+  const Digits meaning = CO_TRY(co_await meaning_of_digits(call_, json::unquote(key)));
+  if (meaning == Digits::unsaid && deed_ == Deed::inserted)
+    co_return ask_about_digits(call_, json::unquote(key));
+  co_return meaning == Digits::numbers;
+}
+
 // What `source` does not settle, the field's other values do.
 Task<Result<Bytes>> QgisSave::restore_values(BytesView sent, BytesView source) {
   if (!sent.starts_with('{')) co_return Bytes(sent);
@@ -532,7 +504,9 @@ Task<Result<Bytes>> QgisSave::restore_values(BytesView sent, BytesView source) {
     }
     const std::optional<Bytes> spelt = value_spelt_by(value);
     if (spelt && !fields) fields = CO_TRY(co_await kinds_of_fields(call_));
-    restored.add({key, spelt && is_meant_as_json(kind_of(*spelt), (*fields)[Bytes(key)]) ? *spelt : value});
+    bool as_json = false;
+    if (spelt) as_json = CO_TRY(co_await means_json(key, kind_of(*spelt), (*fields)[Bytes(key)]));
+    restored.add({key, as_json ? *spelt : value});
   }
   co_return restored.finish();
 }

@@ -7,6 +7,7 @@
 #include "api/compat/qgis_vertices.h"
 #include "api/edit.h"
 #include "api/profile.h"
+#include "feature/traits.h"
 
 namespace varde::api {
 
@@ -39,10 +40,7 @@ class QgisSave final : public Save {
   Task<> note_outcome(Turn turn, std::optional<Timestamp> version);
   [[nodiscard]] Bytes name_of_shape(std::string_view relation, Feature result) const;
   Task<Status> keep_former_shape(Feature result);
-  [[nodiscard]] Bytes name_of_reshaped(uint64_t number) const;
-  Task<Result<std::optional<Bytes>>> reshaped(uint64_t number);
-  Task<Result<uint64_t>> count_reshaped();
-  Task<Result<Bytes>> rows_that_were_around(Feature sent, BytesView present);
+  Task<Result<Box>> box_around(Feature sent);
   Task<Result<Bytes>> as_stored(Feature sent);
   Task<Result<bool>> was_shown(Timestamp version);
   Task<Status> check_seen(Feature old, Timestamp version);
@@ -58,6 +56,7 @@ class QgisSave final : public Save {
   Task<Result<std::optional<SharedVertices>>> noted_joints(Feature feature);
   Task<Status> keep_added_joints(Bytes& patch, Bytes known);
   Task<Result<Bytes>> values_of_piece(BytesView sent, BytesView whole);
+  Task<Result<bool>> means_json(BytesView key, ValueKind spelt, uint32_t kinds);
   Task<Result<Bytes>> restore_values(BytesView sent, BytesView source);
 
   Call& call_;

@@ -14,6 +14,8 @@ namespace {
 
 using namespace field_types;
 
+constexpr uint32_t kNumbers = kIntegers | bits_of(uint64, real);
+
 const Type& type_for_qgis(uint32_t kinds) {
   const Type& type = type_for(kinds);
   return within(type.holds, kIntegers | kDoubles) ? type : kAnything;
@@ -55,10 +57,13 @@ Bytes note_of_no_cql(const Call& call) { return call.opening->token + " needs no
 }  // namespace
 
 bool is_meant_as_json(ValueKind spelt, uint32_t kinds) {
-  constexpr uint32_t kNumbers = kIntegers | bits_of(uint64, real);
   const auto both_have = [&](uint32_t some) { return (bits_of(spelt) & some) != 0 && (kinds & some) != 0; };
   if (both_have(kLists) || both_have(bits_of(object))) return true;
   return (kinds & kTexts) == 0 && (both_have(kNumbers) || both_have(bits_of(boolean)));
+}
+
+bool may_be_number_or_text(ValueKind spelt, uint32_t kinds) {
+  return (bits_of(spelt) & kNumbers) != 0 && (kinds & kNumbers) != 0 && (kinds & kTexts) != 0;
 }
 
 Task<Result<FieldKinds>> kinds_of_fields(Call& call) {

@@ -17,6 +17,7 @@ using FieldKinds = std::map<Bytes, uint32_t>;
 Task<Result<FieldKinds>> kinds_of_fields(Call& call);
 // Whether a text from QGIS that spells a value of this kind stands for that value, in a field of those kinds.
 bool is_meant_as_json(ValueKind spelt, uint32_t kinds);
+bool may_be_number_or_text(ValueKind spelt, uint32_t kinds);  // See qgis_digits.h.
 
 // A feature with every field, for QGIS's sample. If QGIS then fails to get the schema, it goes on with the
 // sample's fields. It never shows the sample's features.
