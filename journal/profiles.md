@@ -47,6 +47,8 @@ My first version knew the sample only from the host's memory. Behind a round-rob
 
 ## What remains
 
+[remaining-rows.md](remaining-rows.md) has what a second look made of these.
+
 | Row | Why |
 | --- | --- |
 | A refused save leaves a split half done | The first PATCH is byte for byte a whole save that shortens a line, and QGIS reports it as done. Holding it back or undoing it would lose confirmed saves |
