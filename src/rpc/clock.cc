@@ -72,7 +72,7 @@ bool ClusterClock::try_to_reach(Timestamp floor) {
   }
   // A floor that is further ahead comes from format 3, or from clocks that have been set back.
   const bool is_near = floor <= last_ + kFurthestCeiling;
-  if (is_near && floor > last_) return false;
+  if (is_near && floor > last_ + std::max<Duration>(kLargestDebt - debt_, 0s)) return false;
   observe(floor);
   return true;
 }
