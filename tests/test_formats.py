@@ -98,6 +98,13 @@ def test_names_can_change_and_bytes_cannot(project):
     project.refuses("now bytes Street: 00")
 
 
+def test_a_type_can_go_only_if_it_is_declared_unread(project):
+    project.build(2, "1.1", [])
+    project.refuses("would be misread")
+    (project.folder / "renamed.txt").write_text("1: Road => (never read)\n")
+    assert project.run("refresh") == project.run("check") == ""
+
+
 @pytest.mark.parametrize("holder", ["struct Entry {asked: list<Ping>}", "variant (A | B | ...)  2: Ping"])
 def test_a_message_cannot_double_as_a_record(project, holder):
     project.build(2, "1.1", [*ROAD, "verb 3: Ping", "struct Ping {}", holder], ROAD)
