@@ -99,7 +99,7 @@ def test_names_can_change_and_bytes_cannot(project):
 
 
 def test_a_type_can_go_only_if_it_is_declared_unread(project):
-    project.build(2, "1.1", [])
+    project.build(2, "1.1", [fact for fact in ROAD if "Road" not in fact])
     project.refuses("would be misread")
     (project.folder / "renamed.txt").write_text("1: Road => (never read)\n")
     assert project.run("refresh") == project.run("check") == ""
