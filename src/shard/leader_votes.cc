@@ -3,6 +3,7 @@
 #include "rpc/unkeyed.h"
 #include "shard/coded_part.h"
 #include "shard/history.h"
+#include "shard/known_conversions.h"
 #include "shard/leader.h"
 #include "shard/outcome.h"
 #include "shard/outline.h"
@@ -55,6 +56,9 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
   Judge judge(env_);
   Validation validation = concurrency_.validate(request.part, judge);
   Concurrency::Impacts impacts;
+  const auto can_judge = [&](const auto& hold) {
+    return knows_conversions(catalog_.view(), state_.store(), hold.first.first);
+  };
   while (true) {
     if (std::optional<Vote> vote = recorded_vote(key)) co_return *std::move(vote);
     const bool voting = concurrency_.is_voting(key);
@@ -74,6 +78,9 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
     } else if (request.part->keys != ledger().keys) {
       co_return co_await cast(key, {.kind = mismatched, .shard = describe_shard(group_, ledger())},
                               std::nullopt);
+    } else if (!knows_conversions(catalog_.view(), state_.store(), *request.part) ||
+               !std::ranges::all_of(ledger().holds, can_judge)) {
+      co_return co_await hear_of_collections(env_, catalog_);
     } else if (is_outdated(*request.part)) {
       co_return co_await cast(key, {outdated, {}, "a collection has just been redefined"}, std::nullopt);
     } else if (may_have_lost_rows(*request.part,
@@ -182,6 +189,8 @@ Task<Status> Leader::serve(const FinishRequest& request) {
 }
 
 Task<Result<HoldRequest::Reply>> Leader::serve(const HoldRequest& request) {
+  if (request.lease > 0ns && !knows_conversions(catalog_.view(), state_.store(), request.space))
+    co_return co_await hear_of_collections(env_, catalog_);
   const uint64_t epoch = ledger().epoch;
   // Or else the first writes to meet the hold would wait for this.
   Judge judge(env_);
