@@ -23,15 +23,19 @@ def qgis_layer(service: Service, collection: str) -> Service:
     return client(f"{linked(landing_page, 'data')}/{collection}", QGIS)
 
 
-def gdal_links(service: Service, collection: str, headers: dict[str, str] = GDAL) -> Service:
-    """Likewise."""
+def _described(service: Service, collection: str, headers: dict[str, str]) -> tuple[Json, Service]:
     described = service.call("GET", f"/collections/{collection}", 200, headers=headers).json()
-    return client(linked(described, "items").removesuffix("/items"), headers)
+    return described, client(linked(described, "items").removesuffix("/items"), headers)
+
+
+def gdal_links(service: Service, collection: str, headers: dict[str, str] = GDAL) -> Service:
+    """Its URL is the collection's, as the links have it."""
+    return _described(service, collection, headers)[1]
 
 
 def gdal_layer(service: Service, collection: str, headers: dict[str, str] = GDAL) -> Service:
     """It has got its schema and its sample."""
-    layer = gdal_links(service, collection, headers)
-    layer.get("/schema", profile="geojson")
+    described, layer = _described(service, collection, headers)
+    layer.get(linked(described, "describedBy"))
     layer.get("/items", limit=1)
     return layer

@@ -36,7 +36,7 @@ def exported(cluster, collection, *options):
         "features"
     ]
     for feature in features:
-        feature.pop("etag", None)
+        del feature["etag"]
     return sorted(features, key=lambda feature: str(feature["id"]))
 
 

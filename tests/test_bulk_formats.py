@@ -218,6 +218,7 @@ def test_the_fields_of_a_geopackage_keep_their_types(cluster, tmp_path, name):
     dataset = ogr.Open(str(tmp_path / "out.gpkg"))
     types = [(field.GetName(), field.GetType(), field.GetSubType()) for field in dataset.GetLayer(0).schema]
     assert types[1:-2] == [field[:3] for field in fields]
+    assert types[-1] == ("varde_etag", ogr.OFTString, ogr.OFSTNone)
 
 
 def test_a_height_that_is_not_a_number_is_left_out(cluster, tmp_path, name):

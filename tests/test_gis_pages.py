@@ -191,6 +191,7 @@ def test_gdal_gets_no_features_after_it_was_refused_their_fields(live, roads, re
     layer.call("GET", refused, 400)
     assert "open it again" in layer.get("/items", 400, limit=1000, bbox="0,0,2,2")["detail"]
     live.call("DELETE", f"/collections/{roads}/items/{ids[-1]}", 204)
+    layer.get("/items", 400, limit=1000, bbox="0,0,2,2")
     gdal_layer(live, roads, headers).get("/items", limit=1000, bbox="0,0,2,2")
 
 
