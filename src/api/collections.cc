@@ -315,14 +315,16 @@ Reply patch_collection(Call& call) {
 
     Collection collection = CO_TRY(find_collection(call, was.id));
     const bool waits = is_being_checked(collection) && collection.proposal->id == asked->proposal;
-    // A check that waits for a shard can be called off without that shard.
-    const bool calls_off = is_being_checked(was) && asked->proposal == 0 && !is_being_checked(collection);
+    // A check that waits for a shard can be called off without that shard, if nothing else changes.
+    const bool calls_off = is_being_checked(was) && asked->proposal == 0 && !is_being_checked(collection) &&
+                           collection.terms() == was.terms() && collection.rules == was.rules;
     // Even without a change, since it may be the repeat of a request that died before it had told the shards.
     if (!waits &&
         ((call.catalog.format() >= kFencedTitlesFormat && !calls_off) ||
          CO_TRY(body->find<JsonElement>("historySeconds")) || CO_TRY(body->find<bool>("requireApproval"))))
       CO_TRY(co_await call.database.fence(deadline));
-    co_return respond(waits ? 202 : 200, describe(co_await summarise(call, std::move(collection))));
+    const Duration patience = std::clamp<Duration>(deadline - call.env.now(), 0s, kCatalogPatience);
+    co_return respond(waits ? 202 : 200, describe(co_await summarise(call, std::move(collection), patience)));
   }
 }
 

@@ -17,9 +17,23 @@
 #include "db/revert.h"
 #include "db/searches.h"
 #include "db/transactions.h"
-#include "db/writes.h"
 
 namespace varde {
+namespace {
+
+// For a first page that outlasts a short recent window. A shard may choose its time, so the pin has a span.
+Task<> keep_present_pinned(const Context& context) {
+  const Duration window = context.catalog.view().settings.recent_window;
+  const Timestamp began = context.clock.now();
+  Pin pin = cursor_pin(context, context.env.random().next(), began - window / 4, kEverywhere, {});
+  pin.until = began + kAnswerWithin;
+  while (true) {
+    co_await sleep(context.env, window / 3);
+    std::ignore = co_await add_cursor_pin(context, pin);
+  }
+}
+
+}  // namespace
 
 struct Database::Parts {
   Context context;
@@ -147,6 +161,10 @@ Task<Result<Page>> Database::search(Session& session, Search search) {
     const std::optional<Pin> pin = context.catalog.pin_of(Pin::Kind::workspace, space);
     return !pin || !pin->area || query.near || query.id || pin->area->contains(Predicate::area_of(query));
   };
+  Scope pinning;
+  if (search.cursor.empty() && !search.snapshot &&
+      context.catalog.view().settings.recent_window < kAnswerWithin + kMostTimeForShards)
+    pinning.spawn(keep_present_pinned(context));
   Instant tried_at = context.env.now();
   Result<Page> page = co_await search_page(context, parts_->workspaces, session, std::move(search), tried_at);
   // What has gone may be only the workspace's state of that time.
@@ -166,27 +184,6 @@ Task<Result<std::unique_ptr<Reservation>>> Database::reserve(size_t bytes, Insta
 Task<Result<Outcome>> Database::commit(Session& session, Transaction transaction, Instant deadline) {
   return run_transaction(parts_->context, parts_->committer, parts_->workspaces, session,
                          std::move(transaction), deadline);
-}
-
-Task<Result<Database::Tried>> Database::was_tried(const Session& session, const Transaction& transaction,
-                                                  FunctionRef<bool(Timestamp)> was_read_so,
-                                                  Instant deadline) {
-  const Context& context = parts_->context;
-  const RowKey row = make_retry_record(co_await fingerprint(context.env, transaction, session.user),
-                                       first_home(transaction), {})
-                         .row;
-  std::optional<Row> record = CO_TRY(co_await find_retry_record(context, row, deadline));
-  if (const auto& digest = transaction.retry.as_sent; digest && !record) {
-    const RowKey as_sent = make_retry_record(encode(*digest), first_home_as_sent(transaction), {}).row;
-    record = CO_TRY(co_await find_retry_record(context, as_sent, deadline));
-    if (record && !was_read_so(record->version)) record.reset();
-  }
-  if (!record) co_return Tried::never;
-  if (record->version <= transaction.successors.since) co_return key_of_predecessor();
-  // A refusal from while a name was free binds no successor, so it must not stand in for one that does.
-  if (Refusal::from(record->feature().payload()))
-    co_return was_read_so(record->version) ? Tried::refused : Tried::never;
-  co_return was_read_so(record->version) ? Tried::committed : Tried::lookalike;
 }
 
 Task<Result<FeedPage>> Database::changes(Session& session, Feed feed) {

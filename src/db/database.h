@@ -242,12 +242,6 @@ class Database {
   // Memory for reading a large request. It comes from that of pages.
   Task<Result<std::unique_ptr<Reservation>>> reserve(size_t bytes, Instant deadline);
   Task<Result<Outcome>> commit(Session& session, Transaction transaction, Instant deadline);
-  // What the record of its retry key says. Errc::deleted if that is from a predecessor of one of its
-  // collections. The record of the request as it was sent counts only if `was_read_so` at its time.
-  // Otherwise an ordinary record of a commit is of a `lookalike`: another reading with the same writes.
-  enum class Tried : uint8_t { never, refused, lookalike, committed };
-  Task<Result<Tried>> was_tried(const Session& session, const Transaction& transaction,
-                                FunctionRef<bool(Timestamp)> was_read_so, Instant deadline);
   Task<Result<FeedPage>> changes(Session& session, Feed feed);
   // Remembered as long as retry keys are, or with the history of a collection that it changed. It asks every
   // shard.

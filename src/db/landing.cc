@@ -422,6 +422,22 @@ Task<Status> Lander::hold_merges() {
   co_return Done{};
 }
 
+// A shard ranks a landing by the hold that it has there. Without one where it reads neighbours, or has
+// written since, it would wait there for a later holder that is waiting for it elsewhere.
+Task<Status> Lander::spread_hold(const WorkspaceRecord& record, const Plan& plan) {
+  const Timestamp now = context_.clock.now();
+  const bool merges = record.hold_until <= now;
+  if (merges && (!held_ || plan.premises.empty())) co_return Done{};
+  const Timestamp until = merges ? std::min(now + kLease, held_since_ + kLongestHold) : record.hold_until;
+  if (until <= now) co_return Done{};
+  std::vector<GridBox> areas = plan.extent;
+  for (const Premise& premise : plan.premises) extend(areas, Predicate::area_of(premise.query));
+  const HoldRequest hold{0, id_, merges ? held_since_ : record.hold_taken, merges,
+                         Duration(raw(until) - raw(now))};
+  CO_TRY(harmless(co_await sweep(context_, std::move(areas), hold, deadline_)));
+  co_return Done{};
+}
+
 // It lies beside the workspace's record, and so costs no further shard.
 Change Lander::refusal_record(BytesView result) const {
   Change record =
@@ -659,6 +675,7 @@ Task<Result<Plan>> Lander::plan_landing() {
   plan.extent = record.extent;
   if (!record.written.empty()) plan.first_collection = record.written.begin()->first;
   for (const GridBox& area : staged.extent) extend(plan.extent, area);
+  CO_TRY(co_await spread_hold(record, plan));
   plan.approver = record.about.approver;
   // An admin may both approve and commit, and the record must still name two people.
   plan.author = plan.approver.empty() || record.about.owner.empty() ? session_.user : record.about.owner;

@@ -61,6 +61,7 @@ class Lander {
   Task<Status> refuse_with_new_listing(std::optional<Conflicts>& refused);
   Task<> release_old_bases(Timestamp base);
   Task<Status> hold_merges();
+  Task<Status> spread_hold(const WorkspaceRecord& record, const Plan& plan);
   [[nodiscard]] Change refusal_record(BytesView result) const;
   Task<Status> heed_refusal();
   Task<Result<Plan>> plan_refusal(Timestamp base, bool for_approval = false);

@@ -68,7 +68,6 @@ struct Transaction {
     std::vector<FeatureId> records;
     std::set<CollectionId> collections;  // That it names, as far as it could be read and they exist.
     std::optional<Error> refusal;        // Its result, unless an earlier try has had another.
-    std::optional<std::array<uint64_t, 2>> as_sent;
   } retry;
   // In a workspace: whether `if_match` holds until its commit. A retry is recognised without it.
   struct Conditions {

@@ -23,5 +23,27 @@ TEST(SlowSearches, OneOutsideAWorkspacesBoxIsToldThatTheHistoryIsGone) {
   EXPECT_GT(longest, 1s);
 }
 
+// Measuring large features takes other threads, which are slow here.
+TEST(SlowSearches, AFirstPageMayOutlastTheWindow) {
+  Stage stage({.nodes = 1, .settings = {.recent_window = 1s}});
+  std::vector<std::string> vertices;
+  for (int i = 0; i < 30'000; ++i)
+    vertices.push_back(fmt::format("[{},{}]", 10 + i * 1e-7, 60 + i % 7 * 1e-6));
+  const std::string items = "/collections/" + check::collection_name("roads") + "/items";
+  const Bytes road = fmt::format(
+      R"({{"type":"Feature","properties":{{}},"geometry":{{"type":"LineString","coordinates":[{}]}}}})",
+      fmt::join(vertices, ","));
+  for (int copy = 0; copy < 8; ++copy)
+    ASSERT_EQ(stage.cluster.call(1, check::post(items, road))->status, 201);
+  const std::string workspace = stage.open_workspace();
+  stage.for_each_env([](SimEnv& env) { env.job_time = 400ms; });
+  for (const std::string& root : {workspace, std::string()}) {
+    const Duration began = stage.world.now();
+    const HttpResponse page = *stage.cluster.call(1, check::get(root + items + "?near=10,60&limit=9"));
+    EXPECT_EQ(page.status, 200) << page.body.substr(0, 200);
+    EXPECT_GT(stage.world.now() - began, 2s);
+  }
+}
+
 }  // namespace
 }  // namespace varde::sim
