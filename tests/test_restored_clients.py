@@ -117,7 +117,9 @@ def test_repeats_give_their_first_results_and_other_old_tokens_are_refused(story
         new.post(path, body, 400, **key("another"))
         new.post(path, body, 400)
     assert len(new.ids(story.wells, bbox="49,49,51,51")) == 1
-    assert new.post("/snapshots", {"bbox": [9, 59, 11, 61]}, 201, **key("pin")) == story.pin
+    signed_anew = new.get("/snapshots/" + story.pin["id"])["resume"]
+    pin = new.post("/snapshots", {"bbox": [9, 59, 11, 61]}, 201, **key("pin"))
+    assert pin == {**story.pin, "resume": signed_anew} != story.pin
     new.get(next_link(story.old.search(story.wells, limit=1)).removeprefix(story.old.url), 400)
     new.post(story.path + "/rebase", {"upTo": story.old.get(story.path + "/conflicts")["upTo"]}, 400)
 
@@ -194,3 +196,23 @@ def test_a_workspaces_request_that_the_empty_cluster_refused_gets_its_first_resu
     cluster.up()
     new.call("DELETE", path, 204, **key("kept"))
     varde("backup", "--url", new.url, tmp_path / "again")
+
+
+def test_a_cluster_that_awaits_a_restore_refuses_no_repeat(make_cluster, tmp_path):
+    old = Service(make_cluster(nodes=1).url)
+    new = Service(make_cluster(nodes=3, restore="true").nodes[-1].url)
+    write = insert(old.collection(), point(10, 60))
+    first = old.commit(write, **key("kept"))
+    assert "varde restore" in new.commit(write, status=503, **key("kept"))["detail"]
+    varde("backup", "--url", old.url, tmp_path / "backup")
+    varde("restore", "--url", new.url, tmp_path / "backup")
+    assert new.commit(write, **key("kept")) == first
+    new.call("PATCH", "/cluster/settings", 422, json={"awaitsRestore": True})
+
+
+def test_a_cluster_that_awaits_a_restore_can_be_opened_empty(make_cluster):
+    live = Service(make_cluster(nodes=1, restore="true").url)
+    live.get("/collections", 503)
+    assert "varde restore" in varde("status", "--url", live.url, check=False).stdout
+    varde("admin", "settings", "--url", live.url, "--restore=false")
+    live.collection()

@@ -11,6 +11,7 @@
 #include "api/preconditions.h"
 #include "api/profile.h"
 #include "api/routes.h"
+#include "api/session_editions.h"
 #include "catalog/admin.h"
 #include "db/tokens.h"
 
@@ -132,6 +133,8 @@ const char* why_closed(const Catalog& catalog) {
     return "this version of Varde cannot serve beside nodes that are over one format older. It serves once "
            "every node runs and has been upgraded: see `varde status`";
   if (view.restoring()) return "a backup is being restored; if `varde restore` has stopped, run it again";
+  if (view.settings.awaits_restore)
+    return "this cluster awaits `varde restore`; to use it empty, run `varde admin settings --restore=false`";
   if (view.forming)
     return "the cluster is forming, and serves once a second node has joined and copied its shards";
   return nullptr;
@@ -184,7 +187,7 @@ std::string session_in_reply(const Call& call) {
     if (is_new || view.restoring() || !call.database.check_not_lost(call.foreign_session))
       return std::string(call.foreign_session);
   }
-  return call.database.format_session(call.session);
+  return call.database.format_session(call.session) + edition_for_token(call);
 }
 
 Reply dispatch(Call& call) {

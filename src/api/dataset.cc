@@ -1,6 +1,7 @@
 #include "api/dataset.h"
 
 #include "api/resume_token.h"
+#include "api/session_editions.h"
 
 namespace varde::api {
 namespace {
@@ -165,6 +166,8 @@ Task<Status> confirm_descriptions(Call& call) {
   constexpr Duration kShardPatience = 4s;  // Outlasts an election.
   const Status refreshed = co_await call.catalog.refresh(call.env.now() + kRefreshPatience);
   if (refreshed) co_return Done{};
+  if (!shards_can_vouch_for_descriptions(call))
+    co_return co_await call.catalog.refresh(call.env.now() + kShardPatience);
   const Result<const Collection*> named = cached(call, call.collection);
   const Status current = co_await call.database.check_definitions_current(
       named ? std::optional((*named)->id) : std::nullopt, call.env.now() + kShardPatience);

@@ -22,8 +22,6 @@ void begin_stamping(CatalogState& state) {
 void begin_residues(CatalogState& state) {
   if (state.last_collection == 0) {
     state.view.definitions.residues_from = kNever;
-    const auto is_new = [](const auto& node) { return node.second.release.format >= 4; };
-    if (std::ranges::all_of(state.nodes, is_new)) state.view.definitions.old_keys_until = kNever;
   } else {
     state.upgraded = state.age;
   }

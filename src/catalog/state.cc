@@ -130,6 +130,7 @@ Made run(CatalogState& state, const FinishRestore& finish) {
   }
   if (finish.more) return 0;
   view.restore->finished = true;
+  view.settings.awaits_restore = false;
   view.restore->earlier = finish.gaps;
   view.tombstones = finish.tombstones;
   for (const auto& [digest, request] : finish.requests) {
@@ -162,6 +163,9 @@ Made run(CatalogState& state, const ChangeSettings& change) {
   if (settings.retry_window < 1s) return refuse("the retry window must be at least a second");
   if (settings.undo_window < 1s) return refuse("the undo window must be at least a second");
   if (settings.repair_after < 1s) return refuse("the wait before repair must be at least a second");
+  if (settings.awaits_restore && !change.replaces.awaits_restore &&
+      (state.view.restore || state.last_collection != 0))
+    return refuse("only a new cluster can await a restore");
   if (state.view.settings != change.replaces) return Error{Errc::stale};
   state.view.settings = settings;
   if (settings.replicas == 1) state.view.forming = false;
@@ -238,6 +242,9 @@ void raise_format(CatalogState& state) {
   if (state.nodes.empty()) return;
   if (state.view.format < kHistoryFormat && least >= kHistoryFormat) begin_stamping(state);
   if (state.view.format < kResiduesFormat && least >= kResiduesFormat) begin_residues(state);
+  // No node of 0.3.0 has made a record of a keyed write in a new cluster.
+  if (state.view.format < 3 && least >= 4 && state.last_collection == 0)
+    state.view.definitions.old_keys_until = kNever;
   state.view.format = std::max(state.view.format, least);
 }
 

@@ -123,7 +123,8 @@ struct Settings {
   Duration retry_window = 7 * 24h;
   Duration repair_after = 20s;      // A node that is silent for this long has its replicas rebuilt elsewhere.
   Duration undo_window = 30 * 24h;  // A workspace that has landed can be reverted for this long.
-  static constexpr std::tuple kAdded{Added{2, &Settings::undo_window}};
+  bool awaits_restore = false;      // The map is closed until a backup has been restored.
+  static constexpr std::tuple kAdded{Added{2, &Settings::undo_window}, Added{4, &Settings::awaits_restore}};
 
   bool operator==(const Settings&) const = default;
 };

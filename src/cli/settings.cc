@@ -41,10 +41,12 @@ void SettingsFlags::add_options(CLI::App& command) {
         ->check(CLI::PositiveNumber.description(""))
         ->group("Cluster settings");
   }
+  command.add_flag("--restore", awaits_restore_, "Answer no client until `varde restore` has finished")
+      ->group("Cluster settings");
 }
 
 Settings SettingsFlags::over_defaults() const {
-  Settings settings;
+  Settings settings{.awaits_restore = awaits_restore_.value_or(false)};
   for (size_t i = 0; i < kFlags.size(); ++i) {
     if (const auto& value = values_[i]) kFlags[i].apply(settings, *value);
   }
@@ -56,6 +58,7 @@ std::vector<std::string> SettingsFlags::arguments() const {
   for (size_t i = 0; i < kFlags.size(); ++i) {
     if (const auto& value = values_[i]) arguments.push_back(fmt::format("{}={}", kFlags[i].option, *value));
   }
+  if (awaits_restore_) arguments.push_back(fmt::format("--restore={}", *awaits_restore_));
   return arguments;
 }
 
@@ -64,6 +67,7 @@ Bytes SettingsFlags::json() const {
   for (size_t i = 0; i < kFlags.size(); ++i) {
     if (const auto& value = values_[i]) members.push_back(fmt::format(R"("{}":{})", kFlags[i].field, *value));
   }
+  if (awaits_restore_) members.push_back(fmt::format(R"("awaitsRestore":{})", *awaits_restore_));
   return fmt::format("{{{}}}", fmt::join(members, ","));
 }
 

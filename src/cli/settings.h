@@ -17,6 +17,7 @@ class SettingsFlags {
 
  private:
   std::array<std::optional<uint64_t>, 8> values_;
+  std::optional<bool> awaits_restore_;
 };
 
 }  // namespace varde

@@ -45,7 +45,17 @@ bool is_a_proxys_failure(const HttpResponse& reply) {
 void keep_session(std::string& token, std::string_view sent, const HttpResponse& reply) {
   const std::string_view given = find_header(reply.headers, kSessionHeader);
   const bool replaces = reply.status == 410 && token == sent && !given.empty();
-  if (replaces || (given != sent && given > token)) token = given;
+  if (replaces || (token == sent && given > token)) {
+    token = given;
+  } else if (token != sent && given != sent) {
+    // Requests have overlapped, so the later time need not come with the later edition of the collections.
+    constexpr size_t kBeforeEdition = 32;
+    const auto edition = [](std::string_view one) {
+      return one.substr(std::min(+kBeforeEdition, one.size()));
+    };
+    token = fmt::format("{}{}", std::max<std::string_view>(token, given).substr(0, kBeforeEdition),
+                        std::max(edition(token), edition(given)));
+  }
 }
 
 Errc code_of(int status) {

@@ -79,11 +79,12 @@ std::string sign_session(BytesView secret, Timestamp at, Signer signer) {
 bool is_session_of(Signer signer, BytesView secret, std::string_view text) {
   const std::optional<Timestamp> at = time_of_session(text);
   return at && !secret.empty() &&
-         CRYPTO_memcmp(sign_session(secret, *at, signer).data(), text.data(), text.size()) == 0;
+         CRYPTO_memcmp(sign_session(secret, *at, signer).data(), text.data(), kSignedSessionSize) == 0;
 }
 
 std::optional<Timestamp> time_of_session(std::string_view text) {
-  return text.size() == 2 * kHexDigits ? parse_timestamp(text.substr(0, kHexDigits)) : std::nullopt;
+  const bool fits = text.size() == kSignedSessionSize || text.size() == kSignedSessionSize + kHexDigits;
+  return fits ? parse_timestamp(text.substr(0, kHexDigits)) : std::nullopt;
 }
 
 Result<std::optional<Timestamp>> verify_session(BytesView secret, std::string_view text) {

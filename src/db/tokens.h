@@ -61,6 +61,8 @@ Result<Token> verify(const Context& context, std::string_view text) {
 
 // The timestamp comes first, so that of two session tokens the newer is the larger string.
 // The signature also says whether the cluster has ever had a second node.
+// In the header, sixteen more digits may follow: see ../api/session_editions.h.
+inline constexpr size_t kSignedSessionSize = 32;
 enum class Signer : char { alone = 's', grown = 'g' };
 std::string sign_session(BytesView secret, Timestamp at, Signer signer = Signer::alone);
 bool is_session_of(Signer signer, BytesView secret, std::string_view text);

@@ -276,8 +276,10 @@ class Transport:
         token = reply.headers.get("Varde-Session", "")
         if reply.json.get("code") == "history-gone" and token and self.session == sent:
             self.session = token  # After a restore, the old one may be the greater.
-        elif token != sent:
-            self.session = max(self.session, token)  # Tokens start with their timestamp.
+        elif self.session == sent:
+            self.session = max(self.session, token)  # Tokens start with their timestamp,
+        elif token != sent:  # and end with an edition, which an overlapping request may have raised.
+            self.session = max(self.session, token)[:32] + max(self.session[32:], token[32:])
 
     def _await_reply(
         self, url: str, connection: http.client.HTTPConnection, seconds: float, sent_bytes: int

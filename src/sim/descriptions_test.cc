@@ -1,0 +1,106 @@
+// A node without the catalogue describes collections only where that cannot take a client backwards.
+#include <gmock/gmock.h>
+
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+// Two nodes that are a shard's majority, and have no replica of the catalogue.
+class CutOff : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(ask_outside(check::post("/collections", R"({"id":"wells"})")).status, 201);
+    stage_.world.run_for(1min);
+    const Survey survey = *stage_.cluster.run(stage_.cluster.survey(1, 10s)).value();
+    outside_ = *survey.catalogue.begin();
+    for (const ShardState& shard : survey.shards) {
+      if (nodes_.size() >= 2) break;
+      nodes_ = {shard.replicas.begin(), shard.replicas.end()};
+      for (const NodeId id : survey.catalogue) nodes_.erase(id);
+    }
+    ASSERT_GE(nodes_.size(), 2);
+  }
+
+  void cut_off() {
+    for (const NodeId inside : nodes_) {
+      for (NodeId other = 1; other <= stage_.cluster.nodes(); ++other) {
+        if (nodes_.contains(other)) continue;
+        stage_.world.cut(inside, other);
+        stage_.world.cut(other, inside);
+      }
+    }
+  }
+  // With the session token of an earlier reply, if there is one.
+  HttpResponse ask_inside(const std::string& path, const HttpResponse& earlier = {}) {
+    const std::string token(find_header(earlier.headers, "varde-session"));
+    return *stage_.cluster.call(*nodes_.begin(), {"GET", path, {{"varde-session", token}}});
+  }
+  HttpResponse ask_outside(HttpRequest request) { return *stage_.cluster.call(outside_, std::move(request)); }
+  int rename() { return ask_outside({"PATCH", "/collections/wells", {}, R"({"title":"renamed"})"}).status; }
+  void wait() { stage_.world.run_for(3s); }
+
+ private:
+  Stage stage_{{.nodes = 9, .settings = {.repair_after = 1h}}};
+  std::set<NodeId> nodes_;
+  NodeId outside_ = 1;
+};
+
+TEST_F(CutOff, GoesOnDescribingAndNoChangeIsAcknowledgedWithoutIt) {
+  cut_off();
+  EXPECT_EQ(rename(), 504);
+  const HttpResponse described = ask_inside("/collections/wells");
+  EXPECT_EQ(described.status, 200);
+  EXPECT_EQ(ask_inside("/collections", described).status, 200);
+  EXPECT_EQ(ask_inside("/gdal/collections").status, 200);
+}
+
+TEST_F(CutOff, RefusesOnlyTheDescriptionsThatItKnowsToBeOld) {
+  const HttpResponse before = ask_inside("/collections");
+  ASSERT_EQ(rename(), 200);
+  cut_off();
+  EXPECT_EQ(ask_inside("/collections/wells").status, 503);
+  EXPECT_EQ(ask_inside("/collections", before).status, 503);
+  EXPECT_EQ(ask_inside("/collections/" + check::collection_name("roads")).status, 200);
+}
+
+TEST_F(CutOff, GivesNoListThatLacksANewCollection) {
+  cut_off();
+  wait();
+  const HttpResponse made = ask_outside(check::post("/collections", R"({"id":"pumps"})"));
+  ASSERT_EQ(made.status, 201);
+  EXPECT_EQ(ask_inside("/collections").status, 503);
+  EXPECT_EQ(ask_inside("/collections", made).status, 503);
+  EXPECT_EQ(ask_inside("/collections", ask_outside(check::get("/collections"))).status, 503);
+  EXPECT_EQ(ask_inside("/collections", ask_inside("/conformance", made)).status, 503);
+}
+
+TEST_F(CutOff, CannotMissAChangeThatCameWithCallingOffACheck) {
+  cut_off();
+  wait();
+  const std::string path = "/collections/wells";
+  const HttpResponse proposed = ask_outside({"PATCH", path, {}, R"({"enforce":true})"});
+  ASSERT_EQ(proposed.status, 202);
+  EXPECT_EQ(ask_inside(path, proposed).status, 503);
+  EXPECT_EQ(ask_outside({"PATCH", path, {}, R"({"enforce":false})"}).status, 200);
+  ASSERT_EQ(ask_outside({"PATCH", path, {}, R"({"enforce":true})"}).status, 202);
+  EXPECT_EQ(ask_outside({"PATCH", path, {}, R"({"enforce":false,"title":"renamed"})"}).status, 504);
+}
+
+TEST(Schema, ForGdalHasAFieldThatWasJustDeclaredAtAnotherNode) {
+  Stage stage({.nodes = 6});
+  const std::string path = "/collections/" + check::collection_name("roads");
+  const Bytes body = R"({"schema":{"properties":{"girth":{"type":"number"}}}})";
+  ASSERT_EQ(stage.cluster.call(1, {"PATCH", path, {}, body})->status, 200);
+  int old = 0;
+  for (NodeId id = 2; id <= stage.cluster.nodes(); ++id) {
+    const HttpResponse reply =
+        *stage.cluster.call(id, {"GET", path + "/schema", {{"user-agent", "GDAL/3.9.0"}}});
+    ASSERT_EQ(reply.status, 200);
+    old += reply.body.find("girth") == Bytes::npos;
+  }
+  EXPECT_EQ(old, 0);
+}
+
+}  // namespace
+}  // namespace varde::sim
