@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
-#include <numeric>
+#include <atomic>
+#include <thread>
 
 #include "base/codec.h"
 #include "geo/area.h"
@@ -14,7 +15,7 @@ namespace {
 proj::Handle chosen_by_proj(uint32_t from, uint32_t to) {
   const proj::Handle found(proj_create_crs_to_crs(proj::context(), fmt::format("EPSG:{}", from).c_str(),
                                                   fmt::format("EPSG:{}", to).c_str(), nullptr));
-  return proj::Handle(proj_normalize_for_visualization(proj::context(), found.get()));
+  return proj::Handle(found ? proj_normalize_for_visualization(proj::context(), found.get()) : nullptr);
 }
 
 // In both directions, over its area of use and a little beyond.
@@ -46,13 +47,18 @@ TEST(Recipes, GiveBitForBitWhatProjChooses) {
 
 // It takes many minutes: run it with --gtest_also_run_disabled_tests.
 TEST(Recipes, DISABLED_GiveBitForBitWhatProjChoosesInEverySystem) {
-  int systems = 0;
-  for (uint32_t epsg = 2000; epsg < 33'000; ++epsg) {
-    if (!Chart::of(epsg)) continue;
-    ++systems;
-    EXPECT_EQ(points_unlike_projs(epsg), 0) << epsg;
-  }
-  fmt::print("{} systems\n", systems);
+  std::atomic<uint32_t> next = 2000, systems = 0;
+  const auto compare = [&] {
+    for (uint32_t epsg = next++; epsg < 33'000; epsg = next++) {
+      if (!System::of(epsg) || !chosen_by_proj(epsg, kWgs84) || !chosen_by_proj(kWgs84, epsg)) continue;
+      ASSERT_TRUE(Chart::of(epsg)) << epsg;
+      EXPECT_EQ(points_unlike_projs(epsg), 0) << epsg;
+      if (const uint32_t done = ++systems; done % 250 == 0)
+        fmt::print(stderr, "{} systems, up to EPSG:{}\n", done, epsg);
+    }
+  };
+  const std::array threads{std::jthread(compare), std::jthread(compare), std::jthread(compare),
+                           std::jthread(compare)};
 }
 #endif
 
