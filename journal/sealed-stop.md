@@ -22,6 +22,7 @@ On three processes the majority now takes writes 0.4 s after such a start (one r
 | 2 1 2 | same term | Safe in 11,049,941 states |
 | 1 1 3 | same term | Safe in 5,435,389 |
 | 1 2 2 | same term | **Broken** |
+| 1 2 2 | None | Safe in 7,812,186 |
 | 2 1 2 | same term, plain tail | Broken: a barrier is passed among new voters, and the custodian never meets that life |
 | 0 1 2 | named custodians; note spends the seal; first run | Each is broken |
 

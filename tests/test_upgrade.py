@@ -158,18 +158,16 @@ def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cl
         cluster = make_cluster(nodes=3)
     live = Service(cluster.url)
     edits = {}
-    for name in (live.collection() for _ in range(6)):
+    for name in (live.collection() for _ in range(8)):
         edits[name] = live.workspace()
         edits[name].add(name, point(10, 60))
-    cluster.down()
-    cluster.up()
-    for node in cluster.nodes:
-        wait_until(
-            lambda node=node: (
-                f"varde_cluster_format {FORMAT}" in requests.get(f"{node.url}/metrics?cluster=true").text
-            )
-        )
     for number, (name, edit) in enumerate(reversed(edits.items())):
+        if number < len(cluster.nodes):
+            cluster.nodes[number].stop()
+            cluster.nodes[number].start()
+        wanted = FORMAT if number >= len(cluster.nodes) - 1 else FORMAT - 1
+        wait_until(lambda: all(map(is_well, cluster.nodes)), PATIENCE)
+        wait_until(lambda wanted=wanted: cluster.status()["format"] == wanted)
         live.call("DELETE", f"/collections/{name}", 204)
         elsewhere = Service(edit.url.replace(live.url, cluster.nodes[1 + number % 2].url))
         elsewhere.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"]})
