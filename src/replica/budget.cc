@@ -92,6 +92,16 @@ bool Budget::cramped(uint64_t entry_bytes) const {
 
 bool Budget::short_of_room() const { return free_bytes_ < hub_.options.reserve_bytes / 4; }
 
+bool Budget::must_keep_leading(const Membership& members) const {
+  const std::optional<Error>& failure = hub_.wal.failure();
+  const bool can_read = hub_.fitness() == Fitness::fit || (failure && failure->code == Errc::disk_full);
+  const auto can_store = [&](HostId voter) {
+    if (voter == hub_.self) return !failure && !short_of_room();
+    return hub_.peers.alive(voter) && !hub_.peers.is_short_of_room(voter);
+  };
+  return can_read && !members.is_majority(can_store);
+}
+
 void Budget::review() {
   scheduled_ = false;
   reviewed_disk_bytes_ = hub_.wal.disk_bytes();

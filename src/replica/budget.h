@@ -1,6 +1,7 @@
 #pragma once
 
 #include "env/async.h"
+#include "raft/types.h"
 #include "replica/segment.h"
 
 namespace varde::replica {
@@ -29,6 +30,8 @@ class Budget {
   // Well before that, leaders take no new write that needs this host: the rest is for what reads must log.
   [[nodiscard]] bool short_of_room() const;
   [[nodiscard]] std::optional<Error> disk_trouble() const;
+  // A leader goes on reading on full disks, but no successor could begin to.
+  [[nodiscard]] bool must_keep_leading(const Membership& members) const;
   [[nodiscard]] bool disk_unfit() const;
   [[nodiscard]] uint64_t log_memory_bytes() const { return log_bytes_; }
 

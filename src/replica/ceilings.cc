@@ -19,7 +19,9 @@ constexpr Duration kSuspension = 2s;
 Ceilings::Ceilings(Rpc& rpc, Wal& wal, Lives& lives, Listener listener)
     : rpc_(rpc), env_(rpc.env()), wal_(wal), lives_(lives), listener_(std::move(listener)) {}
 
-void Ceilings::recover(const CeilingRecord& record) {
+void Ceilings::recover(CeilingRecord record) {
+  if (const Timestamp spare = spare_.start(); spare > record.ceiling)
+    record = {spare, std::max(record.clock, spare - kLogged)};
   if (record.clock == kNever || !enforced("durable-ceiling")) return;
   rpc_.learn_format(kHostCeilingFormat);
   logged_ = record;
@@ -39,23 +41,28 @@ void Ceilings::log(Timestamp floor) {
 }
 
 void Ceilings::raise() {
-  log(rpc_.clock().now() + kLogged);
-  raised_ = logged_.ceiling;
-  wal_.when_durable([this, ceiling = raised_] {
-    durable_ = ceiling;
-    for (const HostId host : unanswered_) listener_.ping(host);
-    if (durable_ == raised_) unanswered_.clear();
-    wake();
-  });
+  const Timestamp wanted = rpc_.clock().now() + kLogged;
+  if (wal_.failure()) return spare_.write(wanted, [this, wanted] { made_durable(wanted); });
+  log(wanted);
+  raised_ = std::max(raised_, logged_.ceiling);
+  wal_.when_durable([this, ceiling = logged_.ceiling] { made_durable(ceiling); });
   wal_.hurry();
   listener_.logged();
+}
+
+void Ceilings::made_durable(Timestamp ceiling) {
+  durable_ = std::max(durable_, ceiling);
+  raised_ = std::max(raised_, ceiling);
+  for (const HostId host : unanswered_) listener_.ping(host);
+  if (durable_ == raised_) unanswered_.clear();
+  wake();
 }
 
 void Ceilings::tick() {
   notice_suspension();
   wall_at_tick_ = env_.wall_clock();
   const bool wanted = most_wanted_ > std::min(raised_, rpc_.clock().now()) || env_.now() < raise_until_;
-  if (wanted && durable_ == raised_) raise();
+  if (wanted && may_raise()) raise();
   wake();
 }
 
@@ -98,7 +105,7 @@ void Ceilings::hear(HostId from, const Ping& ping) {
   const Timestamp enough = rpc_.clock().now() + kPromised - Peers::kTick / 2;
   if (durable_ >= enough) return listener_.ping(from);
   unanswered_.insert(from);
-  if (raised_ < enough && !wal_.failure()) raise();
+  if (raised_ < enough) raise();
 }
 
 Timestamp Ceilings::withdraw(HostId leader, uint64_t pledge) {
@@ -124,7 +131,7 @@ Promise Ceilings::promise_of(HostId follower, Timestamp at) {
 Timestamp Ceilings::own(Timestamp at) {
   notice_suspension();
   raise_until_ = env_.turn_began() + kLinger;
-  if (raised_ < at + kRunningShort && durable_ == raised_) raise();
+  if (raised_ < at + kRunningShort && may_raise()) raise();
   return durable_;
 }
 

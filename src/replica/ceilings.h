@@ -6,7 +6,7 @@
 
 #include <set>
 
-#include "replica/lives.h"
+#include "replica/spare_ceiling.h"
 
 namespace varde::replica {
 
@@ -19,7 +19,8 @@ class Ceilings {
 
   Ceilings(Rpc& rpc, Wal& wal, Lives& lives, Listener listener);
 
-  void recover(const CeilingRecord& record);
+  Status read() { return spare_.read(); }  // Before anything is written.
+  void recover(CeilingRecord record);
   void write_record();
   // Above all that earlier lives promised, in whatever group.
   [[nodiscard]] Timestamp inherited() const { return inherited_; }
@@ -50,6 +51,8 @@ class Ceilings {
 
   Peer& peer(HostId host);
   void raise();
+  void made_durable(Timestamp ceiling);
+  [[nodiscard]] bool may_raise() const { return durable_ == raised_ || wal_.failure(); }
   void notice_suspension();
   void wake();
 
@@ -58,6 +61,7 @@ class Ceilings {
   Wal& wal_;
   Lives& lives_;
   Listener listener_;
+  SpareCeiling spare_{env_, lives_};
   std::map<HostId, Peer> peers_;
   std::set<HostId> unanswered_;  // They wait for the log.
   CeilingRecord logged_;

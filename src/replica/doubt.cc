@@ -40,7 +40,7 @@ bool Replica::run_is_known() const {
 
 void Replica::weigh_doubt() {
   core_.set_disk(hub_.lives.current().disk);
-  if (core_.sound()) return hub_.lives.note_soundness();
+  if (core_.sound()) return;
   if (note_suffices()) return static_cast<void>(trust());
   revived_ |= !core_.blank() && !note_covers();
   if (lone()) hub_.solitude.ask();

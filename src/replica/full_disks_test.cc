@@ -75,5 +75,31 @@ TEST(FullDisk, OfBothFollowersStillTakesSmallEntries) {
   EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
 }
 
+TEST(FullDisks, KeepRaisingTheirCeilingsAndRememberThem) {
+  for (const sim::Crash how : {sim::Crash::power, sim::Crash::process}) {
+    Cluster cluster;
+    for (const NodeId node : {1, 2, 3}) cluster.rpc(node).learn_format(kFormat);
+    ASSERT_TRUE(cluster.write());
+    cluster.world.run_for(1s);
+    for (const NodeId node : {1, 2, 3}) cluster.disk(node).faults.capacity = 1;
+    const NodeId leader = cluster.leader();
+    Timestamp read_at{};
+    sim::SimDisk::Image image;
+    for (int second = 0; second < 300; ++second) {
+      read_at = cluster.rpc(leader).clock().now();
+      const auto covered = [&] { return !cluster.machine(leader)->group().await_ceiling(read_at); };
+      ASSERT_TRUE(cluster.world.run_until(covered, 1s)) << second;
+      cluster.world.run_for(1s);
+      if (second == 250) image = cluster.disk(leader).image();
+    }
+    cluster.crash(leader, how);
+    // Its log is the same, so only the note can tell.
+    if (how == sim::Crash::process) cluster.disk(leader).restore(image);
+    cluster.env(leader).wall_clock_error = -1h;
+    cluster.start(leader);
+    EXPECT_GT(cluster.rpc(leader).clock().now() + ClusterClock::kFurthestCeiling, read_at);
+  }
+}
+
 }  // namespace
 }  // namespace varde::replica::test

@@ -95,6 +95,7 @@ Result<bool> Hub::open_files(const Recovery& recovery, const std::set<uint64_t>&
 
 Status Hub::read_and_resume() {
   TRY(solitude.check_mark());
+  TRY(ceilings.read());
   Recovery recovery;
   std::set<uint64_t> named;
   const Wal::Found found = TRY(wal.recover([&](Record record) {
@@ -149,7 +150,8 @@ Status Hub::read_and_resume() {
   // checkpoint that it replaced.
   wal.when_durable([this] { recovered_files_.clear(); });
   // Until a loss has been repaired or accepted, a file that no record names may be the last of a shard.
-  if (has_all_files && !has_unrepaired_loss()) std::ignore = files.sweep();
+  // And until the folder is synced, a power cut can bring back a segment that names it.
+  if (has_all_files && !has_unrepaired_loss() && env.disk().sync()) std::ignore = files.sweep();
   for (const auto& [id, replica] : replicas_) replica->restore();
   for (const auto& [id, replica] : replicas_) replica->replay_forks();
   reconsider_doubts();
@@ -516,7 +518,9 @@ void Hub::tick() {
     if (replica != nullptr && std::exchange(replica->deferring, false)) replica->slow_tick();
   }
   if (fitness_ != Fitness::fit) {
-    for (const auto& [id, replica] : replicas_) replica->abdicate();
+    for (const auto& [id, replica] : replicas_) {
+      if (replica->core().leading() && !budget.must_keep_leading(replica->members())) replica->abdicate();
+    }
   }
   const bool inquire = ++ticks_ % kTicksPerInquiry == 0;
   if (inquire) {

@@ -22,24 +22,36 @@ struct Checked {
   }
 };
 
+template <class Note>
+Note load_checked(std::span<char> memory, size_t offset) {
+  if (memory.empty()) return {};
+  const auto found = load_fixed<Checked<Note>>(memory.data() + offset);
+  return found.crc == found.own_crc() ? found.note : Note{};
+}
+
+template <class Note>
+void store_checked(std::span<char> memory, size_t offset, Note note) {
+  Checked<Note> checked{note};
+  checked.crc = checked.own_crc();
+  if (!memory.empty()) std::memcpy(memory.data() + offset, &checked, sizeof checked);
+}
+
 }  // namespace
 
 Lives::Lives(Env& env, HostId self, uint64_t succession, Wal& wal, Listener listener)
     : env_(env), wal_(wal), listener_(std::move(listener)), succession_(succession), current_{self} {}
 
 void Lives::load_note() {
-  static_assert(sizeof(Checked<Note>) <= kNoteBytes);
-  if (env_.note().empty()) return;
-  const auto found = load_fixed<Checked<Note>>(env_.note().data());
-  if (found.crc == found.own_crc()) note_ = found.note;
+  static_assert(sizeof(Checked<Note>) + sizeof(Checked<Timestamp>) <= kNoteBytes);
+  note_ = load_checked<Note>(env_.note(), 0);
 }
 
-void Lives::store_note() {
-  Checked<Note> checked{note_};
-  checked.crc = checked.own_crc();
-  if (const std::span<char> memory = env_.note(); !memory.empty())
-    std::memcpy(memory.data(), &checked, sizeof checked);
-}
+void Lives::store_note() { store_checked(env_.note(), 0, note_); }
+
+// It follows the rest of the note, which an earlier release may have written.
+void Lives::note_ceiling(Timestamp ceiling) { store_checked(env_.note(), sizeof(Checked<Note>), ceiling); }
+
+Timestamp Lives::noted_ceiling() const { return load_checked<Timestamp>(env_.note(), sizeof(Checked<Note>)); }
 
 void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_loss, uint64_t cluster) {
   current_ = recovery.life.value_or(current_);

@@ -26,7 +26,9 @@ class Lives {
   // The cached catalogue may be older than the log, and messages must not name an older format than they
   // hold.
   void note_format(Format format);
-  void note(BatchNumber durable);  // Before anybody is told of that batch.
+  void note(BatchNumber durable);        // Before anybody is told of that batch.
+  void note_ceiling(Timestamp ceiling);  // One that is not in the log.
+  [[nodiscard]] Timestamp noted_ceiling() const;
   void hear(HostId from, const Ping& ping);
   void note_soundness() { has_counted_ = true; }  // Of any replica.
   void note_company(HostId peer);

@@ -15,7 +15,10 @@ void Replica::write_ballot() {
   const raft::Ballot before = std::exchange(written_ballot_, core_.ballot());
   VARDE_CHECK(before.term <= core_.term());
   VARDE_CHECK(before.term < core_.term() || before.vote == kNoHost || before.vote == core_.ballot().vote);
-  if (core_.sound()) sound_in_ = hub_.lives.current().life.ordinal;
+  if (core_.sound()) {
+    sound_in_ = hub_.lives.current().life.ordinal;
+    hub_.lives.note_soundness();
+  }
   BallotRecord record = ballot_record();
   if (core_.blank() && (record.ballot.vote != kNoHost || !sponsors().empty())) hub_.keep_blank_ballot(record);
   if (!record.sponsors.empty()) hub_.lives.note_format(hub_.rpc.cluster_format());

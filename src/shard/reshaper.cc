@@ -209,9 +209,11 @@ Task<Status> Reshaper::change(const std::vector<Command>& commands) {
   std::vector<Future<Status>> changes;
   changes.reserve(commands.size());
   for (const Command& command : commands) {
+    // A shard that froze on full disks might neither merge nor thaw, and would stop its reads.
+    const bool urgent = !std::holds_alternative<command::Freeze>(command);
     changes.push_back(std::holds_alternative<command::Split>(command)
                           ? group_.propose_fork(tenure_.entry_for(command))
-                          : group_.propose(tenure_.entry_for(command), /*urgent=*/true));
+                          : group_.propose(tenure_.entry_for(command), urgent));
   }
   // However long it takes: votes must not resume while a change may still be applied.
   for (const Future<Status>& change : changes) status = co_await change;
