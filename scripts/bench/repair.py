@@ -68,7 +68,10 @@ def lose_and_regain(cluster: Varde, ids: range) -> None:
 
     had = sum(held(cluster.status()))
     print(f"lost: {had} replicas")
+    at_first = copies_taken(others)
+    course = watch(cluster, lambda _: True)
     before = copies_taken(others)
+    report("undisturbed", course, before - at_first)
     for node in lost:
         os.kill(node["pid"], signal.SIGKILL)
     course = watch(cluster, lambda status: not any(held(status)))

@@ -179,7 +179,8 @@ CatalogClient::Digests CatalogClient::add_reports(Heartbeat& heartbeat) {
     if (!group) continue;
     report.info.replicas = group->members().listed_by(rpc_.self());
     if (format() >= kResumeFormat) report.overrides = group->overrides();
-    LedShard led{std::move(report), group->members().changing() || regrouping_(id)};
+    LedShard led{std::move(report), group->members().changing() || regrouping_(id),
+                 group->members().standbys};
     Digest& digest = digests[id] = {
         .urgent =
             digest_of({{.info = led.report.info, .load = led.report.load, .overrides = led.report.overrides},

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kIdlePlanningPeriod = 5s, kLongestPlanningPeriod = 1min;
 constexpr Duration kResendPeriod = 1s;
 constexpr Duration kHandoverTime = 5s, kLeastCopyTime = 30s;
+constexpr Duration kLongestStandby = 1h;  // Logs are kept for it meanwhile, as far as memory allows.
 constexpr size_t kMostGroupsInATurn = 300;
 constexpr uint64_t kSlowestCopyBytesPerSecond = 1 << 20;
 
@@ -17,7 +18,7 @@ constexpr uint64_t kSlowestCopyBytesPerSecond = 1 << 20;
 
 Task<> Dispatcher::run(bool changed) {
   const Instant now = rpc_.env().now();
-  if (changed || !under_way_.empty()) changed_at_ = now;
+  if (changed || !under_way_.empty() || now < returns_end_) changed_at_ = now;
   // A plan that found nothing to do will do so again, once the last changes have settled.
   const Duration idle_period =
       std::clamp(4 * (planned_at_ - changed_at_), kIdlePlanningPeriod, kLongestPlanningPeriod);
@@ -29,6 +30,8 @@ Task<> Dispatcher::run(bool changed) {
 
   const auto cluster = std::make_shared<placement::Cluster>(
       placement::Cluster{survey_hosts(), survey_groups(), replicas_to_place(state_, census_), allowance_});
+  note_returns(cluster->hosts);
+  cluster->hosts_are_returning = now < returns_end_;
   std::map<GroupId, UnderWay> going_on;
   for (placement::Group& group : cluster->groups) {
     auto entry = under_way_.extract(group.id);
@@ -69,11 +72,15 @@ std::vector<placement::Host> Dispatcher::survey_hosts() const {
     const auto node = state_.nodes.find(node_of(id));
     if (node == state_.nodes.end()) continue;
     const bool dead = !record.up && record.silence >= state_.view.settings.repair_after;
+    const bool draining = node->second.state == NodeInfo::State::draining;
+    const bool awaited = dead && !draining && state_.view.format >= kJointFormat &&
+                         record.silence - state_.view.settings.repair_after < kLongestStandby;
     hosts.push_back({.id = id,
                      .zone = node->second.zone,
                      .up = record.up,
                      .fit = record.trouble.empty(),
-                     .leaving = dead || node->second.state == NodeInfo::State::draining,
+                     .leaving = dead || draining,
+                     .awaited = awaited,
                      .slow = rpc_.env().now() < record.probation.ends,
                      .free_bytes = record.free_bytes});
     if (record.report.busy > 0) hosts.back().other_load = record.report.other;
@@ -88,7 +95,8 @@ std::vector<placement::Group> Dispatcher::survey_groups() const {
   groups.push_back({.id = kCatalogGroup,
                     .replicas = catalog_.members().listed_by(rpc_.self()),
                     .leader = rpc_.self(),
-                    .has_learners = catalog_.members().changing()});
+                    .has_learners = catalog_.members().changing(),
+                    .standbys = catalog_.members().standbys});
   for (const auto& [end, cell] : state_.shards.cells()) {
     const ShardInfo& shard = cell.shard;
     if (!cell.whole() || shard.epoch == 0) continue;
@@ -102,13 +110,26 @@ std::vector<placement::Group> Dispatcher::survey_groups() const {
     group.replicas = report.info.replicas;
     group.leader = report.info.leader;
     group.has_learners = record->last.has_learners;
+    group.standbys = record->last.standbys;
     group.bytes = report.bytes + report.history_bytes;
     group.dead_bytes = report.dead_bytes;
     group.load = record->load(now);
     group.settling = now < record->settled_at;
   }
-  for (placement::Group& group : groups) std::ranges::sort(group.replicas);
+  for (placement::Group& group : groups) {
+    std::ranges::sort(group.replicas);
+    std::ranges::sort(group.standbys);
+  }
   return groups;
+}
+
+void Dispatcher::note_returns(const std::vector<placement::Host>& hosts) {
+  const std::set<HostId> before = std::exchange(awaited_, {});
+  for (const placement::Host& host : hosts) {
+    if (host.awaited) awaited_.insert(host.id);
+    if (host.up && before.contains(host.id))
+      returns_end_ = rpc_.env().now() + state_.view.settings.repair_after;
+  }
 }
 
 bool Dispatcher::is_up(HostId host) const {
@@ -118,13 +139,16 @@ bool Dispatcher::is_up(HostId host) const {
 
 bool Dispatcher::is_over(const UnderWay& under_way, const placement::Group& group) const {
   const Move& move = under_way.move;
-  const bool done = group.replicas == move.replicas && !group.has_learners && group.leader == move.leader;
+  const bool done = group.replicas == move.replicas && !group.has_learners && group.leader == move.leader &&
+                    std::ranges::includes(move.standbys, group.standbys);
   const bool hopeless = std::ranges::any_of(move.replicas, [&](HostId host) {
     return !is_up(host) && (host == move.leader || !std::ranges::binary_search(group.replicas, host));
   });
   // The catalogue's own move is seen through, since nothing else would show that it has begun.
   const bool unwanted = move.group != kCatalogGroup && adds_a_leaver(state_, move, group.replicas);
-  return done || hopeless || unwanted || rpc_.env().now() >= under_way.give_up_at;
+  const bool needless = move.group != kCatalogGroup &&
+                        std::ranges::any_of(move.standbys, [&](HostId host) { return is_up(host); });
+  return done || hopeless || unwanted || needless || rpc_.env().now() >= under_way.give_up_at;
 }
 
 void Dispatcher::send(UnderWay& under_way, HostId leader) {

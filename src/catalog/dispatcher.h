@@ -29,6 +29,7 @@ class Dispatcher {
 
   [[nodiscard]] std::vector<placement::Host> survey_hosts() const;
   [[nodiscard]] std::vector<placement::Group> survey_groups() const;
+  void note_returns(const std::vector<placement::Host>& hosts);
   [[nodiscard]] bool is_up(HostId host) const;
   [[nodiscard]] bool is_over(const UnderWay& under_way, const placement::Group& group) const;
   void send(UnderWay& under_way, HostId leader);
@@ -38,6 +39,8 @@ class Dispatcher {
   const CatalogState& state_;
   const Census& census_;
   Instant started_at_, planned_at_, changed_at_;
+  std::set<HostId> awaited_;
+  Instant returns_end_;  // Each awaited host that returns gives the others another grace period.
   std::map<GroupId, UnderWay> under_way_;
   placement::Allowance allowance_{0, 0, 0};
 };

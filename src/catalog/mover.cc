@@ -28,12 +28,11 @@ Task<> Mover::carry_out(Move move) {
   if (move.replicas.empty() || std::exchange(under_way_[move.group], move) == move) co_return;
   const Error slow{Errc::unavailable};
   Status status = Done{};
-  if (!std::ranges::is_permutation(group->members().voters, move.replicas) || group->members().changing()) {
+  if (Lineup target{move.replicas, move.standbys}; !group->members().has_reached(target)) {
     // If this host is leaving, it hands over to the first that it can.
-    std::vector<HostId> voters = move.replicas;
-    std::ranges::partition(voters, [&](HostId host) { return host == move.leader; });
+    std::ranges::partition(target.voters, [&](HostId host) { return host == move.leader; });
     const auto mark = regrouping_.insert(move.group);
-    status = co_await within(rpc_.env(), kLongestStep, group->reconfigure(std::move(voters)), slow);
+    status = co_await within(rpc_.env(), kLongestStep, group->move_to(std::move(target)), slow);
     regrouping_.erase(mark);
   }
   group = led_group(move.group);

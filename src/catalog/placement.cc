@@ -67,6 +67,9 @@ class Planner {
       Shard& shard = shards_.emplace_back(
           Shard{group, shards_.size(), team_of(group.replicas), &ring_.seat(group.leader), Weight(group)});
       shard.leader->measured += group.load;
+      shard.standbys = team_of(group.standbys);
+      shard.waits = cluster.hosts_are_returning && !shard.standbys.empty();
+      for (Seat* seat : shard.standbys) seat->reclaiming |= seat->up && shard.leader->up;
       account(shard, +1);
     }
     for (const Host& host : cluster.hosts) {
@@ -107,6 +110,8 @@ class Planner {
     Seat* leader;
     Weight weight;
     bool moving = false;
+    Team standbys;
+    bool waits = false;  // For one of them.
   };
   struct Option {
     Team team;
@@ -183,7 +188,7 @@ class Planner {
     if (!is_allowed(shard, copies_for(shard, team))) return false;
     if (copies_for(shard, team) == 0) return shard.leader->can_hand_over();
     return shard.leader->can_send() && std::ranges::all_of(team, [&](const Seat* seat) {
-             return has(shard.team, seat) || seat->can_receive();
+             return has(shard.team, seat) || (seat->can_receive() && !(improving_ && seat->reclaiming));
            });
   }
 
@@ -191,6 +196,21 @@ class Planner {
     const auto incoming = incoming_bytes_.find(node_of(seat.id));
     return seat.free_bytes >= kAmpleBytes + shard.group.bytes + shard.group.dead_bytes +
                                   (incoming == incoming_bytes_.end() ? 0 : incoming->second);
+  }
+
+  static std::vector<HostId> standbys_beside(const Shard& shard, const Team& team) {
+    std::set<HostId> standbys;
+    for (const Team* former : {&shard.team, &shard.standbys}) {
+      for (const Seat* seat : *former) {
+        if (seat->awaited && !has(team, seat)) standbys.insert(seat->id);
+      }
+    }
+    return {standbys.begin(), standbys.end()};
+  }
+
+  // One has returned, or never will.
+  static bool has_news_of_a_standby(const Shard& shard) {
+    return !std::ranges::all_of(shard.standbys, &Seat::awaited);
   }
 
   // While `choose` runs, the seats' totals leave the shard out, and their crowding is as it would find it.
@@ -213,6 +233,7 @@ class Planner {
     Move move{.group = shard.group.id, .leader = chosen.leader->id};
     for (const Seat* seat : chosen.team) move.replicas.push_back(seat->id);
     std::ranges::sort(move.replicas);
+    move.standbys = standbys_beside(shard, chosen.team);
     if (const int copies = copies_for(shard, chosen.team); can_wait(shard, copies))
       allowance_.spend(copies, shard.weight.bytes);
     moves_.emplace_back(shard.index, std::move(move));
@@ -255,7 +276,8 @@ class Planner {
   [[nodiscard]] Seat* most_dispensable(const Shard& shard, const Team& team) const {
     return *std::ranges::max_element(team, {}, [&](const Seat* seat) {
       const Ring::Misfit misfit = ring_.misfit(*seat, without(team, seat));
-      return std::tuple(misfit.same_node, !seat->up, misfit.same_zone, seat != shard.leader, seat->size);
+      return std::tuple(misfit.same_node, !seat->up, misfit.same_zone, !has(shard.standbys, seat),
+                        misfit.strangers, seat != shard.leader, seat->size);
     });
   }
 
@@ -308,9 +330,10 @@ class Planner {
   }
 
   [[nodiscard]] bool may_need_repair(const Shard& shard) const {
-    return shard.group.has_learners || shard.team.size() != replicas_ || shares_a_node(shard.team) ||
-           is_stuck(shard.team) || is_stranded(shard.team) || must_yield(shard.leader, shard.team) ||
-           ring_.crowded(shard.team) || lacks_a_member(shard.team) || is_mostly_slow(shard.team);
+    return shard.group.has_learners || has_news_of_a_standby(shard) || shard.team.size() != replicas_ ||
+           shares_a_node(shard.team) || is_stuck(shard.team) || is_stranded(shard.team) ||
+           must_yield(shard.leader, shard.team) || ring_.crowded(shard.team) || lacks_a_member(shard.team) ||
+           is_mostly_slow(shard.team);
   }
 
   static bool gives_up_a_zone(const Shard& shard, const Team& team) {
@@ -332,6 +355,7 @@ class Planner {
     Team team;
     std::ranges::copy_if(shard.team, std::back_inserter(team),
                          [](const Seat* seat) { return !seat->leaving; });
+    std::ranges::copy_if(shard.standbys, std::back_inserter(team), &Seat::open);
     while (team.size() > replicas_ || shares_a_node(team))
       team = without(team, most_dispensable(shard, team));
     if (is_stranded(team)) {
@@ -340,7 +364,7 @@ class Planner {
       const bool leader_first = is_unfit(shard.leader) && has(team, shard.leader);
       const Team rest = without(team, leader_first ? shard.leader : *std::ranges::find_if(team, is_unfit));
       if (Seat* in = recruit(shard, rest, /*to_lead=*/false)) team = with(rest, in);
-    } else if (team.size() == replicas_ && ring_.crowded(team)) {
+    } else if (team.size() == replicas_ && ring_.crowded(team) && !shard.waits) {
       Seat* out = most_dispensable(shard, team);
       const Team rest = without(team, out);
       Seat* in = recruit(shard, rest, /*to_lead=*/false);
@@ -360,7 +384,7 @@ class Planner {
         ring_.crowded_until_some_return(team))
       team = shard.team;
     Option best;
-    if (shard.group.has_learners || must_yield(shard.leader, team) ||
+    if (shard.group.has_learners || has_news_of_a_standby(shard) || must_yield(shard.leader, team) ||
         !std::ranges::is_permutation(team, shard.team))
       consider(shard, team, best);
     return best;
@@ -397,7 +421,7 @@ class Planner {
   // wait out a silent one's grace period.
   [[nodiscard]] bool may_improve(const Shard& shard) const {
     if (!is_free(shard) || shard.group.id == kCatalogGroup || shard.team.size() != replicas_) return false;
-    if (!is_allowed(shard, 0) && !is_allowed(shard, 1)) return false;
+    if (has_news_of_a_standby(shard) || (!is_allowed(shard, 0) && !is_allowed(shard, 1))) return false;
     if (can_wait(shard, 0) && relieve_above_ > 0 &&
         (shard.leader->measured < relieve_above_ || shard.weight.load < kNoticeable))
       return false;
@@ -413,7 +437,7 @@ class Planner {
     consider(shard, shard.team, best);
     const double ideal = cost_->of_ideal_team(shard.weight, replicas_);
     const auto may_pay = [&](int copies) {
-      return is_allowed(shard, copies) && shard.leader->can_send() &&
+      return is_allowed(shard, copies) && !shard.waits && shard.leader->can_send() &&
              ideal + cost_->of_move(shard.weight, *shard.leader, copies) < best.cost;
     };
     const bool all_up = std::ranges::all_of(shard.team, &Seat::up);

@@ -18,6 +18,7 @@ struct Host {
   bool up = true;
   bool fit = true;                   // False if it should keep what it has but get no more.
   bool leaving = false;              // Dead or draining.
+  bool awaited = false;              // Dead, but it may yet return with its disk.
   bool slow = false;                 // Whatever it leads waits far longer than elsewhere.
   std::optional<double> other_load;  // Beyond that of the shards that it leads, if it has been measured.
   uint64_t free_bytes = UINT64_MAX;  // On the disk that it shares with its node's other hosts.
@@ -33,6 +34,7 @@ struct Group {
   bool settling = false;    // Its leader is too new for the load to be trusted.
   uint64_t dead_bytes = 0;  // What a copy would carry besides.
   std::optional<Move> moving;
+  std::vector<HostId> standbys;  // Sorted.
 };
 
 // What the whole cluster may still spend on moves that can wait. Moves are load, and in a full cluster
@@ -52,6 +54,8 @@ struct Cluster {
   std::vector<Group> groups;  // In order of their keys.
   uint32_t replicas = 3;
   Allowance allowance;
+  // Shards then wait for their own standbys, or the first node of a zone would be given those of all.
+  bool hosts_are_returning = false;
 };
 
 struct Plan {

@@ -39,7 +39,10 @@ class PlacementTest : public testing::Test {
     for (const auto& [index, move] : moves) {
       Group& group = cluster_.groups[index];
       EXPECT_EQ(std::ranges::count(move.replicas, move.leader), 1);
-      for (const HostId id : move.replicas) copies_ += std::ranges::count(group.replicas, id) == 0 ? 1 : 0;
+      for (const HostId id : move.replicas)
+        copies_ +=
+            std::ranges::count(group.replicas, id) + std::ranges::count(group.standbys, id) == 0 ? 1 : 0;
+      group.standbys = move.standbys;
       group.replicas = move.replicas;
       group.leader = move.leader;
       group.has_learners = false;
@@ -458,6 +461,36 @@ TEST_F(Repair, OfOneNodeSpreadsOverManyAndCopiesEachReplicaAboutOnce) {
   expect_apart(3);
   for (const auto& [node, held] : holdings()) EXPECT_LE(held, before[node] + before[7] / 6) << node;
   EXPECT_LE(most_peers(), 32);
+}
+
+TEST_F(Repair, IsUndoneWithFewCopiesWhenANodeOrAZoneReturns) {
+  spread_out(30, 1000);
+  for (const NodeId step : {30, 3}) {
+    const std::vector<Host> all_up = cluster_.hosts;
+    for (NodeId node = 3; node <= 30; node += step) {
+      lose(node);
+      host(host_id(node, 0)).awaited = true;
+    }
+    const size_t rebuilt = settle();
+    EXPECT_LE(rebuilt, 3000 / step * 11 / 10);
+    cluster_.hosts = all_up;
+    EXPECT_LE(settle(), rebuilt / 10);  // For evenness.
+    expect_apart(3);
+    EXPECT_GE(replicas().first, 88);
+  }
+}
+
+TEST_F(Repair, ForgetsAStandbyThatIsNoLongerAwaited) {
+  spread_out(6, 60);
+  lose(3);
+  const auto standbys = [&] {
+    return std::ranges::count(cluster_.groups, std::vector{host_id(3, 0)}, &Group::standbys);
+  };
+  for (const size_t kept : {holdings()[3], size_t{0}}) {
+    host(host_id(3, 0)).awaited = kept > 0;
+    settle();
+    EXPECT_EQ(standbys(), kept);
+  }
 }
 
 TEST_F(Repair, SlowsDownAsHostsHaveLessToSpareButNeverStops) {

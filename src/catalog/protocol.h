@@ -20,7 +20,9 @@ struct WhoLeads {
 
 struct LedShard {
   ShardReport report;
-  bool has_learners = false;  // Or its leader is about to change its members.
+  bool has_learners = false;     // Or its leader is about to change its members.
+  std::vector<HostId> standbys;  // As in Membership. They do not count as learners here.
+  static constexpr std::tuple kAdded{Added{4, &LedShard::standbys}};
 };
 
 inline constexpr Duration kShortestHeartbeatPeriod = 500ms;
@@ -177,6 +179,8 @@ struct Move {
   GroupId group = 0;
   std::vector<HostId> replicas;  // Sorted.
   HostId leader = kNoHost;
+  std::vector<HostId> standbys;  // As in Lineup. Sorted.
+  static constexpr std::tuple kAdded{Added{4, &Move::standbys}};
   bool operator==(const Move&) const = default;
 };
 

@@ -35,6 +35,7 @@ Ring::Ring(const Cluster& cluster) : reach_(3 + cluster.replicas) {
     Seat& added = seat(host.id);
     added.up = host.up;
     added.leaving = host.leaving;
+    added.awaited = host.awaited || !(host.up || host.leaving);
     added.slow = host.slow;
     added.free_bytes = host.free_bytes;
     added.open = host.up && host.fit && !host.leaving;

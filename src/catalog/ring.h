@@ -19,6 +19,8 @@ struct Seat {
   bool open = false;   // It may be given more.
   uint32_t place = 0;  // On the ring, unless it is leaving.
   bool slow = false;
+  bool awaited = false;     // It is down, and may return with its disk.
+  bool reclaiming = false;  // It has, and some shard has yet to take it back.
   double size = 0, load = 0, leaders = 0;
   uint64_t free_bytes = 0;
   double crowding = 0;  // By the neighbours of the shard that is being weighed.

@@ -3,6 +3,7 @@
 
 #include "base/rules.h"
 #include "raft/core.h"
+#include "raft/steps.h"
 
 namespace varde::raft {
 namespace {
@@ -14,11 +15,11 @@ constexpr uint64_t kTermsThatMayBeForgotten = 1 << 16;
 constexpr uint64_t kLongBacklogBytes = 16 << 20;
 
 // Those who may have been promoted, and have made a majority with only half of these voters. If that half has
-// been rolled back, no voter knows of it.
+// been rolled back, no voter knows of it. A standby becomes an ordinary learner first.
 std::vector<HostId> possible_tiebreakers(const Membership& members) {
   std::set<NodeId> nodes;
   for (const HostId voter : members.voters) nodes.insert(node_of(voter));
-  return nodes.size() % 2 == 0 ? members.learners : std::vector<HostId>{};
+  return nodes.size() % 2 == 0 ? without(members.learners, members.standbys) : std::vector<HostId>{};
 }
 
 }  // namespace

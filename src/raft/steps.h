@@ -15,11 +15,13 @@ struct Step {
   std::vector<HostId> awaited;  // Unless this is empty, it is too early: some of these must catch up first.
 };
 
-// `members` is not joint, and has learners or other voters than `target`. Before kJointFormat, voters change
+// `members` is not joint, and has yet to reach `target`. Before kJointFormat, voters change
 // one at a time.
-[[nodiscard]] Step next_step(const Membership& members, const std::vector<HostId>& target, HostId leader,
+[[nodiscard]] Step next_step(const Membership& members, const Lineup& target, HostId leader,
                              FunctionRef<bool(HostId)> keeps_up, Format format);
 
 [[nodiscard]] Membership after_joint(const Membership& joint);
+
+[[nodiscard]] std::vector<HostId> without(std::vector<HostId> hosts, const std::vector<HostId>& others);
 
 }  // namespace varde::raft

@@ -25,8 +25,9 @@ std::vector<Membership> path(Nodes from, Nodes to, Format format) {
   while (steps.back().changing() || !std::ranges::is_permutation(steps.back().voters, hosts_of(to))) {
     const Membership last = steps.back();
     const auto keeps_up = [](HostId /*host*/) { return true; };
-    steps.push_back(last.joint() ? after_joint(last)
-                                 : next_step(last, hosts_of(to), last.voters.front(), keeps_up, format).next);
+    steps.push_back(last.joint()
+                        ? after_joint(last)
+                        : next_step(last, {hosts_of(to)}, last.voters.front(), keeps_up, format).next);
   }
   return steps;
 }
@@ -55,7 +56,7 @@ TEST(Steps, AreNeverJointWhileSomeNodeMayBeOlder) {
 TEST(Steps, WaitForEveryLearner) {
   const Membership members{2, hosts_of(0b00111), hosts_of(0b11000)};
   const auto keeps_up = [](HostId host) { return node_of(host) != 5; };
-  EXPECT_EQ(next_step(members, hosts_of(0b11001), host_id(1, 0), keeps_up, kJointFormat).awaited,
+  EXPECT_EQ(next_step(members, {hosts_of(0b11001)}, host_id(1, 0), keeps_up, kJointFormat).awaited,
             hosts_of(0b10000));
 }
 

@@ -15,6 +15,12 @@ enum class DiskId : uint32_t {};
 
 inline constexpr Format kJointFormat = 4;
 
+// Where a group is to be.
+struct Lineup {
+  std::vector<HostId> voters;
+  std::vector<HostId> standbys;  // Those that may stay as such, if they are members now.
+};
+
 // Count quorums only with reached_by_majority() and is_majority(), never from the number of voters.
 struct Membership {
   uint64_t version = 0;  // Rises with every change.
@@ -24,6 +30,9 @@ struct Membership {
   // Both are among the voters. With any, the membership is joint (§4.3): it has two halves, the voters before
   // the change and those after it, and a majority is one of each.
   std::vector<HostId> joining, leaving;
+  // Learners, or voters that are leaving, that were replaced while they were away. They keep their data, and
+  // can come back for the price of the log.
+  std::vector<HostId> standbys;
   static constexpr std::tuple kAdded{Added{2, &Membership::disks}, Added{kJointFormat, &Membership::joining}};
 
   [[nodiscard]] DiskId disk_of(HostId host) const {
@@ -33,7 +42,12 @@ struct Membership {
   [[nodiscard]] bool votes(HostId host) const { return std::ranges::count(voters, host) > 0; }
   [[nodiscard]] bool has(HostId host) const { return votes(host) || std::ranges::count(learners, host) > 0; }
   [[nodiscard]] bool joint() const { return !joining.empty() || !leaving.empty(); }
-  [[nodiscard]] bool changing() const { return joint() || !learners.empty(); }
+  [[nodiscard]] bool changing() const { return joint() || learners.size() > standbys.size(); }
+  [[nodiscard]] bool has_reached(const Lineup& target) const {
+    return !changing() && std::ranges::is_permutation(voters, target.voters) &&
+           std::ranges::all_of(standbys,
+                               [&](HostId host) { return std::ranges::count(target.standbys, host) > 0; });
+  }
   [[nodiscard]] size_t majority() const {  // How many voters to ask.
     return joint() ? voters.size() : voters.size() / 2 + 1;
   }

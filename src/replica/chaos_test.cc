@@ -60,7 +60,9 @@ class Chaos {
         std::set<HostId> voters;
         while (voters.size() < replicas_) voters.insert(host(any_node()));
         cluster_.rpc(node).learn_format(format_);
-        machine->group().reconfigure({voters.begin(), voters.end()});
+        Lineup target{{voters.begin(), voters.end()}};
+        if (format_ >= kJointFormat) target.standbys = {host(any_node()), host(any_node()), host(any_node())};
+        machine->group().move_to(std::move(target));
       } else if (choice < 4) {
         machine->group().hand_over(host(any_node()));
       } else if (choice < 6 && groups.size() < kMostGroups) {

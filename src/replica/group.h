@@ -105,7 +105,8 @@ class Group {
 
   // Leader only. Moves to these voters one safe step at a time: learners first, and a handover before the
   // leader itself leaves (Errc::moved: ask the next leader to finish). The first voter is its first choice.
-  virtual Future<Status> reconfigure(std::vector<HostId> voters) = 0;
+  virtual Future<Status> move_to(Lineup target) = 0;
+  Future<Status> reconfigure(std::vector<HostId> voters) { return move_to({std::move(voters)}); }
   virtual Future<Status> hand_over(HostId to) = 0;
 
   // From apply() only. Starts a new group with this one's members, whose state here is what `make`

@@ -14,7 +14,8 @@ constexpr Duration kHandoverStage = 1s;
 
 }  // namespace
 
-Future<Status> Replica::reconfigure(std::vector<HostId> voters) {
+Future<Status> Replica::move_to(Lineup target) {
+  const std::vector<HostId>& voters = target.voters;
   Future<Status> done(hub_.env);
   const std::set<HostId> distinct(voters.begin(), voters.end());
   if (!serving()) {
@@ -24,7 +25,7 @@ Future<Status> Replica::reconfigure(std::vector<HostId> voters) {
   } else {
     std::optional<Leading::Move>& move = tenure()->move;
     if (move) move->done.set(fail(Errc::unavailable, "shard {} was told to move again", id_));
-    move = {std::move(voters), done};
+    move = {std::move(target), done};
     hub_.advance_soon(*this);
   }
   return done;
@@ -37,9 +38,8 @@ void Replica::steer_move(Leading& leading) {
   const auto finish = [&](Status status) {
     std::exchange(leading.move, std::nullopt)->done.set(std::move(status));
   };
-  const std::vector<HostId>& target = leading.move->voters;
-  if (members_.learners.empty() && std::ranges::is_permutation(members_.voters, target))
-    return finish(Done{});
+  const Lineup& target = leading.move->target;
+  if (members_.has_reached(target)) return finish(Done{});
 
   const auto keeps_up = [&](HostId host) {
     return host == hub_.self || core_.lag(host).value_or(UINT64_MAX) <= kCaughtUpBytes;
@@ -60,7 +60,7 @@ void Replica::steer_move(Leading& leading) {
 // A leader leaves its own removal to its successor.
 void Replica::take_step(Leading& leading, const Membership& next) {
   if (next.votes(hub_.self)) return core_.change_members(next);
-  std::vector<HostId> heirs = leading.move ? leading.move->voters : std::vector<HostId>{};
+  std::vector<HostId> heirs = leading.move ? leading.move->target.voters : std::vector<HostId>{};
   if (members_.joint()) heirs.insert(heirs.end(), next.voters.begin(), next.voters.end());
   std::erase_if(heirs, [&](HostId host) { return !next.votes(host) || !core_.lag(host); });
   const auto fit =

@@ -15,7 +15,7 @@ struct Applying {};   // Its machine applies what any leader commits.
 // Between the machine's lead() and follow(). Leaving it fails everything that it holds.
 struct Leading {
   struct Move {
-    std::vector<HostId> voters;
+    Lineup target;
     Future<Status> done;
   };
   struct Handover {

@@ -51,7 +51,7 @@ class Replica final : public Group {
     return core_.sound() && is<Staying>() && index <= applied_index();
   }
   void inform(HostId follower) override;
-  Future<Status> reconfigure(std::vector<HostId> voters) override;
+  Future<Status> move_to(Lineup target) override;
   Future<Status> hand_over(HostId to) override;
   void fork(GroupId child, const std::function<std::unique_ptr<Machine>(Group&)>& make) override;
   void dissolve() override;

@@ -85,7 +85,7 @@ class HeldLog : public Group {
   MOCK_METHOD(bool, confirmed_by, (const Witness&), (const, override));
   MOCK_METHOD(bool, has_applied, (uint64_t), (const, override));
   MOCK_METHOD(void, inform, (HostId), (override));
-  MOCK_METHOD(Future<Status>, reconfigure, (std::vector<HostId>), (override));
+  MOCK_METHOD(Future<Status>, move_to, (Lineup), (override));
   MOCK_METHOD(Future<Status>, hand_over, (HostId), (override));
   MOCK_METHOD(void, fork, (GroupId, const std::function<std::unique_ptr<Machine>(Group&)>&), (override));
   MOCK_METHOD(bool, has_dependants, (), (const, override));
