@@ -33,13 +33,14 @@ TEST(SlowSearches, AFirstPageMayOutlastTheWindow) {
   const Bytes road = fmt::format(
       R"({{"type":"Feature","properties":{{}},"geometry":{{"type":"LineString","coordinates":[{}]}}}})",
       fmt::join(vertices, ","));
-  for (int copy = 0; copy < 8; ++copy)
+  for (int copy = 0; copy < 10; ++copy)
     ASSERT_EQ(stage.cluster.call(1, check::post(items, road))->status, 201);
   const std::string workspace = stage.open_workspace();
-  stage.for_each_env([](SimEnv& env) { env.job_time = 400ms; });
+  stage.world.run_for(100ms);
+  stage.for_each_env([](SimEnv& env) { env.job_time = 500ms; });
   for (const std::string& root : {workspace, std::string()}) {
     const Duration began = stage.world.now();
-    const HttpResponse page = *stage.cluster.call(1, check::get(root + items + "?near=10,60&limit=9"));
+    const HttpResponse page = *stage.cluster.call(1, check::get(root + items + "?near=10,60&limit=11"));
     EXPECT_EQ(page.status, 200) << page.body.substr(0, 200);
     EXPECT_GT(stage.world.now() - began, 2s);
   }
