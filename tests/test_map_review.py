@@ -265,7 +265,9 @@ def test_an_undo_whose_reply_is_lost_opens_one_workspace(own_map, page):
     assert len(own_map.get("/workspaces")["workspaces"]) == 1
 
 
-def test_commits_that_share_a_timestamp_are_offered(own_map, page):
+@pytest.mark.parametrize("upgrading", [False, True])
+def test_commits_that_share_a_timestamp_are_told_apart(own_map, page, upgrading):
+    """Until an upgrade has ended, a history has no picks, and the page must ask."""
     page.expects_failed_requests = True
 
     def in_the_past():
@@ -281,9 +283,20 @@ def test_commits_that_share_a_timestamp_are_offered(own_map, page):
     page.wait_for("#layers", "roads")
     page.find("#place").send_keys(f"roads/{ids[0]}\n")
     page.wait_for("#versions", "added")
+    drop_the_first_pick = """
+        const real = fetch;
+        fetch = (url, how) => {
+          if (!url.includes("/revert")) return real(url, how);
+          fetch = real;
+          return real(url.split("?")[0], how);
+        };
+    """
+    if upgrading:
+        page.browser.execute_script(drop_the_first_pick)
     page.click("#versions .undo")
-    page.wait_for("#versions", "Undo which?")
-    page.browser.find_element("xpath", "//button[starts-with(., '2 changes')]").click()
+    if upgrading:
+        page.wait_for("#versions", "Undo which?")
+        page.browser.find_element("xpath", "//button[starts-with(., '2 changes')]").click()
     page.wait_for("#change-count", "2 deleted")
     assert {title for (title, _), _ in cards(page, "#changes")} == {f"roads {one}" for one in ids}
 
@@ -297,7 +310,7 @@ def test_an_offer_whose_collection_has_been_deleted_since_says_so(own_map, page)
     answer_reverts_with = """
         const real = fetch, reply = JSON.stringify(arguments[0]);
         fetch = async (url, how) =>
-          url.endsWith("/revert") ? new Response(reply, {status: 409}) : real(url, how);
+          url.includes("/revert") ? new Response(reply, {status: 409}) : real(url, how);
     """
     commit = {"id": "1", "changes": 1, "example": {"id": "a"}}
     page.browser.execute_script(

@@ -47,7 +47,7 @@ Task<Status> fence_shards(const Context& context, Instant deadline) {
     Collection was = *unfenced, wanted = was;
     CO_TRY(co_await tell_every_shard(context, deadline));
     wanted.ending = {std::max(was.ending.at, context.clock.now())};  // It has heard every shard's clock.
-    Status stored = co_await context.catalog.redefine_collection(std::move(was), std::move(wanted), deadline);
+    Status stored = co_await context.catalog.redefine_collection(was, wanted, deadline);
     if (stored.is(Errc::stale)) stored = co_await context.catalog.refresh(deadline);
     if (!stored) co_return Error{Errc::outcome_unknown, stored.error().detail};
   }
