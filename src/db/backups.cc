@@ -191,6 +191,8 @@ Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline, Unpinn
 }
 
 Task<Result<ArchiveRequest::Reply>> Backups::read(ArchiveRequest request) {
+  // Shards need no more. The rest comes from the manifest, whose format this host may not have heard of.
+  request.definitions = {.deleted = std::move(request.definitions.deleted)};
   co_return harmless(co_await context_.router.call(std::move(request), context_.deadline()));
 }
 

@@ -1,6 +1,8 @@
 // Where the record of a keyed write lies, and for how long those of 0.3.0 are made beside it.
 #include <gtest/gtest.h>
 
+#include "api/binary.h"
+#include "db/backup_pages.h"
 #include "sim/backup.h"
 #include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
@@ -87,6 +89,22 @@ TEST_F(OldKeyRecords, AreMadeUntilTheRetryWindowHasPassedAfterTheUpgrade) {
   EXPECT_EQ(records_of_a_write(), 2);
   stage_.world.run_for(2min);
   EXPECT_EQ(records_of_a_write(), 1);
+}
+
+// A node that has missed the end of the upgrade may be asked for a page of a later backup.
+TEST(EndOfOldKeyRecords, IsNotPassedOnWithABackupsRequest) {
+  Stage stage({.release = kOldRelease});
+  Manifest manifest = *binary::read<Manifest>(stage.cluster.call(1, check::post("/cluster/backups"))->body);
+  manifest.definitions.old_keys_until = manifest.at;
+  Format newest = kFirstFormat;
+  stage.world.watch = [&](HostId /*from*/, HostId /*to*/, BytesView message) {
+    newest = std::max(newest, newest_format_in(message));
+  };
+  const HttpRequest page = check::post(fmt::format("/cluster/backups/{:016x}/pages", manifest.id),
+                                       binary::write(first_request(manifest)));
+  for (const NodeId id : {1, 2, 3}) EXPECT_EQ(stage.cluster.call(id, page)->status, 200);
+  stage.world.watch = nullptr;
+  EXPECT_LE(newest, kOldRelease.format);
 }
 
 }  // namespace
