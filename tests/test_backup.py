@@ -101,7 +101,8 @@ def test_workspaces_that_close_during_the_backup_are_open_after_the_restore(make
             [view.features(roads, bbox="1,1,1.5,1.5", **options) for view, options in views],
             [at(cluster, edit).get("/conflicts")["conflicts"] for edit in edits],
             [at(cluster, edit).get("/dependencies") for edit in edits],
-            service.get("/snapshots"),
+            # Each cluster signs the part after the dot by itself.
+            [pin | {"resume": pin["resume"].split(".")[0]} for pin in service.get("/snapshots")["snapshots"]],
             service.call("GET", f"/collections/{roads}/items/{made[3]}", 200).headers["ETag"],
         )
 

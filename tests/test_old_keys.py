@@ -65,3 +65,21 @@ def test_each_release_answers_the_others_repeats(make_cluster, monkeypatch, tmp_
         for node in cluster.nodes:
             for check in checks:
                 check(node)
+
+
+def test_ids_that_a_node_without_the_grid_made_are_named_again(make_cluster, monkeypatch, tmp_path):
+    (tmp_path / "proj.db").symlink_to("/usr/share/proj/proj.db")
+    with monkeypatch.context() as released:
+        released.setattr(harness, "VARDE", RELEASE)
+        released.setenv("PROJ_DATA", str(tmp_path))
+        cluster = make_cluster(nodes=1)
+        live = Service(cluster.url)
+        wells = live.collection(storageCrs="EPSG:31467")
+        body = {"writes": [insert(wells, point(9, 50)), insert(wells, point(9, 53))]}
+        write = Keyed(live, "POST", "/transactions", 200, body)
+        cluster.down()
+    cluster.up()
+    live = Service(cluster.url)
+    assert write.repeat(live).json() == write.first.json()
+    assert len(live.ids(wells)) == 2
+    assert live.post("/transactions", body)["ids"][0][:16] != write.first.json()["ids"][0][:16]

@@ -337,19 +337,23 @@ def test_nodes_that_convert_differently_know_each_others_writes(make_cluster, mo
         assert write.repeat(other).json() == write.first.json()
 
 
-def test_nodes_with_other_grids_name_the_same_new_ids(make_cluster, monkeypatch, tmp_path):
+def test_a_node_without_the_grid_settles_no_key(make_cluster, monkeypatch, tmp_path):
     cluster = make_cluster()
     cluster.nodes[2].stop()
     (tmp_path / "proj.db").symlink_to("/usr/share/proj/proj.db")
     monkeypatch.setenv("PROJ_DATA", str(tmp_path))
     cluster.nodes[2].start()
-    live, other = (Service(cluster.nodes[index].url) for index in (0, 2))
+    live, other, lacking = (Service(node.url) for node in cluster.nodes)
     wells = live.collection(storageCrs="EPSG:31467")
     body = {"writes": [insert(wells, point(9, 50)), insert(wells, point(9, 53))]}
-    homes = [service.post("/transactions", body)["ids"][0][:16] for service in (live, other)]
-    assert homes[0] != homes[1]
-    write = Keyed(live, "POST", "/transactions", 200, body)
-    assert write.repeat(other).json() == write.first.json()
+    keyed = {"Idempotency-Key": uuid4().hex}
+    replies = []
+    for service in (live, other):
+        # A 503 speaks only for its own try, before the commit and after it.
+        assert "grid" in lacking.post("/transactions", body, 503, headers=keyed)["detail"]
+        replies.append(service.post("/transactions", body, headers=keyed))
+    assert replies[0] == replies[1]
+    assert sorted(live.ids(wells)) == sorted(replies[0]["ids"])
     # Also after a collection that understood the request otherwise has come and gone.
     signs = live.collection()
     body["writes"].append(insert(signs, point(9, 50) | {"id": 7}))
