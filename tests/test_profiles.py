@@ -7,6 +7,7 @@ import pytest
 import test_api_qgis
 from gis import LIKE_GDAL, QGIS, client, gdal_layer, gdal_links, linked, qgis_layer
 from service import point, update
+from staff import Staff
 
 OTHER = {"User-Agent": "okhttp/4.12.0"}
 
@@ -146,3 +147,13 @@ def test_such_text_costs_gdal_no_value_of_another_field(live, ogr2ogr, size):
 def test_gdal_is_refused_such_text_where_it_would_go_to_a_namesake(live, ogr2ogr):
     roads = collection_of(live, [{"type": "1-2-3"}, {"Type": "road"}])
     assert "rename" in read_with(ogr2ogr, live, roads, 1)
+
+
+def test_only_an_editor_may_answer_the_questions_of_a_save(make_cluster):
+    staff = Staff(make_cluster(nodes=1, tls=True))
+    roads = staff.kari.collection()
+    token = staff.root.call("PUT", "/accounts/guest", 200, json={"role": "reader"}).json()["token"]
+    for answer in ("repeat", "digits?text=ref"):
+        link = f"{linked(staff.kari.get('/qgis'), 'data')}/{roads}/{answer}"
+        staff.root.call("GET", link, 403, headers={"Authorization": f"Bearer {token}"})
+        staff.kari.call("GET", link, 200)

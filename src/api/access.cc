@@ -37,7 +37,7 @@ Result<Role> role_of(const Call& call, std::string_view name, std::string_view t
 
 Role role_needed(const Route& route) {
   if (route.path.starts_with("/accounts") || route.handler == delete_collection) return Role::admin;
-  if (route.method == "GET") return Role::reader;
+  if (route.method == "GET" && !route.decides_a_save) return Role::reader;
   // An import splits ahead of its data.
   return route.path.starts_with("/cluster") && route.handler != split_shards ? Role::admin : Role::editor;
 }

@@ -22,6 +22,7 @@ struct Route {
   std::string_view body;
   int status = 200;
   std::string_view reply;
+  bool decides_a_save = false;  // It is a GET only so that it can be a link.
 
   [[nodiscard]] bool writes_features() const {
     return method != "GET" && (path == "/transactions" || path.find("/items") != std::string_view::npos);
