@@ -33,3 +33,13 @@ A landed row keeps the exported version, since the map's may hold a colleague's 
 The base says what was asked for (box, filter, snapshot, cluster), so a sync can ask for the net changes since. Ids that it has and the file lacks are the user's deletions,
 which import ignores. A later row for an id replaces an earlier one. A sync must move the versions on,
 together with the file's `varde_etag`. Two things are left for it: an edited feature's untouched values may be respelled (3 as 3.0, null for absent), and an edited geometry is taken whole.
+
+## What a tester who had not written it found
+
+| Fault | Now |
+| --- | --- |
+| Two copies of one export were put beside its base in turn. The second undid the first's edits, with exit status 0, since edits count from the last import | A value that goes back to the exported one is a clash. Ignoring it would instead lose a real change of mind in silence. The cost: that needs `--overwrite`. Two copies that edit the same field still look like two rounds; only a mark written into the user's file could tell them apart |
+| A base whose last block was cut short, as by a kill, was refused for good. The end of an import also cut off its doubts before it wrote what had landed | The base is only appended to, and a block ends each import. So an edit takes two rows there, where it took one |
+| `--resume` after an import's end said that the input had changed, since the logbook had a hash of the edits | It has a hash of the text |
+| Where the server makes ids, `--overwrite` brought a deleted feature back under a new id, and so did every further round | It is inserted under its own id |
+| The export of an open workspace, imported into the map, stored the file's edits without the workspace's | Refused |

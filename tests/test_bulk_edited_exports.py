@@ -1,6 +1,7 @@
 """Importing an edited export stores its edits, and undoes nobody else's."""
 
 import json
+import re
 import shutil
 
 import pytest
@@ -166,7 +167,7 @@ def test_a_file_can_be_edited_and_imported_again(district, live, ending, options
     houses.colleague(1, floors=2)
     for state in ("new", "newer", "old"):
         houses.edit(1, state=state)
-        assert houses.send(*options).returncode == 0
+        assert houses.send(*options, *["--overwrite"] * (state == "old")).returncode == 0
         assert live.item(houses.name, 1)["properties"] == houses.more | {"state": state, "floors": 2}
     houses.colleague(1, state="theirs")
     assert houses.send(*options).returncode == 0 and houses.states()[1] == "theirs"
@@ -192,3 +193,81 @@ def test_a_feature_that_was_added_without_an_id_is_not_added_again(cluster, live
         path.write_text(path.read_text() + json.dumps(point(count, 1)) + "\n")
         load(cluster, roads, path, "--upsert")
         assert len(live.ids(roads)) == count
+
+
+@pytest.mark.parametrize("ending", ["ndjson", "gpkg"])
+def test_a_second_copy_of_an_export_does_not_undo_the_first(district, tmp_path, ending):
+    houses = district(ending)
+    shutil.copy(houses.path, tmp_path / "tablet")
+    for id in (1, 2):
+        houses.edit(id, state="first")
+    assert houses.send().returncode == 0
+    shutil.copy(tmp_path / "tablet", houses.path)
+    houses.edit(2, **{"a rather long name": False})
+    houses.edit(3, state="second")
+    assert refusal(houses.send()).count("another copy of the export") == 2
+    assert houses.states() == {1: "first", 2: "first", 3: "second", 4: "old"}
+
+
+def test_an_import_may_be_killed_while_it_writes_to_the_base(district):
+    houses = district("ndjson")
+    base = houses.path.with_suffix(".ndjson.varde")
+    before = base.stat().st_size
+    houses.edit(1, state="mine")
+    houses.send()
+    written = base.read_bytes()
+    for size in range(before + 1, len(written), 23):
+        base.write_bytes(written[:size])
+        assert houses.send().returncode == 0
+        assert "left as the map has them: 4" in houses.send().stderr
+
+
+def test_an_import_of_edits_can_be_resumed_after_its_end(district):
+    houses = district("ndjson")
+    houses.edit(1, state="mine", long_enough_for_advice="x" * 2**20)
+    houses.edit(2, state="mine")
+    houses.colleague(2, state="theirs")
+    resume = re.search(r"--resume \S+", refusal(houses.send()))[0].split()
+    houses.colleague(2, state="old")
+    assert houses.send(*resume).returncode == 0
+    assert houses.states() == {1: "mine", 2: "mine", 3: "old", 4: "old"}
+    houses.edit(3, state="mine")
+    assert "the input has changed" in refusal(houses.send(*resume))
+
+
+def test_a_deleted_feature_comes_back_once_and_with_its_id(cluster, live, roads, tmp_path):
+    [gone] = live.add(roads, point(0, 0, v="old"))
+    export(cluster, roads, path := tmp_path / "roads.ndjson")
+    live.call("DELETE", f"/collections/{roads}/items/{gone}", 204)
+    feature = json.loads(path.read_text())
+    for value in ("new", "newer"):
+        path.write_text(json.dumps(feature | point(100, 50, v=value)))
+        load(cluster, roads, path, "--upsert", "--overwrite")
+        found = live.features(roads, bbox="99,49,101,51")
+        assert [(one["id"], one["properties"]["v"]) for one in found] == [(gone, value)]
+
+
+def test_a_feature_that_has_lost_its_version_is_not_doubled(cluster, live, roads):
+    ids = live.add(roads, point(0, 0, v="old"), point(1, 1, v="old"))
+    first, second = json.loads(varde("export", "--url", cluster.url, "--collection", roads).stdout)[
+        "features"
+    ]
+    second |= {"etag": None, "properties": {"v": "new"}}
+    done = load(
+        cluster, roads, "-", "--upsert", input=f"{json.dumps(first)}\n{json.dumps(second)}", check=False
+    )
+    assert live.ids(roads) == sorted(ids) and "a clash" in refusal(done)
+
+
+def test_the_export_of_a_workspace_does_not_reach_the_map_in_part(cluster, district, live):
+    houses, edit = district("ndjson"), live.workspace()
+    edit.commit(update(houses.name, 1, state="planned"))
+    inside = "--workspace", edit.get("")["id"]
+    varde("export", "--url", cluster.url, "--collection", houses.name, *inside, houses.path)
+    houses.edit(2, state="mine")
+    assert "the open workspace" in refusal(houses.send())
+    assert houses.send(*inside).returncode == 0
+    edit.post("/commit")
+    houses.edit(3, state="mine")
+    assert houses.send().returncode == 0
+    assert houses.states() == {1: "planned", 2: "mine", 3: "mine", 4: "old"}

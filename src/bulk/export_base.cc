@@ -3,6 +3,8 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <map>
+
 #include "bulk/blocks.h"
 #include "feature/json.h"
 #include "feature/merge.h"
@@ -13,7 +15,7 @@ namespace varde {
 namespace {
 
 constexpr std::string_view kHeading = "Varde export base, format 1\n";
-constexpr char kStored = 's', kAsInFile = 'f', kAbout = 'a', kPerhaps = 'p', kLanded = 'l';
+constexpr char kStored = 's', kAsInFile = 'f', kAbout = 'a', kPerhaps = 'p', kLanded = 'l', kEnd = 'e';
 constexpr size_t kBlockBytes = 1 << 20;
 
 bool starts_with_row(BytesView rows) {
@@ -76,6 +78,12 @@ Bytes ExportBase::Entry::edited_to(BytesView in_file) const {
   return *merge_changes(Bytes(as_in_file), Bytes(in_file), Bytes(stored)).feature;
 }
 
+bool ExportBase::Entry::is_taken_back_by(BytesView in_file) const {
+  if (exported.empty() || exported == as_in_file) return false;
+  const Bytes with_both = *merge_changes(Bytes(exported), Bytes(in_file), Bytes(as_in_file)).feature;
+  return !same_feature(Feature(with_both), Feature(in_file));
+}
+
 Result<std::unique_ptr<ExportBase>> ExportBase::open(const std::string& path) {
   Result<Stream> stream = open_stream(path, "r+e");
   if (!stream) return fail(Errc::io, "{}; import notes there what it has stored", stream.error().detail);
@@ -90,17 +98,27 @@ Status ExportBase::read() {
   std::FILE* const file = stream_.get();
   Bytes heading(kHeading.size(), '\0');
   if (std::fread(heading.data(), heading.size(), 1, file) != 1 || heading != kHeading) return foreign;
-  while (about_.empty() || std::ungetc(std::getc(file), file) != EOF) {
-    const BytesView block = kept_.emplace_back(TRY(read_block(stream_, path_)));
+  std::map<off_t, BytesView> blocks_of_rows;
+  for (size_ = ftello(file);; size_ = ftello(file)) {
+    Result<Bytes> next = read_block(stream_, path_);
+    if (!next && !about_.empty() && std::feof(file) != 0) break;
+    const BytesView block = kept_.emplace_back(TRY(std::move(next)));
     if (block.starts_with(kAbout)) {
       const Result<Bytes> checked = make_feature({}, block.substr(1));
       if (!checked) return foreign;
       about_ = Feature(*checked).properties();
-    } else if (block.empty() || !index(block.front(), block.substr(1))) {
-      return foreign;
+    } else if (block.starts_with(kEnd) && block.size() == 1 + sizeof(uint64_t)) {
+      for (auto own = blocks_of_rows.lower_bound(load_fixed<int64_t>(&block[1]));
+           own != blocks_of_rows.end();)
+        own = own->second.starts_with(kPerhaps) ? blocks_of_rows.erase(own) : std::next(own);
+    } else {
+      blocks_of_rows[size_] = block;
     }
   }
-  size_ = ftello(file);
+  for (const auto& [offset, block] : blocks_of_rows) {
+    if (block.empty() || !index(block.front(), block.substr(1))) return foreign;
+  }
+  if (ftello(file) != size_ && ftruncate(fileno(file), size_) != 0) return system_failure("write", path_);
   return Done{};
 }
 
@@ -114,10 +132,10 @@ Status ExportBase::index(char kind, BytesView rows) {
     Entry& entry = found == entries_.end() ? unknown : found->second;
     switch (kind) {
       case kStored:
-        entries_[feature.id()] = {version, bytes, bytes};
+        entries_[feature.id()] = {version, bytes, bytes, bytes};
         break;
       case kAsInFile:
-        entry.as_in_file = bytes;
+        entry.as_in_file = entry.exported = bytes;
         break;
       case kPerhaps:
         entry.perhaps = entry.perhaps.value_or(bytes) == bytes ? bytes : "";
@@ -134,23 +152,33 @@ Status ExportBase::index(char kind, BytesView rows) {
 
 void ExportBase::land(Feature in_file, Timestamp version) {
   const Entry* before = find(in_file.id());
-  BytesView stored = in_file.bytes();
-  if (before != nullptr && before->version == version) stored = kept_.emplace_back(before->edited_to(stored));
-  entries_[in_file.id()] = {version, stored, in_file.bytes()};
+  Entry after{version, in_file.bytes(), in_file.bytes()};
+  if (before != nullptr && before->version == version) {
+    after.stored = kept_.emplace_back(before->edited_to(in_file.bytes()));
+    after.exported = before->exported;
+  }
+  entries_[in_file.id()] = after;
 }
 
-Status ExportBase::note_sent(BytesView rows) { return rows.empty() ? Done{} : append(kPerhaps, rows); }
+Status ExportBase::note_sent(BytesView rows) {
+  if (rows.empty()) return written_;
+  has_sent_ = true;
+  return append(kPerhaps, rows);
+}
 
 Status ExportBase::note_landed(BytesView rows) {
-  if (ftruncate(fileno(stream_.get()), size_) != 0) return system_failure("write", path_);
-  return append(kLanded, rows);
+  if (!has_sent_) return Done{};
+  TRY(append(kLanded, rows));
+  Bytes end(1, kEnd);
+  put_fixed(end, static_cast<uint64_t>(size_));
+  return write_block(stream_, end);  // If a power cut loses it, the others only stay in doubt.
 }
 
 Status ExportBase::append(char kind, BytesView rows) {
-  if (fseeko(stream_.get(), 0, SEEK_END) != 0 || !write_rows(stream_, kind, rows) ||
-      fsync(fileno(stream_.get())) != 0)
-    return system_failure("write", path_);
-  return Done{};
+  if (written_ && (fseeko(stream_.get(), 0, SEEK_END) != 0 || !write_rows(stream_, kind, rows) ||
+                   fsync(fileno(stream_.get())) != 0))
+    written_ = system_failure("write", path_);
+  return written_;
 }
 
 const ExportBase::Entry* ExportBase::find(FeatureId id) const {

@@ -12,6 +12,9 @@
 //
 //   p  Edits that were sent, and have perhaps landed.
 //   l  Edits that have landed. Later ones count from these.
+//   e  The end of an import, with the offset of its first block. Its other edits have not landed.
+//
+// An import that is killed may leave a part of a block, which the next one cuts off.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -48,10 +51,13 @@ class ExportBase {
   struct Entry {
     Timestamp version{};
     BytesView stored, as_in_file;
+    BytesView exported;                // `as_in_file` before any edit landed. Empty if the file added it.
     std::optional<BytesView> perhaps;  // The edit that has perhaps landed. Empty if there are several.
 
     // `stored` with the edit. What the format did to the feature is undone.
     [[nodiscard]] Bytes edited_to(BytesView in_file) const;
+    // Whether a field or the geometry is as it was exported, although an edit of it has landed.
+    [[nodiscard]] bool is_taken_back_by(BytesView in_file) const;
   };
 
   static Result<std::unique_ptr<ExportBase>> open(const std::string& path);
@@ -72,6 +78,8 @@ class ExportBase {
   Stream stream_;
   std::string path_;
   off_t size_ = 0;  // When it was opened.
+  bool has_sent_ = false;
+  Status written_ = Done{};  // Nothing may follow a part of a block.
   std::deque<Bytes> kept_;
   boost::unordered_flat_map<FeatureId, Entry, FeatureIdHash> entries_;
   Bytes about_;

@@ -42,6 +42,8 @@ std::string describe_clash(const EditOrigin& origin, bool exists, const std::vec
                   : "it has been deleted from the map since the export, or is new but has another's etag";
   }
   if (!exists) return "it has been deleted from the map since the export";
+  if (contested.empty())
+    return "the file lacks an edit that an earlier import stored, so it may be another copy of the export";
   return fmt::format("both the file and the map have changed {} since the export",
                      fmt::join(contested, ", "));
 }
@@ -89,6 +91,7 @@ Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_f
   note_edit(number, Feature(mine), entry->version);
   FileEdit edit{entry->edited_to(mine), {entry->version}};
   if (entry->perhaps.value_or(mine) == mine) edit.origin.feature = entry->stored;
+  edit.origin.takes_back = entry->is_taken_back_by(mine);
   return std::optional(std::move(edit));
 }
 
@@ -129,7 +132,8 @@ Result<Bytes> merge_edit(BytesView mine, const EditOrigin& origin, const std::op
                          OnClash on_clash) {
   Merged merged{Bytes(mine), {""}};
   if (origin.feature && theirs) merged = merge_changes(origin.feature, merged.feature, theirs);
-  if (merged.contested.empty() || on_clash == OnClash::overwrite) return *std::move(merged.feature);
+  if ((merged.contested.empty() && !origin.takes_back) || on_clash == OnClash::overwrite)
+    return *std::move(merged.feature);
   return fail(Errc::conflict, "a clash: {}", describe_clash(origin, theirs.has_value(), merged.contested));
 }
 

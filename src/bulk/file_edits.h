@@ -13,6 +13,8 @@ namespace varde {
 struct EditOrigin {
   std::optional<Timestamp> version;  // Absent if there was no such feature.
   std::optional<Bytes> feature;      // Absent also if only the version is known.
+  // It undoes an earlier import's edit. Another copy of the export, which never had that, looks the same.
+  bool takes_back = false;
 };
 
 struct FileEdit {

@@ -242,10 +242,10 @@ class Import {
                   "with --crs");
     }
     TRY(read_base(io, client, look));
-    const bool content_ids = !options_.duplicates && TRY(block_on(io, takes_given_ids(client)));
+    takes_given_ids_ = TRY(block_on(io, takes_given_ids(client)));
     TRY(logbook_.emplace(cluster_).open(
         options_.resume, fmt::format("{} {} {}", options_.collection, workspace_, options_.upsert),
-        content_ids));
+        takes_given_ids_ && !options_.duplicates));
     collection_ = TRY(block_on(io, options_.resume.empty() ? ensure_collection(client, wanted)
                                                            : describe_collection(client, wanted.name)));
     TRY(logbook_->check_collection(wanted.name));
@@ -293,8 +293,20 @@ class Import {
       return fail(Errc::unprocessable,
                   "the input is an export, but there is no such collection to store its edits in. {}",
                   kAdvice);
+    if (base && is_another_open_workspace(io, client, json::unquote(base->about("workspace"))))
+      return fail(Errc::unprocessable,
+                  "the file is an export of the open workspace {}, so pass that as --workspace, or commit it "
+                  "first. {}",
+                  base->about("workspace"), kAdvice);
     edits_.emplace(std::move(base));
     return Done{};
+  }
+
+  // Its changes are in the file, but are no edits.
+  bool is_another_open_workspace(boost::asio::io_context& io, Client& client, const std::string& id) const {
+    if (id.empty() || id == workspace_) return false;
+    const Result<Bytes> body = block_on(io, client.fetch(json_request("GET", "/workspaces/" + id)));
+    return body && body->find(R"("state":"open")") != Bytes::npos;
   }
 
   void tell_of_edits() {
@@ -387,19 +399,24 @@ class Import {
       if (edits_ && reason.code == Errc::stale) clashed_ = true;
       return refuse(number, reason);
     };
-    Loader loader(cluster_, options_.collection, on_refusal,
-                  [&](uint64_t count) { progress_.add(count, share_read); },
-                  {workspace_, options_.upsert, logbook_->earlier_runs(),
-                   options_.upsert && !options_.resume.empty() ? &late_ : nullptr,
-                   options_.overwrite ? OnClash::overwrite : OnClash::refuse, &passed_over_});
+    Loader loader(
+        cluster_, options_.collection, on_refusal, [&](uint64_t count) { progress_.add(count, share_read); },
+        {workspace_, options_.upsert, logbook_->earlier_runs(),
+         options_.upsert && !options_.resume.empty() ? &late_ : nullptr,
+         options_.overwrite ? OnClash::overwrite : OnClash::refuse, &passed_over_, takes_given_ids_});
     while (!stopped_) {
       const NumberedChunk taken = TRY(take_chunk());
       if (taken.chunk.records.empty()) break;
-      const std::string name = fmt::format("{}-{}", logbook_->name(), taken.index);
+      std::string name = fmt::format("{}-{}", logbook_->name(), taken.index);
       share_read = taken.share_read;
       std::vector<LoadRecord> records = TRY(parse(taken.chunk));
       uint64_t content = 0;
       for (const LoadRecord& record : records) content = hash64(record.feature, content);
+      if (edits_ && logbook_->has_content_ids()) {
+        // Once a run has ended, the same input has fewer edits, and so makes other requests.
+        name += fmt::format("-{:x}", std::exchange(content, 0));
+        for (const auto& record : taken.chunk.records) content = hash64(taken.chunk.text_of(record), content);
+      }
       if (!admission_.advance(taken.index, 0, kEndKey)) break;
       const bool stored_before = TRY(logbook_->begin_chunk(taken.index, content));
       for (LoadRecord& record : records) {
@@ -516,6 +533,7 @@ class Import {
   CollectionShape collection_;
   std::string workspace_ = options_.workspace;
   ClientOptions cluster_;
+  bool takes_given_ids_ = false;
   std::optional<Logbook> logbook_;
   Procession admission_, procession_;  // To the logbook, and to the cluster.
   LateUpserts late_;

@@ -52,6 +52,8 @@ binary::Write write_of(const LoadRecord& record, std::string_view collection, co
   if (has_new_id(record)) return {insert_as, collection, record.new_id, record.feature};
   if (record.origin && record.origin->version)
     return {replace, collection, id_named_by(feature), record.feature, {}, record.origin->version};
+  if (record.origin && feature.client_id().empty() && feature.id() != FeatureId{} && mode.takes_given_ids)
+    return {insert_as, collection, feature.id(), record.feature};
   if (record.origin) return {insert, collection, {}, record.feature};
   if (mode.upsert && feature.id() != FeatureId{}) return {replace, collection, feature.id(), record.feature};
   return {.op = mode.upsert && !feature.client_id().empty() ? upsert : insert,

@@ -35,7 +35,8 @@ struct LoadMode {
   LateUpserts* late = nullptr;  // Shared by all the loaders of a resumed upsert.
   OnClash on_clash = OnClash::refuse;
   std::atomic<uint64_t>* passed_over =
-      nullptr;  // Counts the records with a `new_id` that others have stored.
+      nullptr;                   // Counts the records with a `new_id` that others have stored.
+  bool takes_given_ids = false;  // Whether the cluster does.
 };
 
 // One per thread. Its calls block.
