@@ -49,16 +49,16 @@ std::vector<HostId> Custody::custodians_for(const Replica& replica) const {
 
 Task<> Custody::seal() {
   if (hub_.rpc.cluster_format() < kSealFormat || hub_.wal.failure()) co_return;
-  std::map<GroupId, std::vector<HostId>> custodians;
+  std::map<GroupId, SealedGroup> groups;
   for (const auto& [id, replica] : hub_.replicas()) {
     if (rests_on_the_note(*replica)) co_return;
     if (std::vector<HostId> hosts = custodians_for(*replica); !hosts.empty())
-      custodians[id] = std::move(hosts);
+      groups[id] = {std::move(hosts), replica->applied()};
   }
-  if (custodians.empty()) co_return;
-  spdlog::info("sealing the disk, since {} groups have no majority without it", custodians.size());
+  if (groups.empty()) co_return;
+  spdlog::info("sealing the disk, since {} groups have no majority without it", groups.size());
   const BatchNumber last = hub_.wal.open_batch();
-  hub_.lives.seal(std::move(custodians));
+  hub_.lives.seal(std::move(groups));
   const Instant deadline = hub_.env.now() + kSealingTime;
   while (hub_.wal.durable() < last && hub_.env.now() < deadline) co_await sleep(hub_.env, kSealingPoll);
 }
@@ -66,7 +66,8 @@ Task<> Custody::seal() {
 void Custody::start() {
   const LifeRecord& life = hub_.lives.current();
   if (life.sealed_in + 1 != life.life.ordinal) return;
-  for (const auto& [id, custodians] : life.custodians) {
+  for (const auto& [id, group] : life.sealed) {
+    const std::vector<HostId>& custodians = group.custodians;
     const Replica* replica = hub_.find(id);
     if (replica == nullptr || !hub_.lives.was_sealed(replica->ballot_record().sound_in)) continue;
     const raft::Log& log = replica->core().log();
@@ -74,17 +75,18 @@ void Custody::start() {
       return voter == hub_.self || std::ranges::count(custodians, voter) > 0;
     };
     if (log.members().is_majority(is_party))
-      sealed_[id] = {{replica->core().term(), log.last(), replica->applied()}, custodians};
+      sealed_[id] = {{replica->core().term(), log.last(), group.applied}, custodians};
   }
   quiet_until_ = hub_.env.now() + kQuietTime;
   if (!sealed_.empty()) tasks_.spawn(redeem(life.run));
 }
 
 bool Custody::is_spent(const Replica& replica) const {
-  const auto& named = hub_.lives.current().custodians;
+  const auto& named = hub_.lives.current().sealed;
   const auto found = named.find(replica.id());
   return found == named.end() || !hub_.lives.was_sealed(replica.ballot_record().sound_in) ||
-         std::ranges::any_of(found->second, [&](HostId host) { return hub_.peers.knows_run(host); }) ||
+         std::ranges::any_of(found->second.custodians,
+                             [&](HostId host) { return hub_.peers.knows_run(host); }) ||
          !enforced("spend-the-seal");
 }
 

@@ -65,6 +65,17 @@ TEST_F(Seal, CoversAGroupThatHasForkedAndItsChild) {
   EXPECT_TRUE(takes_writes(kChild));
 }
 
+// A restart does not apply such a fork again.
+TEST_F(Seal, CoversAGroupWhoseChildCameBeforeItsFork) {
+  constexpr GroupId kChild = 8;
+  for (const NodeId node : {2, 3}) cluster_.replicas(node).found(kChild, {host(2), host(3), host(1)}, {});
+  ASSERT_TRUE(takes_writes(kChild));
+  ASSERT_TRUE(cluster_.write(kGroup, 0, kChild));
+  stop(2);
+  cluster_.start(2);
+  EXPECT_TRUE(takes_writes());
+}
+
 TEST_F(Seal, IsNotMadeDuringAnUpgrade) {
   stop(2, Crash::power, 3);
   cluster_.start(2);
@@ -124,6 +135,7 @@ TEST_F(Seal, NeedsACustodianThatIsSureOfItsOwnDisk) {
   boot_from(3, unaware);
   boot_from(2, sealed);
   EXPECT_FALSE(takes_writes());
+  EXPECT_EQ(cluster_.replicas(2).stats().unproven, 1);
 }
 
 // Node 2 passes a barrier among new voters, and its custodian never hears from it.

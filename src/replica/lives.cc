@@ -63,7 +63,7 @@ void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_
   }
   if (std::ranges::none_of(recovery.groups,
                            [&](const auto& each) { return was_sealed(each.second.ballot.sound_in); }))
-    current_.custodians.clear();
+    current_.sealed.clear();
   recovered_ = {current_.life, current_.run, found.last};
   for (const auto& [peer, run] : recovery.peers) peers_[peer] = {run, run};
   run_batch_ = first_batch_ = wal_.open_batch();
@@ -143,12 +143,12 @@ void Lives::renew_disk() {
 
 // Until the seal is durable, the note speaks for no disk: one without the seal would go on without spending
 // it.
-void Lives::seal(std::map<GroupId, std::vector<HostId>> custodians) {
+void Lives::seal(std::map<GroupId, SealedGroup> groups) {
   note_ = {.company = note_.company};
   store_note();
   first_batch_ = wal_.open_batch();
   current_.sealed_in = current_.life.ordinal;
-  current_.custodians = std::move(custodians);
+  current_.sealed = std::move(groups);
   wal_.append(current_);
   wal_.close();
 }

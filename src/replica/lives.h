@@ -34,7 +34,7 @@ class Lives {
   void note_company(HostId peer);
   // The disk has proved to be old. It takes a new name, which no membership has. Once in a life is enough.
   void renew_disk();
-  void seal(std::map<GroupId, std::vector<HostId>> custodians);  // And closes the log.
+  void seal(std::map<GroupId, SealedGroup> groups);  // And closes the log.
 
   [[nodiscard]] bool renewed() const { return renewed_; }
   // What shows that this life's disk lacked something, for a person; empty if nothing does.

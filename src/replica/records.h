@@ -26,6 +26,11 @@ struct RunEnd {
   uint64_t batch = 0;
 };
 
+struct SealedGroup {
+  std::vector<HostId> custodians;
+  raft::Index applied{};  // A restart applies less than this by itself.
+};
+
 struct LifeRecord {
   HostId host = kNoHost;
   Life life;
@@ -38,7 +43,7 @@ struct LifeRecord {
   std::vector<RunEnd> unproven;
   Format format = 0;       // The cluster's, before any entry or base that may use it. Zero before format 3.
   uint64_t sealed_in = 0;  // The ordinal of the last life that ended with a seal: see custody.h.
-  std::map<GroupId, std::vector<HostId>> custodians;  // Of that seal.
+  std::map<GroupId, SealedGroup> sealed;  // Of that seal.
   static constexpr std::tuple kAdded{Added{2, &LifeRecord::run}, Added{3, &LifeRecord::cluster},
                                      Added{4, &LifeRecord::sealed_in}};
 };
