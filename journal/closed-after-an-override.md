@@ -18,6 +18,9 @@ Votes always pass, since one pass is enough while clients write. A shard that a 
 
 Merges were refused when offered, but a neighbour that had already frozen was still taken in. It is now declined.
 
+Refusing at once failed seed 197 of `--destroy` at `e41cac21`: the catalogue changed its leader, the pass began again, and shards were still closed 4.5 s after the last override. A pass now outlives
+its host's leadership, and a closed shard holds a request for 4 s before it refuses.
+
 The price: if some other shard has no majority, an overruled one stays closed with it, where it used to serve.
 
 ## Areas that no disk has

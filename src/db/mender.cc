@@ -224,13 +224,19 @@ class Pass {
 }  // namespace
 
 Task<> mend_after_overrides(const Context& context, Committer& committer) {
-  const auto may_mend = [&] { return context.catalog.leading() && !context.catalog.view().restoring(); };
   while (true) {
     co_await sleep(context.env, kPause);
     const std::set<uint64_t> overrides = context.catalog.view().history.unmended();
-    if (overrides.empty() || !may_mend()) continue;
+    // A pass that has begun goes on if the catalogue gets another leader, since shards wait for it.
+    const auto is_due = [&] {
+      const CatalogView& view = context.catalog.view();
+      return !view.restoring() && std::ranges::any_of(view.history.unmended(), [&](uint64_t name) {
+        return overrides.contains(name);
+      });
+    };
+    if (!context.catalog.leading() || !is_due()) continue;
     Pass pass(context, committer);
-    while (!pass.is_done() && may_mend()) {
+    while (!pass.is_done() && is_due()) {
       if (co_await pass.step()) {
         co_await give_way(context.env);
       } else {

@@ -53,8 +53,14 @@ bool goes_before_mending(const Request& request, const Catalog& catalog) {
       Request>::value;
 }
 
+// On a small map the pass ends within a request's time, and the router then asks again.
 template <class Reply>
-Task<Result<Reply>> refuse_until_mended(GroupId shard) {
+Task<Result<Reply>> put_off_until_mended(Env& env, GroupId shard, std::function<bool()> is_closed) {
+  constexpr Duration kPoll = 100ms;
+  for (const Instant until = env.now() + kLongestAtALeader - 1s; env.now() < until;) {
+    co_await sleep(env, kPoll);
+    if (!is_closed()) co_return Error{Errc::moved};
+  }
   co_return fail(Errc::unavailable,
                  "after an override, shard {} waits until its features have been compared with their copies: "
                  "see `varde status`",
@@ -187,8 +193,13 @@ Task<Result<typename Request::Reply>> Shards::dispatch(const Request& request) {
   auto found = serving_.upper_bound(request.key);
   const bool led = found != serving_.begin() && (--found)->second->ledger().keys.contains(request.key);
   const bool serves = led && (!found->second->leader()->superseded() || settles_a_commit(request));
-  if (serves && found->second->awaits_mending() && !goes_before_mending(request, context_.catalog))
-    return refuse_until_mended<typename Request::Reply>(found->second->id());
+  if (serves && found->second->awaits_mending() && !goes_before_mending(request, context_.catalog)) {
+    const GroupId id = found->second->id();
+    return put_off_until_mended<typename Request::Reply>(context_.env, id, [this, id] {
+      const Shard* shard = replica_of(id);
+      return shard != nullptr && shard->awaits_mending();
+    });
+  }
   return serve(serves ? found->second->leader() : nullptr, request);
 }
 
