@@ -34,8 +34,12 @@ Step next_step(const Membership& members, const Lineup& target, HostId leader,
     std::erase_if(hosts, keeps_up);
     return hosts;
   };
+  // The one that leaves may still commit with half of the rest. If that half is then rolled back, the rest
+  // must not pass for all the voters.
+  const bool drops_a_tiebreaker = !leaving.empty() && members.voters.size() % 2 == 1;
   // One voter more or fewer is one step anyway, and two voters need each other as a joint membership would.
-  const bool jointly = format >= kJointFormat && joining.size() + leaving.size() > 1 &&
+  const bool jointly = format >= kJointFormat &&
+                       (joining.size() + leaving.size() > 1 || drops_a_tiebreaker) &&
                        members.voters.size() + joining.size() > 2;
   if (jointly) {
     if (!std::ranges::all_of(joining, keeps_up)) return {next, lagging(joining)};

@@ -48,6 +48,11 @@ TEST(Steps, SurviveWhatBothEndsSurviveAndShareAVoterWithTheLastMajority) {
   }
 }
 
+TEST(Steps, KeepATiebreakerAmongTheVotersUntilItsRemovalIsCommitted) {
+  for (const Nodes from : {0b111, 0b11111})
+    EXPECT_EQ(path(from, from >> 1, kJointFormat).at(1).voters, hosts_of(from));
+}
+
 TEST(Steps, AreNeverJointWhileSomeNodeMayBeOlder) {
   for (Nodes to = 1; to <= kAll; ++to)
     EXPECT_TRUE(std::ranges::none_of(path(0b111, to, kJointFormat - 1), &Membership::joint)) << to;
