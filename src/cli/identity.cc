@@ -61,12 +61,17 @@ Result<Identity> taken_over(const NodeOptions& options, const Remote& remote) {
   // Unlike its copy of the catalogue, that goes on while the node is down or cut off.
   if (uint64_t(cluster["format"]) >= 3)
     identity.succession = static_cast<uint64_t>(timestamp_in(cluster["clock"]));
+  const bool is_unsure = !text_or_empty(cluster["catalogue"]["trouble"]).empty();
+  // But a node that has restarted makes up for its stop only once it hears a majority.
+  if (is_unsure && identity.succession != 0) {
+    const Duration wall = std::chrono::system_clock::now().time_since_epoch();
+    identity.succession = std::max<uint64_t>(identity.succession, wall.count());
+  }
   for (const auto node : cluster["nodes"]) {
     const auto id = NodeId(uint64_t(node["id"]));
     if (!std::string_view(node["peer"]).empty()) identity.seeds.push_back({id, std::string(node["peer"])});
     if (id != options.replace) continue;
     identity.node = id;
-    const bool is_unsure = !text_or_empty(cluster["catalogue"]["trouble"]).empty();
     if (bool(node["up"]) ||
         (is_unsure && says_that_it_is_up(std::string(text_or_empty(node["url"])), identity, remote.http)))
       return fail(Errc::exists, "node {} is still running", id);
