@@ -92,7 +92,8 @@ Future<Status> Replica::hand_over(HostId to) {
   } else if (to == hub_.self) {
     done.set(Done{});
   } else if (tenure()->handover || !core_.log().members().votes(to) || !hub_.peers.alive(to) ||
-             hub_.peers.fitness(to) != Fitness::fit) {
+             hub_.peers.fitness(to) != Fitness::fit ||
+             (!tenure()->move && hub_.budget.must_keep_leading(members_))) {
     done.set(fail(Errc::unavailable, "node {} cannot take over shard {} now", node_of(to), id_));
   } else {
     begin_handover(to, done);
