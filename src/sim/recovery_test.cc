@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <simdjson.h>
 
+#include "shard/copies.h"
 #include "sim/backup.h"
 #include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
@@ -625,14 +626,39 @@ class TornInAnUpgrade : public TornCommits {
     }
   }
   // To where the lost commits had put them, so that shards with a stray copy get a new one.
-  void move_all_at_once(const std::string& root = {}) {
+  HttpRequest move_of_all(const std::string& root) {
     std::vector<check::Write> writes;
     for (int32_t index = 0; index < kFeatures; ++index) {
       if (index % 7 != 0) writes.push_back({Op::replace, refs_[index], item(index, 2 + kTowns - 1)});
     }
-    const Answered moved =
-        stage_.ask(team_[0], check::post(root + "/transactions", check::transaction_body({}, writes)));
+    return check::post(root + "/transactions", check::transaction_body({}, writes));
+  }
+  void move_all_at_once(const std::string& root = {}) {
+    const Answered moved = stage_.ask(team_[0], move_of_all(root));
     ASSERT_EQ(moved.status, 200) << moved.body;
+  }
+  // A client asks all the time. Until it is through, each node that is about to compare rows is restarted.
+  void overrule_and_move_all_before_the_pass(const std::string& root = {}) {
+    bool moved = false;
+    const auto keep_asking = [&]() -> Task<> {
+      const HttpRequest request = check::with_retry_key(move_of_all(root), 1);
+      for (; !moved; co_await stage_.cluster.sleep(5ms)) {
+        const auto reply = co_await stage_.cluster.send(last_ - 1, request, 11s);
+        moved = reply && reply->status == 200;
+      }
+    };
+    world_.watch = [&](HostId from, HostId /*to*/, BytesView message) {
+      if (moved || Decoder(message).read<Verb>() != SharedRowsRequest::kVerb) return;
+      world_.after(0ns, [this, from] {
+        node(node_of(from)).crash(Crash::process);
+        node(node_of(from)).start();
+      });
+    };
+    Scope client;
+    client.spawn(keep_asking());
+    start_and_overrule(team_);
+    world_.watch = nullptr;
+    ASSERT_TRUE(moved);
   }
 
   NodeId last_ = 1;
@@ -665,6 +691,17 @@ TEST_P(TornInAnUpgrade, AreNotDoubledInAWorkspaceEither) {
   tear(workspace);
   start_and_overrule(team_);
   move_all_at_once(workspace);
+  upgrade(last_);
+  EXPECT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads(workspace);
+}
+
+// In the live map, such a commit gets 503 until the pass has ended.
+TEST_P(TornInAnUpgrade, AreNotDoubledInAWorkspaceBeforeThePass) {
+  const std::string workspace = stage_.open_workspace();
+  world_.run_for(2s);
+  tear(workspace);
+  overrule_and_move_all_before_the_pass(workspace);
   upgrade(last_);
   EXPECT_FALSE(is_mending());
   expect_searches_to_agree_with_reads(workspace);
