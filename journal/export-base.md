@@ -43,3 +43,6 @@ together with the file's `varde_etag`. Two things are left for it: an edited fea
 | `--resume` after an import's end said that the input had changed, since the logbook had a hash of the edits | It has a hash of the text |
 | Where the server makes ids, `--overwrite` brought a deleted feature back under a new id, and so did every further round | It is inserted under its own id |
 | The export of an open workspace, imported into the map, stored the file's edits without the workspace's | Refused |
+| After a restore, an export was refused as another cluster's, and the advice was `--overwrite-all`, which undoes colleagues' changes | A restore is recognised by the features' versions. What the base calls landed is in doubt there |
+
+Left as it is: QGIS rewrites a whole GeoJSON or CSV file with 15 digits, so all three features of a test counted as edited when one was. A tolerance would ignore real edits of that size, such as snapping.

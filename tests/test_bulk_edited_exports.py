@@ -7,9 +7,11 @@ import shutil
 import pytest
 from cluster import varde
 from osgeo import ogr
-from service import point, update
+from service import Service, point, update
 from test_bulk import exported, load
 from test_bulk_formats import export, refusal
+from test_restore_chains import backed_up
+from test_restored_clients import restore
 
 ENDINGS = ["geojson", "ndjson", "gpkg", "shp", "csv", "xlsx", "ods", "sqlite", "gdb", "tab"]
 
@@ -271,3 +273,19 @@ def test_the_export_of_a_workspace_does_not_reach_the_map_in_part(cluster, distr
     houses.edit(3, state="mine")
     assert houses.send().returncode == 0
     assert houses.states() == {1: "planned", 2: "mine", 3: "mine", 4: "old"}
+
+
+def test_edits_reach_a_restore_of_their_cluster_and_no_other(make_cluster, tmp_path):
+    lost, stranger = make_cluster(nodes=1), make_cluster(nodes=1)
+    houses = District(lost, Service(lost.url), tmp_path / "district.ndjson")
+    load(stranger, houses.name, houses.path)
+    houses.colleague(3, state="theirs")
+    folder = backed_up(houses.live, tmp_path / "backup")
+    houses.edit(1, state="after the backup")
+    assert houses.send().returncode == 0
+    houses.edit(2, state="mine")
+    houses.cluster = stranger
+    assert "another collection or cluster" in refusal(houses.send())
+    houses.cluster = restore(make_cluster, folder)
+    assert houses.send().returncode == 0
+    assert houses.states() == {1: "after the backup", 2: "mine", 3: "theirs", 4: "old"}

@@ -84,16 +84,16 @@ bool ExportBase::Entry::is_taken_back_by(BytesView in_file) const {
   return !same_feature(Feature(with_both), Feature(in_file));
 }
 
-Result<std::unique_ptr<ExportBase>> ExportBase::open(const std::string& path) {
+Result<std::unique_ptr<ExportBase>> ExportBase::open(const std::string& path, std::string_view cluster) {
   Result<Stream> stream = open_stream(path, "r+e");
   if (!stream) return fail(Errc::io, "{}; import notes there what it has stored", stream.error().detail);
   if (flock(fileno(stream->get()), LOCK_EX) != 0) return system_failure("lock", path);
   auto base = std::make_unique<ExportBase>(*std::move(stream), path);
-  TRY(base->read());
+  TRY(base->read(cluster));
   return base;
 }
 
-Status ExportBase::read() {
+Status ExportBase::read(std::string_view cluster) {
   const Error foreign = fail(Errc::invalid, "{} was not written by this version of varde export", path_);
   std::FILE* const file = stream_.get();
   Bytes heading(kHeading.size(), '\0');
@@ -115,8 +115,11 @@ Status ExportBase::read() {
       blocks_of_rows[size_] = block;
     }
   }
+  const bool elsewhere = about("cluster") != json::quote(cluster);
   for (const auto& [offset, block] : blocks_of_rows) {
-    if (block.empty() || !index(block.front(), block.substr(1))) return foreign;
+    if (block.empty()) return foreign;
+    if (!index(elsewhere && block.front() == kLanded ? kPerhaps : block.front(), block.substr(1)))
+      return foreign;
   }
   if (ftello(file) != size_ && ftruncate(fileno(file), size_) != 0) return system_failure("write", path_);
   return Done{};
@@ -184,6 +187,15 @@ Status ExportBase::append(char kind, BytesView rows) {
 const ExportBase::Entry* ExportBase::find(FeatureId id) const {
   const auto entry = entries_.find(id);
   return entry == entries_.end() ? nullptr : &entry->second;
+}
+
+Bytes ExportBase::some_rows(size_t most) const {
+  Bytes rows;
+  for (const auto& [id, entry] : entries_) {
+    if (most-- == 0) break;
+    append_row(rows, Feature(entry.stored), entry.version);
+  }
+  return rows;
 }
 
 BytesView ExportBase::about(std::string_view member) const { return json::find(about_, json::quote(member)); }

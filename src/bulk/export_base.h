@@ -60,17 +60,19 @@ class ExportBase {
     [[nodiscard]] bool is_taken_back_by(BytesView in_file) const;
   };
 
-  static Result<std::unique_ptr<ExportBase>> open(const std::string& path);
+  // Another `cluster` than the export's may be a restore of that, so there no edit is sure to have landed.
+  static Result<std::unique_ptr<ExportBase>> open(const std::string& path, std::string_view cluster);
   ExportBase(Stream stream, std::string path) : stream_(std::move(stream)), path_(std::move(path)) {}
-  // Any thread may call these two.
+  // Any thread may call these three.
   [[nodiscard]] const Entry* find(FeatureId id) const;
   [[nodiscard]] BytesView about(std::string_view member) const;  // As JSON.
+  [[nodiscard]] Bytes some_rows(size_t most) const;
 
   Status note_sent(BytesView rows);
   Status note_landed(BytesView rows);  // The others that were noted as sent have not, and never will.
 
  private:
-  Status read();
+  Status read(std::string_view cluster);
   Status index(char kind, BytesView rows);
   void land(Feature in_file, Timestamp version);
   Status append(char kind, BytesView rows);

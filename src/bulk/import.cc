@@ -283,10 +283,9 @@ class Import {
     std::error_code error;
     const std::string path = base_path_of(std::filesystem::canonical(options_.path, error));
     std::unique_ptr<ExportBase> base;
-    if (!error && std::filesystem::exists(path, error)) base = TRY(ExportBase::open(path));
+    if (!error && std::filesystem::exists(path, error)) base = TRY(ExportBase::open(path, cluster_.cluster));
     if (!base && !look.has_etags) return Done{};
-    if (base && (base->about("collection") != json::quote(options_.collection) ||
-                 base->about("cluster") != json::quote(cluster_.cluster)))
+    if (base && !TRY(is_of_this_collection(*base)))
       return fail(Errc::unprocessable,
                   "{} says that the file is an export of another collection or cluster. {}", path, kAdvice);
     if (block_on(io, describe_collection(client, options_.collection)).is(Errc::not_found))
@@ -300,6 +299,13 @@ class Import {
                   base->about("workspace"), kAdvice);
     edits_.emplace(std::move(base));
     return Done{};
+  }
+
+  Result<bool> is_of_this_collection(const ExportBase& base) const {
+    if (base.about("collection") != json::quote(options_.collection)) return false;
+    if (base.about("cluster") == json::quote(cluster_.cluster)) return true;
+    // Only a restore brings versions to another cluster.
+    return Loader(cluster_, options_.collection, {}, {}).has_any_of(base.some_rows(100));
   }
 
   // Its changes are in the file, but are no edits.

@@ -127,6 +127,14 @@ Result<bool> Loader::store_in_turn(std::string_view chunk_name, std::vector<Load
   return true;
 }
 
+Result<bool> Loader::has_any_of(BytesView rows) {
+  while (!rows.empty()) {
+    const auto [feature, version] = take_row(rows);
+    if (TRY(block_on(io_, read_present(name_of(feature)))).version == version) return true;
+  }
+  return false;
+}
+
 // A refused batch is halved until the records at fault stand alone. A key is used only once the one before it
 // has been refused for good, so however many runs there are, at most one request stores a record.
 Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> batch, int merges) {

@@ -60,6 +60,8 @@ class Loader {
   Result<bool> store_in_turn(std::string_view chunk_name, std::vector<LoadRecord> records,
                              AwaitTurn await_turn);
   [[nodiscard]] const std::string& session() const { return session_; }  // Has seen all that it stored.
+  // Whether the collection has one of the rows' features in just that version.
+  Result<bool> has_any_of(BytesView rows);
 
  private:
   Async<Status> send(std::string retry_key, std::span<const LoadRecord> batch, int merges = 0);
