@@ -46,3 +46,7 @@ together with the file's `varde_etag`. Two things are left for it: an edited fea
 | After a restore, an export was refused as another cluster's, and the advice was `--overwrite-all`, which undoes colleagues' changes | A restore is recognised by the features' versions. What the base calls landed is in doubt there |
 
 Left as it is: QGIS rewrites a whole GeoJSON or CSV file with 15 digits, so all three features of a test counted as edited when one was. A tolerance would ignore real edits of that size, such as snapping.
+
+A second round was slow. Its edits named the exported version, which the first round had replaced, so every batch was halved down to single records.
+For 20,000 edits the first round took 1.0 s and the second 85.5 s. Those edits are now merged first and sent together: 3.8 s. Each is one run on a busy machine, after four killed imports.
+What remains is one read for each edit.

@@ -289,3 +289,9 @@ def test_edits_reach_a_restore_of_their_cluster_and_no_other(make_cluster, tmp_p
     houses.cluster = restore(make_cluster, folder)
     assert houses.send().returncode == 0
     assert houses.states() == {1: "after the backup", 2: "mine", 3: "theirs", 4: "old"}
+
+
+def test_a_file_that_was_saved_unreadably_is_not_said_to_lack_ids(district):
+    houses = district("ndjson")
+    houses.path.write_text(houses.path.read_text().replace("old", "blå"), encoding="latin-1")
+    assert "not UTF-8" in refusal(houses.send())

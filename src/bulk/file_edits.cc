@@ -91,6 +91,7 @@ Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_f
   note_edit(number, Feature(mine), entry->version);
   FileEdit edit{entry->edited_to(mine), {entry->version}};
   if (entry->perhaps.value_or(mine) == mine) edit.origin.feature = entry->stored;
+  edit.origin.is_outdated = entry->as_in_file != entry->exported;
   edit.origin.takes_back = entry->is_taken_back_by(mine);
   return std::optional(std::move(edit));
 }

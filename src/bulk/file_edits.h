@@ -15,6 +15,7 @@ struct EditOrigin {
   std::optional<Bytes> feature;      // Absent also if only the version is known.
   // It undoes an earlier import's edit. Another copy of the export, which never had that, looks the same.
   bool takes_back = false;
+  bool is_outdated = false;  // An earlier import has replaced that version.
 };
 
 struct FileEdit {

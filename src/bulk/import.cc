@@ -117,6 +117,8 @@ struct FirstLook {
     for (const auto& record : std::span(chunk.records).first(std::min<size_t>(chunk.records.size(), 1000))) {
       const Result<Bytes> bytes = read_feature(chunk.text_of(record), options);
       if (bytes.is(Errc::not_found) && without_id.empty()) without_id = chunk.text_of(record);
+      if (!bytes && !unread)
+        unread = fail(Errc::invalid, "record {}: {}", record.number, bytes.error().detail);
       if (!bytes) continue;
       const Feature feature(*bytes);
       has_ids |= !feature.client_id().empty();
@@ -127,7 +129,8 @@ struct FirstLook {
     }
   }
   bool has_ids = false, has_etags = false, on_earth = false, off_earth = false;
-  BytesView without_id;  // A record that lacks the property that should hold its id.
+  BytesView without_id;         // A record that lacks the property that should hold its id.
+  std::optional<Error> unread;  // The first record that cannot be read.
 };
 
 Error unknown_id_property(BytesView record, const std::string& name) {
@@ -227,6 +230,7 @@ class Import {
     const FirstLook look(*first_chunk_, options_);
     if (!look.has_ids && !look.without_id.empty())
       return unknown_id_property(look.without_id, options_.id_property);
+    if (options_.upsert && !look.has_ids && look.unread) return *look.unread;
     if (options_.upsert && !look.has_ids && !first_chunk_->records.empty())
       return Error{Errc::invalid,
                    "--upsert matches features by id, and the first ones have none; see --id-property"};

@@ -121,7 +121,7 @@ Result<bool> Loader::store_in_turn(std::string_view chunk_name, std::vector<Load
   for (std::span<const LoadRecord> rest = records; !rest.empty();) {
     const size_t length = batch_length(rest);
     if (!await_turn(key_of_record(rest.front(), mode_), key_of_record(rest[length - 1], mode_))) return false;
-    TRY(block_on(io_, send(fmt::format("{}-{}", chunk_name, rest.size()), rest.first(length))));
+    TRY(block_on(io_, send_or_merge(fmt::format("{}-{}", chunk_name, rest.size()), rest.first(length))));
     rest = rest.subspan(length);
   }
   return true;
@@ -171,7 +171,7 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
   }
   if (batch.size() == 1) {
     if (batch.front().origin && (reply.status == 409 || reply.status == 412) && merges < kMostMerges)
-      co_return co_await merge_with_present(batch.front(), merges);
+      co_return co_await merge_with_present(batch, merges);
     // The cluster's reason starts with the write's place in the request, which means nothing in the file.
     if (reason.detail.starts_with("write")) reason.detail.erase(0, reason.detail.find(": ") + 2);
     co_return on_refusal_(batch.front().number, reason);
@@ -181,25 +181,42 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
   co_return co_await send(retry_key + "b", batch.subspan(half));
 }
 
-// It needs no lasting retry key, since a repeat finds that the map has the edit already.
-Async<Status> Loader::merge_with_present(const LoadRecord& record, int merges) {
-  const Feature mine(record.feature);
-  Result<EditOrigin> theirs = co_await read_present(name_of(mine));
-  if (!theirs) co_return theirs.error();
-  Result<Bytes> merged = Bytes(record.feature);
-  const auto is_stored = [&] {
-    return theirs->feature && same_feature(Feature(*theirs->feature), Feature(*merged));
+// Records whose origin is known to be gone would only get their batch halved to the end.
+Async<Status> Loader::send_or_merge(std::string retry_key, std::span<const LoadRecord> batch) {
+  const auto is_outdated = [](const LoadRecord& record) {
+    return record.origin && record.origin->is_outdated;
   };
-  if (!is_stored()) merged = merge_edit(record.feature, *record.origin, theirs->feature, mode_.on_clash);
-  if (!merged)
-    co_return on_refusal_(record.number,
-                          fail(Errc::stale, "{} (id {})", merged.error().detail, name_of(mine)));
-  if (is_stored()) {
-    on_stored_(1);
-    co_return Done{};
+  if (std::ranges::none_of(batch, is_outdated)) co_return co_await send(std::move(retry_key), batch);
+  std::vector<LoadRecord> outdated, others;
+  std::ranges::partition_copy(batch, std::back_inserter(outdated), std::back_inserter(others), is_outdated);
+  const Status merged = co_await merge_with_present(outdated, 0);
+  if (!merged || others.empty()) co_return merged;
+  co_return co_await send(std::move(retry_key), others);
+}
+
+// It needs no lasting retry key, since a repeat finds that the map has the edits already.
+Async<Status> Loader::merge_with_present(std::span<const LoadRecord> edits, int merges) {
+  std::vector<LoadRecord> again;
+  for (const LoadRecord& record : edits) {
+    const Feature mine(record.feature);
+    Result<EditOrigin> theirs = co_await read_present(name_of(mine));
+    if (!theirs) co_return theirs.error();
+    Result<Bytes> merged = Bytes(record.feature);
+    const auto is_stored = [&] {
+      return theirs->feature && same_feature(Feature(*theirs->feature), Feature(*merged));
+    };
+    if (!is_stored()) merged = merge_edit(record.feature, *record.origin, theirs->feature, mode_.on_clash);
+    if (!merged) {
+      const Error clash = fail(Errc::stale, "{} (id {})", merged.error().detail, name_of(mine));
+      if (Status goes_on = on_refusal_(record.number, clash); !goes_on) co_return goes_on;
+    } else if (is_stored()) {
+      on_stored_(1);
+    } else {
+      again.push_back({record.number, *std::move(merged), std::make_shared<EditOrigin>(*std::move(theirs))});
+    }
   }
-  const LoadRecord again{record.number, *std::move(merged), std::make_shared<EditOrigin>(*std::move(theirs))};
-  co_return co_await send(client_.new_retry_key(), {&again, 1}, merges + 1);
+  if (again.empty()) co_return Done{};
+  co_return co_await send(client_.new_retry_key(), again, merges + 1);
 }
 
 Async<Result<std::vector<LoadRecord>>> Loader::without_stored(std::span<const LoadRecord> batch) {

@@ -65,7 +65,8 @@ class Loader {
 
  private:
   Async<Status> send(std::string retry_key, std::span<const LoadRecord> batch, int merges = 0);
-  Async<Status> merge_with_present(const LoadRecord& record, int merges);
+  Async<Status> send_or_merge(std::string retry_key, std::span<const LoadRecord> batch);
+  Async<Status> merge_with_present(std::span<const LoadRecord> edits, int merges);
   Async<Result<std::vector<LoadRecord>>> without_stored(std::span<const LoadRecord> batch);
   Async<Status> pass_over(const LoadRecord& record);
   Async<Result<EditOrigin>> read_present(std::string name);
