@@ -23,6 +23,7 @@ On three processes the majority now takes writes 0.4 s after such a start (one r
 | 1 1 3 | same term | Safe in 5,435,389 |
 | 1 2 2 | same term | **Broken** |
 | 1 2 2 | None | Safe in 7,812,186 |
+| 0 3 4 | None | Safe in 7,421,247 |
 | 2 1 2 | same term, plain tail | Broken: a barrier is passed among new voters, and the custodian never meets that life |
 | 0 1 2 | named custodians; note spends the seal; first run | Each is broken |
 
@@ -34,7 +35,7 @@ I had argued the term away, and built the rule without it, before the search wit
 **A hole that is older than the seal.** With memberships of two allowed, the model breaks without any seal. A leader appends the removal of one of three voters and is cut off. The other two go on. The one that is to stay is rolled back, and
 elects the old leader "unanimously". A seal had the same gap. From format 4, a removal that leaves an even number of voters goes through a joint membership, in which the one that leaves still has to vote. That fix is argued: the model has no joint memberships, and the loss was not reproduced on the real code.
 
-**A wait that a tester found.** Under load, 10 of 33 such reboots left a few shards waiting. I took how far a replica had applied from the restart, which does not apply a fork again if the child came first. The seal now records it.
+**A wait that a tester found.** Under load, 10 of 33 such reboots left a few shards waiting. I took how far a replica had applied from the restart, which does not apply a fork again if the child came first. The seal now records it, and that tester's script then served after 9 of 9, in 0.5 to 1.5 s.
 
 ## What it costs, and what still waits
 
@@ -42,7 +43,8 @@ elects the old leader "unanimously". A seal had the same gap. From format 4, a r
 | --- | --- |
 | A power cut beside a dead node | As before |
 | The other node dies while this one is off | Either of two peers would have to be able to vouch, which the model breaks |
-| **New:** a sealed node's process restarts, its custodian is gone, and the absent node is back | The note would let it commit unknown to the custodian, who would later vouch for an image of the seal. So of three nodes that were stopped one after another, the first two do not serve by themselves. Nodes that are stopped together do not seal |
+| **New:** a sealed node's process restarts, its custodian is gone, and the absent node is back | The note would let it commit unknown to the custodian, who would later vouch for an image of the seal. |
+| A reboot within five minutes of the other voter's orderly stop | It makes no seal. My first version did, and a tester showed the price: of three nodes that were stopped in turn, the first two no longer served by themselves. Sealing and not sealing are both safe, so the time only guesses which node will be back first |
 | A kill during the sync of the seal | The note is blanked for that moment, since a disk without the seal would otherwise go on without spending it |
 
 ## The other waits of a running majority

@@ -10,6 +10,9 @@ namespace {
 
 constexpr Format kSealFormat = 4;
 constexpr Duration kSealingTime = 3s, kSealingPoll = 2ms, kAnswerTime = 1s, kQuietTime = 2s;
+// Nodes that stop within this time are taken to stop together, and any majority of them may be the first
+// back.
+constexpr Duration kCommonStop = 5min;
 
 // Whether the log has nothing but commands beyond `last`. Whoever ends a doubt, or changes the voters that
 // can end one, appends another kind of entry.
@@ -36,9 +39,11 @@ Custody::Custody(Hub& hub) : hub_(hub) {
 std::vector<HostId> Custody::custodians_for(const Replica& replica) const {
   if (!replica.core().sound() || replica.core().blank()) return {};
   const Membership& members = replica.core().log().members();
+  if (std::ranges::any_of(members.voters,
+                          [&](HostId voter) { return hub_.peers.has_retired_within(voter, kCommonStop); }))
+    return {};
   const auto stays = [&](HostId voter) {
-    return node_of(voter) != node_of(hub_.self) && hub_.peers.alive(voter) &&
-           hub_.peers.fitness(voter) != Fitness::retiring;
+    return node_of(voter) != node_of(hub_.self) && hub_.peers.alive(voter);
   };
   std::vector<HostId> custodians;
   if (!members.is_majority(stays) &&

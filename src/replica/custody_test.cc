@@ -25,6 +25,7 @@ class Seal : public testing::Test {
       co_return Done{};
     };
     EXPECT_TRUE(world_.run(cluster_.env(node), in_order(), 10s));
+    world_.run_for(10ms);
     meanwhile_();
     cluster_.crash(node, how);
     return cluster_.disk(node).image();
@@ -71,6 +72,24 @@ TEST_F(Seal, CoversAGroupWhoseChildCameBeforeItsFork) {
   for (const NodeId node : {2, 3}) cluster_.replicas(node).found(kChild, {host(2), host(3), host(1)}, {});
   ASSERT_TRUE(takes_writes(kChild));
   ASSERT_TRUE(cluster_.write(kGroup, 0, kChild));
+  stop(2);
+  cluster_.start(2);
+  EXPECT_TRUE(takes_writes());
+}
+
+TEST_F(Seal, IsNotMadeWhenAllNodesStopInTurn) {
+  cluster_.start(1);
+  ASSERT_TRUE(takes_writes());
+  for (const NodeId node : {1, 2, 3}) stop(node, Crash::process);
+  for (const NodeId node : {1, 2}) cluster_.start(node);
+  EXPECT_TRUE(takes_writes());
+}
+
+TEST_F(Seal, IsMadeBesideANodeThatWasStoppedLongAgo) {
+  cluster_.start(1);
+  ASSERT_TRUE(takes_writes());
+  stop(1);
+  world_.run_for(5min);
   stop(2);
   cluster_.start(2);
   EXPECT_TRUE(takes_writes());

@@ -149,6 +149,10 @@ Fitness Peers::fitness(HostId peer) const {
   return ping != nullptr ? ping->fitness : Fitness::fit;
 }
 
+bool Peers::has_retired_within(HostId peer, Duration span) const {
+  return fitness(peer) == Fitness::retiring && env_.now() < peers_.at(peer).pinged_at + span;
+}
+
 bool Peers::is_short_of_room(HostId peer) const {
   const Ping* ping = last_ping(peer);
   return ping != nullptr && ping->short_of_room;

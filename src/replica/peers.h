@@ -36,6 +36,7 @@ class Peers {
   // False if `peer` shares a group with this host and has fallen silent or closed its connection.
   [[nodiscard]] bool alive(HostId peer) const;
   [[nodiscard]] Fitness fitness(HostId peer) const;
+  [[nodiscard]] bool has_retired_within(HostId peer, Duration span) const;  // By its last ping.
   [[nodiscard]] bool is_short_of_room(HostId peer) const;
   [[nodiscard]] uint64_t life_of(HostId host) const;  // The nonce of this host's, or of one that has pinged.
   [[nodiscard]] bool overruled(HostId host) const;    // As in Ping. Also of this host.
