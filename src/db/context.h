@@ -1,11 +1,11 @@
 #pragma once
 
 #include "db/database.h"
+#include "db/host_clocks.h"
 #include "db/recent.h"
 #include "db/replica_reads.h"
 #include "db/rule_book.h"
 #include "db/shared_round.h"
-#include "db/wall_clocks.h"
 #include "db/whole_features.h"
 #include "env/promises.h"
 #include "shard/changes.h"
@@ -20,7 +20,7 @@ struct Context {
   Catalog& catalog;
   std::shared_ptr<ReplyMemory> reply_memory;
   mutable ReplicaReads replica_reads;
-  WallClocks wall_clocks;
+  mutable HostClocks host_clocks;
   size_t largest_commit = kLargestCommit;
   mutable Compiler compiler{env};
   mutable WholeFeatures whole_features;

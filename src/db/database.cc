@@ -60,7 +60,7 @@ Database::Database(Rpc& rpc, Router& router, Catalog& catalog, size_t reply_byte
                         catalog,
                         std::make_shared<ReplyMemory>(rpc.env(), reply_bytes),
                         {rpc, router, catalog},
-                        WallClocks(rpc),
+                        HostClocks(rpc, router, catalog),
                         largest_commit}}) {
   parts_->mender.spawn(mend_after_overrides(parts_->context, parts_->committer));
 }

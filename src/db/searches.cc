@@ -75,6 +75,11 @@ Task<Result<Timestamp>> time_for_all_pages(Reader& reader, GridBox area) {
   size_t shards = 0;
   for_each_cell(reader.context().router, area, {},
                 [&](Key /*key*/, KeyRange /*cell*/) { return ++shards <= kOrdinaryShards; });
+  if (const Context& context = reader.context();
+      shards > std::min(kOrdinaryShards, context.catalog.hosts().size())) {
+    if (Result<Timestamp> at = co_await context.host_clocks.fresh_time(reader.deadline()))
+      co_return std::move(at);
+  }
   if (shards > kOrdinaryShards) co_return Error{Errc::too_large};
   co_return co_await within(reader.env(), kPatienceForFarShards, reader.fresh_time({area}),
                             Error{Errc::unavailable});
@@ -192,7 +197,7 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
       const Result<Timestamp> at = co_await time_for_all_pages(reader, read.area());
       view.time = at ? ReadTime::exactly(*at) : ReadTime{ReadTime::Mode::fresh};
       began = at ? std::nullopt
-                 : std::optional(Cursor::Beginning{context.wall_clocks.self(), context.env.wall_clock()});
+                 : std::optional(Cursor::Beginning{context.host_clocks.self(), context.env.wall_clock()});
     }
     view.ordered = search.ordered;
     if (search.workspace == kLiveMap) view.from = search.from;

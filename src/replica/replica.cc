@@ -429,7 +429,10 @@ void Replica::flush() {
   raft::Effects effects = core_.take_effects();
   check_invariants();
   if (effects.write_ballot) write_ballot();
-  if (effects.write_from) write_entries(*effects.write_from);
+  if (effects.write_from) {
+    pledges_.log_clock();  // So that it starts above every commit that it has acknowledged.
+    write_entries(*effects.write_from);
+  }
   if (replay_due_ > replay_to_) {
     replay_to_ = replay_due_;
     write_ballot();

@@ -141,6 +141,7 @@ void Concurrency::accept(Pending part, Window window, Instant now) {
   VARDE_CHECK(part.part->keys == ledger().keys && !ledger().frozen);
   VARDE_CHECK(part.part->after < window.earliest && window.earliest <= window.latest);
   VARDE_CHECK(!is_voting({part.txn, part.part->keys.begin}));
+  clock_.observe(window.earliest);
   turns_.pass_on(*part.part, now);  // The next in line reads the row, which waits for this outcome.
   add(std::move(part), window, now);
 }

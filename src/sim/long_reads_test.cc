@@ -51,6 +51,12 @@ class LongReads : public testing::Test {
   Ids ids_;
 };
 
+TEST_F(LongReads, ALaterPageByDistanceOutlastsAChange) {
+  const Answered first = stage_.ask(1, check::get(check::items_target({}, 100) + "&near=0,0"));
+  ASSERT_EQ(stage_.commit(1, {house_in(town(0))}).status, 200);
+  EXPECT_EQ(follow(first.document.next).first.size() + 100, ids_.size());
+}
+
 TEST_F(LongReads, ASearchEndsItsPageEarly) { expect_short_pages(check::items_target({}, 10'000)); }
 
 TEST_F(LongReads, GdalIsGivenNoEmptyPageBeforeTheLast) {
