@@ -120,7 +120,11 @@ Task<bool> CatalogClient::accept_in_full(const CatalogUpdate& update, Instant de
   return await_edition(update.backlog ? update.backlog->edition : 0, deadline);
 }
 
-void CatalogClient::set_clock() { set_clock_by(state(), rpc_.clock(), /*at_start=*/!reports_); }
+void CatalogClient::set_clock() {
+  // A node that is not listed yet cannot tell what a majority is.
+  if (!state().nodes.contains(node_.id)) return rpc_.clock().set_terms({.nodes = SIZE_MAX});
+  set_clock_by(state(), rpc_.clock(), /*at_start=*/!reports_);
+}
 
 void CatalogClient::act_on(const Editions::News& news) {
   set_clock();

@@ -6,7 +6,6 @@ void set_clock_by(const CatalogState& state, ClusterClock& clock, bool at_start)
   // A longer one comes from clocks that have lost the year, and must not be added to them once they are set.
   constexpr Duration kLongestKeptLead = 365 * 24h;
   const CatalogView& view = state.view;
-  if (view.edition == 0) return clock.set_terms({.nodes = SIZE_MAX});
   const Era era = view.history.last_era();
   // In format 3 each node follows its own wall clock, so a fast one would raise the lead again and again.
   const bool by_majority = view.format >= kMajorityTimeFormat;

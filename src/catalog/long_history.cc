@@ -40,7 +40,8 @@ Timestamp time_between(const std::vector<Era>& eras, Timestamp date) {
 Timestamp LongHistory::date_of(Timestamp at) const {
   const auto next = std::ranges::upper_bound(eras, at, {}, &Era::from);
   const Timestamp date = next == eras.begin() ? at : at - std::prev(next)->lead;
-  if (next == eras.end() || at + kEdgeOfEra < next->from || at <= next->after) return date;
+  if (next == eras.end() || at <= (next->after != kNever ? next->after : next->from - kEdgeOfEra))
+    return date;
   return std::min(date, next->from + kHeardWithin - next->lead);
 }
 
@@ -64,7 +65,12 @@ Result<Timestamp> LongHistory::time_of(Timestamp date, Timestamp now) const {
       run_since = Duration(raw(end) - raw(at));
     }
   }
-  return seen.value_or(nearly.value_or(time_between(eras, date)));
+  if (seen || nearly) return seen ? *seen : *nearly;
+  const Timestamp at = time_between(eras, date);
+  const auto next = std::ranges::upper_bound(eras, at, {}, &Era::from);
+  if (next == eras.end() || next->after == kNever || date + next->lead <= at + kSameMoment) return at;
+  return Error{Errc::invalid,
+               "the clocks were set around that date, while the catalogue was down: use a timestamp"};
 }
 
 std::optional<Era> LongHistory::next_era(ClusterClock& clock, Timestamp watched) const {
@@ -73,8 +79,11 @@ std::optional<Era> LongHistory::next_era(ClusterClock& clock, Timestamp watched)
   const Era last = last_era();
   const Duration lead = last.fits(*measured) ? last.lead : std::max<Duration>(*measured, 0s);
   const ClusterClock::Leap leap = clock.last_leap();
-  const Timestamp after = std::max({leap.from, watched, last.from});
-  if (watched != kNever && leap.to > after + kEdgeOfEra) return Era{leap.to - kHeardWithin, lead, after};
+  // If the lead has risen by more than this leap, there may have been others.
+  const bool explains = leap.from + (lead - last.lead) <= leap.to + kSameMoment || leap.at_start;
+  const Timestamp after = std::max({explains ? leap.from : kNever, watched, last.from});
+  if (watched != kNever && leap.to > std::max(after, leap.from) + kEdgeOfEra)
+    return Era{leap.to - kHeardWithin, lead, after};
   if (lead == last.lead) return std::nullopt;
   const Timestamp now = clock.now();
   return Era{now, lead, now};

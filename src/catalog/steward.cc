@@ -209,6 +209,10 @@ std::optional<Era> Steward::next_era() {
   set_clock_by(state_, rpc_.clock());
   std::optional<Era> era = state_.view.history.next_era(rpc_.clock(), state_.recent.newest());
   if (era && rpc_.cluster_format() < kMajorityTimeFormat) era->after = kNever;
+  // The first one says when the cluster began, or it would seem to have seen all earlier dates.
+  if (era && era->after != kNever && state_.view.history.eras.empty())
+    return Era{era->after - std::min(state_.age + 2 * kLongestTick, Duration(raw(era->after))), 0s,
+               kNever + 1ns};
   return era;
 }
 
@@ -219,7 +223,11 @@ Task<> Steward::keep_time() {
     const Instant now = env_.now();
     const std::optional<Era> era = next_era();
     if (!era && now - ticked_at < tick_period(state_) && !state_.recent.marks.empty()) continue;
-    const Timestamp reached = std::min(rpc_.clock().now(), slowest_clock_.at(now, env_.wall_clock()));
+    Timestamp reached = std::min(rpc_.clock().now(), slowest_clock_.at(now, env_.wall_clock()));
+    // A tick beyond a leap says that it was watched, so its era must come first.
+    if (const ClusterClock::Leap leap = rpc_.clock().last_leap();
+        rpc_.clock().now() < leap.to + 4 * kNap && !state_.recent.marks.empty())
+      reached = std::min(reached, std::max(leap.from, state_.recent.newest()));
     if (co_await propose_(command::Tick{now - ticked_at, reached, era})) ticked_at = now;
   }
 }

@@ -216,7 +216,8 @@ Task<Status> Backups::begin_restore(Manifest manifest) {
       view.collections.empty() && view.definitions.deleted.empty())
     context_.clock.observe(manifest.at);
   // However old the backup is, its cluster may be that far ahead still.
-  const Timestamp source_now = std::max(context_.clock.now(), context_.env.wall_clock() + manifest.lead);
+  const Timestamp source_now =
+      context_.clock.now() + std::max<Duration>(manifest.lead - present_lead(context_), 0s);
   const Timestamp resumed = source_now + context_.env.random().between(kShortestLeap, kLongestLeap);
   co_return co_await context_.catalog.begin_restore(manifest.id, manifest.at, resumed,
                                                     std::move(manifest.pins), context_.deadline());

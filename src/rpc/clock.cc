@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
-#include "base/rules.h"
-
 namespace varde {
 namespace {
 
@@ -12,6 +10,8 @@ constexpr Duration kReviewPeriod = 10ms;
 constexpr Duration kLeastLeap = 100ms, kLongLeap = 1s;
 constexpr Duration kOldestReading = 30s;  // Outlasts the longest rest between heartbeats.
 constexpr Duration kPatienceForAMajority = 1s;
+constexpr Duration kPatienceInADispute = 4s;  // On top of that.
+constexpr Duration kAgreement = 500ms;
 // Before any cluster's time, and late enough that spans can be taken from it.
 constexpr Timestamp kLongAgo = kNever + 365 * 24h;
 
@@ -66,9 +66,14 @@ bool ClusterClock::try_to_reach(Timestamp floor) {
   now();
   if (!was_set_) {
     if (!set_alone_at_) set_alone_at_ = read_at_ + kPatienceForAMajority;
-    if (read_at_ < *set_alone_at_) return false;
-    was_set_ = true;
-    agree_among(others_.size() + 1);
+    std::vector<Duration> heard{offset_of(env_.wall_clock())};
+    for (const auto& [node, offset] : others_) heard.push_back(offset.least);
+    const auto [slowest, fastest] = std::ranges::minmax(heard);
+    if (read_at_ < *set_alone_at_ + (fastest > slowest + kAgreement ? kPatienceInADispute : 0s)) return false;
+    // A clock that is behind the time on the disks is known to be wrong, and must not hold the others back.
+    const Duration past = offset_of(last_) - terms_.least_lead - kLongLeap;
+    agree_among(std::ranges::count_if(heard, [&](Duration offset) { return offset >= past; }));
+    agree_on({slowest, fastest});
   }
   // A floor that is further ahead comes from format 3, or from clocks that have been set back.
   const bool is_near = floor <= last_ + kFurthestCeiling;
@@ -109,14 +114,13 @@ void ClusterClock::agree_among(size_t nodes) {
     least.push_back(offset.least);
     most.push_back(offset.most);
   }
-  const auto minority = static_cast<ptrdiff_t>(enforced("majority-time") ? nodes / 2 : 0);
+  const auto minority = static_cast<ptrdiff_t>(nodes / 2);
   const auto reached = least.begin() + minority, not_passed = most.begin() + minority;
   std::nth_element(least.begin(), reached, least.end(), std::greater());
   std::nth_element(most.begin(), not_passed, most.end());
   if (const Duration behind = *reached + terms_.least_lead - offset_of(last_); behind > 0s)
     jump_to(last_ + behind);
-  if (was_set_ || *not_passed <= *reached + kLongLeap / 2)
-    agree_on({*reached, std::max(*reached, *not_passed)});
+  if (agreed_ || *not_passed <= *reached + kAgreement) agree_on({*reached, std::max(*reached, *not_passed)});
 }
 
 // Where the clocks that were heard disagree, what was known before decides.

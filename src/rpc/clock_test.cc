@@ -64,12 +64,31 @@ TEST_F(ClockOfFive, RepaysALeapBeforeItMakesAnother) {
   EXPECT_EQ(ms_ahead(), 0);
 }
 
-TEST_F(ClockOfFive, MakesDoWithAMinorityAfterASecond) {
+TEST_F(ClockOfFive, MakesDoWithAMinorityThatDisagreesOnlyAfterFiveSeconds) {
   hear({1h});
+  EXPECT_FALSE(clock_.try_to_reach(kNever));
+  world_.run_for(4s);
   EXPECT_FALSE(clock_.try_to_reach(kNever));
   world_.run_for(1s);
   EXPECT_TRUE(clock_.try_to_reach(kNever));
   EXPECT_EQ(ms_ahead(), 0);
+}
+
+TEST_F(ClockOfFive, ThenIgnoresAClockThatIsBehindTheDisks) {
+  clock_.observe(true_time() - 12s);
+  hear({-1h});
+  while (!clock_.try_to_reach(kNever)) world_.run_for(10ms);
+  EXPECT_EQ(ms_ahead(), 0);
+  EXPECT_LT(clock_.lead().value(), 1ms);
+}
+
+TEST_F(ClockOfFive, NeedsAMajorityThatAgreesAfterALongLeap) {
+  hear({0s, 0s, 0s, 0s});
+  clock_.observe(clock_.now() + 24h);
+  hear({720h, 0s});
+  EXPECT_FALSE(clock_.lead());
+  hear({720h, 0s, 0s});
+  EXPECT_GT(clock_.lead(), 23h);
 }
 
 TEST_F(ClockOfFive, DoesNotTakeLateReadingsForSlowClocks) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/backup.h"
+#include "sim/leaps.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -162,6 +163,21 @@ TEST(Dates, AreTrueAfterALeapThatTheCatalogueWasDownFor) {
   EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
 }
 
+TEST(Dates, AreRefusedWhereAllClocksLeaptWhileTheCatalogueWasDown) {
+  MissedLeap leap;
+  const int32_t place = leap.place_apart();
+  ASSERT_LT(place, kTowns);
+  for (const NodeId id : leap.survey.catalogue) leap.stage.cluster.node(id).crash(Crash::process);
+  for (const Duration error : {1h, 0h}) {
+    leap.stage.for_each_env([&](SimEnv& env) { set_both_clocks(env, error); });
+    leap.stage.world.run_for(1s);
+  }
+  leap.play(leap.survey.catalogue, place, 2min);
+  leap.stage.world.run_for(20s);
+  EXPECT_THAT(leap.stage.search(1, town(place), leap.date).body, testing::HasSubstr("use a timestamp"));
+  EXPECT_THAT(leap.stage.search(1, town(place), leap.today()).document.features, SizeIs(1));
+}
+
 TEST(Dates, AreTrueAfterALeapWhoseWitnessesHaveRestarted) {
   MissedLeap leap;
   const int32_t place = leap.place_apart();
@@ -217,7 +233,7 @@ TEST(Dates, OfEarlierCommitsAreTrueWhileTheCataloguesClocksAreSlow) {
   EXPECT_THAT(found.document.features, SizeIs(0));
 }
 
-TEST(Dates, AreTrueAfterHundredsOfLeapsThatTheCatalogueWasDownFor) {
+TEST(Dates, AreRefusedAfterHundredsOfLeapsThatTheCatalogueWasDownFor) {
   MissedLeap leap;
   const int32_t place = leap.place_apart();
   ASSERT_LT(place, kTowns);
@@ -231,8 +247,7 @@ TEST(Dates, AreTrueAfterHundredsOfLeapsThatTheCatalogueWasDownFor) {
   for (const NodeId id : leap.survey.catalogue) leap.stage.cluster.node(id).start();
   leap.stage.world.run_for(20s);
   const Answered found = leap.stage.search(1, town(place), leap.date);
-  ASSERT_EQ(found.status, 200) << found.body;
-  EXPECT_THAT(found.document.features, SizeIs(1));
+  EXPECT_THAT(found.body, testing::HasSubstr("use a timestamp"));
 }
 
 TEST(Dates, OfEarlierCommitsAreTrueAfterASlowClockIsPutRightDuringAStop) {
@@ -364,6 +379,24 @@ TEST(Dates, ThatTheClocksShowedTwiceAreRefused) {
   stage.world.run_for(10s);
   EXPECT_THAT(stage.search(1, town(0), as_of(date)).body, testing::HasSubstr("showed that date twice"));
   EXPECT_EQ(stage.search(1, town(0), as_of(date - 7s)).status, 200);
+}
+
+TEST(Dates, OweNothingToTheFastClockOfAFounderOrOfANewNode) {
+  for (const NodeId fast : {1, 2}) {
+    World world(1);
+    world.host(host_id(fast, 0)).wall_clock_error = 1h;
+    Cluster cluster(world, {.nodes = 1});
+    for (int joined = 0; joined < 2; ++joined) {
+      world.run_for(3s);
+      cluster.add_node();
+    }
+    world.run_for(10s);
+    const Manifest manifest = cluster.run(take_backup(cluster)).value()->manifest;
+    EXPECT_EQ(manifest.lead > 1s, fast == 1);
+    const Result<Timestamp> at = manifest.history.time_of(cluster.clients().wall_clock() - 3s, manifest.at);
+    ASSERT_TRUE(at) << at.error().detail;
+    EXPECT_THAT(*at, testing::AllOf(testing::Gt(manifest.at - 4s), testing::Lt(manifest.at - 2s)));
+  }
 }
 
 // As with a flat battery. Each boot must not add decades to the timestamps.
