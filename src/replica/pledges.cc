@@ -41,7 +41,7 @@ void Pledges::add_to(RaftMessage& message, HostId to) {
     message.floor = own_floor;
   } else if (admits(inner)) {
     // It may have forgotten what it promised.
-    if (enforced("barrier-floor")) message.floor = std::max(own_floor, hub_.ceilings.most_asked());
+    message.floor = std::max(own_floor, hub_.ceilings.most_asked());
   } else if (is_any_of<raft::Appended, raft::Rejected, raft::Confirmed>(inner) &&
              inner.term == core_.term() && core_.sound() && !core_.blank() &&
              hub_.rpc.cluster_format() >= kHostCeilingFormat) {
@@ -63,9 +63,7 @@ void Pledges::hear(HostId from, const RaftMessage& message) {
   if (!core_.sound() && (admits(inner) || is_any_of<raft::Vote>(inner))) hub_.ceilings.log(floor_);
 }
 
-void Pledges::log_clock() {
-  if (enforced("clock-with-members")) hub_.ceilings.log();
-}
+void Pledges::log_clock() { hub_.ceilings.log(); }
 
 bool Pledges::try_to_reach_floor() {
   return hub_.rpc.clock().try_to_reach(enforced("floor-of-votes") ? floor() : kNever);

@@ -136,7 +136,7 @@ bool Tenure::under_ceiling(Timestamp at) {
   if (lowering_ceiling()) return false;
   if (catalog_.format() < kHostCeilingFormat) return under_logged_ceiling(at);
   // The heirs of its keys know only the ceiling that it has just logged.
-  if (phase_ == Phase::changing && enforced("no-read-after-cut")) return false;
+  if (phase_ == Phase::changing) return false;
   std::optional<Future<Done>> change = group_.await_ceiling(at);
   if (change && !std::exchange(awaits_ceiling_, true)) spawn(wake_at(*change));
   return !change;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "check/user.h"
+#include "sim/leaps.h"
 
 namespace varde::sim {
 namespace {
@@ -113,9 +114,11 @@ Nemesis::Undo Nemesis::strike_clock(Fault fault, SimNode& node) {
     return [going] {};
   }
   const Duration jump = draw_span(1ms, random_.chance(0.7) ? 2s : 24h * 30) * (random_.chance(0.5) ? 1 : -1);
+  const bool drags = random_.chance(0.5);
   const double rate = 0.95 + 0.1 * random_.unit();
   node.for_each_env([&](SimEnv& env) {
     if (fault == Fault::clock_jump) env.wall_clock_error = jump;
+    if (fault == Fault::clock_jump && drags) set_both_clocks(env, jump);
     if (fault == Fault::clock_drift) env.set_clock_rate(rate);
   });
   return {};
@@ -123,7 +126,7 @@ Nemesis::Undo Nemesis::strike_clock(Fault fault, SimNode& node) {
 
 void Nemesis::race_clock(SimNode& node, Duration gain, std::weak_ptr<Done> going) {
   if (going.expired()) return;
-  node.for_each_env([&](SimEnv& env) { env.wall_clock_error += gain; });
+  node.for_each_env([&](SimEnv& env) { set_both_clocks(env, env.wall_clock_error + gain); });
   world_.after(5ms, [this, &node, gain, going] { race_clock(node, gain, going); });
 }
 

@@ -40,7 +40,8 @@ void RollingUpgrade::check_sent(HostId from, BytesView message) {
   const Format allowed = std::max(Decoder(message).read<FrameHead>().format, kFirstRollingFormat);
   if (const Format used = newest_format_in(message); used > allowed && violations_.empty())
     violations_.push_back(
-        {"upgrade", fmt::format("node {} sent fields of format {} too early", node_of(from), used)});
+        {"upgrade", fmt::format("node {} sent fields of format {} too early, with verb {}", node_of(from),
+                                used, Decoder(message).read<FrameHead>().verb)});
 }
 
 RollingUpgrade::RollingUpgrade(Cluster& cluster, uint64_t seed, Duration duration, bool planned)
