@@ -81,7 +81,7 @@ class Planner {
                  emptiest = ring_.least(&Seat::size) / ring_.mean(&Seat::size);
     serving_ = mean > kServing;
     if (serving_ && emptiest > kUneven) relieve_above_ = std::min(mean + kWellAbove, kSaturatedHost);
-    lopsided_ = emptiest < kLopsided;
+    lopsided_ = emptiest < kLopsided && !cluster.hosts_are_returning;
     allow_for_hidden_demand();
     for (Shard& shard : shards_) {
       if (const std::optional<Move>& move = shard.group.moving)
@@ -208,6 +208,13 @@ class Planner {
     return {standbys.begin(), standbys.end()};
   }
 
+  // For a standby, which a new replica could not serve as the leader: its log begins at its copy. A busy
+  // shard's log would soon be too long anyway.
+  static bool keeps_a_log(const Shard& shard, const Team& team) {
+    return shard.weight.load < kNoticeable && !is_in_distress(*shard.leader) &&
+           !standbys_beside(shard, team).empty();
+  }
+
   // One has returned, or never will.
   static bool has_news_of_a_standby(const Shard& shard) {
     return !std::ranges::all_of(shard.standbys, &Seat::awaited);
@@ -250,7 +257,8 @@ class Planner {
     if (improving_ && emigrates && !has_room(*team.front(), shard)) return;
     const bool any_open = std::ranges::any_of(team, &Seat::open);
     const bool yields = must_yield(shard.leader, team);
-    const bool stays = shard.group.id == kCatalogGroup && has(team, shard.leader) && !yields;
+    const bool stays =
+        (shard.group.id == kCatalogGroup || keeps_a_log(shard, team)) && has(team, shard.leader) && !yields;
     for (Seat* leader : team) {
       if (leader == shard.leader && yields) continue;
       if (leader != shard.leader && (stays || !(any_open ? leader->open : leader->up))) continue;
@@ -421,7 +429,8 @@ class Planner {
   // wait out a silent one's grace period.
   [[nodiscard]] bool may_improve(const Shard& shard) const {
     if (!is_free(shard) || shard.group.id == kCatalogGroup || shard.team.size() != replicas_) return false;
-    if (has_news_of_a_standby(shard) || (!is_allowed(shard, 0) && !is_allowed(shard, 1))) return false;
+    if (has_news_of_a_standby(shard) || keeps_a_log(shard, shard.team)) return false;
+    if (!is_allowed(shard, 0) && !is_allowed(shard, 1)) return false;
     if (can_wait(shard, 0) && relieve_above_ > 0 &&
         (shard.leader->measured < relieve_above_ || shard.weight.load < kNoticeable))
       return false;

@@ -480,6 +480,17 @@ TEST_F(Repair, IsUndoneWithFewCopiesWhenANodeOrAZoneReturns) {
   }
 }
 
+TEST_F(Repair, LeavesTheLeadWithAReplicaThatHasTheLogForTheStandby) {
+  spread_out(30, 1000);
+  const std::vector<Group> before = cluster_.groups;
+  lose(3);
+  host(host_id(3, 0)).awaited = true;
+  ASSERT_GT(settle(), 0);
+  for (const Group& group : cluster_.groups)
+    EXPECT_TRUE(group.standbys.empty() ||
+                std::ranges::count(before[group.id - 1].replicas, group.leader) == 1);
+}
+
 TEST_F(Repair, ForgetsAStandbyThatIsNoLongerAwaited) {
   spread_out(6, 60);
   lose(3);
