@@ -200,10 +200,12 @@ class Planner {
 
   static std::vector<HostId> standbys_beside(const Shard& shard, const Team& team) {
     std::set<HostId> standbys;
-    for (const Team* former : {&shard.team, &shard.standbys}) {
-      for (const Seat* seat : *former) {
-        if (seat->awaited && !has(team, seat)) standbys.insert(seat->id);
-      }
+    for (const Seat* seat : shard.standbys) {
+      if (seat->awaited && !has(team, seat)) standbys.insert(seat->id);
+    }
+    // Only Host::awaited makes a new one, since an older cluster can have none.
+    for (const Seat* seat : shard.team) {
+      if (seat->awaited && seat->leaving && !has(team, seat)) standbys.insert(seat->id);
     }
     return {standbys.begin(), standbys.end()};
   }

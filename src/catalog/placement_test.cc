@@ -259,6 +259,7 @@ TEST_F(PlacementTest, AHotCityDoesNotWaitForASilentMembersGracePeriod) {
   for (Group& piece : cluster_.groups) piece.load = 0.2;
   settle();
   EXPECT_LE(loads().second, 0.81);
+  for (const Group& piece : cluster_.groups) EXPECT_TRUE(piece.standbys.empty());
   expect_apart(3);
 }
 
