@@ -116,6 +116,7 @@ def test_a_node_that_cannot_convert_says_so_and_gives_no_answer(make_cluster, in
     ):
         assert GRID in service.call(method, path, 503, **options).text
     wait_until(lambda: GRID in cluster.node(2).log.read_text())
+    wait_until(lambda: GRID in varde("status", "--url", sound.url, check=False).stdout)
 
     assert len(lacking.ids("marks", crs=CRS)) == 2
     assert lacking.get("/collections/marks")["storageCrs"].endswith("27200")

@@ -8,6 +8,7 @@
 #include "base/rules.h"
 #include "catalog/clock_terms.h"
 #include "catalog/resumption.h"
+#include "geo/fixed_conversion.h"
 
 namespace varde::catalog {
 namespace {
@@ -25,6 +26,11 @@ constexpr size_t kFiguresPerRound = 2000, kFewestFigures = 4;
 uint64_t digest_of(LedShard led, double steps) {
   led.report.load = std::floor(std::sqrt(led.report.load) * steps);
   return hash64(encode(led));
+}
+
+std::string warning_of(const Replicas& replicas) {
+  const std::string own = replicas.warning(), recipes = trouble_with_recipes();
+  return own.empty() || recipes.empty() ? own + recipes : own + "; " + recipes;
 }
 
 }  // namespace
@@ -69,7 +75,7 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
 }
 
 Task<Result<WhatWaits::Reply>> CatalogClient::answer(WhatWaits /*request*/) {
-  co_return WhatWaits::Reply{waiting(), replicas_.warning(), node_.release.format};
+  co_return WhatWaits::Reply{waiting(), warning_of(replicas_), node_.release.format};
 }
 
 Task<Status> CatalogClient::answer(Announce announce) {
@@ -251,7 +257,7 @@ Task<> CatalogClient::beat(bool urgent) {
                       .waiting = waiting(),
                       .clock = rpc_.clock().now(),
                       .host = host_,
-                      .warning = format() >= kRollCallFormat ? replicas_.warning() : ""};
+                      .warning = format() >= kRollCallFormat ? warning_of(replicas_) : ""};
   const ClockReading clocks = rpc_.clock().reading();
   if (format() >= kMajorityTimeFormat) heartbeat.clocks = clocks;
   Digests digests = add_reports(heartbeat);
