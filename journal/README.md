@@ -12,11 +12,16 @@ One file for each key decision: the problem, the options with their figures, and
 - [What a second reading of the commit path found](commit-review.md)
 - [A refusal of a keyed write is final](final-refusals.md)
 - [Retry keys on every route](keyed-requests.md)
+- [What names a commit](commit-names.md)
+- [Describing collections without the catalogue](descriptions.md)
 - [Commits on hundreds of shards](wide-commits.md)
 - [Huge commits](huge-commits.md)
 - [Trying again what was seen once](unexplained.md)
 - [Workspaces](workspaces.md)
 - [The horizon trails the slowest clock](slow-clocks.md)
+- [One short ceiling for each host](host-ceilings.md)
+- [Cluster time follows a majority's wall clocks](majority-time.md)
+- [Later pages of a search by distance, without a clock](later-pages.md)
 - [The parts of a leader](leader-parts.md)
 
 ## Storage
@@ -26,6 +31,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Storing leaves as they are sent](coded-leaves.md)
 - [Large features: a cover, and boxes within paths](large-features.md)
 - [The change feed has no log](change-feed.md)
+- [One recipe for a copy that follows the feed](feed-mirrors.md)
 - [History is the old versions, kept longer](history-and-undo.md)
 - [A backup is versions, not files](backup.md)
 - [A restored cluster leaps ahead](lost-future.md)
@@ -38,6 +44,9 @@ One file for each key decision: the problem, the options with their figures, and
 - [A silent leader, replaced within a second](failover.md)
 - [Keeping a split durable](forks.md)
 - [The restart rule](restart-rule.md)
+- [The sealed stop](sealed-stop.md)
+- [What answers after an override](closed-after-an-override.md)
+- [Changing voters without weakening a shard](joint-consensus.md)
 - [Founding a cluster once](founding.md)
 - [Revoking a node](revocation.md)
 
@@ -50,6 +59,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Capacity before the traffic](scatter.md)
 - [Reads at followers](follower-reads.md). Its first verdict was overturned, and `scatter.md` narrowed the second.
 - [How clients find leaders](client-routes.md)
+- [Finding out that a node cannot serve, without a user's request](readiness.md)
 - [What each step up in size broke](scale.md)
 
 ## Speed
@@ -75,15 +85,20 @@ One file for each key decision: the problem, the options with their figures, and
 ## Features and clients
 
 - [Areas in another CRS: a cover, then an exact test at the shard](areas.md)
+- [One recipe for each CRS](fixed-conversions.md)
 - [A schema that is true of every feature](schema.md)
 - [Searches by distance, and counts](nearest.md)
 - [Rules, deletion, and the fence beneath both](rules.md)
 - [Review and approval](review.md)
 - [Serving GIS clients](gis-clients.md)
+- [Profiles for GIS clients](profiles.md)
+- [Caches and balancers](proxies.md)
 - [Which filters QGIS may send](qgis-filters.md)
 - [Tying QGIS's saves to the opening of its layer](qgis-saves.md)
 - [Reading and writing files of other formats](file-formats.md)
 - [The cluster keeps an import's logbook](import-logbook.md)
+- [An export records what it was made from](export-base.md)
+- [An import makes ids from the content](import-ids-from-content.md)
 - [East first in the Python client](python-axis-order.md)
 - [The map page: what it may assume when a request fails](map-page.md). `map-library.md` replaced its canvas.
 - [The map page's library](map-library.md)
@@ -94,5 +109,6 @@ One file for each key decision: the problem, the options with their figures, and
 - [Simulation and the history checker](simulation.md)
 - [Checks that had been loosened](loosened-checks.md)
 - [Checking the promises from outside](independent-check.md)
+- [The last known losses and wrong answers](remaining-rows.md)
 - [What the fixes of 0.3.0 cost on the mix](cost-of-the-fixes.md)
 - [What outside input could do to a node](outside-input.md)
