@@ -74,3 +74,12 @@ def test_a_commit_is_repeated_after_a_proxys_own_error(live, roads, status):
         proxy.script = [status]
         varde("workspace", "commit", edit.url.rpartition("/")[2], "--url", proxy.url)
     assert live.ids(roads) == made
+
+
+def test_a_command_waits_for_an_overloaded_node(live, roads):
+    edit = live.workspace()
+    ids = edit.add(roads, point(1, 1))
+    with relay_to(live.url) as relay:
+        relay.script = [429, 429]
+        varde("workspace", "commit", edit.get("")["id"], "--url", relay.url)
+    assert live.ids(roads) == ids

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kFirstTry = 20s, kLongestRead = 2min, kLongestChange = 1h;
 constexpr Duration kTimeToFindOut = 30s, kPause = 500ms;
 constexpr Duration kTimeToOutlast = 2min;  // A first try that was left may still be in the way of the next.
-constexpr Duration kTimeToGreet = 5s;
+constexpr Duration kTimeToGreet = 5s, kTimeForOverload = 30s;
 constexpr int kMostGreetings = 6;
 
 // A balancer keeps a connection with one node, so a long try goes only where a node has just answered.
@@ -71,8 +71,13 @@ Result<HttpResponse> Remote::send(HttpRequest& request) const {
   const bool reads = request.method == "GET";
   if (!reads && find_header(request.headers, "idempotency-key").empty())
     request.headers.emplace_back("idempotency-key", client.new_retry_key());
-  const Instant began = std::chrono::steady_clock::now();
+  Instant began = std::chrono::steady_clock::now();
   Result<HttpResponse> reply = block_on(io, client.send(request, {.timeout = kFirstTry}));
+  for (const Instant until = began + kTimeForOverload; reply.is(Errc::overloaded) && began < until;) {
+    std::this_thread::sleep_for(kPause);
+    began = std::chrono::steady_clock::now();
+    reply = block_on(io, client.send(request, {.timeout = kFirstTry}));
+  }
   const bool ran_out = !reply && std::chrono::steady_clock::now() >= began + kFirstTry;
   if (reads) return ran_out ? block_on(io, try_at_length(client, request, kLongestRead)) : std::move(reply);
   if (!reply.is(Errc::outcome_unknown)) return reply;
