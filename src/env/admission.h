@@ -17,7 +17,7 @@ struct AdmissionRules {
   Duration long_wait = 100ms;  // From then on, a long queue is taken for an overload.
 };
 
-inline constexpr AdmissionRules kClientAdmission{.slice = 1ms, .refusals_per_start = 0.25};
+inline constexpr AdmissionRules kClientAdmission{.slice = 1ms, .refusals_per_start = 0.1};
 // For requests that come all at once and then not for hours, so that a long queue of them is no overload.
 inline constexpr AdmissionRules kBurstAdmission{.slice = 1ms, .refusals_per_start = 0.25, .long_wait = 2s};
 
@@ -25,7 +25,7 @@ inline constexpr AdmissionRules kBurstAdmission{.slice = 1ms, .refusals_per_star
 // never far behind. Requests start in order until the oldest has waited a tenth of a second. Then the oldest
 // are refused and the newest start, so those that are served are still served promptly. Those between
 // wait, which keeps their clients from sending more. They get what time is left, but none starts after two
-// seconds or waits over eight, unless few wait. `Loop` is an Env, or the real loop beneath one.
+// seconds or waits over seven, unless few wait. `Loop` is an Env, or the real loop beneath one.
 template <class Loop>
 class AdmissionQueue {
  public:
@@ -74,7 +74,7 @@ class AdmissionQueue {
   Wait wait() { return Wait(*this); }
 
  private:
-  static constexpr Duration kLatestStart = 2s, kLongestWait = 8s;
+  static constexpr Duration kLatestStart = 2s, kLongestWait = 7s;
   static constexpr size_t kShortQueue = 64;  // A few clients with heavy requests are slow, but no overload.
   static constexpr double kMostSavedRefusals = 4096;
 
