@@ -11,6 +11,7 @@ constexpr Duration kVotePatience = 3s;
 constexpr Duration kLongestBackoff = 32ms, kLongestRelief = 500ms;
 // For a round of votes between distant nodes. An attempt that the deadline cuts short is left in doubt.
 constexpr Duration kTimeToSettle = 350ms;
+constexpr Format kQueuesFormat = 4;
 constexpr Duration kLookAtClient = 1100ms;  // Just after the whole seconds at which clients give up.
 
 Error too_many_writers() { return {Errc::overloaded, "too many commits are waiting for the same feature"}; }
@@ -100,9 +101,10 @@ Task<Result<Timestamp>> Committer::keep_trying(const Planner& planner, Standing&
       if (!allowance) co_return standing.crowded ? give_up() : allowance.error();
       if (context_.catalog.format() >= kLapsingFormat) expiry = context_.clock.now() + *allowance;
     }
+    const bool has_a_queue = standing.ticket && context_.catalog.format() >= kQueuesFormat;
     const Duration margin = hurried ? kTimeToSettle : 0s;
     const Result<Vote> outcome = co_await attempt({context_.clock.now(), env.random().next()}, parts, expiry,
-                                                  deadline - margin, deadline + margin);
+                                                  has_a_queue, deadline - margin, deadline + margin);
     if (!outcome && !outcome.is(Errc::unavailable)) co_return outcome.error();
     refusal = outcome ? outcome->kind : aborted;
     if (refusal == committed) {
@@ -190,12 +192,12 @@ void Committer::leave(std::span<const TurnRequest> places) {
 }
 
 Task<Result<Vote>> Committer::attempt(TxnId txn, const Parts& parts, std::optional<Timestamp> expiry,
-                                      Instant last_vote, Instant deadline) {
+                                      bool has_a_queue, Instant last_vote, Instant deadline) {
   Env& env = context_.env;
   Router& router = context_.router;
   const Instant patience = parts.size() == 1 ? last_vote : std::min(last_vote, env.now() + kVotePatience);
   const auto request_for = [&](size_t index) {
-    return VoteRequest{parts[index]->keys.begin, txn, parts[index], expiry};
+    return VoteRequest{parts[index]->keys.begin, txn, parts[index], expiry, has_a_queue};
   };
   // One refusal decides, so the parts that accept need not stay in the way until the slowest has voted.
   bool refused = false;

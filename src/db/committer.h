@@ -46,7 +46,7 @@ class Committer {
   Task<Status> wait_in_line(Standing& standing, TurnRequest place, Instant deadline);
   void leave(std::span<const TurnRequest> places);
   // A part that is silent at `last_vote` is asked to refuse.
-  Task<Result<Vote>> attempt(TxnId txn, const Parts& parts, std::optional<Timestamp> expiry,
+  Task<Result<Vote>> attempt(TxnId txn, const Parts& parts, std::optional<Timestamp> expiry, bool has_a_queue,
                              Instant last_vote, Instant deadline);
 
   const Context& context_;

@@ -106,6 +106,12 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
         if (!obstacle) {
           const Vote vote = concurrency_.evaluate(mine, validation);
           mine.logged = std::move(logged);
+          Timer hurry(env_);
+          // Each commit in the queue would wait for a round of its own.
+          if (request.has_a_queue)
+            hurry.start(0ns, [&] {
+              if (tenure_.owns(key.key)) group_.hurry();
+            });
           co_return co_await cast(key, vote, std::move(mine));
         }
       }

@@ -179,7 +179,8 @@ struct VoteRequest {
   TxnId txn;
   std::shared_ptr<const Part> part;
   std::optional<Timestamp> expiry;  // See ../rpc/unkeyed.h.
-  static constexpr std::tuple kAdded{Added{3, &VoteRequest::expiry}};
+  bool has_a_queue = false;         // Other commits wait for this one, perhaps at another shard.
+  static constexpr std::tuple kAdded{Added{3, &VoteRequest::expiry}, Added{4, &VoteRequest::has_a_queue}};
 };
 
 // A refused commit waits with these two, and so is in nobody's way. They reply whether the wait is over, and
