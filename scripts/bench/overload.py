@@ -1,15 +1,23 @@
 #!/usr/bin/python3
-"""Offers one-core nodes twice what they can do. Fails if one is taken for dead, or an answer is wrong."""
+"""Offers one-core nodes more than they can do: three times the peak of one kind of request from a crowd that
+retries, and twice the peak of the mix. Fails if a node is taken for dead, or a checked answer is wrong."""
 
 import argparse
+import itertools
 import random
+import re
 import statistics
+import subprocess
 import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from urllib.parse import urlsplit
 
 import requests
-from servers import Report, Setup, Varde, outside_gates, varde
+from crowd import Crowd, Tally, offer
+from servers import GATES, Report, Setup, Varde, outside_gates, varde
 
 CROWD = ["--most-connections", 2000]
 CLIENTS: dict[str, list[object]] = {
@@ -18,6 +26,7 @@ CLIENTS: dict[str, list[object]] = {
     "crowd-retrying": CROWD,
     "crowd-any-node": [*CROWD, "--no-retry", "--any-node"],
 }
+LOADS = ["searches", "one-shard", "cross-shard", "client-ids", "hot", "hot-impatient"]
 WARM_UP = 5
 TURNS = "varde_loop_turn_seconds"
 
@@ -74,15 +83,8 @@ def row(name: str, peak: float, report: Report) -> str:
     )
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    Setup.add_arguments(parser, features="2M")
-    parser.add_argument("--nodes", type=int, default=3, help="[%(default)s]")
-    parser.add_argument("--seconds", type=int, default=15, help="of each run [%(default)s]")
-    parser.add_argument("--edits", type=int, default=300, help="long edits open in each run [%(default)s]")
-    parser.add_argument("--clients", nargs="+", choices=CLIENTS, default=list(CLIENTS), help="[all]")
-    given = parser.parse_args()
-
+def overload_with_the_mix(given: argparse.Namespace) -> int:
+    """Gives how often a node was taken for dead."""
     rows = []
     with varde(Setup.of(given), nodes=given.nodes) as cluster:
         cluster.load()
@@ -101,6 +103,134 @@ def main() -> None:
     print("clients          offered    done of peak       in ms   200   429     429s  >0.1 s for dead")
     print(*rows, sep="\n")
     print(f"after a crowd, inside the gates again: {'never' if recovery is None else f'in {recovery} s'}")
+    return silences
+
+
+def write(operation: str, geometry: str, feature_id: int | None = None) -> bytes:
+    collection, member = ("points", "") if feature_id is None else ("named", f'"id":{feature_id},')
+    key = random.getrandbits(96)
+    feature = f'{{"type":"Feature",{member}"geometry":{{{geometry}}},"properties":{{"v":{key % 10**6}}}}}'
+    body = f'{{"writes":[{{"op":"{operation}","collection":"{collection}","feature":{feature}}}]}}'
+    return (
+        "POST /transactions HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: application/json\r\n"
+        f"Idempotency-Key: {key:x}\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+    ).encode()
+
+
+def requests_of(load: str, setup: Setup) -> Callable[[], bytes]:
+    with subprocess.Popen(
+        [Varde.program, "generate", *setup.map_options()], stdout=subprocess.PIPE
+    ) as source:
+        sample = b"".join(itertools.islice(source.stdout or [], 0, None, 100)).decode()
+    places = re.findall(r'"coordinates":\[+([\d.]+,[\d.]+)', sample)
+
+    def point() -> str:
+        return f'"type":"Point","coordinates":[{random.choice(places)}]'
+
+    def far_apart() -> str:
+        return f'"type":"MultiPoint","coordinates":[[{random.choice(places)}],[{random.choice(places)}]]'
+
+    def hot() -> bytes:
+        feature = random.randrange(20)
+        return write(
+            "upsert", f'"type":"Point","coordinates":[{places[len(places) * feature // 20]}]', feature
+        )
+
+    def search(place: str) -> bytes:
+        x, y = map(float, place.split(","))
+        box = f"{x - 0.004:.6f},{y - 0.002:.6f},{x + 0.004:.6f},{y + 0.002:.6f}"
+        target = f"/collections/nordkart/items?bbox={box}&limit=100"
+        return f"GET {target} HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".encode()
+
+    searches = [search(place) for place in places]
+    return {
+        "searches": lambda: random.choice(searches),
+        "one-shard": lambda: write("insert", point()),
+        "cross-shard": lambda: write("insert", far_apart()),
+        "client-ids": lambda: write("upsert", point(), random.getrandbits(50)),  # All share their home shard.
+        "hot": hot,
+        "hot-impatient": hot,
+    }[load]
+
+
+def rate_of(crowd: Crowd, connections: int, cores: list[int]) -> float:
+    return (
+        offer(replace(crowd, connections=connections), cores).count(200, range(crowd.seconds)) / crowd.seconds
+    )
+
+
+def first_calm_second(tally: Tally, crowd: Crowd, gate: float) -> int | None:
+    """The first of three in which the rate was carried, nothing failed, and p99 was inside the gate."""
+
+    def is_calm(second: int) -> bool:
+        times = tally.sorted_times(200, range(second, second + 1))
+        failed = any(tally.statuses[second, status] for status in (0, 429, 503, 504))
+        return not failed and len(times) > 0.9 * crowd.rate and 1000 * times[len(times) * 99 // 100] <= gate
+
+    return next((at for at in range(crowd.seconds - 2) if all(map(is_calm, range(at, at + 3)))), None)
+
+
+def overload_with_a_crowd(given: argparse.Namespace, load: str) -> int:
+    """Prints a row, and gives how often a node was taken for dead."""
+    setup = Setup.of(given)
+    cores = replace(setup, server_cpus=setup.client_cpus).server_cores()[-setup.threads :]
+    with varde(setup, nodes=given.nodes) as cluster:
+        cluster.load()
+        cluster.call("POST", "/collections", {"id": "points"})
+        cluster.call("POST", "/collections", {"id": "named", "ids": "client"})
+        cluster.give_each_node_a_core()
+        few = Crowd(
+            [urlsplit(node["url"]).port or 0 for node in cluster.listing()], requests_of(load, setup), 300, 3
+        )
+        offer(few, cores)  # Lets the shards split and spread.
+        peak, best = max((rate_of(few, each * given.nodes, cores), each) for each in (20, 80, 300))
+
+        timeout = 2 if load == "hot-impatient" else None
+        crowd = replace(
+            few, connections=given.connections, seconds=given.seconds, rate=3 * peak, timeout=timeout
+        )
+        tally, seconds = offer(crowd, cores), range(given.seconds)
+        steady = replace(few, connections=900, seconds=13, rate=peak / 3)
+        after = offer(steady, cores)
+        calm = first_calm_second(after, steady, GATES["search" if load == "searches" else "fix"])
+        recovery = "never" if calm is None else f"{after.ended - steady.seconds + calm - tally.ended:.1f}"
+        done, late = (tally.count(200, span) / len(span) for span in (seconds, seconds[-5:]))
+        slowest = max(tally.sorted_times(status, seconds)[-1] for status in (200, 429, 503, 504))
+        later_peak = rate_of(few, best * given.nodes, cores)  # Writes have made the map larger.
+        print(
+            f"{load:14}{peak:7.0f}{later_peak:7.0f}{done:7.0f}{done / peak:8.0%}{late / peak:9.0%}"
+            f"{tally.count(429, seconds):8}"
+            f"{tally.count(503, seconds) + tally.count(504, seconds):8}"
+            f"{tally.count(0, seconds):9}{slowest:8.1f}{recovery:>9}{tally.busiest:10.0%}",
+            flush=True,
+        )
+        return cluster.metrics()["varde_peer_silences_total"]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    Setup.add_arguments(parser, features="2M")
+    parser.add_argument("--nodes", type=int, default=3, help="[%(default)s]")
+    parser.add_argument("--seconds", type=int, default=15, help="of each run [%(default)s]")
+    parser.add_argument("--edits", type=int, default=300, help="long edits open in each run [%(default)s]")
+    parser.add_argument(
+        "--clients", nargs="*", choices=CLIENTS, default=list(CLIENTS), help="of the mix [all]"
+    )
+    parser.add_argument("--loads", nargs="*", choices=LOADS, default=LOADS, help="of the crowd [all]")
+    parser.add_argument("--connections", type=int, default=15_000, help="of the crowd [%(default)s]")
+    given = parser.parse_args()
+
+    if given.loads:
+        print(
+            " " * 14
+            + "  peak a second    done of the 1st peak          503,          slowest in gates  clients'"
+        )
+        print(
+            "load           before  later   done     all last 5 s"
+            "     429     504 timeouts    in s     in s       CPU"
+        )
+    silences = sum(overload_with_a_crowd(given, load) for load in given.loads)
+    silences += overload_with_the_mix(given) if given.clients else 0
     if silences:
         sys.exit(f"a live node was taken for dead {silences} times")
 
