@@ -49,8 +49,10 @@ class Crowd : public testing::Test {
   }
 
   void expect_bystanders_unhurt(int32_t healthy) {
-    gather(5000, survivor_, check::get(check::items_target({.area = town(0)}, 10)), 0s);
-    stage_.world.run_for(5s);
+    for (int wave = 0; wave < 50; ++wave) {
+      gather(100, survivor_, check::get(check::items_target({.area = town(0)}, 10)), 0s);
+      stage_.world.run_for(100ms);
+    }
     const Duration began = stage_.world.now();
     EXPECT_EQ(stage_.search(survivor_, town(healthy)).status, 200);
     EXPECT_EQ(stage_.commit(survivor_, {house_in(town(healthy))}).status, 200);
@@ -58,8 +60,8 @@ class Crowd : public testing::Test {
     sent_.clear();
     stage_.world.run_for(1s);
     EXPECT_LT(sent_[SearchRequest::kVerb], 3 * 5000);
-    stage_.world.run_for(6s);
-    EXPECT_GT(statuses_[503], 0);
+    stage_.world.run_for(8s);
+    EXPECT_EQ(statuses_[503], 5000);
   }
 
   static constexpr uint32_t kNodes = 5;
