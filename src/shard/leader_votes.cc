@@ -65,7 +65,7 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
     Instant until = arrived + kVoteWait;
     Awaited awaited = kProgress;
     if (voting || !tenure_.serving()) {
-      if (voting) awaited = {Awaited::Kind::vote, key.txn.nonce};
+      awaited = voting ? Awaited{Awaited::Kind::vote, key.txn.nonce} : kPhase;
       if (env_.now() >= until) {
         co_return Error{voting ? Errc::outcome_unknown : Errc::moved,
                         "a majority of its replicas does not answer"};

@@ -46,6 +46,7 @@ Tenure::Tenure(Env& env, ClusterClock& clock, const Catalog& catalog, Group& gro
 void Tenure::enter(Phase next) {
   VARDE_CHECK(may_follow(phase_, next));
   phase_ = next;
+  waiters_.wake(kPhase);
   if (next != Phase::resigned) return waiters_.wake(kProgress);
   scope_.reset();
   waiters_.wake_all();
