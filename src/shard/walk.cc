@@ -43,8 +43,14 @@ bool Walk::step(const Store& store, Judge& judge, const Rows& rows, Visit visit)
   const bool fresh = batch_.empty();
   if (fresh) {
     const size_t count = std::max(least_batch_, Meter(judge.env()).affords(rows.cost_each + kSorting));
+    const Duration before = effort.total;
     if (!judge.attempt(store, [&] { select(rows, count); })) {
       batch_.clear();
+      return false;
+    }
+    // Passing over a pile is enough for one step.
+    if (rows.layer && !batch_.empty() && is_too_long(judge.env(), effort.total - before)) {
+      begun_ = true;
       return false;
     }
   }
