@@ -73,7 +73,9 @@ Result<HttpResponse> Remote::send(HttpRequest& request) const {
     request.headers.emplace_back("idempotency-key", client.new_retry_key());
   Instant began = std::chrono::steady_clock::now();
   Result<HttpResponse> reply = block_on(io, client.send(request, {.timeout = kFirstTry}));
-  for (const Instant until = began + kTimeForOverload; reply.is(Errc::overloaded) && began < until;) {
+  // Only a change waits, since `varde status` must tell of an overload at once.
+  for (const Instant until = began + kTimeForOverload;
+       !reads && reply.is(Errc::overloaded) && began < until;) {
     std::this_thread::sleep_for(kPause);
     began = std::chrono::steady_clock::now();
     reply = block_on(io, client.send(request, {.timeout = kFirstTry}));
