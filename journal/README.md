@@ -60,6 +60,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Reads at followers](follower-reads.md). Its first verdict was overturned, and `scatter.md` narrowed the second.
 - [How clients find leaders](client-routes.md)
 - [Finding out that a node cannot serve, without a user's request](readiness.md)
+- [Repair that costs less than the loss](repair.md)
 - [What each step up in size broke](scale.md)
 
 ## Speed
