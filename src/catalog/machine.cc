@@ -53,6 +53,7 @@ class CatalogMachine final : public Machine {
   CatalogMachine(CatalogServer& server, Group& group, Editions editions, Verdicts verdicts)
       : server_(server), group_(group), editions_(std::move(editions)), verdicts_(std::move(verdicts)) {
     server_.machine_ = this;
+    server_.rpc_.learn_format(editions_.state().view.format);
   }
   ~CatalogMachine() override {
     CatalogMachine::follow();
@@ -69,6 +70,8 @@ class CatalogMachine final : public Machine {
     const Status first = request ? check_recordable(editions_.state().view, *request) : Done{};
     const Result<uint64_t> made = first ? editions_.execute(command) : first.error();
     if (made && request) std::ignore = editions_.execute(command::Remember{*request});
+    // Its host's cache may hear later, and by then this replica has sent what came with the format.
+    server_.rpc_.learn_format(editions_.state().view.format);
     if (made && describes(command)) described_in_ = editions_.edition();
     if (ticket) verdicts_.emplace(*ticket, made ? Verdict(*made) : Verdict(made.error()));
     verdicts_.erase(verdicts_.begin(), verdicts_.upper_bound({horizon, UINT64_MAX}));
