@@ -53,6 +53,7 @@ Task<> Dispatcher::run(bool changed) {
   for (auto& [index, move] : planned.moves) {
     const placement::Group& group = cluster->groups[index];
     if (adds_a_leaver(state_, move, group.replicas)) continue;  // Drained while the plan was made.
+    if (state_.view.format < kJointFormat) move.standbys.clear();
     const Duration time =
         move.replicas == group.replicas
             ? kHandoverTime
