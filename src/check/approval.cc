@@ -44,7 +44,7 @@ Task<> try_to_bypass_approval(User& user) {
   const auto attempt = [&](HttpRequest request, int success) -> Task<> {
     const std::string target = request.target;
     const Reply reply = co_await user.ask(std::move(request), {success, 403, 410});
-    user.check_if_gone(reply, opened.call.sent);
+    user.check_if_gone(reply);
     if (reply.succeeded())
       user.complain("approval", fmt::format("{} wrote to {} without approval", target, collection));
   };

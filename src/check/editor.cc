@@ -101,8 +101,7 @@ Task<bool> Editor::open() {
   if (reply.status == 0) co_return false;
   open_.edit.id = reply.document.id;
   open_.edit.needs_approval = shared;
-  open_.edit.opened = reply.call.sent;
-  open_.edit.upgraded = user_.recorder().options.is_upgraded_by(reply.call.sent);
+  open_.edit.upgraded = user_.recorder().options.upgraded;
   open_.edit.base = reply.document.base.value_or(kNever);
   user_.recorder().history.pins.push_back({reply.call, open_.edit.bbox, open_.edit.base});
   co_return true;

@@ -144,7 +144,7 @@ Task<> Historian::revert_something() {
 }
 
 Task<> Historian::land(const std::string& workspace, const Undo& undo) {
-  Edit edit{.id = workspace, .base = undo.base, .opened = undo.call.sent};
+  Edit edit{.id = workspace, .base = undo.base};
   for (const auto& [ref, change] : undo.changes)
     edit.steps.emplace_back(
         Write{change.mine ? Write::Op::upsert : Write::Op::erase, ref, change.mine.value_or(Item{})});

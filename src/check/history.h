@@ -99,7 +99,6 @@ struct Edit {
   std::vector<Timestamp> written_at;  // One for each Write among the steps.
   bool abandoned = false;             // One more step may have happened.
   bool needs_approval = false;
-  Duration opened{};  // When that was first asked for.
   Tracking tracking;
   bool upgraded = true;  // It was opened at format 3.
 };

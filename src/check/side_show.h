@@ -18,8 +18,6 @@ class SideShow {
   void stop() { recorder_.stopping = true; }
   // Once every fault is healed.
   Task<std::vector<Violation>> finish();
-  // Whether a deletion of one of its collections has been under way at that time or later.
-  [[nodiscard]] virtual bool has_deleted_since(Duration /*time*/) const { return false; }
 
  protected:
   virtual Task<> open() = 0;            // Sets up, and gives the users their work.

@@ -11,7 +11,8 @@ class Succession final : public SideShow {
  public:
   using SideShow::SideShow;
 
-  [[nodiscard]] bool has_deleted_since(Duration time) const override {
+  // Whether a deletion of one of its collections has been under way at that time or later.
+  [[nodiscard]] bool has_deleted_since(Duration time) const {
     return std::ranges::any_of(generations_, [&](const Generation& each) {
       return each.deleted.sent != Duration::max() && each.deleted.answered >= time;
     });
@@ -87,7 +88,7 @@ class Succession final : public SideShow {
     });
     if (reply.status == 410 && (reply.document.code != "collection-deleted" || !has_deleted_since(opened)))
       user.complain("deleted", fmt::format("{} got {}", root, reply.response.body));
-    if (reply.status == 200 && is_gone && recorder_.options.is_upgraded_by(opened))
+    if (reply.status == 200 && is_gone && recorder_.options.upgraded)
       user.complain("deleted", root + " landed without a word about its deleted collection");
     co_return reply.status == 200;
   }

@@ -181,16 +181,12 @@ Task<Reply> User::commit(HttpRequest request, const Edit& edit) {
   std::vector<int> expected{200, 409, 410};
   if (edit.needs_approval) expected.push_back(403);
   Reply reply = co_await ask(std::move(request), std::move(expected));
-  check_if_gone(reply, edit.opened);
+  check_if_gone(reply);
   co_return reply;
 }
 
-void User::check_if_gone(const Reply& commit, Duration opened) {
-  if (commit.status != 410) return;
-  // A workspace of format 2 cannot tell whether it wrote to a collection that has been deleted.
-  const auto& deleted_since = recorder_.options.deleted_since;
-  if (commit.document.code != "collection-deleted" || !deleted_since || !deleted_since(opened))
-    complain("interface", "a workspace's commit got " + commit.response.body);
+void User::check_if_gone(const Reply& commit) {
+  if (commit.status == 410) complain("interface", "a workspace's commit got " + commit.response.body);
 }
 
 // A search by distance is whole up to the last feature of each page.

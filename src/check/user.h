@@ -23,12 +23,9 @@ struct WorkloadOptions {
   Duration time_for_own_shards{};  // Likewise, if it keeps to the lattice.
   bool calm = false;               // No faults are planned, so no request may fail.
   bool has_room = false;  // The nodes are never overloaded, so a calm run's 429 must be for contention.
-  // Only during an upgrade from format 2: whether another workload has been deleting a collection since then.
-  std::function<bool(Duration)> deleted_since;
-  // Whether every node has surely worked by format 3 since then. Some promises begin with that.
-  std::function<bool(Duration)> is_upgraded_by = [](Duration /*time*/) { return true; };
-  Duration history{};    // If any, a historian has it kept for so long, reads it, and reverts commits.
-  bool deletes = false;  // Its collections are deleted, after which a repeat may get another answer.
+  bool upgraded = true;   // The cluster has format 3 or a later one. Some promises begin with that.
+  Duration history{};     // If any, a historian has it kept for so long, reads it, and reverts commits.
+  bool deletes = false;   // Its collections are deleted, after which a repeat may get another answer.
   bool confined =
       false;  // Every search, pin and workspace has a box, so that few of a large map's shards take part.
   bool accounts = false;  // The gateway signs in as an admin, so that workspaces can need approval.
@@ -97,8 +94,8 @@ class User {
   Task<Reply> ask(HttpRequest request, std::vector<int> expected, Repeat repeat = Repeat::always);
   // Likewise, for the commit of a workspace.
   Task<Reply> commit(HttpRequest request, const Edit& edit);
-  // Complains of a 410 without cause, for a workspace that wrote to no deleted collection.
-  void check_if_gone(const Reply& commit, Duration opened);
+  // Complains of a 410, for a workspace that wrote to no deleted collection.
+  void check_if_gone(const Reply& commit);
   // Nothing if the first page could not be had.
   Task<std::optional<Evidence>> search(SearchPlan plan);
   // In GeoJSON, in binary or, where it can be, by the route for a single feature.

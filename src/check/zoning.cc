@@ -159,7 +159,6 @@ class Zoning final : public SideShow {
   }
 
   Task<> edit(User& user) {
-    const Duration opened = recorder_.gateway.now();
     const std::string root = co_await open_workspace(user);
     std::vector<Write> writes = draw_writes(user);
     // A workspace merges a patch only as far as it differs from the base, so this one clears no field.
@@ -167,7 +166,7 @@ class Zoning final : public SideShow {
     if ((co_await send(user, root, writes)).status == 200) {
       co_await user.think(user.random().chance(0.1) ? 20 : 0.2);
       const Reply reply = co_await settle(user, post(root + "/commit"), {200, 409, 410, 422});
-      user.check_if_gone(reply, opened);
+      user.check_if_gone(reply);
       if (reply.status == 422) refusals_.push_back(reply.call);
       if (reply.status == 200) {
         commits_.emplace(reply.document.commit.value(), std::move(writes));

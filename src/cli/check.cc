@@ -67,7 +67,7 @@ Result<check::History> record(CheckOptions options) {
   if (!options.workload.confined) allow_time_for_shards(options.urls, options.workload);
   options.workload.think_time = std::chrono::duration_cast<Duration>(options.think_ms * 1ms);
   check::HttpGateway gateway(options.urls);
-  if (is_before_format_3(gateway)) options.workload.is_upgraded_by = [](Duration /*time*/) { return false; };
+  options.workload.upgraded = !is_before_format_3(gateway);
   check::Workload workload(gateway, options.workload);
   if (!gateway.run(workload.set_up())) {
     const std::vector<check::Violation>& complaints = workload.history().complaints;

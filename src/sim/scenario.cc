@@ -149,20 +149,6 @@ Verdict play(const Scenario& scenario) {
                  (!upgrades || scenario.cluster.nodes >= 3);
   options.has_room = scenario.cluster.memory_bytes >= 64 << 20;
   std::vector<std::unique_ptr<check::SideShow>> side_shows;
-  Duration upgraded = Duration::max();
-  if (upgrades) {
-    options.deleted_since = [&](Duration time) {
-      return std::ranges::any_of(side_shows, [&](const auto& show) { return show->has_deleted_since(time); });
-    };
-    // After a fault, a node may start with an older view of the catalogue.
-    options.is_upgraded_by = [&](Duration time) {
-      const auto is_upgraded = [&](NodeId id) { return cluster.node(id).works_by(kNewRelease.format); };
-      if (scenario.plan.faults.empty() &&
-          std::ranges::all_of(std::views::iota(size_t{1}, cluster.nodes() + 1), is_upgraded))
-        upgraded = std::min(upgraded, cluster.now());
-      return upgraded <= time;
-    };
-  }
   check::Workload workload(cluster, options);
   if (scenario.zoning) side_shows.push_back(check::make_zoning(cluster, options));
   if (scenario.succession) side_shows.push_back(check::make_succession(cluster, options));

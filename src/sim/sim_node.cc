@@ -63,10 +63,6 @@ void SimNode::for_each_group(FunctionRef<void(const Group&)> visit) const {
   }
 }
 
-bool SimNode::works_by(Format format) const {
-  return up_ && std::ranges::all_of(lanes_, [&](const Lane& lane) { return lane.host->format() >= format; });
-}
-
 bool SimNode::doubts_its_disk() const {
   return up_ && has_rebooted_ &&
          std::ranges::any_of(lanes_, [](const Lane& lane) { return lane.host->stats().unproven > 0; });

@@ -42,7 +42,6 @@ class SimNode {
   void pause(bool paused);
   [[nodiscard]] Image image() const;
   [[nodiscard]] uint64_t replicas() const;
-  [[nodiscard]] bool works_by(Format format) const;
   [[nodiscard]] bool diverged();  // It has marked a disk as one that went on alone.
 
   // Its machine has rebooted, and some replica has yet to be proved current since.
