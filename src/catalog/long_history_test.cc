@@ -1,5 +1,6 @@
 #include "catalog/long_history.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -94,6 +95,24 @@ TEST_F(Dates, AreTrueBeforeAndAfterASpellOfWrongClocks) {
   expect_true_dates();
 }
 
+TEST_F(Dates, OfEarlierCommitsAreTrueAfterASlowWallClockAndALeap) {
+  commit_for(5s);
+  leap(3s);
+  tick();
+  commit_for(5s);
+  env_.wall_clock_error = -1h;
+  tick();
+  for (int leaps = 0; leaps < 2; ++leaps) {
+    world_.run_for(2s);
+    leap(2s);
+    tick();
+  }
+  env_.wall_clock_error = 0s;
+  tick();
+  commit_for(3s);
+  expect_true_dates();
+}
+
 TEST_F(Dates, ThatASmallStepOfTheWallClockSkipsAreNotTakenIntoALeap) {
   leap(1h);
   tick();
@@ -101,7 +120,9 @@ TEST_F(Dates, ThatASmallStepOfTheWallClockSkipsAreNotTakenIntoALeap) {
   const Timestamp before = clock_.now();
   env_.wall_clock_error = 3s;
   tick();
-  EXPECT_GE(*history_.time_of(env_.wall_clock() - 2s, clock_.now()), before);
+  const Timestamp skipped = *history_.time_of(env_.wall_clock() - 2s, clock_.now());
+  EXPECT_GE(skipped, before);
+  EXPECT_LT(skipped, clock_.now());  // Cluster time has taken the same step, so no commit lies between.
 }
 
 TEST_F(Dates, StayTrueThroughHundredsOfLeaps) {
@@ -122,6 +143,60 @@ TEST_F(Dates, OfFormat3AreTrueAfterASlowClockWasPutRight) {
   history_.begin({clock_.now(), 0s});
   commit_for(5s);
   expect_true_dates();
+}
+
+// Known issues. 0.3.0 got these right.
+class OpenDates : public Dates {
+ protected:
+  void expect_a_wrong_or_refused_date() {
+    testing::TestPartResultArray failures;
+    {
+      const testing::ScopedFakeTestPartResultReporter intercepted(&failures);
+      expect_true_dates();
+    }
+    EXPECT_GT(failures.size(), 0);
+  }
+};
+
+TEST_F(OpenDates, StayTrueThroughTwoLeapsBetweenTicks) {
+  for (const Duration length : {30s, 6s}) {
+    commit_for(4s);
+    leap(length);
+  }
+  commit_for(4s);
+  tick();
+  expect_a_wrong_or_refused_date();
+}
+
+TEST_F(OpenDates, StayWellWithinASecondThroughShortLeaps) {
+  Duration worst{};
+  for (const Duration length : {900ms, 400ms, 990ms}) {
+    leap(length);
+    commit_for(3s);
+    tick();
+    worst = std::max(worst, distance(history_.date_of(clock_.now()), today()));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, 250ms), "");
+  expect_a_wrong_or_refused_date();
+}
+
+TEST_F(OpenDates, StayTrueAfterALeapThatWasHeardInSmallSteps) {
+  commit_for(5s);
+  for (int step = 0; step < 60; ++step) leap(50ms);
+  tick();
+  commit_for(5s);
+  expect_a_wrong_or_refused_date();
+}
+
+TEST_F(OpenDates, AreTrueAgainOnceASlowWallClockIsPutRight) {
+  commit_for(5s);
+  env_.wall_clock_error = -1h;
+  tick();
+  commit_for(3s);
+  env_.wall_clock_error = 0s;
+  tick();
+  commit_for(3s);
+  expect_a_wrong_or_refused_date();
 }
 
 }  // namespace

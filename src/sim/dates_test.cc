@@ -1,9 +1,11 @@
 // Dates are right to a second while the wall clocks of a majority of the nodes are.
 #include <fmt/chrono.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/backup.h"
 #include "sim/leaps.h"
+#include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -99,7 +101,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, DatesUnderFaults, testing::Range<uint64_t>(1, 13
 
 // One wall clock leaps by an hour while some of nine nodes are down. A house is built after that.
 struct MissedLeap {
-  MissedLeap() {
+  explicit MissedLeap(const Release& release = ClusterOptions().release)
+      : stage({.nodes = 9, .settings = {.repair_after = 1h}, .release = release}) {
     HttpRequest request =
         check::post("/collections/" + check::collection_name("roads"), R"({"historySeconds":9999})");
     request.method = "PATCH";
@@ -119,7 +122,9 @@ struct MissedLeap {
     const NodeId witness = survey.shards.at(place).leader;
     stage.world.run_for(2s);
     for (const Duration error : {leap, Duration()}) {
-      stage.cluster.node(witness).for_each_env([&](SimEnv& env) { env.wall_clock_error = error; });
+      set_wall_clock(stage.cluster.node(witness), error);
+      if (drags_cluster_time)
+        stage.cluster.node(witness).for_each_env([&](SimEnv& env) { set_both_clocks(env, error); });
       stage.world.run_for(1s);
     }
     ASSERT_EQ(stage.commit(witness, {house_in(town(place))}).status, 200);
@@ -138,19 +143,24 @@ struct MissedLeap {
     return static_cast<int32_t>(std::ranges::find_if(survey.shards, is_apart) - survey.shards.begin());
   }
 
-  Stage stage{{.nodes = 9, .settings = {.repair_after = 1h}}};
+  Stage stage;
+  bool drags_cluster_time = false;  // As a majority of the clocks would, or one of a node of 0.3.0.
   Survey survey;
   std::string date;
 };
 
 TEST(Dates, AreTrueAtANodeThatWasDownForALeap) {
-  MissedLeap leap;
-  NodeId away = 1;
-  while (leap.survey.catalogue.contains(away) || std::ranges::count(leap.survey.shards[0].replicas, away) > 0)
-    ++away;
-  leap.play({away}, 0, 5s);
-  const Answered found = leap.stage.search(away, town(0), leap.date);
-  EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
+  for (const bool drags : {false, true}) {
+    MissedLeap leap;
+    leap.drags_cluster_time = drags;
+    NodeId away = 1;
+    while (leap.survey.catalogue.contains(away) ||
+           std::ranges::count(leap.survey.shards[0].replicas, away) > 0)
+      ++away;
+    leap.play({away}, 0, 5s);
+    const Answered found = leap.stage.search(away, town(0), leap.date);
+    EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
+  }
 }
 
 TEST(Dates, AreTrueAfterALeapThatTheCatalogueWasDownFor) {
@@ -161,6 +171,19 @@ TEST(Dates, AreTrueAfterALeapThatTheCatalogueWasDownFor) {
   leap.stage.world.run_for(20s);
   const Answered found = leap.stage.search(1, town(place), leap.date);
   EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
+}
+
+// Format 3 cannot record that nobody was watching.
+TEST(OpenDates, AreNotWrongAfterALeapThatTheCatalogueWasDownForDuringAnUpgrade) {
+  MissedLeap leap(kOldRelease);
+  leap.drags_cluster_time = true;
+  const int32_t place = leap.place_apart();
+  ASSERT_LT(place, kTowns);
+  leap.play(leap.survey.catalogue, place, 2min);
+  leap.stage.world.run_for(20s);
+  const Answered found = leap.stage.search(1, town(place), leap.date);
+  ASSERT_EQ(found.status, 200) << found.body;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, SizeIs(1)), "");
 }
 
 TEST(Dates, AreRefusedWhereAllClocksLeaptWhileTheCatalogueWasDown) {
@@ -178,19 +201,26 @@ TEST(Dates, AreRefusedWhereAllClocksLeaptWhileTheCatalogueWasDown) {
   EXPECT_THAT(leap.stage.search(1, town(place), leap.today()).document.features, SizeIs(1));
 }
 
-TEST(Dates, AreTrueAfterALeapWhoseWitnessesHaveRestarted) {
-  MissedLeap leap;
-  const int32_t place = leap.place_apart();
-  ASSERT_LT(place, kTowns);
-  Cluster& cluster = leap.stage.cluster;
-  for (const NodeId id : leap.survey.catalogue) cluster.node(id).crash(Crash::process);
-  leap.leap_and_build(place);
-  leap.stage.world.run_for(2min);
-  for (NodeId id = 1; id <= cluster.nodes(); ++id) cluster.node(id).crash(Crash::process);
-  for (NodeId id = 1; id <= cluster.nodes(); ++id) cluster.node(id).start();
-  leap.stage.world.run_for(20s);
-  const Answered found = leap.stage.search(1, town(place), leap.date);
-  EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
+TEST(Dates, AreTrueOrRefusedAfterALeapWhoseWitnessesHaveRestarted) {
+  for (const bool drags : {false, true}) {
+    MissedLeap leap;
+    leap.drags_cluster_time = drags;
+    const int32_t place = leap.place_apart();
+    ASSERT_LT(place, kTowns);
+    Cluster& cluster = leap.stage.cluster;
+    for (const NodeId id : leap.survey.catalogue) cluster.node(id).crash(Crash::process);
+    leap.leap_and_build(place);
+    leap.stage.world.run_for(2min);
+    for (NodeId id = 1; id <= cluster.nodes(); ++id) cluster.node(id).crash(Crash::process);
+    for (NodeId id = 1; id <= cluster.nodes(); ++id) cluster.node(id).start();
+    leap.stage.world.run_for(20s);
+    const Answered found = leap.stage.search(1, town(place), leap.date);
+    if (drags) {
+      EXPECT_THAT(found.body, testing::HasSubstr("use a timestamp"));
+    } else {
+      EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
+    }
+  }
 }
 
 // Each stop is shorter than the lead that cluster time has gained.
@@ -318,22 +348,25 @@ TEST(Dates, OfEarlierCommitsAreTrueAfterABootWithAClockThatIsSecondsSlow) {
 }
 
 TEST(Dates, AreTrueRightAfterABurstOfLeaps) {
-  Stage stage({.nodes = 3});
-  Duration lead{};
-  for (NodeId id = 1; id <= 3; ++id) {
-    for (int leap = 0; leap < 50; ++leap) {
-      lead += 1h;
-      stage.cluster.node(id).for_each_env([&](SimEnv& env) { env.wall_clock_error = lead; });
-      std::ignore = stage.search(id, town(0));
+  for (const bool drags : {false, true}) {
+    Stage stage({.nodes = 3});
+    Duration lead{};
+    for (NodeId id = 1; id <= 3; ++id) {
+      for (int leap = 0; leap < 50; ++leap) {
+        lead += 1h;
+        set_wall_clock(stage.cluster.node(id), lead);
+        if (drags) stage.cluster.node(id).for_each_env([&](SimEnv& env) { set_both_clocks(env, lead); });
+        std::ignore = stage.search(id, town(0));
+      }
+      stage.cluster.node(id).for_each_env([](SimEnv& env) { env.wall_clock_error = 0s; });
+      const std::string house = stage.commit(id, {house_in(town(0))}).document.ids.at(0);
+      const Duration now(raw(stage.cluster.clients().wall_clock()));
+      const std::string target =
+          "/collections/" + check::collection_name("roads") + "/items/" + house + "/history";
+      EXPECT_THAT(stage.ask(id, check::get(target)).body,
+                  testing::HasSubstr(
+                      fmt::format(R"("time":"{:%FT%H}:)", fmt::gmtime(static_cast<time_t>(now / 1s)))));
     }
-    stage.cluster.node(id).for_each_env([](SimEnv& env) { env.wall_clock_error = 0s; });
-    const std::string house = stage.commit(id, {house_in(town(0))}).document.ids.at(0);
-    const Duration now(raw(stage.cluster.clients().wall_clock()));
-    const std::string target =
-        "/collections/" + check::collection_name("roads") + "/items/" + house + "/history";
-    EXPECT_THAT(
-        stage.ask(id, check::get(target)).body,
-        testing::HasSubstr(fmt::format(R"("time":"{:%FT%H}:)", fmt::gmtime(static_cast<time_t>(now / 1s)))));
   }
 }
 

@@ -696,7 +696,7 @@ TEST_P(TornInAnUpgrade, AreNotDoubledInAWorkspaceEither) {
   expect_searches_to_agree_with_reads(workspace);
 }
 
-// In the live map, such a commit gets 503 until the pass has ended.
+// In the live map, such a commit must wait for the pass.
 TEST_P(TornInAnUpgrade, AreNotDoubledInAWorkspaceBeforeThePass) {
   const std::string workspace = stage_.open_workspace();
   world_.run_for(2s);
