@@ -12,7 +12,8 @@ from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 import requests
-from cluster import VARDE, free_ports, lone_node, notes_of, varde, wait_until
+from cluster import ROOT, VARDE, free_ports, lone_node, notes_of, varde, wait_until
+from machines import run
 from test_lost_disks import ITEMS, Machines, make_collection, names, put, replicas
 
 
@@ -269,6 +270,22 @@ def test_a_replacement_through_a_node_that_was_down_outranks_the_last(machines):
     for index in (3, 1):
         machines.kill(index, reboot=True)
     machines.start(0, *machines.join)
+    replace(machines, 2, by=4)
+    wait_until(lambda: requests.get(f"{machines.urls[0]}/cluster").json()["nodes"][2]["up"])
+    assert "node 3 now runs at" in refusal(machines.root / "3", machines.base + 6)
+
+
+def test_a_replacement_with_a_fast_clock_does_not_outrank_the_next(machines, monkeypatch, tmp_path):
+    run(f"clang-19 -shared -fPIC -o {tmp_path}/wrong_clock.so {ROOT}/tests/wrong_clock.c")
+    (tmp_path / "error").symlink_to(str(365 * 24 * 3600 * 1000))
+    start_three(machines)
+    for index in (1, 2):
+        machines.kill(index, reboot=True)
+    with monkeypatch.context() as fast:
+        fast.setenv("LD_PRELOAD", f"{tmp_path}/wrong_clock.so")
+        fast.setenv("CLOCK_ERROR", f"{tmp_path}/error")
+        replace(machines, 2, by=3)
+    machines.kill(3, reboot=True)
     replace(machines, 2, by=4)
     wait_until(lambda: requests.get(f"{machines.urls[0]}/cluster").json()["nodes"][2]["up"])
     assert "node 3 now runs at" in refusal(machines.root / "3", machines.base + 6)

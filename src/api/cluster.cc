@@ -174,6 +174,7 @@ Reply get_cluster(Call& call) {
        {"format", status.format},
        {"edition", view.edition},
        {"clock", call.admin.clock()},
+       {"wallClock", call.env.wall_clock()},
        {"nodes", nodes},
        {"shards", shards},
        {"catalogue", catalogue},

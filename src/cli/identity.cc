@@ -63,9 +63,11 @@ Result<Identity> taken_over(const NodeOptions& options, const Remote& remote) {
     identity.succession = static_cast<uint64_t>(timestamp_in(cluster["clock"]));
   const bool is_unsure = !text_or_empty(cluster["catalogue"]["trouble"]).empty();
   // But a node that has restarted makes up for its stop only once it hears a majority.
-  if (is_unsure && identity.succession != 0) {
-    const Duration wall = std::chrono::system_clock::now().time_since_epoch();
-    identity.succession = std::max<uint64_t>(identity.succession, wall.count());
+  // Of two wall clocks the earlier counts, so that one fast clock cannot outrank later replacements.
+  if (is_unsure && identity.succession != 0 && !text_or_empty(cluster["wallClock"]).empty()) {
+    const Duration own = std::chrono::system_clock::now().time_since_epoch();
+    const auto theirs = static_cast<uint64_t>(timestamp_in(cluster["wallClock"]));
+    identity.succession = std::max(identity.succession, std::min<uint64_t>(own.count(), theirs));
   }
   for (const auto node : cluster["nodes"]) {
     const auto id = NodeId(uint64_t(node["id"]));

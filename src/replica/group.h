@@ -123,6 +123,8 @@ class Group {
   virtual void request_checkpoint() = 0;
   // Whether the host has memory for changes that the machine makes at its own pace, outside apply().
   virtual bool has_room(bool /*bulky*/) { return true; }
+  // Whether so many of its disks are nearly full that even an urgent command may never commit.
+  [[nodiscard]] virtual bool is_out_of_disk() const { return false; }
 };
 
 }  // namespace varde

@@ -85,6 +85,8 @@ void Replica::adopt_members(const Membership& members) {
   forked_at_.reset();
 }
 
+bool Replica::is_out_of_disk() const { return hub_.budget.must_keep_leading(members_); }
+
 Future<Status> Replica::hand_over(HostId to) {
   Future<Status> done(hub_.env);
   if (!serving()) {
@@ -92,8 +94,7 @@ Future<Status> Replica::hand_over(HostId to) {
   } else if (to == hub_.self) {
     done.set(Done{});
   } else if (tenure()->handover || !core_.log().members().votes(to) || !hub_.peers.alive(to) ||
-             hub_.peers.fitness(to) != Fitness::fit ||
-             (!tenure()->move && hub_.budget.must_keep_leading(members_))) {
+             hub_.peers.fitness(to) != Fitness::fit || (!tenure()->move && is_out_of_disk())) {
     done.set(fail(Errc::unavailable, "node {} cannot take over shard {} now", node_of(to), id_));
   } else {
     begin_handover(to, done);

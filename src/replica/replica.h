@@ -58,6 +58,7 @@ class Replica final : public Group {
   void report_damage(const std::string& what) override;
   void request_checkpoint() override;
   bool has_room(bool bulky) override;
+  [[nodiscard]] bool is_out_of_disk() const override;
 
   [[nodiscard]] const raft::Core& core() const { return core_; }
   [[nodiscard]] Machine* machine() const { return machine_.get(); }

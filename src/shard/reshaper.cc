@@ -188,7 +188,8 @@ void Reshaper::consider() {
 
 // Stops voting, waits for prepared parts to finish, and replicates changes of extent.
 Task<Status> Reshaper::reshape(std::vector<Command> commands, Duration patience) {
-  if (!tenure_.serving()) co_return busy();
+  // Reads would wait for a change that cannot commit.
+  if (!tenure_.serving() || group_.is_out_of_disk()) co_return busy();
   tenure_.enter(Phase::draining);
   const Instant deadline = env_.now() + patience;
   while (!concurrency_.drained() && env_.now() < deadline) {
@@ -209,11 +210,9 @@ Task<Status> Reshaper::change(const std::vector<Command>& commands) {
   std::vector<Future<Status>> changes;
   changes.reserve(commands.size());
   for (const Command& command : commands) {
-    // A shard that froze on full disks might neither merge nor thaw, and would stop its reads.
-    const bool urgent = !std::holds_alternative<command::Freeze>(command);
     changes.push_back(std::holds_alternative<command::Split>(command)
                           ? group_.propose_fork(tenure_.entry_for(command))
-                          : group_.propose(tenure_.entry_for(command), urgent));
+                          : group_.propose(tenure_.entry_for(command), /*urgent=*/true));
   }
   // However long it takes: votes must not resume while a change may still be applied.
   for (const Future<Status>& change : changes) status = co_await change;
@@ -269,7 +268,7 @@ Task<> Reshaper::offer_merge() {
 Task<Result<bool>> Reshaper::serve(const MergeOffer& offer) {
   CO_TRY(co_await tenure_.await(group_.confirm()));
   CO_TRY(tenure_.owns(offer.key));
-  if (awaits_mending()) co_return false;
+  if (awaits_mending() || group_.is_out_of_disk()) co_return false;
   const Settings& settings = catalog_.view().settings;
   const StoreStats stats = state_.store().stats();
   co_return concurrency_.pending().empty() && demand_.load() < kHotLoad / 4 &&

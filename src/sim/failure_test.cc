@@ -283,15 +283,27 @@ TEST(BadDisk, AFullOneRefusesWritesUntilSpaceReturns) {
   EXPECT_THAT(stage.search(1, town(0)).document.features, SizeIs(1));
 }
 
-TEST(OpenBadDisk, TwoFullOnesStopNoSearchOfSeveralShards) {
-  Stage stage;
-  ASSERT_EQ(stage.commit(1, {house_in(town(0))}).status, 200);
-  for (const NodeId node : {2, 3}) {
-    stage.cluster.node(node).for_each_env([](SimEnv& env) { env.disk().faults.capacity = 1; });
+TEST(BadDisk, FullOnesStopNoSearchOfSeveralShards) {
+  struct Case {
+    std::vector<NodeId> full;
+    NodeId dead = 0;
+  };
+  for (const auto& [full, dead] : {Case{{2, 3}}, Case{{1, 2}}, Case{{1, 2, 3}}, Case{{2}, 3}}) {
+    Stage stage;
+    ASSERT_EQ(stage.commit(1, {house_in(town(0))}).status, 200);
+    if (dead != 0) {
+      stage.cluster.node(dead).crash(Crash::power);
+      stage.world.run_for(5s);
+    }
+    for (const NodeId node : full)
+      stage.cluster.node(node).for_each_env([](SimEnv& env) { env.disk().faults.capacity = 1; });
+    for (int round = 0; round < 3; ++round) {
+      stage.world.run_for(1min);
+      const Answered found = stage.search(1, kValley);
+      ASSERT_EQ(found.status, 200) << testing::PrintToString(full) << round << found.body;
+      EXPECT_THAT(found.document.features, SizeIs(1));
+    }
   }
-  stage.world.run_for(1min);
-  const int status = stage.search(1, kValley).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
 }
 
 // An operator who sees nothing waiting may take the next disk away.
