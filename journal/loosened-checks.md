@@ -57,3 +57,51 @@ state has format 3, and every node had been upgraded. The frame's format comes f
 
 `test_compression.py` compares two reads byte for byte, and failed once because the first had ended early, at a shard's edge and with a right `next` link. Its cluster split shards during the test, and now
 has the default size of shard. Its assertions are unchanged. No tester has checked that change.
+
+## A second reading of the changes after 0.3.0
+
+A reviewer (a model) who wrote none of them read every changed or deleted test, harness and promise, but for those of QGIS, GDAL and import.
+The three worst cases were not in the diff of any test: the test was the same, and the product had moved from under it.
+
+### Looser without cause, and restored
+
+| Check | What had happened | Now |
+| --- | --- | --- |
+| Seeds that upgrade, a quarter of all | They came to start at format 3, but kept format 2's excuses until "the new format", and under faults for the whole run | The excuses are gone. In 1,020 seeds none had been needed |
+| `TornInAnUpgrade.AreNotDoubled*` | The mending no longer waits for the upgrade, so their commits came after it. They passed with `may_be_stray` switched off | `*BeforeThePass` holds the mending up, and then fails in all four seeds. It is in a workspace, since the live map's commit must now wait |
+| Tests of dates after a leap | One wall clock no longer moves cluster time: its lead was 0.00 s. With a real leap, three that 0.3.0 passed gave a wrong map or date | They play real leaps too. The burst was fixed. After a leap that the catalogue was down for, a date gets 400, where 0.3.0 answered rightly |
+| `OfEarlierCommitsAreTrueAfterASlowWallClockAndALeap`; the upper bound in `ThatASmallStep*` | Deleted | Back, and passing. The bound is the end of the step, which cluster time now takes too |
+
+### Restored, and failing
+
+0.3.0 passed these. They are now `OpenDates.*`. Each takes wrong clocks on a majority, or a leap that only an upgrade allows, so none breaks the promise for format 4.
+
+| Case | Result |
+| --- | --- |
+| A lone node's clock is an hour slow for 3 s | Those commits stay an hour early. 0.3.0 took the era back |
+| A leap while the catalogue is down, during an upgrade | A search by date lacks a commit, with 200 |
+| Two leaps between the leader's looks; one that is heard in small steps | A date is refused |
+| Leaps of 0.9, 0.4 and 0.99 s | Dates are up to 0.8 s off, where the limit was 0.25 s, and one date leads to a time before its commit |
+
+### Looser with cause
+
+| Check | Cause |
+| --- | --- |
+| Slow clocks on the catalogue's nodes instead of all; one 400 after a slow boot, and after hundreds of leaps | All three were expected failures. With all clocks slow the date gets 400, which `ThatTheClocksShowedTwice*` demands |
+| `AreMended*` and `AreNotMended*` in `long_history_test.cc`, and the test without clock files | Their code is gone |
+| `FollowersBeforeAnUpgrade`, `Rules.WaitForTheEndOfAnUpgrade` and `OpenForks` are deleted; `AnOlderRevert*` asks the old node; `RecoveryInAnUpgrade` starts at format 3 | An upgraded node serves no client below format 3, which `SecondUpgrade.*` and `RecoveryOfAnOldFolder.*` test. No seed plays an upgrade from format 2 any more |
+| `CutOff.*`, once `Island.*`, lists collections with a token | Without one the list now gets 503 instead of lacking a collection. The promise traded availability for a right answer |
+| The expected failure of `--found` is deleted | It would still fail on loopback, but such a cluster has no second machine. `test_surroundings.py` has the refusal elsewhere |
+| The feed's `removed` for `deleted`; a pin's `resume` after a restore; a node without a grid | Changes of the interface, each asserted exactly |
+| `scripts/formats` lets a released type go | Only by name, and only the clock file's, which nothing reads |
+| Half of the `reboot` faults are orderly, and half of the clock jumps drag cluster time along | Both kinds are needed. Each old kind comes half as often, and on real processes only a majority's jump still leaps |
+| The promise that a majority resumes after its processes restart | A sealed node needs its custodian even then. That is [the seal's price](sealed-stop.md), and a real loss. The promise had read as if only a reboot paid it |
+| The promise that writers of one feature go oldest first | In a very long line, each got its turn only when its client had given up |
+
+### As strict
+
+- `set_both_clocks` in the backup, failure, lapse, narrow, nearest, staging and staleness tests, and two fast clocks of three in `member_test.cc`, keep the leaps that those tests were written for.
+- `RebaseWithABox` has seed 3. With seed 1 it stops at its own check that the shards lie apart, before any fault.
+- `OpenNeighbours` tries five seeds. It is an expected failure, and now counts as fixed only if all five are quick.
+- `Crowd.For*` gathers over 5 s instead of at once, and demands that all 5,000 wait. It passed in its first form too.
+- `OneLeader.*`, `Override.*`, `KeyRace.*`, `LoneCommit.*`, `Chaos.*`, `test_sealed_stop.py` and `test_upgrade.py` demand as much as what they replace, or more.
