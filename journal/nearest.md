@@ -66,3 +66,6 @@ The test's model disagreed by half a metre in EPSG:2263 until it converted to EP
 The second lost with a filter because its stretches are short, and each met every leaf that a river had made wide.
 A box in degrees over half of a projected million took 3.1 s, converting every vertex. Judging blocks of 2 km that lie inside it made that 1.9 s, and those outside too 0.4 s.
 Adding up counts that branches keep was not built: the receipt needs a digest too, which would be a new file format, and dead rows and copies would spoil both.
+
+Both ways by key are quadratic where boxes are wide: 200,000 pairs of points in different towns could not be counted in 8 s. A count that has passed over as many rows as its layer
+has now starts again in the order of storage, so it wastes at most one pass. Those pairs take 0.12 s. Always reading so was not tried, since it ignores the box and the cache.

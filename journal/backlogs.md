@@ -1,0 +1,73 @@
+# Backlogs that feed themselves
+
+## The problem
+
+A pause of 3 s at a third of the peak stopped cross-shard writes for good: 3,751 commits a second before it, and 0 to 432 for the next 50 s, in one run of two.
+A crowd left 17,014 parts prepared. [overload.md](overload.md) had measured only the mix, which is mostly searches, and a search does its work when it is admitted.
+A commit does its work later and elsewhere, so a slice of each turn held nothing back, and each thread took 4,096.
+
+## What each change gained
+
+`scripts/bench/overload.py --features 300k --seconds 20 --clients`: three one-core nodes, three times the peak, and 15,000 connections that retry as our client does.
+Impatient clients reconnect after 2 s. The generator's three cores were at most 38% busy. The other 26 cores were compiling, and the disk was shared.
+
+| Done a second; each row adds to the last | Cross-shard | Client ids | 20 hot features | The same, impatient |
+| --- | --: | --: | --: | --: |
+| 0.3.0, median of three | 1,293 | 64 | 2,508 | 140 |
+| Pending parts are indexed and bounded, and a vote waits for its blocker only. One run | 1,762 | 1,258 | 1,636 | 203 |
+| A window of 256, the router wakes by key, and lines at the coordinator. One run of 12 s | 13,570 | 12,020 | 3,400 | 2,520 |
+| A writer joins a line before it reads. One run of 12 s | | | | 2,140 |
+| A commit that has queued is replicated at once, and one early refusal for ten starts instead of four. Median of three | 10,942 | 11,239 | 4,209 | 3,019 |
+
+The three changes of the third row were not timed apart, since a build took nine minutes. The simulator's `Crowd.*` tests fail with the window, the lines or sidelining taken out.
+The runs of 12 s began on a smaller map, so the last row is not known to be a loss. Fewer refusals alone gave one-shard writes 27,676 in one run, which is within the noise.
+
+**The index was not enough,** though walks had been 60% of the reported profile. Behind them were more costs that grew with the queue:
+
+- Votes that waited for a rival, a split or their own entry all woke at every entry of the log.
+- Every slow call woke at any news of any shard, and polled every 50 or 100 ms however many there were.
+- A grant listed every pending part, and each search at a follower read the list.
+- With 12,000 commits in progress, waits of 1 to 3 s ran out, and leaders were lost.
+
+**The window** is what should keep a cluster out of that state. A request leaves it after 0.25 s, so that holds and huge requests cannot close a node. So a thread
+starts at least 1,024 writes a second, which must stay below what it can do; 512 and 0.1 s would not have, by arithmetic. A window that adapts to latency was not built.
+Where a write takes 100 ms, this one limits a thread to 2,560 a second.
+
+**Hot features.** Oldest first, with a queue longer than the clients' timeout, serves only those who have left. Now 16 from each host queue at the home, and the rest
+wait at their host without messages, newest first once over 64 have waited 0.5 s. I guessed that the excess's reads were what remained. Removing them gained nothing measurable.
+Spaced rounds mattered more: a busy host waits up to 12 ms, and only the home knew that others were queuing. Hurrying also raised the peak, from 3,900-4,900 to 4,800-6,400.
+
+## A dead shard
+
+Its requests filled the 4,096. Refusing them at once would fail requests that a restart within 8 s would have served, and invite faster retries. A share for each shard
+fails when hundreds are dead. Neither was built. They are **sidelined**: they wait as before, and count for no limit but that on connections.
+Beside 6,000 such clients, bystanders took 1.6 ms at the median and 4 ms at most. The node still used 0.47 cores, which I did not look into.
+
+## Where it stands
+
+Three runs each. 0.3.0's first two came before the others, which then alternated. The peak is the best of three trials of 3 s, just before.
+
+| | Share of the peak: 0.3.0 | Now | Done a second: 0.3.0 | Now | Seconds until inside the gates, now |
+| --- | --- | --- | --- | --- | --- |
+| Searches | 83, 76, 86% | 85, 100, 84% | 12,154; 10,925; 10,851 | 14,139; 13,442; 13,762 | 1.3, 1.3, 0.3 |
+| One-shard writes | 44, 50, 86% | 78, 63, 95% | 15,395; 19,338; 29,802 | 29,332; 27,882; 30,383 | 0.4, 2.4, 6.4 |
+| Cross-shard writes | 8, 9, 10% | 76, 71, 64% | 1,142; 1,293; 1,298 | 10,942; 11,708; 10,755 | 3.3, 2.4, 0.4 |
+| Client ids | 1, 3, 0% | 87, 83, 99% | 64; 424; 52 | 11,239; 9,763; 12,771 | 2.3, 0.3, 0.3 |
+| Hot | 71, 57, 54% | 82, 64, 93% | 3,107; 2,508; 2,247 | 4,209; 4,084; 5,697 | 2.3, 2.3, 2.3 |
+| Hot, impatient | 6, 3, 3% | 54, 58, 53% | 289; 115; 140 | 3,019; 2,780; 3,208 | 2.3, 2.4, 2.3 |
+
+No answer was 503 or 504 or took over 7.1 s, and no node was taken for dead; 0.3.0 took one for dead 15 to 25 times a run. "Inside the gates" is the first of three such
+seconds at a third of the peak. Some unit tests ran on the same cores during the second run, and during 0.3.0's third.
+
+**The aim of 85% is not met in every run for any load.** For plain writes, much of the gap may not be overload: a burst of 3 s on a small map pays for fewer splits and merges.
+With only 900 connections, the same 20 s gave 30,738 one-shard and 10,907 cross-shard writes a second, one run each, which is what the crowd gets. The impatient crowd is a clear miss.
+It opens 6,250 connections a second, on cores whose latency sets a hot feature's rate.
+
+The mix (`ops_per_cpu.py`, a million features, 10 s, in turn) gave 12,263, 11,751 and 12,268 a CPU-second, against 0.3.0's 10,571, 9,961 and 10,832. Much else changed between them,
+so this shows only that no cost was seen.
+
+## What remains
+
+- Windows and lines are for each host. A hundred hosts that all want one shard meet its bound of 4,096 and get 429; on one feature, they make a queue of 1,600. Neither was measured.
+- Parts whose other shard is frozen are not bounded, and each tries its recovery again and again.
+- A grant still walks all pending parts, though it lists 256 at most.
