@@ -61,7 +61,7 @@ has the default size of shard. Its assertions are unchanged. No tester has check
 ## A second reading of the changes after 0.3.0
 
 A reviewer (a model) who wrote none of them read every changed or deleted test, harness and promise, but for those of QGIS, GDAL and import.
-The three worst cases were not in the diff of any test: the test was the same, and the product had moved from under it.
+In the three worst cases no assertion had changed: the product had moved from under the test.
 
 ### Looser without cause, and restored
 
@@ -104,4 +104,4 @@ The three worst cases were not in the diff of any test: the test was the same, a
 - `RebaseWithABox` has seed 3. With seed 1 it stops at its own check that the shards lie apart, before any fault.
 - `OpenNeighbours` tries five seeds. It is an expected failure, and now counts as fixed only if all five are quick.
 - `Crowd.For*` gathers over 5 s instead of at once, and demands that all 5,000 wait. It passed in its first form too.
-- `OneLeader.*`, `Override.*`, `KeyRace.*`, `LoneCommit.*`, `Chaos.*`, `test_sealed_stop.py` and `test_upgrade.py` demand as much as what they replace, or more.
+- `OneLeader.*`, `BadDisk.FullOnes*`, `Override.*`, `KeyRace.*`, `LoneCommit.*`, `Chaos.*`, `test_sealed_stop.py` and `test_upgrade.py` demand as much as what they replace, or more.
