@@ -81,6 +81,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Costly filters and many receipts](costly-requests.md)
 - [Pages within the memory budget](page-memory.md)
 - [Overload: whom to refuse, and when](overload.md)
+- [Backlogs that feed themselves](backlogs.md)
 - [Overload under a seed](cpu-model.md)
 
 ## Features and clients
