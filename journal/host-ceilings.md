@@ -53,6 +53,9 @@ Without a fault the same writes took 0.01 to 0.03 s on 3 nodes and 0.1 s on 18. 
 
 The leap won: a lone crash costs what it did, and crashes in a row cost less than waiting. Its price is that dates are up to 0.75 s late for 12 s after a failover.
 
+A planned handover should do neither. At first the third voter was often asked before it heard of the handover, and its vote carried a floor. A tester (a model) measured a p99.9 of 367 ms under drains.
+With the successor ignoring those floors it is 9 ms. The model has that rule too, but the table above is from before it.
+
 ## Not measured
 
 The messages and CPU that the confirms and the shards' own ceilings took at scale, and the cost of the clock's 20 bytes with each record of entries.

@@ -58,8 +58,11 @@ void Pledges::hear(HostId from, const RaftMessage& message) {
   if (hands_over(inner) && inner.term == core_.term() && from == core_.leader()) {
     given_to_ = kNoHost;
     floor_ = kNever;
+    after_handover_ = raft::next(inner.term);
   }
-  floor_ = std::max(floor_, message.floor);
+  // The voter may have been asked before it heard of the handover.
+  if (!is_any_of<raft::Vote>(inner) || inner.term != after_handover_)
+    floor_ = std::max(floor_, message.floor);
   if (!core_.sound() && (admits(inner) || is_any_of<raft::Vote>(inner))) hub_.ceilings.log(floor_);
 }
 

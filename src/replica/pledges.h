@@ -40,6 +40,7 @@ class Pledges {
   Timestamp floor_;
   HostId given_to_ = kNoHost;
   Pledge given_;
+  std::optional<raft::Term> after_handover_;  // Its election follows a leader that has told its floor.
   boost::container::flat_map<HostId, Pledge> held_;
   Instant ask_at_ = Instant::min();  // For missing pledges.
 };

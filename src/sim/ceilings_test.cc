@@ -63,6 +63,16 @@ TEST_F(NarrowCeiling, AFollowerThatHasVotedGoesOnPingingItsOldLeader) {
   read_ahead(900ms);
 }
 
+TEST_F(NarrowCeiling, AHandoverThatAVoterMissesMakesNoLeap) {
+  world_.cut(leader_, third_);
+  ASSERT_EQ(commit(leader_, {house_in(town(0))}), 200);
+  ASSERT_TRUE(read_ahead(0s));
+  stage_.cluster.node(leader_).retire();
+  world_.run_for(100ms);
+  ASSERT_EQ(commit(follower_, {house_in(town(0))}), 200);
+  EXPECT_LE(history_.transactions.back().at, stage_.cluster.clients().wall_clock() + 10ms);
+}
+
 TEST_F(NarrowCeiling, PromisesOutlastARestartOfAll) {
   world_.run_for(3s);
   ASSERT_TRUE(read_ahead());

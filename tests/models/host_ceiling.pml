@@ -30,6 +30,7 @@ bit first_leads = 1; /* As host 0 believes. */
 bit was_read, cut;   /* By host 0: the read; a split or a merge. */
 bit beneath;         /* Somebody may commit beneath the read. */
 byte held;           /* The hosts whose promises host 0 holds. */
+byte handed;         /* Those that have heard it hand over. */
 #define NOBODY 9
 byte leader = NOBODY, candidate = NOBODY; /* Of later terms. */
 bit serving;
@@ -90,13 +91,14 @@ inline admit(j) {
 
 inline hear_handover(j) {
   if
-  :: !left[j] -> pledged[j] = 0; floor_of[j] = 0; clock_of[j] = clock_of[j] | clock_of[0]
+  :: !left[j] -> pledged[j] = 0; floor_of[j] = 0; clock_of[j] = clock_of[j] | clock_of[0]; handed = handed | (elections == 0) << j
   :: skip
   fi
 }
 
 inline crash() {
   faults++;
+  handed = handed & ~(1 << me);
   if :: me == 0 -> stop_first() :: else fi;
   if :: me == leader || me == candidate -> end_term() :: else fi;
   pledged[me] = 0;
@@ -150,7 +152,7 @@ active [N] proctype host() provided (MATTERS) {
   :: d_step { candidate != NOBODY && HAS(VOTERS(members[candidate]) & ~votes, me) ->
        leave(me);
 #ifndef LOOSE_VOTE_WITHOUT_FLOOR
-       floor_of[candidate] = floor_of[candidate] | floor_of[me];
+       floor_of[candidate] = floor_of[candidate] | (floor_of[me] && !(HAS(handed, candidate) && elections == 1));
 #endif
        clock_of[candidate] = clock_of[candidate] | clock_of[me]; votes = votes | 1 << me; sound_votes = sound_votes | (!doubt[me]) << me }
   :: d_step { candidate == me && members[me] >= committed && (votes == VOTERS(members[me]) || (!doubt[me] && MAJORITY(sound_votes, members[me]))) ->
