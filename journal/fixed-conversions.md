@@ -23,4 +23,12 @@ The recipe is a field of one of the CRS's collections, so backups and deletions 
 **A node that cannot follow** refuses only what needs the conversion. Stopping it, or taking its leaderships, would let an editor bring down most of a cluster by making a collection at the one node that has a grid.
 Region locks are boxes in stored coordinates and need no conversion. A recorded read that does not compile fails the vote or review that meets it.
 
-**Not fixed:** a tracked area in a system that no collection is stored in.
+**A tracked area in a system that no collection is stored in** had an edge that moved with the leader's grids.
+
+- *Refuse it.* The Python client sends its own CRS with every box, so programs would break.
+- *Store a recipe, or the outline in degrees, with the workspace.* Exact, but each recorded read would have to carry or name it. Not built.
+- *Always go by the box of degrees around it.* That gives up exactness in UTM, where no grid is used.
+- **Chosen:** go by that box only if the system has no recipe and PROJ's database lists a grid for it, installed or not. The box is stored when the workspace opens.
+  This is decided when a feature is tested, so it also holds for workspaces that are already open, and after a recipe has gone with its last collection.
+
+**Not fixed:** versions of `proj.db` that list different operations for a system without a recipe.

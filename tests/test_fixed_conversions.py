@@ -9,6 +9,7 @@ from cluster import free_ports, varde, wait_until
 from service import Service, insert, point
 from test_restore_chains import backed_up
 from test_restored_clients import restore
+from test_workspace_tracking import clashes
 
 INSTALLED = Path("/usr/share/proj")
 GRID = "nzgd2kgrid0005"  # Without it, PROJ puts a point of this CRS 2.6 m away.
@@ -124,6 +125,54 @@ def test_a_node_that_cannot_convert_says_so_and_gives_no_answer(make_cluster, in
     sound, _ = lead_with_a_restarted_node(cluster)
     sound.call("POST", ITEMS, 201, **keyed)
     edit.post("/commit", status=409)
+
+
+def test_a_tracked_area_without_a_recipe_is_the_same_whatever_the_grids(make_cluster, install):
+    install("no-grid")
+    cluster = make_cluster(nodes=2, replicas=1)
+    service = Service(cluster.url)
+    x, y = add_mark(service)
+    service.collection(id="roads")
+
+    def open_and_read():
+        body = {"name": "edit", "track": {"area": [*STORED, *(edge + 1000 for edge in STORED)]}}
+        opened = service.post("/workspaces", body, 201, params={"bbox-crs": CRS})
+        edit = Service(f"{service.url}/workspaces/{opened['id']}")
+        edit.search("roads")
+        return edit
+
+    early = open_and_read()
+    steps = [n * 5e-6 for n in range(-10, 11)]  # Half a metre each, across the west and south edges.
+    places = [point(x + step, y + 5e-4) for step in steps] + [point(x + 5e-4, y + step) for step in steps]
+    near = service.add("roads", *places)
+    service.add("roads", point(x - 0.001, y))
+    assert set() < set(clashes(early)) < set(near)
+
+    service.call("DELETE", "/collections/marks", 204)
+    late = open_and_read()
+    later = service.add("roads", *places)
+    without_grid = [set(clashes(edit)) for edit in (early, late)]
+    install("grid")
+    lead_with_a_restarted_node(cluster)
+    assert [set(clashes(edit)) for edit in (early, late)] == without_grid
+    assert without_grid == [{*near, *later}, set(later)]
+
+
+@pytest.mark.parametrize(
+    ("crs", "area", "inside", "beside", "exact"),
+    [
+        ("EPSG:25833", [-50_000, 6_700_000, 0, 6_800_000], (5.4, 60.5), (4.9, 60.2), True),
+        ("EPSG:27700", [100_000, 700_000, 150_000, 800_000], (-6.5, 56.5), (-6.92, 56.15), False),
+    ],
+)
+def test_only_grids_widen_a_tracked_area_without_a_recipe(own_map, crs, area, inside, beside, exact):
+    opened = own_map.post(
+        "/workspaces", {"name": "w", "track": {"area": area}}, 201, params={"bbox-crs": crs}
+    )
+    edit = Service(f"{own_map.url}/workspaces/{opened['id']}")
+    edit.search("roads")
+    ids = own_map.add("roads", point(*inside), point(*beside))
+    assert set(clashes(edit)) == set(ids[:1] if exact else ids)
 
 
 def test_a_restore_keeps_the_conversion(make_cluster, install, tmp_path):

@@ -8,6 +8,7 @@
 #include "feature/filter.h"
 #include "feature/nearness.h"
 #include "feature/patch.h"
+#include "geo/recipe.h"
 
 namespace varde {
 namespace {
@@ -151,8 +152,10 @@ bool Predicate::is_in_tracked_area(Feature feature) const {
   if (tracked_area_)
     return tracked_area_->may_touch(feature.box()) && tracked_area_->touches(feature.geometry());
   if (feature.bytes().size() - feature.properties().size() > kLargestShape) return true;
-  // The two change roles: the feature is an area, and the box is stored in its own projection.
   const auto& [box, frame] = *query_.tracked_area;
+  // The query also has a box around the area, which one node worked out for all.
+  if (!is_converted_alike(frame.epsg)) return true;
+  // The two change roles: the feature is an area, and the box is stored in its own projection.
   const Result<Area> shape = Area::of(feature.geometry(), {.epsg = frame.storage, .storage = frame.epsg});
   return !shape || shape->touches(Geometry::rectangle(box));
 }

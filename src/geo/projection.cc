@@ -133,6 +133,7 @@ class Shelf {
 struct Process {
   Shelf<uint32_t, System> systems;
   Shelf<uint32_t, Bytes> own_choices;
+  Shelf<uint32_t, bool> gridless;
   Shelf<std::pair<uint32_t, Bytes>, Prepared> recipes;
   Shelf<std::pair<uint32_t, uint32_t>, Passage> direct;
 
@@ -224,6 +225,11 @@ std::string trouble_with_recipes() {
     if (!(*ready)->trouble.empty()) return "it " + (*ready)->trouble;
   }
   return "";
+}
+
+bool is_converted_alike(uint32_t epsg) {
+  const auto look_up = [&]() -> Result<bool> { return !may_use_grids(epsg); };
+  return recalled().fixed.contains(epsg) || **process().gridless.get(epsg, look_up);
 }
 
 Result<System> System::of(uint32_t epsg) {

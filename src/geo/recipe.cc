@@ -22,13 +22,14 @@ Handle load(uint32_t epsg) {
 }
 
 // Those that proj_create_crs_to_crs() chooses among, in the systems' own axis order.
-std::vector<Handle> candidate_operations(const Handle& from, const Handle& to) {
+std::vector<Handle> candidate_operations(
+    const Handle& from, const Handle& to,
+    PROJ_GRID_AVAILABILITY_USE missing_grids = PROJ_GRID_AVAILABILITY_DISCARD_OPERATION_IF_MISSING_GRID) {
   const Owned<PJ_OPERATION_FACTORY_CONTEXT, proj_operation_factory_context_destroy> factory(
       proj_create_operation_factory_context(context(), nullptr));
   proj_operation_factory_context_set_spatial_criterion(context(), factory.get(),
                                                        PROJ_SPATIAL_CRITERION_PARTIAL_INTERSECTION);
-  proj_operation_factory_context_set_grid_availability_use(
-      context(), factory.get(), PROJ_GRID_AVAILABILITY_DISCARD_OPERATION_IF_MISSING_GRID);
+  proj_operation_factory_context_set_grid_availability_use(context(), factory.get(), missing_grids);
   const Owned<PJ_OBJ_LIST, proj_list_destroy> list(
       proj_create_operations(context(), from.get(), to.get(), factory.get()));
   std::vector<Handle> candidates;
@@ -219,6 +220,11 @@ Result<ConversionRecipe> look_up_recipe(uint32_t epsg) {
     for (CoordinateOperation& operation : recipe.showing) take_samples(operation, *in_use);
   }
   return recipe;
+}
+
+bool may_use_grids(uint32_t epsg) {
+  return std::ranges::any_of(candidate_operations(load(epsg), load(kWgs84), PROJ_GRID_AVAILABILITY_IGNORED),
+                             [](const Handle& way) { return !grids_of(way).empty(); });
 }
 
 }  // namespace varde
