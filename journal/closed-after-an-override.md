@@ -23,6 +23,17 @@ its host's leadership, and a closed shard holds a request for 4 s before it refu
 
 The price: if some other shard has no majority, an overruled one stays closed with it, where it used to serve.
 
+## Reads of the time before the mending
+
+Not fixed. Of an override, groups and the catalogue record only a name, and whether it is mended: no time, and not whether anything was lost. None of these was built.
+
+| Option | Why not |
+| --- | --- |
+| Refuse all times before the mending | That time is not recorded. If it were, an override that lost nothing, as in `--destroy`, would end every pin, all history, and the base of every open workspace |
+| Refuse them only if the pass rewrote a row | The count is in one leader's memory, and its successor finds the rows already mended. A count of zero proves nothing either: the pass compares present rows, so it misses a feature that was inserted and deleted in the lost time |
+| Compare the copies that an old read finds with their homes | It would catch a stray copy, but not a missing one, since the answer has no row to compare |
+| Record the last time that each overruled shard is sure of, and the end of the pass, and refuse the times between | The narrowest, and it spares older pins. But a survivor cannot tell whether the lost disks had more, so it also refuses after a harmless override. Workspaces with a base in that span would need a way on |
+
 ## Areas that no disk has
 
 | Option | Why not, or why |
