@@ -35,7 +35,8 @@ I had argued the term away, and built the rule without it, before the search wit
 **A hole that is older than the seal.** With memberships of two allowed, the model breaks without any seal. A leader appends the removal of one of three voters and is cut off. The other two go on. The one that is to stay is rolled back, and
 elects the old leader "unanimously". A seal had the same gap. From format 4, a removal that leaves an even number of voters goes through a joint membership, in which the one that leaves still has to vote. That fix is argued: the model has no joint memberships, and the loss was not reproduced on the real code.
 
-**A wait that a tester found.** Under load, 10 of 33 such reboots left a few shards waiting. I took how far a replica had applied from the restart, which does not apply a fork again if the child came first. The seal now records it, and that tester's script then served after 9 of 9, in 0.5 to 1.5 s.
+**A wait that a tester found.** Under load, 10 of 33 such reboots left a few shards waiting. I took how far a replica had applied from the restart, which does not apply a fork again if the child came first. The seal now records it, and that tester's script then served after 9 of 9, in 0.5 to 1.5 s. The same tester saw a repair append a membership between the seal and the exit, which voids the seal. A move now takes no step that needs a voter that is stopping.
+That race remains if the leader never sees the exit, because no connection closes and the node is back within a second; the first form of its test showed that.
 
 ## What it costs, and what still waits
 
@@ -51,7 +52,7 @@ elects the old leader "unanimously". A seal had the same gap. From format 4, a r
 
 | Case | Verdict |
 | --- | --- |
-| A majority's disks are full | Reads needed the log for the host's ceiling. That now goes into the name of an empty file when the log fails. Two more causes showed only then: placement handed shards over to leaders that could commit no first entry, and cold shards froze for merges that could not end. Both now wait for room. A shard that loses its leader meanwhile must wait, since an election has to store votes and an entry |
+| A majority's disks are full | Reads needed the log for the host's ceiling. That now goes into the name of an empty file when the log fails. Two more causes showed only then: placement handed shards over to leaders that could commit no first entry, and cold shards began merges that could not end. Both now wait for room. A shard that loses its leader meanwhile must wait, since an election has to store votes and an entry |
 | A node restarts while it lags behind a split | The common way needed format 2, in which this version serves nobody. After a reboot its blank child is the same as one that promised and was rolled back, so it is the power cut again; a seal covers no blank replica. After a mere restart it needs a voter that is silent for 600 ms to 1 s just then. That could be closed by a longer doubt, and is not |
 | Stale copies boot first | [Fixed](bugs/old-machines-discredit-their-replacements.md), unless they start with the longer log |
 | A shrunk cluster's `--join` names an unknown URL | Let that URL be a node that joined after the disk's image was taken, and is cut off. Disk, options and messages are the same, and serving would lose that node's commits |

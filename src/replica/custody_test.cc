@@ -117,6 +117,18 @@ TEST_F(Seal, IsTheLastThingThatAHostStores) {
   EXPECT_TRUE(takes_writes());
 }
 
+TEST_F(Seal, IsNotVoidedByARepairThatBeginsBeforeTheExit) {
+  meanwhile_ = [&] {
+    ASSERT_EQ(cluster_.leader(), 3);
+    cluster_.replicas(3).find(kGroup)->move_to({{host(2), host(3), host(4)}});
+    world_.run_for(100ms);
+  };
+  stop(2, Crash::process);  // An exit closes its connections.
+  cluster_.env(2).forget_note();
+  cluster_.start(2);
+  EXPECT_TRUE(takes_writes());
+}
+
 TEST_F(Seal, CountsOnlyOnce) {
   const auto image = stop(2);
   cluster_.start(2);

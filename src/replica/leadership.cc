@@ -34,6 +34,12 @@ Future<Status> Replica::move_to(Lineup target) {
 // A joint membership is seen through first, by any leader and unasked.
 void Replica::steer_move(Leading& leading) {
   if (leading.handover || !core_.may_change_members() || applied_ < core_.log().members_index()) return;
+  // Beside a dead voter, a step that needs one that stops or restarts may follow its seal, and void that.
+  const auto is_dead = [&](HostId voter) { return !hub_.peers.alive(voter); };
+  const auto helps = [&](HostId voter) {
+    return voter == hub_.self || (core_.lag(voter) && hub_.peers.fitness(voter) != Fitness::retiring);
+  };
+  if (std::ranges::any_of(members_.voters, is_dead) && !members_.is_majority(helps)) return;
   if (members_.joint()) return take_step(leading, raft::after_joint(members_));
   const auto finish = [&](Status status) {
     std::exchange(leading.move, std::nullopt)->done.set(std::move(status));
