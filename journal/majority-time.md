@@ -43,6 +43,6 @@ The study expected these to go too. Answers must be right under any clocks, and 
 ## What cannot be told
 
 A reviewer (a model) showed what the deleted inference did better. It mended the dates of commits made under slow clocks once those were put right, and of commits after a leap that the catalogue was down for.
-The first now keep the dates that the clocks showed, and the dates of such an outage are refused. In format 3, which cannot record the outage, they are wrong.
+The first now keep the dates that the clocks showed, and the dates of such an outage are refused. Format 3 has no field for the outage, so it gets an era whose lead is a nanosecond longer.
 
 While a majority is wrong, or the only nodes that run are, commits get their dates. A date within a stop, next to a spell of slow clocks that covers it, is taken for one of that spell.

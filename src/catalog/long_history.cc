@@ -9,6 +9,10 @@ constexpr Duration kHeardWithin = 700ms;  // Hosts learn of a leap at about the 
 constexpr Duration kEdgeOfEra = 2s;       // Commits that follow a leap may have times this far below its era.
 constexpr Duration kSameMoment = 1s;
 
+Error unwatched() {
+  return {Errc::invalid, "time leapt around that date, while the catalogue was down: use a timestamp"};
+}
+
 // The times from there to the next era were leapt over, or nobody was watching.
 Timestamp end_of(const Era& era, const Era& next) {
   return next.after != kNever ? next.after : next.from - std::max<Duration>(next.lead - era.lead, 0s);
@@ -56,6 +60,8 @@ Result<Timestamp> LongHistory::time_of(Timestamp date, Timestamp now) const {
       // Clocks are set back a moment before that is noticed.
       if (era.after == era.from && at < era.from && at + kEdgeOfEra >= era.from) nearly = era.from;
       run_since += Duration(raw(end) - raw(era.from));
+    } else if (era.lead == (next > 1 ? eras[next - 2].lead : 0s) + 1ns) {
+      return unwatched();  // As steward.cc marks it in format 3.
     } else if (seen && at + run_since > era.from + kSameMoment) {
       return fail(Errc::invalid,
                   "the clocks were set back, and showed that date twice: use timestamp {:016x} or {:016x}",
@@ -69,8 +75,7 @@ Result<Timestamp> LongHistory::time_of(Timestamp date, Timestamp now) const {
   const Timestamp at = time_between(eras, date);
   const auto next = std::ranges::upper_bound(eras, at, {}, &Era::from);
   if (next == eras.end() || next->after == kNever || date + next->lead <= at + kSameMoment) return at;
-  return Error{Errc::invalid,
-               "the clocks were set around that date, while the catalogue was down: use a timestamp"};
+  return unwatched();
 }
 
 std::optional<Era> LongHistory::next_era(ClusterClock& clock, Timestamp watched) const {

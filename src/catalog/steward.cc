@@ -23,6 +23,15 @@ Duration tick_period(const CatalogState& state) {
   return std::min(kLongestTick, state.view.settings.recent_window / 5);
 }
 
+// It lacks Era::after. So a span in which the lead rose unwatched first gets an era of its own, which
+// LongHistory::time_of knows by a lead that is one nanosecond longer.
+Era in_format_3(const Era& era, const Era& last) {
+  const Duration rise = era.lead - last.lead;
+  if (rise > 1s && era.after > last.from && era.after + rise + 2s < era.from)
+    return {era.after, last.lead + 1ns};
+  return {era.from, era.lead};
+}
+
 bool describes(const NodeInfo& known, const NodeInfo& heard) {
   return std::tie(known.url, known.peer_address, known.zone, known.lanes, known.certificate, known.release) ==
          std::tie(heard.url, heard.peer_address, heard.zone, heard.lanes, heard.certificate, heard.release);
@@ -208,7 +217,8 @@ std::optional<Era> Steward::next_era() {
   if (state_.view.format < kHistoryFormat) return std::nullopt;
   set_clock_by(state_, rpc_.clock());
   std::optional<Era> era = state_.view.history.next_era(rpc_.clock(), state_.recent.newest());
-  if (era && rpc_.cluster_format() < kMajorityTimeFormat) era->after = kNever;
+  if (era && rpc_.cluster_format() < kMajorityTimeFormat)
+    return in_format_3(*era, state_.view.history.last_era());
   // The first one says when the cluster began, or it would seem to have seen all earlier dates.
   if (era && era->after != kNever && state_.view.history.eras.empty())
     return Era{era->after - std::min(state_.age + 2 * kLongestTick, Duration(raw(era->after))), 0s,

@@ -1,7 +1,6 @@
 // Dates are right to a second while the wall clocks of a majority of the nodes are.
 #include <fmt/chrono.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "sim/backup.h"
 #include "sim/leaps.h"
@@ -173,8 +172,7 @@ TEST(Dates, AreTrueAfterALeapThatTheCatalogueWasDownFor) {
   EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
 }
 
-// Format 3 cannot record that nobody was watching.
-TEST(OpenDates, AreNotWrongAfterALeapThatTheCatalogueWasDownForDuringAnUpgrade) {
+TEST(Dates, AreRefusedAfterALeapThatTheCatalogueWasDownForDuringAnUpgrade) {
   MissedLeap leap(kOldRelease);
   leap.drags_cluster_time = true;
   const int32_t place = leap.place_apart();
@@ -182,8 +180,8 @@ TEST(OpenDates, AreNotWrongAfterALeapThatTheCatalogueWasDownForDuringAnUpgrade) 
   leap.play(leap.survey.catalogue, place, 2min);
   leap.stage.world.run_for(20s);
   const Answered found = leap.stage.search(1, town(place), leap.date);
-  ASSERT_EQ(found.status, 200) << found.body;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, SizeIs(1)), "");
+  EXPECT_THAT(found.body, testing::HasSubstr("use a timestamp"));
+  EXPECT_THAT(leap.stage.search(1, town(place), leap.today()).document.features, SizeIs(1));
 }
 
 TEST(Dates, AreRefusedWhereAllClocksLeaptWhileTheCatalogueWasDown) {
