@@ -52,6 +52,9 @@ HostClocks::HostClocks(Rpc& rpc, const Router& router, const Catalog& catalog)
     : rpc_(rpc), router_(router), catalog_(catalog), round_(rpc.env()) {
   rpc.serve<HostClockRequest>(
       [&](HostId /*from*/, HostClockRequest /*request*/) { return tell_clock(rpc, catalog); });
+  // What its callers send and read is a part of format 3.
+  codec::enrol<WallClockRequest>();
+  codec::enrol<std::variant<WallClockRequest::Reply, Error>>();
   rpc.serve<WallClockRequest>(
       [&](HostId /*from*/, WallClockRequest /*request*/) { return tell_wall_clock(rpc.env()); });
 }
