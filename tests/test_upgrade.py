@@ -146,7 +146,8 @@ def test_an_override_during_the_upgrade_leaves_one_map(make_cluster, monkeypatch
     with monkeypatch.context() as released:
         released.setattr(harness, "VARDE", RELEASE)
         cluster = make_cluster(**TEARABLE)
-    tear_and_overrule(cluster, start)
+    # A survivor that runs 0.3.0 may give a split the epoch of a lost one.
+    tear_and_overrule(cluster, start, amid_splits=1 in upgraded)
     assert cluster.status()["format"] == FORMAT - 1
     for node in cluster.nodes:
         assert searches_agree_with_reads(node.url)

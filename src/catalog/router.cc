@@ -23,7 +23,16 @@ Router::Router(Rpc& rpc) : rpc_(rpc), env_(rpc.env()) {
   rpc_.on<Locate>([this](HostId from, Locate locate) {
     rpc_.send(from, locate_here(locate.key));
     const ShardInfo& shard = map_.at(locate.key).shard;
-    if (shard.leader != rpc_.self()) askers_[from] = {shard.id, shard.leader, env_.now()};
+    if (shard.leader != rpc_.self()) {
+      askers_[from] = {shard.id, shard.leader, env_.now()};
+      return;
+    }
+    // After an override, the asker alone may know of a split or merge that no disk has any more. It follows
+    // that claim until this leader has heard of it, and has outranked it.
+    const auto [inquiry, is_first] = inquiries_.try_emplace(shard.id);
+    if (!is_first && env_.now() - inquiry->second.at < kLongestInquiryGap) return;
+    inquiry->second.at = env_.now();
+    rpc_.send(from, locate);
   });
   rpc_.on<Located>([this](HostId from, const Located& located) {
     last_heard_[from] = env_.now();

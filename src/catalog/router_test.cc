@@ -80,6 +80,13 @@ TEST_F(RouterTest, LeavesAPausedLeaderSoonAfterTheElection) {
   EXPECT_LT(world_.now(), 1300ms);
 }
 
+TEST_F(RouterTest, ALeaderHearsOfALostSplitThatOnlyItsCallerKnows) {
+  const ShardInfo child{6, {100, kEndKey}, 2, 1, truth_.replicas, 1, host_id(2, 0)};
+  nodes_[4]->router.learn(child);
+  EXPECT_FALSE(call(4, {.key = 100}));
+  EXPECT_EQ(nodes_[1]->router.map().at(100).shard.id, child.id);
+}
+
 TEST_F(RouterTest, RepeatsALostRequest) {
   world_.cut(4, 1);
   world_.after(50ms, [&] { world_.heal(); });

@@ -134,6 +134,12 @@ Task<> Reshaper::answer_successors() {
   answering_ = false;
 }
 
+// By the end of the mending, any successor that lives has been heard of.
+Task<> Reshaper::outrank_lost_epochs() {
+  const command::Reclaim reclaim{epoch_beyond(ledger().epoch, env_.random()), ledger().keys.end};
+  if (co_await reshape({reclaim}, kDrainPatience)) may_have_lost_epochs_ = false;
+}
+
 Task<Result<ShardInfo>> Reshaper::serve(const OwnerRequest& request) {
   CO_TRY(co_await tenure_.await(group_.confirm()));
   CO_TRY(tenure_.owns(request.key));
@@ -144,6 +150,13 @@ void Reshaper::consider() {
   if (!tenure_.serving() || answering_) return;
   look_for_successors();
   if (superseded_) return tenure_.spawn(answer_successors());
+  // A split now could take the epoch of a lost one, and no route would give way to the other.
+  may_have_lost_epochs_ |= !group_.overrides().empty();
+  const auto is_mended = [&mended = catalog_.view().history.overrides](uint64_t name) {
+    return mended.contains(name) && mended.at(name);
+  };
+  if (!std::ranges::all_of(group_.overrides(), is_mended)) return;
+  if (may_have_lost_epochs_ && !ledger().frozen) return tenure_.spawn(outrank_lost_epochs());
   const Settings& settings = catalog_.view().settings;
   const StoreStats stats = state_.store().stats();
   const uint64_t features =

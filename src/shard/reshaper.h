@@ -48,6 +48,7 @@ class Reshaper {
   command::Split split_command(Key at);
   void look_for_successors();
   Task<> answer_successors();
+  Task<> outrank_lost_epochs();
   bool awaits_acceptance(const command::Reclaim& reclaim);
   [[nodiscard]] bool awaits_mending() const;
   Task<> offer_merge();
@@ -65,6 +66,7 @@ class Reshaper {
   Demand& demand_;
 
   bool superseded_ = false, answering_ = false;
+  bool may_have_lost_epochs_ = false;  // It was overruled, and has yet to outrank what it lost.
   std::shared_ptr<LostArea> lost_area_;
   Duration merge_backoff_;
   Instant next_split_, next_merge_;

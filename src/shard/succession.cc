@@ -68,6 +68,8 @@ std::vector<ShardInfo> successors_of(const ShardInfo& shard, const ShardMap& map
   return successors;
 }
 
+uint64_t epoch_beyond(uint64_t epoch, Random& random) { return epoch + 1 + random.below(kEpochSpread); }
+
 Task<bool> is_replaced(Env& env, Router& router, ShardInfo shard) {
   for (Key key = shard.keys.begin; key < shard.keys.end;) {
     const Result<ShardInfo> owner = co_await router.call(OwnerRequest{key}, env.now() + kAnswerTime);
@@ -106,7 +108,7 @@ Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Cata
     co_return std::nullopt;
   if (end != claimed_end && !is_settled(end, holdings, router.map())) co_return std::nullopt;
   const uint64_t highest = std::ranges::max(successors, {}, &ShardInfo::epoch).epoch;
-  co_return command::Reclaim{highest + 1 + rpc.env().random().below(kEpochSpread), end};
+  co_return command::Reclaim{epoch_beyond(highest, rpc.env().random()), end};
 }
 
 }  // namespace varde

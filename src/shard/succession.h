@@ -38,6 +38,8 @@ inline bool overlap(KeyRange a, KeyRange b) { return a.begin < b.end && b.begin 
 // The claims on any of the shard's keys that routes would follow rather than its own.
 std::vector<ShardInfo> successors_of(const ShardInfo& shard, const ShardMap& map);
 
+uint64_t epoch_beyond(uint64_t epoch, Random& random);  // For a Reclaim.
+
 Task<bool> is_replaced(Env& env, Router& router, ShardInfo shard);
 
 // For a leader with successors: a Split without its child, or a Reclaim. Nothing if it must wait.

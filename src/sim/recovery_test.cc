@@ -283,6 +283,28 @@ TEST_F(RecoveryOfThree, ASurvivorThatMissedSplitsServesAllItsKeys) {
   expect_houses(size_t{2} * kTowns);
 }
 
+TEST_F(RecoveryOfThree, ASurvivorMaySplitWhereOnlyOneNodeRemembersALostSplit) {
+  const HttpRequest split = split_request({key_at({3, 3})});
+  node(1).crash(Crash::process);
+  ASSERT_EQ(stage_.ask(2, split).status, 204);
+  world_.run_for(2s);
+  lose_disks({2, 3});
+  node(4).pause(true);
+  start_and_overrule({1, 2, 3});
+  ASSERT_EQ(stage_.ask(1, split).status, 204);
+  node(4).pause(false);
+  world_.run_for(2s);
+  expect_houses(kTowns);
+  // One of these led the lost shard, and may happen to lead the new one.
+  for (const NodeId id : {2, 3}) {
+    node(id).crash(Crash::process);
+    world_.run_for(3s);
+    EXPECT_EQ(stage_.search(4, kValley).document.features.size(), kTowns) << "without node " << id;
+    node(id).start();
+    world_.run_for(10s);
+  }
+}
+
 TEST_F(RecoveryOfThree, ASurvivorThatMissedAMoveNeedsNoReboot) {
   stage_.cluster.add_node();
   world_.run_for(5s);
