@@ -38,6 +38,11 @@ elects the old leader "unanimously". A seal had the same gap. From format 4, a r
 **A wait that a tester found.** Under load, 10 of 33 such reboots left a few shards waiting. I took how far a replica had applied from the restart, which does not apply a fork again if the child came first. The seal now records it, and that tester's script then served after 9 of 9, in 0.5 to 1.5 s. The same tester saw a repair append a membership between the seal and the exit, which voids the seal. A move now takes no step that needs a voter that is stopping.
 That race remains if the leader never sees the exit, because no connection closes and the node is back within a second; the first form of its test showed that.
 
+**A fork astride the seal.** Under load, 2 of 90 reboots still left shards waiting. The guess was a fork proposed after the seal, but that one cannot commit, and does no harm. In both logs the host had acknowledged a fork, and sealed before it applied it.
+A leader now holds forks back as it does moves. That alone left 5 of the 480 timings in `SealBesideAFork` failing, those with a fork already under way, so the host also applies what it holds before it seals.
+Then 0 of 160 reboots waited, and a host's last fork came within 150 ms of its seal in none, against 12 of the 90. The median time from the signal to the seal was 1.07 s before and 1.06 s after.
+The race remains for a host that needs over two seconds to apply its log, or if a fork that was proposed before the leader heard of the stop arrives only during that wait.
+
 ## What it costs, and what still waits
 
 | Case | Why waiting is the only safe rule |

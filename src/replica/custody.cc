@@ -10,6 +10,7 @@ namespace {
 
 constexpr Format kSealFormat = 4;
 constexpr Duration kSealingTime = 3s, kSealingPoll = 2ms, kAnswerTime = 1s, kQuietTime = 2s;
+constexpr Duration kSettlingTime = 2s;
 // Nodes that stop within this time are taken to stop together, and any majority of them may be the first
 // back.
 constexpr Duration kCommonStop = 5min;
@@ -27,6 +28,23 @@ bool has_only_commands_after(const raft::Log& log, raft::EntryId last) {
 bool rests_on_the_note(const Replica& replica) {
   return !replica.core().sound() &&
          (replica.core().blank() ? !replica.sponsors().empty() : !replica.revived());
+}
+
+// A fork that this host has acknowledged voids the seal, unless it has also applied it and stored the child's
+// first entry. Entries that come later need no wait: a leader that knows of the stop proposes no fork.
+Task<> settle(Hub& hub, std::function<bool(const Replica&)> is_to_be_sealed) {
+  std::map<GroupId, raft::Index> due;
+  const Instant deadline = hub.env.now() + kSettlingTime;
+  while (hub.env.now() < deadline) {
+    bool behind = false;
+    for (const auto& [id, replica] : hub.replicas()) {
+      if (!is_to_be_sealed(*replica)) continue;
+      const raft::Index last = std::max(replica->core().log().last().index, raft::kGenesis.index + 1);
+      behind |= replica->applied() < due.try_emplace(id, last).first->second;
+    }
+    if (!behind) break;
+    co_await sleep(hub.env, kSealingPoll);
+  }
 }
 
 }  // namespace
@@ -53,7 +71,9 @@ std::vector<HostId> Custody::custodians_for(const Replica& replica) const {
 }
 
 Task<> Custody::seal() {
-  if (hub_.rpc.cluster_format() < kSealFormat || hub_.wal.failure()) co_return;
+  if (hub_.rpc.cluster_format() < kSealFormat) co_return;
+  co_await settle(hub_, [this](const Replica& replica) { return !custodians_for(replica).empty(); });
+  if (hub_.wal.failure()) co_return;
   std::map<GroupId, SealedGroup> groups;
   for (const auto& [id, replica] : hub_.replicas()) {
     if (rests_on_the_note(*replica)) co_return;

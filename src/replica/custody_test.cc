@@ -192,6 +192,43 @@ TEST_F(Seal, IsVoidOnceTheVotersHaveChanged) {
   EXPECT_EQ(cluster_.replicas(2).stats().unproven, 1);
 }
 
+// The parameter is how long the host takes to finish its requests before it seals.
+class SealBesideAFork : public testing::TestWithParam<Duration> {};
+INSTANTIATE_TEST_SUITE_P(, SealBesideAFork, testing::Values(0ms, 1ms, 2ms, 5ms));
+
+// The fork is proposed at each moment from well before the stop begins until after the seal.
+TEST_P(SealBesideAFork, CoversTheGroupAndAnyChild) {
+  constexpr GroupId kChild = 8;
+  for (Duration at = 0ms; at < 30ms; at += 250us) {
+    SCOPED_TRACE(fmt::format("after {} us", at / 1us));
+    Cluster cluster;
+    ASSERT_TRUE(cluster.write());
+    cluster.world.run_for(1s);
+    cluster.crash(1);
+    ASSERT_TRUE(cluster.write());
+    cluster.world.run_for(2s);
+    const NodeId leader = cluster.leader(), node = leader == 2 ? 3 : 2;
+    cluster.rpc(node).learn_format(kFormat);
+    const Future<Status> forked(cluster.env(leader));
+    cluster.world.after(at, [&] { cluster.machine(leader)->write(cluster.command(0, kChild), forked); });
+    cluster.world.run_for(20ms);
+    const auto in_order = [&]() -> Task<Done> {
+      co_await cluster.replicas(node).retire();
+      co_await sleep(cluster.env(node), GetParam());
+      co_await cluster.replicas(node).seal();
+      co_return Done{};
+    };
+    ASSERT_TRUE(cluster.world.run(cluster.env(node), in_order(), 10s));
+    cluster.crash(node, Crash::power);
+    cluster.start(node);
+    cluster.world.run_for(3s);
+    EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+    if (cluster.machine(leader, kChild) != nullptr) {
+      EXPECT_TRUE(cluster.write(kChild)) << cluster.describe(kChild);
+    }
+  }
+}
+
 class SealOfFive : public Seal {
  protected:
   SealOfFive() : Seal(5) { cluster_.crash(5); }

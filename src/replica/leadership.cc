@@ -1,4 +1,4 @@
-// Changes of members and of leader.
+// Changes of members and of leader, and when a fork may begin.
 #include <set>
 
 #include "raft/steps.h"
@@ -12,7 +12,31 @@ using Handover = Leading::Handover;
 constexpr uint64_t kCaughtUpBytes = 4 << 20;
 constexpr Duration kHandoverStage = 1s;
 
+// Beside a dead voter, a change that needs one that stops or restarts may straddle its seal, and void that.
+bool may_void_a_seal(const Hub& hub, const Replica& leader) {
+  const auto is_dead = [&](HostId voter) { return !hub.peers.alive(voter); };
+  const auto helps = [&](HostId voter) {
+    return voter == hub.self || (leader.core().lag(voter) && hub.peers.fitness(voter) != Fitness::retiring);
+  };
+  return std::ranges::any_of(leader.members().voters, is_dead) && !leader.members().is_majority(helps);
+}
+
 }  // namespace
+
+Future<Status> Replica::propose_fork(Bytes command) {
+  const auto refuse = [&](Error error) {
+    Future<Status> refused(hub_.env);
+    refused.set(std::move(error));
+    return refused;
+  };
+  if (core_.log().members().joint()) return refuse(fail(Errc::moved, "shard {} is changing its voters", id_));
+  if (serving() && may_void_a_seal(hub_, *this))
+    return refuse(
+        fail(Errc::unavailable, "shard {} cannot split: too many of its nodes are down or stopping", id_));
+  Future<Status> done = propose(std::move(command), /*urgent=*/true);
+  if (!done.ready()) tenure()->fork_proposed = core_.log().last().index;
+  return done;
+}
 
 Future<Status> Replica::move_to(Lineup target) {
   const std::vector<HostId>& voters = target.voters;
@@ -34,12 +58,7 @@ Future<Status> Replica::move_to(Lineup target) {
 // A joint membership is seen through first, by any leader and unasked.
 void Replica::steer_move(Leading& leading) {
   if (leading.handover || !core_.may_change_members() || applied_ < core_.log().members_index()) return;
-  // Beside a dead voter, a step that needs one that stops or restarts may follow its seal, and void that.
-  const auto is_dead = [&](HostId voter) { return !hub_.peers.alive(voter); };
-  const auto helps = [&](HostId voter) {
-    return voter == hub_.self || (core_.lag(voter) && hub_.peers.fitness(voter) != Fitness::retiring);
-  };
-  if (std::ranges::any_of(members_.voters, is_dead) && !members_.is_majority(helps)) return;
+  if (may_void_a_seal(hub_, *this)) return;
   if (members_.joint()) return take_step(leading, raft::after_joint(members_));
   const auto finish = [&](Status status) {
     std::exchange(leading.move, std::nullopt)->done.set(std::move(status));

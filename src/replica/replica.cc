@@ -138,17 +138,6 @@ Future<Status> Replica::propose_lazily(Bytes command) {
   return append(std::move(command), /*urgent=*/true);
 }
 
-Future<Status> Replica::propose_fork(Bytes command) {
-  if (core_.log().members().joint()) {
-    Future<Status> refused(hub_.env);
-    refused.set(fail(Errc::moved, "shard {} is changing its voters", id_));
-    return refused;
-  }
-  Future<Status> done = propose(std::move(command), /*urgent=*/true);
-  if (!done.ready()) tenure()->fork_proposed = core_.log().last().index;
-  return done;
-}
-
 std::optional<Future<Done>> Replica::next_round() { return hub_.pacer.next_round(); }
 
 void Replica::hurry() {
