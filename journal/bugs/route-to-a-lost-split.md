@@ -15,3 +15,6 @@ None of 205 runs with an upgraded survivor failed. A leader that takes over betw
 That case of `test_upgrade.py` now waits for the splits to end, and passed 70 of 70. A wrong guess was a page that ended early: it had all 100 features.
 
 **Tests.** `RouterTest.ALeaderHearsOfALostSplit*` and `RecoveryOfThree.ASurvivorMaySplit*` each fail without their fix.
+
+**A reviewer (a model) read it,** and judged the changed case looser with cause. It named three gaps, none reproduced or closed. The jump asks no host for its holdings, so a successor that stays unknown until after the mending is outranked.
+The jump drains for 50 ms with no pause between tries, though a Reclaim of the same keys needs no draining. And a split that a client requests does not wait for it.
