@@ -105,3 +105,8 @@ In the three worst cases no assertion had changed: the product had moved from un
 - `OpenNeighbours` tries five seeds. It is an expected failure, and now counts as fixed only if all five are quick.
 - `Crowd.For*` gathers over 5 s instead of at once, and demands that all 5,000 wait. It passed in its first form too.
 - `OneLeader.*`, `BadDisk.FullOnes*`, `Override.*`, `KeyRace.*`, `LoneCommit.*`, `Chaos.*`, `test_sealed_stop.py` and `test_upgrade.py` demand as much as what they replace, or more.
+
+### Two rules that the mutations no longer caught
+
+With the hosts' ceilings, neither a script nor 20,000 seeds noticed `floor-above-commits` or `durable-term` switched off. In format 4 a host logs its clock with each entry, which covers the first.
+The script of the second now waits a second for a clock, and its learner is copied anew. Both scripts are also played in format 3 now, where each catches its rule.

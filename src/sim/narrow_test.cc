@@ -5,6 +5,7 @@
 #include "shard/messages.h"
 #include "sim/backup.h"
 #include "sim/leaps.h"
+#include "sim/rolling_upgrade.h"
 
 namespace varde::sim {
 namespace {
@@ -297,13 +298,13 @@ TEST_F(NarrowAndForgetful, AWorkspaceIsDiscardedDuringABackup) {
   EXPECT_EQ(history_.restores.at(0).workspaces.size(), 1);
 }
 
-class NarrowAndUnreplicated : public Narrow {
+class NarrowAndUnreplicated : public Narrow, public testing::WithParamInterface<bool> {
  protected:
-  NarrowAndUnreplicated() : Narrow({.nodes = 1}) {}
+  NarrowAndUnreplicated() : Narrow({.nodes = 1, .release = GetParam() ? kNewRelease : kOldRelease}) {}
 };
 
 // Shards are moving to node 2 when their only voter restarts twice, and cannot sync in between.
-TEST_F(NarrowAndUnreplicated, ALoneVoterForgetsThatItWasElected) {
+TEST_P(NarrowAndUnreplicated, ALoneVoterForgetsThatItWasElected) {
   World& world = stage_.world;
   SimNode& first = stage_.cluster.node(1);
   SimDisk& disk = world.host(host_id(1, 0)).disk();
@@ -341,6 +342,9 @@ TEST_F(NarrowAndUnreplicated, ALoneVoterForgetsThatItWasElected) {
   for (int32_t index = 0; index < kTowns; ++index) EXPECT_EQ(stage_.shard_of(index).leader, 2);
   EXPECT_EQ(search(2, kValley).read.answer.size(), houses.size());
 }
+
+// From format 4 the last life waits a second for node 2's clock, and meanwhile gives up that learner.
+INSTANTIATE_TEST_SUITE_P(, NarrowAndUnreplicated, testing::Bool());
 
 }  // namespace
 }  // namespace varde::sim
