@@ -2,8 +2,8 @@
 
 #include "base/hash.h"
 #include "db/cells.h"
-#include "shard/history.h"
 #include "shard/overlay.h"
+#include "shard/pins.h"
 
 namespace varde {
 namespace {

@@ -7,8 +7,8 @@
 #include "db/searches.h"
 #include "db/tokens.h"
 #include "shard/changes.h"
-#include "shard/history.h"
 #include "shard/overlay.h"
+#include "shard/pins.h"
 
 namespace varde {
 namespace {

@@ -10,8 +10,8 @@
 #include "db/receipts.h"
 #include "db/retries.h"
 #include "feature/merge.h"
-#include "shard/history.h"
 #include "shard/overlay.h"
+#include "shard/pins.h"
 
 namespace varde {
 namespace {

@@ -5,7 +5,7 @@
 #include "db/cells.h"
 #include "db/retries.h"
 #include "db/searches.h"
-#include "shard/effects.h"
+#include "shard/overlay.h"
 
 namespace varde {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/rules.h"
 #include "db/cells.h"
-#include "shard/effects.h"
+#include "shard/overlay.h"
 
 namespace varde {
 namespace {

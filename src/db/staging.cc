@@ -2,8 +2,8 @@
 
 #include "db/reader.h"
 #include "env/meter.h"
-#include "shard/history.h"
 #include "shard/overlay.h"
+#include "shard/pins.h"
 
 namespace varde {
 namespace {

@@ -6,18 +6,6 @@
 #include "shard/stamps.h"
 
 namespace varde {
-namespace {
-
-GridBox degrees() {
-  static const GridBox box = to_grid(Box{-180, -90, 180, 90});
-  return box;
-}
-
-}  // namespace
-
-bool pin_covers(const std::optional<GridBox>& pinned, const GridBox& area) {
-  return !pinned || !area.touches(degrees()) || pinned->contains(area.clipped(degrees()));
-}
 
 const std::vector<Retention::Pin>& PinList::of(const CatalogView& view) {
   if (std::exchange(edition_, view.edition) == view.edition) return pins_;
@@ -66,14 +54,6 @@ bool history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, c
   if (collection && at >= view.horizon_of(*collection)) return true;
   return view.any_pin_over(at, std::max(at, until), [&](const Pin& pin) {
     return pin.vouches_for(collection) && (ledger.keys.begin >= kOffMap || pin_covers(pin.area, area));
-  });
-}
-
-bool is_pinned_for(const CatalogView& view, WorkspaceId space, Timestamp at) {
-  const auto [first, last] = view.pins.equal_range(at);
-  return std::any_of(first, last, [&](const auto& held) {
-    const Pin& pin = held.second;
-    return pin.owner == space && (pin.kind == Pin::Kind::workspace || pin.kind == Pin::Kind::review);
   });
 }
 

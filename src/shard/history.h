@@ -2,14 +2,10 @@
 #pragma once
 
 #include "catalog/view.h"
-#include "env/promises.h"
+#include "shard/pins.h"
 #include "shard/state.h"
 
 namespace varde {
-
-// A pin's area is in longitude and latitude. It says nothing of projected collections, which lie
-// elsewhere on the grid, nor of homes off the map, so every pin keeps all of those.
-bool pin_covers(const std::optional<GridBox>& pinned, const GridBox& area);
 
 // A view's pins as a store wants them. A host's hundreds of shards all ask, and there may be thousands.
 class PinList {
@@ -28,8 +24,6 @@ LongRetention long_retention_for(const CatalogView& view, const Store& store);
 // layer. With `until`, it needs every moment up to then.
 bool history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, const GridBox& area,
                   std::optional<Layer> only = {}, Timestamp until = kNever);
-// Whether it is that workspace's base or newest listing. Only such a pin is sure to reach as far as it does.
-bool is_pinned_for(const CatalogView& view, WorkspaceId space, Timestamp at);
 // Requires a view that is not behind_clean_up(). Whether clean-up, here or before a backup, may have taken
 // the version of that time.
 bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, const RowKey& row);
@@ -39,10 +33,5 @@ bool behind_clean_up(const CatalogView& view, const ShardState& state, Timestamp
 
 // No retry record that began after this has been dropped here. kForever if that cannot be told, or sent.
 Timestamp retries_horizon_of(const CatalogView& view, Format format, const Store& store);
-
-// No pin keeps staged rows. They stay for as long as a request can take, beyond the horizon.
-inline bool may_drop_staged(Timestamp written, Timestamp horizon) {
-  return written + kAnswerWithin < horizon;
-}
 
 }  // namespace varde
