@@ -29,28 +29,28 @@ test: build
 	@scripts/install-packages test
 	@ninja -C build -j $(JOBS)
 	ctest --test-dir build -j $(JOBS) --output-on-failure
-	/usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile --ignore tests/test_faults.py --ignore tests/test_upgrade.py --ignore tests/test_old_keys.py
-	/usr/bin/python3 -m pytest -n $(TEST_JOBS) tests/test_faults.py
+	/usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile --ignore tests/failures/test_faults.py --ignore tests/upgrade/test_upgrade.py --ignore tests/upgrade/test_old_keys.py
+	/usr/bin/python3 -m pytest -n $(TEST_JOBS) tests/failures/test_faults.py
 
 # Builds the last release from the repository's history, and upgrades a cluster of it under load.
 test-upgrade: build
 	@scripts/install-packages test
 	@scripts/build-release
-	/usr/bin/python3 -m pytest tests/test_upgrade.py tests/test_old_keys.py
+	/usr/bin/python3 -m pytest tests/upgrade/test_upgrade.py tests/upgrade/test_old_keys.py
 
 # Debian 12's QGIS cannot edit, so this takes conda-forge's: about 3 GB.
 test-qgis: export QGIS_PREFIX_PATH ?= $(CURDIR)/.cache/qgis
 test-qgis: build
 	@scripts/install-packages test
 	test -d $(QGIS_PREFIX_PATH) || micromamba create -q -y -p $(QGIS_PREFIX_PATH) -c conda-forge qgis=3.44
-	/usr/bin/python3 -m pytest tests/test_api_qgis.py tests/test_open_qgis.py tests/test_profiles.py
+	/usr/bin/python3 -m pytest tests/gis_clients/test_api_qgis.py tests/gis_clients/test_open_qgis.py tests/gis_clients/test_profiles.py
 
 # Emulated machines that lose power, links and time. It needs root.
 test-guests: export GUEST_IMAGE = $(CURDIR)/.cache/guest
 test-guests: build
 	@scripts/install-packages test
 	@scripts/guest-image $(GUEST_IMAGE)
-	unshare --net /usr/bin/python3 -m pytest tests/test_guests.py
+	unshare --net /usr/bin/python3 -m pytest tests/failures/test_guests.py
 
 lint: build
 	@scripts/install-packages lint test
@@ -62,7 +62,7 @@ sanitize:
 	@ninja -C build-sanitize -j $(JOBS)
 	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --label-exclude long
 	VARDE=$(CURDIR)/build-sanitize/bin/varde /usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile \
-	  $(patsubst %,tests/test_%.py,access api_changes api_errors api_items api_ogc kept_data)
+	  $(patsubst %,tests/api/test_%.py,access api_changes api_errors api_items api_ogc) tests/upgrade/test_kept_data.py
 
 fuzz:
 	@scripts/install-packages build lint test

@@ -8,7 +8,7 @@ Spreading an import or losing a zone changes most of it within seconds.
 
 ## What was built
 
-**Hosts run the catalogue's own commands.** A command is a pure function of the state (`catalog/state.cc`), and the
+**Hosts run the catalogue's own commands.** A command is a pure function of the state (`catalog/state/state.cc`), and the
 edition is the number of commands that succeeded. An update is therefore a slice of the log. A copy remembers about as
 many bytes of commands as its image has, and sends the image to anyone further behind. The first plan was a version on
 every row and a query for "changed since". It needs tombstones for pins and merged shards, and a second apply path for

@@ -3,7 +3,7 @@
 The simulator had passed hundreds of seeds. We read `shard/` and `db/` again against the model and a list of known traps,
 and wrote a failing test for each suspicion before changing anything.
 
-| Fault | Why the model and the seeds had missed it | Test in `src/sim` |
+| Fault | Why the model and the seeds had missed it | Test in `testing/sim` |
 | --- | --- | --- |
 | A deleted feature stayed in a shard that had a copy. The delete overtook the insert, whose outcome had not arrived there. | A shortcut skipped new ids when comparing the rows of two pending parts. It takes a blind write, at once, with one lost message. | `Overtaking`, case 0 |
 | The same after a workspace's commit. | Edits were compared with other writes only at a feature's home. The model has no workspaces. | `Overtaking`, case 2 |

@@ -26,7 +26,7 @@ Those changes were not measured one by one. The first row is the sets' work, and
 
 At first each path had to add its own estimates, and there were three ways to slice. Now scans, look-ups, filters and conversions add to one tally for the
 thread, and the simulator stops a host whose turn passes 25 ms of it. I considered having `Store::scan` demand a meter. A caller could still ignore that
-meter, and conversions and filters would not be covered. The check only bites where a test has enough data, so `sim/neighbours_test.cc` runs at 3 ms.
+meter, and conversions and filters would not be covered. The check only bites where a test has enough data, so `sim/tests/neighbours_test.cc` runs at 3 ms.
 
 ## Validation that yields
 

@@ -6,7 +6,7 @@ A leader reads only up to a ceiling, and its successor starts above it. Each sha
 30 s further ahead for good: 230 s after eight kills on 18 nodes. Dates were inferred on top of that ([majority-time.md](majority-time.md)), and each leader had to confirm itself every 2 s so that a deposed one would not serve old answers for 30 s.
 An earlier study tried 750 ms for each shard: Raft messages went from 40,000 to 133,000 a second on 30 simulated nodes. So the ceiling had to be short, and one for each host.
 
-[src/replica/README.md](../src/replica/README.md#ceilings) has the design.
+[src/replication/README.md](../src/replication/README.md#ceilings) has the design.
 
 ## Where it differs from the study's sketch
 

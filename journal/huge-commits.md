@@ -42,7 +42,7 @@ not make it happen again. The argument is this:
 - The coordinator chooses the voters by the boxes of all that it has staged, not by who has rows. A shard that has dropped them all still votes.
 - From its vote until the outcome a leader drops nothing of that space, and from then on every replica folds before it drops. Backups fold first, and hold no staged row.
 
-`src/sim/staging_test.cc` tries it. It holds up inserts, moves and deletions on up to five shards, for the map and for a workspace, at up to three steps, for up to 12 s each. Meanwhile clocks
+`testing/sim/tests/staging_test.cc` tries it. It holds up inserts, moves and deletions on up to five shards, for the map and for a workspace, at up to three steps, for up to 12 s each. Meanwhile clocks
 leap, leaders die, and shards split and merge. All of 30,000 runs kept every row. With the rule off, 9 of 200 lost some. No run in 3,000 needed the logged horizon, as a new leader's catalogue was never that far behind.
 
 A script can look as if it had lost rows: a search that is not answered counts as an empty one. Ours met that once in 10,000 runs, because messages that it had delayed still held up later ones.

@@ -3,7 +3,7 @@
 A value for `--resume` used to say which chunks to skip. The client knew that, and the cluster could disagree: after a restore,
 under another account, with another file.
 
-Now the value is only a name and the time of its first record. Everything else is a fact in the cluster (`src/bulk/logbook.h`):
+Now the value is only a name and the time of its first record. Everything else is a fact in the cluster (`tools/bulk/logbook.h`):
 the retry key of an empty transaction. Those records already have the right life: they belong to one account, go into backups,
 and expire with the keys of the batches. They need no new route or format, so this works against 0.2.0 too.
 

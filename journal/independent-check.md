@@ -2,8 +2,8 @@
 
 ## The problem
 
-`src/check` shares authors, types and assumptions with the system that it checks. So a second recorder and checker were written in Python, by a model that
-had not written the system, from the user docs and the HTTP interface. They use nothing of `src/check`, and are not kept in the repository.
+`testing/check` shares authors, types and assumptions with the system that it checks. So a second recorder and checker were written in Python, by a model that
+had not written the system, from the user docs and the HTTP interface. They use nothing of `testing/check`, and are not kept in the repository.
 
 ## Method
 

@@ -1,7 +1,7 @@
 # Where a keyed request's result is kept
 
 A try that a client has given up may run at any later time, so a record of "done" is of use only if it is written in the same step as the change.
-Hence there are two places, and `src/api/keys.cc` chooses by route.
+Hence there are two places, and `src/api/write/keys.cc` chooses by route.
 
 | Request | Record | Same step |
 | --- | --- | --- |
@@ -45,7 +45,7 @@ Neither an id's home nor an unconverted vertex needs the collection, which we ha
 A repeat after its collection's deletion must still give the first ids. Storing them would cost an import 8 bytes or more for each feature, and a 410 would break a documented promise.
 So the record's time picks the tombstone, and the body is read once more by that.
 
-**What could not go yet.** Records of 0.3.0 live for a week, its nodes make them during an upgrade, and its backups can come at any time. `src/api/old_keys.cc` therefore keeps that whole protocol,
+**What could not go yet.** Records of 0.3.0 live for a week, its nodes make them during an upgrade, and its backups can come at any time. `src/api/write/old_keys.cc` therefore keeps that whole protocol,
 with its search through predecessors, and runs only until `retrySeconds` after the upgrade or restore. In that time a write has both records. A new cluster never runs it.
 Only looking for old records, without making them, does not work: an old refusal that was never told would then be told, and bind no successor.
 

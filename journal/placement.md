@@ -13,7 +13,7 @@ repeat well there. Latencies do not.
 
 [scatter.md](scatter.md) tells how one cost function later replaced the passes and thresholds below.
 
-`catalog/placement.cc` is a function from a picture of the cluster to moves. It keeps nothing, so a new leader has
+`catalog/placement/placement.cc` is a function from a picture of the cluster to moves. It keeps nothing, so a new leader has
 nothing to recover, and tests run 1,000 nodes in a second. Moves go straight to the groups' leaders and are repeated
 until heartbeats show them done.
 

@@ -7,7 +7,7 @@ that mark, and few commits look at it. So the structure must be cheap to write, 
 
 ## The two designs
 
-**A queue of boxes** (`shard/region_locks.h`). A search appends its box and time. A writer looks from the newest back,
+**A queue of boxes** (`shard/vote/region_locks.h`). A search appends its box and time. A writer looks from the newest back,
 and stops at the first lock that is too old to matter. After a second, or 1,024 locks, the oldest folds into a floor.
 The plan was a lock R-tree; it became a queue when we saw that only the last few milliseconds are ever asked about.
 

@@ -18,7 +18,7 @@ everything returns after a power cut, and writes resume when one of two crashed 
 
 I kept all three exits of the starting design, but ordered them. The two exact ones, a barrier entry and a unanimous
 election, run always. Testimony is used only while another voter is down, so its blind spot matters only when a
-rollback and a second failure coincide. [The argument](../src/replica/README.md) is beside the code.
+rollback and a second failure coincide. [The argument](../src/replication/README.md) is beside the code.
 
 ## What turned out simple
 

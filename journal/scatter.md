@@ -75,7 +75,7 @@ So `894e25a` to `117695d` let a file change settings while nodes ran. The floor'
 The last three share their rankings, and "at best" leaves out the one that [defeated the cuts](#finding-places). The first of them also had cold caches.
 
 **Fine shards cost less than we feared, and spilling far more.** The simulator had the median machine at 80%. It was at 58%, as with coarse shards. But a client judged hosts, and so sent every search of a busy host elsewhere, including those
-of its 180 quiet shards. Each of those needed its own grant from the same busy leader, which made more hosts look slow. `catalog/popularity.h` now keeps followers to shards with over 100 searches a second, where one grant serves many.
+of its 180 quiet shards. Each of those needed its own grant from the same busy leader, which made more hosts look slow. `catalog/routing/popularity.h` now keeps followers to shards with over 100 searches a second, where one grant serves many.
 For those, spilling early is better than late.
 
 These made no difference that we could see, for 6 s each: the log's pacing at 0 or 25 ms, Raft's hedge at 30 ms, the client's at 10 ms, popularity from 50 a second, and no unasked grants. The alternation of good and bad seconds is the machines' own: the floor has it too.
@@ -107,8 +107,8 @@ Varde kept them at 65%. So most of what is left is the machines' own tail at tha
 
 ## One cost, one meter
 
-The planner had four passes and 21 constants, and a rule for each way in which one pass undid another. Now every move must lower one sum (`catalog/cost.cc`), so none can be undone while loads stand still.
+The planner had four passes and 21 constants, and a rule for each way in which one pass undid another. Now every move must lower one sum (`catalog/placement/cost.cc`), so none can be undone while loads stand still.
 Weighing shards in order of key filled an empty host with neighbours, which then had to move again: 384 copies where 180 were needed, and 231 in a shuffled order with somewhat less weight on followers.
 
-The pacer, the snapshots and the shards each measured the loop. They now share `replica/vitals.cc`. Shards used to be blamed for all their host's time, with memories of 1, 4 and 30 s to keep copies from
+The pacer, the snapshots and the shards each measured the loop. They now share `replication/vitals.cc`. Shards used to be blamed for all their host's time, with memories of 1, 4 and 30 s to keep copies from
 causing copies. They are now blamed for at most one and a half times what their requests take on other hosts, and the rest stays with the host.

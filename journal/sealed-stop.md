@@ -1,7 +1,7 @@
 # The sealed stop
 
 **Problem.** With one node dead, an orderly reboot of a second stopped their shards, and so did any restart in a new container. [No witness can vouch](restart-rule.md#is-there-a-safe-rule-at-all)
-after a power cut. But a host that stops in order can decide, before it stops, who must hear of its next life. [The rule](../src/replica/README.md#the-sealed-stop) is beside the code.
+after a power cut. But a host that stops in order can decide, before it stops, who must hear of its next life. [The rule](../src/replication/README.md#the-sealed-stop) is beside the code.
 On three processes the majority now takes writes 0.4 s after such a start (one run), where it waited for good.
 
 ## Options

@@ -126,7 +126,7 @@ requests never overtook each other. With abandoned tries delivered late, 9 of 71
 
 I had read the deque change and passed it, since the logic was the same. The few hundred seeds that precede a push could not have
 caught it either: even with `remember-outcomes` switched off altogether, it takes about 2,000. So a change to how votes are
-kept needs tens of thousands of seeds, and `shard/state_test.cc` now tests the records directly. My first guess was the restart rule,
+kept needs tens of thousands of seeds, and `shard/tests/state_test.cc` now tests the records directly. My first guess was the restart rule,
 because the seed also rolls a disk back; logging each command that one transaction met showed otherwise.
 
 ## Fresh seeds on old code
@@ -223,7 +223,7 @@ The other random identifiers that must not collide have 52 bits or more, apart f
 ## What it cannot see
 
 Work takes no simulated time, and an offloaded job is atomic unless a crash cuts it short. So data races, starvation on a
-busy core and bugs in `runtime/` are left to the sanitizers and to `tests/test_faults.py`. Faults begin after the cluster has formed,
+busy core and bugs in `runtime/` are left to the sanitizers and to `tests/failures/test_faults.py`. Faults begin after the cluster has formed,
 and no machine's memory is ever turned back.
 
 One stall is unexplained. During a bulk load on one real node of four lanes, at 15c333c, a shard stayed without a leader.

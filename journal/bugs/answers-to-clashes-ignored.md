@@ -7,7 +7,7 @@
   nothing.
 - **Fix:** Answers go by the listing. One that names no listed clash, a listing from an earlier base, and a "mine" that now contests more get 409 with
   a new listing. The record keeps a digest of the last rebase (format 3), so that its repeat still gets 200.
-- **Test:** `tests/test_workspace_answers.py`.
+- **Test:** `tests/workspaces/test_workspace_answers.py`.
 - **Cost:** A program that sends answers for features that were not listed now gets 409.
 - **What failed:** Refusing every "mine" that contests more broke settling a clash by hand. So it is refused only where the listing showed something
   contested; elsewhere the plain answer is "merge", which was always checked.

@@ -11,4 +11,4 @@ exposes bytes after it. A restore sends collections 8 MB at a time, by `POST /cl
 
 **Cost.** Such a restore needs a cluster at format 3. Raising the limit on a request was rejected: the catalogue would have had to log up to 800 MB as one entry.
 
-**Tests.** `Forgery.AFeatureThatOnlyItsIdTookPastTheLimitPasses`, and in `tests/test_backup_limits.py` those of descriptions and of the index, which fail on 0.2.0.
+**Tests.** `Forgery.AFeatureThatOnlyItsIdTookPastTheLimitPasses`, and in `tests/backup/test_backup_limits.py` those of descriptions and of the index, which fail on 0.2.0.

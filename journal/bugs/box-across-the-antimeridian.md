@@ -5,5 +5,5 @@
 - **Cause.** `Area::may_touch` rules out a block of the grid if a square around it misses the area. The square reached past -180 degrees and surrounded the whole area, whose
   one anchor lay at +179.98, a turn away.
 - **Fix.** A square that passes the antimeridian rules nothing out. Searches, counts, filters, receipts, workspaces and the feed all share that function.
-- **Test.** `tests/test_antimeridian_degrees.py`.
+- **Test.** `tests/api/test_antimeridian_degrees.py`.
 - **Cost.** Features within half a degree of the line are always tested exactly.

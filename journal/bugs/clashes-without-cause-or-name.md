@@ -6,7 +6,7 @@
 - **Cause:** Versions were compared as bytes, and a restored field goes last. The id was taken after the only image with it had been replaced. A
   deletion's note lies where the version before it was.
 - **Fix:** Workspaces and reverts compare field by field (`is_unchanged`). The id is taken first. History looks one version further.
-- **Test:** `tests/test_workspace_answers.py`.
+- **Test:** `tests/workspaces/test_workspace_answers.py`.
 - **Cost:** One more request for a page of history that ends with a deletion.
 - **Receipts** keep their digests, which never expire. Where one differs, the two versions are fetched and compared field by field, which costs a refusal two more look-ups.
   Once the older version is gone, a reordered feature still clashes.

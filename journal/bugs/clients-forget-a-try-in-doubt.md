@@ -12,6 +12,6 @@ one try, without a key.
 transaction keeps its body. The C++ client keeps its doubt likewise. `Remote::send` gives every change a key, waits while the node is alive, repeats for
 30 seconds after a lost reply, and then says that the outcome is unknown.
 
-**Tests.** The two tests of doubt in `tests/test_python_client_doubts.py`; `test_commands_find_out_what_became_of_a_lost_reply` in `tests/test_repeats.py`.
+**Tests.** The two tests of doubt in `tests/python_client/test_python_client_doubts.py`; `test_commands_find_out_what_became_of_a_lost_reply` in `tests/api/test_repeats.py`.
 
 **Cost.** Adding a write to a transaction that is in doubt raises `ValueError`.

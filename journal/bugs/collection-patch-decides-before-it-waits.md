@@ -12,6 +12,6 @@ Clients took the absence of `proposedRules` for success.
 requests amend those too. Other rules wait for the pending check, and get 503 if it goes on. The catalogue writes a failed check into the records of the
 requests that asked for it, and clients learn the verdict by repeating their keyed request. Pinning a `bbox` no longer goes on after a failed refresh.
 
-**Tests.** `tests/test_rules_in_waiting.py`.
+**Tests.** `tests/api/test_rules_in_waiting.py`.
 
 **Cost.** After a 202, the request's other members take effect with the rules, not at once. Such a mixed request gets 503 during an upgrade from 0.2.0.

@@ -10,4 +10,4 @@
 
 **Cost.** 33 bytes in each request and reply. A node of 0.2.0 ignores the header.
 
-**Test.** `tests/test_other_cluster.py`.
+**Test.** `tests/operations/test_other_cluster.py`.

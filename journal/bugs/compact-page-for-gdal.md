@@ -4,5 +4,5 @@
 - **How it showed:** Its first four bytes were overwritten, with status 200.
 - **Cause:** Compact rows were widened as if they were plain.
 - **Fix:** A binary page is never GDAL's sample.
-- **Test:** `tests/test_gis_pages.py`.
+- **Test:** `tests/gis_clients/test_gis_pages.py`.
 - **Cost:** None.

@@ -11,7 +11,7 @@
 - **Fix.** Each host saves its clock's lead and its last leaps when they change (`src/catalog/clock_file.h`), and starts as if it had kept time. So the lead never falls, and witnesses outlast restarts.
   An era ends at 250 ms. The catalogue's leader logs an era that it owes before it answers a refresh. A time just below an era is dated no later than that era's leap.
 - **Rejected.** Starting at the last era's lead: a node with a fast wall clock would add its error at every restart, and the lead would lack the leaps that the catalogue has missed.
-- **Tests.** `Dates.StayTrueThroughRestartsOfAllNodes`, `AreTrueAfterALeapWhoseWitnessesHaveRestarted` and `AreTrueRightAfterABurstOfLeaps` in the simulator, and two in `src/catalog/long_history_test.cc`.
+- **Tests.** `Dates.StayTrueThroughRestartsOfAllNodes`, `AreTrueAfterALeapWhoseWitnessesHaveRestarted` and `AreTrueRightAfterABurstOfLeaps` in the simulator, and two in `src/catalog/tests/long_history_test.cc`.
   The tester's recorder, for 70 s with over 20 restarts of three nodes: 75 breaches before, and none after, with 0.28 s as the worst. With five nodes: 4 before, and none after.
 - **Cost.** Two syncs in the log's queue on each host at a leap, and one look at the clocks a second. A stop no longer uses up cluster time's lead. A wall clock that is put forward while its node is stopped, unless that undoes a step back,
   makes cluster time leap by as much, up to 31 days. A node whose wall clock is over 0.5 s from the catalogue leader's, and no longer 1 s, needs the catalogue for reads by date.

@@ -9,7 +9,7 @@
 **Fix.** Each host's clock remembers its last leaps, and the catalogue's leader begins an era inside the leap itself, as soon as it hears of one. It withdraws eras through which cluster time ran evenly, once the wall clock is back in step.
 From format 3 the catalogue keeps 65,536 eras.
 
-**Tests.** `src/catalog/long_history_test.cc`.
+**Tests.** `src/catalog/tests/long_history_test.cc`.
 
 **Cost.** Up to 1 MB of catalogue.
 

@@ -10,6 +10,6 @@ Found by an independent tester (a model), on files. All ended with exit status 0
 - Companions such as `.dbf` were renamed over the user's files, and an old `.qix` or `-wal` stayed to be read with the new file.
   Both now fail the export.
 
-Tests: `tests/test_bulk_exports.py`.
+Tests: `tests/bulk/test_bulk_exports.py`.
 
 Cost: a converted export also takes the time of reading the file, and FlatGeobuf, which reorders features, keeps every id in memory.

@@ -6,6 +6,6 @@
 
 **Cause.** The size was checked as the body was parsed. The client's id, and any conversion, came afterwards.
 
-**Fix.** `apply` in `src/db/writes.cc`, through which every inserted or replaced feature passes, checks it as it will be stored, and answers 413.
+**Fix.** `apply` in `src/coordinator/commit/writes.cc`, through which every inserted or replaced feature passes, checks it as it will be stored, and answers 413.
 
-**Test.** `test_an_id_cannot_take_a_feature_over_the_size_limit` in `tests/test_repeats.py`. **Cost:** none.
+**Test.** `test_an_id_cannot_take_a_feature_over_the_size_limit` in `tests/api/test_repeats.py`. **Cost:** none.

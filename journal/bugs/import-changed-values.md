@@ -14,7 +14,7 @@ Any warning outside a short list now fails the import, before the record is give
 | A zip's `.json` layer was skipped, and its late `crs` missed; a broken first line lost the file | Layers are told by content, the archive is read twice, and the next lines count too. |
 | OSM tags and KML fields were dropped | No list of ignored tags. KML's own fields are taken out before GDAL sees them, and put back after. |
 
-Tests: `tests/test_bulk_values.py`.
+Tests: `tests/bulk/test_bulk_values.py`.
 
 Cost: two more Debian packages for Excel's files, which are read twice to find formulas without results. GML and a Shapefile's parts are read through once more.
 

@@ -6,7 +6,7 @@
 - **Fix:** Boxes are searched four at once, and single places 32 at once. A page is no longer than a search at each of its places would cost. A note comes every 5 s.
   Every place is still searched. Reading the code showed two gaps, now closed: a property named `geometry` hid a feature without one from
   `geometry IS NULL`, and a 410 on the live map counted as "not there".
-- **Test:** `tests/test_bulk_repeats.py`. The tests of searches side by side, of that property and of 410 fail without the fix.
+- **Test:** `tests/bulk/test_bulk_repeats.py`. The tests of searches side by side, of that property and of 410 fail without the fix.
 - **Cost:** Seconds for a whole import of new points into 6 million in the same area, on one node of a machine at a load of 35 to 75, one run each:
 
   | | Before | After |
@@ -18,6 +18,6 @@
   | One without geometry | 3.2 | 3.4 |
 
 - **What is left:** Up to one search for each feature. Many places in one `S_INTERSECTS` would scan their envelope, which is the whole map for a scattered file.
-  The scan for a record without geometry stays too (`tests/test_open_import.py`). Features that are made without one lie off the map, and could be
+  The scan for a record without geometry stays too (`tests/bulk/test_open_import.py`). Features that are made without one lie off the map, and could be
   searched alone. But one that loses its geometry keeps its home on the map, and no index lists those, so that would weaken the check. Counts with and
   without a box would tell whether there are any, but a count scans too. An exact cure needs a new index.

@@ -4,7 +4,7 @@
 - **How it showed:** With exit 0, `59,9` became 59, a gap in a track became (0, 0), a parcel kept only its label point, triples were read as pairs, and links were dropped. A track without times crashed the converter.
 - **Cause:** GDAL reads as much of a number as it can, keeps the last geometry, and assumes two dimensions.
 - **Fix:** The numbers, tracks and geometries are checked in the XML first. Gaps are left out with a note, links become fields, the lengths of the lists settle the dimension, and the rest is refused with the cause.
-- **Test:** `tests/test_bulk_markup.py`.
+- **Test:** `tests/bulk/test_bulk_markup.py`.
 - **Cost:** GML with several geometries in a feature needs an `.xsd` file. A GML file with links is read as text if its `.xsd` file gives GDAL no fields for them.
 - **What failed:** A CRS with heights does not settle the dimension, since files with pairs name one too.
   A tester broke the first version three ways. Telling GDAL of two dimensions overruled those that a list inherits, and CityGML's, so it is now told only of three.

@@ -12,7 +12,7 @@ Found by independent testers (models), on files and on clients.
 | No value after SIGHUP | No handler | A handler, and the value is printed at the start from 1 MB |
 | The import ended when the node in `--url` died | Each thread knew only that node | All clients know every node, and wait five minutes |
 
-Tests: `tests/test_bulk_resume.py`.
+Tests: `tests/bulk/test_bulk_resume.py`.
 
 Cost: see the logbook. A proxy's 413 now stops the import, where halving used to get past it: an earlier run may have stored that batch whole.
 Values that 0.2.0 printed are refused.

@@ -5,4 +5,4 @@
 - **One-part geometries:** the export's proof excused a Shapefile for turning a one-part `MultiLineString` or `MultiPolygon` into a single one. A changed type is now named in every format.
 - **Short rings:** GDAL's warning from `organizePolygons` was taken for damage to the file. It was no fault of OSM alone: one ring of three positions also stopped a Shapefile, a MIF file and a geodatabase.
   GDAL keeps such a ring, so the record is refused by itself, and the warning is now passed over. Blaming every warning on the record at hand was rejected, since several drivers read ahead.
-- **Test:** `tests/test_bulk_kinds.py`.
+- **Test:** `tests/bulk/test_bulk_kinds.py`.

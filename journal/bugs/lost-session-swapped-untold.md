@@ -9,6 +9,6 @@
 **Fix.** Replies echo another cluster's token while a restore may yet come, is under way, or has lost what that token saw, until a read has been given the 410.
 A read checks again after its work, which has refreshed the catalogue. Clients take the token of a 410 even if it is the smaller.
 
-**Tests.** `tests/test_lost_sessions.py`.
+**Tests.** `tests/failures/test_lost_sessions.py`.
 
 **Cost.** None that a session of this cluster meets.

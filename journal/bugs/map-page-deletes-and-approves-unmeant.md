@@ -7,5 +7,5 @@
 - **Fix:** Save sends its change against the same ETag, so at most one of the two applies, and repeats the Delete only to learn its fate once that
   version is gone. A click that is the second of a pair is ignored, and Approve asks first after it has replaced the list. Every request that changes
   something has a retry key.
-- **Test:** `tests/test_map_slips.py`, in Chromium.
+- **Test:** `tests/map_page/test_map_slips.py`, in Chromium.
 - **Cost:** One more question after a refused approval.

@@ -11,4 +11,4 @@ Found by an independent tester (a model), on the map page.
 | A reader was offered Approve | The page did not know the role | `/map/account.json` tells it |
 | The serving node was listed as down for 3 s | By my reading, a new leader of the catalogue had not heard from it yet | The node at the page's own address is up when it answers. The test alters the reply, and does not play the failover |
 
-Tests: `tests/test_map_reports.py`. `test_approving_on_a_tls_cluster` expected a reader to press Approve and be refused; it now asks the API for that refusal.
+Tests: `tests/map_page/test_map_reports.py`. `test_approving_on_a_tls_cluster` expected a reader to press Approve and be refused; it now asks the API for that refusal.

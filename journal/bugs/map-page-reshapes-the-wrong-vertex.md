@@ -7,5 +7,5 @@ All three are in OpenLayers' `Modify` (read in 10.11.0). It groups the segments 
 index. It closes only polygons. And it finds the pressed edge by looking up a point that has been to Mercator and back in the edge's box, which has no height.
 
 The page now uses the library's plain pointer interaction, finds the vertex or edge in pixels, and changes the GeoJSON itself (`web/handles.js`,
-`web/geometry.js`). That also replaced the code that guessed from the result what a drag had done. Tests: `tests/test_map_shapes.py`.
+`web/geometry.js`). That also replaced the code that guessed from the result what a drag had done. Tests: `tests/map_page/test_map_shapes.py`.
 Cost: each move of the pointer looks at every vertex of the open feature. That was not timed.

@@ -10,6 +10,6 @@
 | `track=False` in a workspace's transaction was tracked | The receipt joined the commit | It is left out |
 | A large commit over a slow link always ended in doubt | Twelve seconds bounded the upload and the wait | The body goes in pieces, and the wait grows with it |
 
-**Tests.** `tests/test_unclear_options.py` and `tests/test_python_client_doubts.py`. The slow link has none, since it would take half a minute.
+**Tests.** `tests/operations/test_unclear_options.py` and `tests/python_client/test_python_client_doubts.py`. The slow link has none, since it would take half a minute.
 
 **Cost.** `5M` must be written `5m`.

@@ -4,7 +4,7 @@
 - **How it showed.** Two of three disks were lost while clients moved features. After `trust-disk`, a search listed 12 ids twice and lacked 18. Deleting every feature left 21 that searches found.
 - **Cause.** Each shard goes on from its own point in the survivor's log, so a feature's home and its copies keep different versions. A write removes only the copies that the home's version implies.
 - **Fix.** A replica keeps the name of an override until the catalogue has it, and its leader reports it. The catalogue's leader then compares every copy with its home and every home with its copies, and
-  writes again what differs, by ordinary commits (`src/db/mender.h`). It does the same for the rows of open workspaces, and widens the extent of a record that is older than its rows. Until the catalogue has
+  writes again what differs, by ordinary commits (`src/coordinator/backup/mender.h`). It does the same for the rows of open workspaces, and widens the extent of a record that is older than its rows. Until the catalogue has
   recorded the end, `GET /cluster` has `mending` and `varde status` exits with 2.
 - **Choices.**
   - The home wins, since reads by id, writes and backups already go by it. The newest copy would save more, but a missed insertion looks like a deletion once history is gone.
@@ -25,8 +25,8 @@
   - Two shards that lost nothing can merge until the catalogue has heard. They disagree only about a feature that was torn and has been written since. This has no test.
   - A workspace that has landed in some shards and is open again (`OpenOverride.DoesNotReopenAWorkspaceThatIsInTheMap`). Finishing its commit is not sound: the survivor may have missed some of its
     writes too, and its checks were for a map that has changed since. Discarding it would destroy the only copy of the part that has not landed. So that is left to its owner. This is an argument, not an attempt.
-- **Tests.** `TornCommits` in `src/sim/recovery_test.cc`: the map, a workspace, lost areas, and crashes and writes during the pass. With the pass's commits switched off, the 30 runs of the three
-  without lost areas all failed. `TornInAnUpgrade`, `ShardsDoNotMergeUntilTheyHaveBeenCompared`, `AnOverrideThatLostNothingWritesNothing`, and `tests/test_overrides.py` on real processes. A build that ran the pass without end, with no override,
+- **Tests.** `TornCommits` in `testing/sim/tests/recovery_test.cc`: the map, a workspace, lost areas, and crashes and writes during the pass. With the pass's commits switched off, the 30 runs of the three
+  without lost areas all failed. `TornInAnUpgrade`, `ShardsDoNotMergeUntilTheyHaveBeenCompared`, `AnOverrideThatLostNothingWritesNothing`, and `tests/failures/test_overrides.py` on real processes. A build that ran the pass without end, with no override,
   found nothing to mend in 3,921 passes over 150 seeds with faults.
 - **Cost.** After any override, also one that lost nothing: a read of every row, during which shards do not merge, and which starts again if the catalogue's leader changes. Its speed on a large map was not measured.
   Otherwise one look at the cached catalogue a second on each host.

@@ -10,6 +10,6 @@
 | `if_match=feature.etag` wrote blindly | The feed and history gave no ETag, and `None` meant no condition | They give one, and `if_match=None` raises `ValueError` |
 | `to_geopandas()` lost a property named `geometry`, and rounded long integers | The shapes replaced the column; pandas made floats | The column is `geometry_`; such integers stay objects |
 
-**Tests.** `tests/test_python_client_doubts.py`.
+**Tests.** `tests/python_client/test_python_client_doubts.py`.
 
 **Cost.** A program that passed `if_match=None` for "no condition" must leave it out.

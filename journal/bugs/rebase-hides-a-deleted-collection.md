@@ -8,4 +8,4 @@
 
 **Fix.** For those workspaces, a rebase refreshes the catalogue first. That costs one round trip.
 
-**Test.** `Upgrade.ARebaseHidesNoDeletionFromAnOlderWorkspace`, and with the released program `test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release` in `tests/test_upgrade.py`.
+**Test.** `Upgrade.ARebaseHidesNoDeletionFromAnOlderWorkspace`, and with the released program `test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release` in `tests/upgrade/test_upgrade.py`.

@@ -9,7 +9,7 @@
   alter approved changes is refused with a 409 that lists no clash, which every client answers with a rebase.
   Merges that do not fit one log entry (over 8,192 features, or 4 MB in several) are staged, and land as a second overlay at the same timestamp. Its
   notes hide the live version and the workspace's, and its review finds a later change wherever the feature has moved.
-- **Test:** `tests/test_workspace_merging.py` (the lost twin shows only on a real node, since the simulator folds at once), `src/sim/landing_test.cc`, and `test_only_a_rebase_that_alters_the_changes_ends_the_approval`.
+- **Test:** `tests/workspaces/test_workspace_merging.py` (the lost twin shows only on a real node, since the simulator folds at once), `testing/sim/tests/landing_test.cc`, and `test_only_a_rebase_that_alters_the_changes_ends_the_approval`.
 - **Cost:** Each attempt reads the merged features again. Where approval is required, a merge takes an explicit rebase.
 - **What failed:** A tester broke the first staged version twice. A feature's two images had one id and one time, so a search that paused between them lost
   it; the hidden one is now skipped. And one note around both versions of a feature that had gained a geometry went to most shards; there are now two.

@@ -19,7 +19,7 @@ A restore leaps from the wall clock plus the source's lead. A restored cluster's
 Its record is named by a hash of the request as the deleted collection read it, and such a backup has neither that collection's name nor its CRS.
 
 **What is left.** A bare timestamp does not name its cluster. One from a cluster that ran beside this one, sent without a session token, is taken for this cluster's own if it falls in history that is kept.
-`tests/test_open_restores.py` shows it. No fix is possible while a timestamp has 64 bits, which the API, ETags and binary rows promise:
+`tests/backup/test_open_restores.py` shows it. No fix is possible while a timestamp has 64 bits, which the API, ETags and binary rows promise:
 
 1. A cluster gets the same bytes whether a client had the timestamp from it or from another. It must answer for those that it gave out, so it can refuse the other's only if the two never give out the same one.
 2. Two restores of one backup start from the same input, and may never reach each other or a common third party. Whatever they do, only their random choices can part them. So every design rests on luck, and only the odds can change.
@@ -29,4 +29,4 @@ Its record is named by a hash of the request as the deleted collection read it, 
 
 These figures are calculated, and neither scheme was built. What does name a cluster exactly is on every reply: `Varde-Session` and `Varde-Cluster`. Varde's own clients send the first.
 
-**Tests.** `tests/test_restore_chains.py`, whose first four fail on 0.2.0, and `Backup.ARestoreLeapsOverTheTimesThatItsSourceHasReachedSince`.
+**Tests.** `tests/backup/test_restore_chains.py`, whose first four fail on 0.2.0, and `Backup.ARestoreLeapsOverTheTimesThatItsSourceHasReachedSince`.

@@ -12,4 +12,4 @@ The manifest's lead counted only the leaps of restores, so the backup seemed to 
 
 **Cost.** None.
 
-**Tests.** The last two of `tests/test_restore_chains.py`, and `Backup.IsRestoredAlthoughAClockWasOnceYearsAhead`.
+**Tests.** The last two of `tests/backup/test_restore_chains.py`, and `Backup.IsRestoredAlthoughAClockWasOnceYearsAhead`.

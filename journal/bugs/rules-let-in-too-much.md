@@ -9,6 +9,6 @@
 **Fix.** A schema is now stored with `{}` if it has no other keywords. Enforcing one without that mark gets 422, which asks for the schema again.
 `date-time` has RFC 3339's own grammar, with the zone optional as before.
 
-**Tests.** `test_times_are_those_of_rfc_3339` in `tests/test_rules_in_waiting.py`; `tests/test_old_schemas.py`.
+**Tests.** `test_times_are_those_of_rfc_3339` in `tests/api/test_rules_in_waiting.py`; `tests/upgrade/test_old_schemas.py`.
 
 **Cost.** A schema that 0.2.0 stored with nothing but `properties` looks the same, and must be sent again too. Rules that already stand are left as they are.

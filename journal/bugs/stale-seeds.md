@@ -8,7 +8,7 @@
 
 **Fix.** The cache overrides the seeds, and so does hearsay once there is a cache. The catalogue's leader calls every silent host, so a node that was away during all the changes is found too.
 
-**Test.** `test_a_node_rejoins_after_the_others_have_changed_address` in `tests/test_recovery.py`.
+**Test.** `test_a_node_rejoins_after_the_others_have_changed_address` in `tests/failures/test_recovery.py`.
 
 **Cost.** The leader dials each dead host twice a second. The cache reaches the disk up to half a second late, so changes must still be seconds apart.
 

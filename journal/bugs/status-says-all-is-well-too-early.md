@@ -11,6 +11,6 @@ as waiting, and without the catalogue nobody was asked for even those.
 **Fix.** It counts the catalogue's nodes, probes at `readableFrom`, and takes only 200 and 404 for answers. Hosts also report damaged and cut-off replicas. While the catalogue is down the node asks
 every host what waits, and the advice names the missing node and the remedies.
 
-**Tests.** `tests/test_status.py`.
+**Tests.** `tests/operations/test_status.py`.
 
 **Cost.** One message of format 3.

@@ -6,10 +6,10 @@
 
 **Cause.** Maps keep the claim with the highest epoch, though no disk has that shard any more, and a replica was deleted on the word of such a map.
 
-**Fix.** `shard/succession.h`. A replica is deleted only when confirmed leaders of later shards vouch for all its keys. A leader that the map has successors for serves nothing, and
+**Fix.** `shard/reshape/succession.h`. A replica is deleted only when confirmed leaders of later shards vouch for all its keys. A leader that the map has successors for serves nothing, and
 asks every host what it holds. It cuts off the keys that live elsewhere and reclaims the others at a higher epoch. Hosts take votes for a candidate that the operator has overruled, although the map lists it as outdated.
 
-**Tests.** `RecoveryOfThree.ASurvivorThatMissed*`, `ALeftoverReplicaGoesOnceItsHeirVouchesForItsKeys` and `RecoveryOfSeven` in `src/sim/recovery_test.cc`.
+**Tests.** `RecoveryOfThree.ASurvivorThatMissed*`, `ALeftoverReplicaGoesOnceItsHeirVouchesForItsKeys` and `RecoveryOfSeven` in `testing/sim/tests/recovery_test.cc`.
 
 **Cost.** Two messages and a command of format 3. Until a cluster has that format, a leftover replica whose tombstones are lost stays on its disk.
 

@@ -8,7 +8,7 @@
 - **Fix:** The names are kept (format 3); without them, every collection that could be a successor is tracked. The area is converted and tested at
   each search, which keeps its own box and page. A feature that the workspace has written needs no further history. With a box or named collections, opening fails with 503 if the
   catalogue does not answer.
-- **Test:** `tests/test_workspace_tracking.py`, and `test_a_new_road_that_begins_outside_the_bbox_is_read_by_id`.
+- **Test:** `tests/workspaces/test_workspace_tracking.py`, and `test_a_new_road_that_begins_outside_the_bbox_is_read_by_id`.
 - **Cost:** A search in a workspace with an area converts that area once.
 - **Later:** From format 3 a dependency has the tracked area beside its own box, and a read by id is tested against it too. An area in a projection is kept as it was given.
 - **Left:** Such an area counts as the box of degrees around it for collections in a third system, and for shapes of over 16 KB, which can only add clashes.

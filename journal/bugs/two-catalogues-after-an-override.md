@@ -7,11 +7,11 @@ showed the rows of a lost one. `varde status` said that all was well.
 
 **Cause.** The override rolled the catalogue's log back, but not the hosts' caches or the shards' fences, which know a state only by its number.
 
-**Fix.** A leader that finds an overruled voter answers nobody until it has logged `Resume` (`catalog/resumption.h`). That adopts the newest cache that any host has,
+**Fix.** A leader that finds an overruled voter answers nobody until it has logged `Resume` (`catalog/state/resumption.h`). That adopts the newest cache that any host has,
 which holds only committed commands, so usually nothing is lost. Then the edition, the revision and the ids of nodes and collections leap, and the journal is emptied,
 so that every cache takes a whole image. Skipped collections count as deleted. A shard drops a collection's rows only if the catalogue's view also has it deleted.
 
-**Tests.** `RecoveryOfThree.TheCatalogueKeepsWhatOnlyACacheHas` and `ACacheThatWasAwayGivesUpTheLostCommands` in `src/sim/recovery_test.cc`.
+**Tests.** `RecoveryOfThree.TheCatalogueKeepsWhatOnlyACacheHas` and `ACacheThatWasAwayGivesUpTheLostCommands` in `testing/sim/tests/recovery_test.cc`.
 
 **Cost.** A command of format 3. The first election after an override takes up to 2 s longer if a node is down. Node ids leap by 100, also after an override that lost nothing.
 

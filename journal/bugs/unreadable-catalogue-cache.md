@@ -8,6 +8,6 @@
 
 **Fix.** Only a file that is absent or fails its checksums counts as lost. Any other error stops the start, before anything is written.
 
-**Test.** `test_a_node_that_cannot_read_its_copy_of_the_catalogue_does_not_start` in `tests/test_recovery.py`.
+**Test.** `test_a_node_that_cannot_read_its_copy_of_the_catalogue_does_not_start` in `tests/failures/test_recovery.py`.
 
 **Cost.** A node with a lasting read error in that file stays down until the operator deletes the file.

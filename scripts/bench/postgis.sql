@@ -24,7 +24,7 @@ LANGUAGE sql STABLE AS $$
              ELSE ST_Intersects(geom, (SELECT ST_MakeEnvelope(west, south, east, north, 4326))) END
 $$;
 
--- A whole fix in one call: see FixPlan in src/bench/traffic.h. What it reads never leaves the server.
+-- A whole fix in one call: see FixPlan in tools/bench/traffic.h. What it reads never leaves the server.
 CREATE FUNCTION fix(west float8, south float8, east float8, north float8, whats integer[], picks bigint[],
                     stamps integer[], new_geoms geometry[], new_properties text) RETURNS void
 LANGUAGE plpgsql AS $$

@@ -3,17 +3,17 @@
 #include <simdjson.h>
 
 #include "api/access.h"
-#include "api/compression.h"
-#include "api/dataset.h"
-#include "api/dates.h"
-#include "api/json_object.h"
-#include "api/keys.h"
-#include "api/preconditions.h"
+#include "api/collection/dataset.h"
+#include "api/collection/session_editions.h"
+#include "api/http/compression.h"
+#include "api/http/json_object.h"
+#include "api/http/preconditions.h"
 #include "api/profile.h"
+#include "api/read/dates.h"
 #include "api/routes.h"
-#include "api/session_editions.h"
+#include "api/write/keys.h"
 #include "catalog/admin.h"
-#include "db/tokens.h"
+#include "coordinator/tokens.h"
 
 namespace varde {
 namespace {

@@ -5,8 +5,8 @@
 #include <functional>
 #include <optional>
 
-#include "api/fixed_conversions.h"
-#include "api/http.h"
+#include "api/collection/fixed_conversions.h"
+#include "api/http/http.h"
 #include "api/opening.h"
 #include "base/task.h"
 

@@ -1,6 +1,6 @@
 #include "api/opening.h"
 
-#include "api/call.h"
+#include "api/http/call.h"
 #include "base/hash.h"
 
 namespace varde::api {

@@ -6,10 +6,10 @@
 #include <deque>
 #include <optional>
 
-#include "api/http.h"
+#include "api/http/http.h"
 #include "base/result.h"
 #include "base/task.h"
-#include "geo/grid.h"
+#include "map/geo/grid.h"
 
 namespace varde::api {
 

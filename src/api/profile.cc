@@ -1,7 +1,7 @@
 #include "api/profile.h"
 
-#include "api/edit.h"
 #include "api/routes.h"
+#include "api/write/edit.h"
 
 namespace varde::api {
 

@@ -3,7 +3,7 @@
 // profile may respell or refuse. journal/profiles.md has the reasons.
 #pragma once
 
-#include "api/dataset.h"
+#include "api/collection/dataset.h"
 
 namespace varde::api {
 

@@ -1,7 +1,7 @@
 // The table of routes. Dispatch, OPTIONS and the OpenAPI document all come from it.
 #pragma once
 
-#include "api/call.h"
+#include "api/http/call.h"
 
 namespace varde::api {
 
@@ -34,16 +34,16 @@ struct Route {
 
 const std::vector<Route>& routes();
 
-// service.cc and openapi.cc
+// api/service/service.cc and api/service/openapi.cc
 Reply get_landing_page(Call& call);
 Reply get_conformance(Call& call);
 Reply get_openapi(Call& call);
 JsonText service_links(const Call& call);
 
-// map_page.cc
+// api/service/map_page.cc
 Reply get_map_page(Call& call);
 
-// collections.cc and schema.cc
+// api/collection/collections.cc and api/collection/schema.cc
 Reply list_collections(Call& call);
 Reply create_collection(Call& call);
 Reply get_collection(Call& call);
@@ -51,37 +51,37 @@ Reply patch_collection(Call& call);
 Reply get_schema(Call& call);
 Reply get_queryables(Call& call);
 
-// deletion.cc
+// api/collection/deletion.cc
 Reply delete_collection(Call& call);
 
-// items.cc
+// api/read/items.cc
 Reply search_items(Call& call);
 Reply count_items(Call& call);
 Reply get_item(Call& call);
 
-// changes.cc
+// api/read/changes.cc
 Reply list_changes(Call& call);
 Reply get_commit(Call& call);
 
-// history.cc
+// api/read/history.cc
 Reply get_history(Call& call);
 Reply revert_commit(Call& call);
 
-// writes.cc
+// api/write/writes.cc
 Reply create_item(Call& call);
 Reply replace_item(Call& call);
 Reply patch_item(Call& call);
 Reply delete_item(Call& call);
 Reply commit_transaction(Call& call);
 
-// snapshots.cc
+// api/read/snapshots.cc
 Reply list_snapshots(Call& call);
 Reply create_snapshot(Call& call);
 Reply get_snapshot(Call& call);
 Reply renew_snapshot(Call& call);
 Reply delete_snapshot(Call& call);
 
-// workspaces.cc
+// api/write/workspaces.cc
 Reply list_workspaces(Call& call);
 Reply open_workspace(Call& call);
 Result<HttpResponse> respond_with_new(Call& call, const Workspace& workspace);
@@ -100,12 +100,12 @@ Reply take_hold(Call& call);
 Reply release_hold(Call& call);
 Reply commit_workspace(Call& call);
 
-// accounts.cc
+// api/admin/accounts.cc
 Reply list_accounts(Call& call);
 Reply issue_token(Call& call);
 Reply revoke_account(Call& call);
 
-// backups.cc
+// api/admin/backups.cc
 Reply begin_backup(Call& call);
 Reply renew_backup(Call& call);
 Reply end_backup(Call& call);
@@ -115,7 +115,7 @@ Reply restore_page(Call& call);
 Reply restore_collections(Call& call);
 Reply finish_restore(Call& call);
 
-// cluster.cc and metrics.cc
+// api/admin/cluster.cc and api/admin/metrics.cc
 Reply get_metrics(Call& call);
 Reply get_cluster(Call& call);
 Reply get_cluster_nodes(Call& call);

@@ -1,6 +1,6 @@
 // How much work this thread has done. Whatever touches a row or a client's text adds an estimate, so callers
-// need not. No clock is read, so a seed replays. env/meter.h cuts work into slices by it, and the simulator
-// stops a host that does too much in one turn.
+// need not. No clock is read, so a seed replays. base/env/meter.h cuts work into slices by it, and the
+// simulator stops a host that does too much in one turn.
 #pragma once
 
 #include "base/types.h"

@@ -19,7 +19,7 @@ using Duration = std::chrono::nanoseconds;
 // A reading of one host's monotonic clock. It means nothing on another host.
 using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
-// A place in the serial order: nanoseconds of cluster time (see rpc/clock.h).
+// A place in the serial order: nanoseconds of cluster time (see base/rpc/clock.h).
 enum class Timestamp : uint64_t {};
 inline constexpr Timestamp kNever{0};
 inline constexpr Timestamp kForever{UINT64_MAX};

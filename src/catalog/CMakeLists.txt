@@ -1,2 +1,2 @@
-varde_library(catalog varde_replica varde_geo)
+varde_library(catalog varde_replication varde_map)
 target_link_libraries(catalog_test varde_simenv)

@@ -95,7 +95,7 @@ class Admin {
   // The operator's word that a node's disk was not rolled back, or that the loss is accepted: its replicas
   // that wait for dead peers take part again. Returns how many did. It does not need the catalogue.
   virtual Task<Result<uint64_t>> trust_disk(NodeId node, Instant deadline) = 0;
-  // Asks every host for the areas whose loss has yet to be accepted, as in lost_areas.h.
+  // Asks every host for the areas whose loss has yet to be accepted, as in catalog/state/lost_areas.h.
   virtual Task<std::vector<KeyRange>> lost_areas() = 0;
   // Lets one of those go on empty. Errc::not_found unless it has exactly these keys.
   virtual Task<Status> accept_loss(KeyRange keys, Instant deadline) = 0;

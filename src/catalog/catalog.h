@@ -1,8 +1,8 @@
 // A host's access to the catalogue: a cached view, and the calls that change it.
 #pragma once
 
-#include "catalog/view.h"
-#include "env/async.h"
+#include "base/env/async.h"
+#include "catalog/cache/view.h"
 
 namespace varde {
 
@@ -69,7 +69,7 @@ class Catalog {
   [[nodiscard]] virtual bool has_other_hosts() const = 0;
   [[nodiscard]] virtual bool has_grown() const = 0;             // It has had a second node.
   [[nodiscard]] virtual std::vector<HostId> hosts() const = 0;  // Of every node.
-  [[nodiscard]] virtual size_t breadth() const = 0;             // As in grain.h.
+  [[nodiscard]] virtual size_t breadth() const = 0;             // As in catalog/placement/grain.h.
   // A shard led here has split, merged or changed leader: report soon rather than at the next heartbeat.
   virtual void report_soon() = 0;
   virtual void report(const HostReport& host) = 0;
@@ -80,7 +80,8 @@ class Catalog {
   virtual Task<Result<Collection>> create_collection(Collection collection, Errand errand) = 0;
   // Errc::stale if its description has changed since `was`.
   virtual Task<Status> describe_collection(const Collection& was, SharedBytes description, Errand errand) = 0;
-  // Also raises the revision of view().definitions. Errc::stale unless it is as `was`. Use ../db/fence.h.
+  // Also raises the revision of view().definitions. Errc::stale unless it is as `was`. Use
+  // coordinator/rules/fence.h.
   virtual Task<Status> redefine_collection(Collection was, Collection wanted, Errand errand) = 0;
   // Errc::stale if it is gone already. The shards must then be fenced.
   virtual Task<Status> delete_collection(CollectionId id, uint64_t request, Bytes dialect, Errand errand) = 0;
@@ -93,7 +94,7 @@ class Catalog {
                                             Instant deadline) = 0;
   // Every shard had that revision's fence by `at`.
   virtual Task<Status> confirm_fence(uint64_t revision, Timestamp at, Instant deadline) = 0;
-  // A pass of ../db/mender.h that began after these overrides has ended.
+  // A pass of coordinator/backup/mender.h that began after these overrides has ended.
   virtual Task<Status> confirm_mended(std::set<uint64_t> overrides, Instant deadline) = 0;
   // Errc::history_gone unless it is above the horizon or a pin at the same time contains its area. Adding
   // one again renews it. A review pin replaces its owner's older review pins, and a user's snapshot keeps the

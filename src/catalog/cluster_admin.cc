@@ -1,7 +1,7 @@
 #include "catalog/cluster_admin.h"
 
-#include "catalog/departures.h"
-#include "catalog/resumption.h"
+#include "catalog/leader/departures.h"
+#include "catalog/state/resumption.h"
 
 namespace varde::catalog {
 namespace {

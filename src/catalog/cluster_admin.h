@@ -1,6 +1,6 @@
 #pragma once
 
-#include "catalog/client.h"
+#include "catalog/cache/client.h"
 
 namespace varde::catalog {
 

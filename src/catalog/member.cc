@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "catalog/piece_file.h"
+#include "catalog/state/piece_file.h"
 
 namespace varde::catalog {
 namespace {

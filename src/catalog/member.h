@@ -1,8 +1,8 @@
 #pragma once
 
 #include "catalog/cluster_admin.h"
-#include "catalog/known_cluster.h"
-#include "catalog/mover.h"
+#include "catalog/placement/mover.h"
+#include "catalog/routing/known_cluster.h"
 
 namespace varde::catalog {
 

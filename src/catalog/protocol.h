@@ -2,8 +2,8 @@
 // with Errc::moved.
 #pragma once
 
-#include "catalog/editions.h"
-#include "rpc/rpc.h"
+#include "base/rpc/rpc.h"
+#include "catalog/cache/editions.h"
 
 namespace varde::catalog {
 
@@ -133,7 +133,7 @@ struct Submit {
   Command command;
   uint64_t edition = 0;
   std::optional<KeyedRequest> request;
-  std::optional<Timestamp> expiry;  // See ../rpc/unkeyed.h.
+  std::optional<Timestamp> expiry;  // See base/rpc/unkeyed.h.
   static constexpr std::tuple kAdded{Added{3, &Submit::request}};
 
   struct Reply {

@@ -1,1 +1,1 @@
-varde_library(host varde_api varde_db varde_shard varde_catalog)
+varde_library(host varde_api varde_coordinator varde_shard varde_catalog)

@@ -1,10 +1,10 @@
 #include "host/host.h"
 
-#include "api/call.h"
-#include "api/health.h"
+#include "api/admin/health.h"
+#include "api/http/call.h"
 #include "base/counted.h"
-#include "db/database.h"
-#include "db/tokens.h"
+#include "coordinator/database.h"
+#include "coordinator/tokens.h"
 #include "shard/shards.h"
 
 namespace varde {

@@ -2,10 +2,10 @@
 #pragma once
 
 #include "api/api.h"
+#include "base/env/async.h"
 #include "catalog/member.h"
-#include "db/transaction.h"
-#include "env/async.h"
-#include "shard/follower.h"
+#include "coordinator/commit/transaction.h"
+#include "shard/read/follower.h"
 
 namespace varde {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "runtime/boot_note.h"
-#include "runtime/peer_network.h"
+#include "runtime/disk/boot_note.h"
+#include "runtime/net/peer_network.h"
 
 namespace varde {
 

@@ -8,9 +8,9 @@
 #include <csignal>
 #include <future>
 
-#include "api/health.h"
-#include "runtime/posix_disk.h"
-#include "runtime/socket.h"
+#include "api/admin/health.h"
+#include "runtime/disk/posix_disk.h"
+#include "runtime/net/socket.h"
 
 // Only the first stage of scripts/build-tuned has this.
 extern "C" [[gnu::weak]] int

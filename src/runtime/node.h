@@ -1,9 +1,9 @@
 #pragma once
 
-#include "runtime/data_folder.h"
-#include "runtime/http_server.h"
+#include "runtime/disk/data_folder.h"
+#include "runtime/http/http_server.h"
+#include "runtime/http/origins.h"
 #include "runtime/lane.h"
-#include "runtime/origins.h"
 
 namespace varde {
 

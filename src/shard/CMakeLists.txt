@@ -1,2 +1,2 @@
-varde_library(shard varde_catalog varde_store varde_feature)
+varde_library(shard varde_catalog varde_store varde_map)
 target_link_libraries(shard_test varde_simenv)

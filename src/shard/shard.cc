@@ -1,7 +1,7 @@
 #include "shard/shard.h"
 
-#include "shard/history.h"
 #include "shard/shards.h"
+#include "shard/state/history.h"
 
 namespace varde {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "shard/follower.h"
-#include "shard/leader.h"
-#include "store/patient_read.h"
+#include "shard/leader/leader.h"
+#include "shard/read/follower.h"
+#include "store/cache/patient_read.h"
 
 namespace varde {
 

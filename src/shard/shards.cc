@@ -41,7 +41,8 @@ bool settles_a_commit(const Request& request) {
   return std::is_same_v<Request, FinishRequest>;
 }
 
-// What an overruled shard still serves: the steps of commits and of ../db/mender.h, and its own upkeep.
+// What an overruled shard still serves: the steps of commits and of coordinator/backup/mender.h, and its own
+// upkeep.
 template <class Request>
 bool goes_before_mending(const Request& request, const Catalog& catalog) {
   if (catalog.view().restoring()) return true;  // The mending waits for the restore, and so do clients.

@@ -3,9 +3,9 @@
 
 #include <deque>
 
-#include "replica/vitals.h"
-#include "shard/history.h"
+#include "replication/vitals.h"
 #include "shard/shard.h"
+#include "shard/state/history.h"
 
 namespace varde {
 

@@ -1,2 +1,2 @@
-varde_library(store varde_env varde_feature lz4)
+varde_library(store varde_base varde_map lz4)
 target_link_libraries(store_test varde_simenv)

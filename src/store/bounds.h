@@ -5,7 +5,7 @@
 #include <bit>
 
 #include "base/prefetch.h"
-#include "store/box_columns.h"
+#include "store/cache/box_columns.h"
 #include "store/store.h"
 
 namespace varde::storage {

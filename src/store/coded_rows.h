@@ -2,7 +2,7 @@
 // and its flush copies them instead of coding them.
 #pragma once
 
-#include "feature/dictionary.h"
+#include "map/feature/dictionary.h"
 
 namespace varde {
 

@@ -7,9 +7,9 @@
 
 #include <map>
 
-#include "env/async.h"
-#include "env/file_pool.h"
-#include "feature/dictionary.h"
+#include "base/env/async.h"
+#include "base/env/file_pool.h"
+#include "map/feature/dictionary.h"
 
 namespace varde {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "store/memtable.h"
-#include "store/rewrite.h"
+#include "store/memory/memtable.h"
+#include "store/merge/rewrite.h"
 
 namespace varde {
 namespace storage {
@@ -51,7 +51,7 @@ struct Store::Impl : std::enable_shared_from_this<Impl> {
   void set_layers(std::map<Layer, LayerInfo> all);
   std::array<storage::Tier*, 2> tiers() { return {&live, &history}; }
 
-  // maintenance.cc
+  // store/merge/maintenance.cc
   void claim_files();
   void note_replaced(uint64_t bytes);
   void watch_memtables(Instant now);

@@ -1,6 +1,6 @@
 #include "store/sweep.h"
 
-#include "store/extract.h"
+#include "store/merge/extract.h"
 
 namespace varde {
 namespace {

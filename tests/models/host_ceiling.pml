@@ -1,4 +1,4 @@
-/* An exhaustive model of the hosts' ceilings, which src/replica/README.md describes. tests/test_ceiling_model.py runs it.
+/* An exhaustive model of the hosts' ceilings, which src/replication/README.md describes. tests/failures/test_ceiling_model.py runs it.
 
    Host 0 leads a shard and may serve one read, also after it has been deposed. Whoever takes over its keys must start above that read.
    Timestamps are only compared and maximised, so each is one bit: whether it has reached the read's. Clocks move only by messages,

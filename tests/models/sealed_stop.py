@@ -2,7 +2,7 @@
 
 Node 0 stops in any way, and may return with any earlier image of its disk. The others keep their disks.
 A node that is down or cut off takes part in no step, so every step may choose its nodes freely. Elections
-and the copying of a log are single steps. src/replica/README.md has the rules. Forks, twins, joint
+and the copying of a log are single steps. src/replication/README.md has the rules. Forks, twins, joint
 memberships and those of two voters are left out.
 
 Usage: sealed_stop.py [ENTRIES TERMS RESTARTS [LOOSENED RULE]]

@@ -2,7 +2,7 @@
 // shown such ids escaped.
 #pragma once
 
-#include "api/edit.h"
+#include "api/write/edit.h"
 
 namespace varde::api {
 

@@ -1,11 +1,11 @@
 #include "api/compat/gdal.h"
 
+#include "api/collection/schema.h"
 #include "api/compat/choice.h"
 #include "api/compat/gdal_pages.h"
 #include "api/routes.h"
-#include "api/schema.h"
-#include "api/service.h"
-#include "db/keys.h"
+#include "api/service/service.h"
+#include "coordinator/workspace/keys.h"
 
 namespace varde::api {
 namespace {

@@ -1,7 +1,7 @@
 // The profile of GDAL's driver for OGC API - Features, which only reads.
 #pragma once
 
-#include "api/call.h"
+#include "api/http/call.h"
 
 namespace varde::api {
 

@@ -4,12 +4,12 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <ranges>
 
+#include "api/collection/schema.h"
 #include "api/compat/page_values.h"
 #include "api/profile.h"
-#include "api/schema.h"
-#include "feature/json.h"
-#include "feature/patch.h"
-#include "feature/traits.h"
+#include "map/feature/json.h"
+#include "map/feature/patch.h"
+#include "map/feature/traits.h"
 
 namespace varde::api {
 namespace {

@@ -3,7 +3,7 @@
 // it to a type that holds every value.
 #pragma once
 
-#include "api/dataset.h"
+#include "api/collection/dataset.h"
 
 namespace varde::api {
 

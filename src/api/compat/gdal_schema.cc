@@ -1,9 +1,9 @@
 // The schema of a whole GeoJSON feature, which is the form that GDAL reads.
+#include "api/collection/field_types.h"
+#include "api/collection/schema.h"
 #include "api/compat/choice.h"
 #include "api/compat/gdal_pages.h"
-#include "api/field_types.h"
-#include "api/schema.h"
-#include "feature/json.h"
+#include "map/feature/json.h"
 
 namespace varde::api {
 namespace {

@@ -2,9 +2,9 @@
 // its ETag among them, which becomes the condition of a PUT.
 #include "api/compat/choice.h"
 #include "api/compat/escaped_ids.h"
-#include "api/json_pieces.h"
-#include "api/preconditions.h"
-#include "feature/geojson.h"
+#include "api/http/json_pieces.h"
+#include "api/http/preconditions.h"
+#include "map/feature/geojson.h"
 
 namespace varde::api {
 namespace {

@@ -1,8 +1,8 @@
 // Respelling the values on a page, for clients that type each page's fields by what it holds.
 #pragma once
 
-#include "api/call.h"
-#include "feature/json.h"
+#include "api/http/call.h"
+#include "map/feature/json.h"
 
 namespace varde::api {
 

@@ -2,7 +2,7 @@
 
 #include "api/compat/choice.h"
 #include "api/compat/qgis_tries.h"
-#include "db/keys.h"
+#include "coordinator/workspace/keys.h"
 
 namespace varde::api {
 namespace {

@@ -2,7 +2,7 @@
 // its user knows which is meant, and says so by opening a link. That holds for one field of one layer.
 #pragma once
 
-#include "api/call.h"
+#include "api/http/call.h"
 
 namespace varde::api {
 

@@ -2,8 +2,8 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
-#include "feature/filter.h"
-#include "feature/json.h"
+#include "map/feature/filter.h"
+#include "map/feature/json.h"
 
 namespace varde::api {
 namespace {

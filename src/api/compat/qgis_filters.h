@@ -2,7 +2,7 @@
 // for what is done about that.
 #pragma once
 
-#include "api/call.h"
+#include "api/http/call.h"
 
 namespace varde::api {
 

@@ -6,8 +6,8 @@
 #include "api/compat/qgis_tries.h"
 #include "api/compat/qgis_vertices.h"
 #include "base/hash.h"
-#include "db/keys.h"
-#include "feature/json.h"
+#include "coordinator/workspace/keys.h"
+#include "map/feature/json.h"
 
 namespace varde::api {
 namespace {

@@ -2,8 +2,8 @@
 // that. So a layer in degrees lists where each of its changes gave up vertices, and which shape had them.
 #pragma once
 
-#include "api/call.h"
-#include "feature/feature.h"
+#include "api/http/call.h"
+#include "map/feature/feature.h"
 
 namespace varde::api {
 

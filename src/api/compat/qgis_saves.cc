@@ -8,9 +8,9 @@
 #include "api/compat/qgis_schema.h"
 #include "api/compat/qgis_values.h"
 #include "base/hash.h"
-#include "db/keys.h"
-#include "db/writes.h"
-#include "feature/converted.h"
+#include "coordinator/commit/writes.h"
+#include "coordinator/workspace/keys.h"
+#include "map/feature/converted.h"
 
 namespace varde::api {
 namespace {

@@ -5,9 +5,9 @@
 
 #include "api/compat/qgis_tries.h"
 #include "api/compat/qgis_vertices.h"
-#include "api/edit.h"
 #include "api/profile.h"
-#include "feature/traits.h"
+#include "api/write/edit.h"
+#include "map/feature/traits.h"
 
 namespace varde::api {
 

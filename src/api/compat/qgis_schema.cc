@@ -1,13 +1,13 @@
 #include "api/compat/qgis_schema.h"
 
+#include "api/collection/dataset.h"
+#include "api/collection/field_types.h"
+#include "api/collection/schema.h"
 #include "api/compat/qgis_filters.h"
-#include "api/dataset.h"
-#include "api/field_types.h"
 #include "api/routes.h"
-#include "api/schema.h"
-#include "api/service.h"
-#include "db/keys.h"
-#include "feature/json.h"
+#include "api/service/service.h"
+#include "coordinator/workspace/keys.h"
+#include "map/feature/json.h"
 
 namespace varde::api {
 namespace {

@@ -1,8 +1,8 @@
 // What QGIS is told of the fields of the collection that the path names. See also qgis_values.h.
 #pragma once
 
-#include "api/call.h"
-#include "feature/traits.h"
+#include "api/http/call.h"
+#include "map/feature/traits.h"
 
 namespace varde::api {
 

@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "feature/feature.h"
+#include "map/feature/feature.h"
 
 namespace varde::api {
 

@@ -2,8 +2,8 @@
 
 #include "api/compat/choice.h"
 #include "base/hash.h"
-#include "db/keys.h"
-#include "feature/geojson.h"
+#include "coordinator/workspace/keys.h"
+#include "map/feature/geojson.h"
 
 namespace varde::api {
 namespace {

@@ -5,8 +5,8 @@
 // none. journal/qgis-saves.md has the argument.
 #pragma once
 
-#include "api/call.h"
-#include "feature/feature.h"
+#include "api/http/call.h"
+#include "map/feature/feature.h"
 
 namespace varde::api {
 

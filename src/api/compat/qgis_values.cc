@@ -2,7 +2,7 @@
 
 #include "api/compat/choice.h"
 #include "api/compat/page_values.h"
-#include "feature/geojson.h"
+#include "map/feature/geojson.h"
 
 namespace varde::api {
 namespace {

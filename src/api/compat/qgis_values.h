@@ -3,7 +3,7 @@
 // text, and what it saves is read back.
 #pragma once
 
-#include "api/call.h"
+#include "api/http/call.h"
 
 namespace varde::api {
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "api/crs.h"
+#include "api/collection/crs.h"
 
 namespace varde::api {
 

@@ -1,0 +1,331 @@
+// Creating and describing collections.
+#include <ranges>
+
+#include "api/collection/approval.h"
+#include "api/collection/dataset.h"
+#include "api/collection/fixed_conversions.h"
+#include "api/collection/rules.h"
+#include "api/http/json_object.h"
+#include "api/http/json_stream.h"
+#include "api/names.h"
+#include "api/profile.h"
+#include "api/routes.h"
+#include "base/hash.h"
+#include "catalog/state/state.h"
+#include "coordinator/rules/fence.h"
+#include "map/rules/values.h"
+
+namespace varde::api {
+namespace {
+
+using catalog::kMaxDescriptionBytes;
+constexpr size_t kSummariesAtOnce = 64;
+
+Result<std::string> declared_properties(JsonElement schema) {
+  JsonElement properties;
+  if (schema["properties"].get(properties) == simdjson::SUCCESS && describes_properties(properties))
+    return simdjson::minify(properties);
+  return Error{Errc::invalid,
+               R"("schema" must be a JSON Schema like {"properties": {"lanes": {"type": "integer"}}})"};
+}
+
+// They matter only if the schema is enforced, then or later.
+Bytes constraining_keywords(JsonElement schema) {
+  const std::string text = simdjson::minify(schema);
+  json::ObjectWriter keywords;
+  for (const json::Member& member : json::members(text)) {
+    if (member.key != R"("properties")" && !rules::is_annotation(json::unquote(member.key)))
+      keywords.add(member);
+  }
+  return keywords.finish();
+}
+
+Result<Bytes> checked_encoding(const Description& description) {
+  Bytes encoded = description.encoded();
+  if (encoded.size() <= kMaxDescriptionBytes) return encoded;
+  return fail(Errc::too_large, "title, description and schema may take {} bytes in all",
+              kMaxDescriptionBytes);
+}
+
+Result<Description> retitled(Description description, const JsonObject& body) {
+  description.title = TRY(body.find<std::string_view>("title")).value_or(description.title);
+  description.about = TRY(body.find<std::string_view>("description")).value_or(description.about);
+  return description;
+}
+
+Result<Bytes> amended(const Call& call, Description description, const JsonObject& body) {
+  description = TRY(retitled(description, body));
+  std::string properties, keywords;
+  if (const auto schema = TRY(body.find<JsonElement>("schema"))) {
+    description.properties = properties = TRY(declared_properties(*schema));
+    if (call.catalog.format() >= kFenceFormat) keywords = constraining_keywords(*schema);
+    description.keywords = keywords;
+  }
+  return checked_encoding(description);
+}
+
+// `amended` drops keywords until the upgrade has ended, so rules must be made from what it gives after this.
+Task<Status> check_can_enforce(Call& call, const JsonObject& body, Instant deadline) {
+  if (CO_TRY(body.find<bool>("enforce")) != true) co_return Done{};
+  co_return co_await call.database.check_can_fence(deadline);
+}
+
+Result<Duration> history_in(const JsonObject& body, Duration otherwise) {
+  if (const auto whole = body.find<uint64_t>("historySeconds"); whole && *whole == 0) return Duration(0s);
+  return TRY(body.find<Duration>("historySeconds")).value_or(otherwise);
+}
+
+Result<Collection> parse_collection(const Call& call, const JsonObject& body) {
+  const auto name = TRY(body.require<std::string_view>("id"));
+  TRY(check_collection_name(name));
+  const std::string_view ids = TRY(body.find<std::string_view>("ids")).value_or("server");
+  if (ids != "server" && ids != "client") {
+    return fail(Errc::invalid, R"("ids" must be "server" or "client", not '{}')", ids);
+  }
+  Crs storage = TRY(Crs::parse(TRY(body.find<std::string_view>("storageCrs")).value_or("CRS84")));
+  if (storage.epsg == kWgs84) storage = Crs{};
+  TRY(Conversion::between(storage, Crs{}));
+  return Collection{.name = std::string(name),
+                    .client_ids = ids == "client",
+                    .description = TRY(amended(call, {storage}, body)),
+                    .history = TRY(history_in(body, 0s))};
+}
+
+struct Summarised {
+  Collection collection;
+  std::string url;
+  std::optional<CollectionSummary> summary;
+  std::vector<JsonText::Member> rules;
+  std::string id;  // These two are as the client is told them.
+  std::vector<Crs> systems;
+
+  static Summarised of(const Call& call, const Collection& collection,
+                       std::optional<CollectionSummary> summary, const Collection& ruled) {
+    return {collection,
+            call.collection_url(collection.name),
+            summary,
+            describe_rules(call.catalog.view(), ruled),
+            call.profile->listed_id(collection.name),
+            call.profile->offered_crs(call, Dataset::of(collection))};
+  }
+};
+
+JsonText describe(const Summarised& summarised) {
+  const auto& [collection, url, summary, rules, id, systems] = summarised;
+  const Description description = Description::of(collection);
+  const Box extent = extent_in_degrees(description.storage, summary ? summary->extent : std::nullopt);
+  const JsonText spatial = JsonText::object({{"bbox", JsonText::array({extent})}, {"crs", Crs{}.uri()}});
+  const JsonText links = JsonText::array({
+      link("self", kJson, url),
+      link("items", kGeoJson, url + "/items"),
+      link("http://www.opengis.net/def/rel/ogc/1.0/schema", kSchemaJson, url + "/schema"),
+      // Relations ignore case, but some clients know only this spelling.
+      link("describedBy", kSchemaJson, url + "/schema?profile=geojson"),
+      link("http://www.opengis.net/def/rel/ogc/1.0/queryables", kSchemaJson, url + "/queryables"),
+  });
+  std::vector<JsonText::Member> members{
+      {"id", id},
+      {"title", description.title.empty() ? collection.name : description.title},
+      {"description", unless_empty(description.about)},
+      {"itemType", "feature"},
+      {"ids", collection.client_ids ? "client" : "server"},
+      {"historySeconds", collection.history > 0s ? seconds(collection.history) : JsonText()},
+      {"requireApproval", collection.needs_approval},
+      {"extent", JsonText::object({{"spatial", spatial}})},
+      {"approximateCount", summary ? summary->features : JsonText()},
+      {"crs", JsonText::array_of(systems, [](Crs crs) { return crs.uri(); })},
+      {"storageCrs", description.storage.uri()},
+      {"links", links},
+  };
+  members.insert(members.end() - 1, rules.begin(), rules.end());
+  return JsonText::object(members);
+}
+
+// A shard that is down must not keep clients from opening layers, so the summary is optional.
+Task<Summarised> summarise(Call& call, Collection collection, Duration patience = kCatalogPatience) {
+  Scope scope;
+  const auto pending = start(call.env, scope, call.database.summarise(collection.id));
+  const Result<CollectionSummary> summary =
+      co_await within(call.env, patience, pending, Error{Errc::unavailable});
+  co_return Summarised::of(call, collection, summary ? std::optional(*summary) : std::nullopt, collection);
+}
+
+// Also checks the workspace in the path.
+Task<Status> prepare(Call& call) {
+  CO_TRY(co_await confirm_descriptions(call));
+  if (call.workspace != kLiveMap) CO_TRY(co_await call.database.workspace(call.session, call.workspace));
+  co_return Done{};
+}
+
+Task<Result<Collection>> named_collection(Call& call) {
+  CO_TRY(co_await prepare(call));
+  co_return co_await look_up(call, [&call] { return find_collection(call, call.collection); });
+}
+
+// What the body leaves out stays as it is. A schema that is enforced, or proposed, is kept with the rules.
+Task<Result<Terms>> amended(Call& call, const JsonObject& body, Terms terms,
+                            std::optional<Description> schema, Instant deadline) {
+  const Duration history = CO_TRY(history_in(body, terms.history));
+  if (history < terms.history && !call.session.admin)
+    co_return Error{Errc::forbidden, "only an admin may shorten a collection's history"};
+  const std::optional<bool> approval =
+      CO_TRY(co_await wanted_approval(call, body, terms.needs_approval, deadline));
+  Description description = CO_TRY(retitled(Description::of(terms.description.view()), body));
+  if (schema)
+    std::tie(description.properties, description.keywords) = std::pair(schema->properties, schema->keywords);
+  co_return Terms{CO_TRY(checked_encoding(description)), history, approval.value_or(terms.needs_approval)};
+}
+
+// Every decision is made on `was`, and one command carries them all out, or fails with Errc::stale.
+Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection& was, Instant deadline) {
+  CO_TRY(co_await check_can_enforce(call, body, deadline));
+  const Bytes described = CO_TRY(amended(call, Description::of(was), body));
+  const Description description = Description::of(BytesView(described));
+  Collection wanted = was;
+  const Asked asked = CO_TRY(co_await change_rules(call, body, wanted, description, deadline));
+  const auto schema = wanted.binding_rules().empty() ? std::optional(description) : std::nullopt;
+  // What comes with new rules waits for them. What comes later must not be undone when they stand.
+  if (is_being_checked(wanted) && (asked.proposal != 0 || wanted.proposal->terms)) {
+    std::optional<Terms>& terms = wanted.proposal->terms;
+    terms = CO_TRY(co_await amended(call, body, terms.value_or(was.terms()), schema, deadline));
+  }
+  const Terms terms = CO_TRY(co_await amended(call, body, was.terms(), schema, deadline));
+  if (asked.proposal == 0) wanted.set(terms);
+  if (wanted.proposal && wanted.proposal->terms == wanted.terms()) wanted.proposal->terms.reset();
+  if (wanted.proposal && wanted.proposal->terms)
+    CO_TRY(co_await call.database.await_format(kProposedTermsFormat, deadline));
+
+  if (call.keyed) call.keyed->proposal = asked.proposal;
+  Errand errand = call.errand(deadline, format_hex(was.id));
+  Collection redescribed = was;
+  redescribed.description = wanted.description;
+  // Describing revises nothing, so no shard could tell of it. Nor would it notice new rules.
+  const bool only_describes =
+      call.catalog.format() < kFencedTitlesFormat && wanted == redescribed &&
+      !(was.proposal && was.proposal->terms) &&
+      (call.catalog.format() < kFenceFormat || !CO_TRY(body.find<JsonElement>("schema"))) &&
+      asked.proposal == 0;
+  if (only_describes) {
+    CO_TRY(co_await call.catalog.describe_collection(was, wanted.description, std::move(errand)));
+  } else {
+    CO_TRY(co_await call.database.check_can_fence(deadline));
+    if ((was.rules && !wanted.rules) || (was.needs_approval && !wanted.needs_approval))
+      wanted.ending = CO_TRY(co_await call.database.begin_ending(deadline));
+    CO_TRY(co_await call.catalog.redefine_collection(was, wanted, std::move(errand)));
+  }
+  co_return asked;
+}
+
+// The collection that an earlier try made.
+Result<Collection> made_by(const Call& call, const Collection& wanted) {
+  Result<Collection> earlier = find_collection(call, wanted.name);
+  if (earlier && earlier->request == wanted.request) return earlier;
+  return Error{Errc::deleted, "the collection that this Idempotency-Key made has been deleted"};
+}
+
+Task<Result<Collection>> make(Call& call, const JsonObject& body, Collection& wanted, Instant deadline) {
+  if (wanted.history > 0s) CO_TRY(co_await call.database.await_format(kHistoryFormat, deadline));
+  wanted.needs_approval = CO_TRY(co_await wanted_approval(call, body, false, deadline)) == true;
+  CO_TRY(co_await check_can_enforce(call, body, deadline));
+  wanted.description = CO_TRY(amended(call, Description::of(wanted), body));  // The upgrade may have ended.
+  CO_TRY(co_await add_rules(call, body, wanted));
+  CO_TRY(co_await fix_conversions(call.env, call.catalog, {&wanted, 1}));
+  Result<Collection> made = co_await call.catalog.create_collection(wanted, call.errand(deadline));
+  while (made.is(Errc::stale)) {
+    if (!co_await call.database.fence(deadline) || call.env.now() >= deadline)
+      co_return Error{Errc::unavailable,
+                      "the deletion of the last collection of that name has yet to reach every shard"};
+    made = co_await call.catalog.create_collection(wanted, call.errand(deadline));
+  }
+  if (made || wanted.request == 0) co_return made;
+  const Result<Collection> earlier = made_by(call, wanted);
+  co_return earlier ? earlier : made;
+}
+
+}  // namespace
+
+Reply list_collections(Call& call) {
+  CO_TRY(co_await prepare(call));
+  const auto known = std::views::values(call.catalog.view().collections);
+  const std::vector<Collection> collections(known.begin(), known.end());
+  const Instant deadline = call.env.now() + kCatalogPatience;
+  std::vector<Summarised> summarised;
+  while (summarised.size() < collections.size()) {
+    if (!summarised.empty()) co_await give_way(call.env);
+    std::vector<Task<Summarised>> wave;
+    for (const Collection& collection :
+         std::span(collections).subspan(summarised.size()) | std::views::take(kSummariesAtOnce))
+      wave.push_back(summarise(call, collection, std::max<Duration>(deadline - call.env.now(), 0s)));
+    std::ranges::move(co_await all(call.env, std::move(wave)), std::back_inserter(summarised));
+  }
+  const JsonText links = JsonText::array({link("self", kJson, call.service_url() + "/collections")});
+  co_return respond_with_each(JsonText::object({{"links", links}}), "collections", std::move(summarised),
+                              describe);
+}
+
+Reply create_collection(Call& call) {
+  JsonParser parser;
+  const JsonObject body =
+      CO_TRY(JsonObject::parse(parser, call.request.body,
+                               {"id", "ids", "storageCrs", "title", "description", "schema", "enforce",
+                                "noOverlap", "notCrossedBy", "historySeconds", "requireApproval"}));
+  if (call.catalog.format() < kFenceFormat) co_await refresh_if_possible(call);
+  Collection wanted = CO_TRY(parse_collection(call, body));
+  if (const std::string key = CO_TRY(call.retry_key_with_body()); !key.empty())
+    wanted.request = hash128(key + call.session.user)[0];
+  const Instant deadline = call.deadline();
+  const Collection made =
+      CO_TRY(call.earlier ? made_by(call, wanted) : co_await make(call, body, wanted, deadline));
+  const Collection settled = CO_TRY(co_await await_rules(call, made, deadline));
+  wanted.needs_approval = CO_TRY(body.find<bool>("requireApproval")) == true;
+  wanted.rules = settled.rules;
+  wanted.proposal = settled.proposal;
+  const std::string url = call.collection_url(wanted.name);
+  HttpResponse response = created(url, describe(Summarised::of(call, wanted, CollectionSummary{}, settled)));
+  if (is_being_checked(settled)) response.status = 202;
+  co_return response;
+}
+
+Reply get_collection(Call& call) {
+  Collection collection = CO_TRY(co_await named_collection(call));
+  co_return respond(200, describe(co_await summarise(call, std::move(collection))));
+}
+
+Reply patch_collection(Call& call) {
+  const Instant deadline = call.deadline();
+  JsonParser parser;
+  const Result<JsonObject> body = JsonObject::parse(parser, call.request.body,
+                                                    {"title", "description", "schema", "enforce", "noOverlap",
+                                                     "notCrossedBy", "historySeconds", "requireApproval"});
+  std::optional<CollectionId> id;
+  if (call.earlier) id = static_cast<CollectionId>(parse_hex(call.earlier->note).value_or(0));
+  for (;;) {
+    // What looks like no change is not sent to the catalogue, so a cached collection will not do.
+    if (const Status refreshed = co_await call.catalog.refresh(deadline); !refreshed)
+      co_return Error{Errc::unavailable, refreshed.error().detail};
+    const Collection was = CO_TRY(id ? find_collection(call, *id) : find_collection(call, call.collection));
+    id = was.id;
+    CO_TRY(body);
+    const Result<Asked> asked = call.earlier ? Asked{.proposal = call.earlier->proposal}
+                                             : co_await change(call, *body, was, deadline);
+    if (asked.is(Errc::stale)) continue;
+    const Result<Violations> against = co_await await_verdict(call, was.id, CO_TRY(asked), deadline);
+    if (against.is(Errc::stale)) continue;
+    if (!CO_TRY(against).empty()) co_return refuse_violations(*against);
+
+    Collection collection = CO_TRY(find_collection(call, was.id));
+    const bool waits = is_being_checked(collection) && collection.proposal->id == asked->proposal;
+    // A check that waits for a shard can be called off without that shard, if nothing else changes.
+    const bool calls_off = is_being_checked(was) && asked->proposal == 0 && !is_being_checked(collection) &&
+                           collection.terms() == was.terms() && collection.rules == was.rules;
+    // Even without a change, since it may be the repeat of a request that died before it had told the shards.
+    if (!waits &&
+        ((call.catalog.format() >= kFencedTitlesFormat && !calls_off) ||
+         CO_TRY(body->find<JsonElement>("historySeconds")) || CO_TRY(body->find<bool>("requireApproval"))))
+      CO_TRY(co_await call.database.fence(deadline));
+    const Duration patience = std::clamp<Duration>(deadline - call.env.now(), 0s, kCatalogPatience);
+    co_return respond(waits ? 202 : 200, describe(co_await summarise(call, std::move(collection), patience)));
+  }
+}
+
+}  // namespace varde::api

@@ -1,0 +1,208 @@
+#include "api/collection/rules.h"
+
+#include "coordinator/backup/manifest.h"
+#include "coordinator/rules/suspect.h"
+
+namespace varde::api {
+namespace {
+
+constexpr size_t kMostCrossers = 32;
+constexpr Duration kTimeToAnswer = 3s;  // Of a request's own, for what follows the wait for a check.
+
+std::vector<JsonText::Member> members_of(const Violation::Culprit& culprit) {
+  return {{"collection", culprit.collection}, {"id", JsonText::raw(culprit.id)}, {"write", culprit.write}};
+}
+
+JsonText list_of(const Violations& violations) {
+  return JsonText::array_of(violations, [](const Violation& violation) {
+    constexpr std::array<std::string_view, 5> kRules{"schema", "geometryType", "validity", "noOverlap",
+                                                     "notCrossedBy"};
+    std::vector<JsonText::Member> members = members_of(violation.feature);
+    members.insert(members.end(),
+                   {{"field", violation.field},
+                    {"rule", kRules.at(static_cast<size_t>(violation.rule))},
+                    {"other", violation.other ? JsonText::object(members_of(*violation.other)) : JsonText()},
+                    {"detail", violation.detail}});
+    return JsonText::object(members);
+  });
+}
+
+std::vector<JsonText::Member> describe(const CatalogView& view, const Rules& rules) {
+  const auto name_of = [&](CollectionId id) {
+    const Collection* lines = view.collection_with(id);
+    return lines != nullptr ? JsonText(lines->name) : JsonText();
+  };
+  return {{"enforce", true},
+          {"noOverlap", rules.no_overlap},
+          {"notCrossedBy", JsonText::array_of(rules.not_crossed_by, name_of)}};
+}
+
+// Those that stand, or will unless the features are against them.
+std::optional<Rules> latest_rules(const Collection& collection) {
+  return is_being_checked(collection) ? collection.proposal->rules : collection.rules;
+}
+
+Result<std::set<CollectionId>> find_crossers(const Call& call, const std::vector<std::string>& names,
+                                             const Collection& polygons) {
+  if (names.size() > kMostCrossers)
+    return fail(Errc::too_large, R"("notCrossedBy" may name {} collections at most)", kMostCrossers);
+  std::set<CollectionId> ids;
+  for (const std::string& name : names) {
+    if (name == polygons.name)
+      return Error{Errc::unprocessable, R"("notCrossedBy" must name other collections)"};
+    const Dataset lines = TRY(find_dataset(call, name));
+    if (lines.storage.epsg != Dataset::of(polygons).storage.epsg)
+      return fail(Errc::unprocessable, R"("notCrossedBy" needs '{}' to have the same storageCrs)", name);
+    ids.insert(lines.id);
+  }
+  return ids;
+}
+
+// What the body leaves out stays as it was.
+Task<Result<std::optional<Rules>>> wanted_rules(Call& call, const JsonObject& body,
+                                                const Collection& collection, Description description) {
+  const std::optional<Rules> latest = latest_rules(collection);
+  const auto no_overlap = CO_TRY(body.find<bool>("noOverlap"));
+  const auto crossers = CO_TRY(body.find<std::vector<std::string>>("notCrossedBy"));
+  if (!CO_TRY(body.find<bool>("enforce")).value_or(latest.has_value())) {
+    if (no_overlap == true || (crossers && !crossers->empty()))
+      co_return Error{Errc::unprocessable, R"("noOverlap" and "notCrossedBy" need "enforce": true)"};
+    co_return std::nullopt;
+  }
+  Rules rules = latest.value_or(Rules{});
+  if (!latest || CO_TRY(body.find<JsonElement>("schema"))) {
+    if (!description.properties.empty() && description.keywords.empty())
+      co_return Error{
+          Errc::unprocessable,
+          R"(an earlier version stored this schema, and may have dropped keywords such as "required": )"
+          R"(send "schema" again with "enforce")"};
+    rules.properties = description.properties;
+    rules.keywords = description.keywords == Description::kNoKeywords ? "" : description.keywords;
+    CO_TRY(rules::Schema::compile(rules.properties, rules.keywords));
+  }
+  rules.no_overlap = no_overlap.value_or(rules.no_overlap);
+  if (crossers)
+    rules.not_crossed_by =
+        CO_TRY(co_await look_up(call, [&] { return find_crossers(call, *crossers, collection); }));
+  co_return rules;
+}
+
+// Of two schemas it cannot tell which is the stricter.
+bool may_loosen(const std::optional<Rules>& wanted, const Rules& known) {
+  return !wanted || wanted->properties != known.properties || wanted->keywords != known.keywords ||
+         (known.no_overlap && !wanted->no_overlap) ||
+         !std::ranges::includes(wanted->not_crossed_by, known.not_crossed_by);
+}
+
+Proposal proposal_of(Call& call, Rules rules) { return {call.env.random().next(), std::move(rules)}; }
+
+// Leaves the collection as it was before a proposal that has failed.
+Task<> withdraw(Call& call, Collection collection, Instant deadline) {
+  Collection wanted = collection;
+  wanted.proposal.reset();
+  std::ignore = co_await call.catalog.redefine_collection(std::move(collection), std::move(wanted), deadline);
+}
+
+}  // namespace
+
+std::vector<JsonText::Member> describe_rules(const CatalogView& view, const Collection& collection) {
+  std::vector<JsonText::Member> members;
+  if (collection.rules) members = describe(view, *collection.rules);
+  if (const std::optional<Proposal>& proposal = collection.proposal) {
+    std::vector<JsonText::Member> proposed = describe(view, proposal->rules);
+    proposed.emplace_back("state", proposal->pending() ? "checking" : "refused");
+    if (!proposal->pending()) proposed.emplace_back("violations", list_of(proposal->violations));
+    members.emplace_back("proposedRules", JsonText::object(proposed));
+  }
+  return members;
+}
+
+HttpResponse refuse_violations(const Violations& violations) {
+  return problem(422, "unprocessable", refusal_of(violations).detail, {{"violations", list_of(violations)}});
+}
+
+Task<Status> add_rules(Call& call, const JsonObject& body, Collection& wanted) {
+  if (CO_TRY(body.find<JsonElement>("notCrossedBy"))) co_await refresh_if_possible(call);
+  wanted.rules = CO_TRY(co_await wanted_rules(call, body, wanted, Description::of(wanted)));
+  if (!wanted.rules) co_return Done{};
+  // The writers of the lines must first hear of it.
+  if (!wanted.rules->not_crossed_by.empty()) {
+    wanted.proposal = proposal_of(call, *wanted.rules);
+    wanted.rules->not_crossed_by.clear();
+  }
+  co_return co_await call.database.check_can_fence(call.deadline());
+}
+
+Task<Result<Collection>> await_rules(Call& call, Collection collection, Instant deadline) {
+  if (!is_being_checked(collection)) co_return std::move(collection);
+  co_await call.database.settle_proposal(collection.id, collection.proposal->id, deadline - kTimeToAnswer);
+  co_return find_collection(call, collection.id);
+}
+
+Task<Result<Asked>> change_rules(Call& call, const JsonObject& body, Collection& collection,
+                                 Description description, Instant deadline) {
+  const bool is_asked = CO_TRY(body.find<bool>("enforce")) || CO_TRY(body.find<bool>("noOverlap")) ||
+                        CO_TRY(body.find<JsonElement>("notCrossedBy")) ||
+                        CO_TRY(body.find<JsonElement>("schema"));
+  if (!is_asked) co_return Asked{};
+  const std::optional<Rules> rules = CO_TRY(co_await wanted_rules(call, body, collection, description));
+  if (is_being_checked(collection) && rules == collection.proposal->rules)
+    co_return Asked{collection.proposal->id, rules};
+  const auto loosens = [&](const Rules* known) { return may_loosen(rules, *known); };
+  if (!call.session.admin && std::ranges::any_of(collection.binding_rules(), loosens))
+    co_return Error{Errc::forbidden, "only an admin may end a rule, or change a schema that is enforced"};
+  if (!rules || rules == collection.rules) {
+    collection.rules = rules;
+    collection.proposal.reset();
+    co_return Asked{};
+  }
+  // A refusal of these rules must not take the others with it.
+  if (is_being_checked(collection)) {
+    if (!is_being_checked(CO_TRY(co_await await_rules(call, collection, deadline))))
+      co_return Error{Errc::stale};
+    co_return Error{Errc::unavailable,
+                    "other rules of this collection are being checked: ask again when that has ended"};
+  }
+  collection.proposal = proposal_of(call, *rules);
+  co_return Asked{collection.proposal->id, rules, /*is_first=*/true};
+}
+
+Task<Result<Violations>> await_verdict(Call& call, CollectionId id, Asked asked, Instant deadline) {
+  if (asked.proposal == 0) co_return Violations();
+  co_await call.database.settle_proposal(id, asked.proposal, deadline - kTimeToAnswer);
+  const Collection collection = CO_TRY(find_collection(call, id));
+  if (collection.proposal && collection.proposal->id == asked.proposal) {
+    // Whoever asked first may be watching for the refusal, so no other takes it away.
+    if (asked.is_first && !is_being_checked(collection)) co_await withdraw(call, collection, deadline);
+    co_return collection.proposal->violations;
+  }
+  const KeyedRequest* record = call.keyed ? call.catalog.view().request_with(call.keyed->digest) : nullptr;
+  if (record == nullptr && call.earlier) record = &*call.earlier;  // A shard has it.
+  if (record == nullptr)
+    co_return collection.rules == asked.rules ? Result<Violations>(Violations()) : Error{Errc::stale};
+  if (record->refusal && record->violations.empty()) co_return *record->refusal;
+  co_return record->violations;
+}
+
+Result<HttpResponse> refusal_in(const CatalogView& view, const KeyedRequest& record) {
+  if (record.violations.empty()) return *record.refusal;
+  for (const auto& [name, collection] : view.collections) {
+    if (collection.proposal && collection.proposal->id == record.proposal)
+      return refuse_violations(collection.proposal->violations);
+  }
+  return refuse_violations(record.violations);
+}
+
+bool has_sound_rules(const Collection& collection) {
+  const auto is_sound = [&](const Rules& rules) {
+    return is_minified_object(rules.properties) && is_minified_object(rules.keywords) &&
+           rules::Schema::compile(rules.properties, rules.keywords);
+  };
+  const auto binds = [&](const Rules* rules) {
+    return is_sound(*rules) && rules->not_crossed_by.size() <= kMostCrossers;
+  };
+  return std::ranges::all_of(collection.binding_rules(), binds) &&
+         (!collection.proposal || are_sound(collection.proposal->violations));
+}
+
+}  // namespace varde::api

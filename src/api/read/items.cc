@@ -1,0 +1,270 @@
+// Searches, counts, and reads by id.
+#include "api/http/json_stream.h"
+#include "api/http/preconditions.h"
+#include "api/profile.h"
+#include "api/read/binary.h"
+#include "api/read/near.h"
+#include "api/read/query.h"
+#include "api/read/resume_token.h"
+#include "api/routes.h"
+#include "base/env/sort.h"
+#include "map/feature/geojson.h"
+#include "map/feature/json.h"
+#include "map/feature/nearness.h"
+
+namespace varde::api {
+namespace {
+
+constexpr uint32_t kDefaultLimit = 10;
+constexpr size_t kPresizedBytes = 576 << 10;
+
+std::vector<std::pair<Feature, Timestamp>> rows_of(const Page& page) {
+  std::vector<std::pair<Feature, Timestamp>> rows;
+  rows.reserve(page.count);
+  for_each_row(page.rows, [&](Feature feature, Timestamp version) { rows.emplace_back(feature, version); });
+  return rows;
+}
+
+// How the rows of a page are to be shown.
+struct Presentation {
+  std::optional<std::vector<std::string>> fields;
+  Crs crs;
+  Conversion conversion;
+
+  static Result<Presentation> of(const Call& call, const Dataset& dataset, const Query& query) {
+    const Crs crs = TRY(crs_for(call, dataset, call.parameter("crs"), call.wants_binary()));
+    return Presentation{query.fields, crs, TRY(Conversion::between(dataset.storage.as_stored(), crs))};
+  }
+
+  [[nodiscard]] bool as_stored() const { return !fields && conversion.changes_nothing(); }
+
+  Task<Status> apply(Env& env, Page& page) {
+    Meter meter(env);
+    if (fields) co_await sort_in_slices(meter, *fields);
+    Bytes shown;
+    shown.reserve(page.rows.size());
+    for (const auto& [feature, version] : rows_of(page)) {
+      if (meter.spent()) co_await meter.refill();
+      const Bytes converted = CO_TRY(co_await conversion.apply(env, feature));
+      append_row(shown, Feature(fields ? project(Feature(converted), *fields) : converted), version);
+    }
+    page.rows = std::move(shown);
+    co_return Done{};
+  }
+};
+
+Result<Search> parse_search(const Call& call, const Dataset& dataset) {
+  if (call.workspace != kLiveMap && call.parameter("snapshot") &&
+      call.parameter("cursor").value_or("").empty())
+    return Error{Errc::invalid, "a workspace is read at its base, not at a snapshot"};
+  Query query = TRY(parse_query(call, dataset));
+  if (const auto near = call.parameter("near"))
+    query.near = TRY(parse_near(*near, call.parameter("near-crs"), dataset));
+  return Search{.workspace = call.workspace,
+                .query = std::move(query),
+                .limit = TRY(call.limit(kDefaultLimit)),
+                .snapshot = TRY(time_in(call, "snapshot")),
+                .cursor = std::string(call.parameter("cursor").value_or("")),
+                .track = TRY(call.flag("track", true)),
+                .ordered = call.wants_order(),
+                .storage = dataset.storage.epsg};
+}
+
+HttpResponse binary_page(const Call& call, Page page) {
+  const binary::PageHeader header{page.snapshot, page.count, page.receipt, page.next};
+  const bool compact = call.wants_compact();
+  HttpResponse response =
+      compact ? respond(200, binary::kCompactMediaType, binary::write(header, binary::kCompactVersion))
+              : respond(200, binary::kMediaType, binary::write(header));
+  response.tail = compact && !page.compact ? compact_rows(page.rows) : std::move(page.rows);
+  return response;
+}
+
+HttpResponse in_crs(const Call& call, HttpResponse response, Crs crs) {
+  response.headers.emplace_back("Content-Crs", '<' + call.profile->crs_name(call, crs) + '>');
+  return response;
+}
+
+class RowsAsGeoJson {
+ public:
+  RowsAsGeoJson(Page page, bool etags)
+      : rows_(std::move(page.rows)), distances_(std::move(page.distances)), etags_(etags) {
+    if (page.compact) compact_.emplace(rows_);
+  }
+
+  [[nodiscard]] size_t likely_bytes() const {
+    return std::min(rows_.size() * (compact_ ? 5 : 3), kPresizedBytes);
+  }
+
+  // Has another thread write the rows that are too long for a slice. append_next() leaves those out.
+  Task<LongTexts> write_long_rows(Env& env, size_t count) {
+    LongTexts texts;
+    if (!is_too_long(env, cost_to_write(rows_.size()))) co_return texts;
+    Meter meter(env);
+    BytesView plain = rows_;
+    CompactReader compact(rows_);
+    for (size_t index = 0; index < count; ++index) {
+      if (meter.spent()) co_await meter.refill();
+      if (!compact_) {
+        const auto [feature, version] = take_row(plain);
+        if (!has_long_geojson(env, feature)) continue;
+        texts[index] = co_await geojson_of(env, feature);
+        annotate(index, version, texts[index]);
+        continue;
+      }
+      charge(100ns);
+      const CompactRow row = compact.next()->value();
+      if (!is_too_long(env, cost_to_write(row.properties.size() + row.geometry.size()))) continue;
+      texts[index] =
+          co_await offload(env, Work::costly,
+                           [id = row.id, client_id = Bytes(row.client_id), properties = Bytes(row.properties),
+                            geometry = Bytes(row.geometry)] {
+                             Bytes text;
+                             append_geojson(text, CompactRow{id, {}, client_id, properties, geometry});
+                             return text;
+                           });
+      annotate(index, row.version, texts[index]);
+    }
+    for (const auto& [index, text] : texts) written_.insert(index);
+    co_return std::move(texts);
+  }
+
+  void append_next(size_t index, Bytes& text) {
+    const auto append = [&](const auto& row, Timestamp version) {
+      if (written_.contains(index)) return;
+      append_geojson(text, row);
+      annotate(index, version, text);
+    };
+    if (!compact_) {
+      const auto [feature, version] = take_row(plain_);
+      return append(feature, version);
+    }
+    const Result<std::optional<CompactRow>> row = compact_->next();
+    VARDE_CHECK(row && *row);
+    append(**row, (*row)->version);
+  }
+
+ private:
+  // Puts members of Varde's own at the end of a feature's text.
+  void annotate(size_t index, Timestamp version, Bytes& text) const {
+    if (!etags_ && distances_.empty()) return;
+    text.pop_back();
+    if (etags_) text.append(R"(,"etag":"\")").append(format_timestamp(version)).append(R"(\"")");
+    if (!distances_.empty()) append_metres(text.append(R"(,"distance":)"), distances_[index]);
+    text += '}';
+  }
+
+  Bytes rows_;
+  std::vector<Key> distances_;
+  bool etags_;
+  BytesView plain_ = rows_;
+  std::optional<CompactReader> compact_;
+  std::set<size_t> written_;
+};
+
+Reply feature_collection(Call& call, const Dataset& dataset, Page page, bool etags) {
+  const std::string_view cursor = call.parameter("cursor").value_or("");
+  const bool whole = cursor.empty() && page.next.empty();
+  const JsonText next = page.next.empty() ? JsonText() : link("next", kGeoJson, call.page_url(page.next));
+  const bool features_first = call.profile->habits().needs_features_first;
+  JsonText rest =
+      JsonText::object({{"type", features_first ? JsonText() : "FeatureCollection"},
+                        {"snapshot", page.snapshot},
+                        {"receipt", page.receipt},
+                        {"numberReturned", page.count},
+                        {"numberMatched", whole ? JsonText(page.count) : JsonText()},
+                        {"links", JsonText::array({link("self", kGeoJson, call.page_url(cursor)), next})}});
+  if (!call.profile->is_plain()) CO_TRY(co_await call.profile->show(call, dataset, page));
+  const uint32_t count = page.count;
+  const auto rows = std::make_shared<RowsAsGeoJson>(std::move(page), etags);
+  LongTexts long_texts = co_await rows->write_long_rows(call.env, count);
+  const auto step = [rows](size_t index, Bytes& text) {
+    index == 0 ? text.reserve(text.size() + rows->likely_bytes()) : text.push_back(',');
+    rows->append_next(index, text);
+  };
+  if (!features_first)
+    co_return respond_with_list(kGeoJson, std::move(rest), "features", count, step, std::move(long_texts));
+  co_return respond_with_list(kGeoJson, JsonText::object({{"type", "FeatureCollection"}}), "features", count,
+                              step, std::move(long_texts), std::move(rest));
+}
+
+Task<HttpResponse> linked_feature(const Call& call, Feature feature, Timestamp version) {
+  const std::string collection = call.collection_url(call.collection);
+  JsonText links = JsonText::array({link("self", kGeoJson, collection + "/items/" + percent_encode(call.id)),
+                                    link("collection", kJson, collection)});
+  Bytes body = co_await geojson_of(call.env, feature);
+  body.back() = ',';
+  if (call.profile->habits().reads_no_headers) body += R"("etag":)" + json::quote(format_etag(version)) + ',';
+  body += R"("links":)" + std::move(links).text() + '}';
+  co_return respond(200, kGeoJson, std::move(body));
+}
+
+Result<ReadFrom> read_from(const Call& call) {
+  const std::string_view wish = call.header("varde-read").value_or("any");
+  if (wish == "any") return ReadFrom::any;
+  if (wish == "here") return ReadFrom::here;
+  if (wish == "leader") return ReadFrom::leader;
+  return Error{Errc::invalid, "Varde-Read must be any, here or leader"};
+}
+
+}  // namespace
+
+Reply search_items(Call& call) {
+  const Dataset dataset = CO_TRY(co_await dataset_of(call));
+  Search search = CO_TRY(parse_search(call, dataset));
+  search.from = CO_TRY(read_from(call));
+  const bool etags = CO_TRY(call.flag("etags", call.profile->habits().reads_no_headers));
+  if (search.query.near) CO_TRY(co_await call.database.await_format(2, call.deadline()));
+  Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
+  search.compact = call.wants_compact() && presentation.as_stored();
+  search.compact_from_afar = !call.wants_binary() && presentation.as_stored() && call.profile->is_plain();
+  Page page = CO_TRY(co_await call.profile->search(call, std::move(search)));
+  if (!call.wants_binary()) CO_TRY(co_await check_geometries(call.env, page));
+  if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
+  if (call.wants_binary()) co_return binary_page(call, std::move(page));
+  co_return in_crs(call, CO_TRY(co_await feature_collection(call, dataset, std::move(page), etags)),
+                   presentation.crs);
+}
+
+Reply count_items(Call& call) {
+  const Dataset dataset = CO_TRY(co_await dataset_of(call));
+  Search search = CO_TRY(parse_search(call, dataset));
+  CO_TRY(co_await call.database.await_format(2, call.deadline()));
+  search.query.ids_only = true;
+  search.query.fields.reset();
+  // Of all that `near` says, only that a match has a geometry bears on their number.
+  if (std::exchange(search.query.near, std::nullopt) && !search.query.bbox) search.query.bbox = kWholePlane;
+  const Page page = CO_TRY(co_await call.profile->search(call, std::move(search)));
+  co_return respond(
+      200, JsonText::object({{"count", page.count}, {"snapshot", page.snapshot}, {"receipt", page.receipt}}));
+}
+
+Reply get_item(Call& call) {
+  const Dataset dataset = CO_TRY(co_await dataset_of(call));
+  Search search = CO_TRY(parse_search(call, dataset));
+  search.query.id = dataset.feature_id(call.id);
+  Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
+  Page page = CO_TRY(co_await call.profile->search(call, std::move(search)));
+  if (!call.wants_binary()) CO_TRY(co_await check_geometries(call.env, page));
+  if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
+  if (!call.profile->is_plain()) CO_TRY(co_await call.profile->show(call, dataset, page));
+
+  HttpResponse response;
+  if (page.count == 0) {
+    response = problem(fail(Errc::not_found, "'{}' has no feature '{}'", call.collection, call.id));
+  }
+  for (const auto& [feature, version] : rows_of(page)) {
+    if (call.wants_binary()) {
+      response = binary_page(call, page);
+    } else {
+      response = in_crs(call, co_await linked_feature(call, feature, version), presentation.crs);
+    }
+    response.headers.emplace_back("ETag", format_etag(version));
+    response = CO_TRY(heed_preconditions(call, std::move(response), version));
+  }
+  response.headers.emplace_back("Varde-Receipt", page.receipt);
+  response.headers.emplace_back("Varde-Snapshot", format_timestamp(page.snapshot));
+  co_return std::move(response);
+}
+
+}  // namespace varde::api

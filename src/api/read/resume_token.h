@@ -1,0 +1,16 @@
+// A timestamp with its cluster's signature. Two restores of one backup, and the cluster that it came from,
+// can give the same timestamp to different maps, but each signs with its own secret.
+#pragma once
+
+#include "api/http/call.h"
+
+namespace varde::api {
+
+// Nothing until an upgrade has ended, since an older node could not read it.
+JsonText resume_token(const Catalog& catalog, Timestamp at);
+
+// The time that a parameter names, as a resume token or as timestamp_parameter() reads it. Absent also for
+// since=now. Errc::history_gone for a token that this cluster did not give out.
+Result<std::optional<Timestamp>> time_in(const Call& call, std::string_view parameter);
+
+}  // namespace varde::api

@@ -1,0 +1,132 @@
+#include "api/write/conflicts.h"
+
+#include "api/collection/dataset.h"
+#include "api/collection/rules.h"
+#include "api/http/json_stream.h"
+#include "map/feature/geojson.h"
+#include "map/feature/merge.h"
+
+namespace varde::api {
+namespace {
+
+enum class Features : uint8_t { none, base_and_mine, all };
+
+Result<JsonText> describe(const Conflict& conflict, const Collection& collection, Crs crs, Features shown) {
+  constexpr std::array<std::string_view, 3> kChanges{"inserted", "updated", "deleted"};
+  charge(1us);
+  std::vector<JsonText::Member> members{{"collection", collection.name},
+                                        {"id", id_json(conflict.id, conflict.client_id)},
+                                        {"change", kChanges.at(static_cast<size_t>(conflict.change))}};
+  if (shown == Features::none) return JsonText::object(members);
+  std::vector<std::pair<std::string_view, const std::optional<Bytes>*>> features{{"base", &conflict.base},
+                                                                                 {"mine", &conflict.mine}};
+  Merged merged;
+  if (shown == Features::all) {
+    merged = merge_changes(conflict.base, conflict.mine, conflict.theirs);
+    members.emplace_back("contested", merged.contested);
+    features.insert(features.end(), {{"theirs", &conflict.theirs}, {"merged", &merged.feature}});
+  }
+  const Conversion conversion = TRY(Conversion::between(Dataset::of(collection).storage.as_stored(), crs));
+  for (const auto& [name, feature] : features) {
+    if (*feature) TRY(check_geometry(Feature(**feature)));
+    Bytes text = *feature ? to_geojson(Feature(TRY(conversion.apply(Feature(**feature))))) : "null";
+    members.emplace_back(name, JsonText::raw(std::move(text)));
+  }
+  return JsonText::object(members);
+}
+
+Task<Result<std::vector<JsonText>>> describe(Call& call, std::span<const Conflict> conflicts,
+                                             Features shown) {
+  std::map<CollectionId, Collection> collections;
+  for (const Conflict& conflict : conflicts) {
+    if (collections.contains(conflict.collection)) continue;
+    const auto find = [&] { return find_collection(call, conflict.collection); };
+    collections[conflict.collection] = CO_TRY(co_await look_up(call, find));
+  }
+  const Crs crs = CO_TRY(crs_of_conflicts(call));
+  std::vector<JsonText> list;
+  std::vector<std::pair<size_t, Conflict>> large;  // With their places in the list.
+  Meter meter(call.env);
+  for (const Conflict& conflict : conflicts) {
+    co_await meter.pace();
+    const Collection& collection = collections.at(conflict.collection);
+    size_t bytes = 0;
+    for (const auto* image : {&conflict.base, &conflict.mine, &conflict.theirs})
+      bytes += *image ? (*image)->size() : 0;
+    if (is_too_long(call.env, per_kilobyte(50us, bytes))) {  // To merge, convert and write them.
+      large.emplace_back(list.size(), conflict);
+      list.emplace_back();
+    } else {
+      list.push_back(CO_TRY(describe(conflict, collection, crs, shown)));
+    }
+  }
+  if (large.empty()) co_return list;
+  // In one job, since each job waits its turn behind those of other requests.
+  auto job = [list = std::move(list), large = std::move(large), collections = std::move(collections), crs,
+              shown]() mutable -> Result<std::vector<JsonText>> {
+    for (const auto& [place, conflict] : large)
+      list[place] = TRY(describe(conflict, collections.at(conflict.collection), crs, shown));
+    return std::move(list);
+  };
+  co_return co_await offload(call.env, Work::costly, std::move(job));
+}
+
+std::vector<JsonText::Member> surroundings(const Call& call, const Conflicts& conflicts) {
+  std::vector<JsonText> links;
+  if (!conflicts.next.empty()) {
+    std::string url = call.service_url() + "/conflicts?cursor=" + conflicts.next;
+    for (const std::string_view name : {"limit", "crs"}) {
+      if (const auto value = call.parameter(name)) url += fmt::format("&{}={}", name, percent_encode(*value));
+    }
+    links.push_back(link("next", kJson, url));
+  }
+  return {{"upTo", unless_empty(conflicts.up_to)}, {"links", links}};
+}
+
+}  // namespace
+
+Result<Crs> crs_of_conflicts(const Call& call) {
+  return requested_crs(call.parameter("crs").value_or("CRS84"));
+}
+
+Reply respond_with_conflicts(Call& call, const Conflicts& conflicts) {
+  co_return respond_with_each(JsonText::object(surroundings(call, conflicts)), "conflicts",
+                              CO_TRY(co_await describe(call, conflicts.list, Features::all)),
+                              [](JsonText text) { return text; });
+}
+
+Reply respond_with_changes(Call& call, const OwnChanges& changes) {
+  std::vector<JsonText> links;
+  if (!changes.next.empty()) links.push_back(link("next", kJson, call.page_url(changes.next)));
+  co_return respond_with_each(JsonText::object({{"shown", unless_empty(changes.shown)}, {"links", links}}),
+                              "changes",
+                              CO_TRY(co_await describe(call, changes.list, Features::base_and_mine)),
+                              [](JsonText text) { return text; });
+}
+
+Reply refuse(Call& call, const Conflicts& conflicts, std::string detail) {
+  if (!conflicts.violations.empty()) co_return refuse_violations(conflicts.violations);
+  const size_t count = conflicts.list.size();
+  std::vector<JsonText::Member> members = surroundings(call, conflicts);
+  members.emplace_back("conflicts",
+                       CO_TRY(co_await describe(call, conflicts.list,
+                                                conflicts.up_to.empty() ? Features::none : Features::all)));
+  if (count == 0 && !conflicts.up_to.empty() && detail.empty()) {
+    detail =
+        "nothing was written: someone has changed other fields of features that it changed. Nothing clashes, "
+        "but the result needs approval: rebase to upTo, and have the changes approved";
+  } else if (detail.empty()) {
+    detail = fmt::format("nothing was written: {}{} feature{} that it depends on changed meanwhile",
+                         conflicts.next.empty() ? "" : "more than ", count, count == 1 ? "" : "s");
+  }
+  if (conflicts.incomplete) {
+    detail =
+        "nothing was written: a search has another answer now, and its receipt is too old to tell which "
+        "features differ. Repeat the search, and compare";
+    members.emplace_back("incomplete", true);
+    members.emplace_back("suspects", CO_TRY(co_await describe(call, conflicts.suspects, Features::none)));
+  }
+  co_return problem(409, "conflict", detail, std::move(members));
+}
+
+}  // namespace varde::api

@@ -1,0 +1,204 @@
+#include "api/write/keys.h"
+
+#include <simdjson.h>
+
+#include "api/collection/rules.h"
+#include "api/write/conflicts.h"
+#include "base/hash.h"
+#include "coordinator/commit/writes.h"
+#include "coordinator/workspace/keys.h"
+
+namespace varde::api {
+namespace {
+
+constexpr Duration kTimeToRecord = 1500ms;  // Beyond the request's deadline.
+constexpr size_t kLongestDetail = 1000;     // A refusal may quote the request.
+constexpr uint32_t kConflictsInRefusal = 1000;
+
+using Handler = decltype(Route::handler);
+
+bool is_one_of(const Route& route, std::initializer_list<Handler> handlers) {
+  return std::ranges::count(handlers, route.handler) > 0;
+}
+
+bool is_about_a_pin(const Route& route) {
+  return is_one_of(route, {create_snapshot, renew_snapshot, delete_snapshot});
+}
+
+// These look at Call::earlier. The reply of the others is their note.
+bool answers_its_repeats(const Route& route) {
+  return is_one_of(route,
+                   {create_collection, patch_collection, delete_collection, create_snapshot, issue_token});
+}
+
+bool changes_the_catalogue(const Route& route) {
+  return answers_its_repeats(route) || is_about_a_pin(route) ||
+         is_one_of(route, {revoke_account, patch_settings, drain_node, remove_node});
+}
+
+bool changes_a_workspace(const Route& route) {
+  return is_one_of(route, {share_workspace, approve_workspace, withdraw_approval, discard_workspace,
+                           drop_dependencies, rebase_workspace});
+}
+
+// A request over very many shards may have taken longer than others have.
+Instant unless_overrun(const Call& call, Instant deadline) {
+  return call.env.now() < deadline ? deadline : call.env.now() + kTimeToRecord;
+}
+
+Reply run_if_awaited(Call& call, const Route& route) {
+  // It may have lain in a paused node's socket, while its client went on to other things.
+  if (call.session.gone && call.session.gone()) co_return client_has_gone();
+  co_return co_await route.handler(call);
+}
+
+// As run_if_awaited(), in the time that the search for an earlier try has left.
+Reply run_as_first_try(Call& call, const Route& route, Instant began) {
+  call.session.spent = call.env.now() - began;
+  return run_if_awaited(call, route);
+}
+
+Reply run_without_key(Call& call, const Route& route) {
+  if (!call.session.unkeyed)
+    call.session.unkeyed.emplace(call.deadline() - (call.request.age ? call.request.age() : 0s),
+                                 call.session.gone);
+  CO_TRY(call.session.unkeyed->allowance(call.env.now()));
+  co_return co_await route.handler(call);
+}
+
+Reply replay(Call& call, const Route& route, KeyedRequest record) {
+  if (record.refusal) co_return refusal_in(call.catalog.view(), record);
+  if (answers_its_repeats(route)) {
+    call.earlier = std::move(record);
+    co_return co_await route.handler(call);
+  }
+  co_return record.note.empty() ? no_content() : respond(route.status, kJson, std::move(record.note));
+}
+
+Reply replay(Call& call, const Route& route, Keys::Settled settled) {
+  if (const Error* refusal = std::get_if<Error>(&settled)) {
+    if (route.handler != rebase_workspace || refusal->code != Errc::conflict) co_return *refusal;
+    // A new listing takes the pin of the editor's last one.
+    if (call.session.gone && call.session.gone()) co_return *refusal;
+    const Result<Conflicts> now =
+        co_await call.database.conflicts(call.session, call.workspace, kConflictsInRefusal, "");
+    if (!now) co_return *refusal;
+    co_return co_await refuse(call, *now, refusal->detail);
+  }
+  const Workspace& workspace = std::get<Workspace>(settled);
+  if (route.status == 204) co_return no_content();
+  if (route.handler == rebase_workspace) co_return respond(200, JsonText::object({{"base", workspace.base}}));
+  const auto describe = [&] { return respond_with_new(call, workspace); };
+  co_return respond(200, kJson, CO_TRY(co_await look_up(call, describe)).body);
+}
+
+// This try may have used up its own time before it learnt of the other.
+template <class Record>
+Reply replay_in_time(Call& call, const Route& route, Record record, Instant began) {
+  call.session.spent = std::clamp<Duration>(call.env.now() - began - kTimeToRecord, 0s, kRequestTime - 250ms);
+  return replay(call, route, std::move(record));
+}
+
+Reply run_once_in_the_catalogue(Call& call, const Route& route) {
+  const Instant began = call.env.now(), deadline = call.deadline() + kTimeToRecord;
+  CO_TRY(co_await call.catalog.refresh(call.env.now() + kCatalogPatience));
+  if (call.catalog.format() < kKeyedRequestsFormat) co_return co_await run_as_first_try(call, route, began);
+  call.keyed = co_await new_record(call, is_about_a_pin(route));
+  const auto find = [&] { return call.database.keys().find(*call.keyed, unless_overrun(call, deadline)); };
+  std::optional<KeyedRequest> record = CO_TRY(harmless(co_await find()));
+  if (!record) {
+    Result<HttpResponse> response = co_await run_as_first_try(call, route, began);
+    if (const KeyedRequest* made = call.catalog.view().request_with(call.keyed->digest)) {
+      record = *made;
+    } else if (response || is_final(response.error())) {
+      if (!response) call.keyed->refusal = as_recorded(response.error());
+      if (const Status remembered = co_await remember(call, unless_overrun(call, deadline)); !remembered) {
+        record = CO_TRY(co_await find());
+        if (!record) co_return remembered.error();
+      }
+    }
+    if (!record || record->attempt == call.keyed->attempt) co_return std::move(response);
+  }
+  co_return co_await replay_in_time(call, route, *std::move(record), began);
+}
+
+Reply run_once_in_a_workspace(Call& call, const Route& route) {
+  const Instant began = call.env.now(), deadline = call.deadline() + kTimeToRecord;
+  Keys& keys = call.database.keys();
+  call.session.record = Keys::record_of(call.workspace, co_await digest_of(call));
+  std::optional<Keys::Settled> first = CO_TRY(co_await keys.find(call.session, call.deadline()));
+  if (!first) {
+    Result<HttpResponse> response = co_await run_as_first_try(call, route, began);
+    if (response ? response->status < 400 : !is_final(response.error())) co_return std::move(response);
+    const Error why = response ? Error{Errc::conflict, "nothing was written: some clashes had no answer"}
+                               : as_recorded(response.error());
+    first = CO_TRY(co_await keys.refuse(call.session, why, unless_overrun(call, deadline)));
+    if (!first) co_return std::move(response);
+  }
+  co_return co_await replay_in_time(call, route, *std::move(first), began);
+}
+
+Reply open_once(Call& call, const Route& route) {
+  const Instant deadline = call.deadline() + kTimeToRecord;
+  Result<HttpResponse> response = co_await run_if_awaited(call, route);
+  if (response || !is_final(response.error())) co_return std::move(response);
+  const std::string key = CO_TRY(call.retry_key_with_body());
+  co_return respond_with_new(
+      call, CO_TRY(co_await call.database.keys().refuse_opening(
+                call.session, key, as_recorded(response.error()), unless_overrun(call, deadline))));
+}
+
+}  // namespace
+
+bool is_final(const Error& error) {
+  const int status = problem(error).status;
+  return status >= 400 && status < 429;
+}
+
+Reply run_once(Call& call, const Route& route) {
+  if (route.method == "GET") return route.handler(call);
+  // A malformed key is refused before this.
+  if (!call.header("idempotency-key")) return run_without_key(call, route);
+  if (changes_the_catalogue(route)) return run_once_in_the_catalogue(call, route);
+  if (changes_a_workspace(route)) return run_once_in_a_workspace(call, route);
+  return route.handler == open_workspace ? open_once(call, route) : run_if_awaited(call, route);
+}
+
+Task<RequestDigest> digest_of(const Call& call) {
+  Hasher hasher;
+  hasher.add(encode(std::vector<std::string>{call.request.method, call.request.target,
+                                             std::string(call.header("content-crs").value_or(""))}));
+  Meter meter(call.env);
+  co_await hash_in_slices(meter, hasher, call.request.body);
+  co_return RequestDigest{digest_of_key(call), hasher.finish()[0]};
+}
+
+Error as_recorded(Error refusal) {
+  if (refusal.detail.size() > kLongestDetail || !simdjson::validate_utf8(refusal.detail))
+    refusal.detail = "an earlier try of this request was refused";
+  return refusal;
+}
+
+uint64_t digest_of_key(const Call& call) {
+  return hash128(encode(std::string(*call.header("idempotency-key"))) + call.session.user)[0];
+}
+
+Task<KeyedRequest> new_record(Call& call, bool frequent) {
+  const RequestDigest digest = co_await digest_of(call);
+  Session present;
+  call.database.catch_up(present);
+  co_return KeyedRequest{.digest = digest,
+                         .attempt = call.env.random().next(),
+                         .at = *present.token,
+                         .frequent = frequent,
+                         .edition = call.catalog.view().edition};
+}
+
+Task<Status> remember(Call& call, Instant deadline) {
+  if (!call.keyed) co_return Done{};
+  const Status remembered = co_await call.catalog.remember(*call.keyed, "", std::nullopt, deadline);
+  if (remembered) co_return Done{};
+  co_return Error{Errc::unavailable, remembered.error().detail};
+}
+
+}  // namespace varde::api

@@ -1,0 +1,326 @@
+// The routes that only workspaces have.
+#include "api/collection/dataset.h"
+#include "api/http/json_object.h"
+#include "api/names.h"
+#include "api/routes.h"
+#include "api/write/conflicts.h"
+#include "map/feature/nearness.h"
+
+namespace varde::api {
+namespace {
+
+constexpr size_t kMostReviewers = 100;
+constexpr uint32_t kDefaultConflictLimit = 1000;
+
+Status parse_tracking(const Call& call, JsonElement element, Workspace& workspace) {
+  const JsonObject track = TRY(JsonObject::of(element, "\"track\"", {"collections", "fields", "area"}));
+  const std::optional<Box> area = TRY(track.find<Box>("area"));
+  Tracking& tracking = workspace.tracking;
+  tracking = {.fields = TRY(track.find<std::vector<std::string>>("fields")),
+              .area = TRY(in_degrees(call, area, "area"))};
+  if (tracking.has_too_many_fields()) {
+    return fail(Errc::too_large,
+                R"("track" may name {} fields, of {} KB together; leave "fields" out for all)",
+                Tracking::kMostFields, Tracking::kMostFieldBytes >> 10);
+  }
+  if (const auto names = TRY(track.find<std::vector<std::string>>("collections"))) {
+    tracking.collections.emplace();
+    for (const std::string& name : *names) {
+      if (tracking.names.insert(name).second)
+        tracking.collections->push_back(TRY(find_dataset(call, name)).id);
+    }
+    if (call.catalog.format() < 3) tracking.names.clear();
+  }
+  if (!area) return Done{};
+  const Crs crs = TRY(crs_of_boxes(call));
+  if (!crs.geographic && crs.epsg != kWebMercator && tracking.area != kWorld && call.catalog.format() >= 3)
+    workspace.projected_area = {east_first(crs, *area), crs.epsg};
+  for (const auto& [name, collection] : call.catalog.view().collections) {
+    const Dataset dataset = Dataset::of(collection);
+    tracking.areas[collection.id] =
+        crs.epsg == dataset.storage.epsg ? east_first(crs, *area) : TRY(dataset.cover(*tracking.area));
+  }
+  return Done{};
+}
+
+Result<std::set<std::string>> parse_reviewers(const Call& call, const std::vector<std::string>& names) {
+  if (names.size() > kMostReviewers)
+    return fail(Errc::invalid, R"(a workspace has {} reviewers at most; "*" stands for every account)",
+                kMostReviewers);
+  for (const std::string& name : names) {
+    if (name != kEveryAccount && name != kRootAccount && !call.catalog.view().accounts.contains(name))
+      return fail(Errc::not_found, "there is no account '{}'", name);
+  }
+  return std::set(names.begin(), names.end());
+}
+
+Result<Workspace> parse_workspace(const Call& call) {
+  JsonParser parser;
+  const JsonObject body =
+      TRY(JsonObject::parse(parser, call.request.body, {"name", "bbox", "track", "reviewers"}));
+  Workspace workspace{.name = std::string(TRY(body.require<std::string_view>("name"))),
+                      .bbox = TRY(in_degrees(call, TRY(body.find<Box>("bbox")), "bbox"))};
+  TRY(check_workspace_name(workspace.name));
+  if (const auto track = TRY(body.find<JsonElement>("track"))) TRY(parse_tracking(call, *track, workspace));
+  if (const auto names = TRY(body.find<std::vector<std::string>>("reviewers")))
+    workspace.reviewers = TRY(parse_reviewers(call, *names));
+  return workspace;
+}
+
+Result<JsonText> describe(const Call& call, const Workspace& workspace, const JsonText& links) {
+  const Tracking& tracking = workspace.tracking;
+  std::optional<std::vector<std::string>> collections;
+  if (tracking.collections) {
+    collections.emplace();
+    for (const CollectionId id : *tracking.collections) {
+      if (!call.catalog.view().definitions.is_deleted(id))
+        collections->push_back(TRY(find_collection(call, id)).name);
+    }
+    for (const std::string& name : tracking.names) {
+      if (call.catalog.view().collections.contains(name) && std::ranges::count(*collections, name) == 0)
+        collections->push_back(name);
+    }
+  }
+  const JsonText track =
+      JsonText::object({{"collections", collections}, {"fields", tracking.fields}, {"area", tracking.area}});
+  return JsonText::object({{"id", format_hex(workspace.id)},
+                           {"name", workspace.name},
+                           {"title", workspace.name},
+                           {"owner", unless_empty(workspace.owner)},
+                           {"state", workspace.commit ? "committed" : "open"},
+                           {"base", workspace.base},
+                           {"commit", workspace.commit},
+                           {"bbox", workspace.bbox},
+                           {"track", track},
+                           {"reviewers", JsonText::array_of(workspace.reviewers, std::identity())},
+                           {"approvedBy", unless_empty(workspace.approver)},
+                           {"links", links}});
+}
+
+Result<JsonText> describe(const Call& call, const Dependency& dependency) {
+  const Query& query = dependency.query;
+  const Collection collection = TRY(find_collection(call, query.collection));
+  const std::optional<FramedBox>& foreign = query.foreign_bbox;
+  const std::optional<Nearness>& near = query.near;
+  const auto name_of = [](const Frame& frame) {
+    return JsonText(name_in_reply({.epsg = frame.epsg, .north_first = frame.north_first}));
+  };
+  // A tracked area, which is the second box, is shown first.
+  const bool swaps = query.second_bbox && !foreign;
+  // A client-chosen id is recorded only as a hash.
+  const JsonText feature = query.id && !collection.client_ids ? format_id(*query.id) : JsonText();
+  return JsonText::object(
+      {{"id", format_id(dependency.id)},
+       {"kind", query.id         ? "feature"
+                : query.ids_only ? "count"
+                                 : "search"},
+       {"collection", collection.name},
+       {"feature", feature},
+       {"bbox", foreign ? foreign->box
+                : swaps ? query.second_bbox
+                        : query.bbox},
+       {"bboxCrs", foreign ? name_of(foreign->frame) : JsonText()},
+       {"alsoTouching", swaps ? query.bbox : query.second_bbox},
+       {"near", near ? JsonText::array({near->longitude, near->latitude}) : JsonText()},
+       {"withinMetres", near && near->before ? JsonText(metres_up_to(near->before->key)) : JsonText()},
+       {"filter", unless_empty(query.filter)},
+       {"filterCrs", query.filter_frame ? name_of(query.filter_frame->coordinates) : JsonText()},
+       {"properties", query.fields},
+       {"partial", query.before.has_value()}});
+}
+
+template <class T, class... More>
+Task<Result<std::vector<JsonText>>> describe_all(Call& call, const std::vector<T>& items, More... more) {
+  return look_up(call, [&call, &items, more...]() -> Result<std::vector<JsonText>> {
+    std::vector<JsonText> described;
+    described.reserve(items.size());
+    for (const T& item : items) described.push_back(TRY(describe(call, item, more...)));
+    return described;
+  });
+}
+
+Reply respond_with(Call& call, Workspace workspace) {
+  co_return respond(
+      200, CO_TRY(co_await look_up(call, [&] { return describe(call, workspace, service_links(call)); })));
+}
+
+Error no_such_dependency(const Call& call) {
+  return fail(Errc::not_found, "the workspace has no dependency '{}'", call.id);
+}
+
+Result<Rebase::Keep> parse_keep(std::string_view text) {
+  if (text == "mine") return Rebase::Keep::mine;
+  if (text == "theirs") return Rebase::Keep::theirs;
+  if (text == "merge") return Rebase::Keep::merge;
+  return fail(Errc::invalid, R"("keep" and "others" are "merge", "mine" or "theirs", not '{}')", text);
+}
+
+Result<Rebase> parse_rebase(const Call& call) {
+  JsonParser parser;
+  const JsonObject body =
+      TRY(JsonObject::parse(parser, call.request.body, {"upTo", "resolve", "others", "exact"}));
+  Rebase rebase{.up_to = std::string(TRY(body.require<std::string_view>("upTo"))),
+                .exact = TRY(body.find<bool>("exact")).value_or(false)};
+  if (const auto others = TRY(body.find<std::string_view>("others")))
+    rebase.others = TRY(parse_keep(*others));
+  const auto answers = TRY(body.find<JsonArray>("resolve"));
+  if (!answers) return rebase;
+  std::map<std::pair<CollectionId, FeatureId>, Rebase::Keep> given;
+  for (const JsonElement element : *answers) {
+    const JsonObject answer = TRY(JsonObject::of(element, "an answer", {"collection", "id", "keep"}));
+    const Dataset dataset = TRY(find_dataset(call, TRY(answer.require<std::string_view>("collection"))));
+    const std::string name = name_of_client_id(TRY(answer.require<JsonId>("id")).json);
+    rebase.answers.push_back({dataset.id, dataset.feature_id(name),
+                              TRY(parse_keep(TRY(answer.require<std::string_view>("keep"))))});
+    const auto& [collection, id, keep] = rebase.answers.back();
+    if (given.try_emplace({collection, id}, keep).first->second != keep)
+      return fail(Errc::invalid, "the feature '{}' has two different answers", name);
+  }
+  return rebase;
+}
+
+}  // namespace
+
+Reply list_workspaces(Call& call) {
+  const std::vector<Workspace> open = CO_TRY(co_await call.database.workspaces(call.session));
+  const std::vector<JsonText> list = CO_TRY(co_await describe_all(call, open, JsonText()));
+  co_return respond(200, JsonText::object({{"workspaces", list}}));
+}
+
+Reply open_workspace(Call& call) {
+  const Status fresh = co_await call.catalog.refresh(call.env.now() + kRefreshPatience);
+  Result<Workspace> parsed = parse_workspace(call);
+  // The collections of this moment decide for good what it tracks, and where its history is kept.
+  if (!fresh && (parsed ? parsed->bbox || parsed->tracking.collections : parsed.is(Errc::not_found)))
+    co_return Error{Errc::unavailable, fresh.error().detail};
+  Workspace wanted = CO_TRY(std::move(parsed));
+  const std::string key = CO_TRY(call.retry_key_with_body());
+  const PinScope scope = CO_TRY(co_await pin_scope(call, wanted.bbox));
+  const Workspace workspace =
+      CO_TRY(co_await call.database.open_workspace(call.session, std::move(wanted), scope, key));
+  co_return respond_with_new(call, workspace);
+}
+
+Result<HttpResponse> respond_with_new(Call& call, const Workspace& workspace) {
+  call.workspace = workspace.id;
+  return created(call.service_url(), TRY(describe(call, workspace, service_links(call))));
+}
+
+Reply get_workspace(Call& call) {
+  co_return co_await respond_with(call,
+                                  CO_TRY(co_await call.database.workspace(call.session, call.workspace)));
+}
+
+Reply share_workspace(Call& call) {
+  JsonParser parser;
+  const JsonObject body = CO_TRY(JsonObject::parse(parser, call.request.body, {"reviewers"}));
+  const auto names = CO_TRY(body.require<std::vector<std::string>>("reviewers"));
+  auto reviewers = CO_TRY(co_await look_up(call, [&] { return parse_reviewers(call, names); }));
+  co_return co_await respond_with(
+      call, CO_TRY(co_await call.database.share(call.session, call.workspace, std::move(reviewers))));
+}
+
+Reply approve_workspace(Call& call) {
+  JsonParser parser;
+  const JsonObject body = CO_TRY(JsonObject::parse(parser, call.request.body, {"shown"}));
+  const std::string shown(CO_TRY(body.require<std::string_view>("shown")));
+  co_return co_await respond_with(
+      call, CO_TRY(co_await call.database.approve(call.session, call.workspace, shown)));
+}
+
+Reply withdraw_approval(Call& call) {
+  CO_TRY(co_await call.database.withdraw_approval(call.session, call.workspace));
+  co_return no_content();
+}
+
+Reply discard_workspace(Call& call) {
+  CO_TRY(co_await call.database.discard(call.session, call.workspace));
+  co_return no_content();
+}
+
+Reply list_dependencies(Call& call) {
+  const auto dependencies = CO_TRY(co_await call.database.dependencies(call.session, call.workspace));
+  const std::vector<JsonText> list = CO_TRY(co_await describe_all(call, dependencies));
+  co_return respond(200, JsonText::object({{"dependencies", list}}));
+}
+
+Reply get_dependency(Call& call) {
+  const auto dependencies = CO_TRY(co_await call.database.dependencies(call.session, call.workspace));
+  const auto found =
+      std::ranges::find_if(dependencies, [&](const Dependency& one) { return one.id == parse_id(call.id); });
+  if (found == dependencies.end()) co_return no_such_dependency(call);
+  co_return respond(200, CO_TRY(co_await look_up(call, [&] { return describe(call, *found); })));
+}
+
+Reply drop_dependencies(Call& call) {
+  const std::optional<FeatureId> only = parse_id(call.id);
+  if (!only && !call.id.empty()) co_return no_such_dependency(call);
+  CO_TRY(co_await call.database.drop_dependencies(call.session, call.workspace, only));
+  co_return no_content();
+}
+
+Reply list_own_changes(Call& call) {
+  CO_TRY(crs_of_conflicts(call));
+  const uint32_t limit = CO_TRY(call.limit(kDefaultConflictLimit));
+  const std::string cursor(call.parameter("cursor").value_or(""));
+  const OwnChanges changes =
+      CO_TRY(co_await call.database.own_changes(call.session, call.workspace, limit, cursor));
+  co_return co_await respond_with_changes(call, changes);
+}
+
+Reply list_conflicts(Call& call) {
+  CO_TRY(crs_of_conflicts(call));
+  const uint32_t limit = CO_TRY(call.limit(kDefaultConflictLimit));
+  const std::string cursor(call.parameter("cursor").value_or(""));
+  const Conflicts conflicts =
+      CO_TRY(co_await call.database.conflicts(call.session, call.workspace, limit, cursor));
+  co_return co_await respond_with_conflicts(call, conflicts);
+}
+
+Reply rebase_workspace(Call& call) {
+  CO_TRY(crs_of_conflicts(call));
+  const Instant began = call.env.now();
+  const uint64_t revision = call.catalog.view().definitions.revision;
+  Rebase rebase = CO_TRY(co_await look_up(call, [&call] { return parse_rebase(call); }));
+  // Answers name their collections, and meet no fence that would tell of a successor.
+  if (!rebase.answers.empty()) {
+    co_await refresh_if_possible(call);
+    if (call.catalog.view().definitions.revision != revision) rebase = CO_TRY(parse_rebase(call));
+    call.session.spent += call.env.now() - began;
+  }
+  const Outcome outcome =
+      CO_TRY(co_await call.database.rebase(call.session, call.workspace, std::move(rebase)));
+  if (!outcome.refused) co_return respond(200, JsonText::object({{"base", outcome.at}}));
+  if (outcome.refused->list.empty()) {
+    co_return co_await refuse(call, *outcome.refused,
+                              "nothing was written: those clashes have been answered already, or were not "
+                              "listed. Look at what the workspace has now");
+  }
+  co_return co_await refuse(
+      call, *outcome.refused,
+      R"(nothing was written: these clashes need an answer. "merge" does not answer one )"
+      R"(in which something is contested, "theirs" does not answer for a feature written )"
+      R"(after the listing, nor does any answer with "exact", nor "mine" for one in which more is )"
+      "contested since, and nothing "
+      "answers a clash that was not listed");
+}
+
+Reply take_hold(Call& call) {
+  const Duration lease = CO_TRY(co_await call.database.hold(call.session, call.workspace));
+  co_return respond(200, JsonText::object({{"seconds", seconds(lease)}}));
+}
+
+Reply release_hold(Call& call) {
+  CO_TRY(co_await call.database.release_hold(call.session, call.workspace));
+  co_return no_content();
+}
+
+Reply commit_workspace(Call& call) {
+  CO_TRY(crs_of_conflicts(call));
+  const std::string key = CO_TRY(call.retry_key());
+  const Outcome outcome = CO_TRY(co_await call.database.land(call.session, call.workspace, key));
+  if (outcome.refused) co_return co_await refuse(call, *outcome.refused);
+  co_return respond(200, JsonText::object({{"commit", outcome.at}}));
+}
+
+}  // namespace varde::api

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "base/env/admission.h"
+#include "base/env/roll.h"
+
+namespace varde {
+
+inline constexpr size_t kMostRequests = 4096;
+
+// Lets a thread finish the requests that it has before it starts more. Most of a request's work comes after
+// its start, and often at another node, so the time that a turn has left says little. Only a window of reads
+// and one of writes are therefore in progress, and the rest wait where that costs nothing.
+//
+// So that slow requests cannot shut out quick ones, a request leaves its window after Roll::kLately, and
+// those that are sidelined (see Env) count for no limit. `Loop` is as for AdmissionQueue.
+template <class Loop>
+class Intake {
+ public:
+  // One kind of request. Each waits in the queue, and keeps what start() returns until it is answered.
+  class Door {
+   public:
+    Door(Intake& intake, AdmissionRules rules)
+        : loop_(intake.loop_), queue_(loop_, rules, [this, &intake] { return intake.is_full(started_); }) {}
+    AdmissionQueue<Loop>& queue() { return queue_; }
+    Roll::Entry start() { return {started_, loop_.turn_began()}; }
+
+   private:
+    friend Intake;
+    Loop& loop_;
+    Roll started_;
+    AdmissionQueue<Loop> queue_;
+  };
+
+  Intake(Loop& loop, Roll& sidelined, size_t most = kMostRequests)
+      : loop_(loop), sidelined_(sidelined), most_(most) {}
+
+  Door& reads() { return reads_; }
+  Door& writes() { return writes_; }      // Apart, since most finish work that their clients' reads began.
+  Door& openings() { return openings_; }  // Editors open their workspaces when their day begins.
+
+ private:
+  static constexpr size_t kWindow = 256;
+
+  bool is_full(Roll& kind) {
+    const Instant now = loop_.turn_began();
+    const size_t started = reads_.started_.size() + writes_.started_.size() + openings_.started_.size();
+    return started >= most_ + sidelined_.size() || kind.newcomers(now) >= kWindow + sidelined_.newcomers(now);
+  }
+
+  Loop& loop_;
+  Roll& sidelined_;
+  size_t most_;
+  Door reads_{*this, kClientAdmission}, writes_{*this, kClientAdmission}, openings_{*this, kBurstAdmission};
+};
+
+}  // namespace varde

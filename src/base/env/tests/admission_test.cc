@@ -1,0 +1,87 @@
+#include "base/env/admission.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "base/task.h"
+
+namespace varde {
+namespace {
+
+// A loop whose time passes only when a request works.
+struct CountedLoop {
+  using TimerId = int;
+  [[nodiscard]] Instant now() const { return time; }
+  [[nodiscard]] Instant turn_began() const { return began; }
+  TimerId start_timer(Duration /*delay*/, std::function<void()> callback) {
+    timer = std::move(callback);
+    return 0;
+  }
+  void cancel_timer(TimerId /*id*/) { timer = nullptr; }
+
+  Instant time, began;
+  std::function<void()> timer;
+};
+
+class AdmissionTest : public testing::Test {
+ protected:
+  static constexpr Duration kWork = 100us, kRefusal = 25us;
+
+  Task<> request() {
+    const Instant arrived = loop_.time;
+    const bool admitted = co_await queue_.wait();
+    (admitted ? served_ : refused_).push_back(loop_.time - arrived);
+    loop_.time += admitted ? kWork : kRefusal;
+  }
+
+  // Requests arrive at `load` times the capacity, from clients that each wait for their reply.
+  void offer(double load, Duration span, size_t clients = 4000) {
+    const Instant end = loop_.time + span;
+    for (Instant due = loop_.time; loop_.time < end; loop_.time += 10us) {
+      loop_.began = loop_.time;
+      for (; due <= loop_.began; due += std::chrono::duration_cast<Duration>(kWork / load)) {
+        if (requests_.size() < clients) requests_.spawn(request());
+      }
+      if (loop_.timer) std::exchange(loop_.timer, nullptr)();
+      longest_turn_ = std::max(longest_turn_, loop_.time - loop_.began);
+    }
+  }
+
+  CountedLoop loop_;
+  AdmissionQueue<CountedLoop> queue_{loop_, {.slice = 1ms, .refusals_per_start = 0.5}};
+  std::vector<Duration> served_, refused_;
+  Duration longest_turn_{};
+  Scope requests_;
+};
+
+TEST_F(AdmissionTest, ABurstIsServedInOrder) {
+  for (int i = 0; i < 900; ++i) requests_.spawn(request());
+  offer(0.01, 200ms);
+  EXPECT_TRUE(refused_.empty());
+  EXPECT_TRUE(std::ranges::is_sorted(served_.begin() + 10, served_.begin() + 900));
+}
+
+TEST_F(AdmissionTest, AModerateOverloadIsRefusedEarly) {
+  offer(1.3, 10s);
+  ASSERT_FALSE(refused_.empty());
+  EXPECT_LT(std::ranges::max(refused_), 110ms);
+  EXPECT_LT(std::ranges::max(served_), 110ms);
+}
+
+TEST_F(AdmissionTest, TenTimesTheCapacityLeavesMostOfItForWorkAndTurnsShort) {
+  offer(10, 10s);
+  EXPECT_GT(served_.size() * kWork, 8s);
+  EXPECT_LT(std::ranges::max(refused_), 2100ms);
+  EXPECT_LT(longest_turn_, 3ms);
+}
+
+TEST_F(AdmissionTest, AWaitingRequestMayBeDestroyed) {
+  loop_.time += 1s;
+  Scope().spawn(request());
+  offer(0.5, 1ms);
+  EXPECT_EQ(served_.size(), 5);
+}
+
+}  // namespace
+}  // namespace varde

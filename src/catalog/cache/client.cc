@@ -1,0 +1,487 @@
+#include "catalog/cache/client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "base/hash.h"
+#include "base/rules.h"
+#include "catalog/cache/clock_terms.h"
+#include "catalog/state/resumption.h"
+#include "map/geo/fixed_conversion.h"
+
+namespace varde::catalog {
+namespace {
+
+constexpr Duration kHeartbeatTime = 10s, kRelayTime = 2s, kOverdueTime = 500ms, kRetryOfDates = 50ms;
+constexpr Duration kSavingDelay = 1min;
+constexpr size_t kMaxRefreshWaiters = 100'000;
+
+Error still_behind() { return {Errc::outcome_unknown, "this node is still catching up with the catalogue"}; }
+
+// Figures that change with every fix are sent for only so many shards in a round of all nodes' heartbeats.
+constexpr size_t kFiguresPerRound = 2000, kFewestFigures = 4;
+
+// Equal for reports whose loads differ by less than about a step, which is smaller for smaller loads.
+uint64_t digest_of(LedShard led, double steps) {
+  led.report.load = std::floor(std::sqrt(led.report.load) * steps);
+  return hash64(encode(led));
+}
+
+std::string warning_of(const Replicas& replicas) {
+  const std::string own = replicas.warning(), recipes = trouble_with_recipes();
+  return own.empty() || recipes.empty() ? own + recipes : own + "; " + recipes;
+}
+
+}  // namespace
+
+CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const CatalogServer& server,
+                             Config config)
+    : rpc_(rpc),
+      env_(rpc.env()),
+      router_(router),
+      replicas_(replicas),
+      server_(server),
+      node_(std::move(config.node)),
+      editions_(rpc.self()),
+      file_(env_, editions_.state()),
+      link_(rpc, replicas, editions_.state(), config.seeds, [&server] { return server.leading(); }),
+      deputy_(rpc, link_, editions_,
+              {.accept = [this](const CatalogUpdate& update) { accept(update); },
+               .roused = [this] { rest_until_ = {}; }}),
+      updated_(env_),
+      catch_up_(rpc, {.cache = editions_,
+                      .replica = [&server] { return server.applied(); },
+                      .accept = [this](const CatalogUpdate& update) { accept(update); },
+                      .install = [this](CatalogState state) { act_on(editions_.install(std::move(state))); },
+                      .on_failure =
+                          [this] {
+                            relay_failed_ = true;
+                            report_soon();
+                          }}),
+      hurried_(env_) {
+  // Seeds are from the day that the node joined, so the cache overrides them.
+  for (const NodeAddress& seed : config.seeds) env_.network().set_address(seed.id, seed.peer);
+  set_clock();
+  loaded_ = load_cache();
+  if (config.founding) accept({.image = image_of(*config.founding)});
+  rpc_.on<Rouse>([this](HostId from, Rouse /*rouse*/) {
+    rest_until_ = {};
+    link_.hear_from_leader(from);
+  });
+  rpc_.serve<Relay>([this](HostId from, Relay request) { return relay(from, request.edition); });
+  rpc_.serve<WhatWaits>([this](HostId /*from*/, WhatWaits request) { return answer(request); });
+  rpc_.serve<Announce>([this](HostId /*from*/, Announce request) { return answer(request); });
+}
+
+Task<Result<WhatWaits::Reply>> CatalogClient::answer(WhatWaits /*request*/) {
+  co_return WhatWaits::Reply{waiting(), warning_of(replicas_), node_.release.format};
+}
+
+Task<Status> CatalogClient::answer(Announce announce) {
+  const Instant deadline = env_.now() + kRelayTime;
+  if (announce.backlog.edition > view().edition &&
+      !co_await accept_in_full({.backlog = announce.backlog}, deadline))
+    co_return still_behind();
+  if (!co_await file_.await_revocations(deadline)) co_return Error{Errc::io, "this node has not saved it"};
+  co_return Done{};
+}
+
+Status CatalogClient::load_cache() {
+  if (std::optional<CatalogState> cached = TRY(file_.load())) act_on(editions_.install(*std::move(cached)));
+  return Done{};
+}
+
+void CatalogClient::start(std::function<std::vector<ShardReport>()> reports,
+                          std::function<bool(GroupId)> regrouping) {
+  reports_ = std::move(reports);
+  regrouping_ = std::move(regrouping);
+  if (view().edition != 0) file_.save_within(0s);
+  scope_.spawn(keep_beating());
+}
+
+void CatalogClient::retire() {
+  retiring_ = true;
+  report_soon();
+}
+
+Task<bool> CatalogClient::await_view(Instant deadline) { return await_edition(1, deadline); }
+
+Task<bool> CatalogClient::await_edition(uint64_t edition, Instant deadline) {
+  while (view().edition < edition) {
+    if (!co_await updated_.wait_until(deadline)) co_return false;
+  }
+  co_return true;
+}
+
+void CatalogClient::accept(const CatalogUpdate& update) {
+  if (update.backlog) return catch_up_.fetch(*update.backlog);
+  const Result<Editions::News> news = editions_.accept(update);
+  if (!news) return spdlog::error("node {} cannot use the catalogue: {}", node_.id, news.error().detail);
+  act_on(*news);
+}
+
+Task<bool> CatalogClient::accept_in_full(const CatalogUpdate& update, Instant deadline) {
+  accept(update);
+  return await_edition(update.backlog ? update.backlog->edition : 0, deadline);
+}
+
+void CatalogClient::set_clock() {
+  // A node that is not listed yet cannot tell what a majority is.
+  if (!state().nodes.contains(node_.id)) return rpc_.clock().set_terms({.nodes = SIZE_MAX});
+  set_clock_by(state(), rpc_.clock(), /*at_start=*/!reports_);
+}
+
+void CatalogClient::act_on(const Editions::News& news) {
+  set_clock();
+  rpc_.learn_format(view().format);
+  for (const NodeInfo& node : news.nodes) {
+    if (!node.peer_address.empty()) env_.network().set_address(node.id, node.peer_address);
+  }
+  if (news.more_than_time) env_.network().bar(view().barred);
+  for (const ShardInfo& shard : news.shards) router_.learn(shard);
+  router_.set_cluster_size(state().nodes.size());
+  // Ticks too, so that a restart sets this host's clock back by only a part of the recent window.
+  if (reports_ && news.any)
+    file_.save_within(news.more_than_time ? 0s : std::min(kSavingDelay, view().settings.recent_window / 5));
+  updated_.notify();
+}
+
+std::optional<Pin> CatalogClient::pin_of(Pin::Kind kind, uint64_t owner) const {
+  const auto found = state().leases.find({kind, owner});
+  return found == state().leases.end() ? std::nullopt : std::optional(found->second.pin);
+}
+
+void CatalogClient::report_soon() {
+  hurry_ = true;
+  hurried_.notify();
+}
+
+void CatalogClient::report(const HostReport& host) {
+  const HostReport last = std::exchange(host_, host);
+  if (host.busy > kSaturatedHost || host.lag > std::max(kNoticeableLag, 2 * last.lag)) report_soon();
+}
+
+Task<> CatalogClient::keep_beating() {
+  for (;;) {
+    const bool urgent = std::exchange(hurry_, false);
+    if (urgent) rest_until_ = {};
+    co_await beat(urgent);
+    const Duration period = active_ ? std::max(period_ / 2, kShortestHeartbeatPeriod) : period_;
+    // Hosts that started together drift apart.
+    const Instant next = env_.now() + env_.random().between(period * 9 / 10, period);
+    const Instant earliest = env_.now() + period / 20;
+    if (!hurry_) co_await hurried_.wait_until(next);
+    if (env_.now() < earliest) co_await sleep(env_, earliest - env_.now());
+  }
+}
+
+CatalogClient::Digests CatalogClient::add_reports(Heartbeat& heartbeat) {
+  Digests digests;
+  std::vector<ShardReport> reports = reports_();
+  size_t room = std::max(kFewestFigures, kFiguresPerRound / std::max<size_t>(state().nodes.size(), 1));
+  if (reports.size() > room)
+    std::ranges::rotate(reports,
+                        reports.begin() + static_cast<ptrdiff_t>(env_.random().below(reports.size())));
+  for (ShardReport& report : reports) {
+    const GroupId id = report.info.id;
+    const Group* group = replicas_.find(id);
+    if (!group) continue;
+    report.info.replicas = group->members().listed_by(rpc_.self());
+    if (format() >= kResumeFormat) report.overrides = group->overrides();
+    LedShard led{std::move(report), group->members().changing() || regrouping_(id),
+                 group->members().standbys};
+    Digest& digest = digests[id] = {
+        .urgent =
+            digest_of({{.info = led.report.info, .load = led.report.load, .overrides = led.report.overrides},
+                       led.has_learners},
+                      25),
+        .whole = digest_of(led, 100)};
+    if (const auto sent = reported_.find(id);
+        sent != reported_.end() && sent->second.urgent == digest.urgent) {
+      if (room == 0 || sent->second.whole == digest.whole) {
+        digest = sent->second;
+        continue;
+      }
+      --room;
+    }
+    router_.learn(led.report.info);
+    heartbeat.shards.push_back(std::move(led));
+  }
+  return digests;
+}
+
+// A replica appears on an empty disk only when its leader next sends to it, but is missed from the start.
+// While it is blank, it goes again at a restart, or when nobody speaks to it.
+std::vector<GroupId> CatalogClient::waiting() {
+  std::vector<GroupId> groups = replicas_.waiting();
+  if (view().edition == 0) return groups;
+  if (lacks_replicas_) {
+    for (const auto& [end, cell] : state().shards.cells()) {
+      if (std::ranges::count(cell.shard.replicas, rpc_.self()) > 0 && !replicas_.find(cell.shard.id))
+        groups.push_back(cell.shard.id);
+    }
+    if (std::ranges::count(state().catalog_replicas, rpc_.self()) > 0 && !replicas_.find(kCatalogGroup))
+      groups.push_back(kCatalogGroup);
+    lacks_replicas_ = !groups.empty() || !has_answered();
+    std::ranges::sort(groups);
+  }
+  return groups;
+}
+
+// While the leader does not answer. The catalogue's replicas need each other's addresses to resume, and a
+// host with an old or empty disk must hear of later memberships before it helps to revive an earlier one.
+// One that is cut off from the leader alone must still hear that a token has been revoked.
+Task<> CatalogClient::learn_elsewhere() {
+  const auto take = [this](const CatalogUpdate& update) {
+    if (!update.empty()) accept(update);
+  };
+  const auto ask = [&](HostId host) -> Task<> {
+    if (const auto cached = co_await rpc_.call(host, Relay{view().edition}, kRelayTime)) take(*cached);
+  };
+  Scope asking;  // In turn and side by side, so that dead nodes cannot keep it from the one that knows.
+  for (uint64_t turn = env_.random().below(UINT16_MAX);; ++turn) {
+    co_await sleep(env_, kOverdueTime);
+    if (const Editions* replica = server_.applied()) take(replica->since(view().edition));
+    if (enforced("outdated-candidate")) asking.spawn(ask(link_.node_at(turn)));
+  }
+}
+
+Task<> CatalogClient::beat(bool urgent) {
+  Heartbeat heartbeat{.cluster = cluster_digest(view()),
+                      .edition = view().edition,
+                      .relay_failed = std::exchange(relay_failed_, false),
+                      .node = node_,
+                      .trouble = retiring_ ? "it is stopping" : replicas_.trouble(),
+                      .free_bytes = env_.disk().free_bytes(),
+                      .waiting = waiting(),
+                      .clock = rpc_.clock().now(),
+                      .host = host_,
+                      .warning = format() >= kRollCallFormat ? warning_of(replicas_) : ""};
+  const ClockReading clocks = rpc_.clock().reading();
+  if (format() >= kMajorityTimeFormat) heartbeat.clocks = clocks;
+  Digests digests = add_reports(heartbeat);
+  active_ = !heartbeat.shards.empty();
+  const bool quiet = !active_ && heartbeat.trouble.empty() && heartbeat.waiting.empty() &&
+                     host_.busy < kIdleHost && host_.lag < kNoticeableLag && clocks.agreed_lead &&
+                     view().history.last_era().fits(clocks.own_lead);
+  if (quiet && env_.now() + period_ < rest_until_) co_return;
+  rest_until_ = quiet ? env_.now() + rest_ : Instant{};
+  Scope meanwhile;
+  meanwhile.spawn(learn_elsewhere());
+  const Result<Heartbeat::Reply> reply =
+      co_await deputy_.send(std::move(heartbeat), urgent, env_.now() + kHeartbeatTime);
+  if (!reply) {
+    rest_until_ = {};
+    reported_.clear();  // Some of it may have arrived.
+    if (std::exchange(trouble_, reply.error().detail) != trouble_)
+      spdlog::warn("node {}: {}", node_.id, trouble_);
+    co_return;
+  }
+  trouble_.clear();
+  if (reply->clocks) rpc_.clock().hear_majority(*reply->clocks);
+  period_ = reply->period;
+  rest_ = reply->rest;
+  cluster_load_ = reply->load;
+  reported_ = std::move(digests);
+  if (std::exchange(roll_call_, reply->term) != reply->term) {
+    reported_.clear();
+    hurry_ = true;
+  }
+  if (const auto* update = std::get_if<CatalogUpdate>(&reply->update)) {
+    accept(*update);
+  } else {
+    rest_until_ = {};  // The relay may itself be behind.
+    co_await fetch_from(std::get<HostAddress>(reply->update));
+  }
+  for (const HostId host : state().catalog_replicas) replicas_.note_company(host);
+}
+
+std::vector<HostId> CatalogClient::hosts() const {
+  std::vector<HostId> hosts;
+  for (const auto& [id, node] : state().nodes) {
+    for (uint8_t lane = 0; lane < node.lanes; ++lane) hosts.push_back(host_id(id, lane));
+  }
+  return hosts;
+}
+
+// A newer cache may name further nodes.
+Task<const CatalogState*> CatalogClient::gather_caches() {
+  if (const Editions* replica = server_.applied()) accept(replica->since(view().edition));
+  for (bool settled = false; !settled;) {
+    const std::vector<HostId> asked = hosts();
+    std::vector<Task<bool>> taking;
+    taking.reserve(asked.size());
+    for (const HostId host : asked) taking.push_back(take_cache_of(host));
+    settled = std::ranges::all_of(co_await all(env_, std::move(taking)), std::identity()) && hosts() == asked;
+  }
+  co_return &state();
+}
+
+Task<bool> CatalogClient::all_know(Format format) {
+  std::vector<Task<Result<WhatWaits::Reply>>> calls;
+  for (const HostId host : hosts()) calls.push_back(rpc_.call(host, WhatWaits{}, kRelayTime));
+  co_return std::ranges::all_of(co_await all(env_, std::move(calls)),
+                                [&](const auto& told) { return told && told->format >= format; });
+}
+
+Task<bool> CatalogClient::take_cache_of(HostId host) {
+  const Result<CatalogUpdate> update = co_await rpc_.call(host, Relay{view().edition}, kRelayTime);
+  co_return !update || co_await accept_in_full(*update, env_.now() + kHeartbeatTime);
+}
+
+Task<> CatalogClient::fetch_from(HostAddress relay) {
+  link_.learn_address(relay);
+  const Result<CatalogUpdate> update = co_await rpc_.call(relay.host, Relay{view().edition}, kRelayTime);
+  if (update) accept(*update);
+  relay_failed_ = !update;
+  hurry_ |= relay_failed_ || view().edition == 0;
+}
+
+Task<Result<CatalogUpdate>> CatalogClient::relay(HostId from, uint64_t edition) {
+  // An old disk may know no node to ask.
+  if (!has_answered() && edition > view().edition) catch_up_.fetch({from, edition});
+  co_return editions_.since(edition);
+}
+
+Task<Status> CatalogClient::refresh(Instant deadline) {
+  if (next_refresh_.size() >= kMaxRefreshWaiters)
+    co_return Error{Errc::overloaded, "too many wait for the catalogue"};
+  const Future<Status> done = next_refresh_.emplace_back(env_);
+  refresh_deadline_ = std::max(refresh_deadline_, deadline);
+  if (refresher_.size() == 0) refresher_.spawn(run_refreshes());
+  co_return co_await within(env_, deadline - env_.now(), done,
+                            Error{Errc::unavailable, link_.why_unreachable()});
+}
+
+Task<Result<Duration>> CatalogClient::await_present_lead(Instant deadline) {
+  const auto fits = [&] {
+    const std::optional<Duration> lead = rpc_.clock().lead();
+    return lead && view().history.last_era().fits(*lead);
+  };
+  // In format 3 it goes by its own wall clock, which may be the wrong one.
+  const Instant enough = format() < kMajorityTimeFormat ? env_.now() + 6 * kRetryOfDates : Instant::max();
+  while (!fits()) {
+    if (const Status refreshed = co_await refresh(deadline); !refreshed)
+      co_return fail(Errc::unavailable, "dates need the catalogue just now, and {}",
+                     refreshed.error().detail);
+    if (fits() || env_.now() >= enough) break;
+    if (env_.now() + kRetryOfDates >= deadline)
+      co_return Error{Errc::unavailable, "the nodes' clocks keep changing"};
+    co_await sleep(env_, kRetryOfDates);
+  }
+  co_return view().history.last_era().lead;
+}
+
+Task<> CatalogClient::run_refreshes() {
+  while (!next_refresh_.empty()) {
+    const std::vector<Future<Status>> callers = std::exchange(next_refresh_, {});
+    Result<CatalogUpdate> update = co_await link_.call(Refresh{view().edition}, refresh_deadline_);
+    if (update && !co_await accept_in_full(*update, refresh_deadline_)) update = still_behind();
+    const Status status = update ? Status(Done{}) : Error{Errc::unavailable, update.error().detail};
+    for (const Future<Status>& caller : callers) caller.set(status);
+  }
+}
+
+Task<Result<uint64_t>> CatalogClient::submit(Command command, Errand errand) {
+  const Instant deadline = errand.deadline;
+  // A host that has heard from nobody may have a clock so slow that its ticket would be refused.
+  if (!has_answered()) CO_TRY(co_await refresh(deadline));
+  const Ticket ticket{rpc_.clock().now(), env_.random().next()};
+  Submit request{ticket, std::move(command), view().edition, std::move(errand.request)};
+  const Submit::Reply reply =
+      CO_TRY(co_await (errand.unkeyed ? send_while_awaited(std::move(request), *errand.unkeyed, deadline)
+                                      : link_.call(std::move(request), deadline)));
+  if (!co_await accept_in_full(reply.update, deadline)) co_return still_behind();
+  if (const auto* error = std::get_if<Error>(&reply.verdict)) co_return *error;
+  co_return std::get<uint64_t>(reply.verdict);
+}
+
+Task<Result<Submit::Reply>> CatalogClient::send_while_awaited(Submit request, UnkeyedChange change,
+                                                              Instant deadline) {
+  for (bool in_doubt = false;; change.slow_down()) {
+    const Result<Duration> allowance = change.allowance(env_.now());
+    if (!allowance)
+      co_return in_doubt ? Error{Errc::outcome_unknown, link_.why_unreachable()} : allowance.error();
+    if (format() >= kLapsingFormat) request.expiry = rpc_.clock().now() + *allowance;
+    Result<Submit::Reply> reply = co_await link_.call(request, deadline);
+    if (reply) co_return std::move(reply);
+    in_doubt |= reply.is(Errc::outcome_unknown);
+    if (rpc_.clock().now() <= request.expiry.value_or(kForever) || env_.now() >= deadline)
+      co_return Error{in_doubt ? Errc::outcome_unknown : reply.error().code, reply.error().detail};
+  }
+}
+
+Task<Status> CatalogClient::change(Command command, Errand errand) {
+  CO_TRY(co_await submit(std::move(command), std::move(errand)));
+  co_return Done{};
+}
+
+Task<Result<Collection>> CatalogClient::create_collection(Collection collection, Errand errand) {
+  collection.id = static_cast<CollectionId>(
+      CO_TRY(co_await submit(command::CreateCollection{collection}, std::move(errand))));
+  co_return collection;
+}
+
+Task<Status> CatalogClient::describe_collection(const Collection& was, SharedBytes description,
+                                                Errand errand) {
+  return change(command::DescribeCollection{was.id, std::move(description), was.description},
+                std::move(errand));
+}
+
+Task<Status> CatalogClient::redefine_collection(Collection was, Collection wanted, Errand errand) {
+  return change(command::RedefineCollection{std::move(was), std::move(wanted)}, std::move(errand));
+}
+
+Task<Status> CatalogClient::delete_collection(CollectionId id, uint64_t request, Bytes dialect,
+                                              Errand errand) {
+  return change(command::DeleteCollection{id, request, std::move(dialect)}, std::move(errand));
+}
+
+Task<Status> CatalogClient::remember(KeyedRequest request, std::string absent, std::optional<uint64_t> since,
+                                     Instant deadline) {
+  command::Remember remember{std::move(request), std::move(absent), since};
+  if (since) return change(command::RememberUnlessRevised{std::move(remember)}, deadline);
+  return change(std::move(remember), deadline);
+}
+
+Task<Status> CatalogClient::drop_stored_requests(std::map<RequestDigest, uint64_t> attempts, Timestamp at,
+                                                 Instant deadline) {
+  return change(command::DropStoredRequests{std::move(attempts), at}, deadline);
+}
+
+Task<Status> CatalogClient::confirm_fence(uint64_t revision, Timestamp at, Instant deadline) {
+  return change(command::ConfirmFence{revision, at}, deadline);
+}
+
+Task<Status> CatalogClient::confirm_mended(std::set<uint64_t> overrides, Instant deadline) {
+  return change(command::ConfirmMended{std::move(overrides)}, deadline);
+}
+
+Task<Status> CatalogClient::add_pin(Pin pin, Errand errand) {
+  return change(command::AddPin{pin, /*only_first=*/pin.kind == Pin::Kind::snapshot}, std::move(errand));
+}
+
+Task<Status> CatalogClient::add_pins(std::vector<Pin> pins, Instant deadline) {
+  return change(command::AddPins{std::move(pins)}, deadline);
+}
+
+Task<Status> CatalogClient::renew_pins(Pin::Kind kind, uint64_t owner, std::optional<Duration> lifetime,
+                                       Errand errand) {
+  return change(command::RenewPins{kind, owner, lifetime}, std::move(errand));
+}
+
+Task<Status> CatalogClient::begin_restore(uint64_t backup, Timestamp at, Timestamp resumed,
+                                          std::vector<Pin> pins, Instant deadline) {
+  return change(command::BeginRestore{backup, at, std::move(pins), resumed}, deadline);
+}
+
+Task<Status> CatalogClient::finish_restore(command::FinishRestore finish, Instant deadline) {
+  return change(std::move(finish), deadline);
+}
+
+Task<Status> CatalogClient::release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Errand errand) {
+  return change(command::ReleasePins{kind, owner, below}, std::move(errand));
+}
+
+}  // namespace varde::catalog

@@ -1,0 +1,141 @@
+// Every host's tie to the catalogue. Its heartbeats carry up what changed among the shards that it leads,
+// and bring down what changed in the catalogue, which feeds the view, the router and the network.
+#pragma once
+
+#include "catalog/cache/catch_up.h"
+#include "catalog/cache/view_file.h"
+#include "catalog/leader/deputy.h"
+#include "catalog/placement/grain.h"
+#include "catalog/routing/router.h"
+#include "catalog/state/machine.h"
+
+namespace varde::catalog {
+
+class CatalogClient final : public Catalog {
+ public:
+  struct Config {
+    NodeInfo node;
+    std::vector<NodeAddress> seeds;
+    std::optional<CatalogState> founding;
+  };
+
+  // It calls `replicas` only after start().
+  CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const CatalogServer& server, Config config);
+  // The cached view was loaded when this was made. Fails if it could not be read.
+  [[nodiscard]] const Status& loaded() const { return loaded_; }
+  // Begins the heartbeats. `reports` describes the shards that this host leads.
+  void start(std::function<std::vector<ShardReport>()> reports, std::function<bool(GroupId)> regrouping);
+  // Asks for no more replicas or leaderships.
+  void retire();
+  // Waits until there is a view, which a new host lacks. False at the deadline.
+  Task<bool> await_view(Instant deadline);
+
+  [[nodiscard]] const CatalogState& state() const { return editions_.state(); }
+  // Whether the cluster has left this node's program behind. A stranger's word is not enough for that: the
+  // catalogue must have stopped answering too.
+  [[nodiscard]] bool too_old() const {
+    return !rpc_.why_too_old().empty() && (!has_answered() || !trouble_.empty());
+  }
+  // These two are as in CatalogServer.
+  Task<const CatalogState*> gather_caches();
+  Task<bool> all_know(Format format);
+  LeaderLink& link() { return link_; }
+  // Applies the command once, however often it has to be sent. On success, state() shows it.
+  Task<Result<uint64_t>> submit(Command command, Errand errand);
+  Task<Status> change(Command command, Errand errand);  // For a command that makes no id.
+
+  [[nodiscard]] const CatalogView& view() const override { return state().view; }
+  [[nodiscard]] std::optional<Pin> pin_of(Pin::Kind kind, uint64_t owner) const override;
+  Task<Status> refresh(Instant deadline) override;
+  Task<Result<Duration>> await_present_lead(Instant deadline) override;
+  [[nodiscard]] bool has_answered() const override { return roll_call_ != 0; }
+  [[nodiscard]] const Release& release() const override { return node_.release; }
+  [[nodiscard]] bool leading() const override { return server_.leading(); }
+  [[nodiscard]] ClusterLoad cluster_load() const override { return cluster_load_; }
+  [[nodiscard]] bool has_other_hosts() const override { return state().nodes.size() > 1 || node_.lanes > 1; }
+  [[nodiscard]] bool has_grown() const override {
+    return state().nodes.size() + view().barred.nodes.size() > 1;
+  }
+  [[nodiscard]] std::vector<HostId> hosts() const override;
+  [[nodiscard]] size_t breadth() const override { return grain::breadth(state().nodes.size()); }
+  void report_soon() override;
+  void report(const HostReport& host) override;
+  Task<Result<Collection>> create_collection(Collection collection, Errand errand) override;
+  Task<Status> describe_collection(const Collection& was, SharedBytes description, Errand errand) override;
+  Task<Status> redefine_collection(Collection was, Collection wanted, Errand errand) override;
+  Task<Status> delete_collection(CollectionId id, uint64_t request, Bytes dialect, Errand errand) override;
+  Task<Status> remember(KeyedRequest request, std::string absent, std::optional<uint64_t> since,
+                        Instant deadline) override;
+  Task<Status> drop_stored_requests(std::map<RequestDigest, uint64_t> attempts, Timestamp at,
+                                    Instant deadline) override;
+  Task<Status> confirm_fence(uint64_t revision, Timestamp at, Instant deadline) override;
+  Task<Status> confirm_mended(std::set<uint64_t> overrides, Instant deadline) override;
+  Task<Status> add_pin(Pin pin, Errand errand) override;
+  Task<Status> release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Errand errand) override;
+  Task<Status> add_pins(std::vector<Pin> pins, Instant deadline) override;
+  Task<Status> renew_pins(Pin::Kind kind, uint64_t owner, std::optional<Duration> lifetime,
+                          Errand errand) override;
+  Task<Status> begin_restore(uint64_t backup, Timestamp at, Timestamp resumed, std::vector<Pin> pins,
+                             Instant deadline) override;
+  Task<Status> finish_restore(command::FinishRestore finish, Instant deadline) override;
+
+ private:
+  struct Digest {
+    uint64_t urgent = 0, whole = 0;
+  };
+  using Digests = std::map<GroupId, Digest>;
+
+  Status load_cache();
+  void accept(const CatalogUpdate& update);
+  void set_clock();
+  void act_on(const Editions::News& news);
+  Task<bool> accept_in_full(const CatalogUpdate& update, Instant deadline);  // False at the deadline.
+  Task<bool> await_edition(uint64_t edition, Instant deadline);
+  Task<> keep_beating();
+  Task<> beat(bool urgent);
+  Task<> learn_elsewhere();
+  Task<Result<Submit::Reply>> send_while_awaited(Submit request, UnkeyedChange change, Instant deadline);
+  std::vector<GroupId> waiting();
+  Task<Result<WhatWaits::Reply>> answer(WhatWaits request);
+  Task<Status> answer(Announce announce);
+  // Adds the reports that the leader lacks, and returns the digests of all.
+  Digests add_reports(Heartbeat& heartbeat);
+  Task<bool> take_cache_of(HostId host);  // False if it had a newer one that has not arrived.
+  Task<> fetch_from(HostAddress relay);
+  Task<Result<CatalogUpdate>> relay(HostId from, uint64_t edition);
+  Task<> run_refreshes();
+
+  Rpc& rpc_;
+  Env& env_;
+  Router& router_;
+  Replicas& replicas_;
+  const CatalogServer& server_;
+  NodeInfo node_;
+  Editions editions_;
+  ViewFile file_;
+  LeaderLink link_;
+  Deputy deputy_;
+  Signal updated_;
+  CatchUp catch_up_;
+
+  Status loaded_ = Done{};
+  std::function<std::vector<ShardReport>()> reports_;
+  std::function<bool(GroupId)> regrouping_;  // As in Mover.
+  uint64_t roll_call_ = 0;
+  Digests reported_;  // In that roll call.
+  Duration period_ = kShortestHeartbeatPeriod, rest_{};
+  Instant rest_until_;   // Until then, a heartbeat that would say nothing is not sent.
+  bool active_ = false;  // The last heartbeat had reports.
+  HostReport host_;
+  ClusterLoad cluster_load_;
+  bool hurry_ = false, retiring_ = false, relay_failed_ = false;
+  bool lacks_replicas_ = true;  // The disk may be old or empty, and lack replicas that the map lists here.
+  std::string trouble_;         // The last one logged.
+  Signal hurried_;
+
+  std::vector<Future<Status>> next_refresh_;  // Callers whose round has not begun.
+  Instant refresh_deadline_;                  // The latest of any caller.
+  Scope refresher_, scope_;
+};
+
+}  // namespace varde::catalog

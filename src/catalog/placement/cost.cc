@@ -1,0 +1,102 @@
+#include "catalog/placement/cost.h"
+
+#include <algorithm>
+
+namespace varde::catalog::placement {
+namespace {
+
+// The unit is the price of handing over an idle shard.
+constexpr double kCopy = 8;         // Of an empty shard.
+constexpr double kStrain = 8000;    // Of a core's worth of load, on a host that is fully used.
+constexpr double kLoadNoise = 0.1;  // Of that, so much must be gained.
+constexpr double kCrowding = 24;    // Of leading two shards that adjoin.
+constexpr double kSlowLeader = 200;
+
+constexpr double kFollowerShare = 0.1;  // Of a shard's load.
+constexpr double kReaderShare = 0.3;    // Of what a place may suddenly ask.
+constexpr double kBytesPerSize = 64 << 20;
+constexpr double kTolerance = 0.06;  // Of a host's share of replicas or leaders.
+
+double square(double value) { return value * value; }
+
+// Queues grow faster than load, so a difference matters more between busy hosts.
+double strain(double load, double more) {
+  return kStrain * (square(load + more) * (load + more) - square(load) * load) / 3;
+}
+
+// It is flat near the mean. A margin between two hosts instead would add up to a slope round the ring.
+double unevenness(double count, double more, double mean) {
+  const double band = mean * kTolerance;
+  const auto at = [&](double value) { return square(std::max(0.0, std::abs(value - mean) - band)); };
+  return (at(count + more) - at(count)) / std::max(1.0, band);
+}
+
+// The load of the requests that a move sends astray. A larger cluster has more clients, and a fuller one
+// takes longer to work them off. So moves cease as it fills, where they would otherwise feed on each other.
+double detours(size_t hosts, double mean_load) {
+  constexpr double kPerHost = 0.0005;
+  const double fullness = std::clamp(mean_load, 0.5, 0.95);
+  return kPerHost * static_cast<double>(std::clamp<size_t>(hosts, 3, 64) - 3) * fullness / (1 - fullness);
+}
+
+}  // namespace
+
+Weight::Weight(const Group& group)
+    : load(group.load),
+      size(1 + static_cast<double>(group.bytes) / kBytesPerSize),
+      bytes(static_cast<double>(group.bytes)) {}
+
+void Weight::put_on(Seat& seat, bool leads, int sign) const {
+  seat.size += sign * size;
+  seat.load += sign * load * (leads ? 1 : kFollowerShare);
+  seat.leaders += leads ? sign : 0;
+}
+
+Cost::Cost(const Ring& ring)
+    : mean_load_(ring.mean(&Seat::load)),
+      mean_size_(ring.mean(&Seat::size)),
+      mean_leaders_(ring.mean(&Seat::leaders)),
+      detours_(detours(ring.size(), mean_load_)),
+      ideal_{.size = ring.least(&Seat::size),
+             .load = ring.least(&Seat::load),
+             .leaders = ring.least(&Seat::leaders)} {}
+
+double Cost::of_replica(const Weight& shard, const Seat& seat, bool leads) const {
+  const double any = kCopy * unevenness(seat.size, shard.size, mean_size_) +
+                     strain(seat.load, shard.load * (leads ? 1 : kFollowerShare)) +
+                     seat.crowding * (leads ? 1 : kReaderShare);
+  if (!leads) return any;
+  return any + unevenness(seat.leaders, 1, mean_leaders_) +
+         (seat.slow ? kSlowLeader + kStrain * shard.load : 0);
+}
+
+// A commit waits for a majority, so slow followers matter only when they are many.
+double Cost::of_team(const Weight& shard, const Team& team, const Seat* leader) const {
+  const auto slow = static_cast<size_t>(std::ranges::count(team, true, &Seat::slow));
+  double cost = 2 * slow > team.size() ? kSlowLeader + kStrain * shard.load : 0;
+  for (const Seat* seat : team) cost += of_replica(shard, *seat, seat == leader);
+  return cost;
+}
+
+double Cost::of_ideal_team(const Weight& shard, size_t members) const {
+  return of_replica(shard, ideal_, true) +
+         static_cast<double>(members - 1) * of_replica(shard, ideal_, false);
+}
+
+// A copy is itself load, so it is dearer in a busy cluster, and a handover is preferred there. But even that
+// brings no relief until clients have learned of it, each by a request that the old leader must pass on.
+double Cost::of_move(const Weight& shard, const Seat& from, int copies) const {
+  const double pressure = square(mean_load_) * mean_load_;
+  const double megabytes = shard.bytes / (1 << 20);
+  return 1 + copies * kCopy * (shard.size + pressure * megabytes) +
+         kStrain * shard.load * (kLoadNoise + (copies > 0 ? pressure : 0)) +
+         kStrain * square(from.load) * std::min(shard.load, detours_);
+}
+
+double Cost::of_a_stranger(const Weight& shard) { return kCopy * shard.size / 2; }
+
+double Cost::crowding(double nearness, bool leads) {
+  return kCrowding * nearness * (leads ? 1 : kReaderShare);
+}
+
+}  // namespace varde::catalog::placement

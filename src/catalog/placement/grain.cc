@@ -1,0 +1,123 @@
+#include "catalog/placement/grain.h"
+
+#include <cmath>
+#include <numeric>
+#include <unordered_map>
+
+namespace varde::grain {
+namespace {
+
+// Every host knows every shard, so even a map of nothing but villages must not have too many.
+constexpr size_t kMostShardsPerNode = 800, kMostShards = 100'000;
+constexpr size_t kBroadest = 32;
+constexpr double kOverShare = 1.5;  // Halving a shard of this many shares leaves it about right.
+constexpr size_t kFewestSamples = 5;
+constexpr size_t kSamplesToACell = 8;
+
+// The width of a square cell, in bits of each coordinate, that holds about kSamplesToACell where the map is
+// as dense as it usually is. A stretch of the curve is as long as its area is large.
+int cell_bits(std::span<const Key> sample) {
+  std::vector<Key> stretches;
+  for (size_t i = kSamplesToACell; i < sample.size(); i += kSamplesToACell)
+    stretches.push_back(sample[i] - sample[i - kSamplesToACell]);
+  if (stretches.empty()) return 0;
+  const auto median = stretches.begin() + std::ssize(stretches) / 2;
+  std::ranges::nth_element(stretches, median);
+  return std::min(static_cast<int>(std::bit_width(*median)) / 2, 30);
+}
+
+struct Place {
+  uint32_t id = 0, keys = 0;
+};
+
+// The place of each key of the sample. It is a run of cells that touch, of which all but the outermost are
+// well filled, so that a road does not join two towns.
+std::vector<Place> places_of(std::span<const Key> sample) {
+  const int bits = cell_bits(sample);
+  std::vector<Key> cells;
+  std::vector<uint32_t> sizes;
+  for (const Key key : sample) {
+    if (cells.empty() || cells.back() != key >> 2 * bits) {
+      cells.push_back(key >> 2 * bits);
+      sizes.push_back(0);
+    }
+    ++sizes.back();
+  }
+  const std::vector<uint32_t> held = sizes;
+  std::vector<uint32_t> parent(cells.size());
+  std::iota(parent.begin(), parent.end(), 0);
+  const auto root = [&](size_t cell) {
+    while (parent[cell] != cell) cell = parent[cell] = parent[parent[cell]];
+    return static_cast<uint32_t>(cell);
+  };
+  const auto well_filled = [&](size_t cell) { return held[cell] * 4 > kSamplesToACell; };
+  for (size_t cell = 0; cell < cells.size(); ++cell) {
+    const auto [x, y] = point_of(cells[cell]);
+    for (const GridPoint beside : {GridPoint{x + 1, y}, {x, y + 1}, {x - 1, y}, {x, y - 1}}) {
+      const auto other = static_cast<size_t>(std::ranges::lower_bound(cells, key_of(beside)) - cells.begin());
+      if (other == cells.size() || cells[other] != key_of(beside) || !well_filled(other)) continue;
+      const uint32_t mine = root(cell), theirs = root(other);
+      if (mine != theirs) sizes[parent[mine] = theirs] += sizes[mine];
+      if (!well_filled(cell)) break;
+    }
+  }
+  std::vector<Place> of_keys;
+  of_keys.reserve(sample.size());
+  for (size_t cell = 0; cell < cells.size(); ++cell)
+    of_keys.insert(of_keys.end(), held[cell], {root(cell), sizes[root(cell)]});
+  return of_keys;
+}
+
+bool has_much_of_a_place(std::span<const Place> piece, double finest, size_t breadth) {
+  std::unordered_map<uint32_t, double> held;
+  return std::ranges::any_of(piece, [&](Place place) {
+    return ++held[place.id] > kOverShare * std::max(finest, place.keys / static_cast<double>(breadth));
+  });
+}
+
+}  // namespace
+
+size_t breadth(size_t nodes) { return std::clamp<size_t>(nodes, 4, 3 + kBroadest) - 3; }
+
+std::vector<Key> cuts_for(std::span<const Key> sample, double features, double largest, size_t nodes) {
+  const double each = features / static_cast<double>(std::max<size_t>(sample.size(), 1));
+  const double finest = std::max<double>(
+      kFinest, features / static_cast<double>(std::min(nodes * kMostShardsPerNode, kMostShards)));
+  const std::vector<Place> places = breadth(nodes) > 1 ? places_of(sample) : std::vector<Place>();
+  const auto is_too_large = [&](std::span<const Key> piece) {
+    if (each * static_cast<double>(piece.size()) > kOverShare * largest) return true;
+    return !places.empty() &&
+           has_much_of_a_place(std::span(places).subspan(piece.data() - sample.data(), piece.size()),
+                               finest / each, breadth(nodes));
+  };
+  std::vector<Key> cuts;
+  for (std::vector pieces{sample}; !pieces.empty();) {
+    const std::span<const Key> piece = pieces.back();
+    pieces.pop_back();
+    if (piece.size() < kFewestSamples) continue;
+    // A cut may stray from the middle to land on a rounder key, which leaves squarer cells.
+    const Key low = piece[piece.size() * 2 / 5], high = piece[piece.size() * 3 / 5];
+    if (low == high || !is_too_large(piece)) continue;
+    const Key cut = cuts.emplace_back(roundest_key(low, high));
+    const auto below = static_cast<size_t>(std::ranges::lower_bound(piece, cut) - piece.begin());
+    pieces.push_back(piece.first(below));
+    pieces.push_back(piece.subspan(below));
+  }
+  std::ranges::sort(cuts);
+  return cuts;
+}
+
+std::vector<std::vector<Key>> in_rounds(std::span<const Key> cuts) {
+  constexpr size_t kGrowth = 24;
+  std::vector<std::vector<Key>> rounds;
+  for (std::vector<Key> left(cuts.begin(), cuts.end()); !left.empty();) {
+    std::vector<Key> earlier;
+    std::vector<Key>& round = *rounds.emplace(rounds.begin());
+    for (size_t i = 0; i < left.size(); ++i)
+      (left.size() > 4 * kGrowth && i % kGrowth == kGrowth - 1 ? earlier : round).push_back(left[i]);
+    left = std::move(earlier);
+  }
+  return rounds;
+}
+
+}  // namespace varde::grain

@@ -1,0 +1,30 @@
+// How finely the map is cut before any traffic asks for it. Whatever makes a place busy, such as a storm or a
+// survey, may bring as much traffic to a village as to a city, and there is no time to spread it afterwards.
+// So a shard holds only a small share of any place: of any cluster of features with emptier land around it.
+// That has no unit of distance, and cuts a city into large shards and a village into small ones.
+// journal/scatter.md has the figures.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "map/geo/grid.h"
+
+namespace varde::grain {
+
+// Features. Below this, most searches would cross shards.
+inline constexpr uint64_t kFinest = 2000;
+
+// Over how many shards, on different hosts, each place is spread. One, where every node has nearly all of
+// the map anyway.
+size_t breadth(size_t nodes);
+
+// Where to cut for a load, in order, given an even sample of its keys, in order. No shard gets much more than
+// `largest` features.
+std::vector<Key> cuts_for(std::span<const Key> sample, double features, double largest, size_t nodes);
+
+// The cuts in rounds, each of which multiplies the shards. If these spread after each round, no host has to
+// make, and send away, more than a few.
+std::vector<std::vector<Key>> in_rounds(std::span<const Key> cuts);
+
+}  // namespace varde::grain

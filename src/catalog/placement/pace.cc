@@ -1,0 +1,30 @@
+#include "catalog/placement/pace.h"
+
+#include <array>
+
+#include "base/env/env.h"
+
+namespace varde::catalog::placement {
+namespace {
+
+struct AtOnce {
+  double shards, empty_shards;
+};
+constexpr std::array<AtOnce, 4> kAtOnce{{{256, 256}, {4, 32}, {2, 16}, {1, 8}}};  // By pace.
+constexpr double kBytesAtOnce = 128 << 20;
+
+}  // namespace
+
+Pace pace_of_repair(double load, int margin) {
+  // A shard that can wait leaves half of what is spare alone.
+  const double spare = (kSaturatedHost - load) / (margin > 0 ? 2 : 1);
+  return spare > 0.25 ? Pace::serving : spare > 0.1 ? Pace::busy : Pace::saturated;
+}
+
+double share_of_copies(int copies, uint64_t shard_bytes, Pace pace) {
+  const AtOnce& at_once = kAtOnce.at(static_cast<size_t>(pace));
+  return 1 / (shard_bytes > 0 ? at_once.shards : at_once.empty_shards) +
+         copies * static_cast<double>(shard_bytes) / kBytesAtOnce;
+}
+
+}  // namespace varde::catalog::placement

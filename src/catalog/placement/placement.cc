@@ -1,0 +1,498 @@
+#include "catalog/placement/placement.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "catalog/placement/cost.h"
+#include "catalog/placement/grain.h"
+#include "catalog/placement/pace.h"
+
+namespace varde::catalog::placement {
+namespace {
+
+constexpr double kMostHiddenDemand = 5;
+
+// A move stalls its shard for a few log rounds, so moving little of a host's load at a time keeps moves out
+// of the slowest hundredth of requests.
+constexpr double kHandoversAtOnce = 256, kLoadAtOnce = 0.02;
+constexpr size_t kMaxMovesPerPlan = 5000;
+// Twice what a host needs to take writes. An only replica goes nowhere that it would leave with less.
+constexpr uint64_t kAmpleBytes = 512 << 20;
+
+// A second's allowance for up to so many hosts.
+constexpr Allowance kEachSecond{.handovers = 20, .copies = 6, .bytes = 30e6};
+constexpr double kHostsToAnAllowance = 120;
+// Above this mean load, only a noticeable shard moves, and only from a host well above the mean.
+constexpr double kServing = 0.2, kWellAbove = 0.15, kNoticeable = 0.02;
+// Of the mean, on the emptiest host: below the first, tidying does not wait for a quiet time, and below the
+// second, not for the allowance either.
+constexpr double kUneven = 0.85, kLopsided = 0.5;
+
+bool has(const Team& team, const Seat* seat) { return std::ranges::find(team, seat) != team.end(); }
+
+Team without(Team team, const Seat* seat) {
+  team.erase(std::ranges::find(team, seat));
+  return team;
+}
+
+Team with(Team team, Seat* seat) {
+  team.push_back(seat);
+  return team;
+}
+
+bool lacks_a_member(const Team& team) { return std::ranges::any_of(team, &Seat::leaving); }
+
+// How many more of its members may fail.
+int margin_of(const Team& team) {
+  return static_cast<int>(std::ranges::count(team, true, &Seat::up) - (std::ssize(team) / 2 + 1));
+}
+
+// Every commit then waits for one of them.
+bool is_mostly_slow(const Team& team) {
+  return team.size() > 1 && 2 * std::ranges::count(team, true, &Seat::slow) > std::ssize(team);
+}
+
+class Planner {
+ public:
+  explicit Planner(const Cluster& cluster)
+      : replicas_(cluster.replicas), allowance_(cluster.allowance), ring_(cluster) {
+    std::set<NodeId> nodes;
+    for (const Host& host : cluster.hosts) {
+      if (!host.leaving) nodes.insert(node_of(host.id));
+    }
+    breadth_ = grain::breadth(nodes.size());
+    shards_.reserve(cluster.groups.size());
+    for (const Group& group : cluster.groups) {
+      Shard& shard = shards_.emplace_back(
+          Shard{group, shards_.size(), team_of(group.replicas), &ring_.seat(group.leader), Weight(group)});
+      shard.leader->measured += group.load;
+      shard.standbys = team_of(group.standbys);
+      shard.waits = cluster.hosts_are_returning && !shard.standbys.empty();
+      for (Seat* seat : shard.standbys) seat->reclaiming |= seat->up && shard.leader->up;
+      account(shard, +1);
+    }
+    for (const Host& host : cluster.hosts) {
+      Seat& seat = ring_.seat(host.id);
+      if (host.other_load) seat.load = seat.measured = std::max(0.0, seat.measured + *host.other_load);
+    }
+    cost_.emplace(ring_);
+    const double mean = ring_.mean(&Seat::load),
+                 emptiest = ring_.least(&Seat::size) / ring_.mean(&Seat::size);
+    serving_ = mean > kServing;
+    if (serving_ && emptiest > kUneven) relieve_above_ = std::min(mean + kWellAbove, kSaturatedHost);
+    lopsided_ = emptiest < kLopsided && !cluster.hosts_are_returning;
+    allow_for_hidden_demand();
+    for (Shard& shard : shards_) {
+      if (const std::optional<Move>& move = shard.group.moving)
+        reassign(shard, team_of(move->replicas), &ring_.seat(move->leader));
+    }
+  }
+
+  Plan plan() && {
+    for (Shard* shard : most_endangered_first()) {
+      const bool urgent = !std::ranges::all_of(shard->team, &Seat::up) || is_mostly_slow(shard->team);
+      if (is_free(*shard) && shard->leader->can_send() && (urgent || shard->leader->can_be_disturbed()))
+        weigh(*shard, &Planner::repair);
+    }
+    improving_ = true;
+    for (Shard* shard : busiest_first()) {
+      if (may_improve(*shard)) weigh(*shard, &Planner::improve);
+    }
+    return {std::move(moves_), allowance_};
+  }
+
+ private:
+  struct Shard {
+    const Group& group;
+    size_t index;
+    Team team;
+    Seat* leader;
+    Weight weight;
+    bool moving = false;
+    Team standbys;
+    bool waits = false;  // For one of them.
+  };
+  struct Option {
+    Team team;
+    Seat* leader = nullptr;
+    double cost = std::numeric_limits<double>::infinity();  // With the price of the move.
+  };
+
+  Team team_of(const std::vector<HostId>& hosts) {
+    Team team;
+    for (const HostId host : hosts) team.push_back(&ring_.seat(host));
+    return team;
+  }
+
+  static void account(const Shard& shard, int sign) {
+    if (shard.group.id == kCatalogGroup) return;
+    for (Seat* seat : shard.team) shard.weight.put_on(*seat, seat == shard.leader, sign);
+  }
+
+  // A saturated host cannot show how much more is asked of it. The more room the others have, the more is
+  // assumed, so that its shards scatter in one round rather than a few at a time.
+  void allow_for_hidden_demand() {
+    const double mean = ring_.mean(&Seat::load);
+    for (Shard& shard : shards_) {
+      if (shard.leader->measured <= kSaturatedHost) continue;
+      account(shard, -1);
+      shard.weight.load *= std::clamp(kSaturatedHost / mean, 1.0, kMostHiddenDemand);
+      account(shard, +1);
+    }
+  }
+
+  static int copies_for(const Shard& shard, const Team& team) {
+    return static_cast<int>(
+        std::ranges::count_if(team, [&](const Seat* seat) { return !has(shard.team, seat); }));
+  }
+
+  // A copy that repairs nothing may be what relieves a busy host.
+  [[nodiscard]] Pace pace_of(const Seat& seat, const Shard& shard) const {
+    if (!may_need_repair(shard)) return serving_ ? Pace::serving : Pace::idle;
+    if (!serving_ && seat.measured <= kServing) return Pace::idle;
+    return pace_of_repair(seat.measured, margin_of(shard.team));
+  }
+
+  void reassign(Shard& shard, Team team, Seat* leader) {
+    const uint64_t bytes = shard.group.bytes + shard.group.dead_bytes;
+    shard.leader->disturbed += shard.weight.load / kLoadAtOnce;
+    for (Seat* seat : team) {
+      if (has(shard.team, seat)) continue;
+      seat->receiving += share_of_copies(1, bytes, pace_of(*seat, shard));
+      incoming_bytes_[node_of(seat->id)] += bytes;
+    }
+    if (const int copies = copies_for(shard, team); copies == 0) {
+      shard.leader->handing_over += 1 / kHandoversAtOnce;
+    } else {
+      shard.leader->sending += share_of_copies(copies, bytes, pace_of(*shard.leader, shard));
+    }
+    account(shard, -1);
+    shard.team = std::move(team);
+    shard.leader = leader;
+    shard.moving = true;
+    account(shard, +1);
+  }
+
+  // Repairs cannot wait, nor can a handover from a slow host, or filling a new one. Empty shards move for
+  // nothing.
+  [[nodiscard]] bool can_wait(const Shard& shard, int copies) const {
+    return improving_ && shard.group.bytes > 0 && !(shard.leader->slow && copies == 0) && !lopsided_;
+  }
+
+  [[nodiscard]] bool is_allowed(const Shard& shard, int copies) const {
+    return !can_wait(shard, copies) || allowance_.covers(copies);
+  }
+
+  [[nodiscard]] bool within_budgets(const Shard& shard, const Team& team) const {
+    if (!is_allowed(shard, copies_for(shard, team))) return false;
+    if (copies_for(shard, team) == 0) return shard.leader->can_hand_over();
+    return shard.leader->can_send() && std::ranges::all_of(team, [&](const Seat* seat) {
+             return has(shard.team, seat) || (seat->can_receive() && !(improving_ && seat->reclaiming));
+           });
+  }
+
+  [[nodiscard]] bool has_room(const Seat& seat, const Shard& shard) const {
+    const auto incoming = incoming_bytes_.find(node_of(seat.id));
+    return seat.free_bytes >= kAmpleBytes + shard.group.bytes + shard.group.dead_bytes +
+                                  (incoming == incoming_bytes_.end() ? 0 : incoming->second);
+  }
+
+  static std::vector<HostId> standbys_beside(const Shard& shard, const Team& team) {
+    std::set<HostId> standbys;
+    for (const Seat* seat : shard.standbys) {
+      if (seat->awaited && !has(team, seat)) standbys.insert(seat->id);
+    }
+    // Only Host::awaited makes a new one, since an older cluster can have none.
+    for (const Seat* seat : shard.team) {
+      if (seat->awaited && seat->leaving && !has(team, seat)) standbys.insert(seat->id);
+    }
+    return {standbys.begin(), standbys.end()};
+  }
+
+  // For a standby, which a new replica could not serve as the leader: its log begins at its copy. A busy
+  // shard's log would soon be too long anyway.
+  static bool keeps_a_log(const Shard& shard, const Team& team) {
+    return shard.weight.load < kNoticeable && !is_in_distress(*shard.leader) &&
+           !standbys_beside(shard, team).empty();
+  }
+
+  // One has returned, or never will.
+  static bool has_news_of_a_standby(const Shard& shard) {
+    return !std::ranges::all_of(shard.standbys, &Seat::awaited);
+  }
+
+  // While `choose` runs, the seats' totals leave the shard out, and their crowding is as it would find it.
+  void weigh(Shard& shard, Option (Planner::*choose)(const Shard&) const) {
+    const size_t first = shard.index - std::min(shard.index, breadth_ - 1);
+    const std::span near(&shards_[first], std::min(shard.index + breadth_, shards_.size()) - first);
+    for (const Shard& other : near) {
+      if (&other == &shard || other.group.id == kCatalogGroup) continue;
+      const double nearness =
+          1 - static_cast<double>(std::abs(&other - &shard)) / static_cast<double>(breadth_);
+      for (Seat* seat : other.team) seat->crowding += Cost::crowding(nearness, seat == other.leader);
+    }
+    account(shard, -1);
+    Option chosen = (this->*choose)(shard);
+    account(shard, +1);
+    for (const Shard& other : near) {
+      for (Seat* seat : other.team) seat->crowding = 0;
+    }
+    if (chosen.leader == nullptr) return;
+    Move move{.group = shard.group.id, .leader = chosen.leader->id};
+    for (const Seat* seat : chosen.team) move.replicas.push_back(seat->id);
+    std::ranges::sort(move.replicas);
+    move.standbys = standbys_beside(shard, chosen.team);
+    if (const int copies = copies_for(shard, chosen.team); can_wait(shard, copies))
+      allowance_.spend(copies, shard.weight.bytes);
+    moves_.emplace_back(shard.index, std::move(move));
+    reassign(shard, std::move(chosen.team), chosen.leader);
+  }
+
+  // Keeps in `best` the cheapest way to give the shard to `team`, if that is cheaper and the budgets allow
+  // it.
+  void consider(const Shard& shard, const Team& team, Option& best) const {
+    if (!within_budgets(shard, team)) return;
+    const int copies = copies_for(shard, team);
+    // Or evening out would fill a small disk again as soon as the shards had left it.
+    const bool emigrates = replicas_ == 1 && node_of(team.front()->id) != node_of(shard.leader->id);
+    if (improving_ && emigrates && !has_room(*team.front(), shard)) return;
+    const bool any_open = std::ranges::any_of(team, &Seat::open);
+    const bool yields = must_yield(shard.leader, team);
+    const bool stays =
+        (shard.group.id == kCatalogGroup || keeps_a_log(shard, team)) && has(team, shard.leader) && !yields;
+    for (Seat* leader : team) {
+      if (leader == shard.leader && yields) continue;
+      if (leader != shard.leader && (stays || !(any_open ? leader->open : leader->up))) continue;
+      const double cost =
+          cost_->of_team(shard.weight, team, leader) + cost_->of_move(shard.weight, *shard.leader, copies);
+      if (cost < best.cost) best = {team, leader, cost};
+    }
+  }
+
+  [[nodiscard]] bool is_free(const Shard& shard) const {
+    return !shard.moving && shard.leader->up && has(shard.team, shard.leader) &&
+           moves_.size() < kMaxMovesPerPlan;
+  }
+
+  [[nodiscard]] Seat* recruit(const Shard& shard, const Team& team, bool to_lead) const {
+    const auto price = [&](const Seat& seat) { return cost_->of_replica(shard.weight, seat, to_lead); };
+    Seat* near = ring_.recruit(team, price, Random(shard.group.id).next());
+    if (!near || team.empty() || !lacks_a_member(shard.team)) return near;
+    // A lost host's few neighbours would take all that it had, and then pass most of it on.
+    return ring_.further_than(*near, team, price, Cost::of_a_stranger(shard.weight));
+  }
+
+  [[nodiscard]] Seat* most_dispensable(const Shard& shard, const Team& team) const {
+    return *std::ranges::max_element(team, {}, [&](const Seat* seat) {
+      const Ring::Misfit misfit = ring_.misfit(*seat, without(team, seat));
+      return std::tuple(misfit.same_node, !seat->up, misfit.same_zone, !has(shard.standbys, seat),
+                        misfit.strangers, seat != shard.leader, seat->size);
+    });
+  }
+
+  static bool shares_a_node(const Team& team) {
+    return std::ranges::any_of(team, [&](const Seat* a) {
+      return std::ranges::any_of(team,
+                                 [&](const Seat* b) { return a != b && node_of(a->id) == node_of(b->id); });
+    });
+  }
+
+  // Adds members until the team is full. False if there are too few hosts.
+  bool fill(const Shard& shard, Team& team) const {
+    while (team.size() < replicas_) {
+      Seat* added = recruit(shard, team, /*to_lead=*/team.empty());
+      if (!added) return false;
+      team.push_back(added);
+    }
+    return true;
+  }
+
+  static bool is_unfit(const Seat* seat) { return seat->up && !seat->open && !seat->leaving; }
+
+  // A leader on a full disk refuses writes that the others could take.
+  static bool must_yield(const Seat* leader, const Team& team) {
+    return is_unfit(leader) && 2 * std::ranges::count_if(team, is_unfit) < std::ssize(team) &&
+           std::ranges::any_of(team, &Seat::open);
+  }
+
+  // As when most of its disks are full. Its writes have stopped or soon will, however even the hosts are.
+  static bool is_stuck(const Team& team) {
+    return team.size() > 1 && 2 * std::ranges::count_if(team, is_unfit) > std::ssize(team);
+  }
+
+  // An only replica on a full disk. A host that is unfit because it is stopping will soon be back.
+  [[nodiscard]] bool is_stranded(const Team& team) const {
+    return replicas_ == 1 && team.size() == 1 && is_unfit(team.front()) &&
+           team.front()->free_bytes < kAmpleBytes;
+  }
+
+  [[nodiscard]] Seat* refuge_for(const Shard& shard) const {
+    // The node's other threads may not yet have reported the disk that they share.
+    const auto suits = [&](const Seat& seat) {
+      return node_of(seat.id) != node_of(shard.leader->id) && has_room(seat, shard);
+    };
+    const auto price = [&](const Seat& seat) {
+      return suits(seat) ? cost_->of_replica(shard.weight, seat, /*leads=*/true) : HUGE_VAL;
+    };
+    Seat* best = ring_.recruit({}, price, Random(shard.group.id).next());
+    return best && suits(*best) ? best : nullptr;
+  }
+
+  [[nodiscard]] bool may_need_repair(const Shard& shard) const {
+    return shard.group.has_learners || has_news_of_a_standby(shard) || shard.team.size() != replicas_ ||
+           shares_a_node(shard.team) || is_stuck(shard.team) || is_stranded(shard.team) ||
+           must_yield(shard.leader, shard.team) || ring_.crowded(shard.team) || lacks_a_member(shard.team) ||
+           is_mostly_slow(shard.team);
+  }
+
+  static bool gives_up_a_zone(const Shard& shard, const Team& team) {
+    return team.size() == shard.team.size() && Ring::zone_pairs(team) > Ring::zone_pairs(shard.team);
+  }
+
+  [[nodiscard]] Team with_one_fewer_slow(const Shard& shard, const Team& team) const {
+    Option best{team};
+    for (Seat* out : team) {
+      if (!out->slow) continue;
+      const Team rest = without(team, out);
+      Seat* in = recruit(shard, rest, /*to_lead=*/false);
+      if (in && !in->slow && !gives_up_a_zone(shard, with(rest, in))) consider(shard, with(rest, in), best);
+    }
+    return best.team;
+  }
+
+  [[nodiscard]] Option repair(const Shard& shard) const {
+    Team team;
+    std::ranges::copy_if(shard.team, std::back_inserter(team),
+                         [](const Seat* seat) { return !seat->leaving; });
+    std::ranges::copy_if(shard.standbys, std::back_inserter(team), &Seat::open);
+    while (team.size() > replicas_ || shares_a_node(team))
+      team = without(team, most_dispensable(shard, team));
+    if (is_stranded(team)) {
+      if (Seat* refuge = refuge_for(shard)) team = {refuge};
+    } else if (team.size() == replicas_ && is_stuck(team)) {
+      const bool leader_first = is_unfit(shard.leader) && has(team, shard.leader);
+      const Team rest = without(team, leader_first ? shard.leader : *std::ranges::find_if(team, is_unfit));
+      if (Seat* in = recruit(shard, rest, /*to_lead=*/false)) team = with(rest, in);
+    } else if (team.size() == replicas_ && ring_.crowded(team) && !shard.waits) {
+      Seat* out = most_dispensable(shard, team);
+      const Team rest = without(team, out);
+      Seat* in = recruit(shard, rest, /*to_lead=*/false);
+      if (in && ring_.misfit(*in, rest).same_zone < ring_.misfit(*out, rest).same_zone) team = with(rest, in);
+    } else if (team.size() == replicas_ && is_mostly_slow(team)) {
+      team = with_one_fewer_slow(shard, team);
+    }
+    if (!fill(shard, team)) {
+      // A replica that cannot be replaced stays, since its host may come back. An even team gains nothing.
+      for (Seat* seat : shard.team) {
+        if (seat->leaving && team.size() < replicas_ && !shares_a_node(with(team, seat)))
+          team.push_back(seat);
+      }
+      if (team.size() % 2 == 0) team = shard.team;
+    }
+    if (std::ranges::all_of(shard.team, &Seat::up) && gives_up_a_zone(shard, team) &&
+        ring_.crowded_until_some_return(team))
+      team = shard.team;
+    Option best;
+    if (shard.group.has_learners || has_news_of_a_standby(shard) || must_yield(shard.leader, team) ||
+        !std::ranges::is_permutation(team, shard.team))
+      consider(shard, team, best);
+    return best;
+  }
+
+  std::vector<Shard*> most_endangered_first() {
+    std::vector<Shard*> order;
+    for (Shard& shard : shards_) {
+      if (is_free(shard) && may_need_repair(shard)) order.push_back(&shard);
+    }
+    std::ranges::sort(order, {}, [](const Shard* shard) {
+      return std::tuple(margin_of(shard->team), shard->group.id != kCatalogGroup, -shard->weight.load,
+                        shard->index);
+    });
+    return order;
+  }
+
+  std::vector<Shard*> busiest_first() {
+    std::vector<Shard*> order;
+    order.reserve(shards_.size());
+    for (Shard& shard : shards_) {
+      if (may_improve(shard)) order.push_back(&shard);
+    }
+    // Not in order of key, or an empty host would be filled with shards that adjoin.
+    std::ranges::sort(order, std::greater(), [](const Shard* shard) {
+      return std::pair(shard->weight.load, Random(shard->group.id).next());
+    });
+    return order;
+  }
+
+  static bool is_in_distress(const Seat& leader) { return leader.measured > kSaturatedHost || leader.slow; }
+
+  // The catalogue moves only for repair. So does a shard with a member in trouble, unless its leader cannot
+  // wait out a silent one's grace period.
+  [[nodiscard]] bool may_improve(const Shard& shard) const {
+    if (!is_free(shard) || shard.group.id == kCatalogGroup || shard.team.size() != replicas_) return false;
+    if (has_news_of_a_standby(shard) || keeps_a_log(shard, shard.team)) return false;
+    if (!is_allowed(shard, 0) && !is_allowed(shard, 1)) return false;
+    if (can_wait(shard, 0) && relieve_above_ > 0 &&
+        (shard.leader->measured < relieve_above_ || shard.weight.load < kNoticeable))
+      return false;
+    const auto troubled =
+        std::ranges::count_if(shard.team, [](const Seat* seat) { return !seat->up || seat->leaving; });
+    if (shard.group.settling && shard.weight.load > 0 && !shard.leader->slow) return false;
+    return is_in_distress(*shard.leader) ? troubled <= 1 : troubled == 0 && shard.leader->can_be_disturbed();
+  }
+
+  // A handover, one member swapped for a neighbour on the ring, or a whole new team anywhere on it.
+  [[nodiscard]] Option improve(const Shard& shard) const {
+    Option best{.cost = cost_->of_team(shard.weight, shard.team, shard.leader)};
+    consider(shard, shard.team, best);
+    const double ideal = cost_->of_ideal_team(shard.weight, replicas_);
+    const auto may_pay = [&](int copies) {
+      return is_allowed(shard, copies) && !shard.waits && shard.leader->can_send() &&
+             ideal + cost_->of_move(shard.weight, *shard.leader, copies) < best.cost;
+    };
+    const bool all_up = std::ranges::all_of(shard.team, &Seat::up);
+    for (Seat* out : shard.team) {
+      if (!may_pay(1) || (out->up && !all_up)) continue;
+      const Team rest = without(shard.team, out);
+      Seat* in = recruit(shard, rest, /*to_lead=*/out == shard.leader || !all_up);
+      Ring::Misfit worst = ring_.misfit(*out, rest);
+      worst.strangers = 0;
+      if (in && in != out && ring_.misfit(*in, rest) <= worst) consider(shard, with(rest, in), best);
+    }
+    if (Team far; may_pay(2) && fill(shard, far) && !ring_.crowded(far) && !gives_up_a_zone(shard, far))
+      consider(shard, far, best);
+    return best;
+  }
+
+  uint32_t replicas_;
+  Allowance allowance_;
+  bool serving_ = false, improving_ = false, lopsided_ = false;
+  double relieve_above_ = 0;
+  size_t breadth_ = 1;
+  Ring ring_;
+  std::optional<Cost> cost_;
+  std::vector<Shard> shards_;
+  std::map<NodeId, uint64_t> incoming_bytes_;  // By the moves under way and those planned so far.
+  std::vector<std::pair<size_t, Move>> moves_;
+};
+
+}  // namespace
+
+void Allowance::refill(Duration passed, size_t hosts) {
+  const double scale = std::max(1.0, static_cast<double>(hosts) / kHostsToAnAllowance);
+  for (const auto part : {&Allowance::handovers, &Allowance::copies, &Allowance::bytes}) {
+    const double rate = kEachSecond.*part * scale;
+    this->*part = std::min(this->*part + rate * (passed * 1.0 / 1s), 2 * rate);
+  }
+}
+
+void Allowance::spend(int copies_made, double shard_bytes) {
+  handovers -= copies_made == 0 ? 1 : 0;
+  copies -= copies_made;
+  bytes -= copies_made * shard_bytes;
+}
+
+Plan plan(const Cluster& cluster) { return Planner(cluster).plan(); }
+
+}  // namespace varde::catalog::placement

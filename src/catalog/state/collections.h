@@ -1,0 +1,19 @@
+// The catalogue's commands on collections and keyed requests. state.cc runs them.
+#pragma once
+
+#include "catalog/state/state.h"
+
+namespace varde::catalog {
+
+Result<uint64_t> run(CatalogState& state, const command::CreateCollection& create);
+Result<uint64_t> run(CatalogState& state, const command::DescribeCollection& describe);
+Result<uint64_t> run(CatalogState& state, const command::RedefineCollection& redefine);
+Result<uint64_t> run(CatalogState& state, const command::DeleteCollection& remove);
+Result<uint64_t> run(CatalogState& state, const command::ConfirmFence& confirm);
+Result<uint64_t> run(CatalogState& state, const command::Remember& remember);
+Result<uint64_t> run(CatalogState& state, const command::RememberUnlessRevised& guarded);
+Result<uint64_t> run(CatalogState& state, const command::DropStoredRequests& drop);
+// Whether this is the first try of its request for certain, and there is room for its record.
+Status check_recordable(const CatalogView& view, const KeyedRequest& request);
+
+}  // namespace varde::catalog

@@ -1,0 +1,79 @@
+#include "catalog/state/image.h"
+
+#include "base/codec.h"
+
+namespace varde::catalog {
+namespace {
+
+constexpr uint32_t kImageFormat = 1;
+constexpr size_t kLargeBytes = 1 << 20, kBytesPerItem = 64;
+
+using Head = std::pair<uint32_t, uint64_t>;  // The format and the edition.
+
+template <class Out>
+struct WithoutDescriptions : Out {
+  void shared(const SharedBytes& /*description*/) { this->varint(0); }
+};
+
+Result<uint64_t> read_head(Decoder& decoder) {
+  const auto [format, edition] = decoder.read<Head>();
+  if (format != kImageFormat) return fail(Errc::invalid, "the catalogue has unknown format {}", format);
+  return edition;
+}
+
+Error malformed() { return {Errc::invalid, "the catalogue's image is malformed"}; }
+
+}  // namespace
+
+Bytes image_of(const CatalogState& state) {
+  Bytes image = encode(Head(kImageFormat, state.view.edition));
+  encode_to(image, state);
+  encode_to(image, state.shards.shards());
+  return image;
+}
+
+bool is_large(const CatalogState& state) {
+  size_t bytes = kBytesPerItem * count_items(state);
+  for (const auto& [name, collection] : state.view.collections) bytes += collection.description.size();
+  return bytes > kLargeBytes;
+}
+
+Pieces pieces_of(const CatalogState& state) {
+  Bytes outline = encode(Head(kImageFormat, state.view.edition));
+  WithoutDescriptions<codec::Counter> counter;
+  codec::walk(counter, state);
+  outline.resize(outline.size() + counter.size);
+  WithoutDescriptions<codec::Writer> writer{{outline.data() + outline.size() - counter.size}};
+  codec::walk(writer, state);
+  encode_to(outline, state.shards.shards());
+
+  Pieces pieces{outline};
+  for (const auto& [name, collection] : state.view.collections) pieces.push_back(collection.description);
+  return pieces;
+}
+
+Result<uint64_t> edition_of(BytesView image) {
+  Decoder decoder(image);
+  return read_head(decoder);
+}
+
+Result<CatalogState> state_of(BytesView image) {
+  Decoder decoder(image);
+  TRY(read_head(decoder));
+  auto state = decoder.read<CatalogState>();
+  const auto shards = decoder.read<std::vector<ShardInfo>>();
+  if (!decoder.ok()) return malformed();
+  for (const ShardInfo& shard : shards) state.shards.learn(shard);
+  return state;
+}
+
+Result<CatalogState> state_of(const Pieces& pieces) {
+  if (pieces.empty()) return malformed();
+  CatalogState state = TRY(state_of(pieces.front().view()));
+  if (pieces.size() != 1 + state.view.collections.size()) return malformed();
+  auto piece = pieces.begin();
+  for (auto& [name, collection] : state.view.collections) collection.description = *++piece;
+  return state;
+}
+
+}  // namespace varde::catalog

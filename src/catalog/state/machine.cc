@@ -1,0 +1,273 @@
+#include "catalog/state/machine.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/state/collections.h"
+#include "catalog/state/piece_file.h"
+#include "catalog/state/resumption.h"
+
+namespace varde::catalog {
+namespace {
+
+constexpr Duration kLongestRound = 10s, kOverridePoll = 1s;
+
+struct LogEntry {
+  std::optional<Ticket> ticket;  // Absent for the leader's own commands, which are proposed once.
+  Command command;
+  std::optional<KeyedRequest> request;
+  static constexpr std::tuple kAdded{Added{3, &LogEntry::request}};
+};
+
+// A ticket's verdict is kept until the horizon passes it, and from then on the ticket is refused. So a
+// repeated submission never takes effect twice, however late it comes.
+using Verdicts = std::map<Ticket, Verdict>;
+
+Error not_leading() { return {Errc::moved, "this node does not lead the catalogue"}; }
+constexpr size_t kMostBytesToReplay = 32 << 20;
+
+Error lost_lead() { return {Errc::outcome_unknown, "the catalogue lost its leader"}; }
+
+bool describes(const Command& command) {
+  return std::holds_alternative<command::CreateCollection>(command) ||
+         std::holds_alternative<command::DescribeCollection>(command) ||
+         std::holds_alternative<command::RedefineCollection>(command) ||
+         std::holds_alternative<command::FinishRestore>(command) ||
+         std::holds_alternative<command::Resume>(command);
+}
+
+Checkpoint checkpoint_of(const CatalogState& state, const Verdicts& verdicts) {
+  return {.state = encode(std::pair(image_of(state), verdicts))};
+}
+
+// A large catalogue has no image in its checkpoint's state, but two files: its first piece, and the others.
+Result<CatalogState> state_in(const std::vector<FileHandle>& files) {
+  Pieces pieces;
+  for (const FileHandle& each : files) TRY(read_pieces(*each->file, pieces));
+  return state_of(pieces);
+}
+
+}  // namespace
+
+class CatalogMachine final : public Machine {
+ public:
+  CatalogMachine(CatalogServer& server, Group& group, Editions editions, Verdicts verdicts)
+      : server_(server), group_(group), editions_(std::move(editions)), verdicts_(std::move(verdicts)) {
+    server_.machine_ = this;
+    server_.rpc_.learn_format(editions_.state().view.format);
+  }
+  ~CatalogMachine() override {
+    CatalogMachine::follow();
+    if (server_.machine_ == this) server_.machine_ = nullptr;
+  }
+
+  void apply(BytesView bytes) override {
+    const auto [ticket, command, request] = decode_trusted<LogEntry>(bytes);
+    const Timestamp& horizon = editions_.state().view.horizon;
+    // A restart holds these entries in memory, beside the descriptions that they replace.
+    applied_bytes_ += bytes.size();
+    if (applied_bytes_ - bytes_at_checkpoint_ > kMostBytesToReplay) group_.request_checkpoint();
+    if (ticket && (ticket->issued <= horizon || verdicts_.contains(*ticket))) return;
+    const Status first = request ? check_recordable(editions_.state().view, *request) : Done{};
+    const Result<uint64_t> made = first ? editions_.execute(command) : first.error();
+    if (made && request) std::ignore = editions_.execute(command::Remember{*request});
+    // Its host's cache may hear later, and by then this replica has sent what came with the format.
+    server_.rpc_.learn_format(editions_.state().view.format);
+    if (made && describes(command)) described_in_ = editions_.edition();
+    if (ticket) verdicts_.emplace(*ticket, made ? Verdict(*made) : Verdict(made.error()));
+    verdicts_.erase(verdicts_.begin(), verdicts_.upper_bound({horizon, UINT64_MAX}));
+    if (steward_) steward_->applied(command);
+  }
+
+  void lead() override {
+    resuming_.emplace();
+    if (group_.overrides().empty()) return take_office();
+    resuming_->spawn(resume());
+  }
+
+  [[nodiscard]] bool has_settled(uint64_t override_name) const override {
+    return editions_.state().overrides.contains(override_name);
+  }
+
+  void follow() override {
+    if (server_.leader_ == this) server_.leader_ = nullptr;
+    resuming_.reset();
+    steward_.reset();
+  }
+
+  Future<Result<Checkpoint>> checkpoint() override { return checkpoint_for(CheckpointPurpose::routine); }
+  Future<Result<Checkpoint>> checkpoint_for(CheckpointPurpose purpose) override {
+    bytes_at_checkpoint_ = applied_bytes_;
+    if (is_large(editions_.state())) return start(server_.rpc_.env(), scope_, checkpoint_in_files(purpose));
+    descriptions_.reset();
+    saved_bytes_ = applied_bytes_;
+    Future<Result<Checkpoint>> done(server_.rpc_.env());
+    done.set(checkpoint_of(editions_.state(), verdicts_));
+    return done;
+  }
+
+ private:
+  friend class CatalogServer;
+
+  Future<Status> propose(Command command) {
+    return group_.propose(encode(LogEntry{.command = std::move(command)}), /*urgent=*/true);
+  }
+
+  void take_office() {
+    server_.leader_ = this;
+    steward_.emplace(server_.rpc_, group_, editions_,
+                     [this](Command command) { return propose(std::move(command)); });
+    resuming_->spawn(settle_later_overrides());
+  }
+
+  Task<> resume() {
+    Env& env = server_.rpc_.env();
+    for (bool told = false;; co_await sleep(env, kOverridePoll)) {
+      const CatalogState& cache = *co_await server_.hosts_.gather_caches();
+      if (std::max(cache.view.format, editions_.state().view.format) < kResumeFormat) {
+        if (cache.view.edition <= editions_.edition()) break;
+        if (!co_await server_.hosts_.all_know(kResumeFormat)) {
+          if (!std::exchange(told, true))
+            spdlog::error("after the override, the catalogue waits until every node runs and is upgraded");
+          continue;
+        }
+      }
+      const command::Resume plan = plan_resumption(group_.overrides(), editions_.state(), cache);
+      while (!co_await propose(plan)) co_await sleep(env, 100ms);
+      break;
+    }
+    take_office();
+  }
+
+  // It has answered hosts by now, so no cache can take the place of its state.
+  Task<> settle_later_overrides() {
+    for (;;) {
+      co_await sleep(server_.rpc_.env(), kOverridePoll);
+      if (editions_.state().view.format >= kResumeFormat && !group_.overrides().empty())
+        std::ignore = co_await propose(command::Resume{group_.overrides()});
+    }
+  }
+
+  Task<Result<Checkpoint>> checkpoint_in_files(CheckpointPurpose purpose) {
+    Checkpoint checkpoint{.state = encode(std::pair(Bytes(), verdicts_))};
+    Pieces pieces = pieces_of(editions_.state());
+    const uint64_t edition = editions_.edition(), bytes = applied_bytes_;
+    checkpoint.files.push_back(CO_TRY(co_await write_file({pieces.front()}, purpose)));
+    pieces.erase(pieces.begin());
+    if (!descriptions_ || descriptions_edition_ < described_in_) {
+      descriptions_ = CO_TRY(co_await write_file(std::move(pieces), purpose));
+      descriptions_edition_ = edition;
+    }
+    checkpoint.files.push_back(descriptions_);
+    saved_bytes_ = bytes;
+    co_return checkpoint;
+  }
+
+  Task<Result<FileHandle>> write_file(Pieces pieces, CheckpointPurpose purpose) {
+    Env& env = server_.rpc_.env();
+    const FileHandle handle = CO_TRY(server_.files_.create_for(purpose));
+    CO_TRY(co_await offload(
+        env, Work::background,
+        [&disk = env.disk(), file = handle->file, pieces = std::move(pieces)]() mutable -> Status {
+          TRY(write_pieces(*file, std::move(pieces)));
+          return disk.sync();
+        }));
+    co_return handle;
+  }
+
+  CatalogServer& server_;
+  Group& group_;
+  Editions editions_;
+  Verdicts verdicts_;
+  std::optional<Steward> steward_;
+  FileHandle descriptions_;  // Serves every checkpoint until one of them changes.
+  uint64_t descriptions_edition_ = 0, described_in_ = 0;
+  // Of entries: all, those before the last checkpoint began, and those before the last that is written.
+  uint64_t applied_bytes_ = 0, bytes_at_checkpoint_ = 0, saved_bytes_ = 0;
+  std::optional<Scope> resuming_;
+  Scope scope_;
+};
+
+CatalogServer::CatalogServer(Rpc& rpc, FilePool& files, Hosts hosts)
+    : rpc_(rpc), files_(files), hosts_(std::move(hosts)) {
+  serve<Heartbeat>();
+  serve<Heartbeats>();
+  serve<Refresh>();
+  serve<Submit>();
+  serve<GetStatus>();
+  rpc_.on_closed([this](HostId peer) {
+    if (leader_) leader_->steward_->lost(peer);
+  });
+}
+
+template <class Request>
+void CatalogServer::serve() {
+  rpc_.serve<Request>([this](HostId from, Request request) { return answer(from, std::move(request)); });
+}
+
+Checkpoint CatalogServer::first_checkpoint(const CatalogState& state) { return checkpoint_of(state, {}); }
+
+Result<std::unique_ptr<Machine>> CatalogServer::open(Group& group, const Checkpoint& checkpoint) {
+  auto [image, verdicts] = TRY(decode<std::pair<Bytes, Verdicts>>(checkpoint.state));
+  Editions editions(rpc_.self());
+  if (!checkpoint.files.empty()) editions.install(TRY(state_in(checkpoint.files)));
+  TRY(editions.accept({.image = std::move(image)}));
+  return std::make_unique<CatalogMachine>(*this, group, std::move(editions), std::move(verdicts));
+}
+
+const Editions* CatalogServer::applied() const {
+  return machine_ != nullptr ? &machine_->editions_ : nullptr;
+}
+
+Task<Result<Heartbeat::Reply>> CatalogServer::answer(HostId from, Heartbeat heartbeat) {
+  if (!leader_) co_return not_leading();
+  co_return leader_->steward_->hear(from, std::move(heartbeat));
+}
+
+Task<Result<Heartbeats::Reply>> CatalogServer::answer(HostId from, Heartbeats request) {
+  if (!leader_) co_return not_leading();
+  co_return leader_->steward_->hear(from, std::move(request.batch));
+}
+
+Task<Result<CatalogUpdate>> CatalogServer::answer(HostId /*from*/, Refresh refresh) {
+  if (!leader_) co_return not_leading();
+  CO_TRY(co_await within(rpc_.env(), kLongestRound, leader_->group_.confirm(), not_leading()));
+  if (!leader_) co_return not_leading();
+  co_return leader_->editions_.since(refresh.edition);
+}
+
+Task<Result<Submit::Reply>> CatalogServer::answer(HostId /*from*/, Submit submit) {
+  // Descriptions change no faster than checkpoints can follow.
+  const auto far_ahead = [&] {
+    return leader_ && leader_->applied_bytes_ - leader_->saved_bytes_ > 2 * kMostBytesToReplay;
+  };
+  for (const Instant until = rpc_.env().now() + 500ms;
+       describes(submit.command) && far_ahead() && rpc_.env().now() < until;)
+    co_await sleep(rpc_.env(), 20ms);
+  if (!leader_) co_return not_leading();
+  if (!leader_->verdicts_.contains(submit.ticket)) {
+    if (has_lapsed(submit.expiry, rpc_.clock()))
+      co_return Error{Errc::unavailable, "the request took too long to reach the catalogue"};
+    if (Status vetted = leader_->steward_->vet(submit.command); !vetted)
+      co_return Submit::Reply{vetted.error(), leader_->editions_.since(submit.edition)};
+    // Growing the cluster and releasing pins are how a full disk is cured.
+    const bool urgent = !std::holds_alternative<command::AddPin>(submit.command) &&
+                        !std::holds_alternative<command::CreateCollection>(submit.command);
+    const Future<Status> applied = leader_->group_.propose(
+        encode(LogEntry{submit.ticket, std::move(submit.command), submit.request}), urgent);
+    CO_TRY(co_await within(rpc_.env(), kLongestRound, applied, lost_lead()));
+    if (!leader_) co_return lost_lead();
+  }
+  const auto verdict = leader_->verdicts_.find(submit.ticket);
+  co_return Submit::Reply{
+      verdict != leader_->verdicts_.end()
+          ? verdict->second
+          : Error{Errc::outcome_unknown, "the request took too long to reach the catalogue"},
+      leader_->editions_.briefly_since(submit.edition)};
+}
+
+Task<Result<ClusterStatus>> CatalogServer::answer(HostId /*from*/, GetStatus /*get*/) {
+  if (!leader_) co_return not_leading();
+  co_return leader_->steward_->status();
+}
+
+}  // namespace varde::catalog

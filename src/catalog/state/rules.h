@@ -1,0 +1,66 @@
+// What a collection demands of its features, as the catalogue keeps it. coordinator/rules/rule_book.h applies
+// it.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/format.h"
+#include "base/shared_bytes.h"
+#include "base/types.h"
+
+namespace varde {
+
+// They include that every geometry is valid.
+struct Rules {
+  Bytes properties, keywords;  // Of a JSON Schema: its "properties", and its other keywords as an object.
+  bool no_overlap = false;
+  std::set<CollectionId> not_crossed_by;
+  bool operator==(const Rules&) const = default;
+};
+
+struct Violation {
+  enum class Rule : uint8_t { schema, geometry_type, validity, no_overlap, not_crossed_by };
+  struct Culprit {
+    std::string collection;
+    Bytes id;                       // As JSON. Empty if the server has yet to give it one.
+    std::optional<uint32_t> write;  // The request's last write to it.
+    bool operator==(const Culprit&) const = default;
+  };
+  Rule rule{};
+  Culprit feature;
+  std::string field;
+  std::optional<Culprit> other;
+  std::string detail;  // A whole sentence.
+  bool operator==(const Violation&) const = default;
+};
+using Violations = std::vector<Violation>;
+
+inline constexpr size_t kMostViolations = 100;  // In one refusal.
+
+// What else of a collection can be changed.
+struct Terms {
+  SharedBytes description;
+  Duration history{};
+  bool needs_approval = false;
+  bool operator==(const Terms&) const = default;
+};
+
+inline constexpr Format kProposedTermsFormat = 3;
+
+// Rules that are to replace a collection's own, once its features have been checked. Writes heed both
+// meanwhile.
+struct Proposal {
+  uint64_t id = 0;  // So that a check cannot vouch for a later proposal of the same rules.
+  Rules rules;
+  Violations violations;       // If there are any, it has failed and binds nobody.
+  std::optional<Terms> terms;  // They take effect together with the rules.
+  static constexpr std::tuple kAdded{Added{3, &Proposal::terms}};
+  bool operator==(const Proposal&) const = default;
+
+  [[nodiscard]] bool pending() const { return violations.empty(); }
+};
+
+}  // namespace varde

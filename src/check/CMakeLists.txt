@@ -1,1 +1,0 @@
-varde_library(check varde_api varde_client varde_feature simdjson)

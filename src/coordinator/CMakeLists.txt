@@ -1,0 +1,2 @@
+varde_library(coordinator varde_map varde_shard)
+target_link_libraries(coordinator_test varde_simenv)

@@ -1,0 +1,39 @@
+// What a backup holds besides versions. Its encoding is part of the backup format.
+#pragma once
+
+#include "catalog/cache/view.h"
+#include "store/store.h"
+
+namespace varde {
+
+inline constexpr Format kLineageFormat = 3;  // Backups list deleted collections and earlier restores.
+
+struct Manifest {
+  uint64_t id = 0;       // Owns the backup's pins while it is being taken,
+  uint64_t edition = 0;  // from this edition of the catalogue on.
+  Timestamp at{};
+  std::vector<Collection> collections;
+  std::vector<Pin> pins;  // Users' snapshots, and the bases of the workspaces that were open.
+  std::map<std::string, Account> accounts;
+  Duration lead{};               // How far leaps had put `at` ahead of the wall clock.
+  Format format = kFirstFormat;  // The cluster's. No version in the backup has a later one.
+  Definitions definitions;
+  LongHistory history;
+  std::vector<Tombstone> tombstones;
+  std::vector<Gap> gaps;
+  KeyedRequests requests;
+  static constexpr std::tuple kAdded{Added{2, &Manifest::lead}, Added{3, &Manifest::tombstones}};
+
+  // Before 0.3.0, `lead` counted only the leaps of restores.
+  [[nodiscard]] Timestamp taken() const { return std::min(at - lead, history.date_of(at)); }
+};
+
+// A backup comes from outside, and its checksums may be forged. These accept only what a cluster could have
+// written, so that the code which later reads it may trust it. Collections and accounts are api/'s to check.
+Status check_times(const Manifest& manifest);  // Its own and its pins'.
+bool is_possible(const Era& era);
+bool are_sound(const Violations& violations);
+bool are_sound(const KeyedRequests& requests);
+Result<std::vector<LayerVersion>> checked_versions(BytesView page, Timestamp at);
+
+}  // namespace varde

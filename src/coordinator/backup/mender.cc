@@ -1,0 +1,254 @@
+#include "coordinator/backup/mender.h"
+
+#include <spdlog/spdlog.h>
+
+#include <list>
+
+#include "coordinator/search/cells.h"
+#include "coordinator/workspace/draft.h"
+#include "shard/protocol/copies.h"
+#include "shard/protocol/overlay.h"
+
+namespace varde {
+namespace {
+
+constexpr Duration kPause = 200ms;
+constexpr uint32_t kLargestPage = 512;
+
+// A row of some shard that another shard disagrees with.
+struct Torn {
+  Row row;
+  CopiesRequest::Copy home;
+};
+
+// A workspace's record may be older than its rows, and its commit would then leave out their shards.
+bool is_within(std::span<const GridBox> extent, Feature row) {
+  const auto has = [&](const GridBox& box) {
+    return std::ranges::any_of(extent, [&](const GridBox& known) { return known.contains(box); });
+  };
+  return has(row.box()) && has(box_of(row.id().home));
+}
+
+class Pass {
+ public:
+  Pass(const Context& context, Committer& committer) : context_(context), committer_(committer) {}
+
+  [[nodiscard]] bool is_done() const { return begun_ && left_.empty(); }
+  [[nodiscard]] size_t rewritten() const { return rewritten_; }
+
+  // After a failure it is where it was, and tries less at once.
+  Task<Status> step() {
+    deadline_ = context_.deadline() + time_for_shards(context_, kEverywhere);
+    const Status stepped = co_await (begun_ ? mend_page() : begin());
+    if (stepped.is(Errc::not_found) && begun_ && layer().space != kLiveMap)
+      co_return skip_layer();  // Closed.
+    limit_ = stepped ? std::min(2 * limit_, kLargestPage) : std::max(limit_ / 4, 1U);
+    co_return stepped;
+  }
+
+ private:
+  struct Stretch {
+    Layer layer;
+    KeyRange keys;
+    bool adds_copies = false;  // It is a second visit, for the homes whose copies differed.
+  };
+
+  [[nodiscard]] Layer layer() const { return left_.back().layer; }
+
+  [[nodiscard]] Reader reader() const { return Reader(context_, deadline_).for_mending(); }
+
+  Task<Status> begin() {
+    const auto shards = CO_TRY(co_await sweep(context_, {kEverywhere}, InventoryRequest{}, deadline_));
+    std::set<WorkspaceId> landed;
+    for (const InventoryRequest::Reply& shard : shards) {
+      context_.clock.observe(shard.at);
+      landed.insert(shard.landed.begin(), shard.landed.end());
+      std::ranges::copy(shard.lost, std::back_inserter(lost_));
+    }
+    for (const auto& [name, collection] : context_.catalog.view().collections)
+      left_.push_back({live_layer(collection.id), {0, kEndKey}});
+    // Edits are mended first, so an image that has none by its turn has lost it.
+    for (const bool edits : {false, true}) {
+      for (const InventoryRequest::Reply& shard : shards) {
+        for (const Layer layer : shard.layers) {
+          if (!landed.contains(layer.space) && (layer.kind == Layer::Kind::edits) == edits)
+            left_.push_back({layer, {shard.begin, shard.end}});
+        }
+      }
+    }
+    begun_ = true;
+    co_return Done{};
+  }
+
+  Task<Status> mend_page() {
+    if (context_.catalog.view().collection_with(layer().collection) == nullptr) co_return skip_layer();
+    KeyRange& keys = left_.back().keys;
+    const Timestamp at = context_.clock.now();
+    const SharedRowsRequest::Reply page = CO_TRY(
+        co_await context_.router.call(SharedRowsRequest{keys.begin, layer(), at, from_, limit_}, deadline_));
+    if (from_ != Position{} && page.keys != shard_) {
+      from_ = {};
+      co_return Done{};
+    }
+    std::vector<Torn> torn = CO_TRY(co_await compare(page, at));
+    const auto is_a_home = [&](const Torn& one) { return page.keys.contains(one.row.feature().id().home); };
+    if (!left_.back().adds_copies && std::erase_if(torn, is_a_home) > 0) visit_again(page.keys);
+    if (!torn.empty()) {
+      CO_TRY(co_await committer_.commit([&](auto /*refusal*/) { return plan(torn); }, deadline_));
+      rewritten_ += torn.size();
+    }
+    shard_ = page.keys;
+    from_ = page.next.value_or(Position{});
+    if (!page.next) keys.begin = page.keys.end;
+    if (keys.begin >= keys.end) left_.pop_back();
+    co_return Done{};
+  }
+
+  // After every stretch of this layer that is left.
+  void visit_again(KeyRange keys) {
+    const auto last = std::ranges::find(left_, layer(), &Stretch::layer);
+    if (!last->adds_copies || last->keys != keys) left_.insert(last, {layer(), keys, /*adds_copies=*/true});
+  }
+
+  Done skip_layer() {
+    left_.pop_back();
+    from_ = {};
+    return {};
+  }
+
+  Task<Result<Draft>> read_draft(ReadTime time) {
+    const Session session;
+    co_return co_await Draft::read_open(reader(), session, layer().space, time);
+  }
+
+  Task<Result<std::vector<Torn>>> compare(const SharedRowsRequest::Reply& page, Timestamp at) {
+    std::vector<GridBox> extent{kEverywhere}, areas;
+    if (layer().space != kLiveMap) extent = CO_TRY(co_await read_draft(ReadTime::exactly(at))).record.extent;
+    CopiesRequest request{.layer = layer(), .at = at};
+    std::map<FeatureId, size_t> differing;
+    for (const Row& row : page.rows) {
+      const FeatureId id = row.feature().id();
+      if (!is_within(extent, row.feature())) differing.emplace(id, request.wanted.size());
+      areas.push_back(box_of(id.home));
+      if (page.keys.contains(id.home)) areas.push_back(row.feature().box());
+      request.wanted.emplace_back(id, areas.back());
+    }
+    std::vector<CopiesRequest::Copy> homes(page.rows.size());
+    for (const CopiesRequest::Reply& reply : CO_TRY(co_await sweep(context_, areas, request, deadline_))) {
+      co_await give_way(context_.env);
+      const KeyRange keys{reply.begin, reply.end};
+      for (size_t i = 0; i < page.rows.size(); ++i) {
+        const Feature feature = page.rows[i].feature();
+        const Key home = feature.id().home;
+        if (keys.contains(home)) homes[i] = reply.copies[i];
+        const bool due = keys.contains(home) || (page.keys.contains(home) && feature.resides_in(keys));
+        if (due && (reply.copies[i].version != page.rows[i].version || homes[i].stub))
+          differing.emplace(feature.id(), i);
+      }
+    }
+    std::vector<Torn> torn;
+    torn.reserve(differing.size());
+    for (const auto& [id, i] : differing) torn.emplace_back(page.rows[i], homes[i]);
+    co_return torn;
+  }
+
+  Task<Result<Plan>> plan(const std::vector<Torn>& torn) {
+    std::vector<FetchRequest::Wanted> wanted;
+    wanted.reserve(torn.size());
+    for (const Torn& one : torn) wanted.push_back({{layer(), one.row.feature().id()}});
+    FetchRequest::Reply homes = CO_TRY(co_await reader().fetch(wanted, {ReadTime::Mode::fresh}));
+    Plan plan{.after = homes.at};
+    for (size_t i = 0; i < torn.size(); ++i)
+      plan.changes.push_back(change_for(wanted[i].row, torn[i], std::move(homes.found[i].row)));
+    if (layer().space == kLiveMap) co_return plan;
+
+    if (layer().kind == Layer::Kind::features) CO_TRY(co_await add_lost_edits(plan));
+    Draft draft = CO_TRY(co_await read_draft({ReadTime::Mode::fresh}));
+    ++draft.record.edition;
+    draft.record.about.approver.clear();
+    for (const Change& change : plan.changes) {
+      extend(draft.record.extent, box_of(change.row.id.home));
+      if (change.after) extend(draft.record.extent, Feature(*change.after).box());
+    }
+    plan.after = std::max(plan.after, draft.at());
+    plan.changes.push_back(std::move(draft).touch().changes.front());
+    co_return plan;
+  }
+
+  // The edit of an insertion lies only at its home. An image without one would land, and not be listed.
+  Task<Status> add_lost_edits(Plan& plan) {
+    std::vector<FetchRequest::Wanted> wanted;
+    for (const Change& change : plan.changes) {
+      if (change.after && !change.before)
+        wanted.push_back({{edit_layer(layer().space, layer().collection), change.row.id}});
+    }
+    if (wanted.empty()) co_return Done{};
+    const FetchRequest::Reply edits = CO_TRY(co_await reader().fetch(wanted, {ReadTime::Mode::fresh}));
+    plan.after = std::max(plan.after, edits.at);
+    const Bytes whole = encode(Edit{.fields = {.all = true}, .mergeable = false});
+    for (size_t i = 0; i < wanted.size(); ++i) {
+      const RowKey& row = wanted[i].row;
+      if (!edits.found[i].row)
+        plan.changes.push_back({.row = row, .after = make_note(row.id, box_of(row.id.home), whole)});
+    }
+    co_return Done{};
+  }
+
+  [[nodiscard]] Change change_for(RowKey key, const Torn& torn, std::optional<Row> home) const {
+    Change change{.row = key, .before = std::move(home), .stray = torn.row.feature().box()};
+    const auto had_home = [&](KeyRange keys) { return keys.contains(key.id.home); };
+    if (change.before) {
+      change.after = change.before->bytes;
+    } else if (torn.home.stub) {
+      // A shard has taken on the keys of its lost home, and had only a stub.
+      change.before = Row{torn.row.bytes, torn.home.version};
+    } else if (torn.home.version == kNever && std::ranges::any_of(lost_, had_home) &&
+               !torn.row.feature().is_stub()) {
+      change.after = torn.row.bytes;  // Its home is empty because it was lost, so this may be the last copy.
+    }
+    return change;
+  }
+
+  const Context& context_;
+  Committer& committer_;
+  Instant deadline_;  // Of the step.
+  bool begun_ = false;
+  std::vector<KeyRange> lost_;
+  std::list<Stretch> left_;  // The next is last.
+  KeyRange shard_;           // That `from_` is a place in.
+  Position from_;
+  uint32_t limit_ = kLargestPage;
+  size_t rewritten_ = 0;
+};
+
+}  // namespace
+
+Task<> mend_after_overrides(const Context& context, Committer& committer) {
+  while (true) {
+    co_await sleep(context.env, kPause);
+    const std::set<uint64_t> overrides = context.catalog.view().history.unmended();
+    // A pass that has begun goes on if the catalogue gets another leader, since shards wait for it.
+    const auto is_due = [&] {
+      const CatalogView& view = context.catalog.view();
+      return !view.restoring() && std::ranges::any_of(view.history.unmended(), [&](uint64_t name) {
+        return overrides.contains(name);
+      });
+    };
+    if (!context.catalog.leading() || !is_due()) continue;
+    Pass pass(context, committer);
+    while (!pass.is_done() && is_due()) {
+      if (co_await pass.step()) {
+        co_await give_way(context.env);
+      } else {
+        co_await sleep(context.env, kPause);
+      }
+    }
+    if (!pass.is_done()) continue;
+    if (pass.rewritten() > 0)
+      spdlog::warn("after an override, {} rows disagreed with other shards, and were mended",
+                   pass.rewritten());
+    std::ignore = co_await context.catalog.confirm_mended(overrides, context.deadline());
+  }
+}
+
+}  // namespace varde

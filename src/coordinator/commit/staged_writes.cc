@@ -1,0 +1,97 @@
+#include "coordinator/commit/staged_writes.h"
+
+#include "base/env/sort.h"
+#include "base/rules.h"
+#include "coordinator/search/cells.h"
+#include "coordinator/workspace/review.h"
+#include "shard/protocol/overlay.h"
+
+namespace varde {
+namespace {
+
+// Each leaves less to do again. After these, other writers of its features wait for a round or two.
+constexpr int kSetbacksWithoutHold = 2;
+constexpr Duration kLease = 1s;
+
+}  // namespace
+
+Change change_of(Rewrite feature) {
+  return {{live_layer(feature.key.collection), feature.key.id},
+          std::move(feature.was.base),
+          std::move(feature.image),
+          feature.new_id};
+}
+
+Task<Status> StagedWrites::add_to(Plan& plan) {
+  // A wait for a hold can outlast a short recent window, and with it the history that a review needs.
+  const bool lapsing =
+      reads_ && read_at_ + context_.catalog.view().settings.recent_window / 2 < context_.clock.now();
+  if (!staging_ || staging_->lapsed() || lapsing || rewriter_.is_outdated()) {
+    CO_TRY(co_await stage_all());
+  } else {
+    ++setbacks_;
+  }
+  const auto take = [this](std::vector<Rewrite> rewrites) { return stage(std::move(rewrites)); };
+  Duration last_review = Duration::max();
+  while (true) {
+    CO_TRY(co_await staging_->complete(plan));
+    const Instant began = context_.env.now();
+    if (began >= deadline_) co_return Error{Errc::overloaded, "other commits kept changing its features"};
+    const std::vector<FeatureKey> changed = CO_TRY(co_await review(plan));
+    const Duration took = context_.env.now() - began;
+    if (changed.empty() || !enforced("restage-changed")) {
+      if (leaves_little(took, std::exchange(last_review, took))) break;
+      continue;
+    }
+    ++setbacks_;
+    staging_->revise();
+    CO_TRY(co_await rewriter_.run_again({ReadTime::exactly(read_at_)}, changed, take));
+  }
+  plan.landing = Landing{staging_->space(), read_at_};
+  co_return Done{};
+}
+
+Task<Status> StagedWrites::stage_all() {
+  staging_.emplace(context_, committer_, kLiveMap, deadline_);
+  held_since_.reset();
+  std::vector<GridBox> homes = co_await rewriter_.homes();
+  reads_ = !homes.empty();
+  // An error that a write meets at this time is final.
+  read_at_ = CO_TRY(co_await Reader(context_, deadline_).fresh_time(std::move(homes)));
+  advance(session_, read_at_);
+  const auto take = [this](std::vector<Rewrite> rewrites) { return stage(std::move(rewrites)); };
+  co_return co_await rewriter_.run({ReadTime::exactly(read_at_)}, take);
+}
+
+Task<Status> StagedWrites::stage(std::vector<Rewrite> rewrites) {
+  std::vector<Change> changes;
+  changes.reserve(rewrites.size());
+  for (Rewrite& feature : rewrites) changes.push_back(change_of(std::move(feature)));
+  return staging_->add(std::move(changes));
+}
+
+// It also has the shards fold what has landed before, which the votes would do while they are in people's
+// way.
+Task<Result<std::vector<FeatureKey>>> StagedWrites::review(const Plan& plan) {
+  const WorkspaceId space = staging_->space();
+  if (reads_ && setbacks_ >= kSetbacksWithoutHold) {
+    if (!held_since_) held_since_ = context_.clock.now();
+    CO_TRY(
+        co_await sweep(context_, plan.extent, HoldRequest{0, space, *held_since_, false, kLease}, deadline_));
+  }
+  const Timestamp now = context_.clock.now();
+  const ReviewRequest request{0, space, now, reads_ ? read_at_ : now, now};
+  std::vector<FeatureKey> changed;
+  for (const ReviewRequest::Reply& reply :
+       CO_TRY(co_await sweep(context_, plan.extent, request, deadline_))) {
+    for (const Finding& finding : reply.findings) changed.push_back(key_of(finding));
+    for (const Doubt& doubt : reply.doubts) changed.push_back({doubt.collection, doubt.id});
+  }
+  Meter meter(context_.env);
+  co_await sort_in_slices(meter, changed);
+  changed.erase(std::unique(changed.begin(), changed.end()), changed.end());
+  advance(session_, read_at_ = now);
+  co_return changed;
+}
+
+}  // namespace varde

@@ -1,0 +1,51 @@
+// A commit that is too large for one entry of a log. Its rows are first stored by many small commits, in a
+// space of their own that nobody reads. One more small commit then gives effect to them all at once, and each
+// replica folds them into place when it has time, as it does a workspace's. Rows that never take effect are
+// dropped like those of a discarded workspace.
+#pragma once
+
+#include <deque>
+
+#include "coordinator/commit/committer.h"
+
+namespace varde {
+
+class Staging {
+ public:
+  // For a commit that changes this many features, whose old and new images have this size.
+  static bool is_needed(const Context& context, size_t features, size_t bytes);
+
+  // `into` is the live map, or a workspace.
+  Staging(const Context& context, Committer& committer, WorkspaceId into, Instant deadline);
+
+  // Changes to the live map's features, or to the workspace's images and edits. Nothing checks their
+  // `before`. Among the former may be removals of the images of a workspace that lands with them.
+  Task<Status> add(std::vector<Change> changes);
+  // From now on, the changes that are added replace staged ones. Only for the live map.
+  void revise() { revising_ = true; }
+  // Waits until all are stored, and makes the plan give effect to them.
+  Task<Status> complete(Plan& plan);
+
+  [[nodiscard]] WorkspaceId space() const { return staged_.space; }
+  [[nodiscard]] bool lapsed() const;  // Shards may have dropped its rows.
+
+ private:
+  void translate(Change change);
+  void put(Layer layer, FeatureId id, std::optional<Bytes> row);
+  Task<Status> send();
+  Task<Status> await_all_but(size_t batches);
+
+  const Context& context_;
+  Committer& committer_;
+  Instant deadline_;
+  Staged staged_;
+  Timestamp newest_;  // Of its commits.
+  std::vector<GridBox> extent_;
+  CollectionId first_collection_ = 0;  // Of its changes to the live map.
+  bool revising_ = false;
+  std::vector<Change> batch_;
+  size_t batch_bytes_ = 0, written_bytes_ = 0;
+  std::deque<Future<Result<Timestamp>>> sent_;
+};
+
+}  // namespace varde

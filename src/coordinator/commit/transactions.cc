@@ -1,0 +1,337 @@
+#include "coordinator/commit/transactions.h"
+
+#include "base/env/meter.h"
+#include "base/rules.h"
+#include "coordinator/commit/retries.h"
+#include "coordinator/commit/staged_writes.h"
+#include "coordinator/commit/writes.h"
+#include "coordinator/search/receipts.h"
+#include "shard/protocol/outline.h"
+#include "shard/protocol/overlay.h"
+
+namespace varde {
+namespace {
+
+constexpr size_t kMostPremiseText = 8 << 20;
+
+// One request.
+class ShortTransaction {
+ public:
+  ShortTransaction(const Context& context, Committer& committer, Session& session, Transaction transaction,
+                   Instant deadline)
+      : context_(context),
+        committer_(committer),
+        session_(session),
+        transaction_(std::move(transaction)),
+        deadline_(deadline),
+        reader_(context, deadline_),
+        rewriter_(context, transaction_, deadline_) {}
+
+  Task<Result<Outcome>> run(Workspaces& workspaces) {
+    const uint64_t seed = context_.env.random().next();
+    outcome_.ids = co_await rewriter_.identify(seed);
+    for (const FeatureId record : transaction_.retry.records) {
+      if (enforced("retry-keys")) retry_records_.push_back(make_retry_record(record, result_for(seed)));
+    }
+    if (transaction_.retry.refusal) {
+      error_ = transaction_.retry.refusal;
+      const Status settled = co_await settle_failure();
+      co_return settled || done_before_ ? conclude() : settled.error();
+    }
+    if (const Status verified = co_await verify_receipts(); !verified) {
+      // A restore keeps the records of retry keys, but not the secret that signed their receipts.
+      const Status looked = co_await find_earlier_try(deadline_);
+      if (!done_before_) co_return (looked ? verified : looked).error();
+      co_return conclude();
+    }
+    const auto edit_draft = [this](Draft& draft) { return edit(draft); };
+    const auto commit = [&] {
+      return transaction_.workspace == kLiveMap
+                 ? commit_to_the_map(workspaces.guard())
+                 : workspaces.amend(session_, transaction_.workspace, deadline_, edit_draft, retry_records_);
+    };
+    Inspection& inspection = rewriter_.inspection();
+    Result<Timestamp> at = co_await commit();
+    while (at.is(Errc::unprocessable) && !inspection.violations().empty()) {
+      const Result<bool> outdated = co_await inspection.is_outdated(deadline_);
+      if (!outdated) at = outdated.error();
+      if (outdated && !*outdated) outcome_.refused = Conflicts{.violations = inspection.violations()};
+      if (!outdated || !*outdated) break;
+      staged_.reset();
+      inspection.restart();
+      at = co_await commit();
+    }
+    if (at) {
+      outcome_.at = *at;
+    } else if (!done_before_) {
+      error_ = at.error();
+      // The live map needs no old history, so another try can succeed, and this refusal must not be final.
+      if (at.is(Errc::history_gone) && transaction_.workspace == kLiveMap) error_ = too_slow_to_commit();
+      const Status settled = co_await settle_failure();
+      if (!settled && !done_before_) co_return settled.error();
+    }
+    co_return conclude();
+  }
+
+ private:
+  // Any wait can outlast a short recent window, and with it the history that staged writes rest on.
+  Task<Result<Timestamp>> commit_to_the_map(ApprovalGuard& guard) {
+    std::optional<RowKey> row;
+    if (!transaction_.writes.empty())
+      row = {live_layer(transaction_.writes.front().collection), outcome_.ids.front()};
+    for (;; staged_.reset()) {
+      Result<Timestamp> at = co_await committer_.commit_for(
+          session_, [&](auto refusal) { return plan(guard, refusal); }, deadline_, /*crowded=*/false, row);
+      if (!at.is(Errc::history_gone) || !staged_ || context_.env.now() >= deadline_) co_return at;
+    }
+  }
+
+  [[nodiscard]] Bytes result_for(uint64_t seed) const {
+    if (rewriter_.converted_inserts().empty() || context_.catalog.format() < kKeyedRequestsFormat)
+      return encode(seed);
+    ConvertedIds ids{seed};
+    for (const uint32_t write : rewriter_.converted_inserts()) ids.homes.push_back(outcome_.ids[write].home);
+    return encode(ids);
+  }
+
+  Task<Result<std::vector<FeatureId>>> ids_in(BytesView result, Instant deadline) {
+    Result<ConvertedIds> made = decode<ConvertedIds>(result);
+    if (!made) made = ConvertedIds{CO_TRY(decode<uint64_t>(result))};
+    std::vector<FeatureId> ids = co_await Rewriter(context_, transaction_, deadline).identify(made->seed);
+    const std::vector<uint32_t>& converted = rewriter_.converted_inserts();
+    for (size_t i = 0; i < std::min(made->homes.size(), converted.size()); ++i)
+      ids[converted[i]].home = made->homes[i];
+    co_return ids;
+  }
+
+  Result<Outcome> conclude() {
+    if (error_ && !outcome_.refused) return *error_;
+    if (!outcome_.refused) advance(session_, outcome_.at);
+    return std::move(outcome_);
+  }
+
+  Task<Status> verify_receipts() {
+    if (transaction_.receipts.size() > Transaction::kMostReceipts)
+      co_return fail(Errc::too_large, "a transaction may have {} receipts at most",
+                     Transaction::kMostReceipts);
+    Meter meter(context_.env);
+    const bool may_be_wide = context_.router.map().cells().size() > kOrdinaryShards;
+    std::vector<GridBox> areas;
+    for (const std::string& text : transaction_.receipts) {
+      co_await meter.pace();
+      charge(1us + Duration(4ns) * text.size());
+      receipts_.push_back(CO_TRY(verify<Receipt>(context_, text)));
+      if (receipts_.back().overlay.value_or(OverlayView{}).space != transaction_.workspace) {
+        co_return Error{Errc::unprocessable,
+                        "a receipt is only good where it was read: in its workspace, or on the live map"};
+      }
+      context_.clock.observe(receipts_.back().at);
+      if (may_be_wide) areas.push_back(Predicate::area_of(receipts_.back().query));
+    }
+    reader_.allow_time_for(areas);
+    if (session_.unkeyed) session_.unkeyed->extend(reader_.deadline() - deadline_);
+    rewriter_.set_deadline(deadline_ = reader_.deadline());
+    co_return Done{};
+  }
+
+  // By the fence at the home of `id`, which needs no catalogue.
+  Task<Status> check_collections_exist(FeatureId id, Instant deadline) {
+    std::vector<FetchRequest::Wanted> wanted;
+    for (const CollectionId collection : transaction_.retry.collections)
+      wanted.push_back({{live_layer(collection), id}});
+    if (wanted.empty()) co_return Done{};
+    const auto reply = co_await Reader(context_, deadline).fetch(std::move(wanted), {ReadTime::Mode::fresh});
+    if (reply) co_return Done{};
+    co_return reply.is(Errc::deleted) ? reply.error() : Error{Errc::outcome_unknown, reply.error().detail};
+  }
+
+  // Fails, to stop the planning, if an earlier try has settled the request or cannot be ruled out.
+  Task<Status> find_earlier_try(Instant deadline) {
+    std::optional<Row> record;
+    for (const Change& own : retry_records_) {
+      if (!record) record = CO_TRY(co_await find_retry_record(context_, own.row, deadline));
+    }
+    if (!record) co_return Done{};
+    const BytesView result = record->feature().payload();
+    // This host may not have heard of a successor, which changes the answer and may have made the record.
+    CO_TRY(co_await check_collections_exist(record->feature().id(), deadline));
+    std::optional<Refusal> refusal = Refusal::from(result);
+    if (record->version <= transaction_.successors.since && !(refusal && refusal->of_the_reading)) {
+      error_ = key_of_predecessor();
+      outcome_.refused.reset();
+    } else if (refusal) {
+      error_ = std::move(refusal->error);
+      outcome_ = {.at = record->version, .refused = std::move(refusal->conflicts)};
+      advance(session_, record->version);
+    } else {
+      error_.reset();
+      outcome_ = {record->version, CO_TRY(co_await ids_in(result, deadline))};
+    }
+    done_before_ = true;
+    co_return Error{Errc::exists};
+  }
+
+  // The failure may be the work of an earlier try, and one that the client gave up on may still be on its
+  // way. So a refusal takes the retry record's place before it is told, and no other try can commit.
+  Task<Status> settle_failure() {
+    if (retry_records_.empty() || error_->code == Errc::outcome_unknown) co_return Done{};
+    if (invites_a_retry(*error_) && session_.gone && session_.gone()) co_return Done{};  // Nobody is told.
+    const Instant deadline = last_look_deadline(context_.env, deadline_);
+    if ((transaction_.retry.refusal || !invites_a_retry(*error_)) && enforced("final-refusals")) {
+      const bool is_unread = transaction_.size() == 0 && context_.catalog.format() >= 4;
+      const Bytes result = encode(Refusal{0, *error_, outcome_.refused, is_unread});
+      Plan plan{.after = transaction_.successors.since};
+      for (const Change& own : retry_records_) plan.changes.push_back(make_retry_record(own.row.id, result));
+      // A successor must find the record to be older than itself, so that goes under the collections' fences.
+      const FeatureId id = retry_records_.front().row.id;
+      for (const CollectionId collection : transaction_.retry.collections)
+        plan.premises.push_back({{.collection = collection, .id = id}, context_.clock.now()});
+      const auto refuse = [&](std::optional<Vote::Kind> refusal) -> Task<Result<Plan>> {
+        if (refusal == Vote::Kind::mismatched) CO_TRY(co_await find_earlier_try(deadline));
+        co_return plan;
+      };
+      const Result<Timestamp> recorded = co_await committer_.commit(refuse, deadline);
+      if (recorded || done_before_) co_return Done{};
+      error_ = recorded.error();
+      outcome_.refused.reset();
+    }
+    co_return co_await find_earlier_try(deadline);
+  }
+
+  Task<Status> renew_receipts(View now) {
+    outcome_.refused = CO_TRY(co_await renew(reader_, receipts_, now));
+    if (!outcome_.refused) co_return Done{};
+    advance(session_, context_.clock.now());
+    co_return Error{Errc::conflict};
+  }
+
+  // Fails, and starts the staging, if they turn out to be too large for one commit.
+  Task<Status> add_changes(Plan& plan, ReadTime time) {
+    plan.changes.clear();
+    plan.changes.reserve(transaction_.size() + retry_records_.size());
+    size_t bytes = 0;
+    const auto add = [&](std::vector<Rewrite> rewrites) -> Task<Status> {
+      for (Rewrite& feature : rewrites)
+        bytes += bytes_of(plan.changes.emplace_back(change_of(std::move(feature))));
+      if (!Staging::is_needed(context_, plan.changes.size(), bytes)) co_return Done{};
+      CO_TRY(co_await start_staging());
+      co_return Error{Errc::too_large};
+    };
+    const Status added = co_await rewriter_.run({time}, add);
+    if (time.mode == ReadTime::Mode::fresh) advance(session_, rewriter_.read_at());
+    co_return added;
+  }
+
+  Task<Status> start_staging() {
+    CO_TRY(co_await find_earlier_try(deadline_));  // Or only the last vote would tell.
+    staged_.emplace(context_, committer_, rewriter_, session_, deadline_);
+    co_return Done{};
+  }
+
+  Task<Status> add_writes(Plan& plan) {
+    if (!staged_ && Staging::is_needed(context_, transaction_.size(), 0)) CO_TRY(co_await start_staging());
+    if (!staged_) {
+      // The votes check a guess that leads to a commit. One that leads to an error has to be checked here.
+      Status added = co_await add_changes(plan, {ReadTime::Mode::peek});
+      if (!added && !done_before_ && !added.is(Errc::unavailable) && !added.is(Errc::too_large))
+        added = co_await add_changes(plan, {ReadTime::Mode::fresh});
+      if (!staged_) co_return added;
+      plan.changes.clear();
+    }
+    co_return co_await staged_->add_to(plan);
+  }
+
+  Task<Result<Plan>> plan(ApprovalGuard& guard, std::optional<Vote::Kind> refusal) {
+    if (guard.guards_any()) CO_TRY(co_await guard.check_direct_writes(rewriter_.collections()));
+    // Fresh even with a token, or a refusal could leave out a clash that was acknowledged to someone else.
+    const View present{{ReadTime::Mode::fresh, session_.token.value_or(kNever)}};
+    if (refusal == Vote::Kind::mismatched) CO_TRY(co_await find_earlier_try(deadline_));
+    if (refusal == Vote::Kind::clashed) CO_TRY(co_await renew_receipts(present));
+
+    Plan plan{.author = session_.user};
+    Status added = co_await add_writes(plan);
+    const bool has_neighbours = added && rewriter_.inspection().has_neighbours();
+    if (has_neighbours) added = co_await rewriter_.inspection().check_neighbours(plan, deadline_);
+    // If the client had seen the feature that is now missing, taken or in the way, the cause is a conflict.
+    if (!done_before_ && (added.is(Errc::not_found) || added.is(Errc::exists) ||
+                          (has_neighbours && added.is(Errc::unprocessable))))
+      CO_TRY(co_await renew_receipts(present));
+    CO_TRY(added);
+    plan.after = std::max({plan.after, session_.token.value_or(kNever), transaction_.successors.since});
+    Meter meter(context_.env);
+    for (const Receipt& receipt : receipts_) {
+      if (meter.spent()) co_await meter.refill();
+      charge(200ns + per_kilobyte(500ns, receipt.query.filter.size()));
+      plan.premises.push_back({receipt.query, receipt.at});
+      plan.after = std::max(plan.after, receipt.at);
+    }
+    // No shard could compile so much in time. Any change there then has this node compare the answers.
+    if (text_in(plan.premises) > kMostPremiseText) plan.premises = outlines_of(plan.premises);
+    plan.changes.insert(plan.changes.end(), retry_records_.begin(), retry_records_.end());
+    if (plan.changes.empty() && plan.premises.empty() && !plan.staged) plan.after = context_.clock.now();
+    co_return plan;
+  }
+
+  // A workspace's changes are serial, so what holds in the draft's view holds at its commit.
+  Task<Status> edit(Draft& draft) {
+    // Even an admin, since what they have read was not recorded.
+    if (is_reviewer(draft.record.about, session_))
+      co_return Error{Errc::forbidden, "a reviewer of a workspace may look, but not write"};
+    if (std::exchange(drafted_, true)) CO_TRY(co_await find_earlier_try(deadline_));
+    if (std::ranges::any_of(receipts_, [&](const Receipt& receipt) {
+          return receipt.overlay->edition != draft.record.edition;
+        })) {
+      CO_TRY(co_await renew_receipts(draft.view()));
+    }
+    std::vector<Query> reads;
+    reads.reserve(receipts_.size());
+    for (const Receipt& receipt : receipts_) reads.push_back(receipt.query);
+    CO_TRY(co_await draft.depend_on(reader_, std::move(reads)));
+
+    if (staged_draft_ && staged_edition_ == draft.record.edition && !staged_draft_->staging()->lapsed()) {
+      draft.resume(*staged_draft_);
+      co_return Done{};
+    }
+    staged_draft_.reset();
+    staged_edition_ = draft.record.edition;
+    const auto write = [&](std::vector<Rewrite> rewrites) -> Task<Status> {
+      for (Rewrite& feature : rewrites) {
+        // Then any change to the feature clashes, as after a replacement.
+        if (feature.conditional && transaction_.conditions.tracked) feature.fields = {.all = true};
+        draft.write(feature.key, feature.was, feature.was.base, std::move(feature.image), feature.fields,
+                    feature.new_id);
+      }
+      co_return co_await draft.unload(context_, committer_, deadline_);
+    };
+    CO_TRY(co_await rewriter_.run(draft.view(), write));
+    if (draft.staging()) staged_draft_ = draft;
+    co_return Done{};
+  }
+
+  const Context& context_;
+  Committer& committer_;
+  Session& session_;
+  Transaction transaction_;
+  Instant deadline_;
+  Reader reader_;
+  Rewriter rewriter_;
+  std::optional<StagedWrites> staged_;  // For the live map.
+  std::optional<Draft> staged_draft_;   // For a workspace,
+  uint64_t staged_edition_ = 0;         // and what that showed before.
+  std::vector<Receipt> receipts_;
+  std::vector<Change> retry_records_;
+  Outcome outcome_;
+  std::optional<Error> error_;
+  bool done_before_ = false;
+  bool drafted_ = false;
+};
+
+}  // namespace
+
+Task<Result<Outcome>> run_transaction(const Context& context, Committer& committer, Workspaces& workspaces,
+                                      Session& session, Transaction transaction, Instant deadline) {
+  co_return co_await ShortTransaction(context, committer, session, std::move(transaction), deadline)
+      .run(workspaces);
+}
+
+}  // namespace varde

@@ -1,0 +1,92 @@
+#include "coordinator/history/feature_history.h"
+
+#include "coordinator/commit/authors.h"
+#include "coordinator/search/reader.h"
+#include "coordinator/tokens.h"
+#include "shard/protocol/stamps.h"
+
+namespace varde {
+namespace {
+
+struct HistoryCursor {
+  static constexpr char kTag = 'v';
+  static constexpr std::string_view kName = "cursor";
+  CollectionId collection = 0;
+  FeatureId id;
+  Timestamp before{};
+};
+
+// For versions without a lasting stamp. A note does not tell its features, so it must be the only one there.
+// That of a deletion lies where the version before it was, which may be on the next page.
+Task<Status> add_noted_authors(const Context& context, std::vector<PastVersion>& versions,
+                               VersionsRequest request, Instant deadline) {
+  std::set<Timestamp> commits;
+  std::vector<GridBox> areas;
+  for (const PastVersion& version : versions) {
+    if (version.author.empty() && version.commit >= context.catalog.view().retries_horizon)
+      commits.insert(version.commit);
+    if (version.feature) extend(areas, Feature(*version.feature).box());
+  }
+  if (!versions.empty() && !versions.back().feature && commits.contains(versions.back().commit)) {
+    request.before = versions.back().commit;
+    request.limit = 1;
+    const VersionsRequest::Reply older = CO_TRY(harmless(co_await context.router.call(request, deadline)));
+    for (const PastVersion& version : older.versions) {
+      if (version.feature) extend(areas, Feature(*version.feature).box());
+    }
+  }
+  if (areas.empty()) areas.push_back(box_of(request.id.home));
+  Authors noted = CO_TRY(co_await find_authors(context, std::move(areas), std::move(commits), deadline));
+  for (PastVersion& version : versions) {
+    const People& people = noted[version.commit];
+    if (people.authors.size() != 1) continue;
+    version.author = *people.authors.begin();
+    if (people.approvers.size() == 1) version.approver = *people.approvers.begin();
+  }
+  co_return Done{};
+}
+
+}  // namespace
+
+Task<Result<HistoryPage>> read_history(const Context& context, Session& session, CollectionId collection,
+                                       FeatureId id, uint32_t limit, std::string cursor) {
+  const Instant deadline = context.deadline();
+  CO_TRY(co_await await_format(context, kHistoryFormat, deadline));
+  VersionsRequest request{id.home, collection, id, present_for(session), kForever, limit};
+  if (!cursor.empty()) {
+    const auto place = CO_TRY(verify<HistoryCursor>(context, cursor));
+    if (place.collection != collection || place.id != id)
+      co_return Error{Errc::invalid, "the cursor belongs to another feature"};
+    request.before = place.before;
+    request.time = {ReadTime::Mode::current, std::max(place.before, request.time.at)};
+  }
+  VersionsRequest::Reply reply = CO_TRY(harmless(co_await context.router.call(request, deadline)));
+  advance(session, reply.at);
+  HistoryPage page{std::move(reply.versions), reply.since};
+  if (reply.more) page.next = sign(context, HistoryCursor{collection, id, page.versions.back().commit});
+  if (!session.user.empty()) CO_TRY(co_await add_noted_authors(context, page.versions, request, deadline));
+  co_return std::move(page);
+}
+
+Task<Status> add_lasting_authors(const Context& context, FeedPage& page, Instant deadline) {
+  std::vector<FetchRequest::Wanted> wanted;
+  for (const FeedEntry& change : page.changes) {
+    const CatalogView& view = context.catalog.view();
+    const bool noted = page.authors.contains(change.commit) && change.commit > view.retries_horizon;
+    if (!noted && view.history.horizons.contains(change.collection))
+      wanted.push_back({{stamp_layer(change.collection), change.id}, change.commit});
+  }
+  if (wanted.empty()) co_return Done{};
+  const Timestamp last = *wanted.back().at;
+  const FetchRequest::Reply reply =
+      CO_TRY(co_await Reader(context, deadline).fetch(wanted, ReadTime::exactly(last)));
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    const std::optional<Row>& row = reply.found[i].row;
+    if (!row || row->version != wanted[i].at) continue;
+    const auto stamp = decode_trusted<Stamp>(row->feature().payload());
+    page.authors[row->version].add(stamp.author, stamp.approver);
+  }
+  co_return Done{};
+}
+
+}  // namespace varde

@@ -1,0 +1,27 @@
+// A feature's history, and undoing a commit, as a client sees them.
+#pragma once
+
+#include "coordinator/database.h"
+#include "shard/protocol/past.h"
+
+namespace varde {
+
+struct HistoryPage {
+  std::vector<PastVersion> versions;  // Newest first.
+  Timestamp since{};                  // Versions that had ended by then are no longer kept.
+  std::string next;
+};
+
+struct Revert {
+  Timestamp at{};
+  std::optional<uint64_t> pick;
+  std::string name;       // Of the workspace.
+  std::string retry_key;  // Empty, or stands for the whole request.
+};
+
+struct Reverted {
+  std::optional<Workspace> workspace;
+  std::map<uint64_t, CommitTrace> candidates;  // Otherwise these share the timestamp.
+};
+
+}  // namespace varde

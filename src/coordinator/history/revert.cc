@@ -1,0 +1,253 @@
+#include "coordinator/history/revert.h"
+
+#include <deque>
+
+#include "coordinator/commit/retries.h"
+#include "coordinator/search/cells.h"
+#include "coordinator/search/searches.h"
+#include "shard/protocol/overlay.h"
+
+namespace varde {
+namespace {
+
+constexpr size_t kShardsAskedAtOnce = 512, kPagesAtOnce = 4;
+constexpr Duration kTimePerChange = 200us;  // What a large revert may take beyond other requests.
+
+// Gives `take` every reply for these homes. Each home is in one shard's replies only, however shards split
+// and merge.
+Task<Status> ask_homes(const Context& context, const std::vector<KeyRange>& homes, const CommitRequest& blank,
+                       size_t at_once, Instant deadline,
+                       FunctionRef<Task<Status>(KeyRange, CommitRequest::Reply)> take) {
+  std::deque<CommitRequest> left;
+  const auto plan = [&](KeyRange keys, CommitRequest request) {
+    for_each_cell(context.router, kEverywhere, keys, [&](Key key, KeyRange cell) {
+      std::tie(request.key, request.end) = std::pair(key, std::min(cell.end, keys.end));
+      left.push_back(request);
+      return true;
+    });
+  };
+  for (const KeyRange keys : homes) plan(keys, blank);
+  while (!left.empty()) {
+    std::vector<Task<Result<CommitRequest::Reply>>> calls;
+    while (calls.size() < std::min(at_once, left.size()))
+      calls.push_back(context.router.call(left[calls.size()], deadline));
+    for (Result<CommitRequest::Reply>& answer : co_await all(context.env, std::move(calls))) {
+      CommitRequest request = left.front();
+      left.pop_front();
+      CommitRequest::Reply reply = CO_TRY(harmless(std::move(answer)));
+      const KeyRange answered{request.key, reply.end};
+      plan({reply.end, request.end}, request);
+      if (reply.next) {
+        request.from = *reply.next;
+        plan(answered, request);
+      }
+      CO_TRY(co_await take(answered, std::move(reply)));
+    }
+  }
+  co_return Done{};
+}
+
+void add(CommitTrace& sum, CommitTrace part) {
+  if (sum.changes == 0) std::swap(sum, part);
+  sum.changes += part.changes;
+  sum.collections.merge(part.collections);
+  if (sum.approver.empty()) sum.approver = std::move(part.approver);
+  sum.workspace |= part.workspace;
+}
+
+// By a view that is newer than the reads, and so than any by which a shard had cleaned up.
+bool is_whole(const CatalogView& view, const CommitTrace& trace, Timestamp at) {
+  if (!trace.stamped && at <= view.history.stamped_from) return false;
+  return (trace.workspace && at > view.history.undo_horizon) ||
+         std::ranges::all_of(trace.collections, [&](CollectionId collection) {
+           return at > view.horizon_of(collection) || view.definitions.is_deleted(collection);
+         });
+}
+
+// A restore from format 2 has no tombstones.
+bool may_have_lost_a_collection_since(const CatalogView& view, Timestamp at) {
+  if (view.restore && at <= view.restore->at) return true;
+  return !view.tombstones.empty() &&
+         (view.tombstones.back().fenced == kNever || at <= view.tombstones.back().fenced);
+}
+
+// Whether another commit could have had the timestamp, and left no trace. Its first collection would have
+// been deleted, or its history there have expired. A landing's note stays as long as any history does.
+bool may_hide_another(const CatalogView& view, const CommitTrace& trace, Timestamp at) {
+  const CollectionId first = *trace.collections.begin();
+  if (view.definitions.is_deleted(first)) return true;
+  const auto has_residue = [&](bool workspace) {
+    return at > view.definitions.residues_from.value_or(kForever) &&
+           raw(at) % kResidues == residue_of(first, workspace);
+  };
+  // Of the ids that such a commit's first collection can have.
+  const uint64_t period = has_residue(false) || has_residue(true) ? kResiduePeriod : 1;
+  const auto has_a_suspect = [&](uint64_t low, uint64_t high) {
+    return low + (first + period - low % period) % period <= high;
+  };
+  if (may_have_lost_a_collection_since(view, at) &&
+      std::ranges::any_of(view.definitions.deleted,
+                          [&](const auto& run) { return has_a_suspect(run.first, run.second); }))
+    return true;
+  if (has_residue(true) && at > view.history.undo_horizon) return false;
+  return std::ranges::any_of(std::views::values(view.collections), [&](const Collection& collection) {
+    return has_a_suspect(collection.id, collection.id) && at <= view.horizon_of(collection.id);
+  });
+}
+
+Error gone() {
+  return {Errc::history_gone,
+          "what a commit of that time replaced is no longer kept. That takes historySeconds on every "
+          "collection that it changed, or a workspace that landed within undoSeconds"};
+}
+
+// The recorded refusal of a client that must choose.
+constexpr std::string_view kAmbiguous = "several commits have that timestamp";
+
+bool is_final(const Error& error) { return error.code != Errc::outcome_unknown && !invites_a_retry(error); }
+
+class Reverter {
+ public:
+  Reverter(const Context& context, Committer& committer, Timestamp at)
+      : context_(context), committer_(committer), at_(at), deadline_(context.deadline()) {}
+
+  // Gives the candidates if the client must choose.
+  Task<Result<std::map<uint64_t, CommitTrace>>> choose(std::optional<uint64_t> pick) {
+    CO_TRY(co_await await_format(context_, kHistoryFormat, deadline_));
+    CO_TRY(co_await await_snapshot(context_, at_));
+    Traces traces = CO_TRY(co_await trace_commits(context_, at_, deadline_));
+    CO_TRY(harmless(co_await context_.catalog.refresh(deadline_)));
+    const CatalogView& view = context_.catalog.view();
+    auto& commits = traces.commits;
+    if (pick) std::erase_if(commits, [&](const auto& commit) { return commit.first != pick; });
+    const size_t lost =
+        std::erase_if(commits, [&](const auto& commit) { return !is_whole(view, commit.second, at_); });
+    if (commits.empty() && at_ <= view.horizon) co_return gone();
+    if (commits.empty() && lost > 0)
+      co_return Error{Errc::history_gone, "that commit is from before the cluster's upgrade, or just after"};
+    if (commits.empty())
+      co_return Error{Errc::not_found,
+                      pick ? "no commit at that time has that id" : "no commit changed the map at that time"};
+    if (!pick && (commits.size() + lost + traces.bare_landings > 1 ||
+                  may_hide_another(view, commits.begin()->second, at_)))
+      co_return std::move(commits);
+    std::tie(commit_, trace_) = *commits.begin();
+    homes_ = std::move(traces.homes);
+    deadline_ += kTimePerChange * trace_.changes;
+    co_return std::map<uint64_t, CommitTrace>();
+  }
+
+  [[nodiscard]] Instant deadline() const { return deadline_; }
+
+  Task<Status> fill(Draft& draft) {
+    const auto take = [&](KeyRange /*homes*/, CommitRequest::Reply reply) {
+      return write_back(draft, std::move(reply.changes));
+    };
+    CO_TRY(co_await ask_homes(context_, homes_, {.at = at_, .only = commit_}, kPagesAtOnce, deadline_, take));
+    for (const auto& [collection, homes] : revived_) {
+      for (const GridBox& area : homes) draft.revive(collection, area);
+    }
+    CO_TRY(harmless(co_await context_.catalog.refresh(deadline_)));
+    co_return is_whole(context_.catalog.view(), trace_, at_) ? Status(Done{}) : gone();
+  }
+
+ private:
+  Task<Status> write_back(Draft& draft, std::vector<PastChange> changes) {
+    std::erase_if(changes, [&](const PastChange& change) {
+      return change.before == change.after ||
+             context_.catalog.view().definitions.is_deleted(change.collection);
+    });
+    Reader reader(context_, deadline_);
+    Meter meter(context_.env);
+    const auto write = [&](size_t first, size_t count) -> Task<Result<bool>> {
+      const auto batch = std::span(changes).subspan(first, count);
+      std::vector<FeatureKey> keys;
+      for (const PastChange& change : batch) keys.push_back({change.collection, change.id});
+      const Reader::Lookups present =
+          CO_TRY(co_await reader.look_up(keys, {ReadTime::exactly(draft.record.about.base)}));
+      for (size_t i = 0; i < count; ++i) {
+        if (meter.spent()) co_await meter.refill();
+        write_back(draft, std::move(batch[i]), present.found[i]);
+      }
+      CO_TRY(co_await draft.unload(context_, committer_, deadline_));
+      co_return true;
+    };
+    co_return co_await reader.in_batches(changes.size(), write);
+  }
+
+  void write_back(Draft& draft, PastChange change, const Lookup& present) {
+    const auto holds = [&](const std::optional<Bytes>& feature) {
+      return present.base ? feature && is_unchanged(Feature(*feature), present.base->feature()) : !feature;
+    };
+    charge(500ns + per_kilobyte(300ns, present.base ? present.base->bytes.size() : 0));
+    if (holds(change.before)) return;
+    const FeatureKey key{change.collection, change.id};
+    if (!present.base) extend(revived_[key.collection], box_of(key.id.home));
+    std::optional<Edit::Older> older;
+    if (!holds(change.after)) older = Edit::Older{std::move(change.after)};
+    draft.write_back(key, present, std::move(change.before), std::move(older), context_.catalog.format());
+  }
+
+  const Context& context_;
+  Committer& committer_;
+  Timestamp at_;
+  Instant deadline_;
+  uint64_t commit_ = 0;
+  CommitTrace trace_;
+  std::vector<KeyRange> homes_;
+  std::map<CollectionId, std::vector<GridBox>>
+      revived_;  // Around the homes of the features that it brings back.
+};
+
+}  // namespace
+
+Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant deadline) {
+  Traces traces;
+  if (at == kNever) co_return traces;
+  const auto take = [&](KeyRange homes, CommitRequest::Reply reply) -> Task<Status> {
+    if (std::ranges::any_of(reply.commits, [](const auto& commit) { return commit.second.changes > 0; }))
+      traces.homes.push_back(homes);
+    for (auto& [commit, trace] : reply.commits) add(traces.commits[commit], std::move(trace));
+    co_return Done{};
+  };
+  const std::vector<KeyRange> everywhere{KeyRange{}};
+  CO_TRY(co_await ask_homes(context, everywhere, {.at = at}, kShardsAskedAtOnce, deadline, take));
+  traces.bare_landings =
+      std::erase_if(traces.commits, [](const auto& commit) { return commit.second.changes == 0; });
+  co_return traces;
+}
+
+Task<Result<Reverted>> revert_commit(const Context& context, Committer& committer, Workspaces& workspaces,
+                                     Session& session, Revert revert) {
+  Reverter reverter(context, committer, revert.at);
+  const std::string& key = revert.retry_key;
+  std::map<uint64_t, CommitTrace> candidates;
+  const auto first_try = [&]() -> Task<Result<Workspace>> {
+    candidates = CO_TRY(co_await reverter.choose(revert.pick));
+    if (!candidates.empty()) co_return Error{Errc::conflict, std::string(kAmbiguous)};
+    advance(session, revert.at);
+    co_return co_await workspaces.open(session, {.name = std::move(revert.name)}, {}, key,
+                                       reverter.deadline(),
+                                       [&](Draft& draft) { return reverter.fill(draft); });
+  };
+  // Time turns a 201, 404 or 409 into a 410. So a refusal takes the key before it is told.
+  const auto once = [&]() -> Task<Result<Workspace>> {
+    if (key.empty()) co_return co_await first_try();
+    if (const auto earlier =
+            CO_TRY(harmless(co_await workspaces.opened_with(session, key, reverter.deadline()))))
+      co_return *earlier;
+    Result<Workspace> opened = co_await first_try();
+    if (opened || !is_final(opened.error()) || context.catalog.format() < kHistoryFormat) co_return opened;
+    co_return co_await workspaces.refuse_opening(session, key, opened.error(),
+                                                 last_look_deadline(context.env, reverter.deadline()));
+  };
+  Result<Workspace> opened = co_await once();
+  if (opened || opened.error().detail != kAmbiguous) co_return Reverted{CO_TRY(std::move(opened))};
+  if (candidates.empty()) {
+    auto kept = co_await reverter.choose(revert.pick);
+    if (kept || !is_final(kept.error())) candidates = CO_TRY(std::move(kept));
+  }
+  co_return Reverted{.candidates = std::move(candidates)};
+}
+
+}  // namespace varde

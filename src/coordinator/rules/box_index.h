@@ -1,0 +1,43 @@
+// An R-tree that is packed once, over boxes in the order of the curve.
+#pragma once
+
+#include "base/effort.h"
+#include "map/geo/grid.h"
+
+namespace varde {
+
+class BoxIndex {
+ public:
+  // In the order of their first keys.
+  void add(const GridBox& box) {
+    for (size_t level = 0, place = levels_.front().size(); level < levels_.size();
+         ++level, place /= kFanout) {
+      std::vector<GridBox>& boxes = levels_[level];
+      if (place == boxes.size()) boxes.push_back(box);
+      boxes[place] = boxes[place].merged(box);
+    }
+  }
+
+  // Calls visit(place) for each box that touches the area.
+  template <class Visit>
+  void search(const GridBox& area, const Visit& visit) const {
+    descend(levels_.size() - 1, 0, levels_.back().size(), area, visit);
+  }
+
+ private:
+  static constexpr size_t kFanout = 16;
+
+  template <class Visit>
+  void descend(size_t level, size_t first, size_t count, const GridBox& area, const Visit& visit) const {
+    charge(30ns);
+    const std::vector<GridBox>& boxes = levels_[level];
+    for (size_t place = first; place < std::min(first + count, boxes.size()); ++place) {
+      if (!boxes[place].touches(area)) continue;
+      level == 0 ? visit(place) : descend(level - 1, place * kFanout, kFanout, area, visit);
+    }
+  }
+
+  std::array<std::vector<GridBox>, 6> levels_;  // From the leaves up.
+};
+
+}  // namespace varde

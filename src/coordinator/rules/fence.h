@@ -1,0 +1,28 @@
+// Changing a collection's definition so that no write slips past the change. See shard/README.md.
+#pragma once
+
+#include "coordinator/context.h"
+
+namespace varde {
+
+// From this format, every acknowledged change to a collection has been fenced, even one of its title.
+inline constexpr Format kFencedTitlesFormat = 3;
+
+// On success, every commit that was planned under older definitions than this host's has its outcome, or has
+// none of the collections that changed. Errc::outcome_unknown if some shard has yet to hear.
+// It also gives each Ending its final time.
+Task<Status> fence_shards(const Context& context, Instant deadline);
+
+// Before a collection's rules or its need of approval may end. The result belongs in its new definition.
+Task<Result<Ending>> begin_ending(const Context& context, Instant deadline);
+const Collection* first_with_unfenced_ending(const CatalogView& view);
+
+// For a host that cannot reach the catalogue. Errc::unavailable unless a shard shows that its copy has every
+// acknowledged change and deletion, of that collection or else of all. Any one shard will do.
+Task<Status> check_definitions_current(const Context& context, std::optional<CollectionId> collection,
+                                       Instant deadline);
+
+// Errc::unavailable until the cluster has the format for it.
+Task<Status> check_can_fence(const Context& context, Instant deadline);
+
+}  // namespace varde

@@ -1,0 +1,164 @@
+#include "coordinator/rules/inspection.h"
+
+#include "base/rules.h"
+#include "coordinator/search/cells.h"
+#include "coordinator/workspace/review.h"
+#include "map/feature/geometry_traits.h"
+#include "shard/protocol/edits.h"
+
+namespace varde {
+namespace {
+
+// With more geometries than this, reading what has changed is quicker than reading again.
+constexpr size_t kFewGeometries = 64;
+constexpr size_t kMostKeptBytes = 1 << 30;
+constexpr int kAttemptsWithoutHold = 2;
+constexpr Duration kLease = 1s;
+
+std::optional<Feature> feature_in(const std::optional<Row>& row) {
+  return row ? std::optional(row->feature()) : std::nullopt;
+}
+
+bool moves(const Inspection::Item& item) {
+  return !item.before || !item.after || packed_geometry_of(*item.before) != packed_geometry_of(*item.after);
+}
+
+}  // namespace
+
+void Inspection::restart() {
+  revision_ = context_.catalog.view().definitions.revision;
+  edition_ = context_.rule_book.edition(context_.catalog.view());
+  violations_.clear();
+  neighbourhood_.reset();
+  kept_bytes_ = 0;
+  edits_added_ = kNever;
+}
+
+Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
+  std::vector<SharedSuspect> suspects;
+  for (const Item& item : items) {
+    const std::shared_ptr<const Ruling> ruling =
+        context_.rule_book.of(context_.catalog.view(), item.key.collection);
+    if (!ruling || violations_.size() == kMostViolations) continue;
+    SharedSuspect written;
+    if (item.after) {
+      charge(200ns + per_kilobyte(200ns, item.after->bytes().size()));
+      written = std::make_shared<const Suspect>(
+          Suspect{item.key, Bytes(item.after->bytes()), ruling, item.write, item.new_id});
+      if (!ruling->schemas.empty()) suspects.push_back(written);
+    }
+    if (reach_ != Reach::neighbours || !ruling->concerns_neighbours()) continue;
+    if (!neighbourhood_) neighbourhood_ = std::make_unique<Neighbourhood>(context_);
+    // The commit checks that `before` is what it replaces, so a geometry that stays is like any neighbour's.
+    if (!moves(item)) {
+      neighbourhood_->restore(item.key);
+      continue;
+    }
+    if (written && (kept_bytes_ += written->image.size()) > kMostKeptBytes)
+      co_return fail(Errc::too_large, "one commit may move {} MB of features that have rules",
+                     kMostKeptBytes >> 20);
+    neighbourhood_->replace(item.key, written && written->feature().has_geometry() ? written : nullptr);
+  }
+  if (suspects.empty()) co_return Done{};
+  co_return co_await check_each(context_, std::move(suspects), deadline, violations_);
+}
+
+Task<Status> Inspection::add_edits_of(const Draft& draft, std::span<const Item> merged, Instant deadline) {
+  if (edits_added_ == draft.revision() && !has_old_rules() && violations_.empty())
+    co_return co_await add(merged, deadline);
+  restart();
+  const auto& revised = context_.catalog.view().definitions.revised;
+  if (std::ranges::none_of(revised, [&](const auto& collection) { return concerns(collection.first); }))
+    co_return Done{};
+  Reader reader(context_, deadline);
+  const auto take = [&](std::span<const EditMark> marks) -> Task<Status> {
+    std::vector<FeatureKey> keys;
+    for (const EditMark& mark : marks) {
+      const FeatureKey key{mark.collection, mark.position.id};
+      if (concerns(key.collection) && !std::ranges::binary_search(merged, key, {}, &Item::key))
+        keys.push_back(key);
+    }
+    const auto inspect = [&](size_t first, size_t count) -> Task<Result<bool>> {
+      const Reader::Lookups lookups =
+          CO_TRY(co_await reader.look_up(std::span(keys).subspan(first, count), draft.view()));
+      std::vector<Item> items;
+      for (const Lookup& lookup : lookups.found)
+        items.push_back({keys[first + items.size()], feature_in(lookup.base), feature_in(lookup.image)});
+      CO_TRY(co_await add(items, deadline));
+      co_return violations_.size() < kMostViolations;
+    };
+    CO_TRY(co_await reader.in_batches(keys.size(), inspect));
+    co_return keys.empty() ? Status(Done{}) : co_await reader.pause();
+  };
+  CO_TRY(co_await draft.for_each_edit(context_, deadline, take));
+  edits_added_ = draft.revision();
+  co_return co_await add(merged, deadline);
+}
+
+Task<Result<Violations>> Inspection::look_around(bool fresh, Instant deadline) {
+  Neighbourhood& around = *neighbourhood_;
+  const Timestamp at =
+      fresh ? CO_TRY(co_await Reader(context_, deadline).fresh_time(around.extent())) : context_.clock.now();
+  Result<Violations> found = Error{Errc::history_gone};
+  if (around.size() > kFewGeometries && cleared_ && cleared_->edition == edition_ &&
+      cleared_->digest == around.digest())
+    found = co_await around.check_changes(cleared_->at, at, deadline);
+  if (found.is(Errc::history_gone)) found = co_await around.check(at, deadline);
+  if (found && found->empty()) cleared_ = {edition_, around.digest(), at};
+  co_return found;
+}
+
+// The votes check a reading that leads to a commit. One that leads to a refusal has to be fresh.
+Task<Status> Inspection::look_until_current(Instant deadline) {
+  const bool few = neighbourhood_->size() <= kFewGeometries;
+  Duration last_look = Duration::max();
+  for (bool fresh = !few;; fresh = true) {
+    const Instant began = context_.env.now();
+    Result<Violations> found = co_await look_around(fresh, deadline);
+    if (!fresh && (found ? !found->empty() : found.is(Errc::history_gone))) continue;
+    violations_ = CO_TRY(std::move(found));
+    const Duration took = context_.env.now() - began;
+    if (!violations_.empty() || few || leaves_little(took, std::exchange(last_look, took)))
+      co_return verdict();
+  }
+}
+
+Task<Status> Inspection::hold(Duration lease, Instant deadline) {
+  if (hold_.holder == 0) hold_ = {.holder = context_.env.random().next() | 1, .taken = context_.clock.now()};
+  hold_.lease = lease;
+  hold_.zones = neighbourhood_->outline();
+  std::vector<GridBox> areas;
+  for (const auto& [collection, zones] : hold_.zones) areas.insert(areas.end(), zones.begin(), zones.end());
+  CO_TRY(co_await sweep(context_, std::move(areas), hold_, deadline));
+  co_return Done{};
+}
+
+Task<Status> Inspection::check_neighbours(Plan& plan, Instant deadline) {
+  if (!neighbourhood_ || !violations_.empty()) co_return verdict();
+  co_await neighbourhood_->prepare();
+  if (neighbourhood_->extent().empty()) co_return Done{};
+  context_.clock.observe(plan.after);
+  CO_TRY(co_await look_until_current(deadline));
+  // A fix is as quick as its rivals, and can also commit just before them.
+  if (++attempts_ > kAttemptsWithoutHold && (plan.landing || neighbourhood_->size() > kFewGeometries)) {
+    CO_TRY(co_await hold(kLease, deadline));
+    const Status looked = co_await look_until_current(deadline);
+    if (!looked) std::ignore = co_await hold(0s, deadline);
+    CO_TRY(looked);
+    plan.holder = hold_.holder;
+  }
+  if (enforced("rules-lock-regions")) neighbourhood_->add_premises(cleared_->at, plan.premises);
+  plan.after = std::max(plan.after, cleared_->at);
+  co_return Done{};
+}
+
+Task<Result<bool>> Inspection::is_outdated(Instant deadline) {
+  if (const Status refreshed = co_await context_.catalog.refresh(deadline); !refreshed) {
+    co_return fail(Errc::unavailable, "it breaks a rule, unless that has ended, and {}. The rule: {}",
+                   refreshed.error().detail, refusal_of(violations_).detail);
+  }
+  if (std::exchange(has_refreshed_, true)) co_return has_old_rules();
+  co_return context_.catalog.view().definitions.revision != revision_;
+}
+
+}  // namespace varde

@@ -1,0 +1,77 @@
+// Holds one request's writes against the rules, in each of its attempts. Every way into the live map has one.
+#pragma once
+
+#include "coordinator/commit/plan.h"
+#include "coordinator/rules/neighbourhood.h"
+#include "shard/protocol/zone_holds.h"
+
+namespace varde {
+
+class Draft;
+
+class Inspection {
+ public:
+  struct Item {
+    FeatureKey key;
+    std::optional<Feature> before, after;
+    std::optional<uint32_t> write;
+    bool new_id = false;
+  };
+  // Within a workspace, features may be in each other's way until it lands.
+  enum class Reach : uint8_t { features, neighbours };
+
+  Inspection(const Context& context, Reach reach) : context_(context), reach_(reach) {}
+
+  // False in a cluster without rules, where none of the other calls is needed.
+  [[nodiscard]] bool is_needed() const { return !context_.catalog.view().definitions.revised.empty(); }
+  [[nodiscard]] bool concerns(CollectionId collection) const {
+    return context_.rule_book.of(context_.catalog.view(), collection) != nullptr;
+  }
+
+  void restart();
+  [[nodiscard]] uint64_t revision() const { return revision_; }  // The catalogue's, at the restart.
+  // Whether any collection's rules have changed since the restart.
+  [[nodiscard]] bool has_old_rules() const {
+    return context_.rule_book.edition(context_.catalog.view()) != edition_;
+  }
+  // An item replaces an earlier one for the same feature. What breaks a rule is no error yet.
+  Task<Status> add(std::span<const Item> items, Instant deadline);
+  // Restarts, and adds everything that a workspace has written, unless it has just that already. The items
+  // of `merged`, which are in order, take the place of its own. For one revision they must only grow.
+  Task<Status> add_edits_of(const Draft& draft, std::span<const Item> merged, Instant deadline);
+  [[nodiscard]] bool has_neighbours() const { return neighbourhood_ != nullptr; }
+  // Once all are added and obey. If their neighbours allow them, the plan is made to rest on that.
+  Task<Status> check_neighbours(Plan& plan, Instant deadline);
+
+  [[nodiscard]] const Violations& violations() const { return violations_; }
+  [[nodiscard]] Status verdict() const {
+    return violations_.empty() ? Status(Done{}) : refusal_of(violations_);
+  }
+  // Before a refusal is told: whether the catalogue has changed, so that it may be for a rule that has ended.
+  // From the second time only rules count, or a stream of new titles would put the refusal off for ever.
+  Task<Result<bool>> is_outdated(Instant deadline);
+
+ private:
+  struct Cleared {
+    uint64_t edition = 0, digest = 0;
+    Timestamp at{};
+  };
+  Task<Result<Violations>> look_around(bool fresh, Instant deadline);
+  Task<Status> look_until_current(Instant deadline);
+  Task<Status> hold(Duration lease, Instant deadline);
+
+  const Context& context_;
+  Reach reach_;
+  uint64_t revision_ = 0;
+  uint64_t edition_ = 0;  // The rule book's, at the restart.
+  bool has_refreshed_ = false;
+  Violations violations_;
+  std::unique_ptr<Neighbourhood> neighbourhood_;
+  size_t kept_bytes_ = 0;
+  std::optional<Cleared> cleared_;  // The last check that found nothing.
+  Timestamp edits_added_{};         // The revision of the workspace whose edits it has, all of them.
+  int attempts_ = 0;
+  ZoneHoldRequest hold_;
+};
+
+}  // namespace varde

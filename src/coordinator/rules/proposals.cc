@@ -1,0 +1,191 @@
+#include "coordinator/rules/proposals.h"
+
+#include "coordinator/rules/fence.h"
+#include "coordinator/rules/neighbourhood.h"
+
+namespace varde {
+namespace {
+
+// A host that checks keeps a pin as a sign of life. The catalogue's leader takes over from one that has died.
+constexpr Duration kRenewal = 4s, kLease = 3 * kRenewal;
+constexpr Duration kPause = 200ms, kTimeForAPage = 1min;
+constexpr uint32_t kLargestPage = 4096;
+
+// Null once it has been settled or replaced.
+const Collection* proposer_of(const CatalogView& view, CollectionId id, uint64_t proposal) {
+  const Collection* collection = view.collection_with(id);
+  const bool pending = collection != nullptr && collection->proposal &&
+                       collection->proposal->id == proposal && collection->proposal->pending();
+  return pending ? collection : nullptr;
+}
+
+// What the proposal demands beyond the rules that the features obey already.
+Ruling novelty_of(const Collection& collection) {
+  const Rules& wanted = collection.proposal->rules;
+  const Rules known = collection.rules.value_or(Rules{});
+  Ruling ruling{.no_overlap = wanted.no_overlap && !known.no_overlap};
+  if (!collection.rules || wanted.properties != known.properties || wanted.keywords != known.keywords)
+    ruling.schemas.push_back(schema_of(wanted));
+  std::ranges::set_difference(wanted.not_crossed_by, known.not_crossed_by,
+                              std::inserter(ruling.crossers, ruling.crossers.end()));
+  return ruling;
+}
+
+// One collection, a page at a time.
+class Audit {
+ public:
+  Audit(const Context& context, const Collection& collection)
+      : context_(context),
+        everything_(*Predicate::compile({.collection = collection.id})),
+        ruling_(std::make_shared<const Ruling>(novelty_of(collection))) {
+    if (ruling_->schemas.empty() && !ruling_->concerns_neighbours()) from_.reset();
+  }
+
+  [[nodiscard]] bool is_done() const { return !from_ || violations.size() == kMostViolations; }
+
+  // After a failure it is where it was, and tries less at once.
+  Task<Status> step() {
+    const Status checked = co_await check_page(context_.env.now() + kTimeForAPage);
+    limit_ = checked ? std::min(2 * limit_, kLargestPage) : std::max(limit_ / 4, 1U);
+    co_return checked;
+  }
+
+  Violations violations;
+
+ private:
+  Task<Status> check_page(Instant deadline) {
+    constexpr size_t kAtOnce = 256;
+    PageRoom room;
+    const Timestamp at = context_.clock.now();
+    const Answer page = CO_TRY(
+        co_await Reader(context_, deadline).page(everything_, {ReadTime::exactly(at)}, *from_, limit_, room));
+    Violations found;
+    Neighbourhood around(context_);
+    for (BytesView rows = page.rows; !rows.empty();) {
+      co_await give_way(context_.env);
+      std::vector<SharedSuspect> suspects;
+      while (!rows.empty() && suspects.size() < kAtOnce) {
+        const Feature feature = take_row(rows).first;
+        const FeatureKey key{everything_.query().collection, feature.id()};
+        suspects.push_back(std::make_shared<const Suspect>(Suspect{key, Bytes(feature.bytes()), ruling_}));
+        if (ruling_->concerns_neighbours() && feature.has_geometry()) around.replace(key, suspects.back());
+      }
+      CO_TRY(co_await check_each(context_, std::move(suspects), deadline, found));
+    }
+    // What an invalid geometry overlaps is undefined, so those come first.
+    all_valid_ &= std::ranges::count(found, Violation::Rule::validity, &Violation::rule) == 0;
+    if (all_valid_ && around.size() > 0) {
+      co_await around.prepare();
+      std::ranges::move(CO_TRY(co_await around.check(at, deadline)), std::back_inserter(found));
+    }
+    for (Violation& violation : found) add(std::move(violation));
+    from_ = page.next;
+    co_return Done{};
+  }
+
+  // A pair that lies in two pages is found from both sides.
+  void add(Violation violation) {
+    const auto mirrors = [&](const Violation& known) {
+      return known.rule == violation.rule && known.feature == violation.other &&
+             known.other == violation.feature;
+    };
+    if (violations.size() < kMostViolations && std::ranges::none_of(violations, mirrors))
+      violations.push_back(std::move(violation));
+  }
+
+  const Context& context_;
+  Predicate everything_;
+  std::shared_ptr<const Ruling> ruling_;
+  std::optional<Position> from_{std::in_place};
+  uint32_t limit_ = kLargestPage;
+  bool all_valid_ = true;
+};
+
+Collection concluded(Collection collection, const Violations& violations) {
+  collection.proposal->violations = violations;
+  const std::optional<Terms> terms = std::exchange(collection.proposal->terms, {});
+  if (!violations.empty()) return collection;
+  collection.rules = std::exchange(collection.proposal, {})->rules;
+  if (terms) collection.set(*terms);
+  return collection;
+}
+
+// Errc::stale if the collection has changed meanwhile.
+Task<Status> conclude(const Context& context, Collection was, const Violations& violations) {
+  Collection wanted = concluded(was, violations);
+  // Only now, since what may end has stood throughout the audit.
+  if (violations.empty() && (was.rules || was.needs_approval))
+    wanted.ending = CO_TRY(co_await begin_ending(context, context.deadline()));
+  // Either way, fewer rules bind the writers than before, so the rules themselves need no fence.
+  const bool needs_fence = was.proposal->terms || !wanted.ending.fenced;
+  CO_TRY(co_await context.catalog.redefine_collection(std::move(was), std::move(wanted), context.deadline()));
+  if (needs_fence) std::ignore = co_await fence_shards(context, context.deadline());
+  co_return Done{};
+}
+
+}  // namespace
+
+Proposals::Proposals(const Context& context) : context_(context) { tasks_.spawn(adopt_orphans()); }
+
+Task<> Proposals::settle(CollectionId collection, uint64_t proposal, Instant until) {
+  if (!context_.catalog.pin_of(Pin::Kind::cursor, proposal)) start_check(collection, proposal);
+  while (proposer_of(context_.catalog.view(), collection, proposal) != nullptr &&
+         context_.env.now() < until) {
+    co_await ended_.wait_until(std::min(until, context_.env.now() + kPause));
+    if (!running_.contains(proposal)) std::ignore = co_await context_.catalog.refresh(until);
+  }
+}
+
+void Proposals::start_check(CollectionId collection, uint64_t proposal) {
+  if (running_.insert(proposal).second) tasks_.spawn(check(collection, proposal));
+}
+
+Task<> Proposals::check(CollectionId collection, uint64_t proposal) {
+  Scope lease;
+  lease.spawn(hold_lease(proposal));
+  const auto proposer = [&] { return proposer_of(context_.catalog.view(), collection, proposal); };
+  std::optional<Audit> audit;
+  while (proposer() != nullptr) {
+    Status stepped = Done{};
+    if (!audit) {
+      stepped = co_await fence_shards(context_, context_.deadline());
+      if (stepped && proposer() != nullptr) audit.emplace(context_, *proposer());
+    } else if (!audit->is_done()) {
+      stepped = co_await audit->step();
+    } else {
+      stepped = co_await conclude(context_, *proposer(), audit->violations);
+    }
+    if (!stepped) co_await sleep(context_.env, kPause);
+  }
+  running_.erase(proposal);
+  ended_.notify();
+}
+
+Task<> Proposals::hold_lease(uint64_t proposal) {
+  while (true) {
+    co_await sleep(context_.env, kRenewal);
+    const Pin pin{Pin::Kind::cursor, proposal, context_.clock.now(), GridBox{}, kLease};
+    std::ignore = co_await context_.catalog.add_pin(pin, context_.env.now() + kRenewal);
+  }
+}
+
+Task<> Proposals::adopt_orphans() {
+  for (std::set<uint64_t> unclaimed;;) {
+    co_await sleep(context_.env, kRenewal + 1s);
+    const std::set<uint64_t> earlier = std::exchange(unclaimed, {});
+    if (!context_.catalog.leading() || context_.catalog.view().restoring()) continue;
+    std::vector<std::pair<CollectionId, uint64_t>> orphans;
+    for (const auto& [name, collection] : context_.catalog.view().collections) {
+      const std::optional<Proposal>& proposal = collection.proposal;
+      if (!proposal || !proposal->pending() || context_.catalog.pin_of(Pin::Kind::cursor, proposal->id))
+        continue;
+      unclaimed.insert(proposal->id);
+      if (earlier.contains(proposal->id)) orphans.emplace_back(collection.id, proposal->id);
+    }
+    for (const auto& [collection, proposal] : orphans) start_check(collection, proposal);
+    if (first_with_unfenced_ending(context_.catalog.view()) != nullptr)
+      std::ignore = co_await fence_shards(context_, context_.deadline());
+  }
+}
+
+}  // namespace varde

@@ -1,0 +1,64 @@
+#include "coordinator/rules/rule_book.h"
+
+#include "base/effort.h"
+
+namespace varde {
+namespace {
+
+std::shared_ptr<const Ruling> compile(const CatalogView& view, CollectionId id) {
+  charge(20ns * view.collections.size());
+  Ruling ruling;
+  for (const auto& [name, collection] : view.collections) {
+    for (const Rules* rules : collection.binding_rules()) {
+      if (rules->not_crossed_by.contains(id)) ruling.obstacles.insert(collection.id);
+      if (collection.id != id) continue;
+      ruling.schemas.push_back(schema_of(*rules));
+      ruling.no_overlap |= rules->no_overlap;
+      ruling.crossers.insert(rules->not_crossed_by.begin(), rules->not_crossed_by.end());
+    }
+  }
+  if (ruling.schemas.empty() && ruling.obstacles.empty()) return nullptr;
+  return std::make_shared<const Ruling>(std::move(ruling));
+}
+
+}  // namespace
+
+rules::Schema schema_of(const Rules& rules) {
+  Result<rules::Schema> schema = rules::Schema::compile(rules.properties, rules.keywords);
+  VARDE_CHECK(schema);
+  return *std::move(schema);
+}
+
+void RuleBook::follow(const CatalogView& view) {
+  if (std::exchange(revision_, view.definitions.revision) == view.definitions.revision) return;
+  std::vector<std::pair<CollectionId, Rules>> binding;
+  ending_ = {};
+  for (const auto& [name, collection] : view.collections) {
+    ending_ = {std::max(ending_.at, collection.ending.at), ending_.fenced && collection.ending.fenced};
+    for (const Rules* rules : collection.binding_rules()) binding.emplace_back(collection.id, *rules);
+  }
+  if (binding == binding_) return;
+  binding_ = std::move(binding);
+  rulings_.clear();
+  ++edition_;
+}
+
+uint64_t RuleBook::edition(const CatalogView& view) {
+  follow(view);
+  return edition_;
+}
+
+Ending RuleBook::last_ending(const CatalogView& view) {
+  follow(view);
+  return ending_;
+}
+
+std::shared_ptr<const Ruling> RuleBook::of(const CatalogView& view, CollectionId collection) {
+  if (!view.definitions.revised.contains(collection)) return nullptr;
+  follow(view);
+  const auto [ruling, is_new] = rulings_.try_emplace(collection);
+  if (is_new) ruling->second = compile(view, collection);
+  return ruling->second;
+}
+
+}  // namespace varde

@@ -1,0 +1,43 @@
+// The catalogue's rules, compiled for the writers of each collection.
+#pragma once
+
+#include "catalog/cache/view.h"
+#include "map/rules/schema.h"
+
+namespace varde {
+
+// What binds the writers of one collection.
+struct Ruling {
+  std::vector<rules::Schema> schemas;
+  bool no_overlap = false;
+  std::set<CollectionId> crossers;   // Their lines must keep out of its polygons.
+  std::set<CollectionId> obstacles;  // Its lines must keep out of their polygons.
+
+  [[nodiscard]] bool concerns_neighbours() const {
+    return no_overlap || !crossers.empty() || !obstacles.empty();
+  }
+};
+
+// Requires rules that the catalogue has accepted.
+rules::Schema schema_of(const Rules& rules);
+
+class RuleBook {
+ public:
+  // Null if nothing binds them.
+  std::shared_ptr<const Ruling> of(const CatalogView& view, CollectionId collection);
+  // Rises when the rules that bind anybody have changed, and not with a title. It means nothing to other
+  // hosts.
+  uint64_t edition(const CatalogView& view);
+  // The latest of any collection, since a landing names none and a rule may bind several.
+  Ending last_ending(const CatalogView& view);
+
+ private:
+  void follow(const CatalogView& view);
+
+  uint64_t revision_ = 0, edition_ = 0;
+  Ending ending_;
+  std::vector<std::pair<CollectionId, Rules>> binding_;
+  std::map<CollectionId, std::shared_ptr<const Ruling>> rulings_;
+};
+
+}  // namespace varde

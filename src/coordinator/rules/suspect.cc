@@ -1,0 +1,75 @@
+#include "coordinator/rules/suspect.h"
+
+#include "map/feature/json.h"
+
+namespace varde {
+namespace {
+
+using Faults = std::vector<std::pair<SharedSuspect, rules::Fault>>;
+
+Faults find_faults(std::span<const SharedSuspect> suspects) {
+  Faults faults;
+  for (const SharedSuspect& suspect : suspects) {
+    spend({});
+    for (const rules::Schema& schema : suspect->ruling->schemas) {
+      std::optional<rules::Fault> fault = schema.check(suspect->feature());
+      if (!fault) continue;
+      faults.emplace_back(suspect, *std::move(fault));
+      break;
+    }
+  }
+  return faults;
+}
+
+Violation::Rule rule_of(rules::Fault::Kind kind) {
+  using enum Violation::Rule;
+  if (kind == rules::Fault::Kind::schema) return schema;
+  return kind == rules::Fault::Kind::geometry_type ? geometry_type : validity;
+}
+
+}  // namespace
+
+Violation::Culprit culprit_of(const CatalogView& view, const Suspect& suspect) {
+  const Collection* collection = view.collection_with(suspect.key.collection);
+  Bytes id(suspect.feature().client_id());
+  if (id.empty() && !suspect.new_id) id = json::quote(format_id(suspect.key.id));
+  return {collection != nullptr ? collection->name : "", std::move(id), suspect.write};
+}
+
+std::string describe(const Violation::Culprit& culprit) {
+  if (culprit.id.empty()) return fmt::format("a new feature of '{}'", culprit.collection);
+  return fmt::format("feature {} of '{}'", culprit.id, culprit.collection);
+}
+
+Error refusal_of(const Violations& violations) {
+  const Violation& first = violations.front();
+  std::string detail = first.detail;
+  if (first.feature.write) detail = fmt::format("write {}: {}", *first.feature.write, detail);
+  if (violations.size() > 1) {
+    detail += fmt::format("; and {}{} more", violations.size() == kMostViolations ? "at least " : "",
+                          violations.size() - 1);
+  }
+  return {Errc::unprocessable, std::move(detail)};
+}
+
+Task<Status> check_each(const Context& context, std::vector<SharedSuspect> suspects, Instant deadline,
+                        Violations& violations) {
+  Duration cost{};
+  for (const SharedSuspect& suspect : suspects) {
+    for (const rules::Schema& schema : suspect->ruling->schemas) cost += schema.cost(suspect->feature());
+  }
+  if (!is_too_long(context.env, cost)) charge(cost);
+  auto job = [suspects = std::move(suspects)]() -> Result<Faults> { return find_faults(suspects); };
+  Faults faults =
+      CO_TRY(co_await Reader(context, deadline).while_wanted(run_whole(context.env, cost, std::move(job))));
+  for (auto& [suspect, fault] : faults) {
+    if (violations.size() == kMostViolations) break;
+    Violation::Culprit culprit = culprit_of(context.catalog.view(), *suspect);
+    std::string detail = fmt::format("{}: {}", describe(culprit), fault.detail);
+    violations.push_back(
+        {rule_of(fault.kind), std::move(culprit), std::move(fault.field), {}, std::move(detail)});
+  }
+  co_return Done{};
+}
+
+}  // namespace varde

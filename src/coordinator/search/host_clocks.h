@@ -1,0 +1,31 @@
+// A time above every acknowledged commit, found by asking each host once and no shard.
+//
+// A commit's time comes from the clock of one of its shards' leaders, whose vote a majority of that shard has
+// logged. Those hosts' clocks have passed it, and start beyond it after a restart. So it is enough to hear
+// one host of each such majority that still has its disk.
+#pragma once
+
+#include "catalog/catalog.h"
+#include "catalog/routing/router.h"
+#include "coordinator/search/shared_round.h"
+
+namespace varde {
+
+class HostClocks {
+ public:
+  HostClocks(Rpc& rpc, const Router& router, const Catalog& catalog);
+
+  [[nodiscard]] HostId self() const { return rpc_.self(); }
+  // Fails if the nodes that are silent or in doubt could be a shard's majority, and before format 4.
+  Task<Result<Timestamp>> fresh_time(Instant deadline);
+
+ private:
+  Task<Result<Timestamp>> ask_all();
+
+  Rpc& rpc_;
+  const Router& router_;
+  const Catalog& catalog_;
+  SharedRound round_;
+};
+
+}  // namespace varde

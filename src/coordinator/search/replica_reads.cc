@@ -1,0 +1,106 @@
+#include "coordinator/search/replica_reads.h"
+
+#include <boost/container/small_vector.hpp>
+
+namespace varde {
+namespace {
+
+constexpr Duration kCostlyHedge = 1s;
+constexpr Duration kSuspectsDelay = 1s;
+
+}  // namespace
+
+struct ReplicaReads::Race {
+  SearchRequest request;
+  bool quick;
+  Instant deadline;
+  GroupId group;
+  HostId leader;
+  Future<Result<SearchReply>> first;
+  bool leader_asked = false;
+};
+
+// Passing an answer on costs about as much as finding it, so a leader keeps what has reached it.
+bool ReplicaReads::has_choice(const ShardInfo& shard, ReadFrom from) const {
+  return from != ReadFrom::leader && shard.leader != self_ && shard.replicas.size() > 1 &&
+         catalog_.format() >= kGrantsFormat;
+}
+
+Duration ReplicaReads::delay_of(HostId host) {
+  return host == kNoHost || router_.suspects(host) ? kSuspectsDelay : hosts_[host].delay(env_.now());
+}
+
+bool ReplicaReads::may_spill(Key key, ReadFrom from) {
+  const ShardInfo& shard = router_.map().at(key).shard;
+  return has_choice(shard, from) &&
+         ((router_.popularity().has(shard.id, env_.now()) && !choice_.is_prompt(delay_of(shard.leader))) ||
+          (from == ReadFrom::here && std::ranges::count(shard.replicas, self_) > 0));
+}
+
+Task<Result<SearchReply>> ReplicaReads::search(SearchRequest request, ReadFrom from, bool quick,
+                                               Instant deadline) {
+  if (has_choice(router_.map().at(request.key).shard, from))
+    return race(std::move(request), from, quick, deadline);
+  return router_.call(std::move(request), deadline);
+}
+
+Task<Result<SearchReply>> ReplicaReads::race(SearchRequest request, ReadFrom from, bool quick,
+                                             Instant deadline) {
+  const ShardInfo& shard = router_.map().at(request.key).shard;
+  boost::container::small_vector<HostId, 6> hosts{shard.leader};
+  std::ranges::remove_copy(shard.replicas, std::back_inserter(hosts), shard.leader);
+  boost::container::small_vector<Duration, 6> delays;
+  for (const HostId host : hosts) delays.push_back(delay_of(host));
+  const auto own = static_cast<size_t>(std::ranges::find(hosts, self_) - hosts.begin());
+  const bool here = from == ReadFrom::here && own < hosts.size();
+  const bool popular = router_.popularity().has(shard.id, env_.now());
+  const size_t first = here      ? own
+                       : popular ? choice_.choose({delays.data(), delays.size()}, env_.random())
+                                 : 0;
+  // A slow follower is usually waiting for its leader, which has then no time for a hedge either.
+  const size_t second = first > 0 ? 0 : std::min_element(delays.begin() + 1, delays.end()) - delays.begin();
+
+  Race race{std::move(request), quick, deadline, shard.id, shard.leader, Future<Result<SearchReply>>(env_)};
+  Scope tries;
+  tries.spawn(try_at(hosts[first], race));
+  Timer hedge(env_), last_resort(env_);
+  if (!race.first.ready() && hosts[first] != self_ && ((quick && popular) || first > 0)) {
+    const Duration patience = choice_.hedge_after(std::min(delays[first], delays[second]));
+    hedge.start(quick ? patience : kCostlyHedge, [&] { tries.spawn(try_at(hosts[second], race)); });
+    // Another follower may have found out already that the leader is dead.
+    if (const size_t third = first == 1 ? 2 : 1; quick && first > 0 && third < hosts.size())
+      last_resort.start(2 * patience, [&, third] { tries.spawn(try_at(hosts[third], race)); });
+  }
+  Result<SearchReply> reply = co_await race.first;
+  if (reply && reply->popular) router_.popularity().note(race.group, env_.now());
+  co_return std::move(reply);
+}
+
+// Only the leader's refusal is final.
+Task<> ReplicaReads::try_at(HostId host, Race& race) {
+  const auto at = [&](HostId asked, Task<Result<SearchReply>> call) {
+    return race.quick ? timed(asked, std::move(call)) : std::move(call);
+  };
+  if (host != race.leader) {
+    SearchRequest request = race.request;
+    request.replica = race.group;
+    Result<SearchReply> reply = co_await at(host, router_.call_at(host, std::move(request), race.deadline));
+    if (reply) co_return race.first.set(std::move(reply));
+  }
+  if (std::exchange(race.leader_asked, true)) co_return;
+  race.first.set(co_await at(race.leader, router_.call(race.request, race.deadline)));
+}
+
+Task<Result<SearchReply>> ReplicaReads::timed(HostId host, Task<Result<SearchReply>> call) {
+  Promptness& promptness = hosts_[host];
+  const Instant sent = env_.now();
+  bool replied = false;
+  promptness.ask(sent);
+  const Finally end([&] { promptness.end(sent, env_.now(), replied); });
+  Result<SearchReply> reply = co_await call;
+  replied = static_cast<bool>(reply);
+  if (replied && host != self_) choice_.note_reply(env_.now() - sent, env_.now());
+  co_return std::move(reply);
+}
+
+}  // namespace varde

@@ -1,0 +1,269 @@
+#include "coordinator/search/searches.h"
+
+#include <ranges>
+
+#include "base/hash.h"
+#include "base/rules.h"
+#include "coordinator/history/feed.h"
+#include "coordinator/search/cells.h"
+#include "coordinator/search/counts.h"
+#include "coordinator/search/nearest.h"
+#include "coordinator/search/receipts.h"
+
+namespace varde {
+namespace {
+
+constexpr Duration kPatienceForFarShards = 2s;
+
+// An old overlay is no collection's history.
+Pin pin_of(const Context& context, const Predicate& read, const Cursor& cursor, uint64_t owner) {
+  std::set<CollectionId> collections;
+  if (!cursor.overlay) collections = {read.query().collection};
+  return cursor_pin(context, owner, cursor.at, read.area(), std::move(collections));
+}
+
+void note_pin(const Context& context, Cursor& cursor, Timestamp when, Duration lifetime) {
+  cursor.pinned = when;
+  if (context.catalog.format() >= 3) cursor.lifetime = lifetime;
+}
+
+// Most first pages are never followed, so they must not cost a pin each. They rely on a user's pin if there
+// is one. Otherwise those of one snapshot share a pin for a third of the window, whose owner tells which.
+Task<> share_pin(const Context& context, const Predicate& read, Cursor& cursor) {
+  if (!needs_pinning(context, cursor.pinned, cursor.lifetime)) co_return;
+  const CatalogView& view = context.catalog.view();
+  const uint64_t now = raw(context.clock.now());
+  const Timestamp period{now - now % static_cast<uint64_t>((view.settings.recent_window / 3).count())};
+  const uint64_t owner = hash64(encode(cursor.at), raw(period));
+  Pin wanted = pin_of(context, read, cursor, owner);
+  if (cursor.at > view.horizon ||
+      (!wanted.collections.empty() && cursor.at >= view.horizon_of(read.query().collection)))
+    wanted.area = kEverywhere;
+  bool is_shared = false;
+  for (auto [held, last] = view.pins.equal_range(cursor.at); held != last; ++held) {
+    const Pin& pin = held->second;
+    const GridBox kept = pin.area.value_or(kEverywhere);
+    if (!kept.contains(read.area()) || (!pin.collections.empty() && pin.collections != wanted.collections))
+      continue;
+    if (pin.kind == Pin::Kind::snapshot) co_return;
+    is_shared |= pin.kind == Pin::Kind::cursor && pin.owner == owner && pin.lifetime >= wanted.lifetime;
+    if (kept.contains(*wanted.area)) wanted.area = kept;
+  }
+  if (!is_shared) is_shared = static_cast<bool>(co_await add_cursor_pin(context, wanted));
+  if (is_shared) note_pin(context, cursor, period, wanted.lifetime);
+}
+
+Task<> renew_pin(const Context& context, const Predicate& read, Cursor& cursor) {
+  if (!needs_pinning(context, cursor.pinned, cursor.lifetime)) co_return;
+  const Timestamp now = context.clock.now();
+  const Pin pin = pin_of(context, read, cursor, cursor.query_hash);
+  if (co_await add_cursor_pin(context, pin)) note_pin(context, cursor, now, pin.lifetime);
+}
+
+// Whether a host that has just started may have chosen a snapshot that will soon expire. The shards' replies
+// have set its clock right. But after a restart of every node the catalogue alone may know, and a cursor must
+// last.
+Task<bool> was_behind(const Context& context, const Answer& answer, Instant deadline) {
+  if (answer.next && co_await context.catalog.refresh(std::min(deadline, context.env.now() + 1s)))
+    co_return true;
+  co_return answer.at + context.catalog.view().settings.recent_window / 4 < context.clock.now();
+}
+
+// The first page by distance is otherwise fresh only within its circle. A shard beyond it may be ahead in
+// time, and have acknowledged commits above the snapshot. No page needs this, so it may fail.
+Task<Result<Timestamp>> time_for_all_pages(Reader& reader, GridBox area) {
+  size_t shards = 0;
+  for_each_cell(reader.context().router, area, {},
+                [&](Key /*key*/, KeyRange /*cell*/) { return ++shards <= kOrdinaryShards; });
+  if (const Context& context = reader.context();
+      shards > std::min(kOrdinaryShards, context.catalog.hosts().size())) {
+    if (Result<Timestamp> at = co_await context.host_clocks.fresh_time(reader.deadline()))
+      co_return std::move(at);
+  }
+  if (shards > kOrdinaryShards) co_return Error{Errc::too_large};
+  co_return co_await within(reader.env(), kPatienceForFarShards, reader.fresh_time({area}),
+                            Error{Errc::unavailable});
+}
+
+// Without that, a later page must be the same in the present. Only a clock could tell whether a change that
+// it lacks was acknowledged before the search began.
+Task<Status> check_lacks_no_commit(Reader& reader, Receipt shown) {
+  const Timestamp now = CO_TRY(co_await reader.fresh_time({Predicate::area_of(shown.query)}));
+  // Most often nothing has changed around it, which is much cheaper to learn.
+  Feed around{.queries = {shown.query}, .since = shown.at, .until = now, .net = true, .limit = 1};
+  around.queries.front().near.reset();
+  Session session;
+  const Result<FeedPage> changes = co_await read_feed(reader.context(), session, std::move(around));
+  if (changes && changes->changes.empty() && changes->next.empty()) co_return Done{};
+  if (!CO_TRY(co_await renew(reader, {&shown, 1}, {ReadTime::exactly(now)}))) co_return Done{};
+  co_return Error{Errc::history_gone,
+                  "this search may have begun before a commit was heard of: search again, with this reply's "
+                  "Varde-Session or with a smaller bbox"};
+}
+
+Task<Result<Answer>> read_page(Reader& reader, const Predicate& read, View view, Position from,
+                               uint32_t limit, PageRoom& room) {
+  if (read.query().near) return nearest_page(reader, read, view, from, limit, room);
+  return read.query().ids_only ? count_matches(reader, read, view)
+                               : reader.page(read, view, from, limit, room);
+}
+
+}  // namespace
+
+bool needs_pinning(const Context& context, Timestamp pinned, Duration lifetime) {
+  const Duration window = context.catalog.view().settings.recent_window;
+  return context.clock.now() >= pinned + window / 3 || (lifetime > 0s && lifetime < window);
+}
+
+Pin cursor_pin(const Context& context, uint64_t owner, Timestamp at, GridBox area,
+               std::set<CollectionId> collections) {
+  const CatalogView& view = context.catalog.view();
+  Pin pin{Pin::Kind::cursor, owner, at, area, view.settings.recent_window};
+  const auto has_history = [&](CollectionId id) { return view.history.horizons.contains(id); };
+  // Its history may also have been turned off since an earlier pin.
+  if (context.catalog.format() >= 3 && (at <= view.horizon || std::ranges::all_of(collections, has_history)))
+    pin.collections = std::move(collections);
+  return pin;
+}
+
+Task<Status> add_cursor_pin(const Context& context, Pin pin) {
+  // Any reader can cause these, and they must leave room for snapshots and workspaces.
+  constexpr ptrdiff_t kMostOfCursors = 10'000;
+  const auto& pins = context.catalog.view().pins;
+  if (std::ssize(pins) >= kMostOfCursors && !context.catalog.pin_of(Pin::Kind::cursor, pin.owner)) {
+    charge(10ns * pins.size());
+    if (std::ranges::count(std::views::values(pins), Pin::Kind::cursor, &Pin::kind) >= kMostOfCursors)
+      co_return Error{Errc::overloaded, "too many searches are keeping old snapshots"};
+  }
+  co_return co_await context.catalog.add_pin(std::move(pin), context.env.now() + 1s);
+}
+
+Task<Status> await_snapshot(const Context& context, Timestamp snapshot) {
+  constexpr Duration kPatience = 3s, kLongestSkew = 1min, kLargestClockError = 365 * 24h;
+  const auto ahead = [&](Duration lead) { return snapshot > context.clock.now() + lead; };
+  if (ahead(kPatience)) CO_TRY(co_await context.catalog.refresh(context.env.now() + 1s));
+  if (ahead(kLargestClockError)) co_return Error{Errc::invalid, "the snapshot is in the future"};
+  // Waiting for a time from another restore would end in answering for a map that it was never a time of.
+  if (const auto& restore = context.catalog.view().restore;
+      restore && (restore->lost(snapshot) || ahead(kLongestSkew))) {
+    co_return fail(Errc::history_gone, "this cluster was restored to {}, and has nothing of {}: search again",
+                   format_timestamp(restore->at), format_timestamp(snapshot));
+  }
+  // It may come from a node whose clock has leapt, and whose news has not arrived.
+  if (ahead(kPatience)) co_return Error{Errc::unavailable, "the snapshot is still in this node's future"};
+  while (snapshot > context.clock.now()) co_await sleep(context.env, 2ms);
+  co_return Done{};
+}
+
+Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, Session& session,
+                               Search search, Instant& tried_at) {
+  Reader reader(context, context.deadline(), &session);
+  const Predicate read = CO_TRY(co_await reader.compile(std::move(search.query)));
+  const Instant last_for_room = reader.deadline();
+  reader.allow_time_for(read);
+  const Instant deadline = reader.deadline();
+  const auto query_hash = [&] { return hash64(encode(read.query()), search.workspace); };
+
+  Cursor cursor;
+  View view{present_for(session)};
+  if (!search.cursor.empty()) {
+    cursor = CO_TRY(verify<Cursor>(context, search.cursor));
+    if (cursor.query_hash != query_hash())
+      co_return Error{Errc::invalid, "the cursor belongs to another search"};
+    view = {ReadTime::exactly(cursor.at), cursor.overlay};
+    co_await renew_pin(context, read, cursor);
+  } else if (search.snapshot) {
+    CO_TRY(co_await await_snapshot(context, *search.snapshot));
+    view.time = ReadTime::exactly(*search.snapshot);
+  }
+
+  std::optional<Cursor::Beginning> began = cursor.began;
+  const bool is_fresh_by_distance =
+      read.query().near && view.time.mode == ReadTime::Mode::fresh && search.workspace == kLiveMap;
+
+  bool may_start_over = view.time.mode != ReadTime::Mode::exact;
+  bool unsure_of_time = may_start_over && !context.catalog.has_answered();
+  bool unsure_of_clock = view.time.mode == ReadTime::Mode::current;
+  Answer answer;
+  Query covered = read.query();
+  for (bool again = true; std::exchange(again, false); tried_at = context.env.now()) {
+    std::optional<Draft> draft;
+    if (search.workspace != kLiveMap) {
+      const ReadTime time = search.snapshot && search.cursor.empty() ? view.time : present_for(session);
+      draft = CO_TRY(co_await Draft::read_open(reader, session, search.workspace, time));
+      if (search.cursor.empty() || cursor.overlay->edition == draft->record.edition) view = draft->view();
+    }
+    if (is_fresh_by_distance && enforced("fresh-later-pages")) {
+      const Result<Timestamp> at = co_await time_for_all_pages(reader, read.area());
+      view.time = at ? ReadTime::exactly(*at) : ReadTime{ReadTime::Mode::fresh};
+      began = at ? std::nullopt
+                 : std::optional(Cursor::Beginning{context.host_clocks.self(), context.env.wall_clock()});
+    }
+    view.ordered = search.ordered;
+    if (search.workspace == kLiveMap) view.from = search.from;
+    const bool afar = search.compact_from_afar && !context.router.is_led_on_this_node(first_key(read.area()));
+    view.compact = (search.compact || afar) && context.catalog.format() >= 2;
+    PageRoom room(context, session);
+    Result<Answer> found = co_await room.fill(last_for_room, [&](size_t& bytes) -> Task<Result<Answer>> {
+      Result<Answer> page = co_await read_page(reader, read, view, cursor.from, search.limit, room);
+      if (page) bytes = page->rows.size();
+      co_return std::move(page);
+    });
+    // This host took the present from a clock that was behind the horizon, and the refusal has set it right.
+    // Or the workspace has just left its base.
+    again = found.is(Errc::history_gone) && std::exchange(may_start_over, false);
+    if (again) continue;
+    answer = CO_TRY(std::move(found));
+    if (std::exchange(unsure_of_time, false)) again = co_await was_behind(context, answer, deadline);
+    // If it was behind, the time that it chose for several shards may lie beneath commits that are long
+    // acknowledged.
+    if (std::exchange(unsure_of_clock, false) && context.clock.last_leap().to > answer.at) again = true;
+    if (again) continue;
+    if (covered.near) {
+      covered = nearer_than(read, edge_as_shown(answer, search.limit, cursor.edge.value_or(cursor.from)));
+    } else {
+      covered.before = answer.next;
+    }
+    if (!draft || !search.track || is_reviewer(draft->record.about, session)) break;
+
+    const std::optional<Query> dependency =
+        tracked_part(context.catalog, draft->record.about, covered, search.storage, answer);
+    if (!dependency) break;
+    const auto record = [&](Draft& current) -> Task<Status> {
+      again = current.record.about.base != view.overlay->base;
+      co_return again ? Done{} : co_await current.depend_on(reader, {*dependency});
+    };
+    CO_TRY(harmless(co_await workspaces.amend(session, search.workspace, deadline, record)));
+    if (again && !search.cursor.empty()) {
+      co_return Error{Errc::history_gone, "the workspace was rebased after this search began"};
+    }
+  }
+
+  advance(session, answer.at);
+  cursor.digest += answer.digest;
+  const std::optional<Position> edge = covered.near ? covered.near->before : answer.next;
+  Receipt receipt{std::move(covered), answer.at, view.overlay, cursor.digest};
+  if (cursor.began) {
+    // The last page also says that nothing lies beyond it.
+    const Receipt shown{answer.next ? receipt.query : read.query(), answer.at, {}, cursor.digest};
+    CO_TRY(co_await check_lacks_no_commit(reader, shown));
+  }
+  if (search.cursor.empty()) receipt.roster = take_roster(read, answer);
+  Page page{std::move(answer.rows), answer.count, view.overlay ? view.overlay->base : answer.at,
+            sign(context, receipt)};
+  page.compact = answer.compact;
+  page.distances = std::move(answer.distances);
+  if (answer.next) {
+    const Duration lifetime = cursor.lifetime;
+    cursor = {query_hash(), answer.at,     view.overlay,
+              *answer.next, cursor.digest, std::max(cursor.pinned, answer.at)};
+    cursor.began = began;
+    cursor.lifetime = lifetime;
+    if (edge != answer.next && context.catalog.format() >= 3) cursor.edge = edge;
+    if (search.cursor.empty()) co_await share_pin(context, read, cursor);
+    page.next = sign(context, cursor);
+  }
+  co_return page;
+}
+
+}  // namespace varde

@@ -1,0 +1,345 @@
+#include "coordinator/workspace/draft.h"
+
+#include "base/hash.h"
+#include "coordinator/search/cells.h"
+#include "shard/protocol/overlay.h"
+#include "shard/protocol/pins.h"
+
+namespace varde {
+namespace {
+
+constexpr size_t kMostEarlierStates = 32, kMostEarlierBytes = 256 << 10;
+
+Edit next_edit(const Lookup& was, const FieldSet& fields, const std::optional<Bytes>& image, Format format) {
+  Edit edit{.fields = fields, .mergeable = !fields.all};
+  if (!was.edit || !was.image || !image || fields.all) return edit;
+  Edit old = decode_trusted<Edit>(was.edit->feature().payload());
+  const bool is_full =
+      old.earlier.size() >= kMostEarlierStates || was.edit->bytes.size() >= kMostEarlierBytes;
+  edit.mergeable = old.mergeable && (!is_full || format >= 3);
+  if (!edit.mergeable) return edit;
+  edit.forgotten = old.forgotten;
+  if (is_full) {
+    for (const auto& [written, state] : std::exchange(old.earlier, {}))
+      edit.forgotten = Feature(state).box().merged(edit.forgotten.value_or(Feature(state).box()));
+  }
+  edit.earlier = std::move(old.earlier);
+  if (lay_over(Feature(*image), was.image->feature(), old.fields) != *image ||
+      encode(old.fields) != encode(fields)) {
+    edit.earlier.emplace_back(std::move(old.fields), was.image->bytes);
+  }
+  return edit;
+}
+
+// The same search, however far it is paged, has one note.
+RowKey note_row(WorkspaceId space, Query search) {
+  search.before.reset();
+  return {dependency_layer(space, search),
+          search.id.value_or(FeatureId{first_key(Predicate::area_of(search)), hash128(encode(search))[0]})};
+}
+
+// Widens a dependency to cover another with the same note.
+void widen(Query& query, const Query& other) {
+  query.before = query.before && other.before ? std::max(query.before, other.before) : std::nullopt;
+  if (!query.fields || !other.fields) return query.fields.reset();
+  if (*query.fields == *other.fields) return;
+  std::set<std::string> known(query.fields->begin(), query.fields->end());
+  for (const std::string& field : *other.fields) {
+    if (known.insert(field).second) query.fields->push_back(field);
+  }
+}
+
+}  // namespace
+
+RowKey record_row(WorkspaceId id) { return {{kLiveMap, Layer::Kind::workspaces}, {off_map_key(id), id}}; }
+
+RowKey committed_row(WorkspaceId id) { return {{kLiveMap, Layer::Kind::retries, 1}, record_row(id).id}; }
+
+Bytes record_note(const RowKey& row, const WorkspaceRecord& record) {
+  return make_note(row.id, box_of(row.id.home), encode(record));
+}
+
+Pin base_pin(const WorkspaceRecord& record) {
+  return {Pin::Kind::workspace, record.about.id, record.about.base, record.pinned};
+}
+
+Task<Status> require_review_format(const Context& context) {
+  if (context.catalog.format() < 2) std::ignore = co_await context.catalog.refresh(context.env.now() + 1s);
+  if (context.catalog.format() >= 2) co_return Done{};
+  co_return Error{Errc::unavailable,
+                  "review needs format 2, for which every node must be upgraded; see `varde status`"};
+}
+
+bool is_reviewer(const Workspace& workspace, const Session& session) {
+  return !session.user.empty() && session.user != workspace.owner &&
+         (workspace.reviewers.contains(session.user) || workspace.reviewers.contains(kEveryAccount));
+}
+
+Status check_in_charge(const Workspace& workspace, const Session& session) {
+  if (session.admin || session.user == workspace.owner) return Done{};
+  return fail(Errc::forbidden, "the workspace belongs to {}", workspace.owner);
+}
+
+Task<Result<Draft>> Draft::read(Reader reader, const Session& session, WorkspaceId id, ReadTime time) {
+  std::vector<FetchRequest::Wanted> wanted{{record_row(id)}, {committed_row(id)}};
+  FetchRequest::Reply reply = CO_TRY(co_await reader.fetch(std::move(wanted), time));
+  std::optional<Row>& open = reply.found[0].row;
+  std::optional<Row>& committed = reply.found[1].row;
+  if (!open && !committed) co_return Error{Errc::not_found, "there is no such workspace"};
+
+  Draft draft;
+  draft.at_ = reply.at;
+  draft.format_ = reader.context().catalog.format();
+  draft.home_ = std::move(open ? *open : *committed);
+  draft.record = decode_trusted<WorkspaceRecord>(draft.home_.feature().payload());
+  if (!open) draft.record.about.commit = draft.revision();
+  // Earlier releases took any list. To track every field instead is safe.
+  if (Tracking& tracking = draft.record.about.tracking; tracking.has_too_many_fields())
+    tracking.fields.reset();
+  if (!is_reviewer(draft.record.about, session)) CO_TRY(check_in_charge(draft.record.about, session));
+  co_return draft;
+}
+
+Task<Result<Draft>> Draft::read_open(Reader reader, const Session& session, WorkspaceId id, ReadTime time) {
+  Draft draft = CO_TRY(co_await read(reader, session, id, time));
+  if (draft.record.about.commit) co_return Error{Errc::not_found, "the workspace has been committed"};
+  co_return draft;
+}
+
+Draft Draft::unopened(WorkspaceRecord record) {
+  Draft draft;
+  draft.home_ = {record_note(record_row(record.about.id), record), kNever};
+  draft.at_ = record.about.base;
+  draft.record = std::move(record);
+  return draft;
+}
+
+Task<Result<std::map<RowKey, Query>>> Draft::reads(const Context& context, Instant deadline) const {
+  const auto replies =
+      CO_TRY(co_await sweep(context, record.extent, DependenciesRequest{0, id(), at_}, deadline));
+  std::map<RowKey, Query> reads;
+  Meter meter(context.env);
+  for (const DependenciesRequest::Reply& reply : replies) {
+    for (const auto& [layer, bytes] : reply.notes) {
+      co_await meter.pace();
+      charge(500ns + per_kilobyte(500ns, bytes.size()));
+      if (context.catalog.view().definitions.is_deleted(layer.collection)) continue;
+      reads[{layer, Feature(bytes).id()}] = decode_trusted<Query>(Feature(bytes).payload());
+    }
+  }
+  co_return reads;
+}
+
+Task<Status> Draft::for_each_edit(const Context& context, Instant deadline,
+                                  FunctionRef<Task<Status>(std::span<const EditMark>)> take,
+                                  bool with_void) const {
+  constexpr uint32_t kFirstPage = 128, kLaterPage = 4096;
+  const EditsRequest first{.space = id(), .at = at(), .limit = kFirstPage, .with_void = with_void};
+  for (EditsRequest::Reply& reply : CO_TRY(co_await sweep(context, record.extent, first, deadline))) {
+    const Key end = reply.end;
+    for (EditsRequest request = first;;
+         reply = CO_TRY(harmless(co_await context.router.call(request, deadline)))) {
+      CO_TRY(co_await take(reply.marks));
+      if (reply.marks.size() == request.limit) {
+        request.from = {reply.marks.back().position, reply.marks.back().collection + 1};
+        request.key = request.from.position.key;
+      } else if (reply.end < end) {
+        request.key = reply.end;
+      } else {
+        break;
+      }
+      request.limit = kLaterPage;
+    }
+  }
+  co_return Done{};
+}
+
+void Draft::write(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
+                  std::optional<Bytes> image, const FieldSet& fields, bool new_id) {
+  Edit edit = next_edit(was, fields, image, format_);
+  if (record.older_edits && was.edit) edit.older = decode_trusted<Edit>(was.edit->feature().payload()).older;
+  put(key, was, base, std::move(image), std::move(edit), new_id);
+}
+
+void Draft::write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
+                       std::optional<Edit::Older> older, Format format) {
+  record.older_edits |= older.has_value();
+  began_before_format_3_ |= format < 3;
+  put(key, was, was.base, std::move(image),
+      {.fields = {.all = true}, .mergeable = false, .older = std::move(older), .restores = format >= 3},
+      false);
+}
+
+void Draft::put(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
+                std::optional<Bytes> image, Edit edit, bool new_id) {
+  ++record.edition;
+  written_.insert(key.collection);
+  // Anyone may take a name, and the workspace has then deleted what they made.
+  const bool is_a_name = key.id.home >= kOffMap && !new_id && format_ >= 3;
+  edit.is_void = !base && !image;
+  if (edit.is_void && !is_a_name) return unwrite(key, was);
+  if (base) keep_history_of(key.id, base);
+  const GridBox box = base ? base->feature().box() : box_of(key.id.home);
+  change(
+      {{edit_layer(id(), key.collection), key.id}, was.edit, make_note(key.id, box, encode(edit)), new_id});
+  change({{image_layer(id(), key.collection), key.id}, was.image, std::move(image), new_id});
+}
+
+void Draft::unwrite(const FeatureKey& key, const Lookup& was) {
+  change({{edit_layer(id(), key.collection), key.id}, was.edit});
+  change({{image_layer(id(), key.collection), key.id}, was.image});
+}
+
+void Draft::revive(CollectionId collection, const GridBox& homes) {
+  const FeatureId note{first_key(homes), record.rows};
+  change({{{id(), Layer::Kind::revivals, collection}, note}, std::nullopt, make_note(note, homes, {}), true});
+}
+
+Task<Status> Draft::depend_on(Reader& reader, std::vector<Query> queries) {
+  std::map<RowKey, Query> notes;
+  Meter meter(reader.env());
+  for (const Query& query : queries) {
+    co_await meter.pace();
+    charge(1us + per_kilobyte(2us, query.filter.size()));
+    widen(notes.try_emplace(note_row(id(), query), query).first->second, query);
+  }
+  std::vector<FetchRequest::Wanted> wanted;
+  for (const auto& [row, query] : notes) {
+    wanted.push_back({row});
+    if (!query.id) continue;
+    wanted.push_back({{live_layer(query.collection), *query.id}, record.about.base});
+    wanted.push_back({{edit_layer(id(), query.collection), *query.id}});
+  }
+  FetchRequest::Reply reply = CO_TRY(co_await reader.fetch(std::move(wanted), view().time));
+
+  auto found = reply.found.begin();
+  for (auto& [row, query] : notes) {
+    std::optional<Row> known = std::move(found++->row);
+    GridBox box = Predicate::area_of(query);
+    if (query.id) {
+      const std::optional<Row>& base = found++->row;
+      // An edit keeps what history it needs, and one without a base needs none.
+      if (!found++->row) keep_history_of(*query.id, base);
+    }
+    if (known) {
+      const auto old = decode_trusted<Query>(known->feature().payload());
+      const Query asked = std::exchange(query, old);
+      widen(query, asked);
+      if (query == old) continue;
+    }
+    // Every match touches the second box too, so that may do.
+    const GridBox second = Predicate::area_of({.bbox = query.second_bbox});
+    if (query.second_bbox && box.contains(second)) {
+      box = second;
+    } else if (query.before) {
+      box = box.clipped(bounds_of({row.id.home, std::max(row.id.home, query.before->key) + 1}));
+    }
+    if (!query.id) keep_history_in(box);
+    change({row, std::move(known), make_note(row.id, box, encode(query))});
+  }
+  co_return Done{};
+}
+
+void Draft::note_losses(const Catalog& catalog) {
+  const CatalogView& view = catalog.view();
+  if (catalog.format() < 3) return;
+  for (const auto& [id, name] : std::exchange(record.written, {})) {
+    if (view.definitions.is_deleted(id)) {
+      record.lost[name] = false;
+    } else {
+      record.written[id] = name;
+    }
+  }
+  if (record.written_is_whole || record.content() == 0) return;
+  // Its earlier writes may have been to any collection that is not newer than its newest.
+  for (const Tombstone& deleted : view.tombstones) {
+    if ((deleted.fenced == kNever || deleted.fenced > record.about.base) &&
+        (record.newest_collection == 0 || deleted.lineage <= record.newest_collection))
+      record.lost.try_emplace(deleted.name, false);
+  }
+}
+
+void Draft::keep_history_of(FeatureId id, const std::optional<Row>& base) {
+  if (!record.pinned || !base || !record.pinned->touches(base->feature().box()))
+    keep_history_in(box_of(id.home));
+}
+
+void Draft::keep_history_in(const GridBox& area) {
+  if (!pin_covers(record.pinned, area)) record.pinned = record.pinned->merged(area);
+}
+
+void Draft::change(Change change) {
+  if (!change.before && !change.after) return;
+  if (change.after) {
+    extend(record.extent, box_of(change.row.id.home));
+    extend(record.extent, Feature(*change.after).box());
+  }
+  ++record.rows;
+  charge(300ns);
+  const Layer::Kind kind = change.row.layer.kind;
+  if (kind != Layer::Kind::features && kind != Layer::Kind::edits)
+    return changes_.push_back(std::move(change));
+  written_bytes_ += bytes_of(change);
+  writes_.push_back(std::move(change));
+}
+
+Task<Status> Draft::unload(const Context& context, Committer& committer, Instant deadline) {
+  if (!staging_ && Staging::is_needed(context, writes_.size() / 2, written_bytes_))
+    staging_ = std::make_shared<Staging>(context, committer, id(), deadline);
+  if (staging_) CO_TRY(co_await staging_->add(std::exchange(writes_, {})));
+  co_return Done{};
+}
+
+void Draft::resume(const Draft& earlier) {
+  staging_ = earlier.staging_;
+  written_ = earlier.written_;
+  record.edition = earlier.record.edition;
+  record.rows = std::max(record.rows, earlier.record.rows) + 1;
+  for (const GridBox& box : earlier.record.extent) extend(record.extent, box);
+  if (earlier.record.pinned) keep_history_in(*earlier.record.pinned);
+}
+
+Task<Result<Plan>> Draft::finish(const Context& context, Committer& committer, Instant deadline) && {
+  CO_TRY(co_await unload(context, committer, deadline));
+  const auto old = decode_trusted<WorkspaceRecord>(home_.feature().payload());
+  VARDE_CHECK(!old.about.commit && old.about.base <= record.about.base);
+  if (old.about.base != record.about.base || old.pinned != record.pinned) {
+    const Status pinned = co_await context.catalog.add_pin(base_pin(record), deadline);
+    if (pinned.is(Errc::history_gone)) {
+      co_return Error{
+          Errc::history_gone,
+          "history is not kept there: it is outside the workspace's bbox, or upTo is not the newest"};
+    }
+    CO_TRY(harmless(pinned));
+  }
+  if (record.content() != old.content()) record.about.approver.clear();
+  for (const CollectionId id : written_) {
+    if (context.catalog.format() >= 2) record.newest_collection = std::max(record.newest_collection, id);
+    if (context.catalog.format() < 3 || record.written.contains(id)) continue;
+    // Without it, the plan will be refused.
+    if (const Collection* collection = context.catalog.view().collection_with(id))
+      record.written[id] = collection->name;
+    record.written_is_whole |= old.content() == 0 && !began_before_format_3_;
+  }
+  Bytes note = record_note(record_row(id()), record);
+  if (revision() == kNever) {
+    changes_.push_back({record_row(id()), std::nullopt, std::move(note), true});
+  } else if (note != home_.bytes) {
+    changes_.push_back({record_row(id()), std::move(home_), std::move(note)});
+  }
+  std::ranges::move(changes_, std::back_inserter(writes_));
+  Plan plan{.after = at_, .changes = std::move(writes_)};
+  if (staging_) CO_TRY(co_await staging_->complete(plan));
+  co_return plan;
+}
+
+Plan Draft::touch() && {
+  return {.after = at_, .changes = {{record_row(id()), home_, record_note(record_row(id()), record)}}};
+}
+
+Plan Draft::close() && {
+  writes_.push_back({record_row(id()), std::move(home_)});
+  return {.after = at_, .changes = std::move(writes_)};
+}
+
+}  // namespace varde

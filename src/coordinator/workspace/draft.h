@@ -1,0 +1,125 @@
+// A workspace's home record, and one change to the workspace in the making.
+//
+// Every change rewrites the home record, expecting the version that it read. So a workspace's changes are
+// serial, and whoever has the record at some time knows its base, where its rows are, and that no change
+// is half made.
+#pragma once
+
+#include "coordinator/commit/staging.h"
+#include "coordinator/search/reader.h"
+#include "shard/protocol/edits.h"
+#include "shard/protocol/overlay.h"
+
+namespace varde {
+
+struct WorkspaceRecord {
+  uint32_t format = 1;
+  Workspace about;
+  std::optional<GridBox> pinned;  // Where its base's history is kept: its bbox, and wherever it has strayed.
+  std::vector<GridBox> extent;    // Touches every shard that has a row of it.
+  uint64_t edition = 0;           // Rises when what it shows changes, but not when it only records a read.
+  uint64_t rows = 0;              // Ever written.
+  Timestamp hold_taken{}, hold_until{};
+  uint64_t idle_editions = 0;                   // Those of rebases that left its changes as they were.
+  std::set<std::string> co_authors;             // Admins who have altered its changes.
+  CollectionId newest_collection = 0;           // Of those that it has written to since format 2.
+  bool older_edits = false;                     // It is a revert, and some edits have Edit::older.
+  uint64_t last_rebase = 0;                     // A digest of its listing and answers.
+  std::map<CollectionId, std::string> written;  // The collections that it has written to since format 3,
+  bool written_is_whole = false;                // and whether it had no earlier writes.
+  // Collections that were deleted with its edits, and whether a commit has been refused for that.
+  std::map<std::string, bool> lost;
+  static constexpr std::tuple kAdded{Added{2, &WorkspaceRecord::idle_editions},
+                                     Added{3, &WorkspaceRecord::last_rebase}};
+
+  // While this stays the same, so does the listing of its changes.
+  [[nodiscard]] uint64_t content() const { return edition - idle_editions; }
+};
+
+// Fails until the cluster has the format that review needs.
+Task<Status> require_review_format(const Context& context);
+
+// Whether the owner has let this account look. Without accounts, everyone is the owner.
+bool is_reviewer(const Workspace& workspace, const Session& session);
+// The owner may, and an admin.
+Status check_in_charge(const Workspace& workspace, const Session& session);
+
+RowKey record_row(WorkspaceId id);
+// What remains of a committed workspace, for as long as retry keys are remembered.
+RowKey committed_row(WorkspaceId id);
+Bytes record_note(const RowKey& row, const WorkspaceRecord& record);
+Pin base_pin(const WorkspaceRecord& record);
+
+class Draft {
+ public:
+  // Fails for a workspace that the session may not look at. It may be a committed one.
+  static Task<Result<Draft>> read(Reader reader, const Session& session, WorkspaceId id, ReadTime time);
+  // Likewise, but fails for a committed one.
+  static Task<Result<Draft>> read_open(Reader reader, const Session& session, WorkspaceId id, ReadTime time);
+  // Of a workspace whose base is pinned, and which its plan will open.
+  static Draft unopened(WorkspaceRecord record);
+
+  [[nodiscard]] WorkspaceId id() const { return record.about.id; }
+  [[nodiscard]] Timestamp at() const { return at_; }
+  [[nodiscard]] Timestamp revision() const { return home_.version; }
+  [[nodiscard]] View view() const {
+    return {ReadTime::exactly(at_), OverlayView{id(), record.about.base, record.edition}};
+  }
+
+  // Its dependencies, by their notes.
+  Task<Result<std::map<RowKey, Query>>> reads(const Context& context, Instant deadline) const;
+  // Calls take() with all its edits, a shard's page at a time. Some may come twice.
+  Task<Status> for_each_edit(const Context& context, Instant deadline,
+                             FunctionRef<Task<Status>(std::span<const EditMark>)> take,
+                             bool with_void = false) const;
+
+  // Makes `image` the workspace's version of a feature whose base is `base`; `was` is from this draft's view.
+  void write(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
+             std::optional<Bytes> image, const FieldSet& fields, bool new_id = false);
+  // A revert's write, which is the feature's first. It may be made from another version than its base.
+  void write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
+                  std::optional<Edit::Older> older, Format format);
+  void unwrite(const FeatureKey& key, const Lookup& was);
+  // The workspace keeps features with these homes that its base no longer has.
+  void revive(CollectionId collection, const GridBox& homes);
+  // Records reads, unless they are known already.
+  Task<Status> depend_on(Reader& reader, std::vector<Query> queries);
+  void erase(RowKey row, Row was) { change({row, std::move(was)}); }
+  // Adds to the record's lost collections. The base must not pass a deletion without this.
+  void note_losses(const Catalog& catalog);
+  // Changes to this feature must be found even after it is gone.
+  void keep_history_of(FeatureId id, const std::optional<Row>& base);
+
+  // Once its writes have been too many for one commit, stages those that it has.
+  Task<Status> unload(const Context& context, Committer& committer, Instant deadline);
+  [[nodiscard]] const std::shared_ptr<Staging>& staging() const { return staging_; }
+  // Takes over the staged writes of a draft whose commit was refused, and that showed the same features.
+  void resume(const Draft& earlier);
+
+  // The plan, which is empty if nothing changed. First pins the base, if it or its area is new.
+  Task<Result<Plan>> finish(const Context& context, Committer& committer, Instant deadline) &&;
+  // A plan that removes the home record, and what has been unwritten.
+  Plan close() &&;
+  // One that rewrites only that, and so voids every other plan that was made from it.
+  Plan touch() &&;
+
+  WorkspaceRecord record;
+
+ private:
+  void put(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
+           std::optional<Bytes> image, Edit edit, bool new_id);
+  void change(Change change);
+  void keep_history_in(const GridBox& area);
+
+  Row home_;
+  Timestamp at_{};
+  Format format_ = kFirstFormat;  // The cluster's, when it was read.
+  std::vector<Change> changes_;   // Of notes and records.
+  std::vector<Change> writes_;    // Of images and edits, until they are staged.
+  size_t written_bytes_ = 0;
+  std::set<CollectionId> written_;
+  bool began_before_format_3_ = false;  // Of a revert, which the format may overtake.
+  std::shared_ptr<Staging> staging_;
+};
+
+}  // namespace varde

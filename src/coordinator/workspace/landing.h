@@ -1,0 +1,102 @@
+// Bringing a workspace to the live map: conflicts, rebase, holds and the commit.
+#pragma once
+
+#include "coordinator/rules/inspection.h"
+#include "coordinator/tokens.h"
+#include "coordinator/workspace/review.h"
+#include "coordinator/workspace/workspaces.h"
+
+namespace varde {
+
+class Lander {
+ public:
+  // A feature as the workspace has it. Its base is the version that the edit rests on.
+  struct Own : Lookup {
+    Bytes client_id;  // As the workspace's base has it.
+  };
+
+  Lander(const Context& context, Committer& committer, Workspaces& workspaces, Session& session,
+         WorkspaceId id)
+      : context_(context),
+        committer_(committer),
+        workspaces_(workspaces),
+        session_(session),
+        id_(id),
+        deadline_(context.deadline() - session.spent) {}
+
+  Task<Result<Conflicts>> conflicts(uint32_t limit, std::string cursor);
+  Task<Result<Outcome>> rebase(Rebase rebase);
+  Task<Result<Duration>> hold();
+  Task<Status> release_hold();
+  Task<Result<Outcome>> land(std::string retry_key);
+
+ private:
+  // A feature that the workspace has patched, and whose other fields have changed since its base.
+  struct Merge {
+    FeatureKey key;
+    Lookup mine;
+    Row theirs;
+    Bytes image;
+  };
+
+  void allow_time_for(const WorkspaceRecord& record);  // For its rows and its shards, once.
+  Task<Result<Findings>> review(const Draft& draft, Timestamp since, Timestamp up_to) {
+    return review_changes(context_, draft, since, up_to, deadline_);
+  }
+  // Calls visit(finding, as the draft has it, as the live map has it at `up_to`) until that returns false.
+  using Visit = FunctionRef<Result<bool>(const Finding&, const Own&, const Lookup&)>;
+  Task<Status> compare(const Draft& draft, Timestamp up_to, std::span<const Finding> findings, Visit visit);
+  Task<Result<Conflicts>> list(Listing listing, uint32_t limit, bool pin);
+  Task<Result<Conflicts>> describe(const Draft& draft, Timestamp up_to, std::span<const Finding> clashes,
+                                   uint32_t limit);
+  Task<Status> pin_review(Draft draft, Timestamp up_to, const Findings& findings);
+  Task<Result<Findings>> needing_work(const Draft& draft, Findings findings);
+  // Moves the draft's base, laying its edits over each finding except those that it gives up.
+  Task<Status> move_base(Draft& draft, Timestamp up_to, const Findings& findings,
+                         const std::set<FeatureKey>& given_up);
+  // Applies the answers, or else sets `refused` and fails.
+  Task<Status> answer(Draft& draft, Timestamp up_to, const Rebase& rebase, std::optional<Conflicts>& refused);
+  Task<Result<bool>> contests_more(const Draft& then, const Draft& now, Timestamp up_to,
+                                   const Findings& clashes);
+  Task<Status> refuse_with_new_listing(std::optional<Conflicts>& refused);
+  Task<> release_old_bases(Timestamp base);
+  Task<Status> hold_merges();
+  Task<Status> spread_hold(const WorkspaceRecord& record, const Plan& plan);
+  [[nodiscard]] Change refusal_record(BytesView result) const;
+  Task<Status> heed_refusal();
+  Task<Result<Plan>> plan_refusal(Timestamp base, bool for_approval = false);
+  Task<Result<Plan>> plan_refusal_for_rules(Draft draft);
+  Plan plan_refusal_for_losses(Draft draft);
+  Result<Plan> plan_denial(Draft draft, Error reason);
+  Task<Result<bool>> catch_up(const Draft& draft);  // False if something clashes.
+  Task<Result<std::vector<Merge>>> work_out_merges(const Draft& draft);
+  Task<Status> inspect(const Draft& draft, std::span<const Merge> merges, Plan& plan);
+  Task<Status> stage(std::vector<Merge> merges, Plan& plan);
+  Task<Result<Plan>> plan_landing();
+
+  const Context& context_;
+  Committer& committer_;
+  Workspaces& workspaces_;
+  Session& session_;
+  WorkspaceId id_;
+  Instant deadline_;
+  bool has_more_time_ = false;
+
+  // The progress of land().
+  std::string retry_key_;
+  Timestamp revision_{}, reviewed_{};         // That revision has no clashes up to that time,
+  Findings to_merge_;                         // and these other findings.
+  std::optional<Timestamp> merged_base_;      // The last plan was a rebase that merges, as before format 3.
+  std::optional<std::vector<GridBox>> held_;  // Where writes that would need merging are held back.
+  Timestamp held_since_{};
+  std::optional<Staging> staging_;          // Of merges that are too many for one entry of a log,
+  std::map<FeatureKey, Timestamp> staged_;  // and the live version that each was made from.
+  bool outrun_ = false;                     // The votes found a change since the last review.
+  int merges_ = 0;                          // Times that reviews or votes found such writes.
+  Inspection inspection_{context_, Inspection::Reach::neighbours};
+  std::optional<Conflicts> refused_;  // The last planning ended in this, or in a plan to record it.
+  std::optional<Error> denied_;       // Or in a plan to record this.
+  std::optional<Error> past_limit_;   // A refusal that no plan has recorded yet.
+};
+
+}  // namespace varde

@@ -1,0 +1,143 @@
+#include "coordinator/workspace/review.h"
+
+#include <ranges>
+
+#include "base/rules.h"
+#include "coordinator/search/cells.h"
+#include "shard/protocol/overlay.h"
+
+namespace varde {
+namespace {
+
+constexpr Duration kFinding = 200ns;
+
+using Clashes = std::map<FeatureKey, bool>;
+
+std::optional<Feature> base_of(const Lookup& lookup) {
+  return lookup.base ? std::optional(lookup.base->feature()) : std::nullopt;
+}
+
+// A change that a shard saw only as a stub is judged on the whole feature.
+Task<Status> settle_doubts(Reader& reader, const Definitions& definitions,
+                           const std::vector<ReviewRequest::Reply>& replies, Timestamp since, Timestamp up_to,
+                           Clashes& clashes) {
+  std::map<FeatureKey, std::vector<Query>> doubts;
+  for (const ReviewRequest::Reply& reply : replies) {
+    for (const Doubt& doubt : reply.doubts) {
+      if (definitions.is_deleted(doubt.collection)) continue;
+      std::ranges::copy(doubt.reads, std::back_inserter(doubts[{doubt.collection, doubt.id}]));
+    }
+  }
+  std::vector<FeatureKey> keys;
+  std::ranges::copy(std::views::keys(doubts), std::back_inserter(keys));
+  const auto settle = [&](size_t first, size_t count) -> Task<Result<bool>> {
+    const auto batch = std::span(keys).subspan(first, count);
+    const Reader::Lookups before = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(since)}));
+    const Reader::Lookups after = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(up_to)}));
+    Judge judge(reader.env());
+    for (size_t i = 0; i < count; ++i) {
+      const std::optional<Feature> was = base_of(before.found[i]), is = base_of(after.found[i]);
+      if (was && is && is_unchanged(*was, *is)) continue;
+      for (const Query& query : doubts.at(batch[i])) {
+        const Predicate read = CO_TRY(co_await reader.compile(query));
+        bool affected = false;
+        CO_TRY(co_await reader.settle(judge, [&] { affected = judge.affects(read, was, is); }));
+        if (affected) clashes[batch[i]] = true;
+      }
+    }
+    co_return true;
+  };
+  co_return co_await reader.in_batches(keys.size(), settle);
+}
+
+bool alters_a_search(Judge& judge, const std::shared_ptr<const QuerySet>& searches, CollectionId collection,
+                     const Lookup& mine, const Lookup& theirs) {
+  const auto alters = [&](Feature seen, Feature merged) {
+    return !judge.affected(searches, searches->candidates(collection, seen, merged), seen, merged).empty();
+  };
+  auto edit = decode_trusted<Edit>(mine.edit->feature().payload());
+  const Feature base = mine.base->feature(), live = theirs.base->feature();
+  if (edit.forgotten) {
+    const GridBox area = edit.forgotten->merged(base.box()).merged(live.box());
+    if (searches->reads_any_in(collection, area, changed_fields(base, live))) return true;
+  }
+  return any_merged_state(std::move(edit), mine.image->feature(), base, live, alters);
+}
+
+// The workspace's searches saw an edited feature with its own fields laid over the base, perhaps in
+// another place. A change to the remaining fields clashes if it would have altered what they saw.
+Task<Status> check_merges(const Context& context, Reader& reader, const Draft& draft, Timestamp up_to,
+                          Instant deadline, Clashes& clashes) {
+  std::vector<FeatureKey> merges;
+  for (const auto& [key, clash] : clashes) {
+    if (!clash) merges.push_back(key);
+  }
+  if (merges.empty() || !enforced("merged-reads")) co_return Done{};
+
+  std::map<RowKey, Query> reads = CO_TRY(co_await draft.reads(context, deadline));
+  std::vector<Query> queries;
+  for (auto& [note, query] : reads) {
+    if (!query.id) queries.push_back(std::move(query));
+  }
+  if (queries.empty()) co_return Done{};
+  const std::shared_ptr<const QuerySet> searches = CO_TRY(co_await reader.index(std::move(queries)));
+  const auto check = [&](size_t first, size_t count) -> Task<Result<bool>> {
+    const auto batch = std::span(merges).subspan(first, count);
+    const Reader::Lookups mine = CO_TRY(co_await reader.look_up(batch, draft.view()));
+    const Reader::Lookups theirs = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(up_to)}));
+    Judge judge(context.env);
+    for (size_t i = 0; i < count; ++i) {
+      const Lookup &own = mine.found[i], &live = theirs.found[i];
+      if (!own.base || !own.image || !own.edit || !live.base)
+        co_return Error{Errc::history_gone, "that upTo is too old: list the conflicts again"};
+      CO_TRY(co_await reader.settle(judge, [&] {
+        clashes[batch[i]] = alters_a_search(judge, searches, batch[i].collection, own, live);
+      }));
+    }
+    co_return true;
+  };
+  co_return co_await reader.in_batches(merges.size(), check);
+}
+
+}  // namespace
+
+Task<Result<Findings>> review_changes(const Context& context, const Draft& draft, Timestamp since,
+                                      Timestamp up_to, Instant deadline) {
+  const ReviewRequest request{
+      0, draft.id(), draft.at(), since, up_to, draft.record.older_edits && since == draft.record.about.base};
+  Reader reader(context, deadline);
+  // Its length depends on the workspace, and the router does not time a leader on this host.
+  const auto replies =
+      CO_TRY(co_await reader.while_wanted(sweep(context, draft.record.extent, request, deadline)));
+  Clashes clashes;
+  Meter meter(context.env);
+  for (const ReviewRequest::Reply& reply : replies) {
+    for (const Finding& finding : reply.findings) {
+      if (meter.spent()) co_await meter.refill();
+      charge(kFinding);
+      if (!context.catalog.view().definitions.is_deleted(finding.collection))
+        clashes[key_of(finding)] |= finding.clash;
+    }
+  }
+  CO_TRY(co_await settle_doubts(reader, context.catalog.view().definitions, replies, since, up_to, clashes));
+  CO_TRY(co_await check_merges(context, reader, draft, up_to, deadline, clashes));
+
+  Findings findings;
+  findings.reserve(clashes.size());
+  for (; !clashes.empty(); clashes.erase(clashes.begin())) {
+    if (meter.spent()) co_await meter.refill();
+    charge(kFinding / 2);
+    const auto& [key, clash] = *clashes.begin();
+    findings.push_back({key.collection, key.id, clash});
+  }
+  co_return findings;
+}
+
+std::vector<FeatureKey> keys_of(std::span<const Finding> findings) {
+  std::vector<FeatureKey> keys;
+  keys.reserve(findings.size());
+  for (const Finding& finding : findings) keys.push_back(key_of(finding));
+  return keys;
+}
+
+}  // namespace varde

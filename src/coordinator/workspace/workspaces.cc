@@ -1,0 +1,408 @@
+#include "coordinator/workspace/workspaces.h"
+
+#include "coordinator/commit/retries.h"
+#include "coordinator/search/cells.h"
+#include "coordinator/tokens.h"
+#include "map/feature/filter.h"
+
+namespace varde {
+namespace {
+
+// Two collections may have a feature with the same id.
+FeatureId dependency_id(const RowKey& note) { return {note.id.home, note.id.tag + note.layer.collection}; }
+
+Change record_of_opening(const Workspace& workspace, const std::string& retry_key) {
+  return make_retry_record("open " + retry_key + workspace.owner, std::nullopt, encode(workspace));
+}
+
+// A workspace opens only together with this row, so whoever else inserts it knows that it never will.
+Change claim_on(WorkspaceId id) {
+  return make_retry_record(fmt::format("claim {}", id), record_row(id).id.home, encode(id));
+}
+
+// Either may cross the antimeridian.
+bool encloses(const Box& outer, const Box& inner) {
+  return std::ranges::all_of(boxes_of(inner), [&](const Box& part) {
+    return std::ranges::any_of(boxes_of(outer), [&](const Box& around) { return around.contains(part); });
+  });
+}
+
+// Whether a search's own box in another CRS, if it has one, adds nothing to an area in degrees.
+bool gives_way(const std::optional<FramedBox>& own, const Box& degrees) {
+  if (!own) return true;
+  const auto [x0, y0, x1, y1] = own->box;
+  return own->frame.epsg == kWgs84 &&
+         encloses(own->frame.north_first ? Box{y0, x0, y1, x1} : own->box, degrees);
+}
+
+bool is_tracked(const CatalogView& view, const Tracking& tracking, CollectionId id) {
+  if (!tracking.collections || std::ranges::count(*tracking.collections, id) > 0) return true;
+  const Collection* collection = view.collection_with(id);
+  if (collection == nullptr) return true;
+  if (!tracking.names.empty()) return tracking.names.contains(collection->name);
+  // Without the names, any collection that is newer than a deleted one may be its successor.
+  return std::ranges::any_of(*tracking.collections, [&](CollectionId tracked) {
+    return tracked < id && view.definitions.is_deleted(tracked) &&
+           (!collection->succession || collection->succession->lineage <= tracked);
+  });
+}
+
+}  // namespace
+
+Workspaces::Workspaces(const Context& context, Committer& committer)
+    : context_(context), committer_(committer), amended_(context.env) {
+  chores_.spawn(release_orphaned_pins());
+}
+
+Task<Result<Workspace>> Workspaces::open(Session& session, Workspace workspace, PinScope scope,
+                                         std::string retry_key, Instant deadline, Edit first) {
+  if (!workspace.reviewers.empty()) CO_TRY(co_await require_review_format(context_));
+  workspace.id = context_.env.random().next() | 1;
+  workspace.owner = session.user;
+  deadline += time_for_shards(context_, scope.box && !scope.projected ? to_grid(*scope.box) : kEverywhere);
+  const Result<Workspace> opened = co_await create(session, workspace, scope, retry_key, deadline, first);
+  if (opened || retry_key.empty() || opened.is(Errc::outcome_unknown)) co_return opened;
+
+  // The failure may be the work of an earlier try.
+  const std::optional<Workspace> earlier =
+      CO_TRY(co_await opened_with(session, retry_key, last_look_deadline(context_.env, deadline)));
+  if (!earlier) co_return opened;
+  if (opened.is(Errc::exists)) chores_.spawn(release_pins(workspace.id));
+  co_return *earlier;
+}
+
+Task<Result<std::optional<Workspace>>> Workspaces::opened_with(Session& session, const std::string& retry_key,
+                                                               Instant deadline) {
+  const RowKey row = record_of_opening({.owner = session.user}, retry_key).row;
+  const std::optional<Row> earlier = CO_TRY(co_await find_retry_record(context_, row, deadline));
+  if (!earlier) co_return std::nullopt;
+  advance(session, earlier->version);
+  const BytesView result = earlier->feature().payload();
+  if (const auto refusal = Refusal::from(result)) co_return refusal->error;
+  co_return CO_TRY(decode<Workspace>(result));
+}
+
+Task<Result<Workspace>> Workspaces::refuse_opening(Session& session, const std::string& retry_key, Error why,
+                                                   Instant deadline) {
+  const RowKey row = record_of_opening({.owner = session.user}, retry_key).row;
+  const Bytes note = make_note(row.id, box_of(row.id.home), encode(Refusal{.error = why}));
+  const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
+    if (refusal == Vote::Kind::mismatched) {
+      if (CO_TRY(co_await find_retry_record(context_, row, deadline))) co_return Error{Errc::exists};
+    }
+    co_return Plan{.changes = {{row, std::nullopt, note}}};
+  };
+  const Result<Timestamp> recorded = co_await committer_.commit(plan, deadline);
+  if (recorded) co_return why;
+  const std::optional<Workspace> earlier = CO_TRY(co_await opened_with(session, retry_key, deadline));
+  if (earlier) co_return *earlier;
+  co_return recorded.error();
+}
+
+Task<Result<Workspace>> Workspaces::create(Session& session, Workspace workspace, PinScope scope,
+                                           std::string retry_key, Instant deadline, const Edit& first) {
+  WorkspaceRecord record{.about = std::move(workspace)};
+  if (scope.box) record.pinned = to_grid(*scope.box);
+  context_.clock.observe(session.token.value_or(kNever));
+  record.about.base = CO_TRY(
+      co_await Reader(context_, deadline).settled_time(scope.projected ? std::nullopt : record.pinned));
+  const Status pinned = harmless(co_await context_.catalog.add_pin(base_pin(record), deadline));
+  if (pinned.is(Errc::history_gone)) co_return too_slow_to_commit();
+  CO_TRY(pinned);
+
+  Draft draft = Draft::unopened(record);
+  if (first) CO_TRY(harmless(co_await first(draft)));
+  const Plan rows = CO_TRY(co_await std::move(draft).finish(context_, committer_, deadline));
+  const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
+    const Change once = record_of_opening(record.about, retry_key);
+    if (!retry_key.empty() && refusal == Vote::Kind::mismatched) {
+      if (CO_TRY(co_await find_retry_record(context_, once.row, deadline))) co_return Error{Errc::exists};
+    }
+    const Change claim = claim_on(record.about.id);
+    if (refusal == Vote::Kind::mismatched &&
+        CO_TRY(co_await find_retry_record(context_, claim.row, deadline)))
+      co_return too_slow_to_commit();
+    // A claim expires with the retry keys. But a shard that has dropped one has also cleaned up past the
+    // base, and then refuses any read of that time.
+    if (refusal == Vote::Kind::clashed) co_return too_slow_to_commit();
+    Plan plan = rows;
+    plan.premises = {{{.id = claim.row.id}, record.about.base}};
+    plan.changes.push_back(claim);
+    if (!retry_key.empty()) plan.changes.push_back(once);
+    co_return plan;
+  };
+  advance(session, CO_TRY(co_await committer_.commit(plan, deadline)));
+  co_return record.about;
+}
+
+Task<Result<Workspace>> Workspaces::describe(Session& session, WorkspaceId id) {
+  const Draft draft =
+      CO_TRY(co_await Draft::read({context_, context_.deadline()}, session, id, present_for(session)));
+  advance(session, draft.at());
+  co_return draft.record.about;
+}
+
+Task<Result<std::vector<Workspace>>> Workspaces::list(Session& session) {
+  std::vector<Workspace> open;
+  const auto collect = [&](Feature note, Timestamp /*version*/) {
+    Workspace about = decode_trusted<WorkspaceRecord>(note.payload()).about;
+    if (is_reviewer(about, session) || check_in_charge(about, session)) open.push_back(std::move(about));
+  };
+  const Predicate everything = *Predicate::compile({});
+  Reader reader(context_, context_.deadline());
+  advance(session, CO_TRY(co_await reader.for_each(everything, {present_for(session)}, collect,
+                                                   Layer::Kind::workspaces)));
+  co_return open;
+}
+
+Task<Result<Workspace>> Workspaces::share(Session& session, WorkspaceId id, std::set<std::string> reviewers) {
+  CO_TRY(co_await require_review_format(context_));
+  co_return co_await revise_record(session, id, [&](WorkspaceRecord& record) {
+    record.about.reviewers = reviewers;
+    return check_in_charge(record.about, session);
+  });
+}
+
+Task<Result<Workspace>> Workspaces::approve(Session& session, WorkspaceId id, std::string shown) {
+  const Shown token = CO_TRY(verify<Shown>(context_, shown));
+  co_return co_await revise_record(
+      session, id, [&](WorkspaceRecord& record) { return varde::approve(record, session, token); });
+}
+
+Task<Status> Workspaces::withdraw_approval(Session& session, WorkspaceId id) {
+  // The approver may no longer be allowed to look.
+  Session looking = session;
+  looking.admin = true;
+  const Result<Workspace> revised = co_await revise_record(
+      looking, id, [&](WorkspaceRecord& record) { return varde::withdraw_approval(record, session); });
+  session.token = looking.token;
+  CO_TRY(revised);
+  co_return Done{};
+}
+
+Task<Result<Workspace>> Workspaces::revise_record(Session& session, WorkspaceId id,
+                                                  std::function<Status(WorkspaceRecord&)> edit) {
+  Workspace revised;
+  const auto apply = [&](Draft& draft) -> Task<Status> {
+    CO_TRY(edit(draft.record));
+    revised = draft.record.about;
+    co_return Done{};
+  };
+  const Instant deadline = context_.deadline() - session.spent;
+  // If it seems that nothing is to be changed, no vote would notice that the record was out of date.
+  const Draft latest =
+      CO_TRY(co_await Draft::read({context_, deadline}, session, id, {ReadTime::Mode::fresh}));
+  advance(session, latest.at());
+  CO_TRY(co_await revise(session, id, deadline, apply));
+  co_return revised;
+}
+
+Task<Status> Workspaces::discard(Session& session, WorkspaceId id) {
+  const Instant deadline = context_.deadline() - session.spent;
+  WorkspaceRecord record;
+  const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
+    if (refusal) CO_TRY(co_await check_unsettled(context_, session, deadline));
+    Draft draft = CO_TRY(co_await Draft::read_open({context_, deadline}, session, id, present_for(session)));
+    CO_TRY(check_in_charge(draft.record.about, session));
+    record = draft.record;
+    Plan closing = std::move(draft).close();
+    add_record(closing, session, record.about);
+    co_return closing;
+  };
+  advance(session, CO_TRY(co_await committer_.commit_for(session, plan, deadline)));
+  // The clock may have leapt past a hold that is still in force.
+  if (record.hold_until != kNever) {
+    std::ignore = co_await sweep(context_, record.extent, HoldRequest{.space = id}, deadline);
+  }
+  co_await release_pins(id);
+  co_return Done{};
+}
+
+Task<> Workspaces::release_pins(WorkspaceId id) {
+  const Instant deadline = context_.env.now() + 1s;
+  std::ignore = co_await context_.catalog.release_pins(Pin::Kind::workspace, id, kForever, deadline);
+  if (context_.catalog.pin_of(Pin::Kind::review, id)) {
+    std::ignore = co_await context_.catalog.release_pins(Pin::Kind::review, id, kForever, deadline);
+  }
+}
+
+// A coordinator may die between a workspace's pin and its record, or between closing it and the release.
+Task<> Workspaces::release_orphaned_pins() {
+  while (true) {
+    co_await sleep(context_.env, std::min<Duration>(context_.catalog.view().settings.recent_window, 30s));
+    // A restore brings pins before their records.
+    if (!context_.catalog.leading() || context_.catalog.view().restoring()) continue;
+    std::set<WorkspaceId> owners;
+    for (const auto& [at, pin] : context_.catalog.view().pins) {
+      const bool of_workspace = pin.kind == Pin::Kind::workspace || pin.kind == Pin::Kind::review;
+      if (of_workspace && at < context_.catalog.view().horizon) owners.insert(pin.owner);
+    }
+    std::vector<FetchRequest::Wanted> wanted;
+    wanted.reserve(owners.size());
+    for (const WorkspaceId owner : owners) wanted.push_back({record_row(owner)});
+    const auto records =
+        co_await Reader(context_, context_.deadline()).fetch(std::move(wanted), {ReadTime::Mode::fresh});
+    if (!records) continue;
+    auto found = records->found.begin();
+    for (const WorkspaceId owner : owners) {
+      if (!found++->row && co_await stays_closed(owner)) co_await release_pins(owner);
+    }
+  }
+}
+
+// A coordinator that has made the pin may only be slow.
+Task<bool> Workspaces::stays_closed(WorkspaceId id) {
+  const Instant deadline = context_.deadline();
+  const Change claim = claim_on(id);
+  const auto plan = [&](auto /*refusal*/) -> Task<Result<Plan>> {
+    if (CO_TRY(co_await find_retry_record(context_, claim.row, deadline))) co_return Plan{};
+    co_return Plan{.changes = {claim}};
+  };
+  if (!co_await committer_.commit(plan, deadline)) co_return false;
+  // Even if the claim was free, since that of an opening may have expired.
+  const Result<std::optional<Row>> record = co_await find_retry_record(context_, record_row(id), deadline);
+  co_return record && !*record;
+}
+
+Task<Result<Timestamp>> Workspaces::amend(Session& session, WorkspaceId id, Instant deadline, Edit edit,
+                                          std::vector<Change> also) {
+  return revise(
+      session, id, deadline,
+      [this, &session, edit = std::move(edit)](Draft& draft) -> Task<Status> {
+        WorkspaceRecord& record = draft.record;
+        CO_TRY(check_in_charge(record.about, session));
+        const uint64_t content = record.content();
+        CO_TRY(co_await edit(draft));
+        if (record.content() != content && session.user != record.about.owner &&
+            context_.catalog.format() >= 2)
+          record.co_authors.insert(session.user);
+        co_return Done{};
+      },
+      std::move(also));
+}
+
+Task<Result<Timestamp>> Workspaces::revise(Session& session, WorkspaceId id, Instant deadline, Edit edit,
+                                           std::vector<Change> also) {
+  const bool queued = amending_.contains(id);
+  while (!amending_.insert(id).second) {
+    if (!co_await amended_.wait_until(deadline - 1s)) {
+      co_return Error{Errc::overloaded, "too many changes to this workspace are waiting"};
+    }
+  }
+  const Finally turn([this, id] {
+    amending_.erase(id);
+    amended_.notify();
+  });
+  // Staging splits shards, so its first commit is often refused. While the record stays, the plan is as good.
+  std::optional<Plan> staged;
+  Timestamp staged_on{};
+  const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
+    if (refusal) CO_TRY(co_await check_unsettled(context_, session, deadline));
+    Draft draft = CO_TRY(co_await Draft::read_open({context_, deadline}, session, id, present_for(session)));
+    advance(session, draft.at());
+    const Timestamp revision = draft.revision();
+    if (staged && staged_on == revision && refusal != Vote::Kind::clashed) co_return *staged;
+    staged.reset();
+    note_unknown_authors(draft.record, context_.catalog.view());
+    CO_TRY(co_await edit(draft));
+    const Workspace about = draft.record.about;
+    Plan plan = CO_TRY(co_await std::move(draft).finish(context_, committer_, deadline));
+    add_record(plan, session, about);
+    if (plan.staged && also.empty()) std::tie(staged, staged_on) = std::pair(plan, revision);
+    plan.changes.insert(plan.changes.end(), also.begin(), also.end());
+    co_return plan;
+  };
+  Result<Timestamp> at = co_await committer_.commit_for(session, plan, deadline, /*crowded=*/queued);
+  // A commit or a rebase may have released the base meanwhile. The record then tells which.
+  if (at.is(Errc::history_gone)) at = co_await committer_.commit_for(session, plan, deadline);
+  if (at) advance(session, *at);
+  co_return at;
+}
+
+Task<Result<std::vector<Dependency>>> Workspaces::dependencies(Session& session, WorkspaceId id) {
+  const Instant deadline = context_.deadline();
+  const Draft draft =
+      CO_TRY(co_await Draft::read_open({context_, deadline}, session, id, present_for(session)));
+  advance(session, draft.at());
+  std::map<RowKey, Query> reads =
+      CO_TRY(co_await draft.reads(context_, deadline + time_for_shards(context_, draft.record.extent)));
+  std::vector<Dependency> dependencies;
+  dependencies.reserve(reads.size());
+  for (auto& [row, query] : reads) dependencies.push_back({dependency_id(row), std::move(query)});
+  co_return dependencies;
+}
+
+Task<Status> Workspaces::drop_dependencies(Session& session, WorkspaceId id, std::optional<FeatureId> only) {
+  const Instant deadline = context_.deadline() - session.spent;
+  const auto drop = [&](Draft& draft) -> Task<Status> {
+    const std::map<RowKey, Query> reads = CO_TRY(co_await draft.reads(context_, deadline));
+    std::vector<FetchRequest::Wanted> wanted;
+    for (const auto& [row, query] : reads) {
+      if (!only || dependency_id(row) == only) wanted.push_back({row});
+    }
+    if (only && wanted.empty()) co_return Error{Errc::not_found, "the workspace has no such dependency"};
+    FetchRequest::Reply reply = CO_TRY(co_await Reader(context_, deadline).fetch(wanted, draft.view().time));
+    for (size_t i = 0; i < wanted.size(); ++i) {
+      if (reply.found[i].row) draft.erase(wanted[i].row, *std::move(reply.found[i].row));
+    }
+    co_return Done{};
+  };
+  CO_TRY(co_await amend(session, id, deadline, drop));
+  co_return Done{};
+}
+
+std::optional<Query> tracked_part(const Catalog& catalog, const Workspace& workspace, Query query,
+                                  uint32_t storage, const Answer& answer) {
+  const Tracking& tracking = workspace.tracking;
+  if (!is_tracked(catalog.view(), tracking, query.collection)) return std::nullopt;
+  if (tracking.fields && query.fields) {
+    const std::set<std::string_view> tracked(tracking.fields->begin(), tracking.fields->end());
+    std::erase_if(*query.fields, [&](const std::string& field) { return !tracked.contains(field); });
+  }
+  if (!query.fields) query.fields = tracking.fields;
+  if (!tracking.area) return query;
+
+  const FramedBox degrees{*tracking.area, {.storage = storage}};
+  charge(Predicate::cost_to_compile({.foreign_bbox = degrees}));
+  const Result<Area> exact = Area::of(degrees.box, degrees.frame);
+  if (!exact) return query;
+  const auto known = tracking.areas.find(query.collection);
+  Box area = known == tracking.areas.end() ? exact->cover() : known->second;
+  std::optional<FramedBox> within;  // If `area` is only a box around it.
+  if (!exact->is_in_storage()) within = degrees;
+  if (const auto& given = workspace.projected_area; given && given->second == storage) {
+    area = given->first;
+  } else if (given && (storage == kWgs84 || storage == kWebMercator)) {
+    within = FramedBox{given->first, {.epsg = given->second, .storage = storage}};
+  }
+  if (query.id) {
+    const Result<Predicate> is_within = Predicate::compile({.tracked_area = within});
+    bool outside = false;
+    for_each_row(answer.rows, [&](Feature feature, Timestamp /*version*/) {
+      const auto touches = [&](const Box& part) { return feature.intersects(part); };
+      outside = feature.has_geometry() &&
+                (std::ranges::none_of(boxes_of(area), touches) ||
+                 (is_within && is_within->cost(feature) < 1ms && !is_within->matches(feature)));
+    });
+    return outside ? std::nullopt : std::optional(query);
+  }
+
+  // What an older format cannot say makes it depend on more, which is safe.
+  const bool narrows_exactly = catalog.format() >= 2;
+  if (narrows_exactly && !exact->is_in_storage() && gives_way(query.foreign_bbox, degrees.box))
+    query.foreign_bbox = degrees;
+  if (catalog.format() >= 3 && within != query.foreign_bbox) query.tracked_area = within;
+  if (query.bbox && encloses(area, *query.bbox)) return query;
+  // Positions belong to a search's own box, so one that is partly read keeps that.
+  const bool covers_area = query.bbox
+                               ? encloses(*query.bbox, area)
+                               : Predicate::area_of(query).contains(Predicate::area_of({.bbox = area}));
+  if (covers_area && !query.before) {
+    query.bbox = area;
+  } else if (narrows_exactly) {
+    query.second_bbox = area;  // A long feature can touch both boxes and miss their overlap.
+  }
+  return query;
+}
+
+}  // namespace varde

@@ -1,2 +1,0 @@
-varde_library(db varde_rules varde_shard)
-target_link_libraries(db_test varde_simenv)

@@ -1,1 +1,0 @@
-varde_library(env varde_base)

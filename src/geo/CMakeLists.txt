@@ -1,1 +1,0 @@
-varde_library(geo varde_base proj)

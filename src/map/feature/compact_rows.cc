@@ -1,0 +1,156 @@
+#include "map/feature/compact_rows.h"
+
+#include "map/feature/coded_properties.h"
+#include "map/feature/layout.h"
+#include "map/feature/packed_geometry.h"
+
+namespace varde {
+namespace {
+
+// A record starts with a varint: the size of its last field, above these bits.
+constexpr uint64_t kIsEntry = 1, kHasVersion = 2, kHasHome = 4;
+constexpr int kSizeShift = 3;
+constexpr size_t kLongestHead = 5 + sizeof(Timestamp) + sizeof(FeatureId);
+
+template <class T>
+T read_fixed(Decoder& decoder) {
+  const BytesView bytes = decoder.take(sizeof(T));
+  return bytes.empty() ? T{} : load_fixed<T>(bytes.data());
+}
+
+Error malformed() { return {Errc::invalid, "the page's rows are malformed"}; }
+
+}  // namespace
+
+CompactWriter::CompactWriter(Bytes& out, size_t expected_bytes) : out_(out), size_(out.size()) {
+  out_.resize(size_ + expected_bytes);
+}
+
+char* CompactWriter::room_for(size_t bytes) {
+  if (out_.size() - size_ < bytes) out_.resize(size_ + bytes + size_ / 4);
+  return out_.data() + size_;
+}
+
+void CompactWriter::define(Dictionary::Code code, const Dictionary& dictionary) {
+  const Dictionary* before = std::exchange(defined_[code], &dictionary);
+  const BytesView text = dictionary[code];
+  if (code == Dictionary::kNoCode || (before != nullptr && (*before)[code] == text)) return;
+  char* at = write_varint(room_for(kLongestHead + text.size()), text.size() << kSizeShift | kIsEntry);
+  size_ = write_bytes(write_fixed(at, code), text) - out_.data();
+}
+
+void CompactWriter::add(Feature feature, Timestamp version, const Dictionary* dictionary) {
+  if (dictionary == nullptr) {
+    if (!coder_) coder_ = std::make_unique<Coder>();
+    coder_->renew_if_crowded();
+    coded_.clear();
+    coder_->code(feature, coded_);
+    return add(Feature(coded_), version, &coder_->dictionaries().back());
+  }
+  const uint8_t flags = layout::flags(feature);
+  VARDE_CHECK((flags & (layout::kNote | layout::kStub)) == 0);
+  const BytesView rest = feature.bytes().substr(layout::kHeaderBytes +
+                                                ((flags & layout::kHasCover) != 0 ? sizeof(Cover::Rows) : 0));
+  const char* field = rest.data();
+  const uint64_t client_id_size = read_trusted_varint(field);
+  field += client_id_size;
+  if (read_trusted_varint(field) != 0) {
+    const uint64_t codes = read_trusted_varint(field);
+    for (const Dictionary::Code code : BytesView(field, codes)) {
+      if (defined_[code] != dictionary) define(code, *dictionary);
+    }
+  }
+
+  const bool has_version = version_ != version, has_home = (flags & layout::kAtHome) == 0;
+  version_ = version;
+  char* at =
+      write_varint(room_for(kLongestHead + rest.size()),
+                   rest.size() << kSizeShift | (has_version ? kHasVersion : 0) | (has_home ? kHasHome : 0));
+  if (has_version) at = write_fixed(at, version);
+  if (has_home) at = write_fixed(at, feature.id().home);
+  size_ = write_bytes(write_fixed(at, feature.id().tag), rest) - out_.data();
+}
+
+Bytes compact_rows(BytesView rows) {
+  Bytes out;
+  {
+    CompactWriter writer(out, rows.size() / 2);
+    for_each_row(rows, [&](Feature feature, Timestamp version) { writer.add(feature, version); });
+  }
+  return out;
+}
+
+Result<Bytes> CompactRow::feature() const {
+  const Bytes made = TRY(make_feature(TRY(packed::unpack(geometry)), properties, client_id));
+  return with_id(Feature(made), id, Feature(made).client_id());
+}
+
+// The dictionary as far as a page has told it.
+class CompactReader::Told {
+ public:
+  BytesView operator[](Dictionary::Code code) const { return {texts_[code].data(), sizes_[code]}; }
+  void set(Dictionary::Code code, BytesView text) {
+    sizes_[code] = static_cast<uint8_t>(text.copy(texts_[code].data(), Dictionary::kLongestEntry));
+  }
+
+ private:
+  static_assert((Dictionary::kLongestEntry + 1) % Dictionary::kPadding == 0);
+  std::array<uint8_t, Dictionary::kCodes> sizes_{};
+  std::array<std::array<char, Dictionary::kLongestEntry + 1>, Dictionary::kCodes> texts_;
+};
+
+CompactReader::CompactReader(BytesView rows)
+    : decoder_(rows), entries_(std::make_unique_for_overwrite<Told>()) {}
+
+CompactReader::~CompactReader() = default;
+
+Result<std::optional<CompactRow>> CompactReader::next() {
+  while (!decoder_.rest().empty()) {
+    const uint64_t head = decoder_.varint();
+    if ((head & kIsEntry) != 0) {
+      const auto code = read_fixed<Dictionary::Code>(decoder_);
+      const BytesView text = decoder_.take(head >> kSizeShift);
+      if (!decoder_.ok() || code == Dictionary::kNoCode || text.size() > Dictionary::kLongestEntry)
+        return malformed();
+      entries_->set(code, text);
+      continue;
+    }
+    if ((head & kHasVersion) != 0) version_ = read_fixed<Timestamp>(decoder_);
+    std::optional<Key> home;
+    if ((head & kHasHome) != 0) home = read_fixed<Key>(decoder_);
+    const auto tag = read_fixed<uint64_t>(decoder_);
+    Decoder fields(decoder_.take(head >> kSizeShift));
+    const auto client_id = fields.read<BytesView>(), coded = fields.read<BytesView>();
+    if (!home) home = packed::birthplace(fields.rest());
+    const std::optional<BytesView> properties = layout::spell_properties(coded, *entries_, buffer_);
+    if (!decoder_.ok() || !fields.ok() || !version_ || !home || !properties) return malformed();
+    return std::optional(CompactRow{{*home, tag}, *version_, client_id, *properties, fields.rest()});
+  }
+  return std::optional<CompactRow>();
+}
+
+Status for_each_compact_row(BytesView rows, FunctionRef<Status(const CompactRow&)> visit) {
+  CompactReader reader(rows);
+  while (const std::optional<CompactRow> row = TRY(reader.next())) TRY(visit(*row));
+  return Done{};
+}
+
+Status for_each_plain_row(BytesView rows, FunctionRef<Status(const CompactRow&)> visit) {
+  Status status = Done{};
+  for_each_row(rows, [&](Feature feature, Timestamp version) {
+    const auto [id, client_id, properties, shape] = layout::split(feature);
+    if (status) status = visit({id, version, client_id, properties, shape.geometry});
+  });
+  return status;
+}
+
+Result<Bytes> expand_rows(BytesView rows) {
+  Bytes expanded;
+  TRY(for_each_compact_row(rows, [&](const CompactRow& row) -> Status {
+    append_row(expanded, Feature(TRY(row.feature())), row.version);
+    return Done{};
+  }));
+  return expanded;
+}
+
+}  // namespace varde

@@ -1,0 +1,256 @@
+#include "map/feature/packed_geometry.h"
+
+#include <cmath>
+#include <span>
+
+#include "map/geo/exact.h"
+
+namespace varde::packed {
+namespace {
+
+// The integer that to_double() turns back into exactly this coordinate.
+std::optional<int64_t> to_integer(double coordinate, Scale decimals) {
+  const double scaled = coordinate * static_cast<double>(kPowersOfTen[decimals]);
+  if (!(std::abs(scaled) < 0x1p51)) return std::nullopt;
+  const auto number = static_cast<int64_t>(scaled + std::copysign(0.5, scaled));
+  if (std::bit_cast<uint64_t>(to_double(number, decimals)) != std::bit_cast<uint64_t>(coordinate)) {
+    return std::nullopt;
+  }
+  return number;
+}
+
+// The fewest decimals that hold these coordinates of every vertex.
+template <class... Axes>
+Scale choose_scale(const Geometry& geometry, Axes... axes) {
+  Scale decimals = 0;
+  // More decimals can overflow a coordinate that fitted before, so go on until a pass adds none.
+  for (Scale checked = kRaw; checked != decimals && decimals <= kMaxDecimals;) {
+    checked = decimals;
+    for_each_vertex(geometry, [&](const Vertex& vertex) {
+      while (decimals <= kMaxDecimals && !(to_integer(vertex.*axes, decimals) && ...)) ++decimals;
+    });
+  }
+  return decimals <= kMaxDecimals ? decimals : kRaw;
+}
+
+class Packer {
+ public:
+  explicit Packer(const Geometry& geometry) {
+    bool has_z = false;
+    for_each_vertex(geometry, [&](const Vertex& vertex) { has_z |= vertex.has_z(); });
+    scales_ = {choose_scale(geometry, &Vertex::x, &Vertex::y),
+               has_z ? choose_scale(geometry, &Vertex::z) : kAbsent};
+    put_fixed(out_, scales_);
+    put_node(geometry);
+  }
+  Bytes take() { return std::move(out_); }
+
+ private:
+  void put_node(const Geometry& geometry) {
+    put_fixed(out_, geometry.type);
+    put_varint(out_, geometry.paths.size() + geometry.parts.size());
+    for (const Path& path : geometry.paths) put_path(path);
+    for (const Geometry& part : geometry.parts) put_node(part);
+  }
+
+  void put_path(std::span<const Vertex> path) {
+    put_varint(out_, path.size());
+    if (path.size() <= kRunVertices) return put_numbers(path);
+    for (size_t start = 0; start + 1 < path.size(); start += kRunVertices - 1) {
+      const std::span<const Vertex> run = path.subspan(start, std::min(kRunVertices, path.size() - start));
+      Box box = envelope(run[0], run[0]);
+      for (const Vertex& vertex : run) box = box.merged(envelope(vertex, vertex));
+      put_fixed(out_, to_grid(box));
+      put_numbers(run);
+    }
+  }
+
+  void put_numbers(std::span<const Vertex> run) {
+    numbers_.clear();
+    int64_t x = 0, y = 0, z = 0;
+    for (const Vertex& vertex : run) {
+      put_number(vertex.x, scales_.xy, x);
+      put_number(vertex.y, scales_.xy, y);
+      put_number(vertex.has_z() ? vertex.z : kNoZ, scales_.z, z);
+    }
+    encode_to(out_, numbers_);
+  }
+
+  void put_number(double coordinate, Scale scale, int64_t& previous) {
+    if (scale == kRaw) put_fixed(numbers_, coordinate);
+    if (scale > kMaxDecimals) return;
+    const std::optional<int64_t> number = to_integer(coordinate, scale);
+    VARDE_CHECK(number);
+    const int64_t delta = *number - std::exchange(previous, *number);
+    put_varint(numbers_, to_zigzag(delta));
+  }
+
+  Scales scales_;
+  Bytes out_;
+  Bytes numbers_;
+};
+
+template <class Visit>
+void for_each_vertex(const Run& run, Scales scales, const Visit& visit) {
+  for_each_number(run, scales, [&](int64_t x, int64_t y, int64_t z) {
+    visit(Vertex{to_double(x, scales.xy), to_double(y, scales.xy), to_double(z, scales.z)});
+  });
+}
+
+bool holds_its_numbers(const Run& run, Scales scales) {
+  if (scales.xy <= kMaxDecimals && scales.z != kRaw) {
+    uint32_t ends = 0;
+    for (const char byte : run.numbers) ends += static_cast<uint8_t>(byte) < 0x80 ? 1 : 0;
+    return ends >= run.vertices * (scales.z <= kMaxDecimals ? 3 : 2);
+  }
+  Decoder decoder(run.numbers);
+  for (size_t i = 0; i < run.vertices; ++i) {
+    for (const Scale scale : {scales.xy, scales.xy, scales.z}) {
+      if (scale <= kMaxDecimals) decoder.varint();
+      if (scale == kRaw) decoder.take(sizeof(double));
+    }
+  }
+  return decoder.ok();
+}
+
+bool is_sound(Reader& reader, const Node& node, int depth) {
+  using enum GeometryType;
+  const uint64_t most = node.type == null ? 0 : node.type < polygon ? 1 : UINT64_MAX;
+  if (node.type > collection || node.children > most || depth > kMaxGeometryDepth) return false;
+  const auto is_broken = [&](const Run& run) {
+    return run.vertices == 0 || !holds_its_numbers(run, reader.scales());
+  };
+  for (uint64_t i = 0; i < node.children && reader.ok(); ++i) {
+    if (has_parts(node.type)) {
+      const Node part = reader.node();
+      if (node.type != collection && part.type != part_type(node.type)) return false;
+      if (!is_sound(reader, part, depth + 1)) return false;
+    } else if (reader.path(is_broken)) {
+      return false;
+    }
+  }
+  return reader.ok();
+}
+
+// `room` bounds the memory that a few bytes can ask for.
+bool unpack_node(Reader& reader, Geometry& geometry, int depth, int64_t& room) {
+  const Node node = reader.node();
+  if (node.type > GeometryType::collection || depth > kMaxGeometryDepth) return false;
+  geometry.type = node.type;
+  for (uint64_t i = 0; i < node.children; ++i) {
+    if (!reader.ok() || --room < 0) return false;
+    if (has_parts(node.type)) {
+      if (!unpack_node(reader, geometry.parts.emplace_back(), depth + 1, room)) return false;
+      continue;
+    }
+    Path& path = geometry.paths.emplace_back();
+    const bool broken = reader.path([&](const Run& run) {
+      room -= static_cast<int64_t>(run.vertices);
+      if (room < 0 || !holds_its_numbers(run, reader.scales())) return true;
+      if (run.continues) path.pop_back();
+      if (!run.continues) path.reserve(run.vertices);
+      for_each_vertex(run, reader.scales(), [&](const Vertex& vertex) { path.push_back(vertex); });
+      return false;
+    });
+    if (broken) return false;
+  }
+  return reader.ok();
+}
+
+// If no path touches the box, the box is wholly inside or outside each ring, as its corner is.
+class BoxTest {
+ public:
+  BoxTest(BytesView bytes, const Box& box) : reader_(bytes), box_(box) {}
+
+  bool node_intersects() {
+    const Node node = reader_.node();
+    bool inside = false;
+    for (uint64_t i = 0; i < node.children; ++i) {
+      bool surrounds = false;
+      const auto test = [&](const Run& run) { return run_touches(run, node.type, surrounds); };
+      if (has_parts(node.type) ? node_intersects() : reader_.path(test)) return true;
+      inside = i == 0 ? surrounds : inside && !surrounds;
+    }
+    return inside;
+  }
+
+ private:
+  bool run_touches(const Run& run, GeometryType type, bool& surrounds) {
+    const bool ring = type == GeometryType::polygon;
+    if (run.box != nullptr) {
+      if (!grid_) grid_ = to_grid(box_);
+      const auto around = load_fixed<GridBox>(run.box);
+      const GridBox ray{grid_->min_x, grid_->min_y, kGridMax, grid_->min_y};
+      if (!around.touches(*grid_) && !(ring && around.touches(ray))) return false;
+    }
+    union Uninitialised {
+      Uninitialised() {}
+      Vertex vertices[kRunVertices];
+    } buffer;
+    Vertex* end = buffer.vertices;
+    for_each_vertex(run, reader_.scales(), [&](const Vertex& vertex) { std::construct_at(end++, vertex); });
+    const std::span<const Vertex> path(buffer.vertices, end);
+    if (path_touches(path, box_)) return true;
+    if (ring) surrounds ^= crosses_oddly(path, {box_.min_x, box_.min_y});
+    return false;
+  }
+
+  Reader reader_;
+  Box box_;
+  std::optional<GridBox> grid_;
+};
+
+}  // namespace
+
+Bytes pack(const Geometry& geometry) { return Packer(geometry).take(); }
+
+Result<Geometry> unpack(BytesView bytes) {
+  Reader reader(bytes);
+  Geometry geometry;
+  int64_t room = (kMaxGeometryDepth + 2) * kMaxVertices;  // What check_shape() can accept.
+  if (!unpack_node(reader, geometry, 1, room))
+    return fail(Errc::invalid, "the encoded geometry is malformed");
+  return geometry;
+}
+
+std::optional<Key> birthplace(BytesView bytes) {
+  Reader reader(bytes);
+  Node node = reader.node();
+  while (reader.ok() && (has_parts(node.type) || node.children == 0)) node = reader.node();
+  std::optional<Key> key;
+  reader.path([&, scale = reader.scales().xy](const Run& run) {
+    Decoder decoder(run.numbers);
+    const auto next = [&] {
+      const BytesView raw = scale == kRaw ? decoder.take(sizeof(double)) : BytesView();
+      const uint64_t number = raw.empty() ? from_zigzag(decoder.varint()) : load_fixed<uint64_t>(raw.data());
+      return to_grid(to_double(static_cast<int64_t>(number), scale));
+    };
+    const GridPoint first{next(), next()};
+    if (decoder.ok()) key = key_of(first);
+    return true;
+  });
+  return key;
+}
+
+bool is_sound(BytesView bytes) {
+  Reader reader(bytes);
+  const auto [xy, z] = reader.scales();
+  const bool known_scales = (xy <= kMaxDecimals || xy == kRaw) && (z <= kMaxDecimals || z >= kAbsent);
+  return known_scales && is_sound(reader, reader.node(), 1);
+}
+
+BytesView or_null(BytesView bytes) {
+  static const Bytes null = pack({});
+  return is_sound(bytes) ? bytes : BytesView(null);
+}
+
+bool is_one_path(BytesView bytes) {
+  Reader reader(bytes);
+  Node node = reader.node();
+  while (has_parts(node.type) && node.children == 1) node = reader.node();
+  return node.children == 1;
+}
+
+bool intersects(BytesView bytes, const Box& box) { return BoxTest(bytes, box).node_intersects(); }
+
+}  // namespace varde::packed

@@ -1,0 +1,60 @@
+// What a schema has to know of a feature: the kind of each of its values, and of its geometry.
+#pragma once
+
+#include <map>
+
+#include "map/feature/feature.h"
+
+namespace varde {
+
+// As fine as the distinctions by which a GIS client would lose something.
+enum class ValueKind : uint8_t {
+  null,
+  boolean,
+  int32,
+  int53,  // Beyond 32 bits, and exact as a double.
+  int64,
+  uint64,
+  real,
+  date,
+  date_time,
+  text,
+  object,
+  empty_list,
+  boolean_list,
+  int32_list,
+  number_list,
+  text_list,
+  other_list,
+};
+
+ValueKind kind_of(BytesView stored_json);
+
+struct Traits {
+  struct Field {
+    uint32_t kinds = 0;  // A bit for each ValueKind.
+    uint32_t place = 0;  // The latest that it comes among a feature's properties.
+  };
+  // The key under which the geometry goes. Its kinds are a bit for each GeometryType, and kHeights.
+  static constexpr BytesView kGeometry = "";
+  static constexpr uint8_t kHeights = 8;
+  // What the keys may take in all, counting kFieldOverhead for each. Keys that are data must not fill memory.
+  static constexpr size_t kMostBytes = 4 << 20, kFieldOverhead = 64;
+
+  std::map<Bytes, Field> fields;  // By key, with its quotes.
+
+  void add(const Bytes& key, Field field);
+  [[nodiscard]] Status check_size() const;
+};
+
+Error too_many_fields();
+
+template <class... Kinds>
+constexpr uint32_t bits_of(Kinds... kinds) {
+  return ((uint32_t{1} << static_cast<uint8_t>(kinds)) | ...);
+}
+
+// Calls visit(key, kind, place). A stub has no traits: its home has the whole feature.
+void for_each_trait(Feature feature, FunctionRef<void(BytesView, uint8_t, uint32_t)> visit);
+
+}  // namespace varde

@@ -1,1 +1,0 @@
-varde_library(raft varde_base)

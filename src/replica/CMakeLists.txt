@@ -1,2 +1,0 @@
-varde_library(replica varde_raft varde_rpc)
-target_link_libraries(replica_test varde_simenv)

@@ -1,0 +1,572 @@
+#include "replication/group/hub.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/rules.h"
+#include "replication/group/reload.h"
+#include "replication/group/scrub.h"
+
+namespace varde::replica {
+namespace {
+
+constexpr Duration kGroupTick = 50ms;
+constexpr Duration kHedgeDelay = 8ms, kLater = 10ms;
+constexpr uint64_t kApplyBytesPerTurn = 1 << 20;
+constexpr uint64_t kTicksPerInquiry = 8;
+constexpr const char* kRefillingMark = "refilling";  // How data format 1 marked a replaced disk.
+
+uint64_t digest(GroupId group, raft::Term term) {
+  return Random(Random(group).next() + static_cast<uint64_t>(term)).next();
+}
+
+}  // namespace
+
+Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory factory)
+    : rpc(rpc),
+      env(rpc.env()),
+      files(files),
+      self(rpc.self()),
+      options(std::move(options)),
+      factory(std::move(factory)),
+      wal(
+          env, this->options.log_bytes / 16, [this] { log_written(); },
+          [this] { lives.note(wal.durable()); }),
+      lives(env, self, this->options.node.succession, wal,
+            {.changed =
+                 [this] {
+                   peers.ping_all();
+                   reconsider_doubts();
+                 },
+             .recorded = [this](HostId peer) { recorded(peer); },
+             .superseded = [this] { doubt_again(); }}),
+      ceilings(rpc, wal, lives,
+               {.ping = [this](HostId peer) { peers.ping(peer); }, .logged = [this] { schedule_flush(); }}),
+      peers(rpc, lives, ceilings, vitals,
+            {.changed =
+                 [this](HostId peer) {
+                   for (const auto& [id, replica] : replicas_) replica->peer_changed(peer);
+                   schedule_flush();
+                 },
+             .disagrees = [this](HostId peer) { tell_following(peer); }}),
+      solitude(*this),
+      budget(*this),
+      pacer(*this),
+      snapshots(*this),
+      yield_(env),
+      later_timer_(env),
+      hedge_timer_(env),
+      group_timer_(env),
+      timer_(env) {
+  rpc.on<RaftMessage>([this](HostId from, const RaftMessage& message) { receive(from, message); });
+  rpc.on<Following>([this](HostId from, const Following& following) { receive(from, following); });
+  rpc.on<Inquiry>([this](HostId from, const Inquiry& inquiry) { receive(from, inquiry); });
+  rpc.on<Roster>([this](HostId, const Roster& roster) {
+    if (Replica* replica = find(roster.group)) replica->learn(roster.members);
+  });
+  rpc.on<Forks>([this](HostId, const Forks& forks) {
+    if (Replica* replica = find(forks.group)) replica->learn(forks);
+  });
+}
+
+// Nothing is written or removed until everything that decides what is kept has been read.
+Status Hub::recover() {
+  Status recovered = read_and_resume();
+  if (recovered) return recovered;
+  files.keep_all();
+  return fail(recovered.error().code, "lane-{} cannot start: {}", lane_of(self), recovered.error().detail);
+}
+
+// Opens the files that any record names. False if one that a replica needs is missing.
+Result<bool> Hub::open_files(const Recovery& recovery, const std::set<uint64_t>& named) {
+  std::set<uint64_t> missing;
+  for (const uint64_t id : named) {
+    if (Result<FileHandle> file = files.open(id); file.is(Errc::not_found)) {
+      missing.insert(id);
+    } else {
+      recovered_files_.push_back(TRY(std::move(file)));
+    }
+  }
+  return std::ranges::none_of(recovery.groups, [&](const auto& each) {
+    const std::optional<BaseRecord>& base = each.second.base;
+    return base && base->checkpoint &&
+           std::ranges::any_of(base->checkpoint->files, [&](uint64_t id) { return missing.contains(id); });
+  });
+}
+
+Status Hub::read_and_resume() {
+  TRY(solitude.check_mark());
+  TRY(ceilings.read());
+  Recovery recovery;
+  std::set<uint64_t> named;
+  const Wal::Found found = TRY(wal.recover([&](Record record) {
+    if (const auto* base = std::get_if<BaseRecord>(&record); base != nullptr && base->checkpoint)
+      named.insert(base->checkpoint->files.begin(), base->checkpoint->files.end());
+    recovery.add(std::move(record));
+  }));
+  const LifeRecord last = recovery.life.value_or(LifeRecord{self});
+  if (last.host != self) {
+    return fail(Errc::invalid, "the disk belongs to lane {} of node {}, not to lane {} of node {}",
+                lane_of(last.host), node_of(last.host), lane_of(self), node_of(self));
+  }
+  if (last.cluster != 0 && last.cluster != options.node.cluster)
+    return Error{Errc::invalid, "its folder is from another cluster than the node's `identity` file"};
+  const bool refilling = TRY(env.disk().has(kRefillingMark));
+  const bool has_all_files = TRY(open_files(recovery, named));
+
+  rpc.learn_format(last.format);
+  wal.resume();
+  if (found.lossy) spdlog::error("part of the log is corrupt: every replica here needs its peers to go on");
+  disk_was_empty_ = found.last == 0 && !found.lossy;
+  bool known_loss = found.lossy || (disk_was_empty_ && options.replaces_a_disk);
+  for (auto& [id, stored] : recovery.groups) {
+    known_loss |= std::exchange(stored.ballot.ballot.lossy, false);
+  }
+  if (refilling) {
+    known_loss = true;
+    wal.when_durable([this] { std::ignore = env.disk().remove(kRefillingMark); });
+  }
+  lives.start(recovery, found, known_loss, options.node.cluster);
+  for (auto& [id, stored] : recovery.groups) {
+    if (stored.base) continue;
+    if (found.lossy || !lives.unbroken_since(stored.ballot.sound_in)) stored.ballot.sponsors.clear();
+    if (stored.ballot.ballot.vote != kNoHost || !stored.ballot.sponsors.empty())
+      keep_blank_ballot(stored.ballot);
+  }
+  if (options.node.on_first_sync)
+    wal.when_durable([this] { env.offload(Work::log, options.node.on_first_sync, [] {}); });
+  ceilings.recover(recovery.ceiling);
+  tombstones_ = std::move(recovery.tombstones);
+  rewrite_own_records(UINT64_MAX);
+
+  for (auto& [id, stored] : recovery.groups) {
+    if (!stored.base) continue;
+    if (found.lossy) stored.ballot.sound_in = 0;
+    Replica& replica = *(replicas_[id] = std::make_unique<Replica>(*this, stored, found.oldest));
+    stored.run = {};
+    if (found.lossy) replica.rewrite_if_unchanged();
+    advance_soon(replica);
+  }
+  // The last batch may have come from the page cache. Until it is durable, a power cut can bring back a
+  // checkpoint that it replaced.
+  wal.when_durable([this] { recovered_files_.clear(); });
+  // Until a loss has been repaired or accepted, a file that no record names may be the last of a shard.
+  // And until the folder is synced, a power cut can bring back a segment that names it.
+  if (has_all_files && !has_unrepaired_loss() && env.disk().sync()) std::ignore = files.sweep();
+  for (const auto& [id, replica] : replicas_) replica->restore();
+  for (const auto& [id, replica] : replicas_) replica->replay_forks();
+  reconsider_doubts();
+  solitude.start();
+  custody.start();
+  tell_of_company();
+  budget.review_soon();
+  timer_.start(0ns, [this] { tick(); });
+  tasks_.spawn(scrub(*this));
+  tasks_.spawn(reload_damaged(*this));
+  return Done{};
+}
+
+bool Hub::has_unrepaired_loss() const {
+  if (lives.renewed() || replicas_.empty()) return lives.current().disk != DiskId{};
+  return std::ranges::any_of(replicas_, [&](const auto& each) {
+    const raft::Core& core = each.second->core();
+    return core.log().members().votes(self) && core.lost_data();
+  });
+}
+
+BatchNumber Hub::rewrite_own_records(BatchNumber keep_from) {
+  if (own_batch_ >= keep_from) return own_batch_;
+  lives.write_records();
+  ceilings.write_record();
+  for (const auto& [group, record] : tombstones_) wal.append(record);
+  for (const auto& [group, record] : blank_ballots_) wal.append(record);
+  return own_batch_ = wal.open_batch();
+}
+
+Future<Status> Hub::verify(const FileHandle& handle) {
+  return offload(env, Work::background, [check = options.verify_file, file = handle->file] {
+    return check ? check(*file) : Status(Done{});
+  });
+}
+
+void Hub::reconsider_doubts() {
+  for (const auto& [id, replica] : replicas_) replica->reconsider();
+  schedule_flush();
+}
+
+void Hub::recorded(HostId peer) {
+  peers.ping(peer);
+  tell_of_company();
+}
+
+// The first ping would otherwise wait for a tick, by which time the group may have grown and committed.
+void Hub::greet_first_company(const Membership& members) {
+  const auto is_outsider = [&](HostId host) { return node_of(host) != node_of(self); };
+  if (!options.node.on_company || told_of_company_ || std::ranges::none_of(members.others(self), is_outsider))
+    return;
+  survey();
+  peers.ping_all();
+}
+
+// In line with the log, so that no later batch is acknowledged before it.
+void Hub::tell_of_company() {
+  if (options.node.on_company && lives.knows_another_node() && !std::exchange(told_of_company_, true))
+    env.offload(Work::log, options.node.on_company, [] {});
+}
+
+void Hub::doubt_again() {
+  sound_when_abandoned_.clear();
+  for (auto& [group, record] : blank_ballots_) {
+    if (record.sponsors.empty()) continue;
+    record = {group, record.ballot};
+    wal.append(record);
+  }
+  for (const auto& [id, replica] : replicas_) replica->distrust();
+}
+
+void Hub::retire() {
+  retiring_ = true;
+  update_fitness();
+}
+
+void Hub::update_fitness() {
+  fitness_ = budget.disk_unfit() ? Fitness::bad_disk : retiring_ ? Fitness::retiring : Fitness::fit;
+  peers.set_fitness(fitness_, budget.short_of_room());
+}
+
+void Hub::log_written() {
+  if (const auto took = wal.last_small_write()) vitals.note_log_write(*took);
+  budget.log_written();
+  update_fitness();
+  peers.set_durable(wal.durable());
+  schedule_flush();
+}
+
+Replica* Hub::find(GroupId group) const {
+  const auto found = replicas_.find(group);
+  return found == replicas_.end() ? nullptr : found->second.get();
+}
+
+Replica& Hub::find_or_add(GroupId group) {
+  std::unique_ptr<Replica>& replica = replicas_[group];
+  if (replica) return *replica;
+  const auto kept = blank_ballots_.find(group);
+  replica =
+      std::make_unique<Replica>(*this, kept == blank_ballots_.end() ? BallotRecord{group} : kept->second);
+  if (sound_when_abandoned_.erase(group) > 0) replica->trust();
+  return *replica;
+}
+
+void Hub::keep_blank_ballot(const BallotRecord& record) {
+  blank_ballots_[record.group] = record.sponsors.empty() ? BallotRecord{record.group, record.ballot} : record;
+}
+
+const Membership* Hub::tombstone(GroupId group) const {
+  const auto found = tombstones_.find(group);
+  return found == tombstones_.end() ? nullptr : &found->second.members;
+}
+
+void Hub::revive(GroupId group) {
+  tombstones_.erase(group);
+  blank_ballots_.erase(group);
+}
+
+const Membership* Hub::committed_members(GroupId group) const {
+  if (const Membership* gone = tombstone(group)) return gone;
+  const Replica* replica = find(group);
+  return replica != nullptr ? &replica->members() : nullptr;
+}
+
+std::optional<Membership> Hub::listed_after(GroupId group, std::optional<Claim> claim,
+                                            uint64_t version) const {
+  return options.directory != nullptr ? options.directory->newer(group, claim, version) : std::nullopt;
+}
+
+void Hub::receive(HostId from, const RaftMessage& message) {
+  peers.heard(from);
+  if (message.run != 0 && lives.is_superseded(from, message.run)) return;
+  if (custody.keeps_quiet(message.group)) return;
+  Replica* replica = find(message.group);
+  const auto& body = message.message.body;
+  if (replica == nullptr || replica->core().blank()) {
+    const Membership* gone = tombstone(message.group);
+    // A host that has lost the group names no membership when it says that it does not lead.
+    const bool frees =
+        replica != nullptr && replica->leader() == from && std::holds_alternative<raft::Resigned>(body);
+    if (gone != nullptr && message.members_version <= gone->version && !frees) {
+      return tell_of_tombstone(from, message.group);
+    }
+    if (replica == nullptr && !std::holds_alternative<raft::Append>(body) &&
+        !std::holds_alternative<raft::RequestVote>(body)) {
+      return;
+    }
+    if (replica == nullptr) advance();  // It may be a child whose fork is waiting to be applied.
+    replica = find(message.group);
+  }
+  // A replica in doubt may have forgotten that the group has left this candidate behind. But the candidate
+  // that an operator has chosen may be all that is left.
+  if (std::holds_alternative<raft::RequestVote>(body) &&
+      (replica == nullptr || !replica->core().sound() || replica->core().blank()) &&
+      enforced("outdated-candidate") && listed_after(message.group, message.claim, message.members_version) &&
+      !peers.overruled(from)) {
+    return;
+  }
+  if (replica == nullptr) replica = &find_or_add(message.group);
+  replica->hear_of_overrides(message.overrides);
+  replica->pledges().hear(from, message);
+  replica->receive(from, message.message);
+}
+
+std::span<const GroupId> Hub::groups_with(HostId peer) const {
+  const auto found = in_digests_.find(peer);
+  return found == in_digests_.end() ? std::span<const GroupId>() : found->second;
+}
+
+void Hub::tell_following(HostId peer) {
+  Following following;
+  for (const GroupId id : groups_with(peer)) {
+    const Replica* replica = find(id);
+    if (replica && replica->core().leader() == peer) following.groups[id] = replica->core().term();
+  }
+  rpc.send(peer, following);
+}
+
+void Hub::receive(HostId from, const Following& following) {
+  const auto led_for_it = [&](GroupId id) {
+    Replica* replica = find(id);
+    return replica && replica->core().leading() && replica->core().log().members().has(from) ? replica
+                                                                                             : nullptr;
+  };
+  for (const GroupId id : groups_with(from)) {
+    Replica* replica = led_for_it(id);
+    const auto claim = following.groups.find(id);
+    if (replica && (claim == following.groups.end() || claim->second != replica->core().term()))
+      replica->peer_changed(from);
+  }
+  for (const auto& [id, term] : following.groups) {
+    if (!led_for_it(id)) rpc.send(from, RaftMessage{id, 0, {term, raft::Resigned{}}});
+  }
+}
+
+void Hub::receive(HostId from, const Inquiry& inquiry) {
+  const Membership* known = committed_members(inquiry.group);
+  if (known == nullptr || known->version <= inquiry.members_version) return;
+  if (tombstone(inquiry.group) != nullptr) return tell_of_tombstone(from, inquiry.group);
+  find(inquiry.group)->tell_forks(from);
+  rpc.send(from, Roster{inquiry.group, *known});
+}
+
+void Hub::tell_of_tombstone(HostId peer, GroupId group) {
+  const TombstoneRecord& record = tombstones_.at(group);
+  if (!record.forks.empty()) rpc.send(peer, Forks{group, record.forks});
+  rpc.send(peer, Roster{group, record.members});
+}
+
+void Hub::advance_soon(Replica& replica) {
+  if (!std::exchange(replica.to_advance, true)) to_advance_.push_back(replica.id());
+  if (!std::exchange(advance_scheduled_, true)) env.post([this] { advance(); });
+}
+
+void Hub::advance_later(Replica& replica) {
+  if (later_.empty()) later_timer_.start(kLater, [this] { advance_all(std::exchange(later_, {})); });
+  later_.push_back(replica.id());
+}
+
+void Hub::advance_all(const std::vector<GroupId>& groups) {
+  for (const GroupId id : groups) {
+    if (Replica* replica = find(id)) advance_soon(*replica);
+  }
+}
+
+void Hub::flush_soon(Replica& replica) {
+  if (!std::exchange(replica.to_flush, true)) to_flush_.push_back(replica.id());
+  schedule_flush();
+}
+
+void Hub::schedule_flush() {
+  if (!std::exchange(flush_scheduled_, true)) env.at_turn_end([this] { flush(); });
+}
+
+void Hub::prefer(HostId follower) {
+  std::erase(preferred_, follower);
+  preferred_.push_back(follower);
+}
+
+void Hub::advance() {
+  advance_scheduled_ = true;
+  // Clients wait for a leader, so it does not queue behind followers that replay their logs.
+  uint64_t for_leaders = kApplyBytesPerTurn, for_followers = kApplyBytesPerTurn;
+  std::vector<GroupId> unfinished;
+  for (; !to_advance_.empty(); to_advance_.pop_front()) {
+    Replica* replica = find(to_advance_.front());
+    if (replica == nullptr) continue;
+    replica->to_advance = false;
+    uint64_t& budget_bytes = replica->core().leading() ? for_leaders : for_followers;
+    // A long backlog in one group leaves the others an entry a turn at least.
+    budget_bytes = std::max<uint64_t>(budget_bytes, 1);
+    if (!replica->advance(budget_bytes)) unfinished.push_back(replica->id());
+    flush_soon(*replica);
+    if (const Membership* tombstone = replica->removed()) remove(*replica, *tombstone);
+  }
+  advance_scheduled_ = false;
+  if (unfinished.empty()) return;
+  std::ranges::rotate(unfinished, unfinished.begin() + 1);
+  backlog_.insert(backlog_.end(), unfinished.begin(), unfinished.end());
+  yield_.start(0ns, [this] { advance_all(std::exchange(backlog_, {})); });
+}
+
+void Hub::remove(Replica& replica, Membership tombstone) {
+  const GroupId id = replica.id();
+  if (replica.core().leading()) {
+    for (const HostId host : replica.members().others(self)) {
+      replica.tell_forks(host);
+      rpc.send(host, Roster{id, tombstone});
+    }
+  }
+  spdlog::debug("shard {}: deleted by members v{}", id, tombstone.version);
+  TombstoneRecord& kept = tombstones_.try_emplace(id, id).first->second;
+  if (tombstone.version > kept.members.version) kept.members = std::move(tombstone);
+  // No replica will be left to tell a member that has missed them.
+  if (kept.members.version == kDissolved) kept.forks.insert(replica.forks().begin(), replica.forks().end());
+  blank_ballots_.erase(id);
+  wal.append(kept);
+  wal.when_durable([files = replica.base().checkpoint] {});
+  // Taken out of the map first, because the machine's destructor may look at the others.
+  replicas_.extract(id);
+  survey_soon();
+  budget.review_soon();
+}
+
+void Hub::flush_replicas() {
+  for (const GroupId id : std::exchange(to_flush_, {})) {
+    Replica* replica = find(id);
+    if (replica == nullptr) continue;
+    replica->to_flush = false;
+    replica->flush();
+    schedule(*replica);
+  }
+  // In a wide commit, every group has the same news.
+  for (const HostId follower : std::exchange(preferred_, {})) {
+    for (const auto& [id, replica] : replicas_) replica->prefer(follower);
+  }
+}
+
+void Hub::flush() {
+  flush_replicas();
+  if (!pacer.release_if_due(wal.hurried())) return env.at_turn_end([this] { flush(); });
+  flush_replicas();
+  flush_scheduled_ = false;
+  drop_needless_hedges();
+  wal.submit();
+  if (!ticking_.empty() && !std::exchange(group_tick_scheduled_, true)) {
+    group_timer_.start(kGroupTick, [this] { tick_groups(); });
+  }
+}
+
+void Hub::schedule(Replica& replica) {
+  if (!replica.quiet() && !std::exchange(replica.ticking, true)) ticking_.push_back(replica.id());
+  if (replica.core().has_deferred() && !std::exchange(replica.deferring, true))
+    deferring_.push_back(replica.id());
+  const std::optional<raft::Awaited> awaited = replica.core().awaited();
+  if (!awaited || std::exchange(replica.hedging, true)) return;
+  if (hedges_.empty()) hedge_timer_.start(kHedgeDelay, [this] { hedge(); });
+  hedges_.push_back({env.now() + kHedgeDelay, replica.id(), *awaited});
+}
+
+// Nearly every hedge proves needless, and should not wake an idle host to find that out.
+void Hub::drop_needless_hedges() {
+  for (; !hedges_.empty(); hedges_.pop_front()) {
+    Replica* replica = find(hedges_.front().group);
+    if (replica == nullptr) continue;
+    if (replica->core().awaited()) return;
+    replica->hedging = false;
+  }
+  hedge_timer_.cancel();
+}
+
+void Hub::hedge() {
+  const Instant now = env.now();
+  for (drop_needless_hedges(); !hedges_.empty(); drop_needless_hedges()) {
+    const auto [at, id, awaited] = hedges_.front();
+    if (at > now) return hedge_timer_.start(at - now, [this] { hedge(); });
+    hedges_.pop_front();
+    find(id)->hedging = false;
+    find(id)->hedge(awaited);
+  }
+}
+
+void Hub::tick_groups() {
+  group_tick_scheduled_ = false;
+  for (const GroupId id : std::exchange(ticking_, {})) {
+    Replica* replica = find(id);
+    if (replica != nullptr && std::exchange(replica->ticking, false) && !replica->quiet()) replica->tick();
+  }
+}
+
+void Hub::tick() {
+  timer_.start(Peers::kTick, [this] { tick(); });
+  if (std::exchange(survey_due_, false)) survey();
+  vitals.tick();
+  ceilings.tick();
+  budget.tick();
+  update_fitness();
+  peers.tick();
+  solitude.tick();
+  snapshots.tick();
+  // What they send leaves with the pings.
+  for (const GroupId id : std::exchange(deferring_, {})) {
+    Replica* replica = find(id);
+    if (replica != nullptr && std::exchange(replica->deferring, false)) replica->slow_tick();
+  }
+  if (fitness_ != Fitness::fit) {
+    for (const auto& [id, replica] : replicas_) {
+      if (replica->core().leading() && !budget.must_keep_leading(replica->members())) replica->abdicate();
+    }
+  }
+  const bool inquire = ++ticks_ % kTicksPerInquiry == 0;
+  if (inquire) {
+    for (const auto& [id, replica] : replicas_) replica->consult_directory();
+  }
+  for (const GroupId id : unsettled_) {
+    Replica* replica = find(id);
+    if (replica == nullptr) continue;
+    if (replica->abandoned()) {
+      if (replica->core().sound()) {
+        keep_blank_ballot(replica->ballot_record());
+        sound_when_abandoned_.insert(id);
+      }
+      replicas_.erase(id);
+      survey_soon();
+      continue;
+    }
+    if (replica->core().wants_snapshot()) snapshots.fetch(id);
+    if (replica->machine() == nullptr) replica->abdicate();
+    if (inquire && replica->core().leader() == kNoHost) replica->inquire();
+  }
+}
+
+void Hub::survey() {
+  std::map<HostId, Peers::Shared> shared;
+  unsettled_.clear();
+  in_digests_.clear();
+  for (const auto& [id, replica] : replicas_) {
+    const raft::Core& core = replica->core();
+    const uint64_t mark = digest(id, core.term());
+    for (const HostId host : core.log().members().others(self)) {
+      shared[host].led ^= core.leading() ? mark : 0;
+      if (core.leading()) in_digests_[host].push_back(id);
+    }
+    if (!core.sound()) {
+      for (const HostId sponsor : replica->sponsors()) {
+        if (sponsor != self) shared.try_emplace(sponsor);
+      }
+    }
+    if (core.leader() != kNoHost && !core.leading()) {
+      shared[core.leader()].followed ^= mark;
+      in_digests_[core.leader()].push_back(id);
+    }
+    if (core.leader() == kNoHost || core.wants_snapshot()) unsettled_.push_back(id);
+  }
+  peers.watch(shared);
+}
+
+}  // namespace varde::replica

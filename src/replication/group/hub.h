@@ -1,0 +1,132 @@
+#pragma once
+
+#include <span>
+
+#include "replication/group/replica.h"
+#include "replication/group/snapshots.h"
+#include "replication/log/budget.h"
+#include "replication/log/pacer.h"
+#include "replication/log/wal.h"
+#include "replication/peers.h"
+#include "replication/replicas.h"
+#include "replication/restart/custody.h"
+#include "replication/restart/solitude.h"
+
+namespace varde::replica {
+
+// What a host's replicas share, and the scheduling of their work. Only replicas that were marked are
+// visited in a turn, and only those with something outstanding are ticked.
+class Hub {
+ public:
+  Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory factory);
+
+  Status recover();
+  [[nodiscard]] bool disk_was_empty() const { return disk_was_empty_; }
+  void retire();
+
+  [[nodiscard]] const std::map<GroupId, std::unique_ptr<Replica>>& replicas() const { return replicas_; }
+  [[nodiscard]] Replica* find(GroupId group) const;
+  Replica& find_or_add(GroupId group);
+  [[nodiscard]] const Membership* tombstone(GroupId group) const;
+  void revive(GroupId group);  // It has a state now. Its new BaseRecord says the same on disk.
+  // A blank replica is not recovered, but its vote must be, and so is its soundness if it has sponsors.
+  void keep_blank_ballot(const BallotRecord& record);
+  // By this host's tombstone or replica. Null if it has neither.
+  [[nodiscard]] const Membership* committed_members(GroupId group) const;
+  // As Directory::newer.
+  [[nodiscard]] std::optional<Membership> listed_after(GroupId group, std::optional<Claim> claim,
+                                                       uint64_t version) const;
+  void reconsider_doubts();
+
+  void advance_soon(Replica& replica);
+  void advance_later(Replica& replica);  // In a few milliseconds.
+  void flush_soon(Replica& replica);
+  void schedule_flush();
+  // All groups ask the same follower first, so that one packet and one sync of its disk serve them all.
+  void prefer(HostId follower);
+  void survey_soon() { survey_due_ = true; }
+  void greet_first_company(const Membership& members);
+
+  [[nodiscard]] Fitness fitness() const { return fitness_; }
+  // Moves the records that belong to no replica to the log's end if they are before `keep_from`, and
+  // returns their batch.
+  BatchNumber rewrite_own_records(BatchNumber keep_from);
+
+  Future<Status> verify(const FileHandle& handle);
+
+  Rpc& rpc;
+  Env& env;
+  FilePool& files;
+  const HostId self;
+  const ReplicaOptions options;
+  const Replicas::Factory factory;
+  ReplicaStats stats;
+  Vitals vitals{env};
+  Wal wal;
+  Lives lives;
+  Ceilings ceilings;
+  Peers peers;
+  Solitude solitude;
+  Custody custody{*this};
+  Budget budget;
+  Pacer pacer;
+  Snapshots snapshots;
+
+ private:
+  struct Hedge {
+    Instant at;
+    GroupId group;
+    raft::Awaited awaited;
+  };
+
+  Status read_and_resume();
+  Result<bool> open_files(const Recovery& recovery, const std::set<uint64_t>& named);
+  [[nodiscard]] bool has_unrepaired_loss() const;
+
+  void receive(HostId from, const RaftMessage& message);
+  void receive(HostId from, const Following& following);
+  void receive(HostId from, const Inquiry& inquiry);
+  [[nodiscard]] std::span<const GroupId> groups_with(HostId peer) const;
+  void tell_of_tombstone(HostId peer, GroupId group);
+  void tell_following(HostId peer);
+  void recorded(HostId peer);
+  void tell_of_company();
+  void doubt_again();
+  void log_written();
+  void update_fitness();
+
+  void advance_all(const std::vector<GroupId>& groups);
+  void advance();
+  void flush();
+  void flush_replicas();
+  void remove(Replica& replica, Membership tombstone);
+  void schedule(Replica& replica);
+  void drop_needless_hedges();
+  void hedge();
+  void tick_groups();
+  void tick();
+  void survey();
+
+  std::vector<FileHandle> recovered_files_;
+  std::map<GroupId, BallotRecord> blank_ballots_;
+  std::set<GroupId> sound_when_abandoned_;
+  std::map<GroupId, TombstoneRecord> tombstones_;
+  BatchNumber own_batch_ = 0;
+  bool disk_was_empty_ = true, retiring_ = false, told_of_company_ = false;
+  Fitness fitness_ = Fitness::fit;
+
+  std::deque<GroupId> to_advance_;
+  std::vector<GroupId> backlog_, later_, to_flush_, ticking_, deferring_;
+  std::vector<HostId> preferred_;  // Followers that all groups are to ask first, the best last.
+  std::deque<Hedge> hedges_;
+  std::vector<GroupId> unsettled_;                     // Without a leader or a state, as of the last survey.
+  std::map<HostId, std::vector<GroupId>> in_digests_;  // Those that this host or that peer leads, likewise.
+  bool advance_scheduled_ = false, flush_scheduled_ = false, group_tick_scheduled_ = false,
+       survey_due_ = true;
+  uint64_t ticks_ = 0;
+  Timer yield_, later_timer_, hedge_timer_, group_timer_, timer_;
+  std::map<GroupId, std::unique_ptr<Replica>> replicas_;
+  Scope tasks_;
+};
+
+}  // namespace varde::replica

@@ -1,0 +1,263 @@
+#include "replication/group/snapshots.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "base/hash.h"
+#include "replication/group/hub.h"
+
+namespace varde::replica {
+namespace {
+
+constexpr uint64_t kChunkBytes = 256 << 10;
+constexpr uint64_t kChunksPerSync = 16;  // A long sync would hold up the log's.
+constexpr size_t kMostIncoming = 4, kMostOutgoing = 1024;
+constexpr Duration kCallTimeout = 3s;
+constexpr Duration kPoll = 20ms;
+constexpr Duration kTimeToAskForEntries = 200ms;
+constexpr Duration kLease = 10s;
+constexpr int kChunkAttempts = 3;
+// Between idle and this share of a core, a host has clients whose latency is worth guarding.
+constexpr double kNearlySaturatedHost = kSaturatedHost - 0.05;
+constexpr double kGentleShare = 0.2;  // Of the full rate.
+
+Error not_now(GroupId group) { return fail(Errc::unavailable, "no snapshot of shard {} is ready", group); }
+
+// Only a leader can tell.
+bool survives_a_failure(const Replica& replica, HostId self) {
+  const Membership& members = replica.members();
+  return replica.core().leading() && std::ranges::all_of(members.voters, [&](HostId lost) {
+           return members.is_majority(
+               [&](HostId voter) { return voter != lost && (voter == self || replica.core().lag(voter)); });
+         });
+}
+
+}  // namespace
+
+Snapshots::Snapshots(Hub& hub) : hub_(hub), checkpointed_(hub.env) {
+  hub.rpc.serve<OpenSnapshot>([this](HostId from, OpenSnapshot request) { return open(from, request); });
+  hub.rpc.serve<ReadSnapshot>([this](HostId, ReadSnapshot request) { return read(request); });
+  hub.rpc.on<CloseSnapshot>([this](HostId, CloseSnapshot request) { checks_.spawn(close(request)); });
+}
+
+void Snapshots::tick() {
+  std::erase_if(outgoing_, [&](const auto& each) { return hub_.env.now() > each.second.expires_at; });
+  if (std::erase_if(incoming_, [&](const auto& each) {
+        const Replica* replica = hub_.find(each.first);
+        return !each.second.busy && (replica == nullptr || !replica->core().wants_snapshot());
+      }) > 0) {
+    std::erase_if(copies_, [](const auto& each) { return each.second.expired(); });
+  }
+}
+
+bool Snapshots::awaited(GroupId group) const {
+  return std::ranges::any_of(
+      outgoing_, [&](const auto& each) { return each.second.group == group && each.second.files.empty(); });
+}
+
+raft::Index Snapshots::oldest_sent(GroupId group) const {
+  raft::Index oldest = kNothingSent;
+  for (const auto& [transfer, each] : outgoing_) {
+    if (each.group == group) oldest = std::min(oldest, each.at);
+  }
+  return oldest;
+}
+
+Task<Result<OpenSnapshot::Reply>> Snapshots::open(HostId from, OpenSnapshot request) {
+  const Instant deadline = hub_.env.now() + kCallTimeout / 2;
+  if (outgoing_.size() >= kMostOutgoing) co_return not_now(request.group);
+  outgoing_.try_emplace(request.transfer, Outgoing{request.group, hub_.env.now() + kLease});
+  for (; hub_.env.now() < deadline; co_await checkpointed_.wait_until(hub_.env.now() + kPoll)) {
+    Replica* replica = hub_.find(request.group);
+    if (replica == nullptr || replica->machine() == nullptr || !replica->core().log().members().has(from) ||
+        (replica->just_forked() && replica->members().has(from)) || !outgoing_.contains(request.transfer)) {
+      break;
+    }
+    Outgoing& outgoing = outgoing_.at(request.transfer);
+    outgoing.at = std::min(outgoing.at, replica->applied());
+    replica->know_committed(request.applied, request.term);
+    const auto serves = [&](raft::Index index, const Membership& members) {
+      return index >= std::max(request.min_index, replica->core().log().start().index) && members.has(from) &&
+             members.version >= request.min_members_version;
+    };
+    const Replica::Base& base = replica->base();
+    if (base.checkpoint && serves(base.at.index, base.members)) {
+      outgoing.at = base.at.index;
+      outgoing.files = base.checkpoint->files;
+      OpenSnapshot::Reply reply{base.at, base.members, base.checkpoint->state, {}, replica->core().term()};
+      for (const FileHandle& each : base.checkpoint->files)
+        reply.files.push_back({each->id, each->file->size()});
+      ++hub_.stats.snapshots_sent;
+      replica->tell_forks(from);
+      co_return reply;
+    }
+    if (serves(replica->applied(), replica->members()) && !replica->checkpointing())
+      replica->request_checkpoint();
+  }
+  // The checkpoint may be waiting for a child, and the child for the asker's vote.
+  if (const Replica* replica = hub_.find(request.group); replica && replica->has_dependants())
+    replica->tell_forks(from);
+  co_return not_now(request.group);
+}
+
+// Relief for a saturated host goes at full speed. A shard that one more failure would stop gets what the host
+// can spare, and other moves can take their time.
+uint64_t Snapshots::bytes_per_second(GroupId group) const {
+  const Replica* replica = hub_.find(group);
+  const double busy = hub_.vitals.busy();
+  double share = busy > kIdleHost && busy < kNearlySaturatedHost ? kGentleShare : 1;
+  if (replica == nullptr || !survives_a_failure(*replica, hub_.self))
+    share = std::clamp((kSaturatedHost - busy) / (kSaturatedHost / 2), kGentleShare, 1.0);
+  return static_cast<uint64_t>(
+      std::ceil(share * static_cast<double>(hub_.options.snapshot_bytes_per_second)));
+}
+
+Task<Result<ReadSnapshot::Reply>> Snapshots::read(ReadSnapshot request) {
+  const auto found = outgoing_.find(request.transfer);
+  if (found == outgoing_.end() || request.file >= found->second.files.size()) {
+    co_return fail(Errc::not_found, "the snapshot is no longer held");
+  }
+  const GroupId group = found->second.group;
+  const FileHandle handle = found->second.files[request.file];
+  const uint64_t size =
+      std::min(kChunkBytes, handle->file->size() - std::min(request.offset, handle->file->size()));
+  const Instant now = hub_.env.now();
+  found->second.expires_at = now + kLease;
+  const Instant turn = std::max(next_read_, now);
+  next_read_ = turn + Duration(1s) * size / bytes_per_second(group);
+  if (turn > now) co_await sleep(hub_.env, turn - now);
+  auto reply =
+      co_await offload(hub_.env, Work::background,
+                       [file = handle->file, offset = request.offset, size]() -> Result<ReadSnapshot::Reply> {
+                         ReadSnapshot::Reply chunk{Bytes(size, '\0')};
+                         TRY(file->read(offset, chunk.bytes.data(), size));
+                         chunk.crc = crc32c(chunk.bytes);
+                         return chunk;
+                       });
+  if (Replica* replica = hub_.find(group); !reply && replica != nullptr)
+    replica->report_damage(reply.error().detail);
+  co_return reply;
+}
+
+Task<> Snapshots::close(CloseSnapshot request) {
+  const auto found = outgoing_.find(request.transfer);
+  if (found == outgoing_.end()) co_return;
+  const GroupId group = found->second.group;
+  const std::vector<FileHandle> files = std::exchange(found->second.files, {});
+  found->second.expires_at = hub_.env.now() + kTimeToAskForEntries;
+  if (request.suspect_file.value_or(UINT64_MAX) >= files.size()) co_return;
+  const Status intact = co_await hub_.verify(files[*request.suspect_file]);
+  Replica* replica = hub_.find(group);
+  if (!intact && replica != nullptr) replica->report_damage(intact.error().detail);
+}
+
+void Snapshots::fetch(GroupId group) {
+  if (std::exchange(incoming_[group].busy, true)) return;
+  queue_.push_back(group);
+  if (workers_.size() < kMostIncoming) workers_.spawn(work());
+}
+
+Task<> Snapshots::work() {
+  while (!queue_.empty()) {
+    const GroupId group = queue_.front();
+    queue_.pop_front();
+    if (const HostId source = choose_source(group); source != kNoHost) {
+      const uint64_t transfer = hub_.env.random().next();
+      const Status pulled = co_await pull(group, source, transfer);
+      hub_.rpc.send(source, CloseSnapshot{transfer});
+      if (!pulled) spdlog::debug("no snapshot of shard {} yet: {}", group, pulled.error().detail);
+    }
+    incoming_.at(group).busy = false;
+  }
+}
+
+// The leader if there is one, since it has the entries that follow. But any replica's state will do.
+HostId Snapshots::choose_source(GroupId group) const {
+  const Replica* replica = hub_.find(group);
+  if (replica == nullptr || !replica->core().wants_snapshot()) return kNoHost;
+  const HostId leader = replica->core().leader();
+  if (leader != kNoHost && leader != hub_.self &&
+      (replica->core().blank() || hub_.env.random().chance(0.8))) {
+    return leader;
+  }
+  std::vector<HostId> others = replica->members().others(hub_.self);
+  std::erase_if(others, [&](HostId host) { return !hub_.peers.alive(host); });
+  return others.empty() ? kNoHost : others[hub_.env.random().below(others.size())];
+}
+
+// As after a collection has been deleted. It may then use the reserve.
+bool Snapshots::frees_room(GroupId group, const OpenSnapshot::Reply& offer) const {
+  const Replica* replica = hub_.find(group);
+  if (replica == nullptr || !replica->base().checkpoint) return false;
+  uint64_t held = replica->unflushed_bytes(), offered = 0;
+  for (const FileHandle& each : replica->base().checkpoint->files) held += each->file->size();
+  for (const OpenSnapshot::FileInfo& each : offer.files) offered += each.size;
+  return offered <= held / 2;
+}
+
+Task<Status> Snapshots::pull(GroupId group, HostId source, uint64_t transfer) {
+  const Replica& needy = *hub_.find(group);
+  const Membership* tombstone = hub_.tombstone(group);
+  const OpenSnapshot request{group,
+                             transfer,
+                             needy.core().term(),
+                             needy.core().log().id(needy.applied()),
+                             needy.applied() + (needy.machine() != nullptr ? 1 : 0),
+                             tombstone != nullptr ? tombstone->version + 1 : 0};
+  OpenSnapshot::Reply offer = CO_TRY(co_await hub_.rpc.call(source, request, kCallTimeout));
+  const uint64_t reserve = hub_.options.reserve_bytes / (frees_room(group, offer) ? 32 : 1);
+  Checkpoint checkpoint{std::move(offer.state)};
+  std::vector<FileHandle> earlier = incoming_.at(group).files;
+  for (const OpenSnapshot::FileInfo& info : offer.files) {
+    FileHandle file = copies_[{source, info.id}].lock();
+    if (!file) {
+      file = CO_TRY(co_await copy(source, {transfer, checkpoint.files.size()}, info, reserve));
+      copies_[{source, info.id}] = file;
+      incoming_.at(group).files.push_back(file);
+    }
+    checkpoint.files.push_back(std::move(file));
+  }
+  incoming_.at(group).files = checkpoint.files;
+  CO_TRY(co_await offload(hub_.env, Work::background, [&disk = hub_.env.disk()] { return disk.sync(); }));
+  Replica* replica = hub_.find(group);
+  tombstone = hub_.tombstone(group);
+  if (replica == nullptr || !replica->core().wants_snapshot() ||
+      (tombstone != nullptr && tombstone->version >= offer.members.version) ||
+      !replica->install({offer.at, std::move(offer.members), std::move(checkpoint)}, offer.term)) {
+    co_return fail(Errc::unavailable, "the replica changed while its snapshot was on its way");
+  }
+  co_return Done{};
+}
+
+Task<Result<FileHandle>> Snapshots::copy(HostId source, ReadSnapshot request, OpenSnapshot::FileInfo info,
+                                         uint64_t reserve) {
+  if (hub_.env.disk().free_bytes() < info.size + reserve) {
+    co_return fail(Errc::disk_full, "no room for a snapshot");
+  }
+  // Data files beside an empty log would look like a log that was lost.
+  if (hub_.wal.durable() == 0) co_return fail(Errc::unavailable, "the log has yet to be written");
+  const FileHandle handle = CO_TRY(hub_.files.create(reserve / 2));
+  for (; request.offset < info.size; request.offset += kChunkBytes) {
+    Result<ReadSnapshot::Reply> chunk = co_await hub_.rpc.call(source, request, kCallTimeout);
+    for (int attempt = 1; chunk.is(Errc::outcome_unknown) && attempt < kChunkAttempts; ++attempt) {
+      if (hub_.peers.alive(source)) chunk = co_await hub_.rpc.call(source, request, kCallTimeout);
+    }
+    const uint64_t end = request.offset + kChunkBytes;
+    const bool sync = end >= info.size || end % (kChunkBytes * kChunksPerSync) == 0;
+    if (!chunk) co_return chunk.error();
+    CO_TRY(co_await offload(
+        hub_.env, Work::background,
+        [file = handle->file, at = request.offset, chunk = *std::move(chunk), sync]() -> Status {
+          if (crc32c(chunk.bytes) != chunk.crc) return Error{Errc::io, "a chunk was garbled"};
+          TRY(file->write(at, chunk.bytes));
+          return sync ? file->sync() : Done{};
+        }));
+  }
+  const Status intact = co_await hub_.verify(handle);
+  if (intact) co_return handle;
+  hub_.rpc.send(source, CloseSnapshot{request.transfer, request.file});
+  co_return intact.error();
+}
+
+}  // namespace varde::replica

@@ -1,0 +1,172 @@
+#include "replication/log/budget.h"
+
+#include "replication/group/hub.h"
+
+namespace varde::replica {
+namespace {
+
+constexpr Duration kReviewDelay = 5ms;  // A review visits every replica, so requests for one are gathered.
+constexpr size_t kConcurrentCheckpoints = 4;
+constexpr uint32_t kStuckTicks = 6;
+
+}  // namespace
+
+// Of the reserve, data files leave an eighth to the log, and large entries a sixteenth to other records.
+Budget::Budget(Hub& hub) : hub_(hub), timer_(hub.env) { hub.files.leave_free(hub.options.reserve_bytes / 8); }
+
+void Budget::count(uint64_t unflushed_bytes, uint64_t log_bytes) {
+  const uint64_t memory = hub_.options.memory_bytes;
+  const uint64_t unflushed_before = std::exchange(unflushed_bytes_, unflushed_bytes_ + unflushed_bytes);
+  const uint64_t log_before = std::exchange(log_bytes_, log_bytes_ + log_bytes);
+  if (unflushed_bytes_ > std::max(unflushed_before, memory / 2) ||
+      log_bytes_ > std::max(log_before, memory / 4)) {
+    review_soon();
+  }
+}
+
+void Budget::log_written() {
+  if (free_bytes_ < 2 * hub_.options.reserve_bytes) free_bytes_ = hub_.env.disk().free_bytes();
+  if (hub_.wal.disk_bytes() > reviewed_disk_bytes_ + hub_.options.log_bytes / 16) review_soon();
+  reviewed_disk_bytes_ = std::min(reviewed_disk_bytes_, hub_.wal.disk_bytes());
+  if (!hub_.wal.failure()) stuck_ticks_ = 0;
+}
+
+void Budget::review_soon() {
+  if (!std::exchange(scheduled_, true)) timer_.start(kReviewDelay, [this] { review(); });
+}
+
+void Budget::tick() {
+  free_bytes_ = hub_.env.disk().free_bytes();
+  const bool idle = std::exchange(durable_at_tick_, hub_.wal.durable()) == hub_.wal.durable();
+  stuck_ticks_ = idle && hub_.wal.writing() ? stuck_ticks_ + 1 : 0;
+  hub_.wal.hurry();
+  idle ? hub_.wal.cap() : hub_.wal.submit();
+  if (unfinished_) review_soon();
+}
+
+bool Budget::disk_unfit() const { return hub_.wal.failure() || stuck_ticks_ >= kStuckTicks; }
+
+std::optional<Error> Budget::disk_trouble() const {
+  const NodeId node = node_of(hub_.self);
+  if (const std::optional<Error>& failure = hub_.wal.failure()) {
+    return fail(failure->code == Errc::disk_full ? Errc::disk_full : Errc::overloaded,
+                "node {} cannot write its log: {}", node, failure->detail);
+  }
+  if (free_bytes_ < hub_.options.reserve_bytes) {
+    return fail(Errc::disk_full, "the disk of node {} is nearly full: {} bytes are free", node, free_bytes_);
+  }
+  if (disk_unfit()) return fail(Errc::overloaded, "the disk of node {} does not respond", node);
+  return std::nullopt;
+}
+
+// Bulky writes stop first, or they would leave none for fixes.
+bool Budget::has_room(bool bulky) const {
+  const uint64_t memory = hub_.options.memory_bytes, allowed = bulky ? memory : memory + memory / 4;
+  return unflushed_bytes_ + log_bytes_ <= allowed && hub_.wal.backlog_bytes() <= allowed / 4;
+}
+
+Status Budget::admit(bool bulky) const {
+  // A disk that is merely slow holds nothing up while the followers' disks make a majority.
+  if (hub_.wal.failure() || free_bytes_ < hub_.options.reserve_bytes) return *disk_trouble();
+  if (has_room(bulky)) return Done{};
+  return fail(Errc::overloaded, "node {} is writing as fast as its disk allows", node_of(hub_.self));
+}
+
+bool Budget::pressed() const {
+  return unflushed_bytes_ > hub_.options.memory_bytes / 2 ||
+         hub_.wal.disk_bytes() > hub_.options.log_bytes * 3 / 2;
+}
+
+bool Budget::congested() const {
+  const uint64_t memory = hub_.options.memory_bytes;
+  return unflushed_bytes_ > memory + memory / 2 || hub_.wal.backlog_bytes() > memory / 2;
+}
+
+// Reads, elections and joins need small entries, so those may go further. Other hosts share the disk, and may
+// be taking as much at this moment.
+bool Budget::cramped(uint64_t entry_bytes) const {
+  const uint64_t reserve = hub_.options.reserve_bytes;
+  const uint64_t kept = std::min(reserve / 16, reserve / 256 + 16 * entry_bytes);
+  return free_bytes_ < reserve && free_bytes_ < kept + hub_.wal.backlog_bytes();
+}
+
+bool Budget::short_of_room() const { return free_bytes_ < hub_.options.reserve_bytes / 4; }
+
+bool Budget::must_keep_leading(const Membership& members) const {
+  const std::optional<Error>& failure = hub_.wal.failure();
+  const bool can_read = hub_.fitness() == Fitness::fit || (failure && failure->code == Errc::disk_full);
+  const auto can_store = [&](HostId voter) {
+    if (voter == hub_.self) return !failure && !short_of_room();
+    return hub_.peers.alive(voter) && !hub_.peers.is_short_of_room(voter);
+  };
+  return can_read && !members.is_majority(can_store);
+}
+
+void Budget::review() {
+  scheduled_ = false;
+  reviewed_disk_bytes_ = hub_.wal.disk_bytes();
+  compact_logs();
+  // What must be written again does not count, or a small limit would rewrite it for ever.
+  uint64_t live_bytes = 0;
+  for (const auto& [id, replica] : hub_.replicas()) {
+    const raft::Log& log = replica->core().log();
+    live_bytes += 128 + log.bytes(replica->applied(), log.last().index);
+    if (const auto& checkpoint = replica->base().checkpoint) live_bytes += checkpoint->state.size();
+  }
+  const BatchNumber keep_from = hub_.wal.start_of_newest(hub_.options.log_bytes + 2 * live_bytes);
+  start_checkpoints(keep_from);
+  BatchNumber oldest = hub_.rewrite_own_records(keep_from);
+  for (const auto& [id, replica] : hub_.replicas()) oldest = std::min(oldest, replica->oldest_batch());
+  hub_.wal.release(oldest);
+  hub_.wal.submit();
+  unfinished_ |= oldest < keep_from || log_bytes_ > hub_.options.memory_bytes / 4;
+}
+
+// Applied entries are kept for followers that lack them. The longest logs give way first. Entries that follow
+// a snapshot on its way may take twice the room, since dropping them wastes the transfer.
+void Budget::compact_logs() {
+  const uint64_t limit = hub_.options.memory_bytes / 4;
+  if (log_bytes_ <= limit) return;
+  std::vector<std::pair<uint64_t, GroupId>> order;
+  for (const auto& [id, replica] : hub_.replicas()) {
+    order.emplace_back(replica->core().log().bytes({}, replica->applied()), id);
+  }
+  std::ranges::sort(order, std::greater());
+  for (const auto& [bytes, id] : order) {
+    if (log_bytes_ > limit - limit / 8) hub_.find(id)->compact(hub_.snapshots.oldest_sent(id));
+  }
+  for (const auto& [bytes, id] : order) {
+    if (log_bytes_ > 2 * limit) hub_.find(id)->compact(hub_.find(id)->applied());
+  }
+}
+
+void Budget::start_checkpoints(BatchNumber keep_from) {
+  size_t running = 0;
+  uint64_t staying = unflushed_bytes_;
+  std::vector<Replica*> waiting;
+  for (const auto& [id, replica] : hub_.replicas()) {
+    if (replica->checkpointing()) {
+      ++running;
+      staying -= replica->unflushed_bytes();
+    } else if (replica->oldest_batch() >= keep_from || !replica->rewrite_if_unchanged() ||
+               replica->checkpoint_requested()) {
+      waiting.push_back(replica.get());
+    }
+  }
+  std::ranges::sort(waiting, std::greater(),
+                    [](const Replica* each) { return std::pair(each->unflushed_bytes(), each->id()); });
+  unfinished_ = false;
+  for (Replica* replica : waiting) {
+    const bool too_large = staying > hub_.options.memory_bytes / 2 && replica->unflushed_bytes() > 0;
+    if (!too_large && !replica->checkpoint_requested() && replica->oldest_batch() >= keep_from) continue;
+    if (running < kConcurrentCheckpoints) replica->start_checkpoint();
+    if (replica->checkpointing()) {
+      ++running;
+      staying -= replica->unflushed_bytes();
+    } else {
+      unfinished_ = true;
+    }
+  }
+}
+
+}  // namespace varde::replica

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "base/env/async.h"
+#include "replication/log/segment.h"
+#include "replication/raft/types.h"
+
+namespace varde::replica {
+
+class Hub;
+
+// Keeps a host's memory and log within their limits: by checkpoints and compaction while that is enough,
+// and then by refusing writes. Half of the memory is for unflushed state and a quarter for log entries
+// before anything is done; the rest absorbs what arrives meanwhile.
+class Budget {
+ public:
+  explicit Budget(Hub& hub);
+
+  // Adds to the totals. Differences may be negative, modulo 2^64.
+  void count(uint64_t unflushed_bytes, uint64_t log_bytes);
+  void log_written();
+  void review_soon();
+  void tick();
+
+  [[nodiscard]] bool has_room(bool bulky) const;
+  [[nodiscard]] Status admit(bool bulky) const;  // A proposal that is not urgent.
+  [[nodiscard]] bool pressed() const;            // Checkpoints have fallen behind.
+  [[nodiscard]] bool congested() const;          // Followers take no entries.
+  // Nor do they here: what is left of the disk is for the records that let the host delete something.
+  [[nodiscard]] bool cramped(uint64_t entry_bytes) const;
+  // Well before that, leaders take no new write that needs this host: the rest is for what reads must log.
+  [[nodiscard]] bool short_of_room() const;
+  [[nodiscard]] std::optional<Error> disk_trouble() const;
+  // A leader goes on reading on full disks, but no successor could begin to.
+  [[nodiscard]] bool must_keep_leading(const Membership& members) const;
+  [[nodiscard]] bool disk_unfit() const;
+  [[nodiscard]] uint64_t log_memory_bytes() const { return log_bytes_; }
+
+ private:
+  void review();
+  void compact_logs();
+  void start_checkpoints(BatchNumber keep_from);
+
+  Hub& hub_;
+  uint64_t unflushed_bytes_ = 0, log_bytes_ = 0;
+  uint64_t free_bytes_ = UINT64_MAX;
+  uint64_t reviewed_disk_bytes_ = 0;
+  uint64_t durable_at_tick_ = 0;
+  uint32_t stuck_ticks_ = 0;
+  bool scheduled_ = false, unfinished_ = false;
+  Timer timer_;
+};
+
+}  // namespace varde::replica

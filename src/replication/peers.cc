@@ -1,0 +1,234 @@
+#include "replication/peers.h"
+
+#include <spdlog/spdlog.h>
+
+namespace varde::replica {
+namespace {
+
+// Both outlast a stall of 700 ms. A leader at work pings twice a tick, so that a successor serves within a
+// second.
+constexpr Duration kSilence = 1s, kBriskSilence = 840ms;
+constexpr uint32_t kSilentTicks = 3;
+constexpr Duration kLongestUntoldRest = 400ms;
+
+}  // namespace
+
+void Peers::Peer::hear(Instant now) {
+  heard_at = now;
+  silent_ticks = 0;
+  silent = false;
+}
+
+Peers::Peers(Rpc& rpc, Lives& lives, Ceilings& ceilings, Vitals& vitals, Listener listener)
+    : rpc_(rpc),
+      env_(rpc.env()),
+      lives_(lives),
+      ceilings_(ceilings),
+      vitals_(vitals),
+      listener_(std::move(listener)) {
+  rpc.on<Ping>([this](HostId from, const Ping& ping) { receive(from, ping); });
+  rpc.on_closed([this](HostId host) { closed(host); });
+}
+
+void Peers::watch(const std::map<HostId, Shared>& peers) {
+  for (auto& [host, peer] : peers_) peer.shared.reset();
+  for (const auto& [host, shared] : peers) {
+    peers_.try_emplace(host, Peer{.heard_at = env_.now()}).first->second.shared = shared;
+  }
+}
+
+void Peers::tick() {
+  std::erase_if(peers_, [](const auto& each) {
+    const Peer& peer = each.second;
+    // One that has stopped watching may never say so, and must not be taken for dead.
+    const bool pings = peer.audible() && peer.silent_ticks + 1 < kSilentTicks;
+    return !peer.shared && !(pings && peer.ping && peer.ping->watching);
+  });
+  for (auto& [host, peer] : peers_) {
+    if (peer.audible()) ++peer.silent_ticks;
+    const bool disagrees =
+        peer.alive && peer.ping && peer.ping->leads != peer.shared.value_or(Shared{}).followed;
+    // A digest may simply be a tick old.
+    peer.disagreeing_ticks = disagrees ? peer.disagreeing_ticks + 1 : 0;
+    if (disagrees && peer.disagreeing_ticks % 2 == 0) listener_.disagrees(host);
+  }
+  suspect_the_silent();
+  const bool at_work = env_.now() - durable_at_ < kSilence;
+  for (auto& [host, peer] : peers_) peer.brisk = at_work && peer.shared && peer.shared->led != 0;
+  ping_all();
+  if (at_work) half_tick_.start(kTick / 2, [this] { ping_briskly(); });
+}
+
+void Peers::ping_briskly() {
+  for (const auto& [host, peer] : peers_) {
+    if (peer.brisk) send_ping(host, peer);
+  }
+}
+
+void Peers::suspect_the_silent() {
+  const Instant now = env_.now();
+  Instant next = Instant::max();
+  for (auto& [host, peer] : peers_) {
+    if (!peer.audible() || peer.silent_ticks < kSilentTicks) continue;
+    const Duration limit = peer.ping && peer.ping->brisk ? kBriskSilence : kSilence;
+    peer.silent = now >= peer.heard_at + limit;
+    if (peer.silent) {
+      ++silences_;
+      spdlog::warn("node {} has been silent for {} ms", node_of(host), limit / 1ms);
+    } else {
+      next = std::min(next, peer.heard_at + limit);
+    }
+    update(host, peer);
+  }
+  if (next != Instant::max()) suspicion_.start(next - now, [this] { suspect_the_silent(); });
+}
+
+void Peers::heard(HostId from) {
+  const auto found = peers_.find(from);
+  if (found == peers_.end() || found->second.closed) return;  // Only a ping reopens: this may be a straggler.
+  found->second.hear(env_.now());
+  update(from, found->second);
+}
+
+void Peers::set_durable(BatchNumber durable) {
+  durable_ = durable;
+  // After a rest, even an old image of the disk would match what the peers last heard.
+  const Instant now = env_.now();
+  if (now - std::exchange(durable_at_, now) > kLongestUntoldRest) ping_all();
+}
+
+void Peers::set_fitness(Fitness fitness, bool short_of_room) {
+  if (fitness_ == fitness && short_of_room_ == short_of_room) return;
+  fitness_ = fitness;
+  short_of_room_ = short_of_room;
+  ping_all();
+}
+
+bool Peers::alive(HostId peer) const {
+  const auto found = peers_.find(peer);
+  return found == peers_.end() || found->second.alive;
+}
+
+const Ping* Peers::last_ping(HostId peer) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && found->second.ping ? &*found->second.ping : nullptr;
+}
+
+bool Peers::has_spoken(HostId peer) const {
+  const Ping* ping = last_ping(peer);
+  return ping != nullptr && ping->your_nonce == lives_.current().life.nonce;
+}
+
+bool Peers::knows_run(HostId peer) const {
+  const Ping* ping = last_ping(peer);
+  return ping != nullptr && ping->your_run == lives_.current().run;
+}
+
+// At once, so that whoever wins an election by it knows.
+void Peers::set_overruled() {
+  overruled_ = true;
+  ping_all();
+}
+
+uint64_t Peers::life_of(HostId host) const {
+  return (host == rpc_.self() ? lives_.current().life : last_ping(host)->self.life).nonce;
+}
+
+bool Peers::overruled(HostId host) const {
+  const Ping* ping = last_ping(host);
+  return host == rpc_.self() ? overruled_ : ping != nullptr && ping->overruled;
+}
+
+bool Peers::is_superseded(HostId peer) const {
+  const Ping* ping = last_ping(peer);
+  return ping != nullptr && lives_.is_superseded(peer, ping->self.run.number);
+}
+
+Fitness Peers::fitness(HostId peer) const {
+  const Ping* ping = last_ping(peer);
+  return ping != nullptr ? ping->fitness : Fitness::fit;
+}
+
+bool Peers::has_retired_within(HostId peer, Duration span) const {
+  return fitness(peer) == Fitness::retiring && env_.now() < peers_.at(peer).pinged_at + span;
+}
+
+bool Peers::is_short_of_room(HostId peer) const {
+  const Ping* ping = last_ping(peer);
+  return ping != nullptr && ping->short_of_room;
+}
+
+void Peers::receive(HostId from, const Ping& ping) {
+  if (!ping.watching && !peers_.contains(from)) return;
+  Peer& peer = peers_[from];
+  const bool same_life = peer.ping && peer.ping->self.life == ping.self.life;
+  if (same_life && ping.sent_at < peer.ping->sent_at) return;
+  if (peer.ping && !same_life) {
+    if (has_spoken(from)) {
+      peer.earlier_life.reset();
+    } else if (!peer.earlier_life) {
+      peer.earlier_life = peer.last_life;
+    }
+    peer.last_life = peer.ping->self;
+  }
+  const bool was_audible = peer.audible();
+  const bool changed = !same_life || peer.ping->fitness != ping.fitness ||
+                       peer.ping->your_nonce != ping.your_nonce || peer.ping->your_run != ping.your_run;
+  // First, since nothing may count the peer as having spoken before what it says has been weighed.
+  lives_.hear(from, ping);
+  peer.ping = ping;
+  peer.pinged_at = env_.now();
+  if (ping.echo && has_spoken(from))
+    vitals_.note_round_trip(from, env_.now().time_since_epoch() - *ping.echo);
+  peer.closed = false;
+  peer.hear(env_.now());
+  if (ping.clocks) rpc_.clock().hear(node_of(from), *ping.clocks);
+  if (!is_superseded(from)) ceilings_.hear(from, ping);
+  if (!same_life || !was_audible) send_ping(from, peer);
+  update(from, peer, changed);
+}
+
+void Peers::closed(HostId host) {
+  const auto found = peers_.find(host);
+  if (found == peers_.end()) return;
+  found->second.closed = true;
+  update(host, found->second);
+}
+
+void Peers::send_ping(HostId to, const Peer& peer) {
+  Ping ping{
+      .self = lives_.to_tell(durable_),
+      .fitness = fitness_,
+      .overruled = overruled_,
+      .watching = peer.shared.has_value(),
+      .hears_you = peer.audible(),
+      .leads = peer.shared.value_or(Shared{}).led,
+      .sent_at = env_.now().time_since_epoch(),
+      .your_nonce = peer.ping ? peer.ping->self.life.nonce : 0,
+      .your_run = lives_.run_of(to),
+      .your_last_life = peer.last_life,
+      .brisk = peer.brisk,
+      .echo = peer.ping ? std::optional(peer.ping->sent_at + (env_.now() - peer.pinged_at)) : std::nullopt,
+      .your_earlier_life = rpc_.cluster_format() >= 3 ? peer.earlier_life : std::nullopt,
+      .short_of_room = rpc_.cluster_format() >= 3 && short_of_room_};
+  if (rpc_.cluster_format() >= kMajorityTimeFormat) ping.clocks = rpc_.clock().reading();
+  ceilings_.add_to(ping, to);
+  rpc_.send(to, ping);
+}
+
+void Peers::ping(HostId peer) {
+  if (const auto found = peers_.find(peer); found != peers_.end()) send_ping(peer, found->second);
+}
+
+void Peers::ping_all() {
+  for (const auto& [host, peer] : peers_) send_ping(host, peer);
+}
+
+void Peers::update(HostId host, Peer& peer, bool changed) {
+  const bool alive = peer.audible() && (!peer.ping || peer.ping->hears_you);
+  if (std::exchange(peer.alive, alive) == alive && !changed) return;
+  if (!peer.audible()) rpc_.give_up(host);
+  listener_.changed(host);
+}
+
+}  // namespace varde::replica

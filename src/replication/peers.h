@@ -1,0 +1,85 @@
+#pragma once
+
+#include "replication/restart/lives.h"
+#include "replication/time/ceilings.h"
+#include "replication/vitals.h"
+
+namespace varde::replica {
+
+// Failure detection between hosts that share a group. Their pings also carry what Lives, Ceilings and the
+// clock need. Silence must also span several of this host's own ticks, so a host that was itself stalled
+// suspects nobody.
+class Peers {
+ public:
+  static constexpr Duration kTick = 250ms;
+
+  // What this host has in common with a peer: digests of the groups that either leads for the other.
+  struct Shared {
+    uint64_t led = 0, followed = 0;
+  };
+  struct Listener {
+    std::function<void(HostId)> changed;    // It came, went or restarted, or says something new.
+    std::function<void(HostId)> disagrees;  // About which groups it leads for us.
+  };
+
+  Peers(Rpc& rpc, Lives& lives, Ceilings& ceilings, Vitals& vitals, Listener listener);
+
+  void watch(const std::map<HostId, Shared>& peers);  // Replaces the earlier set.
+  void tick();
+  void heard(HostId from);
+  void set_durable(BatchNumber durable);
+  void set_fitness(Fitness fitness, bool short_of_room);
+  void set_overruled();
+  void ping(HostId peer);
+  void ping_all();
+
+  // False if `peer` shares a group with this host and has fallen silent or closed its connection.
+  [[nodiscard]] bool alive(HostId peer) const;
+  [[nodiscard]] Fitness fitness(HostId peer) const;
+  [[nodiscard]] bool has_retired_within(HostId peer, Duration span) const;  // By its last ping.
+  [[nodiscard]] bool is_short_of_room(HostId peer) const;
+  [[nodiscard]] uint64_t life_of(HostId host) const;  // The nonce of this host's, or of one that has pinged.
+  [[nodiscard]] bool overruled(HostId host) const;    // As in Ping. Also of this host.
+  [[nodiscard]] bool has_spoken(HostId peer) const;   // It has told this life what it knows of earlier ones.
+  [[nodiscard]] bool knows_run(HostId peer) const;    // It has this host's present run on its disk.
+  [[nodiscard]] bool is_superseded(HostId peer) const;           // By its last ping, as in Lives.
+  [[nodiscard]] uint64_t silences() const { return silences_; }  // How often a peer has fallen silent.
+
+ private:
+  struct Peer {
+    std::optional<Shared> shared;  // Absent if only the peer watches.
+    uint32_t silent_ticks = 0, disagreeing_ticks = 0;
+    bool closed = false, silent = false, alive = true;
+    bool brisk = false;  // This host pings it twice in this tick.
+    Instant heard_at, pinged_at;
+    std::optional<Ping> ping;  // The latest.
+    std::optional<LifeSeen> last_life, earlier_life;
+
+    void hear(Instant now);
+    [[nodiscard]] bool audible() const { return !closed && !silent; }
+  };
+
+  void receive(HostId from, const Ping& ping);
+  void closed(HostId host);
+  void send_ping(HostId to, const Peer& peer);
+  [[nodiscard]] const Ping* last_ping(HostId peer) const;
+  void ping_briskly();
+  void suspect_the_silent();
+  void update(HostId host, Peer& peer, bool changed = false);
+
+  Rpc& rpc_;
+  Env& env_;
+  Lives& lives_;
+  Ceilings& ceilings_;
+  Vitals& vitals_;
+  Listener listener_;
+  std::map<HostId, Peer> peers_;
+  bool overruled_ = false, short_of_room_ = false;
+  uint64_t silences_ = 0;
+  BatchNumber durable_ = 0;
+  Fitness fitness_ = Fitness::fit;
+  Instant durable_at_;
+  Timer suspicion_{env_}, half_tick_{env_};
+};
+
+}  // namespace varde::replica

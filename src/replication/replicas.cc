@@ -1,0 +1,129 @@
+#include "replication/replicas.h"
+
+#include <fmt/format.h>
+
+#include "replication/group/hub.h"
+#include "replication/restart/survivors.h"
+
+namespace varde {
+namespace {
+
+constexpr Duration kRetireLimit = 4s;
+constexpr Duration kRetirePoll = 10ms;
+
+}  // namespace
+
+Replicas::Replicas(Rpc& rpc, FilePool& files, ReplicaOptions options, Factory factory)
+    : hub_(std::make_unique<replica::Hub>(rpc, files, std::move(options), std::move(factory))) {
+  replica::serve_survivors(*hub_);
+}
+
+Replicas::~Replicas() = default;
+
+Status Replicas::recover() { return hub_->recover(); }
+
+bool Replicas::disk_was_empty() const { return hub_->disk_was_empty(); }
+
+const std::string& Replicas::divergence() const { return hub_->solitude.divergence(); }
+
+void Replicas::diverge(std::string why) { hub_->solitude.diverge(std::move(why)); }
+
+std::string Replicas::warning() const {
+  std::vector<std::string> findings;
+  if (!hub_->lives.finding().empty()) findings.emplace_back(hub_->lives.finding());
+  if (hub_->stats.damaged > 0)
+    findings.emplace_back("its disk has returned errors or bad blocks, and may need replacing");
+  if (hub_->stats.discarded > 0)
+    findings.emplace_back("it has discarded commits that the other replicas had lost");
+  if (!hub_->solitude.report().empty()) findings.push_back("it has heard that " + hub_->solitude.report());
+  return fmt::to_string(fmt::join(findings, "; "));
+}
+
+void Replicas::note_company(HostId peer) { hub_->lives.note_company(peer); }
+
+void Replicas::meet_newcomer() { hub_->solitude.meet_newcomer(); }
+
+void Replicas::found(GroupId group, std::vector<HostId> voters, Checkpoint initial) {
+  const Membership members{1, std::move(voters)};
+  VARDE_CHECK(members.votes(hub_->self));
+  if (hub_->tombstone(group) != nullptr) return;
+  replica::Replica& replica = hub_->find_or_add(group);
+  if (replica.core().blank()) replica.found(members, std::move(initial));
+}
+
+void Replicas::for_each(FunctionRef<void(Group&, Machine*)> visit) {
+  for (const auto& [id, replica] : hub_->replicas()) visit(*replica, replica->machine());
+}
+
+Group* Replicas::find(GroupId group) { return hub_->find(group); }
+
+std::string Replicas::trouble() const { return hub_->budget.disk_trouble().value_or(Error{}).detail; }
+
+std::vector<GroupId> Replicas::waiting() const {
+  std::vector<GroupId> groups;
+  for (const auto& [id, replica] : hub_->replicas()) {
+    const Membership& members = replica->members();
+    const bool unrecorded =
+        members.votes(hub_->self) && members.disk_of(hub_->self) != hub_->lives.current().disk;
+    const raft::Core& core = replica->core();
+    const bool cut_off = core.spurned() && !std::ranges::all_of(members.voters, [&](HostId voter) {
+                           return hub_->peers.alive(voter);
+                         });
+    if (!core.sound() || replica->machine() == nullptr || core.wants_snapshot() || unrecorded || cut_off)
+      groups.push_back(id);
+  }
+  return groups;
+}
+
+Vitals& Replicas::vitals() { return hub_->vitals; }
+
+ReplicaStats Replicas::stats() const {
+  ReplicaStats stats = hub_->stats;
+  stats.replicas = hub_->replicas().size();
+  for (const auto& [id, replica] : hub_->replicas()) {
+    stats.leading += replica->core().leading() ? 1 : 0;
+    stats.unproven += (replica->revived() || replica->core().blank()) && !replica->core().sound() ? 1 : 0;
+    stats.sealed += hub_->custody.is_spent(*replica) ? 0 : 1;
+  }
+  stats.log_bytes = hub_->wal.disk_bytes();
+  stats.silences = hub_->peers.silences();
+  stats.log_memory_bytes = hub_->budget.log_memory_bytes();
+  stats.log_syncs = hub_->wal.syncs();
+  return stats;
+}
+
+Task<> Replicas::retire() {
+  hub_->retire();
+  const Instant deadline = hub_->env.now() + kRetireLimit;
+  for (bool busy = true; busy && hub_->env.now() < deadline;) {
+    busy = false;
+    for (const auto& [id, replica] : hub_->replicas()) {
+      // A successor may need this host's vote.
+      const bool electing = replica->leader() == kNoHost && !replica->core().quiet();
+      busy |= replica->abdicate() || electing;
+    }
+    if (busy) co_await sleep(hub_->env, kRetirePoll);
+  }
+  hub_->wal.cap();
+}
+
+Task<> Replicas::seal() { return hub_->custody.seal(); }
+
+Task<Result<uint64_t>> Replicas::overrule() {
+  while (hub_->solitude.awaits_calls()) co_await sleep(hub_->env, replica::Peers::kTick);
+  co_await replica::defer_to_later_survivors(*hub_);
+  const uint64_t trusted = trust_disk();
+  for (const auto& [id, replica] : hub_->replicas()) CO_TRY(hub_->solitude.check_override(*replica));
+  co_return trusted;
+}
+
+size_t Replicas::trust_disk() {
+  size_t trusted = 0;
+  for (const auto& [id, replica] : hub_->replicas()) trusted += replica->overrule() ? 1 : 0;
+  if (trusted == 0) return trusted;
+  hub_->peers.set_overruled();
+  hub_->solitude.overrule();
+  return trusted;
+}
+
+}  // namespace varde

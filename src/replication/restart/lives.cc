@@ -1,0 +1,229 @@
+#include "replication/restart/lives.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hash.h"
+#include "base/rules.h"
+
+namespace varde::replica {
+namespace {
+
+constexpr size_t kMostUnproven = 32;
+constexpr std::string_view kOlder = "its disk was older than what it had confirmed";
+
+// A process may be killed while it writes the note.
+template <class Note>
+struct Checked {
+  Note note;
+  uint64_t crc = 0;
+
+  [[nodiscard]] uint64_t own_crc() const {
+    return crc32c({reinterpret_cast<const char*>(&note), sizeof note});
+  }
+};
+
+template <class Note>
+Note load_checked(std::span<char> memory, size_t offset) {
+  if (memory.empty()) return {};
+  const auto found = load_fixed<Checked<Note>>(memory.data() + offset);
+  return found.crc == found.own_crc() ? found.note : Note{};
+}
+
+template <class Note>
+void store_checked(std::span<char> memory, size_t offset, Note note) {
+  Checked<Note> checked{note};
+  checked.crc = checked.own_crc();
+  if (!memory.empty()) std::memcpy(memory.data() + offset, &checked, sizeof checked);
+}
+
+}  // namespace
+
+Lives::Lives(Env& env, HostId self, uint64_t succession, Wal& wal, Listener listener)
+    : env_(env), wal_(wal), listener_(std::move(listener)), succession_(succession), current_{self} {}
+
+void Lives::load_note() {
+  static_assert(sizeof(Checked<Note>) + sizeof(Checked<Timestamp>) <= kNoteBytes);
+  note_ = load_checked<Note>(env_.note(), 0);
+}
+
+void Lives::store_note() { store_checked(env_.note(), 0, note_); }
+
+// It follows the rest of the note, which an earlier release may have written.
+void Lives::note_ceiling(Timestamp ceiling) { store_checked(env_.note(), sizeof(Checked<Note>), ceiling); }
+
+Timestamp Lives::noted_ceiling() const { return load_checked<Timestamp>(env_.note(), sizeof(Checked<Note>)); }
+
+void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_loss, uint64_t cluster) {
+  current_ = recovery.life.value_or(current_);
+  current_.cluster = cluster;
+  if (std::ranges::all_of(recovery.groups, [&](const auto& each) {
+        return !each.second.base || unbroken_since(each.second.ballot.sound_in);
+      })) {
+    current_.unproven.clear();
+  }
+  if (std::ranges::none_of(recovery.groups,
+                           [&](const auto& each) { return was_sealed(each.second.ballot.sound_in); }))
+    current_.sealed.clear();
+  recovered_ = {current_.life, current_.run, found.last};
+  for (const auto& [peer, run] : recovery.peers) peers_[peer] = {run, run};
+  run_batch_ = first_batch_ = wal_.open_batch();
+  load_note();
+  if (!enforced("exact-note")) note_.durable = 0;
+  // A life numbers its batches only once, so the same life and as many batches are the same log.
+  const uint64_t last = current_.life.nonce;
+  const bool same_life = last != 0 && (last == note_.life || last == note_.earlier_life);
+  if (same_life && found.last < note_.durable) {
+    spdlog::error(
+        "the log ends {} batches before the last that was synced: commits are missing from this disk",
+        note_.durable - found.last);
+    known_loss = true;
+    finding_ = kOlder;
+  }
+  if (last != 0 && note_.life != 0 && !same_life) {
+    spdlog::warn(
+        "this machine has run this node from another copy of its folder. If that was newer, and no "
+        "other replica is, commits are lost");
+    if (!known_loss) finding_ = "it runs from another copy of its folder than before, which may be older";
+  }
+  if (found.lossy) finding_ = "a part of its log was corrupt, and its disk may need replacing";
+  const bool whole = !known_loss && same_life;
+  current_.life = {current_.life.ordinal + 1, env_.random().next() | 1};
+  if (whole) {
+    note_.life = current_.life.nonce;
+    note_.earlier_life = last;
+    store_note();
+  }
+  // Only a new run tells this life from others that may start from copies of a sealed disk.
+  const bool sealed = was_sealed(recovered_.life.ordinal);
+  if (!whole || sealed) begin_run(current_.run.number, found.last);
+  if (whole && sealed) current_.unbroken_since = current_.sealed_in;
+  if (known_loss) renew_disk();
+}
+
+void Lives::begin_run(uint64_t after, BatchNumber reached) {
+  std::vector<RunEnd>& unproven = current_.unproven;
+  if (unproven.size() == kMostUnproven) unproven.clear();
+  unproven.push_back({current_.run, reached});
+  current_.run = {after + 1, env_.random().next()};
+  run_batch_ = wal_.open_batch();
+  if (enforced("note-only-for-sound")) current_.unbroken_since = current_.life.ordinal;
+}
+
+void Lives::write_records() {
+  wal_.append(current_);
+  for (const auto& [peer, run] : peers_) wal_.append(PeerRecord{peer, run.heard});
+}
+
+void Lives::note_format(Format format) {
+  if (format < 3 || format <= current_.format) return;
+  current_.format = format;
+  wal_.append(current_);
+}
+
+void Lives::note(BatchNumber durable) {
+  if (durable < first_batch_) return;
+  VARDE_CHECK(note_.life != current_.life.nonce || durable > note_.durable);
+  note_ = {current_.life.nonce, 0, durable, note_.company};
+  store_note();
+}
+
+void Lives::announce_change() {
+  wal_.append(current_);
+  wal_.hurry();
+  listener_.changed();
+}
+
+void Lives::renew_disk() {
+  if (std::exchange(renewed_, true)) return;
+  if (enforced("note-only-for-sound")) current_.unbroken_since = current_.life.ordinal;
+  current_.unproven.clear();
+  current_.disk = DiskId{static_cast<uint32_t>(env_.random().next()) | 1};
+  announce_change();
+}
+
+// Until the seal is durable, the note speaks for no disk: one without the seal would go on without spending
+// it.
+void Lives::seal(std::map<GroupId, SealedGroup> groups) {
+  note_ = {.company = note_.company};
+  store_note();
+  first_batch_ = wal_.open_batch();
+  current_.sealed_in = current_.life.ordinal;
+  current_.sealed = std::move(groups);
+  wal_.append(current_);
+  wal_.close();
+}
+
+// A crash may yet erase the run. Batches that a peer remembered of it would then pass for lost ones.
+// So would those that a stale copy of the folder writes in doubt, though they promise nothing.
+LifeSeen Lives::to_tell(BatchNumber durable) const {
+  const BatchNumber promised = has_counted_ ? durable : recovered_.durable;
+  return {current_.life, current_.run, durable >= run_batch_ ? promised : 0, succession_};
+}
+
+Run Lives::run_of(HostId peer) const {
+  const auto found = peers_.find(peer);
+  return found == peers_.end() ? Run{} : found->second.durable;
+}
+
+bool Lives::is_superseded(HostId peer, uint64_t run) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && run < found->second.heard.number && enforced("newest-run");
+}
+
+std::set<NodeId> Lives::nodes_met() const {
+  std::set<NodeId> nodes;
+  for (const auto& [host, run] : peers_) {
+    if (node_of(host) != node_of(current_.host) && run.durable != Run{}) nodes.insert(node_of(host));
+  }
+  return nodes;
+}
+
+// A peer that has been away may remember a loss that has long been repaired. That was before the runs that
+// are unproven.
+bool Lives::lacks(const LifeSeen& seen) const {
+  // A folder that this one has replaced counts the batches of another log. If it has been sound since, the
+  // memberships name its disk, and not this one.
+  if (seen.succession < succession_) return false;
+  const std::vector<RunEnd>& unproven = current_.unproven;
+  const auto own = std::ranges::find(unproven, seen.run, &RunEnd::run);
+  if (seen.run.number >= recovered_.run.number && seen.durable > recovered_.durable) return true;
+  if (own != unproven.end()) return seen.durable > own->batch;
+  return seen.run != recovered_.run && !unproven.empty() && seen.run.number >= unproven.front().run.number &&
+         seen.durable > unproven.front().batch;
+}
+
+void Lives::record(HostId peer, Run run) {
+  Run& heard = peers_[peer].heard;
+  if (run.number <= heard.number) return;
+  heard = run;
+  wal_.append(PeerRecord{peer, run});
+  wal_.when_durable([this, peer, run] {
+    peers_[peer].durable = run;
+    listener_.recorded(peer);
+  });
+  wal_.hurry();
+}
+
+void Lives::note_company(HostId peer) {
+  if (node_of(peer) != node_of(current_.host) && std::exchange(note_.company, 1) == 0) store_note();
+}
+
+void Lives::hear(HostId from, const Ping& ping) {
+  note_company(from);
+  record(from, ping.self.run);
+  if (ping.your_run.number >= current_.run.number && ping.your_run != current_.run &&
+      enforced("newest-run")) {
+    spdlog::info("node {} has met this host with another disk, or another copy of this one", node_of(from));
+    begin_run(ping.your_run.number, wal_.open_batch());
+    listener_.superseded();
+    announce_change();
+  }
+  for (const std::optional<LifeSeen>& seen : {ping.your_last_life, ping.your_earlier_life}) {
+    if (renewed_ || !seen || seen->life == current_.life || !lacks(*seen)) continue;
+    spdlog::warn("node {} remembers more of this host than its disk does", node_of(from));
+    if (recovered_.durable > 0) finding_ = kOlder;
+    renew_disk();
+  }
+}
+
+}  // namespace varde::replica

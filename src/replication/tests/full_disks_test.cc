@@ -1,0 +1,105 @@
+// A third replica that is short of disk stops neither its group nor its own recovery.
+#include <gmock/gmock.h>
+
+#include "replication/tests/test_cluster.h"
+
+namespace varde::replica::test {
+namespace {
+
+using sim::Crash;
+
+TEST(FullDisk, OfAThirdDoesNotKeepASecondFromRejoining) {
+  for (const Crash how : {Crash::process, Crash::power}) {
+    Cluster cluster;
+    ASSERT_TRUE(cluster.write());
+    cluster.crash(3);
+    for (int i = 0; i < 200; ++i) ASSERT_TRUE(cluster.write(kGroup, 2000));
+    cluster.disk(3).faults.capacity = cluster.disk(3).used_bytes() + 50'000;
+    cluster.start(3);
+    cluster.world.run_for(3s);
+    ASSERT_TRUE(cluster.write());
+    cluster.crash(2, how);
+    cluster.start(2);
+    cluster.world.run_for(8s);
+    EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+    EXPECT_EQ(cluster.replicas(3).stats().snapshots_installed, 0);
+  }
+}
+
+TEST(FullDisk, OfAFollowerKeepsRoomToDeleteTheReplica) {
+  // A sixteenth of the reserve must be more than one message.
+  Cluster cluster(3, 3, 1, {.memory_bytes = 256 << 20, .reserve_bytes = 20 << 20});
+  ASSERT_TRUE(cluster.write());
+  cluster.disk(3).faults.capacity = 22 << 20;
+  for (int i = 0; i < 600; ++i) ASSERT_TRUE(cluster.write(kGroup, 40'000));
+  cluster.world.run_for(2s);
+  EXPECT_THAT(cluster.replicas(3).trouble(), testing::Not(testing::HasSubstr("cannot write")));
+  EXPECT_GT(cluster.disk(3).free_bytes(), 0);
+  ASSERT_TRUE(cluster.finish(cluster.replicas(1).find(kGroup)->reconfigure({host(1), host(2)})));
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.replicas(3).find(kGroup) == nullptr; }, 10s));
+}
+
+TEST(FullDisk, OfAFollowerBesideADeadOneRefusesWritesWhileReadsStillHaveRoom) {
+  constexpr uint64_t kReserve = 20 << 20;
+  Cluster cluster(3, 3, 1, {.memory_bytes = 256 << 20, .reserve_bytes = kReserve});
+  for (const NodeId node : {1, 2, 3}) cluster.rpc(node).learn_format(kFormat);
+  ASSERT_EQ(cluster.await_leader(), 1);
+  cluster.disk(3).faults.capacity = cluster.disk(3).used_bytes() + kReserve / 2;
+  cluster.crash(2);
+  cluster.world.run_for(1s);
+  Status written = Done{};
+  int taken = 0;
+  for (; written && taken < 1000; ++taken) written = cluster.write(kGroup, 40'000);
+  EXPECT_GT(taken, 50);
+  ASSERT_TRUE(written.is(Errc::disk_full));
+  EXPECT_THAT(written.error().detail, testing::HasSubstr("node 3"));
+  EXPECT_TRUE(cluster.finish(cluster.replicas(1).find(kGroup)->propose(encode(cluster.command()), true)));
+
+  cluster.start(2);
+  cluster.world.run_for(3s);
+  EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+  cluster.crash(2);
+  cluster.world.run_for(2s);
+  EXPECT_TRUE(cluster.write().is(Errc::disk_full));
+  cluster.disk(3).faults = {};
+  cluster.world.run_for(1s);
+  EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+}
+
+TEST(FullDisk, OfBothFollowersStillTakesSmallEntries) {
+  Cluster cluster(3, 3, 1, {.memory_bytes = 256 << 20, .reserve_bytes = 256 << 20});
+  ASSERT_TRUE(cluster.write());
+  for (const NodeId id : {2, 3})
+    cluster.disk(id).faults.capacity = cluster.disk(id).used_bytes() + (12 << 20);
+  cluster.world.run_for(2s);
+  EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+}
+
+TEST(FullDisks, KeepRaisingTheirCeilingsAndRememberThem) {
+  for (const sim::Crash how : {sim::Crash::power, sim::Crash::process}) {
+    Cluster cluster;
+    for (const NodeId node : {1, 2, 3}) cluster.rpc(node).learn_format(kFormat);
+    ASSERT_TRUE(cluster.write());
+    cluster.world.run_for(1s);
+    for (const NodeId node : {1, 2, 3}) cluster.disk(node).faults.capacity = 1;
+    const NodeId leader = cluster.leader();
+    Timestamp read_at{};
+    sim::SimDisk::Image image;
+    for (int second = 0; second < 300; ++second) {
+      read_at = cluster.rpc(leader).clock().now();
+      const auto covered = [&] { return !cluster.machine(leader)->group().await_ceiling(read_at); };
+      ASSERT_TRUE(cluster.world.run_until(covered, 1s)) << second;
+      cluster.world.run_for(1s);
+      if (second == 250) image = cluster.disk(leader).image();
+    }
+    cluster.crash(leader, how);
+    // Its log is the same, so only the note can tell.
+    if (how == sim::Crash::process) cluster.disk(leader).restore(image);
+    cluster.env(leader).wall_clock_error = -1h;
+    cluster.start(leader);
+    EXPECT_GT(cluster.rpc(leader).clock().now() + ClusterClock::kFurthestCeiling, read_at);
+  }
+}
+
+}  // namespace
+}  // namespace varde::replica::test

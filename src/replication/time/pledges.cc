@@ -1,0 +1,97 @@
+#include "replication/time/pledges.h"
+
+#include "base/rules.h"
+#include "replication/group/hub.h"
+
+namespace varde::replica {
+namespace {
+
+constexpr Duration kAskingGap = 100ms;
+
+template <class... Kinds>
+bool is_any_of(const raft::Message& message) {
+  return (std::holds_alternative<Kinds>(message.body) || ...);
+}
+
+bool hands_over(const raft::Message& message) {
+  const auto* resigned = std::get_if<raft::Resigned>(&message.body);
+  return resigned != nullptr && resigned->successor != kNoHost;
+}
+
+bool admits(const raft::Message& message) {
+  const auto* append = std::get_if<raft::Append>(&message.body);
+  return append != nullptr && append->admission;
+}
+
+}  // namespace
+
+Pledges::Pledges(Hub& hub, Replica& replica, raft::Core& core)
+    : hub_(hub), replica_(replica), core_(core), floor_(hub.ceilings.inherited()) {}
+
+Timestamp Pledges::floor() {
+  if (given_to_ != kNoHost && given_.term < core_.term())
+    floor_ = std::max(floor_, hub_.ceilings.withdraw(std::exchange(given_to_, kNoHost), given_.name));
+  return floor_;
+}
+
+void Pledges::add_to(RaftMessage& message, HostId to) {
+  const raft::Message& inner = message.message;
+  const Timestamp own_floor = floor();
+  if (is_any_of<raft::Vote>(inner) || hands_over(inner)) {
+    message.floor = own_floor;
+  } else if (admits(inner)) {
+    // It may have forgotten what it promised.
+    message.floor = std::max(own_floor, hub_.ceilings.most_asked());
+  } else if (is_any_of<raft::Appended, raft::Rejected, raft::Confirmed>(inner) &&
+             inner.term == core_.term() && core_.sound() && !core_.blank() &&
+             hub_.rpc.cluster_format() >= kHostCeilingFormat) {
+    given_to_ = to;
+    given_ = {core_.term(), hub_.ceilings.pledge_to(to)};
+    message.pledge = given_.name;
+  }
+}
+
+void Pledges::hear(HostId from, const RaftMessage& message) {
+  const raft::Message& inner = message.message;
+  if (message.pledge != 0 && inner.term == core_.term()) held_[from] = {inner.term, message.pledge};
+  // It reads no more, and its message has brought this host's clock above all that it did read.
+  if (hands_over(inner) && inner.term == core_.term() && from == core_.leader()) {
+    given_to_ = kNoHost;
+    floor_ = kNever;
+    after_handover_ = raft::next(inner.term);
+  }
+  // The voter may have been asked before it heard of the handover.
+  if (!is_any_of<raft::Vote>(inner) || inner.term != after_handover_)
+    floor_ = std::max(floor_, message.floor);
+  if (!core_.sound() && (admits(inner) || is_any_of<raft::Vote>(inner))) hub_.ceilings.log(floor_);
+}
+
+void Pledges::log_clock() { hub_.ceilings.log(); }
+
+bool Pledges::try_to_reach_floor() {
+  return hub_.rpc.clock().try_to_reach(enforced("floor-of-votes") ? floor() : kNever);
+}
+
+bool Pledges::cover(Timestamp at) {
+  hub_.rpc.clock().observe(at);
+  const Timestamp own = hub_.ceilings.own(at);
+  bool lacks_a_pledge = false;
+  const bool covered = core_.log().members().is_majority([&](HostId voter) {
+    if (voter == hub_.self) return at <= own;
+    const Promise promise = hub_.ceilings.promise_of(voter, at);
+    if (promise.ceiling < at) return false;
+    const auto held = held_.find(voter);
+    const bool binds =
+        held != held_.end() && held->second.term == core_.term() && held->second.name == promise.pledge;
+    lacks_a_pledge |= !binds;
+    return binds;
+  });
+  if (!covered && lacks_a_pledge && hub_.env.now() >= ask_at_) {
+    ask_at_ = hub_.env.now() + kAskingGap;
+    core_.announce();
+    hub_.flush_soon(replica_);
+  }
+  return covered;
+}
+
+}  // namespace varde::replica

@@ -1,0 +1,46 @@
+#include "replication/vitals.h"
+
+#include <algorithm>
+
+namespace varde {
+
+void Vitals::Recent::add(Duration sample, Instant now) {
+  samples_[added_++ % samples_.size()] = sample;
+  added_at_ = now;
+}
+
+Duration Vitals::Recent::median() const {
+  auto sorted = samples_;
+  std::ranges::sort(sorted);
+  return sorted[sorted.size() / 2];
+}
+
+void Vitals::note_round_trip(HostId peer, Duration took) {
+  round_trips_[peer].add(busy_ > kSaturatedHost ? 0ns : took, env_.now());
+}
+
+// A round trip is slow if either end is, so the host is to blame only if nearly all of them are.
+Duration Vitals::round_trip() const {
+  std::vector<Duration> usual;
+  usual.reserve(round_trips_.size());
+  for (const auto& [peer, recent] : round_trips_) usual.push_back(recent.median());
+  std::ranges::sort(usual);
+  return usual.empty() ? 0ns : usual[usual.size() / 4];
+}
+
+void Vitals::tick() {
+  const Instant now = env_.now();
+  const Duration passed = std::max<Duration>(now - std::exchange(ticked_at_, now), 1ms);
+  const Duration busy_time = env_.busy_time();
+  const double share =
+      std::clamp((busy_time - std::exchange(busy_time_, busy_time)) * 1.0 / passed, 0.0, 1.0);
+  busy_ += (share - busy_) * 2 / 3;
+
+  if (const auto took = std::exchange(log_write_, std::nullopt))
+    log_writes_.add(busy_ > kSaturatedHost ? 0ns : *took, now);
+  if (log_writes_.is_stale(now)) log_writes_ = {};
+  std::erase_if(round_trips_, [&](const auto& each) { return each.second.is_stale(now); });
+  lag_ = std::max(round_trip(), log_writes_.median());
+}
+
+}  // namespace varde

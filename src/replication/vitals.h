@@ -1,0 +1,53 @@
+// How this host is faring: how busy its loop is, and how long others wait for it. Pacing, copying, splitting
+// and placement all go by this one meter.
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "base/env/env.h"
+
+namespace varde {
+
+inline constexpr double kIdleHost = 0.1;  // A loop that is less busy has hardly any clients.
+
+class Vitals {
+ public:
+  explicit Vitals(Env& env) : env_(env), ticked_at_(env.now()), busy_time_(env.busy_time()) {}
+
+  void tick();
+  void discount(Duration spare_work) { busy_time_ += spare_work; }  // It only filled idle time.
+  void note_round_trip(HostId peer, Duration took);
+  void note_log_write(Duration took) { log_write_ = std::min(log_write_.value_or(took), took); }
+
+  [[nodiscard]] double busy() const { return busy_; }  // The loop's share of the last half second.
+  // What its network, its disk or a processor that is often taken away adds to a request. It takes about a
+  // second to change. Neither one stall counts, nor a few slow peers, nor the queues of a saturated loop.
+  [[nodiscard]] Duration lag() const { return lag_; }
+
+ private:
+  class Recent {
+   public:
+    void add(Duration sample, Instant now);
+    [[nodiscard]] Duration median() const;  // Samples that are yet to come count as zero.
+    [[nodiscard]] bool is_stale(Instant now) const { return now - added_at_ > 2s; }
+
+   private:
+    std::array<Duration, 5> samples_{};
+    size_t added_ = 0;
+    Instant added_at_;
+  };
+
+  [[nodiscard]] Duration round_trip() const;
+
+  Env& env_;
+  Instant ticked_at_;
+  Duration busy_time_;
+  double busy_ = 0;
+  Duration lag_{};
+  std::map<HostId, Recent> round_trips_;
+  std::optional<Duration> log_write_;  // The quickest since the last tick.
+  Recent log_writes_;
+};
+
+}  // namespace varde

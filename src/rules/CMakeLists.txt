@@ -1,1 +1,0 @@
-varde_library(rules varde_feature geos_c re2)

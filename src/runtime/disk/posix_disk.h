@@ -1,0 +1,16 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/env/env.h"
+
+namespace varde {
+
+// The folder as a Disk. It is created, durably and for its owner alone, if it is missing.
+Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& folder);
+
+Result<Bytes> read_whole_file(const std::filesystem::path& path);
+// Atomic and durable. Only the owner may read the result.
+Status replace_file(const std::filesystem::path& path, BytesView contents);
+
+}  // namespace varde

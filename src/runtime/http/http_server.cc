@@ -1,0 +1,250 @@
+#include "runtime/http/http_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "api/admin/health.h"
+#include "base/env/reply_memory.h"
+#include "base/numbers.h"
+
+namespace varde {
+namespace {
+
+// Smaller bodies have room of their own, so that large ones cannot crowd them out.
+constexpr uint64_t kLargeBodyBytes = 64 << 10;
+constexpr Duration kLinger = 5s;
+
+HttpRefusal overloaded(std::string_view what) {
+  return {429, "overloaded", fmt::format("this node has too many {}; try again, or try another node", what)};
+}
+
+// As give_way(), beneath an Env.
+class IdleTurn {
+ public:
+  explicit IdleTurn(Loop& loop) : loop_(loop) {}
+  IdleTurn(const IdleTurn&) = delete;
+  IdleTurn& operator=(const IdleTurn&) = delete;
+  ~IdleTurn() { *waiter_ = {}; }
+  [[nodiscard]] static bool await_ready() { return false; }
+  void await_suspend(std::coroutine_handle<> waiter) {
+    *waiter_ = waiter;
+    loop_.when_idle([held = waiter_] {
+      if (const auto alive = *held) alive.resume();
+    });
+  }
+  void await_resume() const {}
+
+ private:
+  Loop& loop_;
+  std::shared_ptr<std::coroutine_handle<>> waiter_ = std::make_shared<std::coroutine_handle<>>();
+};
+
+// What the limit on bodies has to count.
+size_t unreserved_bytes(const HttpResponse& response) {
+  return response.reserved && response.reserved->granted() ? 0 : response.body.size() + response.tail.size();
+}
+
+// These matter most when the node is overloaded, so they do not queue behind other requests.
+bool watches_the_node(const HttpRequest& request) {
+  const std::string_view target = request.target;
+  return is_check_of("/health", request) || is_check_of("/ready", request) ||
+         (request.method == "GET" && (target.starts_with("/metrics") || target.starts_with("/cluster")));
+}
+
+bool lists_the_cluster(std::string_view target) {
+  const std::string_view path = target.substr(0, target.find('?'));
+  return path == "/cluster" || path == "/cluster/routes" || (path == "/metrics" && path != target);
+}
+
+}  // namespace
+
+int64_t HttpServer::connections_of_node() const {
+  if (lanes_ == nullptr) return metrics_.connections.get();
+  int64_t sum = 0;
+  for (const Metrics* lane : lanes_->metrics) sum += lane->connections.get();
+  return sum;
+}
+
+void HttpServer::adopt(Connection connection) {
+  // Just past the limit a client is told why. Far past it, telling would use up the descriptors.
+  if (connections_of_node() > limits_.connections + limits_.connections / 16) return;
+  connections_.spawn(greet(std::move(connection)));
+}
+
+Task<> HttpServer::greet(Connection connection) {
+  const Charge counted(metrics_.connections, 1);
+  const bool surplus = connections_of_node() > limits_.connections;
+  Stream stream(loop_, std::move(connection));
+  if (co_await stream.handshake(Loop::now() + limits_.patience) != Io::ok) co_return;
+  if (!surplus) co_return co_await converse(stream, {});
+  co_await reply(stream, overloaded("connections").response(), true, false);
+  co_await stream.linger(Loop::now() + kLinger);
+}
+
+Task<> HttpServer::take_over(Connection connection, Backlog backlog) {
+  const Charge counted(metrics_.connections, 1);
+  Stream stream(loop_, std::move(connection));
+  co_await converse(stream, std::move(backlog));
+}
+
+Task<> HttpServer::converse(Stream& stream, Backlog backlog) {
+  for (bool open = true; open; backlog.request.reset()) {
+    if (!backlog.request) {
+      const Bytes pipelined = std::exchange(backlog.unread, {});
+      Stream::Input input{Io::ok, pipelined};
+      if (pipelined.empty()) input = co_await stream.read(Loop::now() + limits_.idle, kLargeBodyBytes);
+      if (input.status != Io::ok) co_return;
+      HttpParser& parser = backlog.request.emplace();
+      if (const auto refusal = co_await receive(stream, parser, input.bytes, backlog.unread)) {
+        co_await reply(stream, refusal->response(), parser.request().method != "HEAD", false);
+        break;
+      }
+      if (HttpServer* lane = lane_for(parser.request()); lane && hand_over(*lane, stream, backlog)) co_return;
+    }
+    open = co_await exchange(stream, *backlog.request);
+  }
+  backlog = {};
+  co_await stream.linger(Loop::now() + kLinger);
+}
+
+HttpServer* HttpServer::lane_for(const HttpRequest& request) const {
+  if (lanes_ == nullptr || lanes_->servers.size() == 1) return nullptr;
+  const auto index = parse_number<size_t>(find_header(request.headers, "varde-thread"));
+  if (!index || *index >= lanes_->servers.size() || lanes_->servers[*index] == this) return nullptr;
+  return lanes_->servers[*index];
+}
+
+bool HttpServer::hand_over(HttpServer& lane, Stream& stream, Backlog& backlog) {
+  ++lanes_->moving;
+  if (lanes_->stopping) {
+    --lanes_->moving;
+    return false;
+  }
+  metrics_.moved_connections.add(1);
+  auto moved =
+      std::make_shared<std::pair<Connection, Backlog>>(std::move(stream).release(), std::move(backlog));
+  lane.loop_.post_from_any_thread([&lane, moved] {
+    lane.connections_.spawn(lane.take_over(std::move(moved->first), std::move(moved->second)));
+    --lane.lanes_->moving;
+  });
+  return true;
+}
+
+Task<bool> HttpServer::exchange(Stream& stream, HttpParser& parser) {
+  HttpRequest& request = parser.request();
+  request.secure = stream.secure();
+  request.gone = [&stream] { return stream.hung_up(); };
+  request.age = [&stream] { return stream.silence(); };
+  const bool with_body = request.method != "HEAD";
+  if (!with_body) request.method = "GET";
+  const Charge counted(metrics_.requests, 1);
+  HttpResponse response = co_await answer(std::move(request));
+  const bool keep_alive = parser.keep_alive() && !winding_down_;
+  if (!response.more) co_return co_await reply(stream, std::move(response), with_body, keep_alive);
+  const bool chunked = parser.reads_chunks();
+  co_return co_await reply_in_parts(stream, std::move(response), with_body, keep_alive && chunked, chunked);
+}
+
+Task<std::optional<HttpRefusal>> HttpServer::receive(Stream& stream, HttpParser& parser, BytesView input,
+                                                     Bytes& unread) {
+  const Instant began = Loop::now();
+  Charge buffered(metrics_.buffered_bytes, 0);
+  while (true) {
+    const bool had_head = parser.has_head();
+    if (auto refusal = parser.feed(input)) co_return refusal;
+    const bool new_head = parser.has_head() && !had_head;
+    if (new_head && !parser.done() && !input.empty()) {
+      if (auto refusal = parser.feed(input)) co_return refusal;
+    }
+    if (input.size() != unread.size()) unread = Bytes(input);
+
+    const size_t received = parser.request().body.size();
+    buffered.set(0);
+    if (!can_buffer(new_head ? parser.declared_length() : received + unread.size())) {
+      co_return overloaded("large requests in progress");
+    }
+    if (parser.done()) co_return std::nullopt;
+    buffered.set(received + unread.size());
+
+    if (new_head && parser.expects_continue()) {
+      co_await stream.write("HTTP/1.1 100 Continue\r\n\r\n", limits_.patience);
+    }
+    const Duration earned = Duration(1s) * received / limits_.slowest_bytes_per_second;
+    const Stream::Input more = co_await stream.read(std::min(began + earned, Loop::now()) + limits_.patience);
+    if (more.status == Io::timed_out) co_return HttpRefusal{408, "timeout", "the request arrived too slowly"};
+    if (more.status != Io::ok) co_return HttpRefusal{400, "invalid", "the request was cut short"};
+    input = unread.empty() ? more.bytes : BytesView(unread.append(more.bytes));
+  }
+}
+
+bool HttpServer::can_buffer(uint64_t bytes) const {
+  const int64_t limit = limits_.buffered_bytes * (bytes < kLargeBodyBytes ? 2 : 1);
+  return std::cmp_less_equal(metrics_.buffered_bytes.get() + bytes, limit);
+}
+
+Task<HttpResponse> HttpServer::answer(HttpRequest request) {
+  const Instant began = Loop::now();
+  const bool read = request.method == "GET";
+  const Charge buffered(metrics_.buffered_bytes, request.body.size() + request.target.size());
+  const bool lists = read && lists_the_cluster(request.target);
+  auto& door = read                              ? intake_.reads()
+               : request.target == "/workspaces" ? intake_.openings()
+                                                 : intake_.writes();
+  AdmissionQueue<Loop>& queue = lists ? listings_ : door.queue();
+  if ((lists || !watches_the_node(request)) && !co_await queue.wait()) {
+    co_return overloaded("requests waiting").response();
+  }
+  const Roll::Entry started = door.start();
+  const Charge listing(listing_, lists ? 1 : 0);
+  HttpResponse response;
+  try {
+    response = co_await handler_(std::move(request));
+  } catch (const std::exception& error) {
+    spdlog::error("a request failed with an exception: {}", error.what());
+    response = HttpRefusal{500, "internal", "the request failed inside the node; see its log"}.response();
+  }
+  (read ? metrics_.reads : metrics_.writes).record(Loop::now() - began);
+  if (response.status >= 500 && failures_.allow())
+    spdlog::warn("answered {}: {}", response.status, response.body);
+  if (read && !can_buffer(std::min<uint64_t>(unreserved_bytes(response), kMaxBodyBytes))) {
+    co_return overloaded("large replies in progress").response();
+  }
+  co_return response;
+}
+
+Task<bool> HttpServer::reply(Stream& stream, HttpResponse response, bool with_body, bool keep_alive) {
+  const Bytes head = format_head(response, keep_alive);
+  std::array<BytesView, 3> pieces{head, response.body, response.tail};
+  const size_t size = response.body.size() + response.tail.size();
+  const Charge buffered(metrics_.buffered_bytes, unreserved_bytes(response));
+  metrics_.replies.at(response.status).add(1);
+  metrics_.reply_bytes.add(static_cast<int64_t>(size));
+  // Replies that leave together wake their readers less often, and the kernel stays in the processor's
+  // caches.
+  co_await stream.flush_time();
+  const Io sent = co_await stream.write(std::span(pieces).first(with_body ? 3 : 1), limits_.patience);
+  co_return sent == Io::ok&& keep_alive;
+}
+
+Task<bool> HttpServer::reply_in_parts(Stream& stream, HttpResponse response, bool with_body, bool keep_alive,
+                                      bool chunked) {
+  const Charge buffered(metrics_.buffered_bytes, unreserved_bytes(response));
+  metrics_.replies.at(response.status).add(1);
+  if (co_await stream.write(format_head(response, keep_alive, chunked), limits_.patience) != Io::ok)
+    co_return false;
+  Bytes part = std::move(response.body) + response.tail;
+  for (bool more = true; with_body;) {
+    const Bytes size = fmt::format("{:x}\r\n", part.size());
+    std::array<BytesView, 3> pieces{size, part, more ? "\r\n" : "\r\n0\r\n\r\n"};
+    metrics_.reply_bytes.add(std::ssize(part));
+    if (co_await stream.write(std::span(pieces).subspan(chunked ? 0 : 1, chunked ? 3 : 1),
+                              limits_.patience) != Io::ok)
+      co_return false;
+    if (!more) break;
+    co_await IdleTurn(loop_);
+    part.clear();
+    more = response.more(part);
+  }
+  co_return keep_alive;
+}
+
+}  // namespace varde

@@ -1,0 +1,90 @@
+#pragma once
+
+#include "base/env/intake.h"
+#include "runtime/http/http_parser.h"
+#include "runtime/metrics.h"
+#include "runtime/net/stream.h"
+#include "runtime/throttle.h"
+
+namespace varde {
+
+struct HttpLimits {
+  int64_t connections = 50'000;        // Of the whole node. The others are for each lane.
+  size_t requests = kMostRequests;     // In progress.
+  int64_t buffered_bytes = 256 << 20;  // Large bodies on their way in or out.
+  Duration idle = 10min;               // Between requests.
+  Duration patience = 20s;             // For a whole head, and for any progress on a body.
+  int64_t slowest_bytes_per_second = 16 << 10;
+};
+
+class HttpServer;
+
+// What the servers of one node's lanes share, so that a connection can move to the lane that a request names
+// in Varde-Thread.
+struct HttpLanes {
+  std::vector<HttpServer*> servers;     // Complete before the first connection.
+  std::vector<const Metrics*> metrics;  // Likewise. These outlive the servers.
+  std::atomic<bool> stopping = false;
+  // Once `stopping` is set and this is zero, no connection will move again, and a server may be destroyed.
+  std::atomic<size_t> moving = 0;
+};
+
+// One lane's HTTP/1.1 connections. Each is a coroutine that reads a request, awaits the handler and
+// writes the reply. Nothing watches the socket meanwhile, so a request outlives its client.
+class HttpServer {
+ public:
+  using Handler = std::function<Task<HttpResponse>(HttpRequest)>;
+
+  HttpServer(Loop& loop, Metrics& metrics, Roll& sidelined, HttpLimits limits, Handler handler,
+             HttpLanes* lanes = nullptr)
+      : loop_(loop),
+        metrics_(metrics),
+        limits_(limits),
+        handler_(std::move(handler)),
+        lanes_(lanes),
+        intake_(loop, sidelined, limits.requests) {}
+
+  void adopt(Connection connection);
+  // From now on each reply ends its connection, so that clients move to another node.
+  void wind_down() { winding_down_ = true; }
+
+ private:
+  // What a connection has received and not yet answered.
+  struct Backlog {
+    std::optional<HttpParser> request;
+    Bytes unread;  // What follows it.
+  };
+
+  Task<> greet(Connection connection);
+  Task<> take_over(Connection connection, Backlog backlog);
+  Task<> converse(Stream& stream, Backlog backlog);
+  [[nodiscard]] HttpServer* lane_for(const HttpRequest& request) const;  // Null to stay.
+  // Takes both, unless the node is stopping.
+  bool hand_over(HttpServer& lane, Stream& stream, Backlog& backlog);
+  [[nodiscard]] int64_t connections_of_node() const;
+  Task<bool> exchange(Stream& stream, HttpParser& parser);  // False ends the connection.
+  // `input` holds the request's first bytes. Leaves any that follow it in `unread`.
+  Task<std::optional<HttpRefusal>> receive(Stream& stream, HttpParser& parser, BytesView input,
+                                           Bytes& unread);
+  Task<HttpResponse> answer(HttpRequest request);
+  Task<bool> reply(Stream& stream, HttpResponse response, bool with_body, bool keep_alive);
+  Task<bool> reply_in_parts(Stream& stream, HttpResponse response, bool with_body, bool keep_alive,
+                            bool chunked);
+  [[nodiscard]] bool can_buffer(uint64_t bytes) const;
+
+  Loop& loop_;
+  Metrics& metrics_;
+  HttpLimits limits_;
+  Handler handler_;
+  HttpLanes* lanes_;
+  bool winding_down_ = false;
+  static constexpr int64_t kMostListings = 4;
+  Counter listing_;  // Requests in progress that list the cluster.
+  Throttle failures_;
+  Intake<Loop> intake_;
+  // These have no time to wait behind others, but each lists every shard.
+  AdmissionQueue<Loop> listings_{loop_, kBurstAdmission, [this] { return listing_.get() >= kMostListings; }};
+  Scope connections_;
+};
+
+}  // namespace varde

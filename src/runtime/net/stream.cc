@@ -1,0 +1,163 @@
+#include "runtime/net/stream.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <array>
+
+namespace varde {
+namespace {
+
+constexpr size_t kReadBufferBytes = 256 << 10;
+constexpr size_t kSealBatchBytes = 256 << 10;
+// Below this, copying pieces together is cheaper than a TLS record for each.
+constexpr size_t kRecordBytes = 16 << 10;
+
+std::span<char> read_buffer(size_t limit) {
+  thread_local const auto buffer = std::make_unique_for_overwrite<char[]>(kReadBufferBytes);
+  return {buffer.get(), std::min(limit, kReadBufferBytes)};
+}
+
+Io socket_failure() {
+  return errno == ECONNRESET || errno == ECONNREFUSED || errno == EPIPE ? Io::closed : Io::failed;
+}
+
+Io tls_outcome(TlsSession::Step step) {
+  return step == TlsSession::Step::done ? Io::ok : step == TlsSession::Step::closed ? Io::closed : Io::failed;
+}
+
+// Removes up to `size` bytes from the front of the first piece.
+BytesView take(std::span<BytesView>& pieces, size_t size) {
+  const BytesView taken = pieces.front().substr(0, size);
+  pieces.front().remove_prefix(taken.size());
+  while (!pieces.empty() && pieces.front().empty()) pieces = pieces.subspan(1);
+  return taken;
+}
+
+ssize_t send_some(int socket, std::span<BytesView> pieces) {
+  std::array<iovec, 64> vectors;  // NOLINT(*-member-init): filled as far as it is used.
+  msghdr message{.msg_iov = vectors.data(), .msg_iovlen = std::min(pieces.size(), vectors.size())};
+  for (size_t i = 0; i < message.msg_iovlen; ++i) {
+    vectors[i] = {const_cast<char*>(pieces[i].data()), pieces[i].size()};
+  }
+  return sendmsg(socket, &message, MSG_NOSIGNAL);
+}
+
+bool seal_some(TlsSession& tls, std::span<BytesView>& pieces) {
+  size_t size = 0;
+  for (const BytesView piece : pieces) size += piece.size();
+  tls.expect(std::min(size, kSealBatchBytes));
+  for (size_t sealed = 0; sealed < kSealBatchBytes && !pieces.empty(); sealed += kRecordBytes) {
+    if (pieces.size() == 1 || pieces.front().size() >= kRecordBytes) {
+      if (!tls.seal(take(pieces, kRecordBytes))) return false;
+      continue;
+    }
+    thread_local Bytes record;
+    record.clear();
+    while (record.size() < kRecordBytes && !pieces.empty())
+      record += take(pieces, kRecordBytes - record.size());
+    if (!tls.seal(record)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+Stream::Stream(Loop& loop, Connection connection)
+    : connection_(std::move(connection)), watch_(std::in_place, loop, connection_.socket.get()) {}
+
+Connection Stream::release() && {
+  watch_.reset();
+  return std::move(connection_);
+}
+
+bool Stream::hung_up() const {
+  pollfd polled{connection_.socket.get(), POLLRDHUP};
+  return poll(&polled, 1, 0) > 0;
+}
+
+Duration Stream::silence() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(connection_.socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
+Task<Io> Stream::handshake(Instant deadline) {
+  while (secure()) {
+    const TlsSession::Step step = connection_.tls->handshake();
+    if (const Io sent = co_await send_sealed(deadline - Loop::now()); sent != Io::ok) co_return sent;
+    if (step != TlsSession::Step::needs_input) co_return tls_outcome(step);
+    if (!co_await watch_->readable(deadline)) co_return Io::timed_out;
+  }
+  co_return Io::ok;
+}
+
+Task<Stream::Input> Stream::read(Instant deadline, size_t limit, bool eager) {
+  for (;; eager = false) {
+    if (!eager && !(secure() && connection_.tls->has_input()) && !co_await watch_->readable(deadline)) {
+      co_return {Io::timed_out};
+    }
+    const std::span<char> buffer = read_buffer(limit);
+    if (secure()) {
+      size_t size = 0;
+      const TlsSession::Step step = connection_.tls->read(buffer, size);
+      if (step != TlsSession::Step::needs_input) co_return {tls_outcome(step), {buffer.data(), size}};
+      continue;
+    }
+    const ssize_t size = recv(connection_.socket.get(), buffer.data(), buffer.size(), 0);
+    if (size > 0) co_return {Io::ok, BytesView(buffer.data(), size)};
+    if (size == 0) co_return {Io::closed};
+    if (errno != EAGAIN && errno != EINTR) co_return {socket_failure()};
+  }
+}
+
+Task<Io> Stream::read_exactly(Bytes& into, size_t size, Instant deadline) {
+  into.clear();
+  while (into.size() < size) {
+    const Input input = co_await read(deadline, size - into.size());
+    if (input.status != Io::ok) co_return input.status;
+    into += input.bytes;
+  }
+  co_return Io::ok;
+}
+
+Task<Io> Stream::write(std::span<BytesView> pieces, Duration patience) {
+  if (!secure()) co_return co_await send(pieces, patience);
+  while (!pieces.empty()) {
+    if (!seal_some(*connection_.tls, pieces)) co_return Io::failed;
+    if (const Io sent = co_await send_sealed(patience); sent != Io::ok) co_return sent;
+  }
+  co_return Io::ok;
+}
+
+Task<Io> Stream::write(BytesView bytes, Duration patience) {
+  co_return co_await write(std::span(&bytes, 1), patience);
+}
+
+Task<Io> Stream::send_sealed(Duration patience) {
+  const Bytes sealed = connection_.tls->take_output();
+  BytesView piece = sealed;
+  co_return co_await send(std::span(&piece, 1), patience);
+}
+
+Task<Io> Stream::send(std::span<BytesView> pieces, Duration patience) {
+  if (!pieces.empty()) take(pieces, 0);
+  while (!pieces.empty()) {
+    const ssize_t sent = send_some(connection_.socket.get(), pieces);
+    if (sent < 0 && errno != EAGAIN && errno != EINTR) co_return socket_failure();
+    if (sent < 0 && !co_await watch_->writable(Loop::now() + patience)) co_return Io::timed_out;
+    for (ssize_t left = sent; left > 0;) left -= std::ssize(take(pieces, left));
+  }
+  co_return Io::ok;
+}
+
+Task<> Stream::linger(Instant deadline) {
+  shutdown(connection_.socket.get(), SHUT_WR);
+  while (Loop::now() < deadline && (co_await read(deadline)).status == Io::ok) {
+  }
+}
+
+}  // namespace varde

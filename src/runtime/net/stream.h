@@ -1,0 +1,65 @@
+#pragma once
+
+#include <span>
+
+#include "base/task.h"
+#include "runtime/loop.h"
+#include "runtime/net/tls.h"
+#include "runtime/posix.h"
+
+namespace varde {
+
+// A connection that belongs to no loop, and so may move between threads.
+struct Connection {
+  Fd socket;
+  std::unique_ptr<TlsSession> tls;  // Null for plain TCP.
+
+  [[nodiscard]] CertificateId peer_certificate() const { return tls ? tls->peer_certificate() : 0; }
+};
+
+enum class Io : uint8_t {
+  ok,
+  closed,  // The other machine ended, reset or refused the connection.
+  timed_out,
+  failed,
+};
+
+// A connection on a loop. One coroutine may read while another writes. It holds no buffer while idle.
+class Stream {
+ public:
+  struct Input {
+    Io status;
+    BytesView bytes;
+  };
+
+  Stream(Loop& loop, Connection connection);
+  Connection release() &&;
+
+  [[nodiscard]] bool secure() const { return connection_.tls != nullptr; }
+  [[nodiscard]] CertificateId peer_certificate() const { return connection_.peer_certificate(); }
+  [[nodiscard]] bool hung_up() const;      // The other end has closed at least its own direction.
+  [[nodiscard]] Duration silence() const;  // Since the kernel last received data, whenever that was read.
+  Task<Io> handshake(Instant deadline);    // Nothing to do without TLS.
+  // Some bytes, at most `limit`. They lie in the thread's one read buffer: use them before suspending.
+  // They come in a later turn, unless the reader is `eager` and they are there already.
+  Task<Input> read(Instant deadline, size_t limit = SIZE_MAX, bool eager = false);
+  Task<Io> read_exactly(Bytes& into, size_t size, Instant deadline);
+  // All the pieces, in one system call if they fit. Consumes the views. Times out if the other end takes
+  // nothing for `patience`.
+  Task<Io> write(std::span<BytesView> pieces, Duration patience);
+  Task<Io> write(BytesView bytes, Duration patience);
+  // For the writer: waits until this turn of the loop has done its work, and sends what it has to send.
+  Watch::Wait flush_time() { return watch_->flush(); }
+  // Ends our side, and discards input until the other side ends too. Closing with input unread would
+  // reset the connection, and could destroy our last words.
+  Task<> linger(Instant deadline);
+
+ private:
+  Task<Io> send(std::span<BytesView> pieces, Duration patience);
+  Task<Io> send_sealed(Duration patience);
+
+  Connection connection_;
+  std::optional<Watch> watch_;
+};
+
+}  // namespace varde

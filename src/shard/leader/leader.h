@@ -1,0 +1,149 @@
+// What only a shard's leader holds and does, for one term. shard/README.md has the argument for correctness.
+#pragma once
+
+#include "shard/protocol/archive.h"
+#include "shard/protocol/changes.h"
+#include "shard/protocol/compiler.h"
+#include "shard/protocol/copies.h"
+#include "shard/protocol/edits.h"
+#include "shard/protocol/past.h"
+#include "shard/read/searcher.h"
+#include "shard/reshape/reshaper.h"
+#include "shard/vote/settler.h"
+#include "store/summary/survey.h"
+
+namespace varde {
+
+struct ShardContext {
+  Rpc& rpc;
+  Env& env;
+  ClusterClock& clock;
+  Router& router;
+  Catalog& catalog;
+  Settler& settler;
+  Compiler& compiler;
+};
+
+// Serves requests. The tenure has its phase, concurrency decides who goes ahead, and the reshaper changes its
+// extent.
+class Leader {
+ public:
+  Leader(ShardContext context, Group& group, ShardState& state);
+  void resign() { tenure_.enter(Phase::resigned); }
+  void report_damage(const Damaged& damage) { tenure_.report_damage(damage); }
+
+  // leader_reads.cc
+  Task<Result<SearchReply>> serve(const SearchRequest& request);
+  Task<Result<FetchRequest::Reply>> serve(const FetchRequest& request);
+  Task<Result<StampRequest::Reply>> serve(const StampRequest& request);
+  Task<Result<ReviewRequest::Reply>> serve(const ReviewRequest& request);
+  Task<Result<DependenciesRequest::Reply>> serve(const DependenciesRequest& request);
+  Task<Result<EditsRequest::Reply>> serve(const EditsRequest& request);
+  Task<Result<SummaryRequest::Reply>> serve(const SummaryRequest& request);
+  Task<Result<SurveyRequest::Reply>> serve(const SurveyRequest& request);
+  Task<Result<ChangesRequest::Reply>> serve(const ChangesRequest& request);
+  Task<Result<AuthorsRequest::Reply>> serve(const AuthorsRequest& request);
+  // leader_copies.cc
+  Task<Result<InventoryRequest::Reply>> serve(const InventoryRequest& request);
+  Task<Result<SharedRowsRequest::Reply>> serve(const SharedRowsRequest& request);
+  Task<Result<CopiesRequest::Reply>> serve(const CopiesRequest& request);
+  // leader_past.cc
+  Task<Result<VersionsRequest::Reply>> serve(const VersionsRequest& request);
+  Task<Result<CommitRequest::Reply>> serve(const CommitRequest& request);
+  // leader_grants.cc
+  Task<Result<std::optional<Grant>>> serve(const GrantRequest& request);
+  // leader_archive.cc
+  Task<Result<ArchiveRequest::Reply>> serve(const ArchiveRequest& request);
+  Task<Result<RestoreRequest::Reply>> serve(const RestoreRequest& request);
+  // leader_votes.cc
+  Task<Result<Vote>> serve(const VoteRequest& request);
+  Task<Status> serve(const FinishRequest& request);
+  Task<Result<HoldRequest::Reply>> serve(const HoldRequest& request);
+  Task<Result<ZoneHoldRequest::Reply>> serve(const ZoneHoldRequest& request);
+  Task<Result<bool>> serve(const TurnRequest& request);
+  Task<Result<bool>> serve(const ClearanceRequest& request);
+  // leader_fence.cc
+  Task<Result<FenceRequest::Reply>> serve(const FenceRequest& request);
+  Task<Result<RevisionRequest::Reply>> serve(const RevisionRequest& request);
+  // leader_upkeep.cc
+  Task<Result<Timestamp>> serve(const OldestPreparedRequest& request);
+
+  template <class Request>
+    requires requires(Reshaper& reshaper, const Request& request) { reshaper.serve(request); }
+  auto serve(const Request& request) {
+    return reshaper_.serve(request);
+  }
+  [[nodiscard]] bool superseded() const { return reshaper_.superseded(); }
+  Task<> prepare_handover() { return reshaper_.prepare_handover(); }
+
+  void applied(const Command& command);
+  // About twice a second. `long_ago` is cluster time from before any request that can still be running.
+  void tick(Timestamp long_ago);
+  [[nodiscard]] ShardReport report() const;
+  void keep_ceiling_ahead() { tenure_.under_ceiling(clock_.now()); }
+  Demand& demand() { return demand_; }
+
+ private:
+  [[nodiscard]] const Ledger& ledger() const { return state_.ledger(); }
+
+  // leader_reads.cc
+  Task<Result<Timestamp>> choose_time(Key key, ReadTime time, Blocks blocks,
+                                      std::optional<Witness> witness = {});
+  Task<Status> admit(Key key, Timestamp at, Blocks blocks, FunctionRef<bool()> fold);
+  Task<Status> next_slice(Key key, Judge& judge);
+  Status check_history(Timestamp at, std::optional<GridBox> area, std::optional<Layer> only = {});
+  Status check_history_of(WorkspaceId space, Timestamp at);  // Wherever it has read or written.
+  [[nodiscard]] Status check_open(WorkspaceId space) const;
+
+  // leader_copies.cc
+  Task<Status> admit_to_layer(Key key, Layer layer, Timestamp at);
+  Status check_layer(uint64_t epoch, Layer layer, Timestamp at);
+
+  // leader_grants.cc
+  std::optional<Grant> grant();
+  void grant_now_and_then();  // After each search.
+
+  // leader_votes.cc
+  [[nodiscard]] std::optional<Vote> recorded_vote(const VoteKey& key);
+  bool fold_for(const Part& part);
+  Task<Result<Vote>> cast(VoteKey key, Vote vote, std::optional<Pending> pending);
+
+  // leader_fence.cc
+  void keep_fence_current();
+  void drop_deleted_collections();
+  [[nodiscard]] bool is_outdated(const Part& part) const;
+
+  // leader_upkeep.cc
+  Task<> recover(TxnId txn);
+  Task<> forget_votes(Timestamp below);
+  void drop_closed_workspaces();
+
+  Rpc& rpc_;
+  Env& env_;
+  ClusterClock& clock_;
+  Catalog& catalog_;
+  Settler& settler_;
+  Compiler& compiler_;
+  Group& group_;
+  ShardState& state_;
+
+  Tenure tenure_;
+  Concurrency concurrency_;
+  Demand demand_;
+  Reshaper reshaper_;
+
+  bool forgetting_ = false;
+  Instant next_drop_;
+  uint64_t dropped_revision_ = 0;
+  Instant next_look_for_deleted_;
+  Popularity& popularity_;
+  Popularity::Tally tally_;
+  uint32_t searches_since_grant_ = 0;
+  Instant next_unasked_grant_;
+  Searcher searcher_{env_, state_};
+  Surveyor surveyor_{env_};
+  bool surveying_ = false;
+  Signal surveyed_{env_};
+};
+
+}  // namespace varde

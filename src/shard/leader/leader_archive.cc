@@ -1,0 +1,49 @@
+// Backup and restore.
+#include "shard/leader/leader.h"
+#include "shard/state/history.h"
+
+namespace varde {
+
+Task<Result<ArchiveRequest::Reply>> Leader::serve(const ArchiveRequest& request) {
+  if (catalog_.view().edition < request.edition) {
+    CO_TRY(co_await tenure_.finish_anyway(catalog_.refresh(env_.now() + 1s)));
+  }
+  const auto pinned_times = [&]() -> Result<std::vector<Timestamp>> {
+    std::vector<Timestamp> times;
+    for (const auto& [at, pin] : catalog_.view().pins) {
+      if (pin.kind == Pin::Kind::backup && pin.owner == request.backup) times.push_back(at);
+    }
+    if (!times.empty() && times.back() == request.at) return times;
+    return Error{Errc::history_gone, "the backup's pins have expired or been released"};
+  };
+  CO_TRY(pinned_times());  // Only a time that is pinned may move the clock.
+
+  concurrency_.lock_all(request.at);
+  const auto any = [](const Pending& /*pending*/) { return true; };
+  CO_TRY(co_await admit(request.key, request.at, any, [&] { return state_.fold_some(); }));
+  const std::vector<Timestamp> pinned = CO_TRY(pinned_times());
+  CO_TRY(check_history(pinned.front(), std::nullopt));
+  co_return archive_page(state_.store(), ledger().keys, request, pinned,
+                         long_retention_for(catalog_.view(), state_.store()));
+}
+
+Task<Result<RestoreRequest::Reply>> Leader::serve(const RestoreRequest& request) {
+  // Every page has come, so this is a late try. Its versions may have been deleted and cleaned away since.
+  if (ledger().restoring == Restoring::ended) co_return RestoreRequest::Reply{ledger().keys.end};
+  const uint64_t epoch = ledger().epoch;
+  concurrency_.lock_all(request.at);
+  const Restoring progress =
+      request.versions == encode(std::vector<LayerVersion>()) ? Restoring::ended : Restoring::under_way;
+  const command::Restore restore{request.key,
+                                 request.versions,
+                                 request.at,
+                                 request.edition,
+                                 request.copy_bytes,
+                                 catalog_.format() >= kHistoryFormat ? progress : Restoring::never,
+                                 catalog_.format() >= 4};
+  CO_TRY(co_await tenure_.await(group_.propose(tenure_.entry_for(restore))));
+  if (ledger().epoch != epoch || ledger().frozen) co_return Error{Errc::moved, "it split or merged"};
+  co_return RestoreRequest::Reply{ledger().keys.end};
+}
+
+}  // namespace varde

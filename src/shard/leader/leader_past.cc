@@ -1,0 +1,61 @@
+// Reads of a feature's history and of what a commit changed. They take the steps of leader_reads.cc.
+#include "shard/leader/leader.h"
+#include "shard/protocol/overlay.h"
+#include "shard/read/commit_scan.h"
+#include "shard/read/version_list.h"
+
+namespace varde {
+namespace {
+
+Error no_longer_whole() { return {Errc::history_gone, "a large feature's history is no longer kept"}; }
+
+}  // namespace
+
+Task<Result<VersionsRequest::Reply>> Leader::serve(const VersionsRequest& request) {
+  const RowKey row{live_layer(request.collection), request.id};
+  const Blocks writes_it(Region::of(row));
+  const Timestamp at = CO_TRY(co_await choose_time(request.key, request.time, writes_it));
+  concurrency_.lock(Region::of(row), at);
+  CO_TRY(co_await admit(request.key, at, writes_it, [&] {
+    state_.fold(row);
+    return true;
+  }));
+
+  VersionList list(request, std::min(request.before, at + 1ns));
+  list.reply.at = at;
+  for (Judge judge(env_, SIZE_MAX);;) {
+    list.reply.since = catalog_.view().horizon_of(request.collection);
+    CO_TRY(check_history(list.reply.since, std::nullopt, row.layer));
+    if (at < list.reply.since)
+      co_return Error{Errc::unavailable, "the read took longer than versions are kept"};
+    VersionList::Step step;
+    if (judge.attempt(state_.store(), [&] { step = list.look(state_.store(), list.reply.since); })) {
+      if (step.stubs) co_return no_longer_whole();
+      if (catalog_.format() < 4) {
+        for (PastVersion& version : step.versions) version.pick.reset();
+      }
+      if (list.take(std::move(step))) co_return std::move(list.reply);
+    }
+    if (judge.missed() || judge.meter().spent()) CO_TRY(co_await next_slice(request.key, judge));
+  }
+}
+
+Task<Result<CommitRequest::Reply>> Leader::serve(const CommitRequest& request) {
+  const uint64_t epoch = ledger().epoch;
+  clock_.observe(request.at);
+  concurrency_.lock_all(request.at);
+  const auto any = [](const Pending& /*pending*/) { return true; };
+  CO_TRY(co_await admit(request.key, request.at, any, [&] { return state_.fold_some(); }));
+
+  Judge judge(env_, SIZE_MAX);
+  CommitScan scan(state_.store(), request, ledger().keys);
+  while (true) {
+    if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
+    if (scan.step(state_.store(), judge)) break;
+    CO_TRY(co_await next_slice(request.key, judge));
+  }
+  if (scan.stubs) co_return no_longer_whole();
+  co_return std::move(scan.reply);
+}
+
+}  // namespace varde

@@ -1,0 +1,250 @@
+// Voting on a part: wait out what is in its way, compute its window, and make the vote durable.
+#include "base/rpc/unkeyed.h"
+#include "base/rules.h"
+#include "shard/leader/leader.h"
+#include "shard/protocol/outcome.h"
+#include "shard/protocol/outline.h"
+#include "shard/state/coded_part.h"
+#include "shard/state/history.h"
+#include "shard/state/known_conversions.h"
+
+namespace varde {
+namespace {
+
+using enum Vote::Kind;
+
+// The other parts of a wide commit may be what fills the host's log, and would do so again at every retry.
+constexpr Duration kRoomWait = 200ms;
+
+// Of a logged part's premises, a later leader needs only the regions.
+std::shared_ptr<const Part> for_the_log(std::shared_ptr<const Part> part) {
+  constexpr size_t kFewPremises = 64, kLittleText = 4 << 10;
+  if (part->premises.size() <= kFewPremises && text_in(part->premises) <= kLittleText) return part;
+  auto lighter = std::make_shared<Part>(*part);
+  lighter->premises = outlines_of(part->premises);
+  return lighter;
+}
+
+bool may_have_lost_rows(const Part& part, Timestamp horizon) {
+  return part.staged && may_drop_staged(part.staged->since, horizon) && enforced("staged-rows-kept");
+}
+
+// A part that waits for its round in the log stops the reads that touch it, and they send the round off
+// early. So it waits before it votes, unless it is bulky or has lost time to other commits already.
+bool can_wait_outside(const VoteRequest& request) {
+  constexpr size_t kFewWrites = 64;
+  constexpr Duration kFirstTry = 3ms;
+  const Part* part = request.part.get();
+  return part != nullptr && part->writes.size() <= kFewWrites && !part->landing && !part->staged &&
+         request.txn.started < part->first_tried + kFirstTry;
+}
+
+}  // namespace
+
+Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
+  const VoteKey key{request.txn, request.key};
+  const Instant arrived = env_.now();
+  if (const auto round = can_wait_outside(request) ? group_.next_round() : std::nullopt) {
+    co_await *round;
+    CO_TRY(tenure_.owns(key.key));
+  }
+  std::shared_ptr<const Part> logged = request.part;
+  if (logged && is_worth_coding(*logged, catalog_)) {
+    logged = co_await with_coded_images(env_, logged);
+    CO_TRY(tenure_.owns(key.key));
+  }
+  Judge judge(env_);
+  Validation validation = concurrency_.validate(request.part, judge);
+  Concurrency::Impacts impacts;
+  const auto can_judge = [&](const auto& hold) {
+    return knows_conversions(catalog_.view(), state_.store(), hold.first.first);
+  };
+  while (true) {
+    if (std::optional<Vote> vote = recorded_vote(key)) co_return *std::move(vote);
+    const bool voting = concurrency_.is_voting(key);
+    Instant until = arrived + kVoteWait;
+    Awaited awaited = kProgress;
+    if (voting || !tenure_.serving()) {
+      awaited = voting ? Awaited{Awaited::Kind::vote, key.txn.nonce} : kPhase;
+      if (env_.now() >= until) {
+        co_return Error{voting ? Errc::outcome_unknown : Errc::moved,
+                        "a majority of its replicas does not answer"};
+      }
+    } else if (key.txn.started < ledger().forgotten_below) {
+      co_return Vote{forgotten};
+    } else if (!request.part) {
+      if (!enforced("durable-refusal")) co_return Vote{aborted};
+      co_return co_await cast(key, {aborted}, std::nullopt);
+    } else if (request.part->keys != ledger().keys) {
+      co_return co_await cast(key, {.kind = mismatched, .shard = describe_shard(group_, ledger())},
+                              std::nullopt);
+    } else if (!knows_conversions(catalog_.view(), state_.store(), *request.part) ||
+               !std::ranges::all_of(ledger().holds, can_judge)) {
+      co_return co_await hear_of_collections(env_, catalog_);
+    } else if (is_outdated(*request.part)) {
+      co_return co_await cast(key, {outdated, {}, "a collection has just been redefined"}, std::nullopt);
+    } else if (may_have_lost_rows(*request.part,
+                                  std::max(catalog_.view().horizon, ledger().dropped_horizon))) {
+      co_return co_await cast(key, {clashed}, std::nullopt);
+    } else if (concurrency_.is_full() && !request.part->others.empty() && !request.part->landing) {
+      co_return co_await cast(key, {overloaded, {}, "a shard has too many commits in progress"},
+                              std::nullopt);
+    } else if (env_.now() < arrived + kRoomWait && !group_.has_room(/*bulky=*/false)) {
+      until = env_.now() + kRoomWait / 100;
+    } else if (!fold_for(*request.part)) {
+      until = env_.now();
+    } else {
+      const std::optional<Duration> held = concurrency_.time_held(*request.part, impacts, judge);
+      std::optional<Concurrency::Obstacle> obstacle;
+      if (held > 0ns) {
+        obstacle = Concurrency::hold_for(*request.part, *held);
+      } else if (has_lapsed(request.expiry, clock_)) {
+        co_return co_await cast(key, {aborted, {}, "it took too long to get a vote"}, std::nullopt);
+      } else if (held && validation.step()) {
+        Pending mine(state_.store(), request.txn, request.part, validation.regions());
+        obstacle = concurrency_.find_obstacle(mine, judge);
+        if (!obstacle) {
+          const Vote vote = concurrency_.evaluate(mine, validation);
+          mine.logged = std::move(logged);
+          Timer hurry(env_);
+          // Each commit in the queue would wait for a round of its own.
+          if (request.has_a_queue)
+            hurry.start(0ns, [&] {
+              if (tenure_.owns(key.key)) group_.hurry();
+            });
+          co_return co_await cast(key, vote, std::move(mine));
+        }
+      }
+      if (!obstacle || judge.missed()) {
+        if (const std::optional<Vote> refusal = validation.refusal(clock_.now()))
+          co_return co_await cast(key, *refusal, std::nullopt);
+        CO_TRY(co_await validation.wait());
+        CO_TRY(tenure_.owns(key.key));
+        continue;
+      }
+      impacts.clear();
+      until = arrived + obstacle->patience;
+      if (env_.now() >= until) {
+        Vote refusal{.kind = busy, .detail = obstacle->detail, .stuck = obstacle->stuck};
+        if (!obstacle->hold) refusal.contended = concurrency_.contended_row(*request.part);
+        if (obstacle->hold && !request.part->others.empty()) refusal.held = request.part->keys.begin;
+        co_return co_await cast(key, std::move(refusal), std::nullopt);
+      }
+      if (obstacle->hold) concurrency_.turns().pass_on(*request.part, env_.now());
+      awaited = obstacle->end;
+    }
+    CO_TRY(co_await tenure_.wait(key.key, awaited, until));
+  }
+}
+
+std::optional<Vote> Leader::recorded_vote(const VoteKey& key) {
+  if (ledger().votes.empty() || ledger().votes.rbegin()->first < key) return std::nullopt;
+  const auto found = ledger().votes.find(key);
+  if (found == ledger().votes.end()) return std::nullopt;
+  Vote vote{found->second.kind, found->second.window};
+  if (const Pending* pending = concurrency_.find(key.txn)) vote.detail = pending->trouble;
+  return vote;
+}
+
+bool Leader::fold_for(const Part& part) {
+  if (!state_.folding()) return true;
+  if (part.landing) return state_.fold_some();
+  for (const RowWrite& write : part.writes) state_.fold(write.row);
+  return std::ranges::all_of(part.premises, [&](const Premise& premise) {
+    const Query& query = premise.query;
+    if (!query.id) return state_.fold_some(query.collection, Predicate::area_of(query));
+    state_.fold({live_layer(query.collection), *query.id});
+    return true;
+  });
+}
+
+Task<Result<Vote>> Leader::cast(VoteKey key, Vote vote, std::optional<Pending> pending) {
+  VARDE_CHECK(tenure_.serving() && !recorded_vote(key));
+  if (vote.kind == accepted) {
+    const Part& part = *pending->part;
+    demand_.note_commit(pending->bounds ? first_key(*pending->bounds) : key.key, part.writes.size());
+    const Future<Status> done = group_.propose(tenure_.entry_for(command::Accept{
+        key.txn, vote.window, for_the_log(std::move(pending->logged)), std::exchange(pending->replaced, {}),
+        retries_horizon_of(catalog_.view(), catalog_.format(), state_.store())}));
+    if (!done.ready()) {
+      if (pending->alone()) vote.kind = committed;
+      if (part.landing) group_.hurry();  // It is in many people's way, in all of its shards.
+      concurrency_.accept(*std::move(pending), vote.window, env_.now());
+      CO_TRY(co_await tenure_.await(done));
+      co_return vote;
+    }
+    const Error error = (co_await done).error();
+    if (error.code == Errc::moved) co_return error;
+    vote = {error.code == Errc::disk_full ? disk_full : overloaded, {}, error.detail};
+  }
+  // A refusal is durable too: the same request may arrive again, and an inquiry must hear the same.
+  const Future<Status> done =
+      group_.propose(tenure_.entry_for(command::Refuse{key, vote.kind}), /*urgent=*/true);
+  if (!done.ready()) concurrency_.refuse(key);
+  CO_TRY(co_await tenure_.await(done));
+  co_return vote;
+}
+
+Task<Status> Leader::serve(const FinishRequest& request) {
+  const Pending* pending = concurrency_.find(request.txn);
+  if (pending == nullptr || pending->part->keys.begin != request.key) co_return Done{};
+  VARDE_CHECK(!pending->alone());
+  const bool torn = request.commit && !pending->window.contains(*request.commit);
+  if (torn) report_torn_commit();
+  co_return co_await tenure_.replicate(command::Finish{request.txn, torn ? std::nullopt : request.commit});
+}
+
+Task<Result<HoldRequest::Reply>> Leader::serve(const HoldRequest& request) {
+  if (request.lease > 0ns && !knows_conversions(catalog_.view(), state_.store(), request.space))
+    co_return co_await hear_of_collections(env_, catalog_);
+  const uint64_t epoch = ledger().epoch;
+  // Or else the first writes to meet the hold would wait for this.
+  Judge judge(env_);
+  const Instant until = env_.now() + kVoteWait;
+  while (request.lease > 0ns && env_.now() < until &&
+         !concurrency_.tools(judge).dependencies.prepare(state_.store(), request.space, judge))
+    CO_TRY(co_await next_slice(request.key, judge));
+  concurrency_.hold(request, env_.now());
+  CO_TRY(co_await tenure_.replicate(command::SetHold{
+      {request.key, request.space, request.taken, request.merges, request.lease}, clock_.now()}));
+  if (ledger().epoch != epoch || ledger().frozen) co_return Error{Errc::moved, "it split or merged"};
+  co_return HoldRequest::Reply{ledger().keys.end};
+}
+
+Task<Result<ZoneHoldRequest::Reply>> Leader::serve(const ZoneHoldRequest& request) {
+  concurrency_.hold(request);
+  co_return ZoneHoldRequest::Reply{ledger().keys.end};
+}
+
+Task<Result<bool>> Leader::serve(const TurnRequest& request) {
+  if (request.leave) {
+    concurrency_.turns().leave(request.row, request.first_tried, env_.now());
+    co_return false;
+  }
+  const std::optional<Awaited> turn = concurrency_.turns().take(request.row, request.first_tried, env_.now());
+  bool first = true;
+  if (turn) first = co_await tenure_.waiters().wait(*turn, env_.now() + kLongestWait);
+  CO_TRY(tenure_.owns(request.key));
+  // The router asks again, and in the end gives the real cause and not the length of the queue.
+  const auto troubled = [](const Pending& pending) { return !pending.trouble.empty(); };
+  if (const Pending* stuck = concurrency_.pending().first(Blocks(Region::of(request.row), troubled)))
+    co_return Error{Errc::outcome_unknown, describe(*stuck)};
+  co_return first;
+}
+
+Task<Result<bool>> Leader::serve(const ClearanceRequest& request) {
+  const Instant until = env_.now() + kLongestWait;
+  Judge judge(env_);
+  Concurrency::Impacts impacts;
+  while (request.part && request.part->keys == ledger().keys && fold_for(*request.part)) {
+    const std::optional<Duration> left = concurrency_.time_held(*request.part, impacts, judge);
+    if (left == 0ns) break;
+    if (env_.now() >= until) co_return left == std::nullopt;  // The vote has more time to find out.
+    if (left) impacts.clear();
+    CO_TRY(co_await (left ? tenure_.wait(request.key, kRelease, std::min(until, env_.now() + *left))
+                          : next_slice(request.key, judge)));
+  }
+  co_return true;
+}
+
+}  // namespace varde

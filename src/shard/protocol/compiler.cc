@@ -1,0 +1,41 @@
+#include "shard/protocol/compiler.h"
+
+namespace varde {
+namespace {
+
+constexpr size_t kMostKnown = 32, kMostBytes = 16 << 20;
+
+}  // namespace
+
+Task<Result<Predicate>> Compiler::compile(Query query) {
+  if (!is_too_long(env_, Predicate::cost_to_compile(query))) co_return Predicate::compile(std::move(query));
+  const Deferred<Result<Predicate>> text = find_or_begin(Predicate::text_of(query));
+  while (!text.get()) co_await text.wait();
+  trim();
+  if (!*text.get()) co_return text.get()->error();
+  co_return (*text.get())->with(std::move(query));
+}
+
+Deferred<Result<Predicate>> Compiler::find_or_begin(Query text) {
+  const auto found = std::ranges::find_if(known_, [&](const Known& known) { return *known.text == text; });
+  if (found != known_.end()) {
+    known_.splice(known_.begin(), known_, found);
+  } else {
+    const auto shared = std::make_shared<const Query>(std::move(text));
+    const auto job = [shared] { return Predicate::compile(*shared); };
+    known_.push_front({shared, {env_, Predicate::cost_to_compile(*shared), job}});
+    trim();
+  }
+  return known_.front().compiled;
+}
+
+void Compiler::trim() {
+  size_t bytes = 0, count = 0;
+  known_.remove_if([&](const Known& known) {
+    const bool beyond = bytes > kMostBytes || ++count > kMostKnown;
+    if (const auto compiled = known.compiled.get(); compiled && *compiled) bytes += (*compiled)->bytes();
+    return beyond;
+  });
+}
+
+}  // namespace varde

@@ -1,0 +1,74 @@
+// A shard's part in a feature's history and in reverts. Both are read at the features' homes, which have
+// every version whole wherever it lay.
+#pragma once
+
+#include <set>
+
+#include "shard/protocol/messages.h"
+
+namespace varde {
+
+// What one commit did to a feature.
+struct PastVersion {
+  Timestamp commit{};
+  std::optional<Bytes> feature;  // Absent if it was deleted.
+  std::string author, approver;
+  std::optional<uint64_t> pick;  // With the timestamp, it names the commit.
+  static constexpr std::tuple kAdded{Added{4, &PastVersion::pick}};
+};
+
+// One feature's versions before a time, newest first.
+struct VersionsRequest {
+  static constexpr Verb kVerb = 120;
+  static constexpr bool kCancellable = true;
+  struct Reply {
+    std::vector<PastVersion> versions;
+    bool more = false;
+    Timestamp since{};  // It has left out the versions that had ended by then.
+    Timestamp at{};
+  };
+  Key key = 0;
+  CollectionId collection = 0;
+  FeatureId id;
+  ReadTime time;
+  Timestamp before = kForever;
+  uint32_t limit = 0;
+};
+
+// What a shard has of one commit.
+struct CommitTrace {
+  uint64_t changes = 0;
+  std::set<CollectionId> collections;  // Also those that it is known to have changed elsewhere.
+  std::string author, approver;
+  bool stamped = false, workspace = false;
+  // One of its features, if there are any changes.
+  CollectionId collection = 0;
+  FeatureId id;
+  Bytes client_id;
+};
+
+struct PastChange {
+  CollectionId collection = 0;
+  FeatureId id;
+  std::optional<Bytes> before, after;
+};
+
+// The changes with one timestamp to features whose homes are in [key, end). The shard gives what it still
+// has, and the coordinator judges afterwards whether that was all.
+struct CommitRequest {
+  static constexpr Verb kVerb = 121;
+  static constexpr bool kCancellable = true;
+  using Place = std::pair<CollectionId, Position>;  // It does not depend on the shard's extent.
+  struct Reply {
+    std::map<uint64_t, CommitTrace> commits;  // Without `only`.
+    std::vector<PastChange> changes;          // With it, a page of them,
+    std::optional<Place> next;                // and where the rest begin.
+    Key end = 0;  // Homes from here on are another shard's, and were not looked at.
+  };
+  Key key = 0, end = kEndKey;
+  Timestamp at{};
+  std::optional<uint64_t> only;
+  Place from;
+};
+
+}  // namespace varde

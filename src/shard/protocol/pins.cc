@@ -1,0 +1,25 @@
+#include "shard/protocol/pins.h"
+
+namespace varde {
+namespace {
+
+GridBox degrees() {
+  static const GridBox box = to_grid(Box{-180, -90, 180, 90});
+  return box;
+}
+
+}  // namespace
+
+bool pin_covers(const std::optional<GridBox>& pinned, const GridBox& area) {
+  return !pinned || !area.touches(degrees()) || pinned->contains(area.clipped(degrees()));
+}
+
+bool is_pinned_for(const CatalogView& view, WorkspaceId space, Timestamp at) {
+  const auto [first, last] = view.pins.equal_range(at);
+  return std::any_of(first, last, [&](const auto& held) {
+    const Pin& pin = held.second;
+    return pin.owner == space && (pin.kind == Pin::Kind::workspace || pin.kind == Pin::Kind::review);
+  });
+}
+
+}  // namespace varde

@@ -1,0 +1,29 @@
+// Finds what the commits with one timestamp changed, a slice at a time.
+#pragma once
+
+#include "shard/protocol/past.h"
+#include "shard/read/walk.h"
+
+namespace varde {
+
+class CommitScan {
+ public:
+  // Whatever has landed at that time must have been folded.
+  CommitScan(const Store& store, const CommitRequest& request, KeyRange keys);
+  bool step(const Store& store, Judge& judge);  // True once the reply is complete.
+
+  CommitRequest::Reply reply;
+  bool stubs = false;  // A version is no longer whole, so the reply is void.
+
+ private:
+  bool visit(const Store& store, const Judge& judge, CollectionId collection, const Version& version);
+  bool trace_landings(const Store& store, Judge& judge);
+
+  Timestamp at_;
+  std::optional<uint64_t> only_;
+  KeyRange homes_;
+  std::vector<std::pair<CollectionId, Walk>> walks_;  // The next is last.
+  size_t bytes_ = 0;
+};
+
+}  // namespace varde

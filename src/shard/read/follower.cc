@@ -1,0 +1,155 @@
+#include "shard/read/follower.h"
+
+#include "base/rules.h"
+#include "shard/state/history.h"
+#include "shard/state/known_conversions.h"
+
+namespace varde {
+namespace {
+
+// None of these decides what is correct, only how old a true answer may be and who gives it.
+constexpr Duration kRenewAfter = 50ms;
+constexpr Duration kStalest = 200ms;
+// Searches stop waiting for a grant that the leader has owed for the first time, and the follower at the
+// second.
+constexpr Duration kSilence = 200ms, kGrantTime = 2s;
+constexpr Duration kCatchUpPatience = 100ms;
+
+Error ask_the_leader() { return {Errc::moved}; }
+
+}  // namespace
+
+Timestamp covered_by(const Grant& grant, const GridBox& area, Timestamp wanted) {
+  Timestamp at = enforced("grant-limit") ? std::min(wanted, grant.until) : wanted;
+  for (const Grant::Unsettled& part : grant.unsettled) {
+    if (part.bounds.touches(area) && enforced("grant-unsettled")) at = std::min(at, part.earliest - 1ns);
+  }
+  return at;
+}
+
+Follower::Follower(Rpc& rpc, Router& router, const Catalog& catalog, Compiler& compiler, Group& group,
+                   const ShardState& state, FollowerStats& stats)
+    : env_(rpc.env()),
+      clock_(rpc.clock()),
+      router_(router),
+      catalog_(catalog),
+      compiler_(compiler),
+      group_(group),
+      state_(state),
+      self_(rpc.self()),
+      stats_(stats) {}
+
+void Follower::close() {
+  scope_.reset();
+  changed_.notify();
+}
+
+void Follower::report_damage(const Damaged& damage) {
+  if (scope_) group_.report_damage(damage.what());
+}
+
+Status Follower::has(Key key) const {
+  if (!scope_ || state_.ledger().frozen || !state_.ledger().keys.contains(key)) return ask_the_leader();
+  return Done{};
+}
+
+Task<Result<SearchReply>> Follower::serve(const SearchRequest& request) {
+  if (request.overlay || request.kind != Layer::Kind::features ||
+      !knows_conversions(catalog_.view(), request))
+    co_return ask_the_leader();
+  const Predicate read = CO_TRY(co_await compiler_.compile(request.query));
+  if (request.bulky) co_await give_way(env_);
+  SearchReply reply{.at = CO_TRY(co_await await_time(request, read.area()))};
+  reply.end = std::min({state_.ledger().keys.end, held_->keys.end, request.end});
+  const auto check = [&]() -> Status {
+    TRY(has(reply.end - 1));
+    const CatalogView& view = catalog_.view();
+    if (behind_clean_up(view, state_, reply.at) ||
+        !history_kept(view, state_.ledger(), reply.at, read.area()))
+      return ask_the_leader();
+    return Done{};
+  };
+  CO_TRY(co_await searcher_.search(request, read, reply, check));
+  reply.popular = router_.popularity().count(group_.id(), tally_, /*follows=*/true, env_.now());
+  co_return reply;
+}
+
+// Waits at most for the first grant that is asked for after the search came.
+Task<Result<Timestamp>> Follower::await_time(const SearchRequest& request, const GridBox& area) {
+  const uint64_t own_ask = asks_ + 1;
+  const bool fresh = request.time.mode == ReadTime::Mode::fresh && enforced("fresh-grant");
+  clock_.observe(request.time.at);
+  while (true) {
+    CO_TRY(has(request.key));
+    const bool answered = asked_.serial >= own_ask;
+    const Timestamp floor = !fresh ? kNever : answered ? asked_.until : kForever;
+    if (const std::optional<Timestamp> at = time_for(request, area, floor)) {
+      if (held_->until + kRenewAfter < clock_.now()) ask_unless_asking();
+      ++stats_.searches;
+      co_return *at;
+    }
+    if (answered || leader_is_silent()) {
+      ++stats_.passed_on;
+      co_return ask_the_leader();
+    }
+    ask_unless_asking();
+    if (asked_.serial < own_ask)
+      co_await changed_.wait_until(unanswered_since_.value_or(env_.now()) + kSilence);
+  }
+}
+
+std::optional<Timestamp> Follower::time_for(const SearchRequest& request, const GridBox& area,
+                                            Timestamp floor) {
+  if (!held_ || !held_->keys.contains(request.key)) return std::nullopt;
+  const bool exact = request.time.mode == ReadTime::Mode::exact;
+  const Timestamp at = covered_by(*held_, area, exact ? request.time.at : held_->until);
+  if (at < floor || (at < request.time.at && (exact || enforced("grant-covers-session"))))
+    return std::nullopt;
+  // The answer's cursor and receipt must still have most of the recent window before them.
+  const Duration stalest = std::min(kStalest, catalog_.view().settings.recent_window / 6);
+  if (!exact && at + stalest < clock_.now()) return std::nullopt;
+  return at;
+}
+
+bool Follower::leader_is_silent() const {
+  return unanswered_since_ && env_.now() >= *unanswered_since_ + kSilence;
+}
+
+void Follower::ask_unless_asking() {
+  if (asks_ == asked_.serial) scope_->spawn(ask());
+}
+
+Task<> Follower::ask() {
+  ++asks_;
+  ++stats_.grants_asked;
+  unanswered_since_ = env_.now();
+  Result<std::optional<Grant>> reply =
+      co_await router_.call(GrantRequest{state_.ledger().keys.begin, self_}, env_.now() + kGrantTime);
+  unanswered_since_.reset();
+  Timestamp until = kForever;
+  if (reply && *reply && (*reply)->group == group_.id()) {
+    until = (*reply)->until;
+    coming_ = **std::move(reply);
+    caught_up();
+    const Instant deadline = env_.now() + kCatchUpPatience;
+    while (coming_ && co_await changed_.wait_until(deadline)) {
+    }
+  }
+  asked_ = {asks_, until};
+  changed_.notify();
+}
+
+void Follower::receive(Grant grant) {
+  if (coming_ && asks_ != asked_.serial) return;
+  coming_ = std::move(grant);
+  caught_up();
+}
+
+void Follower::caught_up() {
+  if (!coming_ || (!group_.has_applied(coming_->index) && enforced("grant-index"))) return;
+  if (!held_ || held_->until < coming_->until) held_ = std::move(coming_);
+  coming_.reset();
+  changed_.notify();
+}
+
+}  // namespace varde

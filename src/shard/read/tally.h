@@ -1,0 +1,43 @@
+// Counts a shard's part of a search's answer. journal/nearest.md has the reasons.
+#pragma once
+
+#include "shard/read/interior.h"
+#include "shard/read/stack.h"
+#include "shard/read/walk.h"
+#include "store/sweep.h"
+
+namespace varde {
+
+// It needs no order, so it takes stretches of keys whose length it adapts to fill a slice. Where that fails,
+// as for thousands of rows on one key, and under overlays, it walks by position. Both meet wide features
+// again and again, so once they have passed over as many rows as the layer has, it sweeps that instead.
+class Tally {
+ public:
+  Tally(const SearchRequest& request, const Predicate& read, const SearchReply& reply)
+      : request_(request), read_(read), from_(request.key), stride_(reply.end - request.key) {}
+
+  // Does a slice of the work, and returns true once the reply is filled. After much work it lowers the
+  // reply's end instead of going on.
+  bool step(const ShardState& state, Judge& judge, SearchReply& reply);
+  Task<> prepare(Env& env);  // Before any further step.
+
+ private:
+  bool stride(const Store& store, const Stack& stack, Judge& judge, SearchReply& reply);
+  bool walk(const Store& store, Stack& stack, Judge& judge, SearchReply& reply);
+  bool sweep(const Store& store, Judge& judge, SearchReply& reply);
+  [[nodiscard]] bool has_done_enough(const SearchReply& reply) const;
+  void consider(Judge& judge, const Version& row, SearchReply& reply);
+
+  const SearchRequest& request_;
+  const Predicate& read_;
+  Key from_, stride_;
+  int failures_ = 0;  // In a row.
+  uint64_t passed_over_ = 0;
+  std::optional<Walk> walk_;
+  std::optional<Sweep> sweep_;
+  Interior interior_{read_};
+  Expander expander_;
+  Duration spent_{};
+};
+
+}  // namespace varde

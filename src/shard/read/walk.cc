@@ -1,0 +1,97 @@
+#include "shard/read/walk.h"
+
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
+namespace varde {
+namespace {
+
+constexpr Duration kPlacing = 60ns, kSorting = 150ns;
+constexpr size_t kLargestBatch = 8192;
+
+}  // namespace
+
+void Walk::select(const Rows& rows, size_t count) {
+  KeyRange keys{from_.first.key, end_};
+  std::optional<Place> beyond;
+  const auto trim = [&] {
+    const auto cut = batch_.begin() + static_cast<ptrdiff_t>(count);
+    std::ranges::nth_element(batch_, cut, {}, &Row::place);
+    beyond = cut->place;
+    keys.end = beyond->first.key + 1;
+    batch_.erase(cut, batch_.end());
+  };
+  size_t offered = 0;
+  rows.scan(keys, [&](const Version& version, size_t tag) {
+    ++offered;
+    const Feature feature = version.feature;
+    const std::optional<Key> key = feature.first_key_in(area_);
+    const Place place{{key ? *key : first_key(feature.box().clipped(area_)), feature.id()}, version.begin};
+    if (place < from_ || place.first.key >= end_ || (beyond && place >= *beyond)) return;
+    batch_.push_back({place, version, tag});
+    if (batch_.size() > 2 * count) trim();
+  });
+  if (batch_.size() > count) trim();
+  boost::sort::pdqsort(batch_.begin(), batch_.end(),
+                       [](const Row& a, const Row& b) { return b.place < a.place; });
+  charge(kPlacing * offered + kSorting * batch_.size());
+  last_batch_ = !beyond;
+  // Trees cannot tell rows on one key apart, so each batch passes over them all, and had better be large.
+  if (rows.layer) least_batch_ = std::clamp<size_t>(offered / 16, 4, kLargestBatch);
+}
+
+bool Walk::step(const Store& store, Judge& judge, const Rows& rows, Visit visit) {
+  const bool fresh = batch_.empty();
+  if (fresh) {
+    const size_t count = std::max(least_batch_, Meter(judge.env()).affords(rows.cost_each + kSorting));
+    const Duration before = effort.total;
+    if (!judge.attempt(store, [&] { select(rows, count); })) {
+      batch_.clear();
+      return false;
+    }
+    // Passing over a pile is enough for one step.
+    if (rows.layer && !batch_.empty() && is_too_long(judge.env(), effort.total - before)) {
+      begun_ = true;
+      return false;
+    }
+  }
+  for (Meter meter(judge.env()); !batch_.empty();) {
+    const Row& row = batch_.back();
+    bool going = true;
+    const auto examine = [&] {
+      const std::optional<Version> version =
+          fresh ? row.version : store.find(*rows.layer, row.place.first.id, row.place.second);
+      if (version && !judge.missed()) going = visit(*version, row.tag);
+    };
+    const bool done = judge.attempt(store, examine);
+    if (done) {
+      if (!going) return true;
+      begun_ = true;
+      from_ = {row.place.first, row.place.second + 1ns};
+      batch_.pop_back();
+    }
+    if (!batch_.empty() && (!done || meter.spent())) {
+      if (!rows.layer) batch_.clear();
+      begun_ |= !batch_.empty();
+      return false;
+    }
+  }
+  return last_batch_;
+}
+
+bool Walk::step(const Store& store, Judge& judge, Layer layer, std::initializer_list<Lifetimes> selections,
+                Duration cost_each, FunctionRef<bool(const Version&)> visit) {
+  const auto scan = [&](const KeyRange& keys, Offer offer) {
+    for (const Lifetimes& lifetimes : selections) {
+      store.scan(layer, area_, lifetimes, keys, [&](const Version& version) {
+        offer(version, 0);
+        return true;
+      });
+    }
+  };
+  return step(store, judge, {scan, layer, cost_each},
+              [&](const Version& version, size_t /*tag*/) { return visit(version); });
+}
+
+KeyRange Walk::keys_at_hand() const { return {from_.first.key, batch_.front().place.first.key + 1}; }
+
+}  // namespace varde

@@ -1,0 +1,55 @@
+// The way to go through any number of a store's rows: by position, a slice at a time.
+#pragma once
+
+#include "shard/protocol/judge.h"
+
+namespace varde {
+
+// It visits once each version that is selected throughout, however many lie on one key and whatever happens
+// to the store's trees between two steps.
+class Walk {
+ public:
+  using Offer = FunctionRef<void(const Version&, size_t tag)>;
+  struct Rows {
+    // Offers the rows that may be within the keys, as Store::scan does. No two have the same id and
+    // beginning.
+    FunctionRef<void(const KeyRange&, Offer)> scan;
+    std::optional<Layer> layer;  // If they all lie in one, and stay there.
+    Duration cost_each{};        // Of a visit, for a feature of ordinary size.
+  };
+  // Returns whether to go on. If the judge has missed something, it must have had no effect, and comes again.
+  using Visit = FunctionRef<bool(const Version&, size_t tag)>;
+
+  explicit Walk(const GridBox& area, Position from = {}, Key end = kEndKey)
+      : area_(area), from_{from, kNever}, end_(end) {}
+
+  // True once it has ended.
+  bool step(const Store& store, Judge& judge, const Rows& rows, Visit visit);
+  // For the versions of one layer that either selection has. None may be in both.
+  bool step(const Store& store, Judge& judge, Layer layer, std::initializer_list<Lifetimes> selections,
+            Duration cost_each, FunctionRef<bool(const Version&)> visit);
+
+  [[nodiscard]] bool begun() const { return begun_; }
+  [[nodiscard]] KeyRange keys_at_hand() const;  // During a visit: those of the rest of the step.
+  [[nodiscard]] Position position() const {
+    return batch_.back().place.first;
+  }  // During a visit: that of its row.
+
+ private:
+  using Place = std::pair<Position, Timestamp>;
+  struct Row {
+    Place place;
+    Version version;  // Good only during the step that found it.
+    size_t tag;
+  };
+  void select(const Rows& rows, size_t count);
+
+  GridBox area_;
+  Place from_;
+  Key end_;
+  std::vector<Row> batch_;  // The next is last.
+  size_t least_batch_ = 4;
+  bool begun_ = false, last_batch_ = false;
+};
+
+}  // namespace varde

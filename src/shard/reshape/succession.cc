@@ -1,0 +1,114 @@
+#include "shard/reshape/succession.h"
+
+namespace varde {
+namespace {
+
+constexpr Duration kAnswerTime = 1s;
+// Two survivors that cannot reach each other must not reclaim the same keys at the same epoch.
+constexpr uint64_t kEpochSpread = 1 << 20;
+
+struct Holdings {
+  std::vector<ShardInfo> replicas;  // Other than those of the shard that asks, as it is or was.
+  std::set<HostId> silent;
+};
+
+Task<Holdings> ask_hosts(Rpc& rpc, std::vector<HostId> hosts, const ShardInfo& shard, KeyRange keys) {
+  std::vector<Task<Result<HoldingsRequest::Reply>>> calls;
+  calls.reserve(hosts.size());
+  for (const HostId host : hosts) calls.push_back(rpc.call(host, HoldingsRequest{keys}, kAnswerTime));
+  const auto replies = co_await all(rpc.env(), std::move(calls));
+  Holdings holdings;
+  for (size_t i = 0; i < hosts.size(); ++i) {
+    if (!replies[i]) {
+      holdings.silent.insert(hosts[i]);
+      continue;
+    }
+    std::ranges::copy_if(*replies[i], std::back_inserter(holdings.replicas), [&](const ShardInfo& held) {
+      return held.id != shard.id || held.epoch > shard.epoch;
+    });
+  }
+  co_return holdings;
+}
+
+// What it absorbed may have been split off again, and then stayed on the same hosts.
+Key end_of_lost_team(const ShardInfo& shard, const ShardMap& map) {
+  const ShardInfo& last = map.at(shard.keys.end - 1).shard;
+  Key end = shard.keys.end;
+  while (last.epoch > shard.epoch && end != kOffMap && end != kEndKey &&
+         std::ranges::is_permutation(map.at(end).shard.replicas, last.replicas))
+    end = map.at(end).keys.end;
+  return end;
+}
+
+// Whether some host has the shard that the map names for the key. Any other replica there may yet be deleted.
+bool is_settled(Key key, const Holdings& holdings, const ShardMap& map) {
+  return std::ranges::any_of(holdings.replicas, [&](const ShardInfo& held) {
+    return held.keys.contains(key) && held.epoch >= map.at(key).shard.epoch;
+  });
+}
+
+// Where the keys that follow the shard's, up to `limit`, are first on some disk.
+Key end_of_orphans(const ShardInfo& shard, const Holdings& holdings, Key limit) {
+  for (const ShardInfo& held : holdings.replicas) {
+    if (overlap(held.keys, {shard.keys.end, limit})) limit = std::max(held.keys.begin, shard.keys.end);
+  }
+  return limit;
+}
+
+}  // namespace
+
+std::vector<ShardInfo> successors_of(const ShardInfo& shard, const ShardMap& map) {
+  std::vector<ShardInfo> successors;
+  for (auto it = map.cells().upper_bound(shard.keys.begin);
+       it != map.cells().end() && it->second.keys.begin < shard.keys.end; ++it) {
+    const ShardInfo& claim = it->second.shard;
+    if (claim.epoch > shard.epoch || (claim.epoch == shard.epoch && claim.id != shard.id))
+      successors.push_back(claim);
+  }
+  return successors;
+}
+
+uint64_t epoch_beyond(uint64_t epoch, Random& random) { return epoch + 1 + random.below(kEpochSpread); }
+
+Task<bool> is_replaced(Env& env, Router& router, ShardInfo shard) {
+  for (Key key = shard.keys.begin; key < shard.keys.end;) {
+    const Result<ShardInfo> owner = co_await router.call(OwnerRequest{key}, env.now() + kAnswerTime);
+    if (!owner || owner->id == shard.id || owner->epoch <= shard.epoch) co_return false;
+    key = owner->keys.end;
+  }
+  co_return true;
+}
+
+Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Catalog& catalog,
+                                                  ShardInfo shard) {
+  // A successor may have moved since this host last heard.
+  if (!co_await catalog.refresh(rpc.env().now() + kAnswerTime)) co_return std::nullopt;
+  const std::vector<ShardInfo> successors = successors_of(shard, router.map());
+  if (successors.empty()) co_return std::nullopt;
+  const Key claimed_end = end_of_lost_team(shard, router.map());
+  const Holdings holdings = co_await ask_hosts(rpc, catalog.hosts(), shard, {shard.keys.begin, claimed_end});
+
+  bool outranked = false;
+  for (const ShardInfo& held : holdings.replicas) {
+    if (held.epoch <= shard.epoch || !overlap(held.keys, shard.keys)) continue;
+    if (held.id == shard.id) co_return std::nullopt;  // The group itself lives on elsewhere.
+    outranked = true;
+    for (const Key edge : {held.keys.begin, held.keys.end}) {
+      if (edge != shard.keys.begin && shard.keys.contains(edge))
+        co_return command::Split{.at = edge, .keeps_epoch = true};
+    }
+  }
+  const auto is_silent = [&](HostId host) { return holdings.silent.contains(host); };
+  const auto may_live = [&](const ShardInfo& claim) {
+    return std::ranges::any_of(claim.replicas, is_silent);
+  };
+  const Key end = end_of_orphans(shard, holdings, claimed_end);
+  if (outranked || std::ranges::any_of(successors, may_live) ||
+      (end != shard.keys.end && !holdings.silent.empty()))
+    co_return std::nullopt;
+  if (end != claimed_end && !is_settled(end, holdings, router.map())) co_return std::nullopt;
+  const uint64_t highest = std::ranges::max(successors, {}, &ShardInfo::epoch).epoch;
+  co_return command::Reclaim{epoch_beyond(highest, rpc.env().random()), end};
+}
+
+}  // namespace varde

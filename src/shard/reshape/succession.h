@@ -1,0 +1,49 @@
+// What becomes of a replica whose keys the map gives to a successor, by a split or merge that it has missed.
+//
+// The successor usually lives, and the replica is a leftover. But if an operator has accepted the loss of a
+// majority of disks, the replica may be the only copy. The map cannot tell which, so the hosts are asked.
+//
+//   Leaders of later shards vouch for all its keys    It is deleted.
+//   A later replica has some of them                  Its leader cuts those off, as a shard of their own.
+//   No host has a later replica of any of them        Its leader reclaims them, at a higher epoch.
+//
+// Until then it serves nothing. Keys that it absorbed in the lost part of its log, and that no disk has any
+// more, it takes on empty, but only once an operator has accepted their loss.
+#pragma once
+
+#include "catalog/catalog.h"
+#include "catalog/routing/router.h"
+#include "shard/state/ledger.h"
+
+namespace varde {
+
+inline constexpr Format kSuccessionFormat = 3;
+
+// To a shard's leader, which confirms that it leads.
+struct OwnerRequest {
+  static constexpr Verb kVerb = 112;
+  using Reply = ShardInfo;
+  Key key = 0;
+};
+
+// To any host, for its replicas that have some of these keys.
+struct HoldingsRequest {
+  static constexpr Verb kVerb = 113;
+  using Reply = std::vector<ShardInfo>;
+  KeyRange keys;
+};
+
+inline bool overlap(KeyRange a, KeyRange b) { return a.begin < b.end && b.begin < a.end; }
+
+// The claims on any of the shard's keys that routes would follow rather than its own.
+std::vector<ShardInfo> successors_of(const ShardInfo& shard, const ShardMap& map);
+
+uint64_t epoch_beyond(uint64_t epoch, Random& random);  // For a Reclaim.
+
+Task<bool> is_replaced(Env& env, Router& router, ShardInfo shard);
+
+// For a leader with successors: a Split without its child, or a Reclaim. Nothing if it must wait.
+Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Catalog& catalog,
+                                                  ShardInfo shard);
+
+}  // namespace varde

@@ -1,0 +1,37 @@
+// Which old versions a shard keeps, and so which old reads it can answer. The two must agree.
+#pragma once
+
+#include "catalog/cache/view.h"
+#include "shard/protocol/pins.h"
+#include "shard/state/state.h"
+
+namespace varde {
+
+// A view's pins as a store wants them. A host's hundreds of shards all ask, and there may be thousands.
+class PinList {
+ public:
+  const std::vector<Retention::Pin>& of(const CatalogView& view);
+
+ private:
+  std::optional<uint64_t> edition_;
+  std::vector<Retention::Pin> pins_;
+};
+
+Retention retention_for(const CatalogView& view, PinList& pins, const ShardState& state);
+LongRetention long_retention_for(const CatalogView& view, const Store& store);
+
+// Requires a view that is not behind_clean_up(). A read of only one collection of the live map may name its
+// layer. With `until`, it needs every moment up to then.
+bool history_kept(const CatalogView& view, const Ledger& ledger, Timestamp at, const GridBox& area,
+                  std::optional<Layer> only = {}, Timestamp until = kNever);
+// Requires a view that is not behind_clean_up(). Whether clean-up, here or before a backup, may have taken
+// the version of that time.
+bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, const RowKey& row);
+// Whether the shard may have removed something of that time on the word of a newer catalogue than this,
+// or may have more of it from a restore than this one knows.
+bool behind_clean_up(const CatalogView& view, const ShardState& state, Timestamp at);
+
+// No retry record that began after this has been dropped here. kForever if that cannot be told, or sent.
+Timestamp retries_horizon_of(const CatalogView& view, Format format, const Store& store);
+
+}  // namespace varde

@@ -1,0 +1,501 @@
+#include "shard/state/state.h"
+
+#include "shard/protocol/archive.h"
+#include "shard/protocol/outcome.h"
+#include "shard/protocol/overlay.h"
+#include "shard/protocol/stamps.h"
+
+namespace varde {
+namespace {
+
+constexpr Duration kFoldSlice = 400us;
+constexpr size_t kNearbyFoldsAtOnce = 100, kFoldsListedAtOnce = 4000;
+constexpr size_t kBytesListedAtOnce = 1 << 20;
+
+Checkpoint join(Bytes ledger, Checkpoint rows) {
+  rows.state = std::move(ledger) + rows.state;
+  return rows;
+}
+
+// What holds between any two commands. It is checked when a ledger is written, read, split or merged.
+void audit(const Ledger& ledger) {
+  VARDE_CHECK(ledger.keys.begin < ledger.keys.end);
+  VARDE_CHECK(!ledger.frozen || ledger.prepared.empty());
+  for (const auto& [txn, part] : ledger.prepared) {
+    const auto vote = ledger.votes.find({txn, part->keys.begin});
+    VARDE_CHECK(part->keys == ledger.keys && !part->others.empty());
+    VARDE_CHECK(vote != ledger.votes.end() && vote->second.kind == Vote::Kind::accepted);
+  }
+}
+
+// A vote follows its key, and none is open while the keys change hands.
+void audit_handover(const Ledger& ledger) {
+  audit(ledger);
+  VARDE_CHECK(ledger.prepared.empty());
+  for (const auto& [key, vote] : ledger.votes)
+    VARDE_CHECK(ledger.keys.contains(key.key) && vote.kind != Vote::Kind::accepted);
+}
+
+Bytes encode_ledger(const Ledger& ledger) {
+  audit(ledger);
+  Bytes bytes = encode(kShardFormat);
+  encode_to(bytes, ledger);
+  return bytes;
+}
+
+// Large features that straddle a cut stay whole only on the side of their homes.
+void leave_stubs(Store& store, KeyRange keys, const command::Split& split) {
+  std::vector<std::pair<Layer, Row>> stubs;
+  for (const auto& [layer, info] : store.layers()) {
+    if (layer.kind != Layer::Kind::features) continue;
+    store.scan(layer, kWholeMap, Lifetimes::visible_at(kLatest), {split.at, split.at + 1},
+               [&](const Version& row) {
+                 if (keys.contains(row.feature.id().home)) return true;
+                 if (auto stub = stub_for(row.feature, split.copy_bytes))
+                   stubs.emplace_back(layer, Row{*std::move(stub), row.begin});
+                 return true;
+               });
+  }
+  for (const auto& [layer, stub] : stubs) store.put(layer, stub.feature(), stub.version);
+}
+
+// Removes a row of something that took effect at `at`. Unless it is to end at some time, no history remains.
+std::optional<Bytes> take(Store& store, Layer layer, FeatureId id, Timestamp at,
+                          std::optional<Timestamp> ended = std::nullopt) {
+  const std::optional<Version> version = store.find(layer, id);
+  if (!version) return std::nullopt;
+  VARDE_CHECK(version->begin < at);
+  Bytes bytes(version->feature.bytes());
+  charge(per_kilobyte(1us, bytes.size()));  // This and the row that it replaces may both have to be unpacked.
+  store.erase(layer, id, ended.value_or(version->begin));
+  return bytes;
+}
+
+// After an override, a shard may have a copy that the row's home does not know of, and so no note removes.
+bool may_be_stray(const RowKey& row, KeyRange keys) { return !keys.contains(row.id.home); }
+
+// Opens the leaves whose boxes have keys on both sides of `edge`.
+void read_along(const Store& store, Key edge) {
+  for (const auto& [layer, info] : store.layers())
+    store.scan(layer, kWholeMap, {}, {edge, edge}, [](const Version& /*row*/) { return true; });
+}
+
+// Moves the entries for which `key_of` is at or above `at` into a new map.
+template <class Map, class KeyOf>
+Map take_upper(Map& map, Key at, KeyOf key_of) {
+  Map lower, upper;
+  if (std::ranges::none_of(map, [&](const auto& entry) { return key_of(entry) >= at; })) return upper;
+  for (auto& entry : map) {
+    Map& side = key_of(entry) >= at ? upper : lower;
+    side.insert(side.end(), std::move(entry));
+  }
+  map = std::move(lower);
+  return upper;
+}
+
+}  // namespace
+
+ShardState::ShardState(Ledger ledger, std::unique_ptr<Store> store)
+    : ledger_(std::move(ledger)), store_(std::move(store)) {
+  audit(ledger_);
+  find_unfolded();
+}
+
+Checkpoint ShardState::first_checkpoint(KeyRange keys) { return {encode_ledger({.keys = keys})}; }
+
+Result<ShardState> ShardState::restore(StoreContext context, const Checkpoint& checkpoint) {
+  Decoder decoder(checkpoint.state);
+  if (const auto format = decoder.read<uint32_t>(); format != kShardFormat) {
+    return fail(Errc::invalid, "a shard has format {}, and this version reads format {}", format,
+                kShardFormat);
+  }
+  auto ledger = decoder.read<Ledger>();
+  VARDE_CHECK(decoder.ok());
+  if (decoder.rest().empty()) return ShardState(std::move(ledger), std::make_unique<Store>(context));
+  return ShardState(std::move(ledger),
+                    TRY(Store::restore(context, {Bytes(decoder.rest()), checkpoint.files})));
+}
+
+Task<Result<Checkpoint>> ShardState::checkpoint(CheckpointPurpose purpose) {
+  Bytes ledger = encode_ledger(ledger_);
+  Checkpoint rows = CO_TRY(co_await store_->checkpoint(purpose));
+  co_return join(std::move(ledger), std::move(rows));
+}
+
+void ShardState::apply(const command::Accept& accept) {
+  const Part& part = *accept.part;
+  VARDE_CHECK(part.keys == ledger_.keys && !ledger_.frozen);
+  VARDE_CHECK(part.after < accept.window.earliest && accept.window.earliest <= accept.window.latest);
+  while (part.landing && !deliver_some(part.landing->space)) {
+  }
+  const bool alone = part.others.empty();
+  const size_t votes = ledger_.votes.size();
+  ledger_.votes.emplace_hint(ledger_.votes.end(), VoteKey{accept.txn, part.keys.begin},
+                             VoteRecord{alone ? Vote::Kind::committed : Vote::Kind::accepted, accept.window});
+  VARDE_CHECK(ledger_.votes.size() == votes + 1);  // A part votes once.
+  if (alone) {
+    commit(part, accept.window.earliest, accept.replaced, accept.retries_horizon);
+  } else {
+    ledger_.prepared.emplace(accept.txn, accept.part);
+  }
+}
+
+void ShardState::apply(const command::Refuse& refuse) {
+  const Vote::Kind recorded = ledger_.votes.emplace(refuse.vote, VoteRecord{refuse.why}).first->second.kind;
+  VARDE_CHECK(is_refusal({recorded}));
+}
+
+void ShardState::apply(const command::Finish& finish) {
+  const auto prepared = ledger_.prepared.extract(finish.txn);
+  const auto found = ledger_.votes.find({finish.txn, ledger_.keys.begin});
+  if (!prepared && found == ledger_.votes.end()) return;
+  VARDE_CHECK(found != ledger_.votes.end());
+  VoteRecord& vote = found->second;
+  if (!prepared) {  // All who finish a transaction reach the same outcome.
+    if (finish.commit !=
+        (vote.kind == Vote::Kind::committed ? std::optional(vote.window.earliest) : std::nullopt))
+      report_torn_commit();
+    return;
+  }
+  const Part& part = *prepared.mapped();
+  VARDE_CHECK(vote.kind == Vote::Kind::accepted && (!finish.commit || vote.window.contains(*finish.commit)));
+  if (finish.commit) {
+    vote = {Vote::Kind::committed, {*finish.commit}, part.others};
+    commit(part, *finish.commit);
+  } else {
+    vote = {Vote::Kind::aborted};
+  }
+}
+
+void ShardState::rehearse(const Command& command) const {
+  if (const auto* split = std::get_if<command::Split>(&command)) {
+    for (const Key edge : {ledger_.keys.begin, split->at, ledger_.keys.end}) read_along(*store_, edge);
+  }
+  const auto* accept = std::get_if<command::Accept>(&command);
+  if (accept == nullptr) return;
+  for (size_t i = 0; i < accept->part->writes.size(); ++i) {
+    const RowWrite& write = accept->part->writes[i];
+    if (i < accept->replaced.size() && accept->replaced[i]) {
+      store_->rehearse_end(write.row.layer, accept->replaced[i]->version());
+    } else if (may_have(write, accept->retries_horizon)) {
+      std::ignore = store_->find(write.row.layer, write.row.id);
+    }
+  }
+}
+
+// Whether this replica may have a live version of the row.
+bool ShardState::may_have(const RowWrite& write, Timestamp retries_horizon) const {
+  using enum RowWrite::Expect;
+  if (write.expect == new_id) return !write.image;
+  const bool leader_had_none = write.expect == absent && ledger_.keys.contains(write.row.id.home);
+  if (!leader_had_none || write.row.layer.kind != Layer::Kind::retries || retries_horizon == kForever)
+    return true;
+  return store_->find(write.row.layer, write.row.id, retries_horizon).has_value();
+}
+
+void ShardState::commit(const Part& part, Timestamp at, const command::AllReplaced& replaced,
+                        Timestamp retries_horizon) {
+  ledger_.newest = std::max(ledger_.newest, at);
+  std::optional<CodedRowsReader> coded;
+  if (part.coded) coded.emplace(*part.coded);
+  for (size_t i = 0; i < part.writes.size(); ++i) {
+    const RowWrite& write = part.writes[i];
+    VARDE_CHECK(write.version < at);
+    fold(write.row);
+    if (i < replaced.size() && replaced[i]) {
+      VARDE_CHECK(replaced[i]->begin < at);
+      store_->end(write.row.layer, replaced[i]->version(), at);
+    } else if (may_have(write, retries_horizon)) {
+      store_->erase(write.row.layer, write.row.id, at);
+    }
+    if (write.is_coded()) {
+      store_->insert_next(write.row.layer, coded.value(), at);
+    } else if (write.image) {
+      store_->insert(write.row.layer, Feature(*write.image), at);
+    }
+  }
+  stamp_part(*store_, part, at);
+  if (part.delivers()) ledger_.deliveries.emplace_back(at, *part.staged);
+  if (!part.landing) return;
+  VARDE_CHECK(part.landing->reviewed < at && !has_landed(part.landing->space));
+  std::erase_if(ledger_.holds, [&](const auto& hold) { return hold.first.first == part.landing->space; });
+  for (const WorkspaceId space : part.overlays()) {
+    if (Overlay(*store_, space).layers().empty()) continue;
+    ledger_.landed.emplace_back(at, space);
+    folding_.push_back(ledger_.landed.back());
+    if (part.signature) ledger_.signatures.emplace(space, *part.signature);
+  }
+}
+
+void ShardState::apply(const command::Forget& forget) {
+  ledger_.forgotten_below = std::max(ledger_.forgotten_below, forget.below);
+  auto& votes = ledger_.votes;
+  const auto recent = votes.lower_bound(VoteKey{{forget.below}});
+  const auto needless = [&](const auto& vote) {
+    return vote.second.kind != Vote::Kind::accepted && !forget.keep.contains(vote.first.txn);
+  };
+  // Boost's deque erases an empty range by moving records onto themselves, which empties their vectors.
+  if (const auto kept = std::remove_if(votes.begin(), recent, needless); kept != recent)
+    votes.erase(kept, recent);
+}
+
+void ShardState::apply(const command::SetHold& hold) {
+  const command::SetHold::Terms& terms = hold.terms;
+  ledger_.newest = std::max(ledger_.newest, hold.now);  // No later leader's clock may make it last longer.
+  ledger_.holds[{terms.space, terms.merges}] = {terms.taken, hold.now + terms.lease};
+  std::erase_if(ledger_.holds, [&](const auto& held) { return held.second.until <= hold.now; });
+}
+
+void ShardState::apply(const command::DropWorkspaces& drop) {
+  ledger_.dropped_edition = std::max(ledger_.dropped_edition, drop.edition);
+  ledger_.dropped_horizon = std::max(ledger_.dropped_horizon, drop.horizon);
+  while (!ledger_.deliveries.empty()) fold_some();
+  for (const WorkspaceId space : drop.spaces) {
+    while (std::ranges::count(folding_, space, &std::pair<Timestamp, WorkspaceId>::second) > 0) fold_some();
+    std::erase_if(ledger_.landed, [&](const auto& landed) { return landed.second == space; });
+    store_->forget(space);
+  }
+}
+
+void ShardState::apply(const command::Freeze& /*freeze*/) {
+  while (!fold_some()) {
+  }
+  ledger_.frozen = true;
+  audit_handover(ledger_);
+}
+
+void ShardState::apply(const command::Decline& decline) {
+  if (ledger_.frozen || decline.key + 1 != ledger_.keys.end) return;
+  ledger_.declined_epoch = std::max(ledger_.declined_epoch, decline.epoch);
+}
+
+void ShardState::apply(const command::Thaw& thaw) {
+  if (thaw.epoch != ledger_.epoch) return;
+  VARDE_CHECK(ledger_.frozen);
+  ledger_.frozen = false;
+  ++ledger_.epoch;
+}
+
+void ShardState::apply(const command::Absorb& absorb) {
+  if (absorb.epoch <= ledger_.declined_epoch) return;
+  if (!ledger_.absorbed.emplace(absorb.frozen, absorb.key).second) return;
+  auto other = decode_trusted<Ledger>(absorb.ledger);
+  VARDE_CHECK(ledger_.prepared.empty() && !ledger_.frozen && other.keys.begin == ledger_.keys.end);
+  VARDE_CHECK(other.frozen && other.epoch == absorb.epoch);
+  audit_handover(other);
+  while (!fold_some()) {
+  }
+  store_->absorb(absorb.rows);
+  ledger_.keys.end = other.keys.end;
+  ledger_.epoch = std::max(ledger_.epoch, other.epoch) + 1;
+  ledger_.ceiling = std::max(ledger_.ceiling, other.ceiling);
+  ledger_.newest = std::max(ledger_.newest, other.newest);
+  ledger_.votes.insert(boost::container::ordered_unique_range, other.votes.begin(), other.votes.end());
+  ledger_.holds.merge(other.holds);
+  for (const auto& [key, hold] : other.holds) {
+    if (absorb.later_holds && hold.until > ledger_.holds.at(key).until) ledger_.holds.at(key) = hold;
+  }
+  ledger_.forgotten_below = std::max(ledger_.forgotten_below, other.forgotten_below);
+  for (const auto& landed : other.landed) {
+    if (!has_landed(landed.second)) ledger_.landed.push_back(landed);
+  }
+  ledger_.dropped_edition = std::max(ledger_.dropped_edition, other.dropped_edition);
+  ledger_.dropped_horizon = std::max(ledger_.dropped_horizon, other.dropped_horizon);
+  ledger_.restored_edition = std::max(ledger_.restored_edition, other.restored_edition);
+  ledger_.restoring = std::max(ledger_.restoring, other.restoring);
+  ledger_.absorbed.merge(other.absorbed);
+  std::ranges::copy(other.lost, std::back_inserter(ledger_.lost));
+  ledger_.declined_epoch = other.declined_epoch;
+  apply(command::Fence{std::move(other.fence)});
+  audit_handover(ledger_);
+}
+
+void ShardState::apply(const command::Restore& restore) {
+  if (ledger_.frozen) return;
+  ledger_.newest = std::max(ledger_.newest, restore.at);
+  ledger_.restored_edition = std::max(ledger_.restored_edition, restore.edition);
+  ledger_.restoring = std::max(ledger_.restoring, restore.progress);
+  restore_page(*store_, ledger_.keys, restore.versions, restore.copy_bytes, restore.replaces_retries);
+}
+
+void ShardState::apply(const command::Fence& fence) {
+  if (!ledger_.frozen && ledger_.fence.revision < fence.definitions.revision)
+    ledger_.fence = fence.definitions;
+}
+
+// What has landed needs no folding first, since its rows go from either place.
+void ShardState::apply(const command::DropCollections& drop) {
+  if (drop.revision != ledger_.fence.revision) return;
+  for (const Layer layer : deleted_layers()) store_->forget(layer);
+}
+
+void ShardState::apply(const command::Reclaim& reclaim) {
+  VARDE_CHECK(!ledger_.frozen && ledger_.epoch < reclaim.epoch && ledger_.keys.end <= reclaim.end);
+  ledger_.epoch = reclaim.epoch;
+  if (const Key end = std::exchange(ledger_.keys.end, reclaim.end); end != reclaim.end) {
+    ledger_.declined_epoch = 0;
+    ledger_.lost.push_back({end, reclaim.end});
+  }
+  audit(ledger_);
+}
+
+std::vector<Layer> ShardState::deleted_layers() const {
+  std::vector<Layer> deleted;
+  for (const auto& [layer, info] : store_->layers()) {
+    if (layer.is_of_a_collection() && ledger_.fence.is_deleted(layer.collection)) deleted.push_back(layer);
+  }
+  return deleted;
+}
+
+ShardState ShardState::split(const command::Split& split) {
+  const Key at = split.at;
+  VARDE_CHECK(ledger_.prepared.empty() && !ledger_.frozen && ledger_.keys.begin < at &&
+              at < ledger_.keys.end);
+  auto votes = std::exchange(ledger_.votes, {});
+  if (!split.keeps_epoch) ++ledger_.epoch;
+  Ledger upper = ledger_;
+  upper.keys.begin = ledger_.keys.end = at;
+  upper.lost.clear();
+  ledger_.declined_epoch = 0;
+  upper.votes = take_upper(votes, at, [](const auto& vote) { return vote.first.key; });
+  upper.absorbed = take_upper(ledger_.absorbed, at, [](const auto& absorbed) { return absorbed.second; });
+  ledger_.votes = std::move(votes);
+  audit_handover(ledger_);
+  audit_handover(upper);
+  std::unique_ptr<Store> rows = store_->split(ledger_.keys, upper.keys);
+  leave_stubs(*store_, ledger_.keys, split);
+  leave_stubs(*rows, upper.keys, split);
+  return {std::move(upper), std::move(rows)};
+}
+
+bool ShardState::has_landed(WorkspaceId space) const {
+  return std::ranges::count(ledger_.landed, space, &std::pair<Timestamp, WorkspaceId>::second) > 0;
+}
+
+void ShardState::find_unfolded() {
+  std::ranges::copy_if(ledger_.landed, std::back_inserter(folding_), [&](const auto& landed) {
+    return is_staging(landed.second) || Overlay(*store_, landed.second).writes_anything();
+  });
+  std::erase_if(ledger_.signatures, [&](const auto& signature) {
+    return std::ranges::count(folding_, signature.first, &std::pair<Timestamp, WorkspaceId>::second) == 0;
+  });
+}
+
+void ShardState::fold(const RowKey& row) {
+  if (row.layer == live_layer(row.layer.collection)) return fold_landed(row);
+  if (ledger_.deliveries.empty()) return;
+  // Whoever finds an edit expects its image.
+  deliver({image_layer(row.layer.space, row.layer.collection), row.id});
+  deliver({edit_layer(row.layer.space, row.layer.collection), row.id});
+}
+
+void ShardState::fold_landed(const RowKey& row) {
+  for (auto next = folding_.begin(); next != folding_.end();) {
+    const auto [at, space] = *next++;
+    const Layer edits = edit_layer(space, row.layer.collection);
+    // An overlay keeps its history, for a backup that began before it landed. None has staged rows.
+    const std::optional<Timestamp> ended = is_staging(space) ? std::nullopt : std::optional(at);
+    const auto edited = take(*store_, edits, row.id, at, ended);
+    const auto image = take(*store_, image_layer(space, row.layer.collection), row.id, at, ended);
+    // Only a landing's merged features give a row two changes at one time.
+    const auto merges_it = [&](const auto& later) {
+      return later.first == at && Overlay(*store_, later.second).has_row_of(row.layer.collection, row.id);
+    };
+    if (std::any_of(next, folding_.end(), merges_it)) continue;
+    if (edited || (image && (!is_staging(space) || may_be_stray(row, ledger_.keys))))
+      store_->erase(row.layer, row.id, at);
+    if (image) store_->insert(row.layer, Feature(*image), at);
+    if ((!edited && !image) || !ledger_.keys.contains(row.id.home)) continue;
+    const auto signature = ledger_.signatures.find(space);
+    stamp_feature(*store_, signature == ledger_.signatures.end() ? nullptr : &signature->second, row,
+                  image.has_value(), at);
+  }
+}
+
+void ShardState::deliver(const RowKey& row) {
+  const auto [space, kind, collection] = row.layer;
+  for (const auto& [at, staged] : ledger_.deliveries) {
+    if (staged.into != space) continue;
+    if (take(*store_, {removals_of(staged.space), kind, collection}, row.id, at))
+      store_->erase(row.layer, row.id, at);
+    if (const auto image = take(*store_, {staged.space, kind, collection}, row.id, at)) {
+      if (may_be_stray(row, ledger_.keys)) store_->erase(row.layer, row.id, at);
+      store_->insert(row.layer, Feature(*image), at);
+    }
+  }
+}
+
+bool ShardState::fold_some(CollectionId collection, const GridBox& area) {
+  std::vector<RowKey> rows;
+  size_t bytes = 0;
+  const auto has_room = [&] { return rows.size() < kNearbyFoldsAtOnce && bytes < kBytesListedAtOnce; };
+  for (const auto& [at, space] : folding_) {
+    Overlay(*store_, space).for_each_write(collection, area, [&](Feature row) {
+      rows.push_back({live_layer(collection), row.id()});
+      bytes += row.bytes().size();
+      return has_room();
+    });
+  }
+  const bool listed_all = has_room();
+  fold_slice(rows);
+  return listed_all && rows.empty();
+}
+
+void ShardState::fold_slice(std::vector<RowKey>& rows) {
+  for (const Duration end = effort.total + kFoldSlice; !rows.empty() && effort.total < end; rows.pop_back())
+    fold(rows.back());
+}
+
+// Deliveries come first, since their workspace may land.
+void ShardState::list_rows_to_fold() {
+  const bool delivering = !ledger_.deliveries.empty();
+  const Staged next = delivering ? ledger_.deliveries.front().second : Staged{folding_.front().second};
+  std::vector<std::pair<Layer, Store::LayerInfo>> layers = Overlay(*store_, next.space).layers();
+  if (delivering)
+    std::ranges::copy(Overlay(*store_, removals_of(next.space)).layers(), std::back_inserter(layers));
+  for (const auto& [layer, info] : layers) {
+    if (layer.kind != Layer::Kind::features && layer.kind != Layer::Kind::edits) continue;
+    size_t bytes = 0;
+    store_->scan(layer, kEverywhere, Lifetimes::visible_at(kLatest), {}, [&](const Version& row) {
+      bytes += row.feature.bytes().size();
+      to_fold_.push_back({image_layer(next.into, layer.collection), row.feature.id()});
+      return to_fold_.size() < kFoldsListedAtOnce && bytes < kBytesListedAtOnce;
+    });
+    if (!to_fold_.empty()) return;
+  }
+  to_fold_.shrink_to_fit();
+  if (delivering) {
+    ledger_.deliveries.erase(ledger_.deliveries.begin());
+    return;
+  }
+  // Nothing of it is left to drop.
+  if (is_staging(next.space)) std::erase(ledger_.landed, folding_.front());
+  ledger_.signatures.erase(next.space);
+  folding_.erase(folding_.begin());
+}
+
+bool ShardState::deliver_some(WorkspaceId into) {
+  const auto done = [&] {
+    return std::ranges::none_of(ledger_.deliveries, [&](const auto& one) { return one.second.into == into; });
+  };
+  if (!done()) fold_some();
+  return done();
+}
+
+bool ShardState::fold_some_for(const Command& command) {
+  if (const auto* accept = std::get_if<command::Accept>(&command))
+    return !accept->part->landing || deliver_some(accept->part->landing->space);
+  const bool folds_all = std::holds_alternative<command::Freeze>(command) ||
+                         std::holds_alternative<command::Absorb>(command) ||
+                         std::holds_alternative<command::DropWorkspaces>(command);
+  return !folds_all || fold_some();
+}
+
+bool ShardState::fold_some() {
+  if (!folding()) return true;
+  if (to_fold_.empty()) list_rows_to_fold();
+  fold_slice(to_fold_);
+  return !folding();
+}
+
+}  // namespace varde

@@ -1,0 +1,71 @@
+// What every replica of a shard holds: the result of its log, the same everywhere.
+//
+// A workspace that lands is part of the map from that moment, but its rows are folded into the live
+// layers later and at each replica's own pace. Searches read through them; whoever else looks at live rows
+// folds the ones concerned first. The staged rows of a huge commit to a workspace are folded into its layers
+// likewise, but nobody reads through those.
+#pragma once
+
+#include "shard/state/ledger.h"
+
+namespace varde {
+
+class ShardState {
+ public:
+  ShardState(Ledger ledger, std::unique_ptr<Store> store);
+  static Checkpoint first_checkpoint(KeyRange keys);
+  static Result<ShardState> restore(StoreContext context, const Checkpoint& checkpoint);
+  Task<Result<Checkpoint>> checkpoint(CheckpointPurpose purpose);  // Of the state when the task starts.
+
+  [[nodiscard]] const Ledger& ledger() const { return ledger_; }
+  [[nodiscard]] Store& store() const { return *store_; }
+
+  // Looks up the rows that a commit will replace or a split will judge, which brings them into the cache.
+  void rehearse(const Command& command) const;
+  void apply(const command::Accept& accept);
+  void apply(const command::Refuse& refuse);
+  void apply(const command::Finish& finish);
+  void apply(const command::Forget& forget);
+  void apply(const command::RaiseCeiling& raise) { ledger_.ceiling = std::max(ledger_.ceiling, raise.to); }
+  void apply(const command::LowerCeiling& lower) { ledger_.ceiling = lower.to; }
+  void apply(const command::SetHold& hold);
+  void apply(const command::DropWorkspaces& drop);
+  void apply(const command::Freeze& freeze);
+  void apply(const command::Decline& decline);
+  void apply(const command::Thaw& thaw);
+  void apply(const command::Absorb& absorb);
+  void apply(const command::Restore& restore);
+  void apply(const command::Fence& fence);
+  void apply(const command::DropCollections& drop);
+  void apply(const command::Reclaim& reclaim);
+  ShardState split(const command::Split& split);  // Returns the upper part.
+
+  [[nodiscard]] std::vector<Layer> deleted_layers() const;
+  [[nodiscard]] bool has_landed(WorkspaceId space) const;
+  [[nodiscard]] bool folding() const { return !folding_.empty() || !ledger_.deliveries.empty(); }
+  // In the order of their landing.
+  [[nodiscard]] const std::vector<std::pair<Timestamp, WorkspaceId>>& unfolded() const { return folding_; }
+  void fold(const RowKey& row);
+  // These do under a millisecond of work, and return whether that was all.
+  bool fold_some(CollectionId collection, const GridBox& area);
+  bool fold_some();
+  bool deliver_some(WorkspaceId into);
+  bool fold_some_for(const Command& command);  // Of what applying it would fold in one go.
+
+ private:
+  void commit(const Part& part, Timestamp at, const command::AllReplaced& replaced = {},
+              Timestamp retries_horizon = kForever);
+  [[nodiscard]] bool may_have(const RowWrite& write, Timestamp retries_horizon) const;
+  void find_unfolded();
+  void fold_landed(const RowKey& row);
+  void deliver(const RowKey& row);
+  void list_rows_to_fold();
+  void fold_slice(std::vector<RowKey>& rows);  // From the back.
+
+  Ledger ledger_;
+  std::unique_ptr<Store> store_;
+  std::vector<std::pair<Timestamp, WorkspaceId>> folding_;  // Those of ledger_.landed with rows left to fold.
+  std::vector<RowKey> to_fold_;                             // Some rows that the first in line writes.
+};
+
+}  // namespace varde

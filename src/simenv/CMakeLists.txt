@@ -1,1 +1,0 @@
-varde_library(simenv varde_env)

@@ -1,0 +1,469 @@
+#include "store/files/segment.h"
+
+#include <boost/container/static_vector.hpp>
+
+#include "store/cache/patient_read.h"
+
+namespace varde::storage {
+namespace {
+
+constexpr size_t kLargestToExpand = 16 << 10;
+
+template <class Entry>
+std::span<const Entry> entries_of(Block& block) {
+  return {reinterpret_cast<const Entry*>(block.data()), block.size / sizeof(Entry)};
+}
+
+// Each probe of a binary search would wait for memory in turn. Here those of each pass wait together.
+template <class Entry>
+size_t count_below(std::span<const Entry> sorted, IdKey key) {
+  constexpr size_t kStride = 16;
+  size_t count = 0;
+  for (size_t last = kStride - 1; last < sorted.size(); last += kStride)
+    count += sorted[last].home < key.home ? kStride : 0;
+  const size_t end = std::min(count + kStride, sorted.size());
+  for (size_t index = count; index < end; ++index) count += sorted[index].home < key.home ? 1 : 0;
+  while (count < sorted.size() && sorted[count].key() < key) ++count;
+  return count;
+}
+
+}  // namespace
+
+// Reads past the cache, which belongs to the host's thread.
+class Segment::LeafCursor final : public Cursor {
+ public:
+  LeafCursor(const Segment& segment, const OpenTree& tree, const Bitmap& dead)
+      : segment_(segment),
+        dead_(dead),
+        coded_(tree.coded),
+        ahead_{{tree.root.extent(), tree.rows(), tree.height}} {}
+
+  std::optional<Row> next() override {
+    while (next_ < rows_.end || open_next_leaf()) {
+      const RowNumber row = next_++;
+      if (dead_.contains(row)) continue;
+      const LeafShape shape = segment_.shape_of(rows_);
+      if (!coded_) return Row{row, Leaf(leaf_.data(), shape.rows, shape.history).version(row - rows_.begin)};
+      Version version = CachedLeaf(leaf_.data(), shape).version(row - rows_.begin);
+      version.feature = expander_.expand(version.feature, segment_.dictionary_of(row));
+      return Row{row, version};
+    }
+    return std::nullopt;
+  }
+
+ private:
+  struct Subtree {
+    Extent extent;
+    RowRange rows;
+    uint32_t height;
+  };
+
+  bool open_next_leaf() {
+    while (!ahead_.empty()) {
+      const auto [extent, rows, height] = ahead_.back();
+      ahead_.pop_back();
+      if (dead_.contains_all(rows)) continue;
+      const BytesView block = read_block(*segment_.file_->file, extent, buffer_);
+      if (height == 0) {
+        const LeafShape shape = segment_.shape_of(rows);
+        leaf_.resize(coded_ ? coded_leaf_bytes(block, shape) : unpacked_size(block));
+        coded_ ? unpack_coded_leaf(block, shape, leaf_.data()) : unpack_leaf(block, leaf_.data());
+        rows_ = rows;
+        next_ = rows.begin;
+        return true;
+      }
+      const auto child = [&](size_t index) { return load_fixed<Child>(&block[index * sizeof(Child)]); };
+      for (size_t index = block.size() / sizeof(Child); index-- > 0;) {
+        const RowNumber first = index == 0 ? rows.begin : child(index - 1).end_row;
+        ahead_.push_back({child(index).extent(), {first, child(index).end_row}, height - 1});
+      }
+    }
+    return false;
+  }
+
+  const Segment& segment_;
+  const Bitmap& dead_;
+  bool coded_;
+  std::vector<Subtree> ahead_;  // The next is last.
+  Bytes buffer_, leaf_;
+  Expander expander_;
+  RowRange rows_;
+  RowNumber next_ = 0;
+};
+
+Segment::Node Segment::Node::child(Block& branch, size_t index) const {
+  const CachedBranch cached = view(branch);
+  const auto ends = cached.end_rows();
+  return {&cached.entries()[index],
+          &branch.children()[index * slots_per_child()],
+          {index == 0 ? rows.begin : ends[index - 1], ends[index]},
+          height - 1,
+          coded};
+}
+
+Segment::Segment(FileHandle file, const RunSummary& summary, std::shared_ptr<BlockCache> cache)
+    : file_(std::move(file)), cache_(std::move(cache)) {
+  summary_ = summary;
+}
+
+Segment::~Segment() {
+  for (const OpenTree& tree : trees_) {
+    for (Block* root : tree.cached_root) cache_->remove(root);
+    cache_->remove(tree.cached_id_root);
+  }
+}
+
+std::span<Segment::OpenTree> Segment::trees() const {
+  if (trees_.empty()) {
+    const Directory directory = read_directory(*file_->file);
+    trees_.reserve(directory.trees.size());
+    for (const auto& [first_row, entries] : directory.dictionaries) dictionaries_.emplace(first_row, entries);
+    for (const Tree& tree : directory.trees)
+      trees_.push_back({tree, !dictionaries_.empty() && tree.layer.kind == Layer::Kind::features});
+  }
+  return trees_;
+}
+
+Segment::OpenTree* Segment::tree_of(const Layer& layer) const {
+  const std::span all = trees();
+  const auto found = std::ranges::lower_bound(all, layer, {}, &Tree::layer);
+  return found != all.end() && found->layer == layer ? &*found : nullptr;
+}
+
+const Dictionary& Segment::dictionary_of(RowNumber row) const {
+  return dictionaries_.lower_bound(row)->second;
+}
+
+std::optional<Stretch> Segment::fetch(Extent first, Extent last, size_t rows) const {
+  if (cache_->patient == nullptr) return Stretch(*file_->file, first, last, cache_->scratch());
+  std::optional<Stretch> stretch = Stretch::if_cached(*file_->file, first, last, cache_->scratch());
+  if (!stretch) cache_->patient->note_miss(file_, last.end() - 1, rows);
+  return stretch;
+}
+
+Block* Segment::load_ids(Block*& slot, Extent extent, uint32_t child_count) const {
+  if (slot == nullptr) {
+    const std::optional<Stretch> stretch = fetch(extent, extent, 1);
+    if (!stretch) return nullptr;
+    const BytesView block = stretch->block(extent);
+    block.copy(cache_->add(slot, extent.size, child_count).data(), block.size());
+  }
+  slot->used = true;
+  return slot;
+}
+
+Block* Segment::load_branch(const Node& node) const {
+  Block*& slot = *node.slots;
+  if (slot == nullptr) {
+    const Extent extent = node.entry->extent();
+    const std::optional<Stretch> stretch = fetch(extent, extent, node.rows.size());
+    if (!stretch) return nullptr;
+    const BytesView branch = stretch->block(extent);
+    const size_t children = branch.size() / sizeof(Child);
+    CachedBranch::unpack(branch, cache_
+                                     ->add(slot, CachedBranch::head_bytes(children) + branch.size(),
+                                           children * node.slots_per_child())
+                                     .data());
+  }
+  slot->used = true;
+  return slot;
+}
+
+void Segment::cache_leaf(const Node& node, Form form, BytesView packed) const {
+  const LeafShape shape = shape_of(node.rows);
+  const auto add = [&](size_t bytes) { return cache_->add(node.slot(form), bytes, 0).data(); };
+  if (!node.coded) return CachedLeaf::unpack(packed, shape, add(shape.added_bytes() + unpacked_size(packed)));
+  const size_t bytes = coded_leaf_bytes(packed, shape);
+  if (form == Form::coded) return unpack_coded_leaf(packed, shape, add(bytes));
+  Bytes& coded = cache_->leaf_scratch();
+  if (coded.size() < bytes) coded.resize(bytes);
+  unpack_coded_leaf(packed, shape, coded.data());
+  cache_expanded(node, {coded.data(), bytes});
+}
+
+void Segment::cache_expanded(const Node& node, BytesView coded) const {
+  const LeafShape shape = shape_of(node.rows);
+  Block& block = cache_->add(node.slot(Form::plain), expanded_leaf_bytes(coded, shape), 0);
+  expand_leaf(coded, shape, dictionary_of(node.rows.begin), cache_->expander(), block.data());
+}
+
+// Siblings lie side by side in the file, and a short gap is cheaper to read than to skip.
+void Segment::load_leaves(const Node& parent, Block& branch, const Search& search, const Bitmap& dead) const {
+  constexpr uint64_t kLongestGap = 8 << 10;
+  const auto entries = parent.view(branch).entries();
+  boost::container::static_vector<size_t, kBranchFanout> wanted;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (!search.reaches(entries[index].bounds)) continue;
+    const Node leaf = parent.child(branch, index);
+    if (!leaf.at_hand(search.form) && !dead.contains_all(leaf.rows)) wanted.push_back(index);
+  }
+  const auto far_apart = [&](size_t one, size_t next) {
+    return entries[next].offset - entries[one + 1].offset > kLongestGap;
+  };
+  for (auto next = wanted.begin(); next != wanted.end();) {
+    const auto last = std::min(std::adjacent_find(next, wanted.end(), far_apart), wanted.end() - 1);
+    const RowRange rows{parent.child(branch, *next).rows.begin, entries[*last].end_row};
+    const std::optional<Stretch> stretch =
+        fetch(entries[*next].extent(), entries[*last].extent(), rows.size());
+    for (; next <= last; ++next) {
+      if (stretch)
+        cache_leaf(parent.child(branch, *next), search.form, stretch->block(entries[*next].extent()));
+    }
+  }
+}
+
+std::optional<CachedLeaf> Segment::load_leaf(const Node& node, Form form) const {
+  Block*& slot = node.slot(form);
+  if (!node.at_hand(form)) {
+    const Extent extent = node.entry->extent();
+    const std::optional<Stretch> stretch = fetch(extent, extent, node.rows.size());
+    if (!stretch) return std::nullopt;
+    cache_leaf(node, form, stretch->block(extent));
+  } else if (slot == nullptr) {
+    Block& coded = *node.slot(Form::coded);
+    cache_expanded(node, {coded.data(), coded.size});
+  }
+  slot->used = true;
+  const bool coded = node.coded && form == Form::coded;
+  return CachedLeaf(slot->data(), shape_of(node.rows), coded ? &dictionary_of(node.rows.begin) : nullptr);
+}
+
+// A large row is expanded once, into the cache, and not each time that it is found.
+std::optional<CachedLeaf> Segment::load_cheapest(const Node& node) const {
+  const bool plain =
+      node.slot(Form::plain) != nullptr || (node.rows.size() == 1 && node.entry->size > kLargestToExpand);
+  return load_leaf(node, plain ? Form::plain : Form::coded);
+}
+
+Version Segment::plain(Version version) const {
+  return version.dictionary == nullptr ? version : cache_->expanded(version);
+}
+
+std::vector<Run::LayerPart> Segment::layers(const Bitmap& dead) const {
+  std::vector<LayerPart> parts;
+  for (const Tree& tree : trees()) {
+    const uint32_t rows = tree.rows().size() - dead.count(tree.rows());
+    if (rows > 0) parts.push_back({tree.layer, tree.root.bounds, rows});
+  }
+  return parts;
+}
+
+std::unique_ptr<Cursor> Segment::cursor(const Layer& layer, const Bitmap& dead) const {
+  return std::make_unique<LeafCursor>(*this, *tree_of(layer), dead);
+}
+
+bool Segment::scan(const Layer& layer, Search& search, const Bitmap& dead) const {
+  OpenTree* tree = tree_of(layer);
+  return tree == nullptr || !search.reaches(tree->root.bounds) ||
+         scan(Node::root_of(*tree), tree->root.bounds, search, dead);
+}
+
+bool Segment::scan(const Node& node, const Bounds& around, Search& search, const Bitmap& dead) const {
+  if (dead.contains_all(node.rows)) return true;
+  if (cache_->patient != nullptr && cache_->patient->has_enough()) return false;
+  ++search.visits;
+  if (node.height == 0) return scan_leaf(node, search, dead);
+  Block* loaded = load_branch(node);
+  if (loaded == nullptr) return true;
+  Block& branch = *loaded;
+  bool leaves_loaded = false;
+  const CachedBranch view = node.view(branch);
+  const bool all_in_time = around.holds_only(search.lifetimes);
+  return search.descend(
+      view.boxes(),
+      [&](size_t index) { return all_in_time || view.entries()[index].bounds.may_hold(search.lifetimes); },
+      [&](size_t index) {
+        const Node child = node.child(branch, index);
+        const Block* block = child.slot(search.form);
+        if (block == nullptr) return;
+        prefetch(block, sizeof(Block) + (child.height == 0
+                                             ? shape_of(child.rows).head_bytes()
+                                             : kBranchFanout * child.slots_per_child() * sizeof(Block*) +
+                                                   CachedBranch::head_bytes(kBranchFanout)));
+        dead.expect(child.rows.begin);
+      },
+      [&](size_t index) {
+        const Node child = node.child(branch, index);
+        if (child.height == 0 && !child.at_hand(search.form)) {
+          if (!std::exchange(leaves_loaded, true)) load_leaves(node, branch, search, dead);
+          if (!child.at_hand(search.form)) return true;
+        }
+        return scan(child, all_in_time ? around : child.entry->bounds, search, dead);
+      });
+}
+
+bool Segment::scan_leaf(const Node& node, Search& search, const Bitmap& dead) const {
+  const std::optional<CachedLeaf> leaf = load_leaf(node, search.form);
+  if (!leaf) return true;
+  static_assert(kLeafRows <= 32);
+  const uint32_t touching = leaf->boxes().touching(search.area) & ~dead.from(node.rows.begin);
+  if (search.form == Form::coded && !node.coded) uncoded += std::popcount(touching);
+  for (uint32_t found = touching; found != 0; found &= found - 1) {
+    const Version version = leaf->version(std::countr_zero(found));
+    if (search.lifetimes.admits(version.begin, version.end) && !search.offer(version)) return false;
+  }
+  return true;
+}
+
+std::optional<Segment::Node> Segment::locate(OpenTree& tree, RowNumber row,
+                                             const Lifetimes& lifetimes) const {
+  Node node = Node::root_of(tree);
+  while (node.height > 0 && node.entry->bounds.may_hold(lifetimes)) {
+    Block* branch = load_branch(node);
+    if (branch == nullptr) return std::nullopt;
+    const auto ends = node.view(*branch).end_rows();
+    node = node.child(*branch, std::ranges::count_if(ends, [&](RowNumber end) { return end <= row; }));
+  }
+  return node;
+}
+
+bool Segment::scan_ids(const IdChild& entry, Block*& slot, uint32_t height, IdKey first,
+                       FunctionRef<bool(std::span<const IdEntry>)> visit) const {
+  if (entry.key() < first) return true;
+  Block* loaded = load_ids(slot, entry.extent(), height == 0 ? 0 : entry.size / sizeof(IdChild));
+  if (loaded == nullptr) return false;
+  Block& block = *loaded;
+  if (height == 0) {
+    const auto ids = entries_of<IdEntry>(block);
+    return visit(ids.subspan(count_below(ids, first)));
+  }
+  const auto entries = entries_of<IdChild>(block);
+  for (size_t index = count_below(entries, first); index < entries.size(); ++index) {
+    if (!scan_ids(entries[index], block.children()[index], height - 1, first, visit)) return false;
+  }
+  return true;
+}
+
+// It stops where a block is missing, too.
+template <class Visit>
+void Segment::for_each_row(const Layer& layer, FeatureId id, const Lifetimes& lifetimes, const Bitmap& dead,
+                           Visit visit) const {
+  OpenTree* tree = tree_of(layer);
+  if (tree == nullptr) return;
+  const IdKey key = IdKey::of(id);
+  std::optional<Node> node;  // One feature's versions mostly share their nodes.
+  scan_ids(tree->id_root, tree->cached_id_root, tree->id_height, key, [&](std::span<const IdEntry> entries) {
+    for (const IdEntry& entry : entries) {
+      if (entry.key() != key) return false;
+      if (dead.contains(entry.row)) continue;
+      if (!node || entry.row >= node->rows.end) node = locate(*tree, entry.row, lifetimes);
+      if (!node) return false;
+      if (!node->entry->bounds.may_hold(lifetimes)) continue;
+      const std::optional<CachedLeaf> leaf = load_cheapest(*node);
+      if (!leaf) return false;
+      const Version version = leaf->version(entry.row - node->rows.begin);
+      if (version.feature.id() == id && lifetimes.admits(version.begin, version.end) &&
+          !visit(entry.row, version))
+        return false;
+    }
+    return true;
+  });
+}
+
+std::optional<Row> Segment::find(const Layer& layer, FeatureId id, Timestamp at, const Bitmap& dead) const {
+  std::optional<Row> found;
+  for_each_row(layer, id, Lifetimes::visible_at(at), dead, [&](RowNumber row, const Version& version) {
+    found = Row{row, plain(version)};
+    return false;
+  });
+  return found;
+}
+
+bool Segment::versions_of(const Layer& layer, FeatureId id, const Lifetimes& lifetimes, Form form,
+                          const Bitmap& dead, FunctionRef<bool(const Version&)> visit) const {
+  bool going = true;
+  for_each_row(layer, id, lifetimes, dead, [&](RowNumber /*row*/, const Version& version) {
+    charge(kVisit);
+    return going = visit(form == Form::plain ? plain(version) : version);
+  });
+  return going;
+}
+
+void Segment::suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
+                      FunctionRef<void(RowNumber)> visit) const {
+  OpenTree* tree = tree_of(layer);
+  if (tree == nullptr) return;
+  const IdKey key = IdKey::of(id);
+  scan_ids(tree->id_root, tree->cached_id_root, tree->id_height, key, [&](std::span<const IdEntry> entries) {
+    for (const IdEntry& entry : entries) {
+      if (entry.key() != key) return false;
+      if (!dead.contains(entry.row)) visit(entry.row);
+    }
+    return true;
+  });
+}
+
+Segment::OpenTree& Segment::tree_with(RowNumber row) const {
+  return *std::ranges::upper_bound(trees(), row, {}, [](const Tree& each) { return each.rows().end; });
+}
+
+Version Segment::read(RowNumber row) const {
+  const Node node = locate(tree_with(row), row, {}).value();
+  VARDE_CHECK(node.height == 0);
+  return plain(load_cheapest(node).value().version(row - node.rows.begin));
+}
+
+std::vector<std::pair<Layer, Outline>> Segment::outlines() const {
+  std::vector<std::pair<Layer, Outline>> outlines;
+  for (const Outline& outline : read_directory(*file_->file).outlines)
+    outlines.emplace_back(tree_with(outline.row).layer, outline);
+  return outlines;
+}
+
+void Segment::add_rows_of(const Layer& layer, Bitmap& rows) const {
+  if (const Tree* tree = tree_of(layer)) rows.add(tree->rows());
+}
+
+// Homes come from the id index and covers from the R-tree, so only leaves along the cut are read.
+void Segment::find_residents(std::span<Side> sides, const Bitmap& dead) const {
+  for (OpenTree& tree : trees()) {
+    if (dead.contains_all(tree.rows())) continue;
+    for (Side& side : sides) {
+      find_covering(Node::root_of(tree), side, dead);
+      find_at_home({&tree.id_root, 1}, tree.id_height, side);
+    }
+  }
+}
+
+// Siblings are read in one piece and past the cache, which takes a fraction of the time.
+void Segment::find_at_home(std::span<const IdChild> siblings, uint32_t height, Side& side) const {
+  const auto first = std::ranges::lower_bound(siblings, side.keys.begin, {}, &IdChild::home);
+  if (first == siblings.end()) return;
+  const auto last =
+      std::min(std::ranges::lower_bound(siblings, side.keys.end, {}, &IdChild::home), siblings.end() - 1);
+  Bytes buffer;
+  const Stretch stretch(*file_->file, first->extent(), last->extent(), buffer);
+  for (const IdChild& sibling : std::span(first, last + 1)) {
+    const BytesView block = stretch.block(sibling.extent());
+    if (height > 0) {
+      std::vector<IdChild> children(block.size() / sizeof(IdChild));
+      std::memcpy(children.data(), block.data(), block.size());
+      find_at_home(children, height - 1, side);
+      continue;
+    }
+    for (size_t at = 0; at < block.size(); at += sizeof(IdEntry)) {
+      const auto entry = load_fixed<IdEntry>(&block[at]);
+      if (side.keys.contains(entry.home) && !side.residents.contains(entry.row))
+        side.residents.add(entry.row);
+    }
+  }
+}
+
+void Segment::find_covering(const Node& node, Side& side, const Bitmap& dead) const {
+  const Side::Overlap overlap = side.overlap(node.entry->bounds.box);
+  if (overlap == Side::Overlap::none || dead.contains_all(node.rows)) return;
+  if (overlap == Side::Overlap::whole) {
+    side.residents.add(node.rows);
+  } else if (node.height > 0) {
+    Block& branch = *load_branch(node);
+    for (size_t index = 0; index < node.view(branch).entries().size(); ++index)
+      find_covering(node.child(branch, index), side, dead);
+  } else {
+    const CachedLeaf leaf = load_cheapest(node).value();
+    for (uint32_t index = 0; index < node.rows.size(); ++index) {
+      if (leaf.version(index).feature.resides_in(side.keys)) side.residents.add(node.rows.begin + index);
+    }
+  }
+}
+
+}  // namespace varde::storage

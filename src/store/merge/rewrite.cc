@@ -1,0 +1,91 @@
+#include "store/merge/rewrite.h"
+
+#include <thread>
+
+namespace varde::storage {
+namespace {
+
+// Left alone, the kernel would keep a loop on the same processor waiting until its next tick: up to 10 ms.
+constexpr uint64_t kRowsPerYield = 256;
+
+// An input's next row.
+struct Head {
+  size_t input;
+  std::unique_ptr<Cursor> cursor;
+  std::optional<Row> row;
+  uint64_t key = 0;
+
+  bool advance(bool has_rivals) {
+    row = cursor->next();
+    if (row && has_rivals) key = packing_key(row->version.feature.box());
+    return row.has_value();
+  }
+};
+
+}  // namespace
+
+Rewrite::Rewrite(std::vector<Part> inputs, FileHandle file, std::shared_ptr<const Sieve> sieve)
+    : inputs_(std::move(inputs)), file_(std::move(file)), sieve_(std::move(sieve)) {
+  for (size_t input = 0; input < inputs_.size(); ++input) {
+    for (const Run::LayerPart& part : inputs_[input].run->layers(inputs_[input].dead)) {
+      layers_[part.layer].push_back(input);
+    }
+  }
+}
+
+Status Rewrite::write(Disk& disk) {
+  uint64_t rows = 0;
+  for (const Part& input : inputs_) {
+    rows += input.rows();
+    new_rows_.emplace_back(input.run->summary().rows, kDropped);
+  }
+  SegmentWriter writer(*file_->file, inputs_.front().run->summary().history, rows);
+  for (const auto& [layer, inputs] : layers_) merge_layer(layer, inputs, writer);
+  summary_ = TRY(writer.finish());
+  return disk.sync();
+}
+
+void Rewrite::merge_layer(const Layer& layer, std::span<const size_t> inputs, SegmentWriter& writer) {
+  std::vector<Head> heads;
+  for (const size_t input : inputs) {
+    Head head{input, inputs_[input].run->cursor(layer, inputs_[input].dead)};
+    if (head.advance(inputs.size() > 1)) heads.push_back(std::move(head));
+  }
+  while (!heads.empty() && !writer.failed()) {
+    const auto head = std::ranges::min_element(heads, {}, &Head::key);
+    const Row& row = *head->row;
+    if (!sieve_ || sieve_->keeps(layer, Outline::of(layer, row))) {
+      new_rows_[head->input][row.number] = writer.add(layer, row.version, row.plain_bytes);
+    } else {
+      dropped_any_ = true;
+    }
+    if (!head->advance(heads.size() > 1)) heads.erase(head);
+    if (++rows_seen_ % kRowsPerYield == 0) std::this_thread::yield();
+  }
+}
+
+uint64_t Rewrite::input_bytes() const {
+  uint64_t bytes = 0;
+  for (const Part& input : inputs_) bytes += input.run->summary().bytes;
+  return bytes;
+}
+
+bool Rewrite::install(std::vector<Part>& parts, const std::shared_ptr<BlockCache>& cache) const {
+  Bitmap dead;
+  for (size_t input = 0; input < inputs_.size(); ++input) {
+    const auto current = std::ranges::find(parts, inputs_[input].run, &Part::run);
+    if (current == parts.end()) return false;
+    current->dead.for_each_since(inputs_[input].dead, [&](RowNumber row) {
+      if (new_rows_[input][row] != kDropped) dead.add(new_rows_[input][row]);
+    });
+  }
+  if (dead.count() < summary_.rows) {
+    *std::ranges::find(parts, inputs_.front().run, &Part::run) = {
+        std::make_shared<Segment>(file_, summary_, cache), std::move(dead)};
+  }
+  std::erase_if(parts,
+                [&](const Part& part) { return std::ranges::count(inputs_, part.run, &Part::run) > 0; });
+  return true;
+}
+
+}  // namespace varde::storage

@@ -1,0 +1,133 @@
+#include "store/summary/survey.h"
+
+#include <thread>
+
+#include "store/merge/extract.h"
+#include "store/summary/witnesses.h"
+
+namespace varde {
+
+using storage::Extract;
+using storage::IdSet;
+using storage::Memtable;
+using storage::Row;
+using storage::Run;
+using storage::Sight;
+using storage::Witnesses;
+
+namespace {
+
+constexpr size_t kRowsPerSlice = 256;
+
+// Of a memtable, it visits the slots from `next` on, and advances that. `visit` must own what it touches.
+Task<> walk(Env& env, const Extract& extract, size_t& next, std::function<void(const Row&)> visit) {
+  if (const Memtable* table = extract.memtable()) {
+    while (next < extract.slots) {
+      const size_t end = std::min(extract.slots, next + kRowsPerSlice);
+      table->visit_slots(extract.layer, std::exchange(next, end), end, extract.part.dead, visit);
+      if (next < extract.slots) co_await give_way(env);
+    }
+    co_return;
+  }
+  auto job = [extract, visit = std::move(visit)]() -> std::optional<Damaged> {
+    try {
+      const auto cursor = extract.part.run->cursor(extract.layer, extract.part.dead);
+      for (size_t count = 1; const std::optional<Row> row = cursor->next(); ++count) {
+        visit(*row);
+        if (count % kRowsPerSlice == 0) std::this_thread::yield();
+      }
+    } catch (const Damaged& damage) {
+      return damage;
+    }
+    return std::nullopt;
+  };
+  const std::optional<Damaged> damage = co_await offload(env, Work::background, std::move(job));
+  if (damage) throw Damaged(*damage);
+}
+
+// What is known of one layer of one run. It leaves out rows that were dead, and those stay dead.
+struct Record {
+  std::shared_ptr<Witnesses> witnesses;
+  size_t slots = 0;
+};
+
+Task<> extend(Env& env, const Extract& extract, const Sight& sight, Record& record) {
+  auto add = [witnesses = record.witnesses, sight](const Row& row) { witnesses->add(row, sight); };
+  co_await walk(env, extract, record.slots, std::move(add));
+}
+
+// The record is replaced only when the new one is whole, since the task may be cancelled.
+Task<> renew(Env& env, const Extract& extract, const Sight& sight, Record& record) {
+  Record fresh{std::make_shared<Witnesses>()};
+  co_await extend(env, extract, sight, fresh);
+  record = std::move(fresh);
+}
+
+}  // namespace
+
+struct Surveyor::Source {
+  std::vector<Extract> extracts;
+  Sight sight;
+};
+
+struct Surveyor::Memory {
+  std::map<std::weak_ptr<const Run>, std::map<Layer, Record>, std::owner_less<>> runs;
+
+  Record& of(const Extract& extract) { return runs[extract.part.run][extract.layer]; }
+};
+
+Surveyor::Surveyor(Env& env) : env_(env), memory_(std::make_unique<Memory>()) {}
+Surveyor::~Surveyor() = default;
+
+Task<Result<Traits>> Surveyor::survey(const Store& store, View view) {
+  std::erase_if(memory_->runs, [](const auto& run) { return run.first.expired(); });
+  const auto source_of = [&](const std::optional<Level>& level) {
+    if (!level) return Source{};
+    return Source{storage::extracts_of({&store.impl_->live, &store.impl_->history}, level->layer, level->at),
+                  {level->at}};
+  };
+  Source base = source_of(view.base);
+  const Source edits = source_of(view.edits), images = source_of(view.images);
+
+  const auto hidden = std::make_shared<IdSet>();
+  for (const Extract& extract : edits.extracts) {
+    auto hide = [hidden, visible = Lifetimes::visible_at(edits.sight.at)](const Row& row) {
+      if (visible.admits(row.version.begin, row.version.end)) hidden->insert(row.version.feature.id());
+    };
+    size_t next = 0;
+    co_await walk(env_, extract, next, std::move(hide));
+  }
+  base.sight.hidden = hidden;
+
+  Traits traits;
+  CO_TRY(co_await add_traits(images, traits));
+  CO_TRY(co_await add_traits(base, traits));
+  co_return traits;
+}
+
+Task<Status> Surveyor::add_traits(const Source& source, Traits& traits) {
+  // A doubt about one run is mostly settled by another, so all are heard before any is read again.
+  std::vector<const Extract*> doubtful;
+  for (const Extract& extract : source.extracts) {
+    Record& record = memory_->of(extract);
+    const bool unread = !record.witnesses || record.witnesses->overflowed();
+    if (unread) {
+      co_await renew(env_, extract, source.sight, record);
+    } else if (extract.memtable() != nullptr) {
+      co_await extend(env_, extract, source.sight, record);
+    }
+    if (record.witnesses->overflowed()) co_return too_many_fields();
+    if (!record.witnesses->testify(source.sight, extract.part.dead, traits) && !unread)
+      doubtful.push_back(&extract);
+    CO_TRY(traits.check_size());
+  }
+  for (const Extract* extract : doubtful) {
+    Record& record = memory_->of(*extract);
+    if (record.witnesses->testify(source.sight, extract->part.dead, traits)) continue;
+    co_await renew(env_, *extract, source.sight, record);
+    record.witnesses->testify(source.sight, extract->part.dead, traits);
+  }
+  co_return traits.check_size();
+}
+
+}  // namespace varde

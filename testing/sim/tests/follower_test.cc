@@ -1,0 +1,193 @@
+// Searches at followers: when they answer, how old the answer may be, and what it costs when nobody asks.
+#include <gmock/gmock.h>
+
+#include "shard/protocol/messages.h"
+#include "sim/rolling_upgrade.h"
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+class Followers : public testing::Test {
+ protected:
+  struct Found {
+    int status = 0;
+    size_t houses = 0;
+    Duration took{};
+  };
+
+  explicit Followers(ClusterOptions options = {.nodes = 5}) : stage_(options), shard_(stage_.shard_of(0)) {
+    for (NodeId node = 1; node <= options.nodes; ++node) {
+      if (node != shard_.leader)
+        (std::ranges::count(shard_.replicas, node) > 0 ? follower_ : stranger_) = node;
+    }
+    stage_.world.watch = [this](HostId /*from*/, HostId to, BytesView message) {
+      const Verb verb = Decoder(message).read<Verb>();
+      grant_messages_ += verb == GrantRequest::kVerb || verb == Granted::kVerb ? 1 : 0;
+      searches_at_leader_ += verb == SearchRequest::kVerb && node_of(to) == shard_.leader ? 1 : 0;
+    };
+    search(shard_.leader, token_);
+  }
+
+  HttpResponse send(NodeId node, HttpRequest request, std::string& token) {
+    if (!token.empty()) request.headers.emplace_back("varde-session", token);
+    HttpResponse response = *stage_.cluster.call(node, std::move(request));
+    token = find_header(response.headers, "varde-session");
+    return response;
+  }
+  Found search(NodeId node, std::string& token, std::string read = "any", check::Area area = town(0)) {
+    HttpRequest request = check::get(check::items_target({.area = area}, 100));
+    request.headers.emplace_back("varde-read", std::move(read));
+    const Duration began = stage_.world.now();
+    const HttpResponse response = send(node, std::move(request), token);
+    const check::Document document = *check::parse_document(response.body);
+    receipt_ = document.receipt;
+    return {response.status, document.features.size(), stage_.world.now() - began};
+  }
+  // Others search the first town 200 times a second from now on, at its leader.
+  void make_popular() {
+    const auto crowd = [](Cluster& cluster, NodeId leader) -> Task<> {
+      for (Scope searches;; co_await cluster.sleep(5ms)) searches.spawn(search_once(cluster, leader));
+    };
+    crowd_.spawn(crowd(stage_.cluster, shard_.leader));
+    stage_.world.run_for(300ms);
+  }
+  static Task<> search_once(Cluster& cluster, NodeId node) {
+    std::ignore =
+        co_await cluster.send(node - 1, check::get(check::items_target({.area = town(0)}, 100)), 1s);
+  }
+  int build(std::string& token, const std::vector<std::string>& receipts = {}, int32_t place = 0) {
+    return send(shard_.leader,
+                check::post("/transactions", check::transaction_body(receipts, {house_in(town(place))})),
+                token)
+        .status;
+  }
+  void build_as_another() { ASSERT_EQ(stage_.commit(shard_.leader, {house_in(town(0))}).status, 200); }
+
+  Stage stage_;
+  ShardState shard_;
+  NodeId follower_ = 0, stranger_ = 0;  // The second has no replica of the first town.
+  std::string token_, receipt_;
+  size_t grant_messages_ = 0, searches_at_leader_ = 0;
+  Scope crowd_;
+};
+
+TEST_F(Followers, ShareOneGrantAmongManySearches) {
+  build_as_another();
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(search(follower_, token_, "here").houses, 1);
+  EXPECT_EQ(searches_at_leader_, 0);
+  EXPECT_EQ(grant_messages_, 1);
+}
+
+TEST_F(Followers, CostNothingWhileTheLeaderIsPromptOrTheShardIdle) {
+  for (const NodeId node : {follower_, stranger_}) {
+    for (int i = 0; i < 10; ++i) EXPECT_EQ(search(node, token_).status, 200);
+  }
+  EXPECT_EQ(searches_at_leader_, 20);
+  EXPECT_EQ(grant_messages_, 0);
+  search(follower_, token_, "here");
+  stage_.world.run_for(1min);
+  EXPECT_EQ(grant_messages_, 1);
+}
+
+TEST_F(Followers, ShowASessionItsCommitAndANewcomerEverything) {
+  search(follower_, token_, "here");
+  ASSERT_EQ(build(token_), 200);
+  EXPECT_EQ(search(follower_, token_, "here").houses, 1);
+  build_as_another();
+  std::string none;
+  EXPECT_EQ(search(follower_, none, "here").houses, 2);
+  EXPECT_EQ(searches_at_leader_, 0);
+}
+
+TEST_F(Followers, AreNeverAQuarterOfASecondBehind) {
+  for (size_t houses = 1; houses <= 4; ++houses) {
+    search(follower_, token_, "here");
+    build_as_another();
+    stage_.world.run_for(250ms);
+    EXPECT_EQ(search(follower_, token_, "here", houses % 2 == 0 ? town(0) : kValley).houses, houses);
+  }
+}
+
+TEST_F(Followers, ShowWhatARefusalRestedOnAndGiveWayOnRequest) {
+  search(follower_, token_, "here");
+  const std::string receipt = receipt_;
+  std::string same_age = token_;
+  build_as_another();
+  EXPECT_EQ(search(follower_, token_, "here").houses, 0);
+  EXPECT_EQ(search(follower_, same_age, "leader").houses, 1);
+  ASSERT_EQ(build(token_, {receipt}), 409);
+  EXPECT_EQ(search(follower_, token_, "here").houses, 1);
+}
+
+TEST_F(Followers, GoOnAfterASplit) {
+  build_as_another();
+  search(follower_, token_, "here");
+  stage_.split_at(2, 2);
+  searches_at_leader_ = 0;
+  ASSERT_EQ(build(token_), 200);
+  stage_.world.run_for(100ms);
+  EXPECT_EQ(search(follower_, token_, "here").houses, 2);
+  EXPECT_EQ(searches_at_leader_, 0);
+}
+
+TEST_F(Followers, TakeOverTheSearchesOfASlowLeader) {
+  make_popular();
+  search(stranger_, token_);
+  stage_.cluster.node(shard_.leader).for_each_env([](SimEnv& env) { env.send_delay = 20ms; });
+  for (int i = 0; i < 20; ++i) search(stranger_, token_);
+  size_t prompt = 0;
+  for (int i = 0; i < 100; ++i) {
+    std::string old = token_;
+    prompt += search(stranger_, old).took < 5ms ? 1 : 0;
+  }
+  EXPECT_GT(prompt, 90);
+}
+
+// A grant for each search would cost the leader as much as the search.
+TEST_F(Followers, LeaveASeldomSearchedShardToItsSlowLeader) {
+  stage_.cluster.node(shard_.leader).for_each_env([](SimEnv& env) { env.send_delay = 12ms; });
+  for (int i = 0; i < 100; ++i) EXPECT_EQ(search(stranger_, token_).status, 200);
+  EXPECT_EQ(grant_messages_, 0);
+}
+
+TEST_F(Followers, AnswerOldSessionsWhenTheLeaderHasDiedOnlyWhileTheyAreFreshEnough) {
+  build_as_another();
+  std::string busy = token_;
+  for (int i = 0; i < 32; ++i) search(stranger_, busy);
+  stage_.world.run_for(5ms);
+  ASSERT_EQ(build(busy), 200);
+  stage_.cluster.node(shard_.leader).crash(Crash::power);
+  for (int i = 0; i < 2; ++i) {
+    const Found found = search(stranger_, token_);
+    EXPECT_EQ(found.houses, 1);
+    EXPECT_LT(found.took, 100ms);
+  }
+  stage_.world.run_for(250ms);
+  EXPECT_EQ(search(stranger_, token_).houses, 2);
+  EXPECT_EQ(search(stranger_, busy).houses, 2);
+}
+
+TEST_F(Followers, AreAskedForInOneOfThreeWords) {
+  EXPECT_EQ(search(follower_, token_, "nearest").status, 400);
+}
+
+class FollowersOfAShortWindow : public Followers {
+ protected:
+  FollowersOfAShortWindow() : Followers({.nodes = 5, .settings = {.recent_window = 2s}}) {}
+};
+
+TEST_F(FollowersOfAShortWindow, GiveNoSnapshotThatIsHalfExpired) {
+  search(follower_, token_, "here");
+  stage_.world.cut(shard_.leader, follower_);
+  build_as_another();
+  stage_.world.run_for(50ms);
+  std::string same_age = token_;
+  EXPECT_EQ(search(follower_, same_age, "here").houses, 0);
+  stage_.world.run_for(700ms);
+  stage_.world.after(100ms, [&] { stage_.world.heal(); });
+  EXPECT_EQ(search(follower_, token_, "here").houses, 1);
+}
+
+}  // namespace
+}  // namespace varde::sim

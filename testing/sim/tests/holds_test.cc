@@ -1,0 +1,77 @@
+// Holds and prepared commits keep others waiting for as long as they should, and no longer.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "shard/protocol/messages.h"
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+// Opens a workspace that has read the town.
+std::string watcher_of(Stage& stage, const check::Area& area) {
+  const std::string root = stage.open_workspace();
+  EXPECT_EQ(stage.ask(1, check::get(root + check::items_target({.area = area}, 10))).status, 200);
+  return root;
+}
+
+Duration time_to_build_in(Stage& stage, const check::Area& area) {
+  const Duration began = stage.world.now();
+  EXPECT_EQ(stage.commit(2, {house_in(area)}).status, 200);
+  return stage.world.now() - began;
+}
+
+TEST(Hold, OutlastsALeapOfTheClock) {
+  Stage stage;
+  ASSERT_EQ(stage.ask(1, check::post(watcher_of(stage, town(0)) + "/hold")).status, 200);
+  stage.for_each_env([](SimEnv& env) { env.wall_clock_error += 20s; });
+  stage.world.run_for(1s);
+  const Duration waited = time_to_build_in(stage, town(0));
+  EXPECT_GT(waited, 3s);
+  EXPECT_LT(waited, 5s);
+}
+
+TEST(Hold, OutlastsAChangeOfItsShardsLeader) {
+  for (const Duration leap : {0s, 20s}) {
+    Stage stage({.nodes = 6});
+    int32_t index = 0;
+    while (stage.shard_of(index).leader <= 2) ++index;
+    const NodeId leader = stage.shard_of(index).leader;
+    ASSERT_EQ(stage.ask(1, check::post(watcher_of(stage, town(index)) + "/hold")).status, 200);
+    stage.world.run_for(100ms);
+    stage.for_each_env([&](SimEnv& env) { env.wall_clock_error += leap; });
+    stage.cluster.node(leader).crash(Crash::process);
+    const Duration waited = time_to_build_in(stage, town(index));
+    EXPECT_GT(waited, 4600ms);
+    EXPECT_LT(waited, 5500ms);
+  }
+}
+
+// It forgets past leaps.
+TEST(OpenHold, OutlastsARestartOfItsShardsLeader) {
+  Stage stage;
+  ASSERT_EQ(stage.ask(1, check::post(watcher_of(stage, town(0)) + "/hold")).status, 200);
+  stage.world.run_for(100ms);
+  for (NodeId node = 1; node <= stage.cluster.nodes(); ++node) stage.cluster.node(node).crash(Crash::process);
+  stage.for_each_env([](SimEnv& env) { env.wall_clock_error += 20s; });
+  for (NodeId node = 1; node <= stage.cluster.nodes(); ++node) stage.cluster.node(node).start();
+  stage.world.run_for(1s);
+  const Duration waited = time_to_build_in(stage, town(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(waited, 3s), "");
+}
+
+TEST(Recovery, AsksByWayOfAThirdNodeWhenTwoLeadersAreCutApart) {
+  Stage stage({.nodes = 3});
+  const auto leader_of = [&](int32_t index) { return stage.shard_of(index).leader; };
+  int32_t other = 1;
+  while (other < kTowns && leader_of(other) == leader_of(0)) ++other;
+  ASSERT_LT(other, kTowns);
+  const NodeId near = leader_of(0), far = leader_of(other), third = 6 - near - far;
+  stage.world.cut(near, far);
+  stage.world.cut(far, near);
+  EXPECT_EQ(stage.commit(near, {house_in(town(0)), house_in(town(other))}).status, 504);
+  EXPECT_LT(stage.time_until_writable(third, town(0)), 3s);
+}
+
+}  // namespace
+}  // namespace varde::sim

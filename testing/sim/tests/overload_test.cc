@@ -1,0 +1,116 @@
+// Crowds: what they cost while they wait, how much of their work is done, and what bystanders notice.
+#include <gmock/gmock.h>
+
+#include "shard/protocol/messages.h"
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+using check::Write;
+
+class Crowd : public testing::Test {
+ protected:
+  Crowd() {
+    stage_.world.watch = [this](HostId, HostId, BytesView message) {
+      ++sent_[Decoder(message).read<Verb>()];
+    };
+  }
+
+  // Each asks at least once, and again as soon as it has an answer or has given up.
+  void gather(size_t clients, NodeId node, const HttpRequest& request, Duration span,
+              Duration timeout = 11s) {
+    for (size_t i = 0; i < clients; ++i)
+      scope_.spawn(keep_asking(node - 1, request, stage_.world.now() + span, timeout));
+  }
+
+  Task<> keep_asking(size_t node, HttpRequest request, Duration until, Duration timeout) {
+    do {
+      const Result<HttpResponse> reply = co_await stage_.cluster.send(node, request, timeout);
+      ++statuses_[reply ? reply->status : 0];
+    } while (stage_.world.now() < until);
+  }
+
+  // Takes the majority of the first town's shard. Returns a town that keeps its own.
+  int32_t strike_first_town(Crash how, bool spare_leader) {
+    const ShardState first = stage_.shard_of(0);
+    std::vector<NodeId> lost = first.replicas;
+    std::erase(lost, first.leader);
+    survivor_ = spare_leader ? first.leader : std::exchange(lost[0], first.leader);
+    for (int32_t other = 1; other < kTowns; ++other) {
+      const std::vector<NodeId> replicas = stage_.shard_of(other).replicas;
+      if (std::ranges::count(replicas, lost[0]) + std::ranges::count(replicas, lost[1]) == 2) continue;
+      for (const NodeId node : lost) stage_.cluster.node(node).crash(how);
+      stage_.world.run_for(5s);
+      return other;
+    }
+    ADD_FAILURE() << "all towns are on those nodes";
+    return 0;
+  }
+
+  void expect_bystanders_unhurt(int32_t healthy) {
+    for (int wave = 0; wave < 50; ++wave) {
+      gather(100, survivor_, check::get(check::items_target({.area = town(0)}, 10)), 0s);
+      stage_.world.run_for(100ms);
+    }
+    const Duration began = stage_.world.now();
+    EXPECT_EQ(stage_.search(survivor_, town(healthy)).status, 200);
+    EXPECT_EQ(stage_.commit(survivor_, {house_in(town(healthy))}).status, 200);
+    EXPECT_LT(stage_.world.now() - began, 50ms);
+    sent_.clear();
+    stage_.world.run_for(1s);
+    EXPECT_LT(sent_[SearchRequest::kVerb], 3 * 5000);
+    stage_.world.run_for(8s);
+    EXPECT_EQ(statuses_[503], 5000);
+  }
+
+  static constexpr uint32_t kNodes = 5;
+  Stage stage_{{.nodes = kNodes}};
+  NodeId survivor_ = 0;
+  std::map<int, size_t> statuses_;
+  std::map<Verb, size_t> sent_;
+  Scope scope_;
+};
+
+TEST_F(Crowd, ForAKilledShardHoldsUpNoOther) {
+  expect_bystanders_unhurt(strike_first_town(Crash::process, /*spare_leader=*/false));
+}
+
+TEST_F(Crowd, ForASilentShardHoldsUpNoOther) {
+  expect_bystanders_unhurt(strike_first_town(Crash::power, /*spare_leader=*/false));
+}
+
+TEST_F(Crowd, ForALeaderWithoutFollowersHoldsUpNoOther) {
+  expect_bystanders_unhurt(strike_first_town(Crash::power, /*spare_leader=*/true));
+}
+
+TEST_F(Crowd, OfWideCommitsIsTakenAWindowAtATime) {
+  stage_.world.network = {10ms, 10ms};
+  gather(1000, 1, check::post("/transactions", check::transaction_body({}, {river()})), 0s);
+  stage_.world.run_for(15ms);
+  EXPECT_THAT(sent_[VoteRequest::kVerb], testing::AllOf(testing::Gt(100), testing::Le(256 * kTowns)));
+  stage_.world.run_for(1s);
+  EXPECT_EQ(statuses_[200], 1000);
+}
+
+TEST_F(Crowd, OfImpatientWritersOfOneHouseCommitsAsMuchAsAFew) {
+  const Write house = house_in(town(2));
+  const check::Ref ref{house.ref.layer, stage_.commit(1, {house}).document.ids.at(0)};
+  const HttpRequest change = check::single_write("", {Write::Op::update, ref, {.fields = {2}}, 1});
+  stage_.world.network = {2ms, 2ms};
+  const auto commits_of = [&](size_t clients) {
+    for (NodeId node = 1; node <= kNodes; ++node) gather(clients / kNodes, node, change, 10s, /*timeout=*/2s);
+    stage_.world.run_for(4s);
+    statuses_.clear();
+    sent_.clear();
+    stage_.world.run_for(6s);
+    return statuses_[204];
+  };
+  const size_t peak = commits_of(20);
+  ASSERT_GT(peak, 300);
+  EXPECT_GT(commits_of(1500), peak * 85 / 100);
+  EXPECT_LT(sent_[VoteRequest::kVerb] + sent_[TurnRequest::kVerb], 6 * peak);
+}
+
+}  // namespace
+}  // namespace varde::sim

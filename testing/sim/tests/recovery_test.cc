@@ -1,0 +1,890 @@
+// Coming back from the loss of a majority of disks, as docs/operations.md describes it, and from lost touch.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <simdjson.h>
+
+#include "shard/protocol/copies.h"
+#include "sim/backup.h"
+#include "sim/rolling_upgrade.h"
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class Recovery : public testing::Test {
+ protected:
+  explicit Recovery(ClusterOptions options, uint64_t seed = 1) : stage_(options, seed) {}
+
+  SimNode& node(NodeId id) { return stage_.cluster.node(id); }
+  void drain(NodeId id, const char* method = "PUT") {
+    ASSERT_EQ(stage_.ask(4, {method, fmt::format("/cluster/nodes/{}/drain", id)}).status, 204);
+    world_.run_for(10s);
+  }
+  void build_in_every_town() {
+    for (int32_t index = 0; index < kTowns; ++index)
+      ASSERT_EQ(stage_.commit(4, {house_in(town(index))}).status, 200);
+    world_.run_for(2s);
+  }
+  void lose_disks(const std::vector<NodeId>& lost) {
+    for (const NodeId id : lost) {
+      node(id).crash(Crash::power);
+      node(id).replace_disks();
+    }
+  }
+  int overrule(NodeId id) {
+    const std::string path = fmt::format("/cluster/nodes/{}/trust-disk", id);
+    return stage_.ask(id, check::post(path, R"({"acceptLoss":true})")).status;
+  }
+  void start_and_overrule(const std::vector<NodeId>& nodes) {
+    for (const NodeId id : nodes) node(id).start();
+    world_.run_for(10s);
+    for (int round = 0; round < 4; ++round) {
+      for (const NodeId id : nodes) EXPECT_EQ(overrule(id), 200);
+      world_.run_for(3s);
+    }
+    world_.run_for(10s);
+  }
+  void expect_houses(size_t count) {
+    for (NodeId id = 1; id <= stage_.cluster.nodes(); ++id) {
+      const Answered found = stage_.search(id, kValley);
+      ASSERT_EQ(found.status, 200) << found.body;
+      EXPECT_EQ(found.document.features.size(), count) << "at node " << id;
+    }
+  }
+  std::vector<std::string> lost_areas() {
+    simdjson::dom::parser parser;
+    std::vector<std::string> ids;
+    for (const auto area : parser.parse(stage_.ask(1, check::get("/cluster")).body)["lostAreas"])
+      ids.emplace_back(std::string_view(area["id"]));
+    return ids;
+  }
+  void accept_losses() {
+    for (int round = 0; round < 2; ++round) {
+      for (const std::string& id : lost_areas()) {
+        EXPECT_EQ(stage_.ask(1, {"DELETE", "/cluster/lost-areas/" + id}).status, 204);
+        world_.run_for(10s);
+      }
+    }
+  }
+  void upgrade(NodeId id) {
+    if (node(id).up()) node(id).crash(Crash::process);
+    node(id).install(kNewRelease);
+    node(id).start();
+    world_.run_for(10s);
+  }
+  bool is_named_as_lost(Key key) {
+    simdjson::dom::parser parser;
+    const std::string digits = fmt::format("{:016x}", key);
+    for (const auto shard : parser.parse(stage_.ask(1, check::get("/cluster")).body)["shards"]) {
+      if (!shard["lost"].is_array()) continue;
+      for (const auto area : shard["lost"]) {
+        if (std::string_view(area["keys"].at(0)) <= digits && digits < std::string_view(area["keys"].at(1)))
+          return true;
+      }
+    }
+    return false;
+  }
+  int create(NodeId at, std::string_view name) {
+    return stage_.ask(at, check::post("/collections", fmt::format(R"({{"id":"{}"}})", name))).status;
+  }
+  int add_point(NodeId at, std::string_view name) {
+    constexpr auto kPoint =
+        R"({"type":"Feature","geometry":{"type":"Point","coordinates":[1,1]},"properties":{}})";
+    return stage_.ask(at, check::post(fmt::format("/collections/{}/items", name), kPoint)).status;
+  }
+  std::string count(NodeId at, std::string_view name) {
+    return stage_.ask(at, check::get(fmt::format("/collections/{}/count", name))).body;
+  }
+
+  Stage stage_;
+  World& world_ = stage_.world;
+};
+
+// Nodes 1 to 3 hold everything, and node 4 only remembers.
+class RecoveryOfThree : public Recovery {
+ protected:
+  explicit RecoveryOfThree(Release release = {.format = kFormat})
+      : Recovery({.nodes = 4, .settings = {.repair_after = 24h}, .release = std::move(release)}) {
+    drain(4);
+    build_in_every_town();
+  }
+  // Only the cache of node 4 will have them.
+  void lose_the_lakes() {
+    node(1).crash(Crash::process);
+    ASSERT_EQ(create(4, "lakes"), 201);
+    world_.run_for(2s);
+    lose_disks({2, 3});
+  }
+  void expect_one_map(const char* of_the_lakes) {
+    ASSERT_EQ(add_point(1, "rivers"), 201);
+    stage_.cluster.add_node();  // It has no cache, and so shows the catalogue's own state.
+    world_.run_for(5s);
+    for (NodeId id = 1; id <= 5; ++id) {
+      EXPECT_THAT(count(id, "lakes"), HasSubstr(of_the_lakes)) << id;
+      EXPECT_THAT(count(id, "rivers"), HasSubstr(R"("count":1)")) << id;
+    }
+  }
+  // Returns the path of the workspace, whose end the survivor has missed.
+  std::string override_after_a_discard() {
+    std::string workspace = stage_.open_workspace();
+    world_.run_for(2s);
+    node(1).crash(Crash::process);
+    world_.run_for(2s);
+    EXPECT_EQ(stage_.ask(2, {"DELETE", workspace}).status, 204);
+    world_.run_for(6min);
+    lose_disks({2, 3});
+    start_and_overrule({1, 2, 3});
+    return workspace;
+  }
+  void await_merges() {
+    const size_t shards = stage_.cluster.shards(4).size();
+    world_.run_for(10min);
+    ASSERT_LT(stage_.cluster.shards(4).size(), shards);
+  }
+};
+
+TEST_F(RecoveryOfThree, AnOverrideMustAcceptTheLoss) {
+  for (const char* body : {"", "{}", R"({"acceptLoss":false})"}) {
+    const Answered refused = stage_.ask(1, check::post("/cluster/nodes/1/trust-disk", body));
+    EXPECT_EQ(refused.status, 400);
+    EXPECT_THAT(refused.body, HasSubstr("acceptLoss"));
+  }
+}
+
+TEST_F(RecoveryOfThree, TheCatalogueKeepsWhatOnlyACacheHas) {
+  node(1).crash(Crash::process);
+  ASSERT_EQ(create(4, "lakes"), 201);
+  world_.run_for(2s);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  ASSERT_EQ(create(1, "rivers"), 201);
+  ASSERT_EQ(add_point(1, "rivers"), 201);
+  stage_.cluster.add_node();
+  world_.run_for(5s);
+  for (NodeId id = 1; id <= 5; ++id) {
+    EXPECT_THAT(count(id, "lakes"), HasSubstr(R"("count":0)")) << id;
+    EXPECT_THAT(count(id, "rivers"), HasSubstr(R"("count":1)")) << id;
+  }
+}
+
+TEST_F(RecoveryOfThree, ACacheThatWasAwayGivesUpTheLostCommands) {
+  node(1).crash(Crash::process);
+  ASSERT_EQ(create(4, "lakes"), 201);
+  world_.run_for(2s);
+  node(4).crash(Crash::process);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  ASSERT_EQ(create(1, "rivers"), 201);
+  ASSERT_EQ(add_point(1, "rivers"), 201);
+  node(4).start();
+  EXPECT_GE(add_point(4, "lakes"), 400);
+  world_.run_for(5s);
+  for (NodeId id = 1; id <= 4; ++id) {
+    EXPECT_THAT(count(id, "lakes"), HasSubstr("not-found")) << id;
+    EXPECT_THAT(count(id, "rivers"), HasSubstr(R"("count":1)")) << id;
+  }
+}
+
+// The empty nodes make the children again from their parents' logs, as they were at their birth.
+class RecoveryAfterSplits : public Recovery, public testing::WithParamInterface<int> {
+ protected:
+  RecoveryAfterSplits() : Recovery({.nodes = 4, .settings = {.repair_after = 24h}}, GetParam()) {}
+};
+
+TEST_P(RecoveryAfterSplits, EmptyNodesDoNotOutvoteTheSurvivor) {
+  drain(4);
+  build_in_every_town();
+  node(1).crash(Crash::power);
+  lose_disks({2, 3});
+  start_and_overrule({2, 3, 1});
+  expect_houses(kTowns);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryAfterSplits, testing::Range(1, 11));
+
+// Two empty nodes are a majority of the members that node 1 knows of, and of those that node 4 does.
+TEST_F(RecoveryOfThree, ASurvivorThatMissedAMoveDefersToALaterOne) {
+  node(1).crash(Crash::process);
+  drain(4, "DELETE");
+  drain(1);
+  build_in_every_town();
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  expect_houses(size_t{2} * kTowns);
+}
+
+// The new leader waits for the paused node's cache, and so has logged nothing when they stop.
+TEST_F(RecoveryOfThree, AnOverrideOutlastsTheProcessesThatGotIt) {
+  lose_the_lakes();
+  for (const NodeId id : {1, 2, 3}) node(id).start();
+  world_.run_for(10s);
+  ASSERT_EQ(overrule(1), 200);
+  node(4).pause(true);
+  for (const NodeId id : {2, 3}) ASSERT_EQ(overrule(id), 200);
+  world_.run_for(1800ms);
+  for (const NodeId id : {1, 2, 3}) node(id).crash(Crash::process);
+  node(4).pause(false);
+  for (const NodeId id : {1, 2, 3}) node(id).start();
+  world_.run_for(20s);
+  ASSERT_EQ(create(1, "rivers"), 201);
+  expect_one_map(R"("count":0)");
+}
+
+class RecoveryInAnUpgrade : public RecoveryOfThree {
+ protected:
+  RecoveryInAnUpgrade() : RecoveryOfThree(kOldRelease) {
+    lose_the_lakes();
+    for (const NodeId id : {1, 2, 3}) node(id).install(kNewRelease);
+  }
+};
+
+TEST_F(RecoveryInAnUpgrade, TheCatalogueKeepsWhatOnlyTheCacheOfAnOldNodeHas) {
+  start_and_overrule({1, 2, 3});
+  ASSERT_EQ(create(1, "rivers"), 201);
+  expect_one_map(R"("count":0)");
+}
+
+TEST_F(RecoveryInAnUpgrade, TheCacheOfAnOldNodeThatWasAwayIsReplaced) {
+  node(4).crash(Crash::process);
+  start_and_overrule({1, 2, 3});
+  ASSERT_EQ(create(1, "rivers"), 201);
+  node(4).start();
+  world_.run_for(10s);
+  expect_one_map("not-found");
+}
+
+class RecoveryOfAnOldFolder : public RecoveryOfThree {
+ protected:
+  RecoveryOfAnOldFolder() : RecoveryOfThree(kSecondRelease) {}
+};
+
+TEST_F(RecoveryOfAnOldFolder, TakesAnOverrideOnceEveryNodeRunsThisRelease) {
+  lose_the_lakes();
+  for (const NodeId id : {1, 2, 3}) upgrade(id);
+  EXPECT_EQ(overrule(1), 409);
+  upgrade(4);
+  start_and_overrule({1, 2, 3});
+  expect_houses(kTowns);
+  ASSERT_EQ(create(1, "rivers"), 201);
+  expect_one_map(R"("count":0)");
+}
+
+TEST_F(RecoveryOfThree, ASurvivorThatMissedSplitsServesAllItsKeys) {
+  node(1).crash(Crash::process);
+  for (const int32_t x : {0, 32})
+    ASSERT_EQ(stage_.ask(4, split_request({key_at({x + 3, 3}), key_at({x + 8, 0})})).status, 204);
+  world_.run_for(2s);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  expect_houses(kTowns);
+  build_in_every_town();
+  expect_houses(size_t{2} * kTowns);
+}
+
+TEST_F(RecoveryOfThree, ASurvivorMaySplitWhereOnlyOneNodeRemembersALostSplit) {
+  const HttpRequest split = split_request({key_at({3, 3})});
+  node(1).crash(Crash::process);
+  ASSERT_EQ(stage_.ask(2, split).status, 204);
+  world_.run_for(2s);
+  lose_disks({2, 3});
+  node(4).pause(true);
+  start_and_overrule({1, 2, 3});
+  ASSERT_EQ(stage_.ask(1, split).status, 204);
+  node(4).pause(false);
+  world_.run_for(2s);
+  expect_houses(kTowns);
+  // One of these led the lost shard, and may happen to lead the new one.
+  for (const NodeId id : {2, 3}) {
+    node(id).crash(Crash::process);
+    world_.run_for(3s);
+    EXPECT_EQ(stage_.search(4, kValley).document.features.size(), kTowns) << "without node " << id;
+    node(id).start();
+    world_.run_for(10s);
+  }
+}
+
+TEST_F(RecoveryOfThree, ASurvivorThatMissedAMoveNeedsNoReboot) {
+  stage_.cluster.add_node();
+  world_.run_for(5s);
+  drain(5);
+  ASSERT_EQ(stage_.ask(4, {"DELETE", "/cluster/nodes/5/drain"}).status, 204);
+  ASSERT_EQ(stage_.ask(4, {"PUT", "/cluster/nodes/2/drain"}).status, 204);
+  node(1).crash(Crash::process);
+  world_.run_for(20s);
+  node(1).start();
+  lose_disks({2, 3, 5});
+  world_.run_for(10s);
+  for (const NodeId id : {2, 3, 5}) node(id).start();
+  world_.run_for(10s);
+  for (int round = 0; round < 4; ++round) {
+    for (const NodeId id : {1, 2, 3, 5})
+      stage_.ask(id, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"));
+    world_.run_for(3s);
+  }
+  world_.run_for(10s);
+  expect_houses(kTowns);
+}
+
+TEST_F(RecoveryOfThree, ASurvivorThatMissedMergesKeepsItsShards) {
+  node(1).crash(Crash::process);
+  await_merges();
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  expect_houses(kTowns);
+  build_in_every_town();
+  expect_houses(size_t{2} * kTowns);
+}
+
+// The tombstones that would have told it went with the disks, which were replaced one at a time.
+TEST_F(RecoveryOfThree, ALeftoverReplicaGoesOnceItsHeirVouchesForItsKeys) {
+  node(1).crash(Crash::process);
+  await_merges();
+  drain(4, "DELETE");
+  drain(1);
+  for (const NodeId id : {2, 3}) {
+    lose_disks({id});
+    node(id).start();
+    world_.run_for(20s);
+  }
+  node(1).start();
+  world_.run_for(20s);
+  EXPECT_EQ(node(1).replicas(), 0);
+  expect_houses(kTowns);
+}
+
+// Neighbouring shards have other nodes, so some successors of the survivor's shards live, and some are lost.
+TEST_F(RecoveryOfThree, ABackupNamesAWorkspaceThatHasReturnedWithoutItsBase) {
+  const std::string workspace = override_after_a_discard();
+  const Answered refused = stage_.ask(1, {"POST", "/cluster/backups"});
+  EXPECT_EQ(refused.status, 409);
+  EXPECT_THAT(refused.body, HasSubstr(workspace.substr(workspace.rfind('/') + 1)));
+  ASSERT_EQ(stage_.ask(1, {"DELETE", workspace}).status, 204);
+  EXPECT_TRUE(stage_.cluster.run(take_backup(stage_.cluster)).value());
+}
+
+// The survivor has some commits finished in one shard, prepared in a second, and unknown in a third.
+class RecoveryMidCommit : public RecoveryOfThree, public testing::WithParamInterface<int> {};
+
+TEST_P(RecoveryMidCommit, LeavesEveryTownWritable) {
+  const auto commit_rivers = [&]() -> Task<> {
+    for (;;)
+      std::ignore = co_await stage_.cluster.send(
+          3, check::post("/transactions", check::transaction_body({}, {river()})), 1s);
+  };
+  std::optional<Scope> clients(std::in_place);
+  for (int count = 0; count < 4; ++count) clients->spawn(commit_rivers());
+  world_.cut(3, 1);
+  world_.run_for(300ms + GetParam() * 20ms);
+  clients.reset();
+  world_.heal();
+  node(1).crash(Crash::process);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  for (int32_t index = 0; index < kTowns; ++index) EXPECT_LT(stage_.time_until_writable(1, town(index)), 1s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Moments, RecoveryMidCommit, testing::Range(0, 5));
+
+class RecoveryOfSeven : public Recovery, public testing::WithParamInterface<int> {
+ protected:
+  RecoveryOfSeven() : Recovery({.nodes = 7, .settings = {.repair_after = 24h}}, GetParam()) {}
+};
+
+TEST_P(RecoveryOfSeven, EveryKeyIsServedWithWhatTheSurvivorHeld) {
+  build_in_every_town();
+  const std::vector<ShardState> shards = stage_.cluster.shards(1);
+  const std::vector<NodeId> team = shards.at(GetParam() % kTowns).replicas;
+  const NodeId survivor = team[0];
+  node(survivor).crash(Crash::process);
+  world_.run_for(5s);
+  const Duration wait = 10s * (GetParam() / kTowns * 3);
+  world_.run_for(wait);
+  for (int32_t index = 0; index < kTowns; ++index) {
+    const Key key = key_at({town(index).west + 3, 3});
+    while (stage_.ask(team[1], split_request({key})).status != 204) world_.run_for(1s);
+  }
+  world_.run_for(wait);
+  lose_disks({team[1], team[2]});
+  start_and_overrule(team);
+  accept_losses();
+
+  for (int32_t index = 0; index < kTowns; ++index) {
+    // Any other shard may have been merged into a lost one, and deleted for good.
+    const bool held = std::ranges::is_permutation(shards[index].replicas, team);
+    const size_t houses = stage_.search(survivor, town(index)).document.features.size();
+    const bool named = is_named_as_lost(key_at({town(index).west, town(index).south}));
+    EXPECT_EQ(houses, named ? 0 : 1) << "in town " << index;
+    EXPECT_FALSE(named && held) << "in town " << index;
+  }
+  const size_t kept = stage_.search(survivor, kValley).document.features.size();
+  build_in_every_town();
+  expect_houses(kept + kTowns);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryOfSeven, testing::Range(1, 61));
+
+// The shards of one team fall back to before some commits, and the others keep their parts of them.
+class TornCommits : public Recovery, public testing::WithParamInterface<int> {
+ protected:
+  using Op = check::Write::Op;
+  static constexpr int32_t kFeatures = 30;
+
+  // Features are stubs away from their homes, in every other run.
+  explicit TornCommits(Release release = {.format = kFormat}, size_t largest_commit = kLargestCommit)
+      : Recovery({.nodes = 7,
+                  .settings = {.copy_bytes = GetParam() % 2 == 0 ? 64U << 10 : 1, .repair_after = 24h},
+                  .largest_commit = largest_commit,
+                  .release = std::move(release)},
+                 GetParam()) {
+    const std::string parcels =
+        fmt::format(R"({{"id":"{}","ids":"client"}})", check::collection_name("parcels"));
+    EXPECT_EQ(stage_.ask(1, check::post("/collections", parcels)).status, 201);
+    for (int32_t index = 0; index < kFeatures; ++index) insert(1, index);
+    world_.run_for(2s);
+    team_ = stage_.shard_of(GetParam() % kTowns).replicas;
+  }
+
+  // In one town, or across two.
+  static check::Item item(int32_t index, int32_t step) {
+    const int32_t west = town((index + step) % (kTowns - 1) + index % 2).west + 1;
+    const int32_t east = index % 2 == 0 ? west + 17 : west + 1;
+    return {check::Shape{check::Shape::Kind::rectangle, {west, 1, east, 2}}, {uint64_t(step) + 1, 1, 1}};
+  }
+  Answered write(NodeId at, const check::Write& write, const std::string& root = {}) {
+    return stage_.ask(at, check::post(root + "/transactions", check::transaction_body({}, {write})));
+  }
+  void insert(NodeId at, int32_t index, const std::string& root = {}) {
+    check::Ref ref = index % 3 == 0 ? check::Ref{check::Layer::parcels, std::to_string(index)} : check::Ref{};
+    const Answered made = write(at, {Op::insert, ref, item(index, 0)}, root);
+    ASSERT_EQ(made.status, 200) << made.body;
+    ref.id = made.document.ids.at(0);
+    refs_.push_back(ref);
+  }
+  void tear(const std::string& root = {}) {
+    node(team_[0]).crash(Crash::process);
+    world_.run_for(5s);
+    for (int32_t index = 0; index < kFeatures; ++index) {
+      const Op op = index % 7 == 0 ? Op::erase : Op::replace;
+      ASSERT_EQ(write(team_[1], {op, refs_[index], item(index, 2)}, root).status, 200);
+    }
+    for (int32_t index = kFeatures; index < kFeatures + 10; ++index) insert(team_[1], index, root);
+    world_.run_for(2s);
+    lose_disks({team_[1], team_[2]});
+  }
+  static check::Item edited(int32_t index) {
+    check::Item changed = item(index, index / 8);
+    changed.fields[1] = 2;
+    return changed;
+  }
+  // The survivor misses merges, so some areas go on empty, with the homes of features that reach beyond them.
+  void lose_areas(const std::string& workspace = {}) {
+    team_ = stage_.shard_of(0).replicas;  // That shard takes in the others.
+    for (int32_t index = 0; index < kFeatures; ++index) {
+      ASSERT_EQ(write(1, {Op::replace, refs_[index], item(index, index / 8)}).status, 200);
+      if (!workspace.empty()) {
+        ASSERT_EQ(write(1, {Op::replace, refs_[index], edited(index)}, workspace).status, 200);
+      }
+    }
+    world_.run_for(2s);
+    node(team_[0]).crash(Crash::process);
+    world_.run_for(10min);
+    for (int32_t index = 0; index < kTowns; ++index) {
+      const Key key = key_at({town(index).west + 3, 3});
+      while (stage_.ask(team_[1], split_request({key})).status != 204) world_.run_for(1s);
+    }
+    world_.run_for(30s);
+    lose_disks({team_[1], team_[2]});
+    start_and_overrule(team_);
+    accept_losses();
+    EXPECT_FALSE(is_mending());
+  }
+  bool is_mending() {
+    return stage_.ask(team_[0], check::get("/cluster")).body.find(R"("mending":true)") != std::string::npos;
+  }
+  void expect_searches_to_agree_with_reads(const std::string& root = {}) {
+    std::map<check::Ref, check::Item> read;
+    for (const check::Ref& ref : refs_) {
+      const Answered found =
+          stage_.ask(team_[0], check::get(root + check::items_target({.layer = ref.layer, .id = ref.id}, 1)));
+      ASSERT_THAT(found.status, testing::AnyOf(200, 404)) << found.body;
+      if (found.status == 200) read.emplace(ref, found.document.features.at(0).second);
+    }
+    for (const check::Area& area : {kValley, town(0), town(1), town(2), town(3), town(4)}) {
+      std::multimap<check::Ref, check::Item> found, expected;
+      for (const auto& [ref, item] : read) {
+        if (item.shape->touches(area)) expected.emplace(ref, item);
+      }
+      for (const check::Layer layer : {check::Layer::roads, check::Layer::parcels}) {
+        const Answered page = stage_.ask(
+            team_[0], check::get(root + check::items_target({.layer = layer, .area = area}, 1000)));
+        ASSERT_EQ(page.status, 200) << page.body;
+        for (const auto& [id, item] : page.document.features) found.emplace(check::Ref{layer, id}, item);
+      }
+      EXPECT_TRUE(found == expected) << found.size() << " found of " << expected.size() << " from "
+                                     << area.west;
+    }
+  }
+
+  std::vector<check::Ref> refs_;
+  std::vector<NodeId> team_;
+};
+
+TEST_P(TornCommits, AreMendedAndLeaveNoGhosts) {
+  tear();
+  start_and_overrule(team_);
+  EXPECT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads();
+  for (const check::Ref& ref : refs_)
+    EXPECT_THAT(stage_.commit(team_[0], {{Op::erase, ref}}).status, testing::AnyOf(200, 404));
+  expect_searches_to_agree_with_reads();
+}
+
+TEST_P(TornCommits, AreMendedInAWorkspace) {
+  const std::string workspace = stage_.open_workspace();
+  world_.run_for(2s);
+  tear(workspace);
+  start_and_overrule(team_);
+  EXPECT_FALSE(is_mending());
+  if (GetParam() % 3 == 0) expect_searches_to_agree_with_reads(workspace);  // That widens its extent.
+  const Answered landed = stage_.ask(team_[0], {"POST", workspace + "/commit"});
+  ASSERT_EQ(landed.status, 200) << landed.body;
+  expect_searches_to_agree_with_reads();
+}
+
+TEST_P(TornCommits, AreMendedAroundLostAreas) {
+  lose_areas();
+  expect_searches_to_agree_with_reads();
+}
+
+TEST_P(TornCommits, CostAWorkspaceNoEditThatSurvivedBesideALostArea) {
+  const std::string workspace = stage_.open_workspace();
+  lose_areas(workspace);
+  expect_searches_to_agree_with_reads(workspace);
+  // The workspace has the same shapes as the map, so the same copies have survived.
+  for (int32_t index = 0; index < kFeatures; ++index) {
+    const std::string target = check::items_target({.layer = refs_[index].layer, .id = refs_[index].id}, 1);
+    if (stage_.ask(team_[0], check::get(target)).status != 200) continue;
+    const Answered own = stage_.ask(team_[0], check::get(workspace + target));
+    ASSERT_EQ(own.status, 200) << index << own.body;
+    EXPECT_TRUE(own.document.features.at(0).second == edited(index)) << index;
+  }
+}
+
+TEST_P(TornCommits, LeaveAWorkspaceNoInsertThatItDoesNotList) {
+  const std::string workspace = stage_.open_workspace();
+  for (int32_t index = kFeatures; index < 2 * kFeatures; ++index) insert(1, index, workspace);
+  lose_areas();
+  const Answered listed = stage_.ask(team_[0], check::get(workspace + "/changes?limit=100"));
+  ASSERT_EQ(listed.status, 200) << listed.body;
+  for (const check::Ref& ref : std::span(refs_).subspan(kFeatures)) {
+    const std::string target = workspace + check::items_target({.layer = ref.layer, .id = ref.id}, 1);
+    EXPECT_EQ(stage_.ask(team_[0], check::get(target)).status == 200,
+              listed.body.find(fmt::format(R"("id":"{}")", ref.id)) != std::string::npos)
+        << ref.id;
+  }
+}
+
+TEST_P(TornCommits, AreNeverListedTwiceMeanwhile) {
+  tear();
+  int answers = 0;
+  const auto keep_searching = [&](check::Area area) -> Task<> {
+    for (;; co_await stage_.cluster.sleep(5ms)) {
+      const auto reply = co_await stage_.cluster.send(
+          team_[0] - 1, check::get(check::items_target({.area = area}, 1000)), 100ms);
+      if (!reply || reply->status != 200) continue;
+      ++answers;
+      simdjson::dom::parser parser;
+      std::set<std::string_view> ids;
+      for (const auto feature : parser.parse(reply->body)["features"]) {
+        if (ids.insert(feature["id"]).second) continue;
+        ADD_FAILURE() << "a feature is listed twice, from " << area.west << " to " << area.east;
+        co_return;
+      }
+    }
+  };
+  Scope clients;
+  clients.spawn(keep_searching(kValley));
+  for (int32_t index = 0; index + 2 < kTowns; ++index)
+    clients.spawn(keep_searching({town(index).west, 0, town(index + 2).east, 6}));
+  start_and_overrule(team_);
+  EXPECT_GT(answers, 0);
+}
+
+TEST_P(TornCommits, AreMendedThroughCrashesAndWrites) {
+  tear();
+  for (const NodeId id : team_) node(id).start();
+  world_.run_for(10s);
+  for (const NodeId id : team_) ASSERT_EQ(overrule(id), 200);
+  for (int tries = 0; !is_mending(); ++tries) {
+    ASSERT_LT(tries, 1000);
+    world_.run_for(20ms);
+  }
+  world_.run_for(GetParam() * 100ms);
+  for (NodeId id = 1; id <= 7; ++id) node(id).crash(Crash::process);
+  for (NodeId id = 1; id <= 7; ++id) node(id).start();
+  for (int32_t step = 0; step < 200; ++step) {
+    if (step % 20 == 0) std::ranges::for_each(team_, [&](NodeId id) { overrule(id); });
+    const int32_t index = step % (kFeatures / 2);
+    stage_.commit(team_[0], {{Op::replace, refs_[index], item(index, step)}});
+    world_.run_for(50ms);
+  }
+  world_.run_for(10s);
+  EXPECT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TornCommits, testing::Range(1, 11));
+
+// One node keeps the old program, and so the cluster its format.
+class TornInAnUpgrade : public TornCommits {
+ protected:
+  TornInAnUpgrade() : TornCommits(kOldRelease, /*largest_commit=*/8) {
+    const std::set<NodeId> catalogue = stage_.cluster.run(stage_.cluster.survey(1, 10s)).value()->catalogue;
+    while (catalogue.contains(last_) || std::ranges::count(team_, last_) > 0) ++last_;
+    for (NodeId id = 1; id <= 7; ++id) {
+      if (id != last_) upgrade(id);
+    }
+  }
+  // To where the lost commits had put them, so that shards with a stray copy get a new one.
+  HttpRequest move_of_all(const std::string& root) {
+    std::vector<check::Write> writes;
+    for (int32_t index = 0; index < kFeatures; ++index) {
+      if (index % 7 != 0) writes.push_back({Op::replace, refs_[index], item(index, 2 + kTowns - 1)});
+    }
+    return check::post(root + "/transactions", check::transaction_body({}, writes));
+  }
+  void move_all_at_once(const std::string& root = {}) {
+    const Answered moved = stage_.ask(team_[0], move_of_all(root));
+    ASSERT_EQ(moved.status, 200) << moved.body;
+  }
+  // A client asks all the time. Until it is through, each node that is about to compare rows is restarted.
+  void overrule_and_move_all_before_the_pass(const std::string& root = {}) {
+    bool moved = false;
+    const auto keep_asking = [&]() -> Task<> {
+      const HttpRequest request = check::with_retry_key(move_of_all(root), 1);
+      for (; !moved; co_await stage_.cluster.sleep(5ms)) {
+        const auto reply = co_await stage_.cluster.send(last_ - 1, request, 11s);
+        moved = reply && reply->status == 200;
+      }
+    };
+    world_.watch = [&](HostId from, HostId /*to*/, BytesView message) {
+      if (moved || Decoder(message).read<Verb>() != SharedRowsRequest::kVerb) return;
+      world_.after(0ns, [this, from] {
+        node(node_of(from)).crash(Crash::process);
+        node(node_of(from)).start();
+      });
+    };
+    Scope client;
+    client.spawn(keep_asking());
+    start_and_overrule(team_);
+    world_.watch = nullptr;
+    ASSERT_TRUE(moved);
+  }
+
+  NodeId last_ = 1;
+};
+
+TEST_P(TornInAnUpgrade, AreMendedAroundLostAreas) {
+  lose_areas();
+  expect_searches_to_agree_with_reads();
+}
+
+TEST_P(TornInAnUpgrade, AreMendedBeforeItsEnd) {
+  tear();
+  start_and_overrule(team_);
+  EXPECT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads();
+}
+
+TEST_P(TornInAnUpgrade, AreNotDoubledByAHugeCommit) {
+  tear();
+  start_and_overrule(team_);
+  move_all_at_once();
+  upgrade(last_);
+  EXPECT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads();
+}
+
+TEST_P(TornInAnUpgrade, AreNotDoubledInAWorkspaceEither) {
+  const std::string workspace = stage_.open_workspace();
+  world_.run_for(2s);
+  tear(workspace);
+  start_and_overrule(team_);
+  move_all_at_once(workspace);
+  upgrade(last_);
+  EXPECT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads(workspace);
+}
+
+// In the live map, such a commit must wait for the pass.
+TEST_P(TornInAnUpgrade, AreNotDoubledInAWorkspaceBeforeThePass) {
+  const std::string workspace = stage_.open_workspace();
+  world_.run_for(2s);
+  tear(workspace);
+  overrule_and_move_all_before_the_pass(workspace);
+  upgrade(last_);
+  EXPECT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads(workspace);
+}
+
+TEST_P(TornInAnUpgrade, AreMendedAlthoughTheirReplicasHaveMoved) {
+  tear();
+  start_and_overrule(team_);
+  for (const NodeId id : team_) upgrade(id);  // Only restarts them.
+  for (const NodeId id : team_) drain(id);
+  world_.run_for(30s);
+  upgrade(last_);
+  ASSERT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TornInAnUpgrade, testing::Range(1, 5));
+
+TEST_F(RecoveryOfThree, AnOverrideThatLostNothingWritesNothing) {
+  const Timestamp before = stage_.search(4, kValley).document.snapshot.value();
+  ASSERT_EQ(stage_.commit(4, {river()}).status, 200);
+  world_.run_for(2s);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  EXPECT_THAT(stage_.ask(1, check::get("/cluster")).body, HasSubstr(R"("mending":false)"));
+  const Answered feed = stage_.ask(1, check::get(check::changes_target({.area = kValley}, before, 10)));
+  EXPECT_EQ(feed.document.commits.size(), 1) << feed.body;
+}
+
+class Override : public Recovery {
+ protected:
+  explicit Override(uint32_t nodes = 7) : Recovery({.nodes = nodes, .settings = {.repair_after = 24h}}) {}
+
+  // The survivor misses a merge with a shard that it does not hold.
+  void lose_an_area() {
+    build_in_every_town();
+    const size_t shards = stage_.cluster.shards(1).size();
+    node(team_[0]).crash(Crash::process);
+    world_.run_for(10min);
+    ASSERT_LT(stage_.cluster.shards(team_[1]).size(), shards);
+    ASSERT_THAT(stage_.shard_of(0, team_[1]).replicas, testing::UnorderedElementsAreArray(team_));
+    lose_disks({team_[1], team_[2]});
+    start_and_overrule(team_);
+  }
+
+  // The first town's team. Its first node falls behind, and the others lose their disks.
+  const std::vector<NodeId> team_ = stage_.shard_of(0).replicas;
+};
+
+TEST_F(Override, ALostAreaAnswersOnlyOnceItsLossIsAccepted) {
+  lose_an_area();
+  const std::vector<std::string> named = lost_areas();
+  ASSERT_THAT(named, testing::SizeIs(1));
+  EXPECT_EQ(stage_.ask(1, {"DELETE", "/cluster/lost-areas/0000000000000000-0000000000000001"}).status, 404);
+  for (const NodeId id : team_) upgrade(id);  // Only restarts them.
+  EXPECT_EQ(lost_areas(), named);
+  std::vector<Answered> before;
+  for (int32_t index = 0; index < kTowns; ++index) before.push_back(stage_.search(team_[1], town(index)));
+  EXPECT_EQ(stage_.commit(team_[1], {house_in(town(1))}).status, 503);
+
+  accept_losses();
+  int32_t emptied = 0;
+  for (int32_t index = 0; index < kTowns; ++index) {
+    const Answered found = stage_.search(team_[0], town(index));
+    ASSERT_EQ(found.status, 200) << found.body;
+    if (!found.document.features.empty()) continue;
+    EXPECT_TRUE(is_named_as_lost(key_at({town(index).west, town(index).south})));
+    EXPECT_EQ(before[index].status, 503);
+    EXPECT_THAT(before[index].body, HasSubstr("accept its loss"));
+    ++emptied;
+  }
+  EXPECT_GT(emptied, 0);
+}
+
+class OverrideAmongMany : public Override {
+ protected:
+  OverrideAmongMany() : Override(12) {}
+};
+
+// The pass needs every shard, so one without a majority holds it up.
+TEST_F(OverrideAmongMany, AShardNeitherAnswersNorMergesUntilItHasBeenCompared) {
+  const std::string id = stage_.commit(1, {house_in(town(0))}).document.ids.at(0);
+  world_.run_for(2s);
+  const Survey survey = stage_.cluster.run(stage_.cluster.survey(1, 10s)).value().value();
+  std::vector<NodeId> away;
+  for (const ShardState& shard : survey.shards) {
+    for (const NodeId staying : shard.replicas) {
+      std::vector<NodeId> pair = shard.replicas;
+      std::erase(pair, staying);
+      const auto among = [&](const auto& nodes) {
+        return std::ranges::count(nodes, pair[0]) + std::ranges::count(nodes, pair[1]);
+      };
+      if (among(team_) == 0 && among(survey.catalogue) < 2) away = pair;
+    }
+  }
+  ASSERT_THAT(away, testing::SizeIs(2));
+  for (const NodeId each : away) node(each).crash(Crash::process);
+  lose_disks({team_[1], team_[2]});
+  start_and_overrule(team_);
+  world_.run_for(10min);
+  for (const NodeId each : team_) upgrade(each);  // Only restarts them.
+  const HttpRequest read = check::get(check::items_target({.id = id}, 1));
+  for (const Answered& refused : {stage_.search(team_[0], town(0)), stage_.ask(team_[0], read)}) {
+    EXPECT_EQ(refused.status, 503);
+    EXPECT_THAT(refused.body, HasSubstr("compared"));
+  }
+  EXPECT_EQ(stage_.cluster.shards(team_[0]).size(), survey.shards.size());
+
+  for (const NodeId each : away) node(each).start();
+  world_.run_for(15s);
+  EXPECT_EQ(stage_.ask(team_[0], read).status, 200);
+  world_.run_for(30min);
+  EXPECT_LT(stage_.cluster.shards(1).size(), survey.shards.size());
+  expect_houses(1);
+}
+
+// Known issues.
+using OpenOverride = Override;
+
+TEST_F(OpenOverride, KeepsAllOfACommitOrNone) {
+  node(team_[0]).crash(Crash::process);
+  world_.run_for(5s);
+  std::vector<check::Write> houses;
+  for (int32_t index = 0; index < kTowns; ++index) houses.push_back(house_in(town(index)));
+  ASSERT_EQ(stage_.commit(team_[1], houses).status, 200);
+  world_.run_for(2s);
+  lose_disks({team_[1], team_[2]});
+  start_and_overrule(team_);
+  const Answered found = stage_.search(team_[0], kValley);
+  ASSERT_EQ(found.status, 200) << found.body;
+  const size_t kept = found.document.features.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(kept, testing::AnyOf(0U, houses.size())), "");
+}
+
+TEST_F(OpenOverride, DoesNotReopenAWorkspaceThatIsInTheMap) {
+  const std::vector<NodeId> team = stage_.cluster.shards(1).back().replicas;  // It has the record.
+  const std::string workspace = stage_.open_workspace();
+  std::vector<check::Write> houses;
+  for (int32_t index = 0; index < kTowns; ++index) houses.push_back(house_in(town(index)));
+  ASSERT_EQ(
+      stage_.ask(1, check::post(workspace + "/transactions", check::transaction_body({}, houses))).status,
+      200);
+  world_.run_for(2s);
+  node(team[0]).crash(Crash::process);
+  world_.run_for(5s);
+  ASSERT_EQ(stage_.ask(team[1], check::post(workspace + "/commit")).status, 200);
+  world_.run_for(2s);
+  lose_disks({team[1], team[2]});
+  start_and_overrule(team);
+  ASSERT_THAT(stage_.search(team[0], kValley).document.features, testing::Not(testing::IsEmpty()));
+  const int status = stage_.ask(team[0], check::get(workspace)).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 404), "200");
+}
+
+using OpenOverrideOfThree = RecoveryOfThree;
+
+TEST_F(OpenOverrideOfThree, LeavesADiscardedWorkspaceOutOfTheWayOfBackups) {
+  override_after_a_discard();
+  const Answered begun = stage_.ask(1, {"POST", "/cluster/backups"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(begun.status / 100, 2) << "status " << begun.status, "status 409");
+}
+
+}  // namespace
+}  // namespace varde::sim

@@ -1,0 +1,302 @@
+// A cluster whose nodes run different releases.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "api/read/binary.h"
+#include "check/timeline.h"
+#include "replication/protocol.h"
+#include "sim/backup.h"
+#include "sim/rolling_upgrade.h"
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Upgrade : public testing::Test {
+ protected:
+  explicit Upgrade(const Release& from = kOldRelease) : stage_({.nodes = 4, .release = from}) {}
+
+  void run_release(NodeId id, const Release& release) {
+    SimNode& node = stage_.cluster.node(id);
+    node.retire();
+    EXPECT_TRUE(stage_.world.run_until([&] { return !node.up(); }, 1min));
+    node.install(release);
+    node.start();
+    stage_.world.run_for(3s);
+  }
+
+  Versions versions() { return stage_.cluster.run(ask_versions(stage_.cluster, 1))->value(); }
+
+  // Of the shards' log entries, while a commit crosses them all.
+  std::set<uint64_t> formats_written() {
+    std::set<uint64_t> formats;
+    stage_.world.watch = [&](HostId /*from*/, HostId /*to*/, BytesView frame) {
+      Decoder decoder(frame);
+      if (decoder.read<FrameHead>().verb != replica::RaftMessage::kVerb) return;
+      const auto sent = decoder.read<replica::RaftMessage>();
+      const auto* append = std::get_if<raft::Append>(&sent.message.body);
+      if (sent.group == kCatalogGroup || append == nullptr) return;
+      for (const raft::EntryView& entry : append->entries) {
+        if (entry.kind == raft::Kind::command) formats.insert(Decoder(entry.data).varint());
+      }
+    };
+    EXPECT_EQ(stage_.commit(1, {river()}).status, 200);
+    stage_.world.watch = nullptr;
+    return formats;
+  }
+
+  Stage stage_;
+};
+
+class FirstUpgrade : public Upgrade {
+ protected:
+  FirstUpgrade() : Upgrade(kFirstRelease) {}
+};
+
+class SecondUpgrade : public Upgrade {
+ protected:
+  SecondUpgrade() : Upgrade(kSecondRelease) {}
+};
+
+TEST_F(Upgrade, TheNewFormatBeginsWhenTheLastNodeHasIt) {
+  for (const NodeId id : {1, 2, 3}) {
+    run_release(id, kNewRelease);
+    EXPECT_EQ(versions().nodes.at(id), kNewRelease);
+    EXPECT_EQ(versions().nodes.at(4), kOldRelease);
+    EXPECT_EQ(versions().cluster, kOldRelease.format);
+    EXPECT_THAT(formats_written(), ElementsAre(kOldRelease.format));
+  }
+  run_release(4, kNewRelease);
+  EXPECT_EQ(versions().cluster, kNewRelease.format);
+  EXPECT_THAT(formats_written(), ElementsAre(kNewRelease.format));
+}
+
+// Each node in turn rebases before it has heard of the deletion.
+TEST_F(SecondUpgrade, ARebaseHidesNoDeletionFromAnOlderWorkspace) {
+  std::map<NodeId, std::string> roots;
+  const auto collection_of = [](NodeId node) { return fmt::format("/collections/c{}", node); };
+  for (const NodeId node : {2, 3, 4}) {
+    ASSERT_EQ(stage_.ask(1, check::post("/collections", fmt::format(R"({{"id":"c{}"}})", node))).status, 201);
+    roots[node] = stage_.open_workspace();
+    const std::string feature = R"({"type":"Feature","geometry":null,"properties":{}})";
+    ASSERT_EQ(stage_.ask(1, check::post(roots[node] + collection_of(node) + "/items", feature)).status, 201);
+  }
+  for (const NodeId id : {1, 2, 3, 4}) run_release(id, kNewRelease);
+  for (const NodeId node : {4, 3, 2}) {
+    HttpRequest deletion = check::get(collection_of(node));
+    deletion.method = "DELETE";
+    ASSERT_EQ(stage_.ask(1, deletion).status, 204);
+    const std::string up_to = stage_.ask(1, check::get(roots[node] + "/conflicts")).document.up_to;
+    ASSERT_EQ(
+        stage_.ask(node, check::post(roots[node] + "/rebase", check::rebase_body(up_to, {}, ""))).status,
+        200);
+    EXPECT_EQ(stage_.ask(1, check::post(roots[node] + "/commit")).status, 410) << "at node " << node;
+  }
+}
+
+// Format 2 cannot mark a workspace's edits as those of a revert.
+TEST_F(SecondUpgrade, AnOlderRevertListsANullThatItBringsBack) {
+  check::Write house = house_in(town(0));
+  house.item.fields[2] = check::kNull;
+  house.ref.id = stage_.commit(1, {house}).document.ids.at(0);
+  stage_.world.run_for(90s);  // Until every node is known to stamp its commits.
+  const Answered cleared = stage_.commit(1, {{check::Write::Op::update, house.ref, {}, 0b100}});
+  const Answered opened =
+      stage_.ask(1, check::post("/commits/" + check::describe(cleared.document.commit.value()) + "/revert"));
+  ASSERT_EQ(opened.status, 201) << opened.body;
+  const HttpRequest listing = check::get("/workspaces/" + opened.document.id + "/changes");
+  for (const NodeId id : {1, 2, 3, 4}) {
+    run_release(id, kNewRelease);
+    EXPECT_THAT(stage_.ask(4, listing).body, HasSubstr(R"("c":null)")) << "after node " << id;
+  }
+}
+
+// Only from format 3 does the catalogue keep such a refusal.
+TEST_F(SecondUpgrade, GivesNoKeyed404ThatIsNotFinal) {
+  const auto write_to = [](const std::string& collection) {
+    return check::with_retry_key(check::post("/collections/" + collection + "/items",
+                                             R"({"type":"Feature","id":7,"geometry":null,"properties":{}})"),
+                                 1);
+  };
+  run_release(1, kNewRelease);
+  ASSERT_EQ(stage_.ask(1, write_to("wells")).status, 503);
+  for (const NodeId id : {2, 3, 4}) run_release(id, kNewRelease);
+  stage_.world.run_for(10s);
+  ASSERT_EQ(stage_.ask(1, write_to("poles")).status, 404);
+  for (const std::string name : {"wells", "poles"})
+    ASSERT_EQ(stage_.ask(1, check::post("/collections", R"({"ids":"client","id":")" + name + "\"}")).status,
+              201);
+  ASSERT_EQ(stage_.ask(1, write_to("poles")).status, 404);
+  EXPECT_EQ(stage_.ask(1, write_to("wells")).status, 201);
+}
+
+TEST_F(SecondUpgrade, ServesNoClientAndTakesNoOverrideUntilItsEnd) {
+  ASSERT_EQ(stage_.commit(1, {river()}).status, 200);
+  const HttpRequest override = check::post("/cluster/nodes/1/trust-disk", R"({"acceptLoss":true})");
+  for (const NodeId id : {1, 2, 3}) {
+    run_release(id, kNewRelease);
+    for (const Answered& refused : {stage_.search(id, kValley), stage_.commit(id, {river()})}) {
+      EXPECT_EQ(refused.status, 503);
+      EXPECT_THAT(refused.body, HasSubstr("cannot serve beside"));
+    }
+    EXPECT_EQ(stage_.ask(id, override).status, 409);
+  }
+  stage_.cluster.node(4).crash(Crash::power);
+  stage_.world.run_for(2min);
+  ASSERT_EQ(stage_.ask(1, {"DELETE", "/cluster/nodes/4"}).status, 204);
+  EXPECT_EQ(stage_.search(1, kValley).document.features.size(), 1);
+  EXPECT_EQ(stage_.ask(1, override).status, 200);
+}
+
+TEST(NewCluster, ServesThoughAFounderNeverReports) {
+  World world(1);
+  Cluster cluster(world, {});
+  cluster.node(3).crash(Crash::power);
+  world.run_for(5s);
+  EXPECT_EQ(cluster.call(1, check::post("/collections", R"({"id":"plots","enforce":true})"))->status, 201);
+}
+
+using OpenUpgrade = SecondUpgrade;
+
+// An older workspace has no list of the collections that it wrote to.
+TEST_F(OpenUpgrade, AnOlderWorkspaceLandsAfterTheDeletionOfAnotherCollection) {
+  for (const char* body : {R"({"id":"scratch"})", R"({"id":"wells"})"})
+    ASSERT_EQ(stage_.ask(1, check::post("/collections", body)).status, 201);
+  const std::string root = stage_.open_workspace();
+  const std::string feature = R"({"type":"Feature","geometry":null,"properties":{}})";
+  ASSERT_EQ(stage_.ask(1, check::post(root + "/collections/wells/items", feature)).status, 201);
+  for (const NodeId id : {1, 2, 3, 4}) run_release(id, kNewRelease);
+  ASSERT_EQ(stage_.ask(1, {"DELETE", "/collections/scratch"}).status, 204);
+  const Answered landed = stage_.ask(1, check::post(root + "/commit"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(landed.status, 200) << landed.body, "'scratch' has been deleted");
+}
+
+TEST_F(FirstUpgrade, HistoryAndUndoWaitForItAndRevertNoPartOfAnOlderCommit) {
+  const std::string roads = "/collections/" + check::collection_name(check::Layer::roads);
+  HttpRequest keep = check::post(roads, R"({"historySeconds":3600})");
+  keep.method = "PATCH";
+  const auto revert = [&](const Answered& made) {
+    return stage_.ask(1, check::post("/commits/" + check::describe(*made.document.commit) + "/revert"))
+        .status;
+  };
+  for (const NodeId id : {1, 2, 3}) run_release(id, kNewRelease);
+  const Answered older = stage_.commit(4, {river(), river()});
+  const HttpRequest history = check::get(roads + "/items/" + older.document.ids.at(0) + "/history");
+  EXPECT_EQ(stage_.ask(1, keep).status, 503);
+  EXPECT_EQ(stage_.ask(1, history).status, 503);
+  EXPECT_EQ(revert(older), 503);
+
+  run_release(4, kNewRelease);
+  EXPECT_EQ(stage_.ask(1, keep).status, 200);
+  EXPECT_EQ(stage_.ask(1, history).document.past.at(0).first, older.document.commit);
+  EXPECT_EQ(revert(older), 410);
+  EXPECT_EQ(revert(stage_.commit(4, {river(), river()})), 201);
+  stage_.world.run_for(90s);
+  EXPECT_EQ(revert(older), 410);
+  EXPECT_EQ(revert(stage_.commit(4, {river()})), 201);
+}
+
+TEST_F(FirstUpgrade, CountsAndSearchesByDistanceWaitForIt) {
+  const auto statuses = [&] {
+    return std::vector{stage_.ask(1, check::get(check::items_target({.counted = true}, 1))).status,
+                       stage_.search(1, kValley, "&near=10,60").status};
+  };
+  for (const NodeId id : {1, 2, 3}) run_release(id, kNewRelease);
+  EXPECT_THAT(statuses(), ElementsAre(503, 503));
+  run_release(4, kNewRelease);
+  EXPECT_THAT(statuses(), ElementsAre(200, 200));
+}
+
+TEST_F(Upgrade, ANodeThatIsDownHoldsItBackUntilItIsRemoved) {
+  for (const NodeId id : {1, 2, 3}) run_release(id, kNewRelease);
+  stage_.cluster.node(4).crash(Crash::power);
+  stage_.world.run_for(2min);
+  EXPECT_EQ(versions().cluster, kOldRelease.format);
+  EXPECT_EQ(stage_.ask(1, {"DELETE", "/cluster/nodes/4"}).status, 204);
+  EXPECT_EQ(versions().cluster, kNewRelease.format);
+}
+
+TEST_F(Upgrade, ANodeThatIsTooOldSaysSoAndHarmsNobody) {
+  for (const NodeId id : {1, 2, 3, 4}) run_release(id, kNewRelease);
+  SimNode& node = stage_.cluster.node(3);
+  node.crash(Crash::power);
+  node.replace_disks();
+  node.install(kOldRelease);
+  node.start();
+  EXPECT_LT(stage_.time_until_writable(1, kValley), 10s);
+  const Answered refused = stage_.search(3, kValley);
+  EXPECT_EQ(refused.status, 503);
+  EXPECT_THAT(refused.body, HasSubstr("node 3 is too old"));
+  EXPECT_EQ(versions().cluster, kNewRelease.format);
+
+  run_release(3, kNewRelease);
+  EXPECT_LT(stage_.time_until_writable(3, kValley), 10s);
+}
+
+// The others have lost the last save of their cached catalogues, so only their logs know the new format.
+TEST_F(Upgrade, ANodeOnAnImageOfTheOldReleaseIsNotSentWhatItCannotApply) {
+  std::map<NodeId, SimNode::Image> before;
+  for (const NodeId id : {1, 2, 3, 4}) before[id] = stage_.cluster.node(id).image();
+  for (const NodeId id : {1, 2, 3, 4}) run_release(id, kNewRelease);
+  ASSERT_THAT(formats_written(), ElementsAre(kNewRelease.format));
+  stage_.world.run_for(1s);
+  for (const NodeId id : {1, 2, 3, 4}) {
+    SimNode& node = stage_.cluster.node(id);
+    node.crash(Crash::process);
+    SimNode::Image image = id == 3 ? before[id] : node.image();
+    for (const auto& [name, contents] : before[id].disks.front()) {
+      if (name.starts_with("catalog.")) image.disks.front()[name] = contents;
+    }
+    node.restore(image);
+  }
+  stage_.cluster.node(3).install(kOldRelease);
+  std::set<Format> named;  // From the first message on, since a leader may send what it has not applied.
+  stage_.world.watch = [&](HostId from, HostId /*to*/, BytesView message) {
+    if (node_of(from) != 3) named.insert(Decoder(message).read<FrameHead>().format);
+  };
+  for (const NodeId id : {3, 1, 2, 4}) stage_.cluster.node(id).start();
+  EXPECT_LT(stage_.time_until_writable(1, kValley), 10s);
+  EXPECT_THAT(stage_.search(3, kValley).body, HasSubstr("node 3 is too old"));
+  stage_.world.watch = nullptr;
+  EXPECT_THAT(named, ElementsAre(kNewRelease.format));
+}
+
+TEST_F(Upgrade, ARestoreWaitsUntilEveryNodeKnowsTheFormatOfTheBackup) {
+  Stage newer;
+  const Manifest manifest = (*newer.cluster.run(take_backup(newer.cluster)))->manifest;
+  World world(1);
+  Cluster target(world, {.release = kOldRelease});
+  const HttpRequest begin{
+      "PUT", fmt::format("/cluster/restores/{:016x}", manifest.id), {}, binary::write(manifest)};
+  for (const NodeId id : {1, 2, 3}) {
+    target.node(id).crash(Crash::process);
+    target.node(id).install(kNewRelease);
+    target.node(id).start();
+    world.run_for(5s);
+    EXPECT_EQ(target.call(1, begin)->status, id < 3 ? 503 : 204);
+  }
+}
+
+struct Later {
+  uint32_t old = 0, added = 0;
+  static constexpr std::tuple kAdded{Added{7, &Later::added}};
+};
+
+TEST(NewestFormat, IsFoundInsideOpaqueBytes) {
+  EXPECT_EQ(newest_format_in(encode(std::pair(kForever, encode(Later{1, 0}))), 7), kFirstFormat);
+  EXPECT_EQ(newest_format_in(encode(std::pair(kForever, encode(Later{1, 1}))), 7), 7);
+  EXPECT_EQ(newest_format_in(encode(Later{1, 1}), 7), 7);
+}
+
+TEST(NewestFormat, IsNotOneThatAFlippedBitHasMade) {
+  Bytes damaged = encode(Later{1, 1});
+  damaged[codec::kStampFormatShift / 8] ^= 32;
+  EXPECT_EQ(newest_format_in(damaged, 7), kFirstFormat);
+  EXPECT_EQ(newest_format_in(damaged + encode(Later{1, 1}), 7), 7);
+}
+
+}  // namespace
+}  // namespace varde::sim

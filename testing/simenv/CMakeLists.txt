@@ -1,0 +1,1 @@
+varde_library(simenv varde_base)

@@ -1,0 +1,176 @@
+"""A cluster of the last release is upgraded one node at a time. `make test-upgrade` builds that program."""
+
+import itertools
+import json
+import os
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+
+import cluster as harness
+import pytest
+import requests
+from cluster import ROOT, varde, wait_until
+from failures.test_overrides import TEARABLE, searches_agree_with_reads, tear_and_overrule
+from faults import WINDOW, checked
+from service import Service, insert, point
+
+from upgrade.test_versions import FORMAT
+
+RELEASE = os.environ.get("VARDE_RELEASE", ROOT / ".cache/release/build/bin/varde")
+PATIENCE = 180
+
+
+def is_well(node):
+    return varde("status", "--url", node.url, check=False).returncode == 0
+
+
+def committed(url, key, body):
+    with suppress(requests.RequestException):
+        reply = requests.post(f"{url}/transactions", json=body, headers={"Idempotency-Key": key}, timeout=15)
+        assert reply.status_code in (200, 429, 503, 504), reply.text
+        return reply.ok and reply.json()
+    return None
+
+
+@contextmanager
+def in_the_background(work, stop):
+    with ThreadPoolExecutor() as pool:
+        worker = pool.submit(work)
+        try:
+            yield
+        finally:
+            stop.set()
+        worker.result()
+
+
+@contextmanager
+def repeating(nodes):
+    """Sends each commit to every node under one key, and again after the block. Each must be stored once."""
+    live = Service(nodes[0].url)
+    names = [live.collection(), live.collection(storageCrs="EPSG:25833")]
+    stop, results = threading.Event(), []
+
+    def send(number, node):
+        body = {"writes": [insert(name, point(15 + number / 997, 60.1, number=number)) for name in names]}
+        return wait_until(lambda: committed(node.url, f"repeat {number}", body), PATIENCE)
+
+    def work():
+        for number in itertools.count():
+            first, *others = (send(number, node) for node in random.sample(nodes, len(nodes)))
+            assert others == [first] * len(others)
+            results.append(first)
+            if stop.wait(0.1):
+                return
+
+    with in_the_background(work, stop):
+        yield
+    assert [send(number, random.choice(nodes)) for number in range(len(results))] == results
+    for name in names:
+        stored = sorted(found["properties"]["number"] for found in Service(nodes[0].url).features(name))
+        assert stored == list(range(len(results)))
+
+
+@contextmanager
+def benchmarked(url, folder):
+    """Runs the mix throughout the block, and checks its answers."""
+    stop, report = threading.Event(), folder / "report"
+    mix = ["--url", url, "--rate=300", "--edits=5", "--warm-up=0", "--seconds=20", f"--json={report}"]
+
+    def work():
+        while not stop.is_set():
+            varde("bench", *mix, check=False, cwd=folder)
+
+    with in_the_background(work, stop):
+        yield
+    runs = [json.loads(line) for line in report.read_text().splitlines()]
+    assert runs and all(run["checked"] > 0 and run["wrong"] == 0 for run in runs), runs
+
+
+def split_and_merge(node, place):
+    """Cuts empty land into shards, and waits until they have merged again."""
+    keys = {f"{(1 << 58) + (place << 40) + (step << 30):016x}" for step in range(1, 5)}
+
+    def cuts():
+        return keys & {shard["keys"][0] for shard in Service(node.url).get("/cluster/routes")["shards"]}
+
+    def split():
+        requests.post(f"{node.url}/cluster/splits", json={"keys": sorted(keys)}, timeout=15)
+        return cuts() == keys
+
+    wait_until(split, PATIENCE)
+    wait_until(lambda: len(cuts()) <= 2, PATIENCE)
+
+
+def test_the_main_job_runs_through_a_rolling_upgrade(make_cluster, monkeypatch, tmp_path):
+    with monkeypatch.context() as released:
+        released.setattr(harness, "VARDE", RELEASE)
+        cluster = make_cluster(nodes=3, shard_features=1000, recent_window=WINDOW)
+        varde("generate", "--url", cluster.url, "--features=20k")
+    first, second, third = founders = cluster.nodes
+    assert wait_until(lambda: cluster.status()["format"] == FORMAT - 1)
+
+    def upgrade(node):
+        node.stop()
+        node.start()
+        wait_until(lambda: is_well(node), PATIENCE)
+
+    # Otherwise its commits would keep every shard too busy to merge.
+    confined = checked(founders, tmp_path, "--confined")
+    with confined, benchmarked(third.url, tmp_path), repeating(founders):
+        upgrade(first)
+        split_and_merge(first, 1)
+        # Shards move to a node of the old version, and later away from it.
+        with monkeypatch.context() as released:
+            released.setattr(harness, "VARDE", RELEASE)
+            cluster.up(nodes=4)
+        wait_until(lambda: cluster.status()["nodes"][-1]["replicas"] >= 5, PATIENCE)
+        upgrade(second)
+        split_and_merge(third, 2)
+        upgrade(third)
+        assert cluster.status()["format"] == FORMAT - 1
+        varde("admin", "drain", "--url", first.url, 4)
+        upgrade(cluster.node(4))
+        wait_until(lambda: cluster.status()["format"] == FORMAT, PATIENCE)
+        split_and_merge(second, 3)
+
+
+@pytest.mark.parametrize("upgraded", [(1,), (2, 3), (1, 2, 3)])
+def test_an_override_during_the_upgrade_leaves_one_map(make_cluster, monkeypatch, upgraded):
+    def start(node):
+        with monkeypatch.context() as released:
+            if node.id not in upgraded:
+                released.setattr(harness, "VARDE", RELEASE)
+            node.start()
+
+    with monkeypatch.context() as released:
+        released.setattr(harness, "VARDE", RELEASE)
+        cluster = make_cluster(**TEARABLE)
+    # A survivor that runs 0.3.0 may give a split the epoch of a lost one.
+    tear_and_overrule(cluster, start, amid_splits=1 in upgraded)
+    assert cluster.status()["format"] == FORMAT - 1
+    for node in cluster.nodes:
+        assert searches_agree_with_reads(node.url)
+
+
+def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cluster, monkeypatch):
+    with monkeypatch.context() as released:
+        released.setattr(harness, "VARDE", RELEASE)
+        cluster = make_cluster(nodes=3)
+    live = Service(cluster.url)
+    edits = {}
+    for name in (live.collection() for _ in range(8)):
+        edits[name] = live.workspace()
+        edits[name].add(name, point(10, 60))
+    for number, (name, edit) in enumerate(reversed(edits.items())):
+        if number < len(cluster.nodes):
+            cluster.nodes[number].stop()
+            cluster.nodes[number].start()
+        wanted = FORMAT if number >= len(cluster.nodes) - 1 else FORMAT - 1
+        wait_until(lambda: all(map(is_well, cluster.nodes)), PATIENCE)
+        wait_until(lambda wanted=wanted: cluster.status()["format"] == wanted)
+        live.call("DELETE", f"/collections/{name}", 204)
+        elsewhere = Service(edit.url.replace(live.url, cluster.nodes[1 + number % 2].url))
+        elsewhere.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"]})
+        edit.post("/commit", status=410)

@@ -1,0 +1,61 @@
+"""Known issues of workspaces, receipts and history. Only `pytest.fail` is excused, not a failed set-up."""
+
+import time
+
+import pytest
+from history_helpers import outlast_window
+from service import Service, line, point, update
+from upgrade.test_old_reads import key_at
+
+from workspaces.test_workspace_tracking import UTM, clashes
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+
+
+def demand(holds, otherwise):
+    if not holds:
+        pytest.fail(otherwise)
+
+
+@known("the area counts as the box of degrees around it")
+def test_a_tracked_area_is_exact_in_a_second_projection(own_map):
+    live, area = own_map, [-50_000, 6_700_000, 0, 6_800_000]
+    roads = live.collection(storageCrs=UTM.replace("25833", "25832"))
+    tracked = {"name": "edit", "track": {"area": area}}
+    opened = live.post("/workspaces", tracked, 201, params={"bbox-crs": UTM})
+    edit = Service(f"{live.url}/workspaces/{opened['id']}")
+    assert edit.ids(roads, bbox="4,59,7,62") == []
+    inside, _outside = live.add(roads, point(5.4, 60.5), point(4.9, 60.2))
+    assert inside in clashes(edit)
+    demand(clashes(edit) == [inside], "a change outside the area clashes")
+
+
+@known("a receipt's digest depends on the order of fields")
+def test_an_old_receipt_stands_after_a_field_is_cleared_and_set_back(own_map):
+    live = own_map
+    (road,) = live.add("roads", point(1, 1, speed=50, name="Storgata"))
+    page = live.search("roads", bbox="0,0,2,2")
+    for speed in (None, 50):
+        live.commit(update("roads", road, speed=speed))
+    outlast_window(live)
+    assert live.features("roads") == page["features"]
+    reply = live.commit(update("roads", road, lanes=2), reads=[page["receipt"]], status=None)
+    assert "commit" in reply or reply["status"] == 409
+    demand("commit" in reply, "the same answer clashes")
+
+
+@known("a landing does not say which fields of a stub it changes")
+def test_a_hold_does_not_delay_a_workspaces_harmless_change_to_a_large_feature(live):
+    rivers = live.collection(ids="client")
+    live.call("POST", "/cluster/splits", 204, json={"keys": [key_at(11, 60), key_at(12, 60)]})
+    vertices = ((10 + n * 1e-4, 60 + n * n % 997 * 1e-6) for n in range(30_000))
+    live.add(rivers, line(*vertices, name="old", width=1) | {"id": 1})
+    holder, other = live.workspace(track={"fields": ["width"]}), live.workspace()
+    assert holder.ids(rivers, bbox="9,59,14,61") == [1]
+    other.commit(update(rivers, 1, name="new"))
+    began = time.monotonic()
+    seconds = holder.post("/hold")["seconds"]
+    other.post("/commit")
+    demand(time.monotonic() - began < seconds - 0.5, "it waited out the hold")

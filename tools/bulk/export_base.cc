@@ -1,0 +1,203 @@
+#include "bulk/export_base.h"
+
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <map>
+
+#include "bulk/blocks.h"
+#include "map/feature/json.h"
+#include "map/feature/merge.h"
+#include "map/feature/patch.h"
+#include "runtime/posix.h"
+
+namespace varde {
+namespace {
+
+constexpr std::string_view kHeading = "Varde export base, format 1\n";
+constexpr char kStored = 's', kAsInFile = 'f', kAbout = 'a', kPerhaps = 'p', kLanded = 'l', kEnd = 'e';
+constexpr size_t kBlockBytes = 1 << 20;
+
+bool starts_with_row(BytesView rows) {
+  if (rows.size() < kRowHeaderBytes) return false;
+  const size_t size = load_fixed<uint32_t>(rows.data());
+  return size > sizeof(FeatureId) + sizeof(GridBox) && size <= rows.size() - kRowHeaderBytes;
+}
+
+Status write_rows(const Stream& stream, char kind, BytesView rows) {
+  for (BytesView rest = rows; !rest.empty(); rows = rest) {
+    while (!rest.empty() && rows.size() - rest.size() < kBlockBytes) take_row(rest);
+    TRY(write_block(stream, Bytes(1, kind).append(rows.substr(0, rows.size() - rest.size()))));
+  }
+  return Done{};
+}
+
+}  // namespace
+
+std::string base_path_of(std::string export_path) {
+  while (export_path.ends_with('/')) export_path.pop_back();
+  return export_path + ".varde";
+}
+
+FeatureId id_named_by(Feature feature) {
+  return feature.client_id().empty() ? feature.id() : id_for_name(name_of_client_id(feature.client_id()));
+}
+
+Bytes with_own_names(Feature feature, BytesView names) {
+  if (names == "{}") return Bytes(feature.bytes());
+  json::ObjectWriter properties;
+  for (const json::Member& member : json::members(feature.properties())) {
+    const BytesView own = json::find(names, member.key);
+    const bool is_free =
+        !own.empty() && (json::find(feature.properties(), own).empty() || !json::find(names, own).empty());
+    properties.add({is_free ? own : member.key, member.value});
+  }
+  return with_properties(feature, properties.finish());
+}
+
+Result<ExportBaseWriter> ExportBaseWriter::create(const std::string& path) {
+  Stream stream = TRY(open_stream(path, "w"));
+  TRY(write_stream(stream, kHeading));
+  return ExportBaseWriter(std::move(stream));
+}
+
+Status ExportBaseWriter::add_stored(BytesView rows) { return write_rows(stream_, kStored, rows); }
+
+Status ExportBaseWriter::add_as_in_file(Feature feature) {
+  append_row(as_in_file_, feature, {});
+  if (as_in_file_.size() < kBlockBytes) return Done{};
+  return write_rows(stream_, kAsInFile, std::exchange(as_in_file_, {}));
+}
+
+Status ExportBaseWriter::finish(BytesView about) {
+  TRY(write_rows(stream_, kAsInFile, as_in_file_));
+  return write_block(stream_, Bytes(1, kAbout).append(about));
+}
+
+Bytes ExportBase::Entry::edited_to(BytesView in_file) const {
+  return *merge_changes(Bytes(as_in_file), Bytes(in_file), Bytes(stored)).feature;
+}
+
+bool ExportBase::Entry::is_taken_back_by(BytesView in_file) const {
+  if (exported.empty() || exported == as_in_file) return false;
+  const Bytes with_both = *merge_changes(Bytes(exported), Bytes(in_file), Bytes(as_in_file)).feature;
+  return !same_feature(Feature(with_both), Feature(in_file));
+}
+
+Result<std::unique_ptr<ExportBase>> ExportBase::open(const std::string& path, std::string_view cluster) {
+  Result<Stream> stream = open_stream(path, "r+e");
+  if (!stream) return fail(Errc::io, "{}; import notes there what it has stored", stream.error().detail);
+  if (flock(fileno(stream->get()), LOCK_EX) != 0) return system_failure("lock", path);
+  auto base = std::make_unique<ExportBase>(*std::move(stream), path);
+  TRY(base->read(cluster));
+  return base;
+}
+
+Status ExportBase::read(std::string_view cluster) {
+  const Error foreign = fail(Errc::invalid, "{} was not written by this version of varde export", path_);
+  std::FILE* const file = stream_.get();
+  Bytes heading(kHeading.size(), '\0');
+  if (std::fread(heading.data(), heading.size(), 1, file) != 1 || heading != kHeading) return foreign;
+  std::map<off_t, BytesView> blocks_of_rows;
+  for (size_ = ftello(file);; size_ = ftello(file)) {
+    Result<Bytes> next = read_block(stream_, path_);
+    if (!next && !about_.empty() && std::feof(file) != 0) break;
+    const BytesView block = kept_.emplace_back(TRY(std::move(next)));
+    if (block.starts_with(kAbout)) {
+      const Result<Bytes> checked = make_feature({}, block.substr(1));
+      if (!checked) return foreign;
+      about_ = Feature(*checked).properties();
+    } else if (block.starts_with(kEnd) && block.size() == 1 + sizeof(uint64_t)) {
+      for (auto own = blocks_of_rows.lower_bound(load_fixed<int64_t>(&block[1]));
+           own != blocks_of_rows.end();)
+        own = own->second.starts_with(kPerhaps) ? blocks_of_rows.erase(own) : std::next(own);
+    } else {
+      blocks_of_rows[size_] = block;
+    }
+  }
+  const bool elsewhere = about("cluster") != json::quote(cluster);
+  for (const auto& [offset, block] : blocks_of_rows) {
+    if (block.empty()) return foreign;
+    if (!index(elsewhere && block.front() == kLanded ? kPerhaps : block.front(), block.substr(1)))
+      return foreign;
+  }
+  if (ftello(file) != size_ && ftruncate(fileno(file), size_) != 0) return system_failure("write", path_);
+  return Done{};
+}
+
+Status ExportBase::index(char kind, BytesView rows) {
+  while (!rows.empty()) {
+    if (!starts_with_row(rows)) return Error{Errc::invalid};
+    const auto [feature, version] = take_row(rows);
+    const BytesView bytes = TRY(Feature::validate(feature.bytes())).bytes();
+    const auto found = entries_.find(feature.id());
+    Entry unknown;
+    Entry& entry = found == entries_.end() ? unknown : found->second;
+    switch (kind) {
+      case kStored:
+        entries_[feature.id()] = {version, bytes, bytes, bytes};
+        break;
+      case kAsInFile:
+        entry.as_in_file = entry.exported = bytes;
+        break;
+      case kPerhaps:
+        entry.perhaps = entry.perhaps.value_or(bytes) == bytes ? bytes : "";
+        break;
+      case kLanded:
+        land(feature, version);
+        break;
+      default:
+        return Error{Errc::invalid};
+    }
+  }
+  return Done{};
+}
+
+void ExportBase::land(Feature in_file, Timestamp version) {
+  const Entry* before = find(in_file.id());
+  Entry after{version, in_file.bytes(), in_file.bytes()};
+  if (before != nullptr && before->version == version) {
+    after.stored = kept_.emplace_back(before->edited_to(in_file.bytes()));
+    after.exported = before->exported;
+  }
+  entries_[in_file.id()] = after;
+}
+
+Status ExportBase::note_sent(BytesView rows) {
+  if (rows.empty()) return written_;
+  has_sent_ = true;
+  return append(kPerhaps, rows);
+}
+
+Status ExportBase::note_landed(BytesView rows) {
+  if (!has_sent_) return Done{};
+  TRY(append(kLanded, rows));
+  Bytes end(1, kEnd);
+  put_fixed(end, static_cast<uint64_t>(size_));
+  return write_block(stream_, end);  // If a power cut loses it, the others only stay in doubt.
+}
+
+Status ExportBase::append(char kind, BytesView rows) {
+  if (written_ && (fseeko(stream_.get(), 0, SEEK_END) != 0 || !write_rows(stream_, kind, rows) ||
+                   fsync(fileno(stream_.get())) != 0))
+    written_ = system_failure("write", path_);
+  return written_;
+}
+
+const ExportBase::Entry* ExportBase::find(FeatureId id) const {
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() ? nullptr : &entry->second;
+}
+
+Bytes ExportBase::some_rows(size_t most) const {
+  Bytes rows;
+  for (const auto& [id, entry] : entries_) {
+    if (most-- == 0) break;
+    append_row(rows, Feature(entry.stored), entry.version);
+  }
+  return rows;
+}
+
+BytesView ExportBase::about(std::string_view member) const { return json::find(about_, json::quote(member)); }
+
+}  // namespace varde

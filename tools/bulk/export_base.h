@@ -1,0 +1,90 @@
+// The file beside an export that says what was exported, so that edits can be told from what they were made
+// to, however old the export is and whatever the cluster has kept.
+//
+// It is a heading and then blocks (blocks.h), whose first byte says what follows:
+//
+//   s  Rows (see append_row) as they were stored, with their versions.
+//   f  Rows as the export's format gives them back, only where that differs.
+//   a  A JSON object, which ends the export. `cluster`, `collection`, `crs`, `snapshot`, `bbox`,
+//      `filter` and `workspace` say what it was of. `names` gives the properties that the format has renamed.
+//
+// Imports append rows as the file had them, with the version that was exported:
+//
+//   p  Edits that were sent, and have perhaps landed.
+//   l  Edits that have landed. Later ones count from these.
+//   e  The end of an import, with the offset of its first block. Its other edits have not landed.
+//
+// An import that is killed may leave a part of a block, which the next one cuts off.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+
+#include "bulk/stream.h"
+#include "map/feature/feature.h"
+
+namespace varde {
+
+std::string base_path_of(std::string export_path);
+FeatureId id_named_by(Feature feature);  // By its client id, if it has one. Zero if it has neither.
+
+// `feature`, with the properties' own names in place of the keys of the object `names`.
+Bytes with_own_names(Feature feature, BytesView names);
+
+class ExportBaseWriter {
+ public:
+  static Result<ExportBaseWriter> create(const std::string& path);
+  Status add_stored(BytesView rows);
+  Status add_as_in_file(Feature feature);  // After all the stored rows.
+  Status finish(BytesView about);
+
+ private:
+  explicit ExportBaseWriter(Stream stream) : stream_(std::move(stream)) {}
+
+  Stream stream_;
+  Bytes as_in_file_;  // Not yet written.
+};
+
+// All of it, in memory, as it was when it was opened. Other imports of the file wait meanwhile.
+class ExportBase {
+ public:
+  struct Entry {
+    Timestamp version{};
+    BytesView stored, as_in_file;
+    BytesView exported;                // `as_in_file` before any edit landed. Empty if the file added it.
+    std::optional<BytesView> perhaps;  // The edit that has perhaps landed. Empty if there are several.
+
+    // `stored` with the edit. What the format did to the feature is undone.
+    [[nodiscard]] Bytes edited_to(BytesView in_file) const;
+    // Whether a field or the geometry is as it was exported, although an edit of it has landed.
+    [[nodiscard]] bool is_taken_back_by(BytesView in_file) const;
+  };
+
+  // Another `cluster` than the export's may be a restore of that, so there no edit is sure to have landed.
+  static Result<std::unique_ptr<ExportBase>> open(const std::string& path, std::string_view cluster);
+  ExportBase(Stream stream, std::string path) : stream_(std::move(stream)), path_(std::move(path)) {}
+  // Any thread may call these three.
+  [[nodiscard]] const Entry* find(FeatureId id) const;
+  [[nodiscard]] BytesView about(std::string_view member) const;  // As JSON.
+  [[nodiscard]] Bytes some_rows(size_t most) const;
+
+  Status note_sent(BytesView rows);
+  Status note_landed(BytesView rows);  // The others that were noted as sent have not, and never will.
+
+ private:
+  Status read(std::string_view cluster);
+  Status index(char kind, BytesView rows);
+  void land(Feature in_file, Timestamp version);
+  Status append(char kind, BytesView rows);
+
+  Stream stream_;
+  std::string path_;
+  off_t size_ = 0;  // When it was opened.
+  bool has_sent_ = false;
+  Status written_ = Done{};  // Nothing may follow a part of a block.
+  std::deque<Bytes> kept_;
+  boost::unordered_flat_map<FeatureId, Entry, FeatureIdHash> entries_;
+  Bytes about_;
+};
+
+}  // namespace varde

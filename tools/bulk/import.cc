@@ -1,0 +1,616 @@
+#include "bulk/import.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <charconv>
+#include <csignal>
+#include <filesystem>
+#include <future>
+
+#include "base/hash.h"
+#include "bulk/content_ids.h"
+#include "bulk/converter.h"
+#include "bulk/loader.h"
+#include "bulk/logbook.h"
+#include "bulk/own_workspace.h"
+#include "bulk/prepare.h"
+#include "bulk/procession.h"
+#include "bulk/progress.h"
+#include "bulk/record_reader.h"
+#include "bulk/repeats.h"
+#include "bulk/stream.h"
+#include "map/feature/geojson.h"
+#include "map/feature/json.h"
+#include "runtime/posix.h"
+
+namespace varde {
+namespace {
+
+constexpr size_t kChunkBytes = 16 << 20, kLongInputBytes = 1 << 20;
+constexpr const char* kConvertAdvice = "import does not convert coordinates, but ogr2ogr -t_srs does";
+
+uint64_t size_of(std::FILE* file) {
+  struct stat status{};
+  return fstat(fileno(file), &status) == 0 && S_ISREG(status.st_mode) ? status.st_size : 0;
+}
+
+// The key of the first position that follows the word "coordinates".
+std::optional<Key> first_key_in_text(std::string_view text) {
+  size_t at = text.find(R"("coordinates")");
+  std::array<double, 2> position{};
+  for (double& value : position) {
+    at = text.find_first_of("-0123456789", at);
+    if (at == std::string_view::npos) return std::nullopt;
+    at = std::from_chars(text.data() + at, text.data() + text.size(), value).ptr - text.data();
+  }
+  return key_of({to_grid(position[0]), to_grid(position[1])});
+}
+
+// Glances at evenly spaced places in the file. A wrong guess costs only speed.
+std::vector<Key> sample_keys(std::FILE* file) {
+  const uint64_t size = size_of(file), glances = std::min<uint64_t>(size >> 16, 400'000);
+  std::vector<Key> sample;
+  std::array<char, 16 << 10> window{};
+  for (uint64_t glance = 0; glance < glances; ++glance) {
+    const ssize_t read =
+        pread(fileno(file), window.data(), window.size(), static_cast<off_t>(size / glances * glance));
+    if (read <= 0) break;
+    if (const auto key = first_key_in_text({window.data(), static_cast<size_t>(read)}))
+      sample.push_back(*key);
+  }
+  return sample;
+}
+
+Result<std::string> crs_named_in(std::FILE* file) {
+  RecordReader reader(file);
+  for (bool more = true; more;) more = !TRY(reader.next(kChunkBytes)).records.empty();
+  return reader.crs_name();
+}
+
+// A `crs` member may follow the features. A file whose end may hold one is read through once, so that
+// nothing is stored before the CRS is known.
+Result<std::string> crs_named_at_end(std::FILE* file, const std::string& path) {
+  const uint64_t size = size_of(file);
+  Bytes end(std::min<uint64_t>(size, kChunkBytes), '\0');
+  if (pread(fileno(file), end.data(), end.size(), static_cast<off_t>(size - end.size())) <= 0 ||
+      end.find(R"("crs")") == Bytes::npos || path == "-")
+    return std::string();
+  const Stream again = TRY(open_stream(path, "r"));
+  return crs_named_in(again.get());
+}
+
+std::string spelled(const std::string& crs) { return crs.empty() ? "longitude and latitude" : crs; }
+
+struct Reading : ImportOptions {
+  OwnWorkspace* own = nullptr;  // If it is atomic.
+  std::optional<FileEdits>* edits =
+      nullptr;                          // Filled if the input is an export whose edits are to be stored.
+  std::vector<std::string> conversion;  // The converter's arguments, if it is used.
+};
+
+Result<Bytes> read_feature(BytesView text, const Reading& options) {
+  // The converter puts the reason in place of a record that it cannot read.
+  if (text.starts_with('"') && !options.conversion.empty()) return Error{Errc::invalid, json::unquote(text)};
+  Result<Bytes> parsed = parse_feature(text);
+  if (!parsed && !simdjson::validate_utf8(text))
+    return Error{Errc::invalid, "its text is not UTF-8: save the file as that, or convert it with iconv"};
+  if (!parsed || options.id_property.empty()) return parsed;
+  const Bytes bytes = *std::move(parsed);
+  const Feature feature(bytes);
+  const Bytes key = json::quote(options.id_property);
+  const BytesView id = json::find(feature.properties(), key);
+  if (id.empty() || id == "null")
+    return fail(Errc::not_found, "it has no value in {}, which --id-property names", key);
+  json::ObjectWriter rest;
+  for (const json::Member& member : json::members(feature.properties())) {
+    if (member.key != key) rest.add(member);
+  }
+  return make_feature(feature.geometry(), rest.finish(), id);
+}
+
+// What the first records suggest about the file.
+struct FirstLook {
+  FirstLook(const RecordChunk& chunk, const Reading& options) {
+    for (const auto& record : std::span(chunk.records).first(std::min<size_t>(chunk.records.size(), 1000))) {
+      const Result<Bytes> bytes = read_feature(chunk.text_of(record), options);
+      if (bytes.is(Errc::not_found) && without_id.empty()) without_id = chunk.text_of(record);
+      if (!bytes && !unread)
+        unread = fail(Errc::invalid, "record {}: {}", record.number, bytes.error().detail);
+      if (!bytes) continue;
+      const Feature feature(*bytes);
+      has_ids |= !feature.client_id().empty();
+      const auto etag = etag_in(chunk.text_of(record));
+      has_etags |= etag && etag->has_value();
+      if (feature.has_geometry())
+        (feature.box().touches(to_grid({-180, -90, 180, 90})) ? on_earth : off_earth) = true;
+    }
+  }
+  bool has_ids = false, has_etags = false, on_earth = false, off_earth = false;
+  BytesView without_id;         // A record that lacks the property that should hold its id.
+  std::optional<Error> unread;  // The first record that cannot be read.
+};
+
+Error unknown_id_property(BytesView record, const std::string& name) {
+  const Bytes feature = *parse_feature(record);
+  std::vector<BytesView> keys;
+  for (const json::Member& member : json::members(Feature(feature).properties())) keys.push_back(member.key);
+  return fail(Errc::invalid,
+              "--id-property names {}, in which the first features have no value. The first has: {}",
+              json::quote(name), fmt::join(keys, ", "));
+}
+
+// Without this advice, a second try would store the features again.
+void print_when_interrupted(const std::string& advice) {
+  static std::string line;
+  line = "\n" + advice + "\n";
+  const auto print_and_end = [](int number) {
+    std::ignore = write(STDERR_FILENO, line.data(), line.size());
+    std::ignore = std::signal(number, SIG_DFL);
+    std::ignore = std::raise(number);
+  };
+  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGQUIT}) {
+    if (std::signal(number, print_and_end) == SIG_IGN) std::ignore = std::signal(number, SIG_IGN);
+  }
+}
+
+class Import {
+ public:
+  Import(const Reading& options, std::FILE* file)
+      : options_(options),
+        file_(file),
+        file_bytes_(size_of(file)),
+        reader_(file, /*piped=*/file_bytes_ == 0) {}
+
+  Status run() {
+    first_chunk_ = TRY(reader_.next(kChunkBytes));
+    if (!reader_.met_crs_member() && !reader_.by_line() && first_chunk_->text.size() >= kChunkBytes) {
+      if (options_.conversion.empty()) {
+        crs_at_end_ = TRY(crs_named_at_end(file_, options_.path));
+      } else {
+        const Converter again = TRY(Converter::start(options_.conversion));
+        crs_at_end_ = TRY(crs_named_in(again.output()));
+      }
+    }
+    TRY(prepare_cluster());
+    // No handler hears of a kill or a power cut.
+    if (options_.own == nullptr && first_chunk_->text.size() >= kLongInputBytes)
+      progress_.note(how_to_resume());
+    print_when_interrupted(
+        options_.own == nullptr
+            ? how_to_resume()
+            : "nothing was put on the map; to free the space, run: varde workspace discard " + workspace_);
+    Status loaded = run_in_threads(options_.threads, [this](unsigned) {
+      Status status = load_chunks();
+      if (!status) {
+        stopped_ = true;
+        admission_.call_off();
+        procession_.call_off();
+      }
+      return status;
+    });
+    progress_.finish();
+    tell_of_edits();
+    if (passed_over_ > 0)
+      progress_.note(
+          fmt::format("stored by another import meanwhile, and so not added again: {}", passed_over_.load()));
+    if (!loaded) {
+      if (options_.own != nullptr) return loaded;
+      if (loaded.is(Errc::outcome_unknown))
+        progress_.note("the last requests got no answer, so more may be stored");
+      if (resumable_) progress_.note(how_to_resume());
+      return loaded;
+    }
+    TRY(logbook_->end_input(chunks_read_));
+    TRY(logbook_->check_collection(options_.collection));
+    if (edits_ && workspace_.empty()) TRY(edits_->note_landed());
+    if (refused_ > 0)
+      return fail(Errc::unprocessable, "{} of the records could not be stored", refused_.load());
+    return Done{};
+  }
+
+ private:
+  using Ids = ImportOptions::Ids;
+  struct NumberedChunk {
+    uint64_t index = 0;
+    RecordChunk chunk;
+    double share_read = 0;
+  };
+
+  [[nodiscard]] const std::string& declared_crs() const {
+    return reader_.crs_name().empty() ? crs_at_end_ : reader_.crs_name();
+  }
+
+  Status prepare_cluster() {
+    boost::asio::io_context io(1);
+    cluster_ = TRY(reach_cluster(options_.cluster));
+    Client client(io, cluster_);
+    const FirstLook look(*first_chunk_, options_);
+    if (!look.has_ids && !look.without_id.empty())
+      return unknown_id_property(look.without_id, options_.id_property);
+    if (options_.upsert && !look.has_ids && look.unread) return *look.unread;
+    if (options_.upsert && !look.has_ids && !first_chunk_->records.empty())
+      return Error{Errc::invalid,
+                   "--upsert matches features by id, and the first ones have none; see --id-property"};
+    if (!workspace_.empty())
+      TRY(block_on(io, client.fetch(json_request("GET", "/workspaces/" + workspace_))));
+    TRY(check_given_crs());
+    const CollectionShape wanted{options_.collection,
+                                 options_.ids == Ids::as_in_file ? look.has_ids : options_.ids == Ids::client,
+                                 short_crs_name(options_.crs.empty() ? declared_crs() : options_.crs)};
+    if (wanted.crs.empty() && look.off_earth && !look.on_earth) {
+      return fail(Errc::unprocessable,
+                  "the coordinates are not longitude and latitude, and the file gives no EPSG code; name one "
+                  "with --crs");
+    }
+    TRY(read_base(io, client, look));
+    takes_given_ids_ = TRY(block_on(io, takes_given_ids(client)));
+    TRY(logbook_.emplace(cluster_).open(
+        options_.resume, fmt::format("{} {} {}", options_.collection, workspace_, options_.upsert),
+        takes_given_ids_ && !options_.duplicates));
+    collection_ = TRY(block_on(io, options_.resume.empty() ? ensure_collection(client, wanted)
+                                                           : describe_collection(client, wanted.name)));
+    TRY(logbook_->check_collection(wanted.name));
+    if (wanted.crs != collection_.crs) {
+      return fail(Errc::unprocessable, "the collection is stored in {} but the file is in {}; {}",
+                  spelled(collection_.crs), spelled(wanted.crs),
+                  declared_crs().empty() ? "if it is not, say so with --crs" : kConvertAdvice);
+    }
+    if (wanted.client_ids && !collection_.client_ids && !options_.upsert) {
+      return fail(Errc::unprocessable,
+                  "the collection makes its own ids; pass --ids server to drop the file's");
+    }
+    TRY(check_not_stored(io, client));
+    const uint64_t features = file_bytes_ * first_chunk_->records.size() / (first_chunk_->text.size() + 1);
+    const LoadEstimate estimate{sample_keys(file_), features, file_bytes_ / 2};
+    shards_ready_ = std::async(std::launch::async, [this, estimate] { prepare_shards(estimate); });
+    if (options_.own != nullptr) {
+      shards_ready_.wait();
+      TRY(options_.own->open(cluster_, "import into " + options_.collection));
+      workspace_ = options_.own->id();
+    }
+    return Done{};
+  }
+
+  void prepare_shards(const LoadEstimate& estimate) {
+    boost::asio::io_context io(1);
+    Client client(io, cluster_);
+    const Status spread = block_on(io, spread_shards(client, estimate, true));
+    if (!spread) progress_.note("shards will split as the data arrives: " + spread.error().detail);
+  }
+
+  Status read_base(boost::asio::io_context& io, Client& client, const FirstLook& look) {
+    if (!options_.upsert || options_.overwrite_all) return Done{};
+    constexpr const char* kAdvice = "To write all its features as they are, pass --overwrite-all";
+    std::error_code error;
+    const std::string path = base_path_of(std::filesystem::canonical(options_.path, error));
+    std::unique_ptr<ExportBase> base;
+    if (!error && std::filesystem::exists(path, error)) base = TRY(ExportBase::open(path, cluster_.cluster));
+    if (!base && !look.has_etags) return Done{};
+    if (base && !TRY(is_of_this_collection(*base)))
+      return fail(Errc::unprocessable,
+                  "{} says that the file is an export of another collection or cluster. {}", path, kAdvice);
+    if (block_on(io, describe_collection(client, options_.collection)).is(Errc::not_found))
+      return fail(Errc::unprocessable,
+                  "the input is an export, but there is no such collection to store its edits in. {}",
+                  kAdvice);
+    if (base && is_another_open_workspace(io, client, json::unquote(base->about("workspace"))))
+      return fail(Errc::unprocessable,
+                  "the file is an export of the open workspace {}, so pass that as --workspace, or commit it "
+                  "first. {}",
+                  base->about("workspace"), kAdvice);
+    edits_.emplace(std::move(base));
+    return Done{};
+  }
+
+  Result<bool> is_of_this_collection(const ExportBase& base) const {
+    if (base.about("collection") != json::quote(options_.collection)) return false;
+    if (base.about("cluster") == json::quote(cluster_.cluster)) return true;
+    // Only a restore brings versions to another cluster.
+    return Loader(cluster_, options_.collection, {}, {}).has_any_of(base.some_rows(100));
+  }
+
+  // Its changes are in the file, but are no edits.
+  bool is_another_open_workspace(boost::asio::io_context& io, Client& client, const std::string& id) const {
+    if (id.empty() || id == workspace_) return false;
+    const Result<Bytes> body = block_on(io, client.fetch(json_request("GET", "/workspaces/" + id)));
+    return body && body->find(R"("state":"open")") != Bytes::npos;
+  }
+
+  void tell_of_edits() {
+    if (unedited_ > 0)
+      progress_.note(
+          fmt::format("not edited since the export, and so left as the map has them: {}", unedited_.load()));
+    if (!clashed_) return;
+    progress_.note(
+        edits_->has_base()
+            ? "to let the file's edits win the clashes, import it again with --overwrite"
+            : "the export's .varde file is not beside the input, so all its features count as edited. "
+              "--overwrite would undo the changes of every clash");
+  }
+
+  Status check_not_stored(boost::asio::io_context& io, Client& client) {
+    if (collection_.client_ids || !options_.resume.empty() || options_.duplicates) return Done{};
+    RepeatFinder finder(client, workspace_, options_.collection);
+    if (TRY(block_on(io, finder.is_collection_empty()))) return Done{};
+    add_new_records(*first_chunk_, finder);
+    TRY(refuse_repeat(TRY(block_on(io, finder.find()))));
+    if (first_chunk_->text.size() < kChunkBytes) return Done{};
+    TRY(add_later_chunks(finder));
+    return refuse_repeat(TRY(block_on(io, finder.find())));
+  }
+
+  [[nodiscard]] Status refuse_repeat(RepeatFinder::Found stored) const {
+    if (!stored) return Done{};
+    return fail(
+        Errc::exists,
+        "the collection already has a feature exactly like {} {}, so nothing was stored. To finish an "
+        "import that stopped, pass the --resume that it printed; to add them again, --allow-duplicates",
+        reader_.by_line() ? "line" : "feature", *stored);
+  }
+
+  // Whether the server is to make its id.
+  [[nodiscard]] bool is_new(Feature feature) const {
+    return !collection_.client_ids && feature.id() == FeatureId{} && !(edits_ && edits_->was_added(feature));
+  }
+
+  void add_new_records(const RecordChunk& chunk, RepeatFinder& finder) const {
+    for (const RecordChunk::Record& record : chunk.records) {
+      const Result<Bytes> feature = parse_record(chunk.text_of(record));
+      if (feature && is_new(Feature(*feature))) finder.add(record.number, Feature(*feature));
+    }
+  }
+
+  // It reads the input once more, and so keeps a copy of a pipe. The import itself tells of any damage.
+  Status add_later_chunks(RepeatFinder& finder) {
+    const auto add_rest = [&](RecordReader reader) {
+      for (Result<RecordChunk> chunk = reader.next(kChunkBytes); chunk && !chunk->records.empty();
+           chunk = reader.next(kChunkBytes))
+        add_new_records(*chunk, finder);
+    };
+    if (!options_.conversion.empty()) {
+      const Converter again = TRY(Converter::start(options_.conversion));
+      RecordReader reader(again.output());
+      std::ignore = reader.next(kChunkBytes);
+      add_rest(std::move(reader));
+      return Done{};
+    }
+    if (file_bytes_ == 0) {
+      print_note("copying the input to check that its features are new, which --allow-duplicates skips");
+      rest_of_pipe_ = TRY(copy_to_temporary_file(file_));
+      reader_.go_on_in(rest_of_pipe_->get());
+    }
+    std::FILE* const rest = rest_of_pipe_ ? rest_of_pipe_->get() : file_;
+    const off_t position = ftello(rest);
+    add_rest(reader_);
+    if (fseeko(rest, position, SEEK_SET) != 0) return system_failure("read", "the input again");
+    return Done{};
+  }
+
+  // --crs may only say what the file leaves unsaid. A `crs` member that is no name, such as a link, says
+  // nothing.
+  [[nodiscard]] Status check_given_crs() const {
+    const std::string& declared = declared_crs();
+    if (options_.crs.empty() || declared.empty() || declared.starts_with('{') ||
+        short_crs_name(declared) == short_crs_name(options_.crs))
+      return Done{};
+    return fail(Errc::unprocessable, "the file says that it is in {}, but --crs says {}; {}",
+                spelled(short_crs_name(declared)), options_.crs, kConvertAdvice);
+  }
+
+  Status load_chunks() {
+    double share_read = 0;
+    bool whole = true;  // Whether the cluster took all of the chunk's features.
+    const auto on_refusal = [&](uint64_t number, const Error& reason) {
+      whole = false;
+      if (edits_) edits_->note_refused(number);
+      if (edits_ && reason.code == Errc::stale) clashed_ = true;
+      return refuse(number, reason);
+    };
+    Loader loader(
+        cluster_, options_.collection, on_refusal, [&](uint64_t count) { progress_.add(count, share_read); },
+        {workspace_, options_.upsert, logbook_->earlier_runs(),
+         options_.upsert && !options_.resume.empty() ? &late_ : nullptr,
+         options_.overwrite ? OnClash::overwrite : OnClash::refuse, &passed_over_, takes_given_ids_});
+    while (!stopped_) {
+      const NumberedChunk taken = TRY(take_chunk());
+      if (taken.chunk.records.empty()) break;
+      std::string name = fmt::format("{}-{}", logbook_->name(), taken.index);
+      share_read = taken.share_read;
+      std::vector<LoadRecord> records = TRY(parse(taken.chunk));
+      uint64_t content = 0;
+      for (const LoadRecord& record : records) content = hash64(record.feature, content);
+      if (edits_ && logbook_->has_content_ids()) {
+        // Once a run has ended, the same input has fewer edits, and so makes other requests.
+        name += fmt::format("-{:x}", std::exchange(content, 0));
+        for (const auto& record : taken.chunk.records) content = hash64(taken.chunk.text_of(record), content);
+      }
+      if (!admission_.advance(taken.index, 0, kEndKey)) break;
+      const bool stored_before = TRY(logbook_->begin_chunk(taken.index, content));
+      for (LoadRecord& record : records) {
+        if (const Feature feature(record.feature); logbook_->has_content_ids() && is_new(feature))
+          record.new_id = content_ids_.next(feature);
+      }
+      admission_.leave(taken.index);
+      if (stored_before) {
+        progress_.add(records.size(), share_read);
+        procession_.leave(taken.index);
+        continue;
+      }
+      // A workspace takes one change at a time. Of two upserts of a feature, the later must win.
+      const auto await_turn = [&](Key first, Key last) {
+        if (workspace_.empty() && !options_.upsert) return true;
+        return procession_.advance(taken.index, first, workspace_.empty() ? last : kEndKey);
+      };
+      whole = true;
+      shards_ready_.wait();
+      if (!TRY(loader.store_in_turn(name, std::move(records), await_turn))) break;
+      procession_.leave(taken.index);
+      // No run may skip a chunk of upserts, which an earlier one that is stored late can undo.
+      if (whole && !options_.upsert) TRY(logbook_->finish_chunk(taken.index, loader.session()));
+    }
+    return Done{};
+  }
+
+  Result<NumberedChunk> take_chunk() {
+    const std::scoped_lock lock(mutex_);
+    if (stopped_) return NumberedChunk{};
+    Result<RecordChunk> chunk = first_chunk_ ? *std::exchange(first_chunk_, {}) : reader_.next(kChunkBytes);
+    if (options_.crs.empty() ? short_crs_name(declared_crs()) != collection_.crs : !check_given_crs()) {
+      chunk = fail(Errc::unprocessable,
+                   "only after its features does the file say that they are in {0}. Those counted as "
+                   "imported are stored in the wrong CRS, and the rest are not stored. Import it into a new "
+                   "collection with --crs {0}",
+                   short_crs_name(declared_crs()));
+      resumable_ = false;
+    }
+    if (!chunk) stopped_ = true;
+    if (!chunk) return chunk.error();
+    if (chunk->records.empty()) return NumberedChunk{};
+    const uint64_t index = chunks_read_++;
+    admission_.join(index);
+    procession_.join(index);
+    const double share = file_bytes_ > 0 ? static_cast<double>(reader_.bytes_read()) / file_bytes_ : 0;
+    return NumberedChunk{index, *std::move(chunk), share};
+  }
+
+  Result<std::vector<LoadRecord>> parse(const RecordChunk& chunk) {
+    std::vector<LoadRecord> records;
+    records.reserve(chunk.records.size());
+    for (const RecordChunk::Record& record : chunk.records) {
+      if (const Status added = add_record(record.number, chunk.text_of(record), records); !added)
+        TRY(refuse(record.number, added.error()));
+    }
+    if (edits_) TRY(edits_->note_sending());
+    return records;
+  }
+
+  Status add_record(uint64_t number, BytesView text, std::vector<LoadRecord>& records) {
+    Bytes feature = TRY(parse_record(text));
+    if (!edits_) {
+      records.push_back({number, std::move(feature)});
+    } else if (std::optional<FileEdit> edit =
+                   TRY(edits_->edit_of(number, Feature(feature), TRY(etag_in(text))))) {
+      LoadRecord& record = records.emplace_back(number, std::move(edit->feature));
+      if (!is_new(Feature(feature))) record.origin = std::make_shared<EditOrigin>(std::move(edit->origin));
+    } else {
+      ++unedited_;
+    }
+    return Done{};
+  }
+
+  Result<Bytes> parse_record(BytesView text) const {
+    Bytes bytes = TRY(read_feature(text, options_));
+    for (const std::string& name : crs_names_in(text)) {
+      const std::string crs = short_crs_name(name);
+      if (crs == collection_.crs || (name.starts_with('{') && !options_.crs.empty())) continue;
+      return fail(
+          Errc::unprocessable,
+          "it says that it is in {}, but the collection is stored in {}; --crs sets that of a new one",
+          spelled(crs), spelled(collection_.crs));
+    }
+    const Feature feature(bytes);
+    if (collection_.client_ids == !feature.client_id().empty()) return bytes;
+    if (collection_.client_ids)
+      return fail(Errc::unprocessable, "it has no id, which this collection requires");
+    if (options_.upsert) {
+      if (const auto id = parse_id(name_of_client_id(feature.client_id()))) return with_id(feature, *id, {});
+      return fail(Errc::unprocessable, "the collection makes its own ids, and {} is not one of them",
+                  feature.client_id());
+    }
+    if (options_.ids == Ids::server) return with_id(feature, {}, {});
+    return fail(Errc::unprocessable,
+                "it has an id, which this collection would drop; --ids server allows that");
+  }
+
+  Status refuse(uint64_t number, const Error& reason) {
+    progress_.note(fmt::format("{} {}: {}", reader_.by_line() ? "line" : "feature", number, reason.detail));
+    if (++refused_ <= options_.max_refused) return Done{};
+    return fail(Errc::unprocessable, "stopped after more than {} records were refused (--max-refused)",
+                options_.max_refused);
+  }
+
+  [[nodiscard]] std::string how_to_resume() const {
+    return "to finish this import if it stops, run it again on the unchanged file with --resume " +
+           logbook_->resume_value();
+  }
+
+  const Reading& options_;
+  std::FILE* file_;
+  uint64_t file_bytes_;
+  CollectionShape collection_;
+  std::string workspace_ = options_.workspace;
+  ClientOptions cluster_;
+  bool takes_given_ids_ = false;
+  std::optional<Logbook> logbook_;
+  Procession admission_, procession_;  // To the logbook, and to the cluster.
+  LateUpserts late_;
+  Progress progress_{"imported"};
+  ContentIds content_ids_;  // Only for the chunk that is being admitted.
+  std::atomic<uint64_t> refused_ = 0, passed_over_ = 0;
+  std::optional<FileEdits>& edits_ = *options_.edits;
+  std::atomic<uint64_t> unedited_ = 0;
+  std::atomic<bool> stopped_ = false, clashed_ = false;
+
+  std::mutex mutex_;  // Guards the rest.
+  std::optional<Stream> rest_of_pipe_;
+  RecordReader reader_;
+  std::optional<RecordChunk> first_chunk_;
+  std::string crs_at_end_;
+  bool resumable_ = true;
+  uint64_t chunks_read_ = 0;
+
+  // The first chunks are parsed meanwhile. It needs no guard, and comes last so that it ends first.
+  std::shared_future<void> shards_ready_;
+};
+
+Status read_and_store(Reading options) {
+  if (options.ids == ImportOptions::Ids::server && !options.id_property.empty())
+    return fail(Errc::invalid, "--ids server would drop the values of --id-property; pass only one of them");
+  if (options.ids == ImportOptions::Ids::server && options.upsert)
+    return fail(Errc::invalid,
+                "--ids server would drop the ids that --upsert goes by; pass only one of them");
+  const Stream file = TRY(open_stream(options.path, "r"));
+  std::error_code ignored;
+  if (options.path.ends_with("json") && !options.path.ends_with(".ndjson") &&
+      std::filesystem::file_size(options.path, ignored) == 0)
+    return fail(Errc::invalid, "{} is empty, and so is no GeoJSON document", options.path);
+  if (!Converter::is_needed_for(options.path) && !std::filesystem::is_directory(options.path, ignored))
+    return Import(options, file.get()).run();
+
+  Bytes head(2, '\0');
+  if (pread(fileno(file.get()), head.data(), head.size(), 0) > 0) TRY(check_first_bytes(head));
+  const std::string crs = short_crs_name(options.crs);
+  options.conversion = {"read", options.path, options.layer,
+                        crs.empty() && !options.crs.empty() ? "EPSG:4326" : crs, options.id_property};
+  Converter converter = TRY(Converter::start(options.conversion));
+  // An empty input would be valid, and create the collection.
+  if (std::ungetc(std::getc(converter.output()), converter.output()) == EOF) return converter.finish();
+  Status imported = Import(options, converter.output()).run();
+  // If the converter failed, the import saw only that its input ended early.
+  if (std::feof(converter.output()) != 0) TRY(converter.finish());
+  return imported;
+}
+
+}  // namespace
+
+Status import_features(const ImportOptions& options) {
+  std::optional<FileEdits> edits;
+  if (!options.atomic) return read_and_store({options, nullptr, &edits});
+  OwnWorkspace own;
+  Status stored = read_and_store({options, &own, &edits});
+  if (!stored) {
+    own.discard();
+    if (edits) std::ignore = edits->note_none_landed();  // If that fails, they stay in doubt.
+    return stored;
+  }
+  if (own.id().empty()) return stored;
+  print_when_interrupted("the import may have landed; to be sure that it has, run: varde workspace commit " +
+                         own.id());
+  TRY(own.commit());
+  return edits ? edits->note_landed() : Done{};
+}
+
+}  // namespace varde

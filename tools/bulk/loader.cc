@@ -1,0 +1,299 @@
+#include "bulk/loader.h"
+
+#include <thread>
+
+#include "api/http/url.h"
+#include "bulk/progress.h"
+#include "bulk/repeats.h"
+#include "map/feature/merge.h"
+
+namespace varde {
+namespace {
+
+constexpr size_t kBatchBytes = 2 << 20;
+constexpr size_t kBatchFeatures = 8192;
+constexpr int kMostMerges = 20;  // Of one edit, with a feature that goes on changing.
+
+std::string name_of(Feature feature) {
+  return feature.client_id().empty() ? format_id(feature.id()) : name_of_client_id(feature.client_id());
+}
+
+bool has_new_id(const LoadRecord& record) { return record.new_id != FeatureId{}; }
+
+Key key_of_record(const LoadRecord& record, const LoadMode& mode) {
+  const Feature feature(record.feature);
+  if (const FeatureId id = mode.upsert ? id_named_by(feature) : FeatureId{}; id != FeatureId{})
+    return id.home;
+  return feature.has_geometry() ? feature.birthplace() : kOffMap;
+}
+
+void sort_by_key(std::vector<LoadRecord>& records, const LoadMode& mode) {
+  std::vector<std::pair<Key, size_t>> order;
+  order.reserve(records.size());
+  for (const LoadRecord& record : records) order.emplace_back(key_of_record(record, mode), order.size());
+  std::ranges::sort(order);
+  std::vector<LoadRecord> sorted;
+  sorted.reserve(records.size());
+  for (const auto& [key, index] : order) sorted.push_back(std::move(records[index]));
+  records = std::move(sorted);
+}
+
+size_t batch_length(std::span<const LoadRecord> records) {
+  size_t count = 0;
+  for (size_t bytes = 0; count < std::min(records.size(), kBatchFeatures) && bytes < kBatchBytes; ++count) {
+    bytes += records[count].feature.size();
+  }
+  return count;
+}
+
+binary::Write write_of(const LoadRecord& record, std::string_view collection, const LoadMode& mode) {
+  using enum binary::Write::Op;
+  const Feature feature(record.feature);
+  if (has_new_id(record)) return {insert_as, collection, record.new_id, record.feature};
+  if (record.origin && record.origin->version)
+    return {replace, collection, id_named_by(feature), record.feature, {}, record.origin->version};
+  if (record.origin && feature.client_id().empty() && feature.id() != FeatureId{} && mode.takes_given_ids)
+    return {insert_as, collection, feature.id(), record.feature};
+  if (record.origin) return {insert, collection, {}, record.feature};
+  if (mode.upsert && feature.id() != FeatureId{}) return {replace, collection, feature.id(), record.feature};
+  return {.op = mode.upsert && !feature.client_id().empty() ? upsert : insert,
+          .collection = collection,
+          .feature = record.feature};
+}
+
+// Only the cluster's own refusal rules out every other try with that key, earlier or later.
+bool blames_the_records(const HttpResponse& reply) {
+  if (!was_let_in(reply)) return false;
+  if (reply.status == 404) return error_of(reply).detail.starts_with("write ");
+  return reply.status == 400 || reply.status == 409 || reply.status == 412 || reply.status == 413 ||
+         reply.status == 422;
+}
+
+}  // namespace
+
+HttpRequest transaction_request(const std::string& workspace, std::string retry_key,
+                                const binary::Transaction& transaction) {
+  const std::string media_type(binary::kMediaType);
+  return {"POST",
+          (workspace.empty() ? "" : "/workspaces/" + workspace) + "/transactions",
+          {{"content-type", media_type}, {"accept", media_type}, {"idempotency-key", std::move(retry_key)}},
+          binary::write(transaction)};
+}
+
+ClientOptions telling_of_waits(ClientOptions options) {
+  options.on_long_wait = [](const std::string& line) { print_note(line); };
+  return options;
+}
+
+ClientOptions for_bulk_work(ClientOptions options) {
+  options.patience = 5min;
+  options.http = options.http.for_slow_links();
+  options.http.timeout = 60s;
+  return telling_of_waits(std::move(options));
+}
+
+Result<ClientOptions> reach_cluster(const ClientOptions& given) {
+  boost::asio::io_context io(1);
+  Client client(io, telling_of_waits(given));
+  TRY(block_on(io, client.refresh()));
+  return for_bulk_work(with_every_node(given, client.map()));
+}
+
+Loader::Loader(ClientOptions cluster, std::string collection, OnRefusal on_refusal, OnStored on_stored,
+               LoadMode mode)
+    : client_(io_, for_bulk_work(std::move(cluster))),
+      collection_(std::move(collection)),
+      on_refusal_(std::move(on_refusal)),
+      on_stored_(std::move(on_stored)),
+      mode_(std::move(mode)) {}
+
+Status Loader::store(std::string_view chunk_name, std::vector<LoadRecord> records) {
+  TRY(store_in_turn(chunk_name, std::move(records), [](Key /*first*/, Key /*last*/) { return true; }));
+  return Done{};
+}
+
+Result<bool> Loader::store_in_turn(std::string_view chunk_name, std::vector<LoadRecord> records,
+                                   AwaitTurn await_turn) {
+  // The map only saves hops, and the requests wait for a cluster that does not answer.
+  if (client_.map().nodes.empty()) std::ignore = block_on(io_, client_.refresh());
+  sort_by_key(records, mode_);
+  // Batches ignore the shard map, so that a repeated chunk makes the same requests.
+  for (std::span<const LoadRecord> rest = records; !rest.empty();) {
+    const size_t length = batch_length(rest);
+    if (!await_turn(key_of_record(rest.front(), mode_), key_of_record(rest[length - 1], mode_))) return false;
+    TRY(block_on(io_, send_or_merge(fmt::format("{}-{}", chunk_name, rest.size()), rest.first(length))));
+    rest = rest.subspan(length);
+  }
+  return true;
+}
+
+Result<bool> Loader::has_any_of(BytesView rows) {
+  while (!rows.empty()) {
+    const auto [feature, version] = take_row(rows);
+    if (TRY(block_on(io_, read_present(name_of(feature)))).version == version) return true;
+  }
+  return false;
+}
+
+// A refused batch is halved until the records at fault stand alone. A key is used only once the one before it
+// has been refused for good, so however many runs there are, at most one request stores a record.
+Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> batch, int merges) {
+  binary::Transaction transaction;
+  for (const LoadRecord& record : batch) transaction.writes.push_back(write_of(record, collection_, mode_));
+  const size_t half = batch.size() / 2;
+  HttpResponse reply;
+  size_t run = 0;
+  for (;; ++run) {
+    const std::string key = run == 0 ? retry_key : fmt::format("{}r{}", retry_key, run);
+    reply = CO_TRY(co_await client_.send(transaction_request(mode_.workspace, key, transaction),
+                                         {.near = key_of_record(batch[half], mode_), .token = &session_}));
+    const bool may_have_ended =
+        reply.status == 403 ? was_let_in(reply) : half == 0 && blames_the_records(reply);
+    if (!may_have_ended || run == mode_.earlier_runs) break;
+  }
+  if (reply.status == 200) {
+    on_stored_(batch.size());
+    co_return co_await keep_last_on_top(retry_key, batch, /*late=*/run > 0 && half == 0);
+  }
+  Error reason = error_of(reply);
+  if (!blames_the_records(reply)) {
+    if (reply.status == 413) reason.detail += "; a proxy must let requests of 20 MB through";
+    co_return reason;
+  }
+  if (reply.status == 409 && std::ranges::any_of(batch, has_new_id)) {
+    if (batch.size() == 1) co_return co_await pass_over(batch.front());
+    const Result<std::vector<LoadRecord>> rest = co_await without_stored(batch);
+    if (!rest) co_return rest.error();
+    *mode_.passed_over += batch.size() - rest->size();
+    if (rest->empty()) co_return Done{};
+    // Their ids keep them from being added twice.
+    if (rest->size() < batch.size()) co_return co_await send(client_.new_retry_key(), *rest);
+  }
+  if (batch.size() == 1) {
+    if (batch.front().origin && (reply.status == 409 || reply.status == 412) && merges < kMostMerges)
+      co_return co_await merge_with_present(batch, merges);
+    // The cluster's reason starts with the write's place in the request, which means nothing in the file.
+    if (reason.detail.starts_with("write")) reason.detail.erase(0, reason.detail.find(": ") + 2);
+    co_return on_refusal_(batch.front().number, reason);
+  }
+  const Status first = co_await send(retry_key + "a", batch.first(half));
+  if (!first) co_return first;
+  co_return co_await send(retry_key + "b", batch.subspan(half));
+}
+
+// Records whose origin is known to be gone would only get their batch halved to the end.
+Async<Status> Loader::send_or_merge(std::string retry_key, std::span<const LoadRecord> batch) {
+  const auto is_outdated = [](const LoadRecord& record) {
+    return record.origin && record.origin->is_outdated;
+  };
+  if (std::ranges::none_of(batch, is_outdated)) co_return co_await send(std::move(retry_key), batch);
+  std::vector<LoadRecord> outdated, others;
+  std::ranges::partition_copy(batch, std::back_inserter(outdated), std::back_inserter(others), is_outdated);
+  const Status merged = co_await merge_with_present(outdated, 0);
+  if (!merged || others.empty()) co_return merged;
+  co_return co_await send(std::move(retry_key), others);
+}
+
+// It needs no lasting retry key, since a repeat finds that the map has the edits already.
+Async<Status> Loader::merge_with_present(std::span<const LoadRecord> edits, int merges) {
+  std::vector<LoadRecord> again;
+  for (const LoadRecord& record : edits) {
+    const Feature mine(record.feature);
+    Result<EditOrigin> theirs = co_await read_present(name_of(mine));
+    if (!theirs) co_return theirs.error();
+    Result<Bytes> merged = Bytes(record.feature);
+    const auto is_stored = [&] {
+      return theirs->feature && same_feature(Feature(*theirs->feature), Feature(*merged));
+    };
+    if (!is_stored()) merged = merge_edit(record.feature, *record.origin, theirs->feature, mode_.on_clash);
+    if (!merged) {
+      const Error clash = fail(Errc::stale, "{} (id {})", merged.error().detail, name_of(mine));
+      if (Status goes_on = on_refusal_(record.number, clash); !goes_on) co_return goes_on;
+    } else if (is_stored()) {
+      on_stored_(1);
+    } else {
+      again.push_back({record.number, *std::move(merged), std::make_shared<EditOrigin>(*std::move(theirs))});
+    }
+  }
+  if (again.empty()) co_return Done{};
+  co_return co_await send(client_.new_retry_key(), again, merges + 1);
+}
+
+Async<Result<std::vector<LoadRecord>>> Loader::without_stored(std::span<const LoadRecord> batch) {
+  RepeatFinder finder(client_, mode_.workspace, collection_);
+  for (const LoadRecord& record : batch) {
+    if (has_new_id(record)) finder.add(record.number, Feature(record.feature));
+  }
+  const Result<std::set<FeatureId>> stored = co_await finder.find_all();
+  if (!stored) co_return stored.error();
+  std::vector<LoadRecord> rest;
+  std::ranges::copy_if(batch, std::back_inserter(rest),
+                       [&](const LoadRecord& record) { return !stored->contains(record.new_id); });
+  co_return rest;
+}
+
+// Its id is taken.
+Async<Status> Loader::pass_over(const LoadRecord& record) {
+  const std::string id = format_id(record.new_id);
+  const Result<EditOrigin> present = co_await read_present(id);
+  if (!present) co_return present.error();
+  if (!present->feature || !same_feature(Feature(*present->feature), Feature(record.feature))) {
+    co_return on_refusal_(
+        record.number,
+        fail(Errc::exists,
+             "an import has added it as {}, which has been edited since; --allow-duplicates adds it again",
+             id));
+  }
+  ++*mode_.passed_over;
+  co_return Done{};
+}
+
+Async<Result<EditOrigin>> Loader::read_present(std::string name) {
+  HttpRequest request{"GET",
+                      fmt::format("{}/collections/{}/items/{}?track=false",
+                                  mode_.workspace.empty() ? "" : "/workspaces/" + mode_.workspace,
+                                  api::percent_encode(collection_), api::percent_encode(name)),
+                      {{"accept", std::string(binary::kMediaType)}}};
+  std::string no_session;  // So it sees every commit.
+  const Result<Bytes> body = co_await client_.fetch(std::move(request), {.token = &no_session});
+  if (body.is(Errc::not_found)) co_return EditOrigin{};
+  if (!body) co_return body.error();
+  EditOrigin present;
+  for_each_row(CO_TRY(binary::read_page(*body)).rows,
+               [&](Feature found, Timestamp version) { present = {version, Bytes(found.bytes())}; });
+  co_return present;
+}
+
+// Writes again each record that a late upsert of its feature may have replaced.
+Async<Status> Loader::keep_last_on_top(const std::string& retry_key, std::span<const LoadRecord> stored,
+                                       bool late) {
+  if (mode_.late == nullptr) co_return Done{};
+  for (const LoadRecord& record : stored) {
+    const FeatureId id = id_named_by(Feature(record.feature));
+    if (id == FeatureId{} || record.origin) continue;
+    std::unique_lock lock(mode_.late->mutex);
+    const auto found = mode_.late->sums.find(id);
+    const uint64_t earlier = found == mode_.late->sums.end() ? 0 : found->second;
+    if (late) mode_.late->sums[id] += record.number;
+    lock.unlock();
+    if (earlier == 0) continue;
+    const std::string key = fmt::format("{}-{}-over-{}", retry_key, record.number, earlier);
+    const binary::Transaction again{.writes = {write_of(record, collection_, mode_)}};
+    CO_TRY(co_await client_.fetch(transaction_request(mode_.workspace, key, again), {.token = &session_}));
+  }
+  co_return Done{};
+}
+
+Status run_in_threads(unsigned count, const std::function<Status(unsigned)>& work) {
+  std::vector<Status> results(count, Done{});
+  {
+    std::vector<std::jthread> threads;
+    threads.reserve(count);
+    for (unsigned index = 0; index < count; ++index)
+      threads.emplace_back([&, index] { results[index] = work(index); });
+  }
+  for (const Status& result : results) TRY(result);
+  return Done{};
+}
+
+}  // namespace varde

@@ -1,0 +1,95 @@
+// Sends encoded features to a cluster as large transactions.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <span>
+
+#include "api/read/binary.h"
+#include "base/function_ref.h"
+#include "bulk/file_edits.h"
+#include "client/client.h"
+
+namespace varde {
+
+struct LoadRecord {
+  uint64_t number = 0;  // Names it if it is refused.
+  Bytes feature;
+  std::shared_ptr<const EditOrigin> origin;  // If it is an edit to an export.
+  FeatureId new_id;  // From its content, if it is new and the server is not to make one.
+};
+
+// The upserts that were stored only in a later run, and so perhaps over later records of the same feature.
+struct LateUpserts {
+  std::mutex mutex;
+  std::map<FeatureId, uint64_t> sums;  // Of their records' numbers, so each further one gives new retry keys.
+};
+
+struct LoadMode {
+  std::string workspace;  // Empty for the live map.
+  // A feature replaces the one that has its client id, if any. One with a FeatureId replaces that.
+  bool upsert = false;
+  size_t earlier_runs = 0;      // That sent the same chunks. What they were refused is tried afresh.
+  LateUpserts* late = nullptr;  // Shared by all the loaders of a resumed upsert.
+  OnClash on_clash = OnClash::refuse;
+  std::atomic<uint64_t>* passed_over =
+      nullptr;                   // Counts the records with a `new_id` that others have stored.
+  bool takes_given_ids = false;  // Whether the cluster does.
+};
+
+// One per thread. Its calls block.
+class Loader {
+ public:
+  // Told of each record that the cluster will not store. An error from it ends the load.
+  using OnRefusal = std::function<Status(uint64_t number, const Error& reason)>;
+
+  // Told of each batch as it is stored, so also of those before a failure.
+  using OnStored = std::function<void(uint64_t count)>;
+
+  Loader(ClientOptions cluster, std::string collection, OnRefusal on_refusal, OnStored on_stored,
+         LoadMode mode = {});
+
+  // Sending the same records under the same name again, while the cluster
+  // remembers retry keys, stores nothing twice.
+  Status store(std::string_view chunk_name, std::vector<LoadRecord> records);
+  // Likewise, but first asks `await_turn` about each batch's keys, and returns false if that does. The keys
+  // rise, and upserts of one feature have the same.
+  using AwaitTurn = FunctionRef<bool(Key first, Key last)>;
+  Result<bool> store_in_turn(std::string_view chunk_name, std::vector<LoadRecord> records,
+                             AwaitTurn await_turn);
+  [[nodiscard]] const std::string& session() const { return session_; }  // Has seen all that it stored.
+  // Whether the collection has one of the rows' features in just that version.
+  Result<bool> has_any_of(BytesView rows);
+
+ private:
+  Async<Status> send(std::string retry_key, std::span<const LoadRecord> batch, int merges = 0);
+  Async<Status> send_or_merge(std::string retry_key, std::span<const LoadRecord> batch);
+  Async<Status> merge_with_present(std::span<const LoadRecord> edits, int merges);
+  Async<Result<std::vector<LoadRecord>>> without_stored(std::span<const LoadRecord> batch);
+  Async<Status> pass_over(const LoadRecord& record);
+  Async<Result<EditOrigin>> read_present(std::string name);
+  Async<Status> keep_last_on_top(const std::string& retry_key, std::span<const LoadRecord> stored, bool late);
+
+  boost::asio::io_context io_{1};
+  Client client_;
+  std::string session_;
+  std::string collection_;
+  OnRefusal on_refusal_;
+  OnStored on_stored_;
+  LoadMode mode_;
+};
+
+HttpRequest transaction_request(const std::string& workspace, std::string retry_key,
+                                const binary::Transaction& transaction);
+
+ClientOptions telling_of_waits(ClientOptions options);  // On standard error.
+ClientOptions for_bulk_work(ClientOptions options);     // That, and more patience.
+// Those for bulk work, knowing every node. Fails at once if none of the given ones answers.
+Result<ClientOptions> reach_cluster(const ClientOptions& given);
+
+// Runs `work` on that many threads, each given its index, and returns the first error.
+Status run_in_threads(unsigned count, const std::function<Status(unsigned)>& work);
+
+}  // namespace varde

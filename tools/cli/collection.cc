@@ -1,0 +1,194 @@
+// varde collection: what an operator does to a collection as a whole.
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <iostream>
+#include <sstream>
+#include <thread>
+
+#include "api/http/url.h"
+#include "cli/remote.h"
+#include "map/feature/json.h"
+
+namespace varde {
+namespace {
+
+struct Options {
+  Remote remote;
+  std::string name;
+  std::optional<std::string> confirmation;
+  std::string schema_file;
+  std::optional<bool> enforce, no_overlap, approval;
+  std::optional<std::vector<std::string>> crossers;
+  std::optional<uint64_t> history_seconds;
+
+  [[nodiscard]] std::string path() const { return "/collections/" + api::percent_encode(name); }
+};
+
+std::string size_of(simdjson::dom::element collection) {
+  uint64_t count = 0;
+  if (collection["approximateCount"].get(count) != simdjson::SUCCESS) return "an unknown number of features";
+  return fmt::format("about {} feature{}", count, count == 1 ? "" : "s");
+}
+
+Status list(const Options& options) {
+  const Json all = TRY(options.remote.call("GET", "/collections"));
+  for (const simdjson::dom::element one : all["collections"])
+    fmt::print("{}  {}\n", text_or_empty(one["id"]), size_of(one));
+  return Done{};
+}
+
+Result<std::string> ask_for_confirmation(const Options& options) {
+  if (options.confirmation) return *options.confirmation;
+  const Json collection = TRY(options.remote.call("GET", options.path()));
+  const std::string warning = fmt::format("This deletes '{}' at {} for good, with {} and their history.",
+                                          options.name, options.remote.url, size_of(collection.root()));
+  if (isatty(STDIN_FILENO) == 0)
+    return fail(Errc::invalid, "nothing was deleted. {} To go ahead, add --confirm={}", warning,
+                options.name);
+  fmt::print(stderr, "{}\nType its name to go ahead: ", warning);
+  std::string typed;
+  std::getline(std::cin, typed);
+  return typed;
+}
+
+Status remove(const Options& options) {
+  if (TRY(ask_for_confirmation(options)) != options.name)
+    return fail(Errc::invalid, "nothing was deleted: the confirmation must be '{}'", options.name);
+  TRY(options.remote.call("DELETE", options.path()));
+  fmt::print(stderr, "Deleted '{}'.\n", options.name);
+  return Done{};
+}
+
+Result<Bytes> rules_body(const Options& options) {
+  json::ObjectWriter body;
+  if (options.enforce) body.add({R"("enforce")", fmt::to_string(*options.enforce)});
+  if (options.no_overlap) body.add({R"("noOverlap")", fmt::to_string(*options.no_overlap)});
+  if (options.approval) body.add({R"("requireApproval")", fmt::to_string(*options.approval)});
+  if (options.crossers) {
+    std::vector<Bytes> names;
+    for (const std::string& name : *options.crossers) {
+      if (!name.empty()) names.push_back(json::quote(name));
+    }
+    body.add({R"("notCrossedBy")", fmt::format("[{}]", fmt::join(names, ","))});
+  }
+  if (!options.schema_file.empty()) {
+    std::ostringstream text;
+    text << std::ifstream(options.schema_file).rdbuf();
+    const Result<Json> schema = Json::parse(text.str());
+    if (!schema) return fail(Errc::invalid, "{} is not JSON", options.schema_file);
+    body.add({R"("schema")", simdjson::minify(schema->root())});
+  }
+  return body.finish();
+}
+
+Error print_violations(simdjson::dom::array violations) {
+  for (const simdjson::dom::element violation : violations)
+    fmt::print("{}\n", text_or_empty(violation["detail"]));
+  return {Errc::unprocessable, "the rules were not changed, because features break them"};
+}
+
+void print_rules(simdjson::dom::element rules) {
+  if (!rules["enforce"].is_bool()) return fmt::print("No rules are enforced.\n");
+  fmt::print("Features must fit the schema, and be valid geometries.\n");
+  if (rules["noOverlap"].get_bool().value()) fmt::print("Polygons must not overlap.\n");
+  for (const std::string_view lines : rules["notCrossedBy"])
+    fmt::print("Polygons must not be crossed by '{}'.\n", lines);
+}
+
+std::string rules_in(simdjson::simdjson_result<simdjson::dom::element> proposed) {
+  if (!proposed["notCrossedBy"].is_array()) return {};
+  return simdjson::minify(proposed["noOverlap"].value()) + simdjson::minify(proposed["notCrossedBy"].value());
+}
+
+// Fails if it sees them refused.
+Status await_check(const Options& options, const std::string& asked) {
+  for (;;) {
+    std::this_thread::sleep_for(500ms);
+    const Json collection = TRY(options.remote.call("GET", options.path()));
+    const auto proposed = collection["proposedRules"];
+    if (rules_in(proposed) != asked) return Done{};
+    if (proposed["violations"].is_array()) return print_violations(proposed["violations"]);
+  }
+}
+
+// Only a repeat of the request can tell that the rules stand: a description may be old, or another's.
+Result<Json> change_rules(const Options& options, Bytes body) {
+  HttpRequest request = json_request("PATCH", options.path(), std::move(body));
+  for (bool first = true;; first = false) {
+    const HttpResponse reply = TRY(options.remote.send(request));
+    Result<Json> answer = Json::parse(reply.body);
+    if (answer && (*answer)["violations"].is_array()) return print_violations((*answer)["violations"]);
+    if (reply.status >= 400) return error_of(reply);
+    if (!answer || reply.status != 202) return answer;
+    if (first) fmt::print(stderr, "Checking the features. That goes on if you interrupt this.\n");
+    TRY(await_check(options, rules_in((*answer)["proposedRules"])));
+  }
+}
+
+Status rules(const Options& options) {
+  Bytes body = TRY(rules_body(options));
+  const Json collection =
+      TRY(body == "{}" ? options.remote.call("GET", options.path()) : change_rules(options, std::move(body)));
+  print_rules(collection.root());
+  if (collection["requireApproval"].get_bool().value())
+    fmt::print("Every change needs a second editor's approval.\n");
+  if (simdjson::dom::element proposed; collection["proposedRules"].get(proposed) == simdjson::SUCCESS) {
+    fmt::print("\nProposed, and {}:\n", text_or_empty(proposed["state"]));
+    print_rules(proposed);
+    if (proposed["violations"].is_array()) print_violations(proposed["violations"]);
+  }
+  return Done{};
+}
+
+Status history(const Options& options) {
+  const Json collection =
+      TRY(options.history_seconds
+              ? options.remote.call("PATCH", options.path(),
+                                    fmt::format(R"({{"historySeconds":{}}})", *options.history_seconds))
+              : options.remote.call("GET", options.path()));
+  double seconds = 0;
+  if (collection["historySeconds"].get(seconds) != simdjson::SUCCESS) {
+    fmt::print("No history is kept.\n");
+  } else {
+    fmt::print("Versions are kept for {} seconds ({:.4g} days).\n", seconds, seconds / (24h / 1s));
+  }
+  return Done{};
+}
+
+}  // namespace
+
+void add_collection_command(CLI::App& app) {
+  const RemoteCommands<Options> group(app, "collection",
+                                      "List and delete collections, and set their rules and history");
+  Options* options = group.options.get();
+  const auto add_named = [&](const char* name, const char* help, Status (*run)(const Options&)) {
+    CLI::App* command = group.add(name, help, run);
+    command->add_option("NAME", options->name, "The collection")->required();
+    return command;
+  };
+
+  group.add("list", "List the collections", list);
+  CLI::App* command = add_named("rules", "Show or change what a collection refuses", rules);
+  command->add_flag("--enforce,!--no-enforce", options->enforce,
+                    "Enforce its schema and valid geometry, or end all rules");
+  command->add_option("--schema", options->schema_file, "A file with its new JSON Schema")
+      ->check(CLI::ExistingFile);
+  command->add_flag("--require-approval,!--no-approval", options->approval,
+                    "Whether a second editor must approve every change");
+  command->add_flag("--no-overlap,!--allow-overlap", options->no_overlap, "Whether its polygons may overlap");
+  command
+      ->add_option_function<std::vector<std::string>>(
+          "--not-crossed-by", [options](const auto& names) { options->crossers = names; },
+          "The collections whose lines must keep out of its polygons, or '' for none")
+      ->delimiter(',');
+  add_named("history", "Show or change how long a collection keeps old versions", history)
+      ->add_option("--keep", options->history_seconds,
+                   "Such as 365d, or 0 for none. Less than before drops the rest for good")
+      ->transform(as_seconds());
+  add_named("delete", "Delete a collection and all its features, for good", remove)
+      ->add_option("--confirm", options->confirmation, "Its name again, in place of being asked");
+}
+
+}  // namespace varde

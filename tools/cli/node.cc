@@ -1,0 +1,215 @@
+// `varde node`.
+#include "runtime/node.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <csignal>
+#include <regex>
+
+#include "base/hash.h"
+#include "cli/certificates.h"
+#include "cli/commands.h"
+#include "cli/growth_mark.h"
+#include "cli/identity.h"
+#include "cli/listening.h"
+#include "cli/process.h"
+#include "cli/resources.h"
+#include "map/geo/projection.h"
+#include "runtime/disk/posix_disk.h"
+#include "runtime/net/socket.h"
+
+namespace varde {
+namespace {
+
+constexpr uint64_t kLeastLaneMemory = 16 << 20;
+
+Result<std::string> advertised(const NodeOptions& options, const std::string& address, const Fd& socket) {
+  if (options.advertise.empty() && TRY(Endpoint::resolve(address)).wildcard()) {
+    return fail(Errc::invalid, "others cannot reach this node at {}: give --advertise HOST", address);
+  }
+  const std::string host = options.advertise.empty() ? TRY(HostPort::parse(address)).host : options.advertise;
+  if (host.find('/') != std::string::npos || std::ranges::count(host, ':') == 1)
+    return fail(Errc::invalid, "--advertise takes a host without a scheme or port, not '{}'", host);
+  return HostPort{host, bound_port(socket)}.text();
+}
+
+Status claim_addresses(const NodeOptions& options, NodeSetup& setup, HostConfig& config) {
+  HostPort next_port = TRY(HostPort::parse(options.listen));
+  if (next_port.port != 0) ++next_port.port;
+  const std::string peer_listen = options.peer_listen.empty() ? next_port.text() : options.peer_listen;
+  setup.http_socket = TRY(claim_address(options, options.listen));
+  setup.peer_socket = TRY(claim_address(options, peer_listen));
+  const std::string address = TRY(advertised(options, options.listen, setup.http_socket));
+  if (const std::string host = TRY(HostPort::parse(address)).host;
+      setup.peers.tls && !setup.peers.tls->is_valid_for(host)) {
+    return fail(Errc::invalid,
+                "the certificate in {} is not for {}: give --advertise with a name that it has, or run "
+                "`varde certs` with this one",
+                options.tls.native(), host);
+  }
+  config.url = (options.tls.empty() ? "http://" : "https://") + address;
+  config.peer_address = TRY(advertised(options, peer_listen, setup.peer_socket));
+  setup.origins = {options.trusted_origins, options.tls.empty() && !options.insecure};
+  setup.origins.trusted.push_back(config.url);
+  return Done{};
+}
+
+// As a browser spells it.
+std::string as_origin(std::string site) {
+  boost::to_lower(site);
+  if (site.ends_with('/')) site.pop_back();
+  if (!std::regex_match(site, std::regex("https?://[^/*]+")))
+    throw CLI::ValidationError("give a site without a path, like https://maps.example.org");
+  return site;
+}
+
+HttpLimits lane_limits(const NodeOptions& options, const HostConfig& config) {
+  const int64_t room = raise_file_limit() * 3 / 4;  // The rest is for data files and peers.
+  if (room < options.connections) spdlog::info("the limit on open files allows {} client connections", room);
+  HttpLimits limits;
+  limits.connections = std::max<int64_t>(1, std::min(options.connections, room));
+  limits.buffered_bytes = std::max<int64_t>(2 * kMaxBodyBytes, config.memory_bytes / 4);
+  return limits;
+}
+
+std::vector<Figure> figures_of(const Host& host) {
+  const ReplicaStats stats = host.stats();
+  const FollowerStats followers = host.follower_stats();
+  return {
+      {"varde_follower_searches_total", followers.searches, "Searches that followers here answered."},
+      {"varde_follower_misses_total", followers.passed_on, "Searches that they left to their leaders."},
+      {"varde_grants_asked_total", followers.grants_asked, "Grants that they asked for."},
+      {"varde_replicas", stats.replicas, "Replicas on this node."},
+      {"varde_leaders", stats.leading, "Replicas here that lead."},
+      {"varde_log_bytes", stats.log_bytes, "The log on disk."},
+      {"varde_proposals_total", stats.proposals, "Commands proposed by leaders here."},
+      {"varde_elections_total", stats.elections, "Elections by replicas here."},
+      {"varde_peer_silences_total", stats.silences, "Times that a peer fell silent and was taken for dead."},
+      {"varde_checkpoints_total", stats.checkpoints, "Checkpoints written."},
+      {"varde_snapshots_sent_total", stats.snapshots_sent, "Copies of replicas sent to peers."},
+      {"varde_snapshots_installed_total", stats.snapshots_installed, "Copies of replicas taken from peers."},
+      {"varde_damaged_replicas_total", stats.damaged, "Replicas found damaged."}};
+}
+
+Result<Service> open_host(Env& env, HostConfig config) {
+  const std::shared_ptr<Host> host = TRY(Host::open(env, std::move(config)));
+  return Service{[host](HttpRequest request) { return host->handle(std::move(request)); },
+                 [host] { return host->retire(); }, [host] { return figures_of(*host); },
+                 [host] { return host->seal(); }};
+}
+
+Status run(const NodeOptions& options) {
+  // Log rotation and closed terminals send it, and systemd would take the death for a clean stop.
+  std::ignore = std::signal(SIGHUP, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("varde"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::from_str(options.log_level));
+
+  TRY(check_proj_database());
+  NodeSetup setup;
+  HostConfig config{.zone = options.zone, .replaces_a_disk = options.replace != 0};
+  if (!options.tls.empty()) {
+    const Tls& tls = setup.peers.tls.emplace(TRY(Tls::load(options.tls)));
+    config.certificate = tls.certificate();
+    config.access = {TRY(read_root_digest(options.tls)),
+                     [tls](std::string_view token) { return tls.certificate_behind(token); }, new_secret()};
+  }
+  const DataFolder folder = TRY(DataFolder::lock(options.data));
+  TRY(claim_addresses(options, setup, config));
+  const Identity identity = TRY(identify(options, folder, setup, config));
+  config.records.cluster = hash64(identity.cluster);
+  config.records.succession = identity.succession;
+  // Any other node's first disk already knows of others.
+  if (identity.seeds.size() == 1 && identity.seeds.front().id == identity.node) {
+    const GrowthMark mark(identity);
+    config.records.has_grown = TRY(mark.is_set());
+    config.records.growth_mark = mark.name();
+    std::vector<GrowthMark> missing;
+    for (const GrowthMark& each : {mark, GrowthMark(options.data)}) {
+      if (!config.awaits_peers && !TRY(each.is_set())) missing.push_back(each);
+    }
+    config.records.on_company = [missing] { std::ranges::for_each(missing, &GrowthMark::set); };
+  }
+
+  const uint64_t memory = options.memory != 0 ? options.memory : machine_memory() / 4;
+  config.release.version = VARDE_VERSION;
+  config.lanes = identity.lanes;
+  config.seeds = identity.seeds;
+  config.memory_bytes = std::max(kLeastLaneMemory, memory / identity.lanes);
+  setup.peers.cluster = identity.cluster;
+  setup.peers.node = identity.node;
+  setup.peers.address = config.peer_address;
+  setup.peers.succession = identity.succession;
+  for (const NodeAddress& seed : identity.seeds) {
+    if (identity.succession != 0 && seed.id == identity.node && seed.peer != config.peer_address)
+      setup.peers.predecessor = seed.peer;
+  }
+  setup.limits = lane_limits(options, config);
+  for (uint8_t lane = 0; lane < identity.lanes; ++lane) setup.lane_folders.push_back(folder.lane(lane));
+  setup.open = [&](Env& env, uint8_t lane) {
+    HostConfig own = config;
+    own.id = host_id(identity.node, lane);
+    if (lane != 0) own.records.on_company = own.records.on_first_sync = nullptr;
+    return open_host(env, std::move(own));
+  };
+  spdlog::info("varde {}: node {} of cluster {}{}, at {} (peers {}), threads {}, memory {} MB", VARDE_VERSION,
+               identity.node, identity.cluster, config.founding ? " (founding)" : "", config.url,
+               config.peer_address, identity.lanes, memory >> 20);
+  exit_with(run_node(std::move(setup)));
+}
+
+}  // namespace
+
+void add_init_command(CLI::App& app) {
+  const auto data = std::make_shared<std::filesystem::path>();
+  CLI::App& init =
+      *app.add_subcommand("init", "Make the node that next starts on an empty folder found a new cluster");
+  init.add_option("--data", *data, "The data folder")->required();
+  init.callback([data] { exit_on_error(exit_on_error(DataFolder::lock(*data)).mark_for_founding()); });
+}
+
+void add_node_command(CLI::App& app) {
+  const auto options = std::make_shared<NodeOptions>();
+  CLI::App& node = *app.add_subcommand("node", "Run one node, until it is signalled");
+  node.add_option("--data", options->data, "The data folder")->required();
+  node.add_option("--listen", options->listen, "HOST:PORT for clients")->capture_default_str();
+  node.add_option("--peer-listen", options->peer_listen, "HOST:PORT for other nodes [the next port]");
+  node.add_option("--advertise", options->advertise,
+                  "The host name or address by which others reach this node");
+  auto* join =
+      node.add_option("--join", options->join, "If the folder is empty, join the cluster at these URLs");
+  join->delimiter(',');
+  node.add_option("--replace", options->replace,
+                  "Join with the id of this node, whose disk is gone for good");
+  node.add_flag("--found", options->found,
+                "If the folder is empty and no cluster calls, start one; for lasting ones see `varde init`")
+      ->excludes(join);
+  node.add_option("--zone", options->zone, "Replicas of a shard keep to different zones");
+  node.add_option("--threads", options->threads,
+                  "Event loops, fixed at the first start [one per usable core]")
+      ->check(CLI::Range(1, 64));
+  node.add_option("--memory", options->memory, "For caches and buffers [a quarter of the machine's]")
+      ->transform(as_bytes());
+  node.add_option("--connections", options->connections, "Most client connections")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 10'000'000));
+  auto* tls = node.add_option("--tls", options->tls, "A folder from `varde certs`: require TLS and accounts");
+  node.add_flag("--insecure", options->insecure, "Allow any address without TLS or accounts")->excludes(tls);
+  node.add_option("--trust-origin", options->trusted_origins, "A site whose pages may use this node")
+      ->transform(as_origin);
+  node.add_option("--log-level", options->log_level)
+      ->capture_default_str()
+      ->check(CLI::IsMember({"debug", "info", "warn", "error"}));
+  options->settings.add_options(node);
+
+  node.add_option("--id", options->id)->group("");
+  node.add_option("--cluster", options->cluster)->group("");
+  node.add_option("--seed", options->seeds)->group("");
+  node.add_option("--founders", options->founders)->delimiter(',')->group("");
+  node.add_option("--secret", options->secret)->envname(kSecretVariable)->group("");
+  node.callback([options] { exit_on_error(run(*options)); });
+}
+
+}  // namespace varde
