@@ -1,17 +1,14 @@
 #include "shard/protocol/pins.h"
 
 namespace varde {
-namespace {
 
-GridBox degrees() {
+GridBox world_in_degrees() {
   static const GridBox box = to_grid(Box{-180, -90, 180, 90});
   return box;
 }
 
-}  // namespace
-
 bool pin_covers(const std::optional<GridBox>& pinned, const GridBox& area) {
-  return !pinned || !area.touches(degrees()) || pinned->contains(area.clipped(degrees()));
+  return !pinned || !area.touches(world_in_degrees()) || pinned->contains(area.clipped(world_in_degrees()));
 }
 
 bool is_pinned_for(const CatalogView& view, WorkspaceId space, Timestamp at) {

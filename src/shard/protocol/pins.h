@@ -6,6 +6,8 @@
 
 namespace varde {
 
+GridBox world_in_degrees();
+
 // A pin's area is in longitude and latitude. It says nothing of projected collections, which lie
 // elsewhere on the grid, nor of homes off the map, so every pin keeps all of those.
 bool pin_covers(const std::optional<GridBox>& pinned, const GridBox& area);

@@ -28,13 +28,14 @@ Retention retention_for(const CatalogView& view, PinList& pins, const ShardState
       state.ledger().restoring == Restoring::under_way)
     return {};
   const KeyRange keys = state.ledger().keys;
-  const bool all_degrees = keys.begin < kOffMap && std::ranges::all_of(
-                                                       state.store().layers(),
-                                                       [](const auto& layer) {
-                                                         return layer.first.kind == Layer::Kind::retries ||
-                                                                layer.first == kLandingsLayer ||
-                                                                degrees().contains(layer.second.bounds);
-                                                       });
+  const bool all_degrees =
+      keys.begin < kOffMap && std::ranges::all_of(
+                                  state.store().layers(),
+                                  [](const auto& layer) {
+                                    return layer.first.kind == Layer::Kind::retries ||
+                                           layer.first == kLandingsLayer ||
+                                           world_in_degrees().contains(layer.second.bounds);
+                                  });
   Retention retention{
       view.edition, view.horizon, view.retries_horizon, {}, long_retention_for(view, state.store())};
   if (!enforced("pins")) return retention;
