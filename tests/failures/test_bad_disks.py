@@ -1,4 +1,4 @@
-"""A node deletes nothing that it could not read. src/replication/tests/bad_reads_test.cc has the narrower cases."""
+"""A node deletes nothing that it could not read. bad_reads_test.cc has the narrower cases."""
 
 import itertools
 import os

@@ -1,4 +1,4 @@
-"""Restarts, reboots and old images of real nodes. testing/sim/tests/old_disks_test.cc has the narrower orders."""
+"""Restarts, reboots and old images of real nodes. old_disks_test.cc has the narrower orders."""
 
 import shutil
 from contextlib import ExitStack

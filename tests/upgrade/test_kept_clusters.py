@@ -1,6 +1,7 @@
 """The folders of a killed cluster and its backup, as earlier versions wrote them, must open whole.
 
-A release with a new format adds its own, and replaces none: python3 tests/upgrade/test_kept_clusters.py VERSION
+A release with a new format adds its own, and replaces none. In tests:
+python3 -m upgrade.test_kept_clusters VERSION
 """
 
 import fcntl
