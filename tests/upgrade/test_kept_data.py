@@ -1,6 +1,7 @@
 """Data folders that earlier versions wrote must still open, and give the answers that they gave then.
 
-A release with a new format adds its own, and replaces none: python3 tests/upgrade/test_kept_data.py VERSION
+A release with a new format adds its own, and replaces none. In tests:
+python3 -m upgrade.test_kept_data VERSION
 """
 
 import json
