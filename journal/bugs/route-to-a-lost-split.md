@@ -16,5 +16,12 @@ That case of `test_upgrade.py` now waits for the splits to end, and passed 70 of
 
 **Tests.** `RouterTest.ALeaderHearsOfALostSplit*` and `RecoveryOfThree.ASurvivorMaySplit*` each fail without their fix.
 
-**A reviewer (a model) read it,** and judged the changed case looser with cause. It named three gaps, none reproduced or closed. The jump asks no host for its holdings, so a successor that stays unknown until after the mending is outranked.
-The jump drains for 50 ms with no pause between tries, though a Reclaim of the same keys needs no draining. And a split that a client requests does not wait for it.
+**A reviewer (a model) read it,** and judged the changed case looser with cause. It named three gaps, none reproduced. The jump asked no host for its holdings, so a successor that stays unknown until after the mending was outranked.
+The jump drained for 50 ms with no pause between tries, though a Reclaim of the same keys needs no draining. And a split that a client requested did not wait for it.
+
+**All three are closed,** by reading alone: the jump first learns every later replica on a host that answers, does not drain, and holds requested splits back. A successor on a host that is
+silent until then is still outranked, on purpose: the other choice loses commits that were acknowledged after the override.
+`ASurvivorLeavesItsKeysToChildrenThatLiveElsewhere` was written to show the first gap, and passes without the fix too, since the node's cached catalogue tells of the children.
+
+It showed a wait instead, in nine of ten seeds. If the parent has moved off the survivor and one child has not, the survivor's leftover of the parent is that child's only copy. It never leads, since its
+group lives on elsewhere, so nothing reclaims the keys and the mending does not end. The README lists it.

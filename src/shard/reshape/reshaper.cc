@@ -82,6 +82,7 @@ Reshaper::Reshaper(Context context)
       tenure_(context.tenure),
       concurrency_(context.concurrency),
       demand_(context.demand),
+      may_have_lost_epochs_(!group_.overrides().empty()),
       merge_backoff_(merge_delay(catalog_)),
       next_merge_(env_.now() + merge_backoff_) {
   if (ledger().frozen) tenure_.spawn(hand_to_neighbour());
@@ -116,8 +117,7 @@ Task<> Reshaper::answer_successors() {
   std::optional<Command> answer;
   if (co_await tenure_.await(group_.confirm()))
     answer = co_await answer_to_successors(rpc_, router_, catalog_, shard);
-  if (answer && tenure_.serving() && !ledger().frozen && ledger().epoch == shard.epoch &&
-      ledger().keys == shard.keys) {
+  if (answer && is_still(shard)) {
     const auto* reclaim = std::get_if<command::Reclaim>(&*answer);
     if (reclaim == nullptr) {
       command::Split split = split_command(std::get<command::Split>(*answer).at);
@@ -125,8 +125,7 @@ Task<> Reshaper::answer_successors() {
       answer = split;
     }
     if (reclaim != nullptr && reclaim->end == shard.keys.end) {
-      // Its prepared parts cannot drain, since they may wait for a shard that has yet to do the same.
-      std::ignore = co_await group_.propose(tenure_.entry_for(*answer), /*urgent=*/true);
+      std::ignore = co_await raise_epoch(*reclaim);
     } else if (reclaim == nullptr || !awaits_acceptance(*reclaim)) {
       std::ignore = co_await reshape({*answer}, kHotDrainPatience);
     }
@@ -134,10 +133,27 @@ Task<> Reshaper::answer_successors() {
   answering_ = false;
 }
 
-// By the end of the mending, any successor that lives has been heard of.
+// A successor on a host that is still silent is outranked too. The shard has been taking commits since its
+// mending, and the override accepted only the loss of older ones.
 Task<> Reshaper::outrank_lost_epochs() {
-  const command::Reclaim reclaim{epoch_beyond(ledger().epoch, env_.random()), ledger().keys.end};
-  if (co_await reshape({reclaim}, kDrainPatience)) may_have_lost_epochs_ = false;
+  answering_ = true;
+  const ShardInfo shard = describe_shard(group_, ledger());
+  co_await find_successors(rpc_, router_, catalog_, shard);
+  look_for_successors();
+  if (!superseded_ && is_still(shard) &&
+      co_await raise_epoch({epoch_beyond(shard.epoch, env_.random()), shard.keys.end}))
+    may_have_lost_epochs_ = false;
+  answering_ = false;
+}
+
+bool Reshaper::is_still(const ShardInfo& shard) const {
+  return tenure_.serving() && !ledger().frozen && ledger().epoch == shard.epoch &&
+         ledger().keys == shard.keys;
+}
+
+// Its prepared parts cannot drain, since they may wait for a shard that has yet to do the same.
+Future<Status> Reshaper::raise_epoch(const command::Reclaim& same_keys) {
+  return group_.propose(tenure_.entry_for(same_keys), /*urgent=*/true);
 }
 
 Task<Result<ShardInfo>> Reshaper::serve(const OwnerRequest& request) {
@@ -255,6 +271,7 @@ command::Split Reshaper::split_command(Key at) {
 
 Task<Status> Reshaper::serve(const SplitRequest& request) {
   if (request.key == ledger().keys.begin) co_return Done{};
+  if (may_have_lost_epochs_) co_return busy();
   next_merge_ = std::max(next_merge_, env_.now() + merge_backoff_);
   co_return co_await request_reshape(split_command(request.key));
 }

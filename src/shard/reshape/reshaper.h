@@ -50,6 +50,8 @@ class Reshaper {
   void look_for_successors();
   Task<> answer_successors();
   Task<> outrank_lost_epochs();
+  [[nodiscard]] bool is_still(const ShardInfo& shard) const;
+  Future<Status> raise_epoch(const command::Reclaim& same_keys);
   bool awaits_acceptance(const command::Reclaim& reclaim);
   [[nodiscard]] bool awaits_mending() const;
   Task<> offer_merge();

@@ -70,6 +70,13 @@ std::vector<ShardInfo> successors_of(const ShardInfo& shard, const ShardMap& map
 
 uint64_t epoch_beyond(uint64_t epoch, Random& random) { return epoch + 1 + random.below(kEpochSpread); }
 
+Task<> find_successors(Rpc& rpc, Router& router, Catalog& catalog, ShardInfo shard) {
+  const Holdings holdings = co_await ask_hosts(rpc, catalog.hosts(), shard, shard.keys);
+  for (const ShardInfo& held : holdings.replicas) {
+    if (held.epoch > shard.epoch) router.learn(held);
+  }
+}
+
 Task<bool> is_replaced(Env& env, Router& router, ShardInfo shard) {
   for (Key key = shard.keys.begin; key < shard.keys.end;) {
     const Result<ShardInfo> owner = co_await router.call(OwnerRequest{key}, env.now() + kAnswerTime);

@@ -40,6 +40,10 @@ std::vector<ShardInfo> successors_of(const ShardInfo& shard, const ShardMap& map
 
 uint64_t epoch_beyond(uint64_t epoch, Random& random);  // For a Reclaim.
 
+// Tells the router of later replicas of the shard's keys on any host that answers. One without a leader makes
+// no claim of its own.
+Task<> find_successors(Rpc& rpc, Router& router, Catalog& catalog, ShardInfo shard);
+
 Task<bool> is_replaced(Env& env, Router& router, ShardInfo shard);
 
 // For a leader with successors: a Split without its child, or a Reclaim. Nothing if it must wait.

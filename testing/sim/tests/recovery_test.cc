@@ -202,6 +202,31 @@ TEST_P(RecoveryAfterSplits, EmptyNodesDoNotOutvoteTheSurvivor) {
   expect_houses(kTowns);
 }
 
+// Node 4 restarts, and no client calls it, so its replicas are all that tells of the splits.
+TEST_P(RecoveryAfterSplits, ASurvivorLeavesItsKeysToChildrenThatLiveElsewhere) {
+  drain(4);
+  std::set<GroupId> older;
+  for (const ShardState& shard : stage_.cluster.shards(1)) older.insert(shard.id);
+  node(1).crash(Crash::process);
+  for (int32_t x = 0; x < 16 * kTowns; x += 4)
+    ASSERT_EQ(stage_.ask(2, split_request({key_at({x + 3, 3})})).status, 204);
+  ASSERT_EQ(stage_.ask(2, {"DELETE", "/cluster/nodes/4/drain"}).status, 204);
+  ASSERT_EQ(stage_.ask(2, {"PUT", "/cluster/nodes/1/drain"}).status, 204);
+  std::set<GroupId> children;  // The first to have moved.
+  for (int step = 0; step < 2000 && children.empty(); ++step) {
+    world_.run_for(5ms);
+    for (const ShardState& shard : stage_.cluster.shards(2)) {
+      if (!older.contains(shard.id) && std::ranges::count(shard.replicas, 1) == 0) children.insert(shard.id);
+    }
+  }
+  ASSERT_FALSE(children.empty());
+  node(4).crash(Crash::process);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3, 4});
+  for (const ShardState& shard : stage_.cluster.shards(1)) children.erase(shard.id);
+  EXPECT_THAT(children, testing::IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryAfterSplits, testing::Range(1, 11));
 
 // Two empty nodes are a majority of the members that node 1 knows of, and of those that node 4 does.
@@ -830,6 +855,7 @@ TEST_F(OverrideAmongMany, AShardNeitherAnswersNorMergesUntilItHasBeenCompared) {
     EXPECT_EQ(refused.status, 503);
     EXPECT_THAT(refused.body, HasSubstr("compared"));
   }
+  EXPECT_NE(stage_.ask(team_[0], split_request({key_at({3, 3})})).status, 204);
   EXPECT_EQ(stage_.cluster.shards(team_[0]).size(), survey.shards.size());
 
   for (const NodeId each : away) node(each).start();
