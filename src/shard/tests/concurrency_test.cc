@@ -1,5 +1,5 @@
 // Who waits for whom at a leader, and where commits go.
-#include "shard/vote/transcript.h"
+#include "shard/tests/transcript.h"
 
 namespace varde {
 namespace {

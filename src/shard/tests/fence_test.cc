@@ -1,5 +1,5 @@
 // What a fence refuses, and what it waits for.
-#include "shard/vote/transcript.h"
+#include "shard/tests/transcript.h"
 
 namespace varde {
 namespace {

@@ -1,5 +1,5 @@
 // The phases of a split and of a handover, as requests meet them.
-#include "shard/vote/transcript.h"
+#include "shard/tests/transcript.h"
 
 namespace varde {
 namespace {
