@@ -18,6 +18,7 @@ struct RaftMessage {
   std::vector<uint64_t> overrides;  // As in Group.
   uint64_t pledge = 0;              // To a leader: promises under this name hold for this group and term.
   Timestamp floor{};                // As in replication/time/pledges.h.
+  std::optional<BulletinRecord> bulletin;  // The sender's, with a vote or an admission.
   static constexpr std::tuple kAdded{Added{3, &RaftMessage::run}, Added{4, &RaftMessage::pledge}};
 };
 

@@ -77,6 +77,8 @@ std::vector<GroupId> Replicas::waiting() const {
 
 Vitals& Replicas::vitals() { return hub_->vitals; }
 
+replica::Bulletin& Replicas::bulletin() { return hub_->bulletin; }
+
 ReplicaStats Replicas::stats() const {
   ReplicaStats stats = hub_->stats;
   stats.replicas = hub_->replicas().size();

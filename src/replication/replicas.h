@@ -10,8 +10,9 @@
 namespace varde {
 
 namespace replica {
+class Bulletin;
 class Hub;
-}
+}  // namespace replica
 
 // What a node keeps beside its hosts' disks. The calls may block, and are made off the loop.
 struct NodeRecords {
@@ -96,6 +97,7 @@ class Replicas {
   [[nodiscard]] std::vector<GroupId> waiting() const;
   [[nodiscard]] ReplicaStats stats() const;
   Vitals& vitals();
+  replica::Bulletin& bulletin();
 
   // For a planned stop: hands over every leadership, and takes no new one that another host could take.
   // Returns within a few seconds.

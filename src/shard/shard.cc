@@ -8,7 +8,7 @@ namespace varde {
 Shard::Shard(Shards& shards, Group& group, ShardState state)
     : shards_(shards), context_(shards.context_), group_(group), state_(std::move(state)) {
   shards_.add(*this);
-  shards_.note_fence(ledger().fence);
+  context_.fence.raise(ledger().fence);
   if (state_.folding()) shards_.fold_soon();
 }
 
@@ -52,7 +52,7 @@ void Shard::apply(const Command& command) {
         }
       },
       command);
-  shards_.note_fence(ledger().fence);
+  context_.fence.raise(ledger().fence);
   if (leader_) leader_->applied(command);
   if (shape != std::tuple(ledger().epoch, ledger().frozen, ledger().keys)) shards_.changed(*this);
   if (state_.folding()) shards_.fold_soon();

@@ -70,10 +70,12 @@ Task<Result<Reply>> put_off_until_mended(Env& env, GroupId shard, std::function<
 
 }  // namespace
 
-Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, StoreContext stores)
+Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, replica::Bulletin& bulletin,
+               StoreContext stores)
     : settler_(rpc.env(), router),
       compiler_(rpc.env()),
-      context_{rpc, rpc.env(), rpc.clock(), router, catalog, settler_, compiler_},
+      fence_(catalog, bulletin.newest()),
+      context_{rpc, rpc.env(), rpc.clock(), router, catalog, settler_, compiler_, fence_},
       stores_(std::move(stores)),
       vitals_(vitals),
       timer_(rpc.env()),
@@ -92,6 +94,7 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Store
   rpc.on<Granted>([this](HostId /*from*/, Granted granted) {
     if (Shard* shard = replica_of(granted.grant.group)) shard->follower()->receive(std::move(granted.grant));
   });
+  serve_host_fences(rpc, bulletin);
   router.set_local_knowledge([this](Key key) { return known_of(key); });
   timer_.start(context_.env.random().between(0ns, kTick), [this] { tick(); });
 }
@@ -165,10 +168,6 @@ void Shards::changed(Shard& shard) {
   context_.catalog.report_soon();
 }
 
-void Shards::note_fence(const Definitions& fence) {
-  if (fence_.revision < fence.revision) fence_ = fence;
-}
-
 void Shards::stop_serving(Shard& shard) {
   const auto found = serving_.find(shard.ledger().keys.begin);
   if (found != serving_.end() && found->second == &shard) serving_.erase(found);
@@ -215,7 +214,8 @@ Task<Result<typename Request::Reply>> Shards::serve(std::shared_ptr<Role> role, 
   try {
     Result<typename Request::Reply> reply = co_await role->serve(request);
     // Afterwards, since the rows may have gone between two slices.
-    if (!fence_.deleted.empty() && reads_deleted(request, fence_) && enforced("deleted-reads"))
+    const Definitions& fence = fence_.definitions();
+    if (!fence.deleted.empty() && reads_deleted(request, fence) && enforced("deleted-reads"))
       co_return collection_deleted();
     co_return std::move(reply);
   } catch (const Damaged& damage) {

@@ -11,7 +11,8 @@ namespace varde {
 
 class Shards {
  public:
-  Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, StoreContext stores);
+  Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, replica::Bulletin& bulletin,
+         StoreContext stores);
 
   // Destroy the machines before this object.
   Result<std::unique_ptr<Machine>> open(Group& group, const Checkpoint& checkpoint);
@@ -39,7 +40,6 @@ class Shards {
   void changed(Shard& shard);
   void stop_serving(Shard& shard);
   void fold_soon();
-  void note_fence(const Definitions& fence);
   Task<> fold();
 
   template <class Request>
@@ -53,10 +53,10 @@ class Shards {
 
   Settler settler_;
   Compiler compiler_;
+  HostFence fence_;
   ShardContext context_;
   StoreContext stores_;
   FollowerStats follower_stats_;
-  Definitions fence_;  // The newest that any replica here has had.
   std::vector<Shard*> replicas_;
   // Theirs, or empty if one has changed. Each slow call of a wide commit looks through them all.
   std::vector<KeyRange> extents_;

@@ -41,6 +41,11 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
              .superseded = [this] { doubt_again(); }}),
       ceilings(rpc, wal, lives,
                {.ping = [this](HostId peer) { peers.ping(peer); }, .logged = [this] { schedule_flush(); }}),
+      bulletin(env, wal,
+               [this] {
+                 ceilings.log();  // With the format, which the record needs.
+                 schedule_flush();
+               }),
       peers(rpc, lives, ceilings, vitals,
             {.changed =
                  [this](HostId peer) {
@@ -135,6 +140,7 @@ Status Hub::read_and_resume() {
   if (options.node.on_first_sync)
     wal.when_durable([this] { env.offload(Work::log, options.node.on_first_sync, [] {}); });
   ceilings.recover(recovery.ceiling);
+  bulletin.recover(std::move(recovery.bulletin));
   tombstones_ = std::move(recovery.tombstones);
   rewrite_own_records(UINT64_MAX);
 
@@ -177,6 +183,7 @@ BatchNumber Hub::rewrite_own_records(BatchNumber keep_from) {
   if (own_batch_ >= keep_from) return own_batch_;
   lives.write_records();
   ceilings.write_record();
+  bulletin.write_record();
   for (const auto& [group, record] : tombstones_) wal.append(record);
   for (const auto& [group, record] : blank_ballots_) wal.append(record);
   return own_batch_ = wal.open_batch();

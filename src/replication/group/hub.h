@@ -65,6 +65,7 @@ class Hub {
   Wal wal;
   Lives lives;
   Ceilings ceilings;
+  Bulletin bulletin;
   Peers peers;
   Solitude solitude;
   Custody custody{*this};

@@ -2,6 +2,7 @@
 // and mean something only when a BaseRecord names them. base/codec.h says how they gain fields.
 #pragma once
 
+#include "replication/bulletin.h"
 #include "replication/raft/core.h"
 
 namespace varde::replica {
@@ -106,6 +107,6 @@ struct CeilingRecord {
 };
 
 using Record = std::variant<LifeRecord, BallotRecord, EntriesRecord, BaseRecord, TombstoneRecord, PeerRecord,
-                            CeilingRecord>;
+                            CeilingRecord, BulletinRecord>;
 
 }  // namespace varde::replica

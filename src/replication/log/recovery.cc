@@ -24,6 +24,8 @@ void Recovery::add(Record record) {
     life = *started;
   } else if (const auto* raised = std::get_if<CeilingRecord>(&record)) {
     ceiling = *raised;
+  } else if (auto* posted = std::get_if<BulletinRecord>(&record)) {
+    bulletin = std::move(*posted);
   } else if (const auto* peer = std::get_if<PeerRecord>(&record)) {
     peers[peer->host] = peer->run;
   } else if (const auto* ballot = std::get_if<BallotRecord>(&record)) {

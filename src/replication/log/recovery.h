@@ -20,6 +20,7 @@ struct Recovery {
 
   std::optional<LifeRecord> life;
   CeilingRecord ceiling;
+  BulletinRecord bulletin;
   std::map<HostId, Run> peers;
   std::map<GroupId, Stored> groups;
   std::map<GroupId, TombstoneRecord> tombstones;

@@ -36,6 +36,10 @@ Timestamp Pledges::floor() {
 
 void Pledges::add_to(RaftMessage& message, HostId to) {
   const raft::Message& inner = message.message;
+  if (const BulletinRecord& bulletin = hub_.bulletin.newest();
+      bulletin.revision != 0 && (is_any_of<raft::Vote>(inner) || admits(inner)) &&
+      enforced("pass-on-bulletin"))
+    message.bulletin = bulletin;
   const Timestamp own_floor = floor();
   if (is_any_of<raft::Vote>(inner) || hands_over(inner)) {
     message.floor = own_floor;
@@ -53,6 +57,7 @@ void Pledges::add_to(RaftMessage& message, HostId to) {
 
 void Pledges::hear(HostId from, const RaftMessage& message) {
   const raft::Message& inner = message.message;
+  if (message.bulletin) hub_.bulletin.post(*message.bulletin);
   if (message.pledge != 0 && inner.term == core_.term()) held_[from] = {inner.term, message.pledge};
   // It reads no more, and its message has brought this host's clock above all that it did read.
   if (hands_over(inner) && inner.term == core_.term() && from == core_.leader()) {

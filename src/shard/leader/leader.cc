@@ -10,6 +10,7 @@ Leader::Leader(ShardContext context, Group& group, ShardState& state)
       catalog_(context.catalog),
       settler_(context.settler),
       compiler_(context.compiler),
+      fence_(context.fence),
       group_(group),
       state_(state),
       tenure_(env_, clock_, catalog_, group, state),

@@ -1,6 +1,7 @@
 // What only a shard's leader holds and does, for one term. shard/README.md has the argument for correctness.
 #pragma once
 
+#include "shard/leader/host_fence.h"
 #include "shard/protocol/archive.h"
 #include "shard/protocol/changes.h"
 #include "shard/protocol/compiler.h"
@@ -22,6 +23,7 @@ struct ShardContext {
   Catalog& catalog;
   Settler& settler;
   Compiler& compiler;
+  HostFence& fence;
 };
 
 // Serves requests. The tenure has its phase, concurrency decides who goes ahead, and the reshaper changes its
@@ -124,6 +126,7 @@ class Leader {
   Catalog& catalog_;
   Settler& settler_;
   Compiler& compiler_;
+  HostFence& fence_;
   Group& group_;
   ShardState& state_;
 

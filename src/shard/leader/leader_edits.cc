@@ -30,7 +30,7 @@ Task<Result<EditsRequest::Reply>> Leader::serve(const EditsRequest& request) {
   const EditMark from = std::max(request.from, EditMark{{request.key}});
   Judge judge(env_, request.limit);
   for (const auto& [layer, info] : Overlay(state_.store(), request.space).layers()) {
-    if (layer.kind != Layer::Kind::edits || ledger().fence.is_deleted(layer.collection)) continue;
+    if (layer.kind != Layer::Kind::edits || fence_.definitions().is_deleted(layer.collection)) continue;
     if (request.only && !request.only->contains(layer.collection)) continue;
     const auto earlier = std::ssize(marks);
     const Key end = marks.size() == request.limit ? marks.back().position.key + 1 : reply.end;

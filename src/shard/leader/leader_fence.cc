@@ -1,6 +1,7 @@
 // The fence against writes that were planned under an older definition of a collection. See shard/README.md.
 #include "base/rules.h"
 #include "shard/leader/leader.h"
+#include "shard/protocol/fence.h"
 
 namespace varde {
 
@@ -19,16 +20,21 @@ Task<Result<FenceRequest::Reply>> Leader::serve(const FenceRequest& request) {
 Task<Result<RevisionRequest::Reply>> Leader::serve(const RevisionRequest& request) {
   CO_TRY(co_await tenure_.confirm());
   CO_TRY(tenure_.owns(request.key));
-  const Definitions& fence = ledger().fence;
+  const Definitions& fence = fence_.definitions();
   co_return RevisionRequest::Reply{
       fence.revision > request.revision &&
       (!request.collection || fence.changed_since(*request.collection, request.revision))};
 }
 
-// For the case that whoever changed the catalogue died before telling the shards.
+// Its replicas must agree on which rows to drop. Before format 4, whoever changed the catalogue may also have
+// died before telling the shards.
 void Leader::keep_fence_current() {
   const Definitions& known = catalog_.view().definitions;
-  if (ledger().fence.revision < known.revision && tenure_.serving())
+  if (ledger().fence.revision >= known.revision || !tenure_.serving()) return;
+  const auto is_deleted = [&](const auto& layer) {
+    return layer.first.is_of_a_collection() && known.is_deleted(layer.first.collection);
+  };
+  if (catalog_.format() < kHostFenceFormat || std::ranges::any_of(state_.store().layers(), is_deleted))
     group_.propose(tenure_.entry_for(command::Fence{known}), /*urgent=*/true);
 }
 
@@ -56,7 +62,7 @@ void Leader::drop_deleted_collections() {
 }
 
 bool Leader::is_outdated(const Part& part) const {
-  const Definitions& fence = ledger().fence;
+  const Definitions& fence = fence_.definitions();
   if (part.revision >= fence.revision || !enforced("fence")) return false;
   if (part.landing || part.staged) return true;
   const auto changed = [&](CollectionId collection) {

@@ -203,6 +203,7 @@ class Transcript : public testing::Test, protected TestHost {
             }
           },
           command);
+      fence_.raise(state_.ledger().fence);
       leader_->applied(command);
       ++log_.applied;
       log_.entries.front().second.set(Done{});
@@ -248,7 +249,7 @@ class Transcript : public testing::Test, protected TestHost {
 
   std::shared_ptr<Leader> lead() {
     return std::make_shared<Leader>(
-        ShardContext{rpc_, env, rpc_.clock(), router_, catalog_, settler_, compiler_}, log_, state_);
+        ShardContext{rpc_, env, rpc_.clock(), router_, catalog_, settler_, compiler_, fence_}, log_, state_);
   }
   void note(const Command& command) {
     const std::string type =
@@ -261,6 +262,8 @@ class Transcript : public testing::Test, protected TestHost {
   Settler settler_{env, router_};
   Compiler compiler_{env};
   testing::NiceMock<QuietCatalog> catalog_;
+  replica::BulletinRecord posted_;
+  HostFence fence_{catalog_, posted_};
   testing::NiceMock<HeldLog> log_{env, [this](const Command& command) { note(command); }};
   ShardState state_ = *ShardState::restore(context(), ShardState::first_checkpoint({0, kOffMap}));
   Timestamp start_ = env.wall_clock();
