@@ -31,6 +31,8 @@ class Lander {
   Task<Result<Outcome>> land(std::string retry_key);
 
  private:
+  static constexpr uint32_t kConflictsInRefusal = 1000;
+
   // A feature that the workspace has patched, and whose other fields have changed since its base.
   struct Merge {
     FeatureKey key;
@@ -39,6 +41,7 @@ class Lander {
     Bytes image;
   };
 
+  // conflicts.cc
   void allow_time_for(const WorkspaceRecord& record);  // For its rows and its shards, once.
   Task<Result<Findings>> review(const Draft& draft, Timestamp since, Timestamp up_to) {
     return review_changes(context_, draft, since, up_to, deadline_);
@@ -50,6 +53,8 @@ class Lander {
   Task<Result<Conflicts>> describe(const Draft& draft, Timestamp up_to, std::span<const Finding> clashes,
                                    uint32_t limit);
   Task<Status> pin_review(Draft draft, Timestamp up_to, const Findings& findings);
+
+  // rebase.cc
   Task<Result<Findings>> needing_work(const Draft& draft, Findings findings);
   // Moves the draft's base, laying its edits over each finding except those that it gives up.
   Task<Status> move_base(Draft& draft, Timestamp up_to, const Findings& findings,
@@ -60,14 +65,20 @@ class Lander {
                                    const Findings& clashes);
   Task<Status> refuse_with_new_listing(std::optional<Conflicts>& refused);
   Task<> release_old_bases(Timestamp base);
+
+  // holds.cc
   Task<Status> hold_merges();
   Task<Status> spread_hold(const WorkspaceRecord& record, const Plan& plan);
+
+  // refusals.cc
   [[nodiscard]] Change refusal_record(BytesView result) const;
   Task<Status> heed_refusal();
   Task<Result<Plan>> plan_refusal(Timestamp base, bool for_approval = false);
   Task<Result<Plan>> plan_refusal_for_rules(Draft draft);
   Plan plan_refusal_for_losses(Draft draft);
   Result<Plan> plan_denial(Draft draft, Error reason);
+
+  // landing.cc
   Task<Result<bool>> catch_up(const Draft& draft);  // False if something clashes.
   Task<Result<std::vector<Merge>>> work_out_merges(const Draft& draft);
   Task<Status> inspect(const Draft& draft, std::span<const Merge> merges, Plan& plan);

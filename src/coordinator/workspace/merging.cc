@@ -1,0 +1,24 @@
+#include "coordinator/workspace/merging.h"
+
+namespace varde {
+
+Error listing_too_old() { return {Errc::history_gone, "that upTo is too old: list the conflicts again"}; }
+
+std::optional<Bytes> bytes_of(const std::optional<Row>& row) {
+  return row ? std::optional(row->bytes) : std::nullopt;
+}
+
+Merged merge_of(const Lookup& mine, const Lookup& theirs) {
+  return merge_changes(bytes_of(mine.base), bytes_of(mine.visible()), bytes_of(theirs.base));
+}
+
+Result<std::optional<Bytes>> merged_image(const Lookup& mine, const Lookup& theirs) {
+  std::optional<Bytes> image = merge_of(mine, theirs).feature;
+  if (image && image->size() > kMaxFeatureBytes) {
+    return fail(Errc::too_large, "with both sides' changes, a feature would take {} bytes; the limit is {}",
+                image->size(), kMaxFeatureBytes);
+  }
+  return image;
+}
+
+}  // namespace varde

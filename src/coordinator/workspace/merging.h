@@ -1,0 +1,16 @@
+// A workspace's edit of one feature, laid over a newer version of it.
+#pragma once
+
+#include "coordinator/search/reader.h"
+#include "map/feature/merge.h"
+
+namespace varde {
+
+Error listing_too_old();
+std::optional<Bytes> bytes_of(const std::optional<Row>& row);
+
+Merged merge_of(const Lookup& mine, const Lookup& theirs);
+// Nothing if the result is a deletion. Errc::too_large if it could not be stored.
+Result<std::optional<Bytes>> merged_image(const Lookup& mine, const Lookup& theirs);
+
+}  // namespace varde

@@ -1,0 +1,219 @@
+// Applying the answers to a listing, and moving a workspace's base to it.
+#include <ranges>
+
+#include "base/hash.h"
+#include "base/rules.h"
+#include "coordinator/workspace/landing.h"
+#include "coordinator/workspace/merging.h"
+#include "shard/protocol/pins.h"
+
+namespace varde {
+namespace {
+
+constexpr size_t kFewFindings = 1024;
+
+using Answers = std::map<FeatureKey, Rebase::Keep>;
+
+Answers answers_of(const Rebase& rebase) {
+  Answers answers;
+  for (const Rebase::Answer& one : rebase.answers) answers[{one.collection, one.id}] = one.keep;
+  return answers;
+}
+
+bool has_answers(const Rebase& rebase) { return !rebase.answers.empty() || rebase.others; }
+
+uint64_t digest_of(const Rebase& rebase) {
+  Bytes text = rebase.up_to;
+  put_varint(text, rebase.others ? 1 + static_cast<uint64_t>(*rebase.others) : 0);
+  for (const auto& [key, keep] : answers_of(rebase)) {
+    for (const uint64_t number :
+         {uint64_t{key.collection}, key.id.home, key.id.tag, static_cast<uint64_t>(keep)})
+      put_varint(text, number);
+  }
+  return hash64(text);
+}
+
+// Lays the draft's edit of a feature, if it has one, over the new base.
+Status carry_over(Draft& draft, const FeatureKey& key, const Lookup& mine, const Lookup& theirs,
+                  bool give_up) {
+  if (theirs.base) draft.keep_history_of(key.id, theirs.base);
+  if (!mine.edit) return Done{};
+  if (theirs.unknown) return listing_too_old();
+  std::optional<Bytes> image;
+  if (!give_up) image = TRY(merged_image(mine, theirs));
+  if (give_up || (!mine.image && !(mine.base && theirs.base))) {
+    draft.unwrite(key, mine);
+    return Done{};
+  }
+  const auto fields =
+      theirs.base ? decode_trusted<Edit>(mine.edit->feature().payload()).fields : FieldSet{.all = true};
+  if (image && !theirs.base) draft.revive(key.collection, box_of(key.id.home));
+  draft.write(key, mine, theirs.base, std::move(image), fields);
+  return Done{};
+}
+
+}  // namespace
+
+// A rebase has nothing to do for a feature that the workspace has not edited, and whose history its pin
+// keeps. Others may have changed far more of those than there is time to look up.
+Task<Result<Findings>> Lander::needing_work(const Draft& draft, Findings findings) {
+  if (findings.size() <= kFewFindings || context_.catalog.format() < 3) co_return std::move(findings);
+  std::set<FeatureKey> edited;
+  Meter meter(context_.env);
+  const auto note = [&](std::span<const EditMark> marks) -> Task<Status> {
+    co_await meter.pace();
+    charge(Duration(200ns) * marks.size());
+    for (const EditMark& mark : marks) edited.insert({mark.collection, mark.position.id});
+    co_return Done{};
+  };
+  CO_TRY(co_await draft.for_each_edit(context_, deadline_, note, /*with_void=*/true));
+  Findings needed;
+  for (const Finding& finding : findings) {
+    if (meter.spent()) co_await meter.refill();
+    charge(100ns);
+    if (edited.contains(key_of(finding)) || !pin_covers(draft.record.pinned, box_of(finding.id.home)))
+      needed.push_back(finding);
+  }
+  co_return std::move(needed);
+}
+
+Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& findings,
+                               const std::set<FeatureKey>& given_up) {
+  // Without a list of its collections, a deletion counts only while the base is before it.
+  if (!draft.record.written_is_whole && draft.record.content() > 0 && context_.catalog.format() >= 3)
+    CO_TRY(harmless(co_await context_.catalog.refresh(deadline_)));
+  draft.note_losses(context_.catalog);
+  const uint64_t content = draft.record.content();
+  // Every edit that rests on an older version is among the findings.
+  bool idle = !std::exchange(draft.record.older_edits, false) && context_.catalog.format() >= 2;
+  const auto carry = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
+    TRY(carry_over(draft, key_of(finding), mine, theirs, given_up.contains(key_of(finding))));
+    // A write that changed nothing becomes their version, and so stays unlisted.
+    idle &= !mine.edit || bytes_of(mine.base) == bytes_of(mine.image);
+    return true;
+  };
+  const Findings needed = CO_TRY(co_await needing_work(draft, findings));
+  CO_TRY(co_await compare(draft, up_to, needed, carry));
+  draft.record.about.base = up_to;
+  ++draft.record.edition;
+  if (idle) draft.record.idle_editions = draft.record.edition - content;
+  co_return Done{};
+}
+
+Task<> Lander::release_old_bases(Timestamp base) {
+  std::ignore =
+      co_await context_.catalog.release_pins(Pin::Kind::workspace, id_, base, context_.env.now() + 1s);
+}
+
+// Whether "mine" would now drop more of their changes than those that the listing showed as contested. Where
+// it showed none, "merge" was the plain answer, so "mine" says that a write has settled the clash.
+Task<Result<bool>> Lander::contests_more(const Draft& then, const Draft& now, Timestamp up_to,
+                                         const Findings& clashes) {
+  std::map<FeatureKey, std::set<std::string>> shown;
+  const auto note = [&](const Finding& clash, const Own& own, const Lookup& live) -> Result<bool> {
+    for (std::string& place : merge_of(own, live).contested) shown[key_of(clash)].insert(std::move(place));
+    return true;
+  };
+  CO_TRY(co_await compare(then, up_to, clashes, note));
+  bool more = false;
+  const auto check = [&](const Finding& clash, const Own& own, const Lookup& live) -> Result<bool> {
+    const auto places = shown.find(key_of(clash));
+    if (places == shown.end()) return true;
+    for (const std::string& place : merge_of(own, live).contested) more |= !places->second.contains(place);
+    return !more;
+  };
+  CO_TRY(co_await compare(now, up_to, clashes, check));
+  co_return more;
+}
+
+Task<Status> Lander::refuse_with_new_listing(std::optional<Conflicts>& refused) {
+  refused = CO_TRY(co_await conflicts(kConflictsInRefusal, ""));
+  co_return Error{Errc::conflict};
+}
+
+// An answer is to a clash as the listing showed it. It is applied so, or the rebase is refused.
+Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
+                            std::optional<Conflicts>& refused) {
+  using enum Rebase::Keep;
+  const Answers answers = answers_of(rebase);
+  const auto answer_to = [&](const Finding& clash) {
+    const auto found = answers.find(key_of(clash));
+    return found == answers.end() ? rebase.others : found->second;
+  };
+
+  const Timestamp base = draft.record.about.base;
+  const Findings findings = CO_TRY(co_await review(draft, base, up_to));
+  Findings listed = findings;
+  std::optional<Draft> then;  // If it has changed since.
+  if (draft.revision() > up_to && enforced("rebase-only-seen") &&
+      (has_answers(rebase) || std::ranges::any_of(findings, &Finding::clash))) {
+    then = CO_TRY(co_await Draft::read_open({context_, deadline_}, session_, id_, ReadTime::exactly(up_to)));
+    if (then->record.about.base != base) co_return co_await refuse_with_new_listing(refused);
+    if (then->record.rows != draft.record.rows) listed = CO_TRY(co_await review(*then, base, up_to));
+  }
+  const auto was_listed = [&](const FeatureKey& key) {
+    return std::ranges::binary_search(listed, Finding{key.collection, key.id, true});
+  };
+
+  // An answer that names no clash is a slip, and `others` may then do the opposite of what it meant.
+  bool unseen = !std::ranges::all_of(std::views::keys(answers), was_listed);
+  Findings unanswered, conditional, rewritten;
+  std::set<FeatureKey> given_up;
+  for (const Finding& finding : findings) {
+    if (!was_listed(key_of(finding))) {
+      unseen |= finding.clash;
+      continue;
+    }
+    const std::optional<Rebase::Keep> keep = answer_to(finding);
+    if (!keep && finding.clash) unanswered.push_back(finding);
+    if (keep == theirs) given_up.insert(key_of(finding));
+    if (keep == merge || (keep && then)) conditional.push_back(finding);
+  }
+  const auto check = [&](const Finding& clash, const Own& own, const Lookup& live) -> Result<bool> {
+    const bool is_new = own.edit && own.edit->version > up_to;
+    if (answer_to(clash) == theirs || rebase.exact) unseen |= is_new;
+    if (answer_to(clash) == mine && is_new) rewritten.push_back(clash);
+    if (answer_to(clash) == merge && !merge_of(own, live).contested.empty()) unanswered.push_back(clash);
+    return !unseen;
+  };
+  if (!unseen) {
+    conditional = CO_TRY(co_await needing_work(draft, std::move(conditional)));
+    CO_TRY(co_await compare(draft, up_to, conditional, check));
+  }
+  if (!unseen && !rewritten.empty()) unseen = CO_TRY(co_await contests_more(*then, draft, up_to, rewritten));
+  if (unseen) co_return co_await refuse_with_new_listing(refused);
+  if (unanswered.empty()) co_return co_await move_base(draft, up_to, findings, given_up);
+
+  std::ranges::sort(unanswered);
+  refused = CO_TRY(co_await describe(draft, up_to, unanswered, kConflictsInRefusal));
+  co_return Error{Errc::conflict};
+}
+
+Task<Result<Outcome>> Lander::rebase(Rebase rebase) {
+  const Listing listing = CO_TRY(verify<Listing>(context_, rebase.up_to));
+  if (listing.workspace != id_) co_return Error{Errc::invalid, "that upTo belongs to another workspace"};
+  allow_time_for(
+      CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_))).record);
+  const uint64_t digest = digest_of(rebase);
+  Outcome outcome;
+  const auto edit = [&](Draft& draft) -> Task<Status> {
+    WorkspaceRecord& record = draft.record;
+    const bool remembers = context_.catalog.format() >= 3;
+    outcome = {std::max(record.about.base, listing.up_to)};
+    if (outcome.at == record.about.base) {
+      // Unless this is a repeat, another rebase has answered those clashes, perhaps otherwise.
+      if (!remembers || !has_answers(rebase) || record.last_rebase == digest) co_return Done{};
+      co_return co_await refuse_with_new_listing(outcome.refused);
+    }
+    CO_TRY(co_await answer(draft, listing.up_to, rebase, outcome.refused));
+    if (remembers) record.last_rebase = digest;
+    std::erase_if(record.lost, [](const auto& collection) { return collection.second; });
+    co_return Done{};
+  };
+  const Result<Timestamp> done = co_await workspaces_.amend(session_, id_, deadline_, edit);
+  if (!done && !outcome.refused) co_return done.error();
+  if (done) co_await release_old_bases(outcome.at);
+  co_return outcome;
+}
+
+}  // namespace varde

@@ -1,0 +1,93 @@
+// Refusing a workspace's commit, so that no other try of it can land afterwards.
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "base/rules.h"
+#include "coordinator/commit/retries.h"
+#include "coordinator/workspace/landing.h"
+
+namespace varde {
+
+// It lies beside the workspace's record, and so costs no further shard.
+Change Lander::refusal_record(BytesView result) const {
+  Change record =
+      make_retry_record(encode(std::pair(id_, retry_key_)) + session_.user, record_row(id_).id.home, result);
+  record.row.layer = kRefusedLandingsLayer;
+  return record;
+}
+
+// Fails, to stop the planning, if another try of this request has been refused.
+Task<Status> Lander::heed_refusal() {
+  if (retry_key_.empty()) co_return Done{};
+  const std::optional<Row> record =
+      CO_TRY(harmless(co_await find_retry_record(context_, refusal_record({}).row, deadline_)));
+  if (!record) co_return Done{};
+  if (Result<Refusal> refusal = decode<Refusal>(record->feature().payload())) {
+    refused_ = std::move(refusal->conflicts);
+    co_return std::move(refusal->error);
+  }
+  const Listing listing{id_, decode_trusted<Timestamp>(record->feature().payload())};
+  Result<Conflicts> listed = co_await list(listing, kConflictsInRefusal, /*pin=*/true);
+  // Nobody may be waiting for this try, so a newer listing must not take the pin of the editor's own.
+  if (listed.is(Errc::history_gone))
+    listed = co_await list({id_, context_.clock.now()}, kConflictsInRefusal, /*pin=*/false);
+  refused_ = CO_TRY(std::move(listed));
+  co_return Error{Errc::conflict};
+}
+
+// A try that the client gave up on may still be on its way, so a refusal is recorded before it is told. That
+// rewrites the workspace's record, so whatever another try has planned meanwhile must be planned again.
+Task<Result<Plan>> Lander::plan_refusal(Timestamp base, bool for_approval) {
+  Conflicts listed = CO_TRY(co_await conflicts(kConflictsInRefusal, ""));
+  if (listed.list.empty() && !for_approval) {  // Undone since.
+    CO_TRY(co_await Reader(context_, deadline_).pause());
+    co_return co_await plan_landing();
+  }
+  if (retry_key_.empty() || !enforced("final-landing-refusals")) {
+    refused_ = std::move(listed);
+    co_return Error{Errc::conflict};
+  }
+  Draft draft =
+      CO_TRY(co_await Draft::read_open({context_, deadline_}, session_, id_, present_for(session_)));
+  if (draft.record.about.base != base) co_return co_await plan_landing();
+  CO_TRY(co_await heed_refusal());
+  Plan plan = std::move(draft).touch();
+  plan.changes.push_back(refusal_record(encode(CO_TRY(verify<Listing>(context_, listed.up_to)).up_to)));
+  refused_ = std::move(listed);
+  co_return plan;
+}
+
+Task<Result<Plan>> Lander::plan_refusal_for_rules(Draft draft) {
+  if (CO_TRY(co_await inspection_.is_outdated(deadline_))) co_return co_await plan_landing();
+  const Refusal refusal{0, {Errc::conflict}, Conflicts{.violations = inspection_.violations()}};
+  refused_ = refusal.conflicts;
+  if (retry_key_.empty()) co_return refusal.error;
+  Plan plan = std::move(draft).touch();
+  plan.changes.push_back(refusal_record(encode(refusal)));
+  co_return plan;
+}
+
+// This too is recorded, since its cause may end while another try is on its way.
+Result<Plan> Lander::plan_denial(Draft draft, Error reason) {
+  if (retry_key_.empty()) return reason;
+  Plan plan = std::move(draft).touch();
+  plan.changes.push_back(refusal_record(encode(Refusal{.error = reason})));
+  denied_ = std::move(reason);
+  return plan;
+}
+
+// The rest of the edit may make no sense without that part. So its owner is told, and accepts by a rebase.
+Plan Lander::plan_refusal_for_losses(Draft draft) {
+  for (auto& [name, told] : draft.record.lost) told = true;
+  const Error reason = fail(Errc::deleted,
+                            "nothing was written: '{}' has been deleted, and with it whatever the workspace "
+                            "wrote there. Look over its changes, and rebase if the rest should land",
+                            fmt::join(std::views::keys(draft.record.lost), "', '"));
+  Plan plan = std::move(draft).touch();
+  if (!retry_key_.empty()) plan.changes.push_back(refusal_record(encode(Refusal{.error = reason})));
+  denied_ = reason;
+  return plan;
+}
+
+}  // namespace varde
