@@ -49,6 +49,8 @@ struct Search {
   uint32_t storage = kWgs84;  // The collection's CRS.
 };
 
+using FeatureName = std::pair<CollectionId, FeatureId>;
+
 struct Page {
   Bytes rows;  // See for_each_row. Whole features: the caller applies query.fields. A version is an ETag.
   uint32_t count = 0;
@@ -170,7 +172,8 @@ struct FeedEntry {
   FeatureId id;
   Bytes client_id;
   Kind kind{};
-  Bytes feature;  // For put.
+  Bytes feature;        // For put,
+  Timestamp version{};  // with its ETag.
 };
 
 // Two commits may share a timestamp. Without accounts, a commit has no author.
@@ -242,6 +245,10 @@ class Database {
 
   // With `near`, the nearest come first. With `ids_only`, the page has the whole count and no rows.
   Task<Result<Page>> search(Session& session, Search search);
+  // Visits those that exist, each with its place in `names` and its version. It sees every acknowledged
+  // commit, but is not one snapshot, and adds no dependency to a workspace.
+  Task<Status> look_up(Session& session, WorkspaceId workspace, std::span<const FeatureName> names,
+                       FunctionRef<void(size_t, Feature, Timestamp)> visit, Instant deadline);
   // Memory for reading a large request. It comes from that of pages.
   Task<Result<std::unique_ptr<Reservation>>> reserve(size_t bytes, Instant deadline);
   Task<Result<Outcome>> commit(Session& session, Transaction transaction, Instant deadline);

@@ -174,8 +174,12 @@ def test_if_match_never_writes_blindly(db, roads):
     (road,) = db.transact(lambda tx: tx.insert(roads, PLACE)).ids
     etag = db.get(roads, road).etag
     assert db.changes(roads, since)[0].feature.etag == db.history(roads, road)[0].feature.etag == etag
+    assert db.changes(roads, since, net=True)[0].feature.etag == etag
+    edit = db.open_workspace("Without ETags")
+    edit.transact(lambda tx: tx.delete(roads, road))
     with pytest.raises(ValueError, match="if_match"):
-        db.begin().delete(roads, road, if_match=db.changes(roads, since, net=True)[0].feature.etag)
+        db.begin().delete(roads, road, if_match=edit.changes()[0].base.etag)
+    edit.discard()
 
 
 def test_a_frame_has_every_property_as_it_is(db, roads):

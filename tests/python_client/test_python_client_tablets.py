@@ -80,6 +80,22 @@ def test_if_match_takes_the_etag_of_any_read(db, wells):
     assert db.count(wells, filter="v = 5") == 2 and db.count(wells) == 4
 
 
+def test_a_refusal_lists_every_stale_write(db, wells):
+    old = {well.id: well.etag for well in db.search(wells)}
+    db.transact(lambda tx: (tx.update(wells, 1, {"v": 5}), tx.delete(wells, 3)))
+    workspace = db.open_workspace("Stale")
+    for view in (db, workspace):
+        with pytest.raises(varde.Stale) as refusal:
+            view.transact(
+                lambda tx: [tx.update(wells, id, {"v": 6}, if_match=old[id]) for id in (4, 3, 2, 1)]
+            )
+        assert refusal.value.writes == [
+            {"write": 1, "collection": wells, "id": 3, "etag": None},
+            {"write": 3, "collection": wells, "id": 1, "etag": db.get(wells, 1).etag},
+        ]
+    workspace.discard()
+
+
 def test_receipts_can_be_saved_for_another_program(cluster, db, wells):
     morning = db.begin()
     morning.get(wells, 0)

@@ -26,6 +26,8 @@ class HistoryGone(VardeError):
 class Stale(VardeError):
     """A feature has been written since the ETag in `if_match`."""
 
+    writes: list[Json]  # Of a transaction: each "write", with its "collection", "id" and present "etag".
+
 
 class Unavailable(VardeError):
     pass
@@ -59,12 +61,15 @@ def error_of(status: int, problem: Json) -> VardeError:
         broken = RuleBroken(code, detail)
         broken.violations = problem["violations"]
         return broken
+    if status == 412:
+        stale = Stale(code, detail)
+        stale.writes = problem.get("stale", [])
+        return stale
     kinds = {
         404: NotFound,
         408: Unavailable,
         421: Unavailable,
         410: HistoryGone,
-        412: Stale,
         429: Unavailable,
         503: Unavailable,
     }

@@ -197,8 +197,12 @@ class Change:
     @staticmethod
     def parse(commit: Json, json: Json, net: bool = False) -> Change:
         feature = None
-        if given := json.get("feature"):  # A net change does not tell which commit wrote it.
-            feature = Feature.parse(given) if net else Feature.written_by(commit["commit"], given)
+        if given := json.get("feature"):  # Nodes of 0.3.0 send no ETags.
+            feature = (
+                Feature.parse(given | {"etag": json.get("etag")})
+                if net
+                else Feature.written_by(commit["commit"], given)
+            )
         return Change(
             commit["commit"], commit["authors"], json["collection"], json["id"], json["change"], feature
         )

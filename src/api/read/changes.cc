@@ -1,5 +1,6 @@
 // The change feed.
 #include "api/http/json_stream.h"
+#include "api/http/preconditions.h"
 #include "api/read/query.h"
 #include "api/read/resume_token.h"
 #include "api/routes.h"
@@ -60,12 +61,14 @@ JsonText approvers_in(const People& people) {
 // Open-ended, for the feature to follow.
 Bytes describe(const FeedEntry& change, const Followed& collection) {
   constexpr std::array<std::string_view, 4> kKinds{"put", "deleted", "left", "removed"};
+  const bool is_put = change.kind == FeedEntry::Kind::put;
   Bytes text = JsonText::object({{"collection", collection.name},
                                  {"id", id_json(change.id, change.client_id)},
-                                 {"change", kKinds.at(static_cast<size_t>(change.kind))}})
+                                 {"change", kKinds.at(static_cast<size_t>(change.kind))},
+                                 {"etag", is_put ? format_etag(change.version) : JsonText()}})
                    .text();
   text.pop_back();
-  return change.kind == FeedEntry::Kind::put ? text + R"(,"feature":)" : text;
+  return is_put ? text + R"(,"feature":)" : text;
 }
 
 // One change of a page, with the beginning of its commit if it is the first.

@@ -8,6 +8,7 @@
 #include "api/read/binary.h"
 #include "api/routes.h"
 #include "api/write/conflicts.h"
+#include "api/write/stale_writes.h"
 #include "api/write/transaction_body.h"
 #include "map/feature/geojson.h"
 
@@ -98,7 +99,10 @@ Reply delete_item(Call& call) { return write_item(call, Op::erase); }
 Reply commit_transaction(Call& call) {
   const auto read = [&](Edit& edit) { return read_transaction(call, edit); };
   Edit edit = CO_TRY(co_await Edit::of(call, read));
-  Outcome outcome = CO_TRY(co_await edit.commit());
+  Result<Outcome> result = co_await edit.commit();
+  if (result.is(Errc::stale))
+    co_return co_await refuse_stale_writes(call, std::move(edit), read, result.error());
+  Outcome outcome = CO_TRY(std::move(result));
   if (outcome.refused) co_return co_await refuse(call, *outcome.refused);
   if (call.wants_binary()) {
     co_return respond(200, binary::kMediaType,

@@ -181,6 +181,7 @@ Task<Result<std::vector<FeedEntry>>> fetch_changes(Reader& reader, const Reads& 
         change.kind = FeedEntry::Kind::put;
         change.client_id = found.row->feature().client_id();  // The mark may have 7 for what is now "7".
         change.feature = std::move(found.row->bytes);
+        change.version = found.row->version;
       }
       bytes += sizeof change + change.client_id.size() + change.feature.size();
       changes.push_back(std::move(change));
