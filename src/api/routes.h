@@ -74,6 +74,9 @@ Reply patch_item(Call& call);
 Reply delete_item(Call& call);
 Reply commit_transaction(Call& call);
 
+// api/sync/sync.cc
+Reply sync_copy(Call& call);
+
 // api/read/snapshots.cc
 Reply list_snapshots(Call& call);
 Reply create_snapshot(Call& call);

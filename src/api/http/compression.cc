@@ -83,6 +83,7 @@ bool is_worth_compressing(const HttpResponse& response) {
   if (response.status != 200 || response.body.size() < kLeastBytes || !response.tail.empty()) return false;
   // An ETag names one encoding, and If-Match needs the plain one's.
   if (!find_header(response.headers, "ETag").empty()) return false;
+  if (!find_header(response.headers, "Content-Encoding").empty()) return false;
   const std::string_view type = find_header(response.headers, "Content-Type");
   return type.find("json") != std::string_view::npos || type.starts_with("text/javascript");
 }
@@ -103,10 +104,33 @@ bool accepts_gzip(std::string_view accept_encoding) {
 }
 
 void compress_if_asked(const HttpRequest& request, HttpResponse& response) {
-  if (request.method != "GET" || !accepts_gzip(find_header(request.headers, "accept-encoding")) ||
-      !is_worth_compressing(response)) {
-    return;
-  }
+  if (request.method == "GET" && accepts_gzip(find_header(request.headers, "accept-encoding")) &&
+      is_worth_compressing(response))
+    compress(response);
+}
+
+Result<Bytes> gunzip(BytesView packed, size_t most) {
+  const auto state = std::make_unique<inflate_state>();
+  isal_inflate_init(state.get());
+  state->crc_flag = ISAL_GZIP;
+  state->next_in = reinterpret_cast<uint8_t*>(const_cast<char*>(packed.data()));
+  state->avail_in = packed.size();
+  Bytes text(most, '\0');
+  state->next_out = reinterpret_cast<uint8_t*>(text.data());
+  state->avail_out = text.size();
+  if (isal_inflate(state.get()) != ISAL_DECOMP_OK || state->block_state != ISAL_BLOCK_FINISH ||
+      state->avail_in > 0)
+    return Error{Errc::invalid, "the body is not one whole gzip stream"};
+  text.resize(state->total_out);
+  return text;
+}
+
+size_t stated_size(BytesView packed) {
+  return packed.size() < kGzipHead.size() ? 0
+                                          : load_fixed<uint32_t>(&packed[packed.size() - sizeof(uint32_t)]);
+}
+
+void compress(HttpResponse& response) {
   GzipParts parts(std::exchange(response.body, Bytes(kGzipHead)), std::exchange(response.more, nullptr));
   // Text may wait for a later part only if room was reserved for it: the server counts nothing but the body.
   const bool may_wait = response.reserved && response.reserved->granted();

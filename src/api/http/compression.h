@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/http/http.h"
+#include "base/result.h"
 
 namespace varde::api {
 
@@ -11,5 +12,9 @@ bool accepts_gzip(std::string_view accept_encoding);
 // Compresses the reply to a GET if the client accepts that, and it is JSON of more than a packet. A large one
 // becomes a reply in parts, so that it takes no long turn.
 void compress_if_asked(const HttpRequest& request, HttpResponse& response);
+void compress(HttpResponse& response);  // Any reply that has a body and no tail.
+
+size_t stated_size(BytesView packed);  // What a gzip stream says that it holds.
+Result<Bytes> gunzip(BytesView packed, size_t most);
 
 }  // namespace varde::api

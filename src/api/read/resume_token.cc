@@ -16,13 +16,19 @@ JsonText resume_token(const Catalog& catalog, Timestamp at) {
   return format_timestamp(at) + '.' + sign_bytes(catalog.view().secret, kTag, encode(at));
 }
 
-Result<std::optional<Timestamp>> time_in(const Call& call, std::string_view parameter) {
-  std::string_view text = call.parameter(parameter).value_or("");
-  if (parameter == "since" && text == "now") return std::nullopt;
+std::optional<Resumed> read_resume_token(const Catalog& catalog, std::string_view text) {
   const std::optional<Timestamp> at = parse_timestamp(take_until(text, '.'));
-  if (!at || text.empty()) return timestamp_parameter(call, parameter);
-  const Result<Bytes> signed_time = verify_bytes(call.catalog.view().secret, kTag, "resume token", text);
-  if (signed_time && *signed_time == encode(*at)) return at;
+  if (!at || text.empty()) return std::nullopt;
+  const Result<Bytes> signed_time = verify_bytes(catalog.view().secret, kTag, "resume token", text);
+  return Resumed{*at, signed_time && *signed_time == encode(*at)};
+}
+
+Result<std::optional<Timestamp>> time_in(const Call& call, std::string_view parameter) {
+  const std::string_view text = call.parameter(parameter).value_or("");
+  if (parameter == "since" && text == "now") return std::nullopt;
+  const std::optional<Resumed> resumed = read_resume_token(call.catalog, text);
+  if (!resumed) return timestamp_parameter(call, parameter);
+  if (resumed->is_ours) return resumed->at;
   return Error{Errc::history_gone,
                "that resume token is another cluster's, or from before a restore: search again"};
 }

@@ -9,6 +9,12 @@ namespace varde::api {
 // Nothing until an upgrade has ended, since an older node could not read it.
 JsonText resume_token(const Catalog& catalog, Timestamp at);
 
+struct Resumed {
+  Timestamp at{};
+  bool is_ours = false;
+};
+std::optional<Resumed> read_resume_token(const Catalog& catalog, std::string_view text);  // If it is one.
+
 // The time that a parameter names, as a resume token or as timestamp_parameter() reads it. Absent also for
 // since=now. Errc::history_gone for a token that this cluster did not give out.
 Result<std::optional<Timestamp>> time_in(const Call& call, std::string_view parameter);

@@ -222,6 +222,14 @@ Result<ConversionRecipe> look_up_recipe(uint32_t epsg) {
   return recipe;
 }
 
+Result<std::string> wkt_of(uint32_t epsg) {
+  const Handle system = load(epsg);
+  if (!system) return fail(Errc::unavailable, "this node's PROJ does not know EPSG:{}", epsg);
+  constexpr std::array<const char*, 3> kOptions{"MULTILINE=NO", "OUTPUT_AXIS=YES", nullptr};
+  const char* const text = proj_as_wkt(context(), system.get(), PJ_WKT1_GDAL, kOptions.data());
+  return text == nullptr ? "undefined" : text;
+}
+
 bool may_use_grids(uint32_t epsg) {
   return std::ranges::any_of(candidate_operations(load(epsg), load(kWgs84), PROJ_GRID_AVAILABILITY_IGNORED),
                              [](const Handle& way) { return !grids_of(way).empty(); });

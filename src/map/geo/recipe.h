@@ -29,7 +29,8 @@ struct ConversionRecipe {
 Result<System> look_up_system(uint32_t epsg);
 Result<std::vector<CoordinateOperation>> look_up_operations(uint32_t from, uint32_t to);
 Result<ConversionRecipe> look_up_recipe(uint32_t epsg);
-bool may_use_grids(uint32_t epsg);  // On its way to WGS 84, whether or not they are installed here.
+Result<std::string> wkt_of(uint32_t epsg);  // Version 1, as a GeoPackage has it, or "undefined".
+bool may_use_grids(uint32_t epsg);          // On its way to WGS 84, whether or not they are installed here.
 
 // False if nodes with different grids may show a point of this system in different places. It is quick.
 bool is_converted_alike(uint32_t epsg);

@@ -1,0 +1,274 @@
+#include "api/sync/push.h"
+
+#include "api/collection/rules.h"
+#include "api/http/compression.h"
+#include "api/http/json_pieces.h"
+#include "api/http/json_stream.h"
+#include "api/http/preconditions.h"
+#include "api/read/binary.h"
+#include "api/read/resume_token.h"
+#include "api/write/edit.h"
+#include "api/write/keys.h"
+#include "coordinator/commit/writes.h"
+
+namespace varde::api {
+namespace {
+
+constexpr uint64_t kMostRounds = 8;
+constexpr size_t kLargestBody = 64 << 20, kSmallBody = 256 << 10, kMemoryPerByte = 16;
+
+struct Step {
+  OfflineEdit edit;
+  std::optional<Bytes> theirs;
+  std::optional<Timestamp> version;
+  Merged merged;
+  bool writes = false;
+
+  [[nodiscard]] bool meets_its_base() const { return edit.base ? version && version == edit.etag : !theirs; }
+  [[nodiscard]] bool clashes() const { return !merged.contested.empty(); }
+};
+
+Step merged(Step step) {
+  step.merged = step.edit.laid_over(step.theirs);
+  const std::optional<Bytes>& result = step.merged.feature;
+  step.writes =
+      result && step.theirs ? !same_feature(Feature(*result), Feature(*step.theirs)) : result != step.theirs;
+  return step;
+}
+
+Stated write_of(const Step& step) {
+  Stated write{.op = Write::Op::insert, .collection = step.edit.collection};
+  if (step.merged.feature) write.feature = with_id(Feature(*step.merged.feature), {}, step.edit.id);
+  if (step.version) {
+    write.op = step.merged.feature ? Write::Op::replace : Write::Op::erase;
+    write.id = step.edit.id;
+    write.if_match.emplace({*step.version});
+  }
+  return write;
+}
+
+Pushed refused(HttpResponse problem) {
+  problem.body.insert(problem.body.size() - 1, R"(,"final":true)");
+  return {.refusal = std::move(problem)};
+}
+
+class Push {
+ public:
+  explicit Push(Call& call) : call_(call), meter_(call.env), deadline_(call.deadline()) {}
+
+  Task<Result<Pushed>> run() {
+    if (const Status was_read = co_await read(); !was_read) {
+      if (!is_final(was_read.error())) co_return was_read.error();
+      co_return refused(problem(was_read.error()));  // Every try has the same body.
+    }
+    for (const Step& step : steps_) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(1us);
+      const auto find = [&] { return find_dataset(call_, step.edit.collection); };
+      const Dataset dataset = CO_TRY(co_await look_up(call_, find));
+      names_.emplace_back(dataset.id, dataset.feature_id(name_of_client_id(step.edit.id)));
+    }
+    const bool withdraws = CO_TRY(call_.flag("withdraw", false));
+    const bool may_be_forgotten = CO_TRY(co_await may_have_forgotten_a_try());
+    for (uint64_t round = 0;; ++round) {
+      CO_TRY(co_await merge());
+      // A commit is whole, so one feature that still awaits its edit shows that there was none.
+      in_doubt_ = may_be_forgotten && std::ranges::none_of(steps_, [](const Step& step) {
+                    return step.writes && step.theirs && step.meets_its_base();
+                  });
+      std::optional<Error> refusal;
+      if (std::ranges::any_of(steps_, [this](const Step& step) { return is_listed(step); }) ||
+          (withdraws && !in_doubt_) || round == kMostRounds)
+        refusal = Error{Errc::conflict};
+      const Result<Outcome> outcome = co_await commit(round, std::move(refusal));
+      if (!outcome.is(Errc::stale) && !outcome.is(Errc::exists)) co_return co_await conclude(outcome);
+    }
+  }
+
+ private:
+  Task<Status> read() {
+    const std::string key = CO_TRY(call_.retry_key());
+    if (call_.header("content-crs"))
+      co_return Error{Errc::invalid, "a sync takes no Content-Crs: its coordinates are the stored ones"};
+    const std::string_view encoding = call_.header("content-encoding").value_or("identity");
+    if (encoding != "gzip" && encoding != "identity")
+      co_return Error{Errc::invalid, "the only Content-Encoding is gzip"};
+    BytesView body = call_.request.body;
+    const size_t size = encoding == "gzip" ? stated_size(body) : body.size();
+    if (size > kLargestBody) co_return fail(Errc::too_large, "edits may take {} MiB", kLargestBody >> 20);
+    if (size > kSmallBody)
+      reserved_ =
+          CO_TRY(co_await call_.database.reserve(kMemoryPerByte * size, deadline_ - kRequestTime / 2));
+    Bytes unpacked;
+    if (encoding == "gzip") {
+      const Duration kilobyte = Duration(2us) * (1 + size / (body.size() + 1));
+      const auto unpack = [size](BytesView packed) { return gunzip(packed, size); };
+      body = unpacked = CO_TRY(co_await parse_text(call_.env, meter_, body, kilobyte, unpack));
+    }
+    // Without the account, since another may take over the file.
+    Hasher hasher;
+    hasher.add(encode(std::pair("sync " + key, call_.workspace)));
+    co_await hash_in_slices(meter_, hasher, body);
+    batch_ = hasher.finish();
+    std::vector<OfflineEdit> edits =
+        CO_TRY(co_await parse_text(call_.env, meter_, body, 2 * kJsonKilobyte, parse_offline_edits));
+    if (key.empty()) co_return Error{Errc::invalid, "a sync with edits needs an Idempotency-Key"};
+    for (OfflineEdit& edit : edits) steps_.push_back({std::move(edit)});
+    co_return Done{};
+  }
+
+  Task<Result<bool>> may_have_forgotten_a_try() {
+    const std::optional<std::string_view> token = call_.parameter("triedAfter");
+    if (!token) co_return false;
+    const std::optional<Resumed> tried = read_resume_token(call_.catalog, *token);
+    if (!tried) co_return Error{Errc::invalid, "triedAfter must be a resume token"};
+    CO_TRY(harmless(co_await call_.catalog.refresh(call_.env.now() + kCatalogPatience)));
+    co_return !tried->is_ours || tried->at <= call_.catalog.view().retries_horizon + kAnswerWithin;
+  }
+
+  Task<Status> merge() {
+    for (Step& step : steps_) step = {std::move(step.edit)};
+    size_t bytes = 0;
+    const auto note = [&](size_t place, Feature feature, Timestamp version) {
+      if ((bytes += feature.bytes().size()) > kMostFetchedBytes) return;
+      steps_[place].theirs = feature.bytes();
+      steps_[place].version = version;
+    };
+    CO_TRY(co_await call_.database.look_up(call_.session, call_.workspace, names_, note, deadline_));
+    too_much_ = bytes > kMostFetchedBytes;
+    if (too_much_) co_return Done{};
+    for (Step& step : steps_) {
+      if (meter_.spent()) co_await meter_.refill();
+      const Duration cost =
+          2us + per_kilobyte(30us, step.edit.bytes() + (step.theirs ? step.theirs->size() : 0));
+      if (is_too_long(call_.env, cost)) {
+        auto job = [step = std::move(step)]() mutable { return merged(std::move(step)); };
+        step = co_await offload(call_.env, Work::costly, std::move(job));
+      } else {
+        charge(cost);
+        step = merged(std::move(step));
+      }
+    }
+    co_return Done{};
+  }
+
+  [[nodiscard]] bool is_listed(const Step& step) const {
+    return step.clashes() || (in_doubt_ && step.writes);
+  }
+
+  Task<Status> add_writes(Edit& edit) {
+    if (too_much_) co_return names_too_much();
+    for (const Step& step : steps_) {
+      if (!step.writes) continue;
+      if (meter_.spent()) co_await meter_.refill();
+      Stated write = write_of(step);
+      Status added = Done{};
+      if (!step.theirs && !CO_TRY(find_dataset(call_, step.edit.collection)).client_ids) {
+        write.binary_id = parse_id(name_of_client_id(step.edit.id));
+        if (!write.binary_id) added = Error{Errc::unprocessable, "that is no id of this collection"};
+      }
+      if (added) added = co_await edit.add(write);
+      if (!added) {
+        co_return fail(added.error().code, "feature {} of '{}': {}", step.edit.id, step.edit.collection,
+                       added.error().detail);
+      }
+    }
+    co_return Done{};
+  }
+
+  // Gives what the round's record says, which an earlier try may have made.
+  Task<Result<Outcome>> commit(uint64_t round, std::optional<Error> refusal) {
+    Transaction transaction{.workspace = call_.workspace};
+    if (!refusal) {
+      // The writes are checked as those of a binary transaction, whose coordinates are the stored ones too.
+      const HttpRequest request{.method = "POST",
+                                .headers = {{"content-type", std::string(binary::kMediaType)}}};
+      Call inner{static_cast<const Services&>(call_), request, call_.session};
+      inner.workspace = call_.workspace;
+      const auto add = [this](Edit& edit) { return add_writes(edit); };
+      Result<Edit> edit = co_await Edit::of(inner, add);
+      if (edit) {
+        transaction = std::move(edit->transaction);
+      } else if (is_final(edit.error()) && !edit.is(Errc::deleted)) {
+        refusal = as_recorded(edit.error());
+      } else {
+        co_return edit.error();
+      }
+    }
+    const auto [place, tag] = batch_;
+    transaction.retry_key = *call_.retry_key();
+    transaction.retry = {.records = {{off_map_key(place), tag + round}}, .refusal = std::move(refusal)};
+    co_return co_await call_.database.commit(call_.session, std::move(transaction), deadline_);
+  }
+
+  Task<Result<Pushed>> conclude(Result<Outcome> outcome) {
+    if (outcome.is(Errc::conflict)) co_return refused(co_await list_clashes());
+    if (outcome.is(Errc::forbidden) && call_.workspace == kLiveMap)
+      co_return refused(problem(403, "forbidden", outcome.error().detail, {{"needsApproval", true}}));
+    if (!outcome) {
+      if (!is_final(outcome.error()) || outcome.is(Errc::deleted)) co_return outcome.error();
+      co_return refused(problem(outcome.error()));
+    }
+    if (outcome->refused) {
+      for (Violation& violation : outcome->refused->violations) {  // The client knows nothing of our writes.
+        violation.feature.write.reset();
+        if (violation.other) violation.other->write.reset();
+      }
+      co_return refused(refuse_violations(outcome->refused->violations));
+    }
+    Pushed pushed{outcome->at};
+    for (size_t index = 0; index < steps_.size(); ++index) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(200ns);
+      if (Step& step = steps_[index]; step.writes && step.merged.feature && step.meets_its_base())
+        pushed.unmerged[names_[index]] = {index, *std::move(step.merged.feature)};
+    }
+    co_return std::move(pushed);
+  }
+
+  Task<JsonText> describe(const std::optional<Bytes>& feature) {
+    if (!feature) co_return nullptr;
+    co_await meter_.pace();
+    co_return JsonText::raw(co_await geojson_of(call_.env, Feature(*feature)));
+  }
+
+  Task<HttpResponse> list_clashes() {
+    std::vector<JsonText> clashes;
+    for (const Step& step : steps_) {
+      if (!is_listed(step)) continue;
+      JsonText theirs = co_await describe(step.theirs);
+      JsonText result = step.theirs ? co_await describe(step.merged.feature) : JsonText();
+      clashes.push_back(JsonText::object({{"collection", step.edit.collection},
+                                          {"id", JsonText::raw(step.edit.id)},
+                                          {"contested", step.merged.contested},
+                                          {"etag", step.version ? format_etag(*step.version) : JsonText()},
+                                          {"theirs", std::move(theirs)},
+                                          {"merged", std::move(result)}}));
+    }
+    std::string detail = "nothing was written, and this key is used up: send the edits with a new one";
+    if (in_doubt_ && !clashes.empty()) {
+      detail =
+          "an earlier try is too old to be remembered, and may have landed; the map now lacks these edits";
+    } else if (!clashes.empty()) {
+      detail = fmt::format("nothing was written: {} of the edits clash{} with the map", clashes.size(),
+                           clashes.size() == 1 ? "es" : "");
+    }
+    co_return problem(409, "conflict", detail,
+                      {{"conflicts", clashes}, {"inDoubt", in_doubt_ ? JsonText(true) : JsonText()}});
+  }
+
+  Call& call_;
+  Meter meter_;
+  Instant deadline_;
+  std::unique_ptr<Reservation> reserved_;
+  std::array<uint64_t, 2> batch_{};
+  std::vector<Step> steps_;
+  std::vector<FeatureName> names_;  // Of each step.
+  bool in_doubt_ = false, too_much_ = false;
+};
+
+}  // namespace
+
+Task<Result<Pushed>> push_edits(Call& call) { co_return co_await Push(call).run(); }
+
+}  // namespace varde::api

@@ -1,0 +1,26 @@
+// The first half of a sync: a batch of offline edits becomes one commit, or none.
+//
+// Each edit is merged with the feature as it is now, and written on the condition that it still is. If a
+// colleague comes between, the merge is made again. Every such round has its own retry record, which follows
+// from the key, the body and the round's number. A try goes on to the next round only when this one's record
+// says that it was overtaken, so all tries of a batch stop at the same record: one commit, or one refusal.
+#pragma once
+
+#include "api/sync/offline_edit.h"
+
+namespace varde::api {
+
+struct Pushed {
+  // An edit that met no other change, so that the client can make the feature by itself.
+  struct Unmerged {
+    size_t edit = 0;
+    Bytes feature;
+  };
+  std::optional<Timestamp> commit;
+  std::map<FeatureName, Unmerged> unmerged;
+  std::optional<HttpResponse> refusal;  // No try of the batch will land after this.
+};
+
+Task<Result<Pushed>> push_edits(Call& call);
+
+}  // namespace varde::api

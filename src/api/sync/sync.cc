@@ -1,0 +1,92 @@
+// Edits up and changes down in one request, for copies that work offline. docs/sync-protocol.md describes it.
+#include "api/http/compression.h"
+#include "api/read/query.h"
+#include "api/read/resume_token.h"
+#include "api/routes.h"
+#include "api/sync/pull.h"
+
+namespace varde::api {
+namespace {
+
+constexpr Format kSyncFormat = 4;
+constexpr size_t kMostHeld = 2'000'000;  // One request must read them all.
+
+struct Copy {
+  std::vector<Holding> holdings;
+  std::optional<Timestamp> foreign;  // Its time, if it is of another cluster.
+};
+
+Result<Copy> parse_copy(const Call& call) {
+  Copy copy;
+  std::string_view names = call.parameter("collections").value_or(""),
+                   have = call.parameter("have").value_or("");
+  size_t held = 0;
+  while (!names.empty()) {
+    const std::string_view name = take_until(names, ',');
+    if (std::ranges::count(copy.holdings, name, &Holding::name) > 0)
+      return fail(Errc::invalid, "the collection '{}' is named twice", name);
+    const Dataset dataset = TRY(find_dataset(call, name));
+    Holding& holding =
+        copy.holdings.emplace_back(std::string(name), dataset, TRY(parse_query(call, dataset)));
+    std::string_view part = take_until(have, ',');
+    if (part.empty()) continue;
+    const std::optional<uint32_t> count = parse_number<uint32_t>(take_until(part, ':'));
+    const std::optional<Resumed> since = read_resume_token(call.catalog, part);
+    if (!count || !since) return Error{Errc::invalid, "each part of have is COUNT:RESUME, or empty"};
+    if (!since->is_ours) copy.foreign = std::min(since->at, copy.foreign.value_or(kForever));
+    if (dataset.succession && since->is_ours && since->at < dataset.succession->since)
+      return fail(Errc::deleted, "'{}' has been deleted and made anew since this copy was taken", name);
+    holding.since = since->at;
+    held += holding.count = *count;
+  }
+  if (!have.empty()) return Error{Errc::invalid, "have has more parts than there are collections"};
+  if (held > kMostHeld)
+    return fail(Errc::too_large, "a copy may have {} features: take a smaller area", kMostHeld);
+  return copy;
+}
+
+HttpResponse refuse_foreign_copy(const Call& call, Timestamp time) {
+  const std::optional<Restore>& restore = call.catalog.view().restore;
+  if (!restore) return problem({Errc::history_gone, "this copy was taken from another cluster"});
+  for (const Gap& gap : restore->earlier) {
+    if (gap.contains(time)) time = gap.at;
+  }
+  time = std::min(time, restore->at);
+  return problem(410, "history-gone", "this cluster has been restored since the copy was taken",
+                 {{"restoredTo", time}, {"resume", resume_token(call.catalog, time)}});
+}
+
+Reply exchange(Call& call) {
+  const Instant deadline = call.deadline();
+  CO_TRY(co_await call.database.await_format(kSyncFormat, deadline));
+  Copy copy = CO_TRY(co_await look_up(call, [&call] { return parse_copy(call); }));
+  if (copy.foreign) co_return refuse_foreign_copy(call, *copy.foreign);
+  if (call.workspace != kLiveMap && !copy.holdings.empty())
+    co_return Error{Errc::invalid, "a workspace takes edits, but gives no changes: leave out collections"};
+  if (call.request.method != "POST") {
+    if (copy.holdings.empty()) co_return Error{Errc::invalid, "a sync needs the parameter collections"};
+    co_return co_await pull_changes(call, std::move(copy.holdings), {}, deadline);
+  }
+  // The commit must come after all that the client has seen.
+  for (const Holding& holding : copy.holdings) {
+    if (holding.since != kNever)
+      call.session.token = std::max(call.session.token.value_or(kNever), holding.since);
+  }
+  Pushed pushed = CO_TRY(co_await push_edits(call));
+  if (pushed.refusal) co_return *std::move(pushed.refusal);
+  if (!copy.holdings.empty()) {
+    Result<HttpResponse> both = co_await pull_changes(call, std::move(copy.holdings), pushed, deadline);
+    if (both) co_return std::move(both);  // An error would say that nothing was written.
+  }
+  co_return respond(200, JsonText::object({{"commit", pushed.commit}, {"collections", JsonText::array({})}}));
+}
+
+}  // namespace
+
+Reply sync_copy(Call& call) {
+  HttpResponse response = CO_TRY(co_await exchange(call));
+  if (accepts_gzip(call.header("accept-encoding").value_or(""))) compress(response);
+  co_return std::move(response);
+}
+
+}  // namespace varde::api
