@@ -9,6 +9,7 @@
 #include "base/finally.h"
 #include "base/function_ref.h"
 #include "base/rpc/rpc.h"
+#include "catalog/routing/host_tree.h"
 #include "catalog/routing/popularity.h"
 #include "catalog/routing/shard_map.h"
 #include "catalog/state/lost_areas.h"
@@ -25,6 +26,7 @@ class Router {
   [[nodiscard]] bool is_led_on_this_node(Key key) const { return is_on_this_node(map_.at(key).shard.leader); }
   [[nodiscard]] bool is_on_this_node(HostId host) const { return node_of(host) == node_of(rpc_.self()); }
   [[nodiscard]] const ShardMap& map() const { return map_; }
+  HostTree& hosts() { return hosts_; }
   Popularity& popularity() { return popularity_; }
   [[nodiscard]] const Popularity& popularity() const { return popularity_; }
   LostAreas& lost_areas() { return lost_areas_; }
@@ -218,6 +220,7 @@ class Router {
   Rpc& rpc_;
   Env& env_;
   ShardMap map_;
+  HostTree hosts_{rpc_};
   Popularity popularity_;
   LostAreas lost_areas_;
   std::function<std::vector<ShardInfo>(Key)> knowledge_;
