@@ -40,6 +40,7 @@ def test_a_map_depends_only_on_seed_and_size():
         (),
         ("--geojson", "--gzip", "--any-node", "--no-token"),
         ("--geojson",),
+        ("--own-connections",),
         ("--hot-city", "--inserts", 20),
     ],
 )
@@ -50,6 +51,13 @@ def test_the_mix_with_long_edits_gives_right_answers(bench, tmp_path, mode):
     assert (report["wrong"], report["failed"], report["edits"]["refusedNeedlessly"]) == (0, 0, 0)
     assert report["checked"] > 0
     assert report["edits"]["landed"] > 0
+
+
+def test_the_office_gives_right_answers_beside_the_mix(bench, tmp_path):
+    bench(*SHORT, "--office", 10, "--json", tmp_path / "report")
+    report = json.loads((tmp_path / "report").read_text())
+    assert (report["wrong"], report["failed"]) == (0, 0)
+    assert all(report[request]["count"] > 0 for request in ("first page", "conflicts", "street commit"))
 
 
 def test_simultaneous_runs_merge(bench, tmp_path):

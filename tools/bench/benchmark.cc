@@ -68,7 +68,8 @@ Result<Judged> run_on_cluster(const ClusterUnderLoad& target, const LoadOptions&
   const Map map(*spec);
   const uint64_t run = fresh_seed();
   TRY(block_on(io, register_run(client, run)));
-  Result<Record> driven = drive(map, load, varde_targets(map, target.cluster, target.geojson));
+  Result<Record> driven =
+      drive(map, load, varde_targets(map, target.cluster, target.geojson, target.own_connections));
   Record record = driven ? std::move(*driven) : Record{};
   record.run = run;
   const Result<Registry> registry = block_on(io, read_registry(client));
@@ -83,6 +84,7 @@ Result<Judged> run_on_cluster(const ClusterUnderLoad& target, const LoadOptions&
 Result<Judged> run_on_floor(const ClusterUnderLoad& target, double reply_bytes, LoadOptions load) {
   TRY(create_folder(target.folder));
   load.traffic.edits = 0;
+  load.traffic.office = 0;
   const Map map({.features = kFewestFeatures});
   Record record = TRY(drive(map, load, floor_targets(target.cluster, reply_bytes)));
   record.run = fresh_seed();

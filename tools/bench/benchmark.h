@@ -25,7 +25,7 @@ Status run_benchmark(const BenchmarkOptions& options, const Trial& trial);
 
 struct ClusterUnderLoad {
   ClientOptions cluster;
-  bool geojson = false;
+  bool geojson = false, own_connections = false;
   std::optional<MapSpec> map;          // Needed if the map was imported from a file.
   std::string folder = "varde-bench";  // Keeps the records of all runs on the map, which the oracle needs.
 };

@@ -41,7 +41,7 @@ Schedule plan_schedule(const LoadOptions& options) {
 }
 
 // One thread's share of the load.
-class Lane {
+class Lane : Stopwatch {
  public:
   Lane(const Map& map, const LoadOptions& options, const Schedule& schedule, unsigned index)
       : map_(map),
@@ -57,13 +57,16 @@ class Lane {
     const double rate = options_.clients > 0 ? 0 : options_.rate;
     const uint64_t tablets = options_.tablets.value_or(
         std::llround(kTabletsPerOperationRate * (rate > 0 ? rate : kClosedLoopRate)));
-    TRY(block_on(io_, target_->connect(std::max<uint64_t>(share_of(tablets), 1))));
     record_.offered_rate = rate / lanes_;
+    TRY(block_on(io_, target_->connect(std::max<uint64_t>(share_of(tablets), 1))));
     record_.open_edits =
         share_of(options_.traffic.edits.value_or(std::llround(rate * kEditsPerOperationRate)));
     for (uint64_t edit = 0; edit < record_.open_edits; ++edit) spawn(keep_an_edit_open());
     for (uint64_t client = 0; client < share_of(options_.clients); ++client) spawn(closed_loop());
     if (rate > 0) spawn(open_loop());
+    if (options_.traffic.office > 0) {
+      for (const OfficeJob job : {OfficeJob::open_layer, OfficeJob::edit_street}) spawn(office_loop(job));
+    }
     finish_tasks();
     audit();
     target_.reset();
@@ -126,6 +129,20 @@ class Lane {
         failed(due, {Errc::overloaded, "too many operations were under way to start another"});
       }
     }
+  }
+
+  Async<> office_loop(OfficeJob job) {
+    const double rate = options_.traffic.office / static_cast<double>(lanes_);
+    for (Instant due = schedule_.start; co_await wait_until(due += edit_traffic_.next_gap(rate));)
+      spawn(work(job, due));
+  }
+
+  Async<> work(OfficeJob job, Instant due) {
+    edit_traffic_.set_time(due - schedule_.start);
+    const Status done = co_await target_->work(job, edit_traffic_, *this);
+    if (done) co_return;
+    failed(due, {done.error().code, "office: " + done.error().detail});
+    if (due >= schedule_.measure_from) ++record_.office_failures;
   }
 
   Async<> closed_loop() {
@@ -198,8 +215,10 @@ class Lane {
   void succeeded(Operation operation, Instant start) {
     const Instant end = now();
     if (Second* second = second_of(start)) second->microseconds[operation].record((end - start) / 1us);
-    if (!of_long_edit(operation) && end >= schedule_.measure_from && !over(end)) ++record_.completed;
+    if (of_a_tablet(operation) && end >= schedule_.measure_from && !over(end)) ++record_.completed;
   }
+
+  void timed(Operation operation, Instant start) override { succeeded(operation, start); }
 
   void failed(Instant start, const Error& error) {
     if (options_.verbose)

@@ -30,6 +30,9 @@ void add_traffic_options(CLI::App& command, TrafficOptions& traffic) {
   mix.add_option("--contested", traffic.contested, "The share of them that depend on what fixes change")
       ->check(CLI::Range(0.0, 1.0));
   mix.add_flag("--city-wide", traffic.city_wide, "Each reads all the roads of a busy town");
+  mix.add_option("--office", traffic.office,
+                 "Desktop users who open a layer each second, and as many who edit a street")
+      ->check(CLI::Range(0.0, 1000.0));
 }
 
 }  // namespace

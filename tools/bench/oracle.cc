@@ -116,6 +116,20 @@ std::optional<std::string> Oracle::check_at(const Sample& sample, Timestamp at) 
   return fault;
 }
 
+std::optional<std::string> Oracle::check_each_feature(const Sample& page) const {
+  const auto place_of = [&](uint64_t number) { return std::pair(map_.block_of(number), number); };
+  for (const auto& [number, revision, digest] : page.features) {
+    const History history = std::ranges::equal_range(
+        changes_, place_of(number), {}, [&](const Change& change) { return place_of(change.number); });
+    if (std::ranges::count(page.features, number, &Found::number) > 1 ||
+        (!in_doubt(history) && state_at(number, history, page.snapshot) != revision) ||
+        digest != digest_of(map_.geometry(number, revision.shape), map_.properties(number, revision)))
+      return fmt::format("a first page at {:016x} had feature {} wrong, or twice", raw(page.snapshot),
+                         number);
+  }
+  return std::nullopt;
+}
+
 std::vector<std::string> Oracle::check_writes() const {
   std::vector<std::string> faults;
   for (History rest = changes_; !rest.empty();) {

@@ -20,6 +20,8 @@ class Oracle {
 
   // The answer is exactly its snapshot, and still stood when the fix that read it committed.
   [[nodiscard]] std::optional<std::string> check(const Sample& sample) const;
+  // For a page without a box: each feature came once, and as it was at the snapshot.
+  [[nodiscard]] std::optional<std::string> check_each_feature(const Sample& page) const;
   // Every write found the feature as its writer had read it: no update was lost.
   [[nodiscard]] std::vector<std::string> check_writes() const;
   // Whether what the edit read differs between the attempt's two timestamps.

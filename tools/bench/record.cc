@@ -9,7 +9,7 @@ namespace varde::bench {
 namespace {
 
 // A file is this line, a CRC-32C of the rest, and the encoded Record.
-constexpr std::string_view kHeading = "varde bench record 3\n";
+constexpr std::string_view kHeading = "varde bench record 4\n";
 
 void add_second(Second& sum, const Second& other) {
   for (const auto& [operation, histogram] : other.microseconds) sum.microseconds[operation].add(histogram);
@@ -34,10 +34,13 @@ void Record::add(Record other) {
   for (const auto& [time, second] : other.timeline) add_second(timeline[time], second);
   result_sizes.add(other.result_sizes);
   fix_conflicts += other.fix_conflicts;
+  office_failures += other.office_failures;
   retries += other.retries;
   for (const auto& [cause, count] : other.failures) failures[cause] += count;
   append(changes, other.changes);
   append(samples, other.samples);
+  append(first_pages, other.first_pages);
+  append(wrong, other.wrong);
   append(edits, other.edits);
   stale_answers += other.stale_answers;
   staleness_microseconds.add(other.staleness_microseconds);

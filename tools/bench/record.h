@@ -6,8 +6,26 @@
 
 namespace varde::bench {
 
-enum class Operation : uint8_t { search, large_search, fix, insert, edit_step, landing };
-constexpr bool of_long_edit(Operation operation) { return operation >= Operation::edit_step; }
+enum class Operation : uint8_t {
+  search,
+  large_search,
+  fix,
+  insert,
+  edit_step,
+  landing,
+  // The requests of the office.
+  listing,
+  description,
+  schema,
+  first_page,
+  opening,
+  street_read,
+  street_edit,
+  conflicts,
+  commit,
+};
+constexpr bool of_a_tablet(Operation operation) { return operation < Operation::edit_step; }
+constexpr bool of_the_office(Operation operation) { return operation >= Operation::listing; }
 
 // Operations count in the second in which they were meant to start.
 struct Second {
@@ -66,11 +84,13 @@ struct Record {
   uint64_t open_edits = 0;
   std::map<int64_t, Second> timeline;  // By Unix time.
   Histogram result_sizes;
-  uint64_t fix_conflicts = 0, retries = 0;
+  uint64_t fix_conflicts = 0, retries = 0, office_failures = 0;
   std::map<std::string, uint64_t> failures;  // By cause.
 
   std::vector<Change> changes;
   std::vector<Sample> samples;
+  std::vector<Sample> first_pages;  // These have no box.
+  std::vector<std::string> wrong;   // Answers that needed no oracle to tell.
   std::vector<EditOutcome> edits;
   uint64_t stale_answers = 0;  // From a snapshot older than its session had already seen or written.
   // How long before a search was sent its thread had heard of a commit that the snapshot lacks, anywhere.

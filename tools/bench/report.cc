@@ -11,8 +11,10 @@ namespace {
 constexpr size_t kWrongAnswersShown = 10;
 
 std::string_view name_of(Operation operation) {
-  constexpr std::array<std::string_view, 6> kNames{"search", "large search", "fix",
-                                                   "insert", "edit step",    "landing"};
+  constexpr std::array<std::string_view, 15> kNames{
+      "search",    "large search", "fix",         "insert",    "edit step",
+      "landing",   "collections",  "description", "schema",    "first page",
+      "workspace", "street read",  "street edit", "conflicts", "street commit"};
   return kNames[static_cast<size_t>(operation)];
 }
 

@@ -163,6 +163,18 @@ Bytes Tablet::json_transaction(BytesView receipt, const std::vector<Write>& writ
                      fmt::join(texts, ","));
 }
 
+Result<Answer> parse_geojson_page(BytesView body) {
+  Answer answer;
+  TRY(add_geojson_page(answer, body, Search::Detail::digests));
+  return answer;
+}
+
+Sample sample_of(const Box& box, const Answer& answer, std::optional<Timestamp> commit) {
+  Sample sample{box, answer.snapshot, commit};
+  for (const Row& row : answer.rows) sample.features.push_back(row.found);
+  return sample;
+}
+
 Key centre_key(const Box& box) {
   return key_of({to_grid((box.min_x + box.max_x) / 2), to_grid((box.min_y + box.max_y) / 2)});
 }

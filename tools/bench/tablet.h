@@ -56,6 +56,8 @@ class Tablet {
   bool geojson_;
 };
 
+Result<Answer> parse_geojson_page(BytesView body);  // With digests.
+Sample sample_of(const Box& box, const Answer& answer, std::optional<Timestamp> commit = {});
 Key centre_key(const Box& box);
 // The value of a member of the server's JSON, without parsing the rest; empty if there is none. It must be
 // a number or a string without escapes, and no nested member may have the same name.

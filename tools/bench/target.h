@@ -8,14 +8,20 @@
 
 namespace varde::bench {
 
-// What a long edit needs from the run that it is part of.
-class EditHost {
+class Stopwatch {
  public:
-  virtual ~EditHost() = default;
-  // Waits until that share of the edit's lifetime has passed. False if the run ends first.
-  virtual Async<bool> reach(double share) = 0;
+  virtual ~Stopwatch() = default;
   virtual void timed(Operation operation, Instant start) = 0;
 };
+
+// What a long edit needs from the run that it is part of.
+class EditHost : public Stopwatch {
+ public:
+  // Waits until that share of the edit's lifetime has passed. False if the run ends first.
+  virtual Async<bool> reach(double share) = 0;
+};
+
+enum class OfficeJob : uint8_t { open_layer, edit_street };
 
 // Adds what it writes to the thread's Record, and also what it reads when asked for a sample.
 class Target {
@@ -26,6 +32,9 @@ class Target {
   virtual Async<Result<uint32_t>> search(Box box, bool sample) = 0;  // How many features it found.
   virtual Async<Status> fix(FixPlan plan, bool sample) = 0;          // Tries again after conflicts.
   virtual Async<Status> edit(EditPlan plan, Traffic& traffic, EditHost& host) = 0;
+  virtual Async<Status> work(OfficeJob /*job*/, Traffic& /*traffic*/, Stopwatch& /*watch*/) {
+    co_return Error{Errc::invalid, "only Varde has an office"};
+  }
 };
 
 using TargetFactory = std::function<std::unique_ptr<Target>(boost::asio::io_context&, Record&)>;

@@ -18,6 +18,8 @@ struct TrafficOptions {
   std::optional<uint64_t> edit_size;  // Features that each writes; by default 100 to 10,000, a few 100,000.
   double contested = 0.2;             // The share that work in busy towns and depend on what fixes change.
   bool city_wide = false;             // Each reads all the roads of a busy town.
+
+  double office = 0;  // Layers opened a second, and as many streets edited, by all parts together.
 };
 
 // Reads a box, then writes. A step other than an insert applies to the feature that `pick` selects among
@@ -58,6 +60,7 @@ class Traffic {
   Operation next_operation();      // A search, a fix or an insert.
   Duration next_gap(double rate);  // Between Poisson arrivals.
   Box search_box();
+  Box street() { return box_in(busy_block(), 3 * kFixResult); }
   FixPlan fix();
   FixPlan insert();
   EditPlan edit();

@@ -2,16 +2,12 @@
 
 #include <deque>
 
+#include "bench/fleet.h"
 #include "bench/long_edit.h"
+#include "bench/office.h"
 
 namespace varde::bench {
 namespace {
-
-Sample sample_of(const Box& box, const Answer& answer, std::optional<Timestamp> commit = {}) {
-  Sample sample{box, answer.snapshot, commit};
-  for (const Row& row : answer.rows) sample.features.push_back(row.found);
-  return sample;
-}
 
 std::vector<Write> writes_for(const FixPlan& plan, std::vector<Row> rows, const Map& map) {
   std::vector<Write> writes;
@@ -41,24 +37,38 @@ ClientOptions with_few_connections(ClientOptions cluster) {
 class VardeTarget final : public Target {
  public:
   VardeTarget(boost::asio::io_context& io, Record& record, const Map& map, const ClientOptions& cluster,
-              bool geojson)
-      : tablet_(io, map, cluster, geojson),
-        cartographer_(io, map, with_few_connections(cluster), geojson),
-        record_(record),
-        with_token_(cluster.session) {}
+              bool geojson, bool own_connections)
+      : io_(io),
+        map_(map),
+        cluster_(with_few_connections(cluster)),
+        geojson_(geojson),
+        own_connections_(own_connections),
+        tablet_(std::make_shared<Tablet>(io, map, cluster, geojson)),
+        cartographer_(io, map, cluster_, geojson),
+        record_(record) {}
   ~VardeTarget() override {
-    record_.retries += tablet_.client().retries() + cartographer_.client().retries();
+    record_.retries +=
+        tablet_->client().retries() + cartographer_.client().retries() + (fleet_ ? fleet_->retries() : 0);
   }
 
   Async<Status> connect(uint64_t tablets) override {
-    sessions_.resize(tablets);
-    if (const Status known = co_await tablet_.client().refresh(); !known) co_return known;
+    CO_TRY(co_await tablet_->client().refresh());
+    const ClusterMap& nodes = tablet_->client().map();
+    if (own_connections_) {
+      const double rest = record_.offered_rate > 0 ? static_cast<double>(tablets) / record_.offered_rate : 1;
+      fleet_.emplace(io_, map_, with_every_node(cluster_, nodes), geojson_,
+                     std::chrono::round<Duration>(rest * 1s));
+    } else {
+      while (sessions_.size() < tablets) sessions_.push_back(std::make_shared<Session>(Session{tablet_}));
+    }
+    office_.emplace(io_, map_, with_every_node(cluster_, nodes), record_);
     co_return co_await cartographer_.client().refresh();
   }
 
   Async<Result<uint32_t>> search(Box box, bool sample) override {
+    const std::shared_ptr<Session> session = session_for(box);
     const Result<Answer> answer = co_await read(
-        any_session(), {box, sample ? Search::Detail::digests : Search::Detail::count}, Answerer::quickest);
+        *session, {box, sample ? Search::Detail::digests : Search::Detail::count}, Answerer::quickest);
     if (!answer) co_return answer.error();
     record_.reply_bytes.record(answer->bytes);
     if (sample) record_.samples.push_back(sample_of(box, *answer));
@@ -66,16 +76,19 @@ class VardeTarget final : public Target {
   }
 
   Async<Status> fix(FixPlan plan, bool sample) override {
-    Session& session = any_session();
+    const std::shared_ptr<Session> held =
+        session_for(plan.box ? *plan.box : map_.block(map_.block_of(plan.steps[0].pick)).box());
+    Session& session = *held;
     for (int attempt = 0; attempt < kMostFixAttempts; ++attempt) {
       Result<Answer> answer = Answer{};
       if (plan.box)
         answer = co_await read(session, {*plan.box, sample ? Search::Detail::digests : Search::Detail::rows},
                                Answerer::leader);
       if (!answer) co_return answer.error();
-      const std::vector<Write> writes = writes_for(plan, answer->rows, tablet_.map());
+      const std::vector<Write> writes = writes_for(plan, answer->rows, map_);
       if (writes.empty()) co_return Done{};
-      const Result<Timestamp> commit = co_await tablet_.commit({}, answer->receipt, writes, &session.token);
+      const Result<Timestamp> commit =
+          co_await session.tablet->commit({}, answer->receipt, writes, &session.token);
       if (commit.is(Errc::conflict) || commit.is(Errc::not_found)) {
         ++record_.fix_conflicts;
         continue;
@@ -94,17 +107,23 @@ class VardeTarget final : public Target {
     return run_long_edit(plan, cartographer_, traffic, host, record_);
   }
 
+  Async<Status> work(OfficeJob job, Traffic& traffic, Stopwatch& watch) override {
+    const Timestamp acknowledged = acknowledged_.empty() ? kNever : acknowledged_.back().commit;
+    return job == OfficeJob::open_layer ? office_->open_layer(acknowledged, watch)
+                                        : office_->edit_street(acknowledged, traffic, watch);
+  }
+
  private:
-  struct Session {
-    std::string token;
-    Timestamp newest = kNever;  // That it has seen or written.
-  };
   struct Acknowledged {
     Timestamp commit{};
     Instant heard;
   };
 
-  Session& any_session() { return sessions_[random_.below(sessions_.size())]; }
+  std::shared_ptr<Session> session_for(const Box& box) {
+    if (!fleet_) return sessions_[random_.below(sessions_.size())];
+    return fleet_->one_in(
+        *std::ranges::find_if(map_.towns(), [&](const Town& town) { return town.footprint().touches(box); }));
+  }
 
   void acknowledge(Timestamp commit) {
     if (!acknowledged_.empty() && commit <= acknowledged_.back().commit) return;
@@ -117,9 +136,9 @@ class VardeTarget final : public Target {
     const Instant sent = std::chrono::steady_clock::now();
     search.token = &session.token;
     search.answerer = answerer;
-    Result<Answer> answer = co_await tablet_.search(search);
+    Result<Answer> answer = co_await session.tablet->search(search);
     if (!answer) co_return answer;
-    if (with_token_ && answer->snapshot < known) ++record_.stale_answers;
+    if (cluster_.session && answer->snapshot < known) ++record_.stale_answers;
     session.newest = std::max(session.newest, answer->snapshot);
     const auto missed = std::ranges::upper_bound(acknowledged_, answer->snapshot, {}, &Acknowledged::commit);
     const Duration stale =
@@ -128,20 +147,26 @@ class VardeTarget final : public Target {
     co_return answer;
   }
 
-  Tablet tablet_;
+  boost::asio::io_context& io_;
+  const Map& map_;
+  ClientOptions cluster_;
+  bool geojson_, own_connections_;
+  std::shared_ptr<Tablet> tablet_;
   Tablet cartographer_;  // On shared connections, an edit would queue behind the fixes that it holds.
   Record& record_;
-  bool with_token_;
+  std::optional<Office> office_;
+  std::optional<Fleet> fleet_;
   Random random_{fresh_seed()};
-  std::vector<Session> sessions_;
+  std::vector<std::shared_ptr<Session>> sessions_;
   std::deque<Acknowledged> acknowledged_;  // Rising in both members.
 };
 
 }  // namespace
 
-TargetFactory varde_targets(const Map& map, const ClientOptions& cluster, bool geojson) {
-  return [&map, cluster, geojson](boost::asio::io_context& io, Record& record) {
-    return std::make_unique<VardeTarget>(io, record, map, cluster, geojson);
+TargetFactory varde_targets(const Map& map, const ClientOptions& cluster, bool geojson,
+                            bool own_connections) {
+  return [&map, cluster, geojson, own_connections](boost::asio::io_context& io, Record& record) {
+    return std::make_unique<VardeTarget>(io, record, map, cluster, geojson, own_connections);
   };
 }
 

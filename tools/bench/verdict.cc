@@ -36,6 +36,11 @@ Verdict judge(const Record& record, std::vector<Change> others, unsigned threads
   if (record.stale_answers > 0) {
     verdict.wrong.push_back(fmt::format("{} answers were older than their session", record.stale_answers));
   }
+  verdict.wrong.insert(verdict.wrong.end(), record.wrong.begin(), record.wrong.end());
+  for (const Sample& page : record.first_pages) {
+    if (std::optional<std::string> fault = oracle.check_each_feature(page))
+      verdict.wrong.push_back(*std::move(fault));
+  }
   for (const EditOutcome& edit : record.edits) judge_edit(edit, oracle, verdict);
 
   std::vector<std::optional<std::string>> faults(record.samples.size());
@@ -74,9 +79,14 @@ std::vector<Gate> gates_of(const Record& record, const Verdict& verdict) {
   const auto p99_ms = [&](Operation operation) {
     return static_cast<double>(total.microseconds[operation].quantile(0.99)) / 1000;
   };
+  const bool office_is_quick = std::ranges::all_of(total.microseconds, [&](const auto& times) {
+    return !of_the_office(times.first) || p99_ms(times.first) < 250;
+  });
   return {
       {"search p99 at most 10 ms", p99_ms(Operation::search) <= 10},
       {"fix p99 at most 25 ms", std::max(p99_ms(Operation::fix), p99_ms(Operation::insert)) <= 25},
+      {"each request of the office succeeds, with a p99 under 250 ms",
+       office_is_quick && record.office_failures == 0},
       {"at most 0.1% of operations fail", total.failed * 1000 <= operations_in(total) + total.failed},
       {"no answer is wrong", verdict.wrong.empty()},
       {"no answer is more than 250 ms stale", record.staleness_microseconds.quantile(1) <= 250'000},
@@ -89,7 +99,7 @@ std::vector<Gate> gates_of(const Record& record, const Verdict& verdict) {
 uint64_t operations_in(const Second& second) {
   uint64_t count = 0;
   for (const auto& [operation, histogram] : second.microseconds) {
-    if (!of_long_edit(operation)) count += histogram.count;
+    if (of_a_tablet(operation)) count += histogram.count;
   }
   return count;
 }

@@ -31,6 +31,8 @@ void add_client_options(CLI::App& command, bench::ClusterUnderLoad& target) {
   clients.add_flag_callback(
       "--any-node", [&] { target.cluster.route = false; }, "Send to random nodes instead of leaders");
   clients.add_flag_callback("--no-token", [&] { target.cluster.session = false; }, "Send no session tokens");
+  clients.add_flag("--own-connections", target.own_connections,
+                   "Give each tablet its own connections and routes, and keep it within a town");
   clients.add_option("--connections", target.cluster.http.min_connections,
                      "Use at least this many from each thread to each node");
   clients

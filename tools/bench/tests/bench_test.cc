@@ -133,6 +133,17 @@ TEST_F(OracleOfOneBlock, ASnapshotHoldsExactlyTheCommitsAtOrBelowIt) {
   EXPECT_EQ(Oracle(map, {{kForever, building, What::erase}}).check(sample), std::nullopt);
 }
 
+TEST_F(OracleOfOneBlock, ChecksEachFeatureOfAFirstPage) {
+  const Found found{building, {}, digest_of(map.geometry(building, 0), map.properties(building, {}))};
+  const Oracle oracle(map, {{Timestamp{101}, building, What::erase}});
+  EXPECT_EQ(oracle.check_each_feature({.snapshot = Timestamp{100}, .features = {found}}), std::nullopt);
+  EXPECT_NE(oracle.check_each_feature({.snapshot = Timestamp{101}, .features = {found}}), std::nullopt);
+  EXPECT_NE(oracle.check_each_feature({.snapshot = Timestamp{100}, .features = {found, found}}),
+            std::nullopt);
+  EXPECT_NE(oracle.check_each_feature({.snapshot = Timestamp{100}, .features = {{building, {}, 1}}}),
+            std::nullopt);
+}
+
 TEST_F(OracleOfOneBlock, CatchesAPhantomUnderAFix) {
   const Oracle oracle(map, {{Timestamp{150}, map.new_number(12, 0), What::insert, 9}});
   sample.commit = Timestamp{149};
