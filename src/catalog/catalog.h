@@ -8,6 +8,7 @@ namespace varde {
 
 namespace catalog::command {
 struct FinishRestore;
+struct Safekeep;
 }  // namespace catalog::command
 
 // The program that a node runs.
@@ -113,6 +114,8 @@ class Catalog {
                                      Instant deadline) = 0;
   // An account whose name is taken is left out.
   virtual Task<Status> finish_restore(catalog::command::FinishRestore finish, Instant deadline) = 0;
+  // See catalog/state/safekeeping_commands.h.
+  virtual Task<Status> safekeep(catalog::command::Safekeep command, Errand errand) = 0;
 };
 
 }  // namespace varde

@@ -101,6 +101,9 @@ class Network {
   virtual void dismiss(NodeId /*node*/, const std::string& /*address*/) {}
 };
 
+struct Destination;
+class ObjectStore;
+
 enum class Work : uint8_t {
   log,         // Short and urgent. Runs in order, and never behind background work.
   background,  // Long, and something waits for it: snapshots, and flushes that are due.
@@ -146,6 +149,8 @@ class Env {
   // them. Empty where there is no such memory.
   virtual std::span<char> note() { return {}; }
   virtual Network& network() = 0;
+  // See objects.h. It touches nothing yet. Null where there is no outside, as in a benchmark of the store.
+  virtual std::shared_ptr<ObjectStore> objects_at(const Destination& /*destination*/) { return nullptr; }
 
   // Requests that wait for one shard or feature, such as for a leader or a turn. They cost this host next to
   // nothing, and may be very many, so they must keep no other request from starting.

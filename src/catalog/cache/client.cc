@@ -480,6 +480,13 @@ Task<Status> CatalogClient::finish_restore(command::FinishRestore finish, Instan
   return change(std::move(finish), deadline);
 }
 
+Task<Status> CatalogClient::safekeep(command::Safekeep command, Errand errand) {
+  if (format() < kArchiveFormat) CO_TRY(co_await refresh(errand.deadline));
+  if (format() < kArchiveFormat)
+    co_return Error{Errc::unavailable, "this needs every node to be upgraded; see `varde status`"};
+  co_return co_await change(std::move(command), std::move(errand));
+}
+
 Task<Status> CatalogClient::release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Errand errand) {
   return change(command::ReleasePins{kind, owner, below}, std::move(errand));
 }

@@ -78,6 +78,7 @@ class CatalogClient final : public Catalog {
   Task<Status> begin_restore(uint64_t backup, Timestamp at, Timestamp resumed, std::vector<Pin> pins,
                              Instant deadline) override;
   Task<Status> finish_restore(command::FinishRestore finish, Instant deadline) override;
+  Task<Status> safekeep(command::Safekeep command, Errand errand) override;
 
  private:
   struct Digest {

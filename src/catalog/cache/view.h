@@ -16,6 +16,7 @@
 #include "catalog/state/long_history.h"
 #include "catalog/state/requests.h"
 #include "catalog/state/rules.h"
+#include "catalog/state/safekeeping.h"
 #include "map/geo/fixed_conversion.h"
 #include "map/geo/grid.h"
 
@@ -76,6 +77,18 @@ struct Tombstone {
   Bytes dialect;       // Owned by api/: what decided the meaning of a write to it.
 };
 
+// A collection that has no name, but whose rows the shards keep: a deleted one, or a copy that is arriving.
+struct Shelved {
+  Collection collection;
+  Duration left{};            // Until it goes for good.
+  Timestamp at{};             // Above its every commit. Of a deleted one, kNever until all shards know.
+  uint64_t revision = 0;      // Of the definitions that deleted it.
+  uint64_t restore = 0;       // Of a copy: names the work that fills it,
+  CollectionId original = 0;  // and the deleted collection that it comes from, if any.
+
+  [[nodiscard]] bool is_arriving() const { return restore != 0; }
+};
+
 struct Pin {
   enum class Kind : uint8_t {
     snapshot,   // Made by a user.
@@ -124,6 +137,7 @@ struct Settings {
   Duration repair_after = 20s;      // A node that is silent for this long has its replicas rebuilt elsewhere.
   Duration undo_window = 30 * 24h;  // A workspace that has landed can be reverted for this long.
   bool awaits_restore = false;      // The map is closed until a backup has been restored.
+  Duration undelete_window = 24h;   // A deleted collection can be brought back for this long.
   static constexpr std::tuple kAdded{Added{2, &Settings::undo_window}, Added{4, &Settings::awaits_restore}};
 
   bool operator==(const Settings&) const = default;
@@ -179,7 +193,11 @@ struct CatalogView {
   std::vector<Tombstone> tombstones;  // Those of the retry window or the last few thousand, oldest first.
   LongHistory history;
   KeyedRequests requests;
-  static constexpr std::tuple kAdded{Added{2, &CatalogView::forming}, Added{3, &CatalogView::requests}};
+  std::optional<ArchiveState> archive;
+  std::map<CollectionId, Shelved> shelved;
+  std::optional<RestoreMark> restored_to;
+  static constexpr std::tuple kAdded{Added{2, &CatalogView::forming}, Added{3, &CatalogView::requests},
+                                     Added{4, &CatalogView::archive}};
 
   [[nodiscard]] bool restoring() const { return restore && !restore->finished; }
   // How far ahead of the wall clock the restore put cluster time. A stop must not use that up.
@@ -191,6 +209,11 @@ struct CatalogView {
   [[nodiscard]] const Collection* collection_with(CollectionId id) const {
     const auto found = std::ranges::find(collections, id, [](const auto& named) { return named.second.id; });
     return found == collections.end() ? nullptr : &found->second;
+  }
+  [[nodiscard]] const Shelved* arrival_by(uint64_t restore_id) const {
+    const auto found =
+        std::ranges::find(shelved, restore_id, [](const auto& one) { return one.second.restore; });
+    return found == shelved.end() || restore_id == 0 ? nullptr : &found->second;
   }
   [[nodiscard]] const Tombstone* last_tombstone(std::string_view name) const {
     const auto found = std::ranges::find(tombstones.rbegin(), tombstones.rend(), name, &Tombstone::name);

@@ -65,25 +65,41 @@ Status make_room_for_a_tombstone(CatalogView& view) {
 
 }  // namespace
 
-Result<uint64_t> run(CatalogState& state, const command::CreateCollection& create) {
-  CatalogView& view = state.view;
-  Collection made = create.collection;
+Status check_name_is_free(const CatalogView& view, const std::string& name) {
   if (view.restoring()) return Error{Errc::unavailable, "a backup is being restored"};
-  TRY(check_description(made.description));
-  if (made.request != 0 && std::ranges::count(view.tombstones, made.request, &Tombstone::made_by) > 0)
-    return Error{Errc::deleted, "the collection that this Idempotency-Key made has been deleted"};
-  if (view.collections.contains(made.name))
-    return fail(Errc::exists, "collection '{}' exists already", made.name);
+  if (view.collections.contains(name)) return fail(Errc::exists, "collection '{}' exists already", name);
   if (view.collections.size() >= kMaxCollections)
     return fail(Errc::too_large, "a cluster may have {} collections at most", kMaxCollections);
-  made.id = state.last_collection + 1;
+  return Done{};
+}
+
+Status enter(CatalogState& state, Collection made) {
+  CatalogView& view = state.view;
+  TRY(check_name_is_free(view, made.name));
   if (const Tombstone* predecessor = view.last_tombstone(made.name)) {
     if (predecessor->fenced == kNever) return Error{Errc::stale};
-    made.succession = {predecessor->lineage, predecessor->fenced};
+    made.succession = {predecessor->lineage,
+                       std::max(predecessor->fenced, made.succession.value_or(Succession{}).since)};
   }
   if (made.succession || !made.binding_rules().empty()) TRY(revise(view.definitions, made));
   share_recipe(view, made);
   view.collections[made.name] = made;
+  return Done{};
+}
+
+void mark_deleted(Definitions& definitions, CollectionId id) {
+  ++definitions.revision;
+  definitions.revised.erase(id);
+  add_to_runs(definitions.deleted, id);
+}
+
+Result<uint64_t> run(CatalogState& state, const command::CreateCollection& create) {
+  Collection made = create.collection;
+  TRY(check_description(made.description));
+  if (made.request != 0 && std::ranges::count(state.view.tombstones, made.request, &Tombstone::made_by) > 0)
+    return Error{Errc::deleted, "the collection that this Idempotency-Key made has been deleted"};
+  made.id = state.last_collection + 1;
+  TRY(enter(state, made));
   follow_history_of(state, made, kNever);
   return state.last_collection = made.id;
 }
@@ -125,10 +141,17 @@ Result<uint64_t> run(CatalogState& state, const command::DeleteCollection& remov
   }
   TRY(make_room_for_a_tombstone(view));
   const std::string name = found->name;
+  mark_deleted(view.definitions, remove.id);
   view.tombstones.push_back({name, found->succession ? found->succession->lineage : remove.id, found->request,
-                             remove.request, ++view.definitions.revision, kNever, remove.dialect});
-  view.definitions.revised.erase(remove.id);
-  add_to_runs(view.definitions.deleted, remove.id);
+                             remove.request, view.definitions.revision, kNever, remove.dialect});
+  if (view.format >= kArchiveFormat) {
+    view.shelved[remove.id] = {.collection = with_its_recipe(view, *found),
+                               .left = view.settings.undelete_window,
+                               .revision = view.definitions.revision};
+    // Its history stands still from here on.
+    state.histories.erase(remove.id);
+    view.history.horizons.try_emplace(remove.id, view.horizon);
+  }
   const Collection gone = std::move(view.collections.extract(name).mapped());
   hand_on_recipe(view, gone);
   return 0;
@@ -137,6 +160,10 @@ Result<uint64_t> run(CatalogState& state, const command::DeleteCollection& remov
 Result<uint64_t> run(CatalogState& state, const command::ConfirmFence& confirm) {
   for (Tombstone& tombstone : state.view.tombstones) {
     if (tombstone.fenced == kNever && tombstone.revision <= confirm.revision) tombstone.fenced = confirm.at;
+  }
+  for (auto& [id, shelved] : state.view.shelved) {
+    if (!shelved.is_arriving() && shelved.at == kNever && shelved.revision <= confirm.revision)
+      shelved.at = confirm.at;
   }
   return 0;
 }

@@ -16,4 +16,8 @@ Result<uint64_t> run(CatalogState& state, const command::DropStoredRequests& dro
 // Whether this is the first try of its request for certain, and there is room for its record.
 Status check_recordable(const CatalogView& view, const KeyedRequest& request);
 
+Status check_name_is_free(const CatalogView& view, const std::string& name);
+Status enter(CatalogState& state, Collection made);  // Gives a collection with an id its name.
+void mark_deleted(Definitions& definitions, CollectionId id);
+
 }  // namespace varde::catalog

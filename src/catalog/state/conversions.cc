@@ -26,6 +26,15 @@ void hand_on_recipe(CatalogView& view, const Collection& gone) {
   if (heir != view.collections.end()) heir->second.conversion = gone.conversion;
 }
 
+Collection with_its_recipe(const CatalogView& view, Collection collection) {
+  for (const auto& [name, other] : view.collections) {
+    if (collection.conversion && holds_a_recipe(other) &&
+        other.conversion->epsg == collection.conversion->epsg)
+      collection.conversion = other.conversion;
+  }
+  return collection;
+}
+
 std::map<uint32_t, Bytes> recipes_in(const CatalogView& view) {
   std::map<uint32_t, Bytes> recipes;
   for (const auto& [name, collection] : view.collections) {

@@ -12,5 +12,7 @@ void share_recipe(const CatalogView& view, Collection& entering);
 void hand_on_recipe(CatalogView& view, const Collection& gone);
 
 std::map<uint32_t, Bytes> recipes_in(const CatalogView& view);
+// For a collection that is to stand by itself.
+Collection with_its_recipe(const CatalogView& view, Collection collection);
 
 }  // namespace varde::catalog

@@ -60,12 +60,6 @@ Error too_many_pins(size_t limit) {
   return fail(Errc::too_large, "the cluster holds its limit of {} pinned snapshots; release some", limit);
 }
 
-void insert_pin(CatalogState& state, const Pin& pin) {
-  if (has_pin(state.view, pin)) return;
-  state.view.pins.emplace(pin.at, pin);
-  state.leases.emplace(std::pair(pin.kind, pin.owner), CatalogState::Lease{pin});
-}
-
 Made run(CatalogState& state, const AddPin& add) {
   const Pin& pin = add.pin;
   if (add.only_first && state.leases.contains({pin.kind, pin.owner})) return 0;
@@ -130,6 +124,7 @@ Made run(CatalogState& state, const FinishRestore& finish) {
   }
   if (finish.more) return 0;
   view.restore->finished = true;
+  view.restored_to.reset();
   view.settings.awaits_restore = false;
   view.restore->earlier = finish.gaps;
   view.tombstones = finish.tombstones;
@@ -307,7 +302,9 @@ Made run(CatalogState& state, const Tick& tick) {
   CatalogView& view = state.view;
   state.age += tick.elapsed;
   const TrailingTime::Mark now{state.age, tick.now};
-  view.horizon = std::max(view.horizon, state.recent.advance(now, view.settings.recent_window));
+  const Timestamp archived = advance_safekeeping(state, tick.elapsed);
+  view.horizon =
+      std::max(view.horizon, std::min(archived, state.recent.advance(now, view.settings.recent_window)));
   if (const Timestamp horizon = state.retries.advance(now, view.settings.retry_window);
       horizon > view.retries_horizon) {
     view.retries_horizon = horizon;
@@ -327,6 +324,16 @@ Made run(CatalogState& state, const Tick& tick) {
 }
 
 }  // namespace
+
+void insert_pin(CatalogState& state, const Pin& pin) {
+  if (has_pin(state.view, pin)) return;
+  state.view.pins.emplace(pin.at, pin);
+  state.leases.emplace(std::pair(pin.kind, pin.owner), CatalogState::Lease{pin});
+}
+
+void release_pins(CatalogState& state, Pin::Kind kind, uint64_t owner) {
+  drop_pins(state, kind, owner, [](const Pin& /*held*/) { return true; });
+}
 
 Timestamp TrailingTime::advance(Mark now, Duration window) {
   if (marks.empty() || now.age - marks.back().age >= window / 100) marks.push_back(now);

@@ -4,6 +4,7 @@
 
 #include "catalog/admin.h"
 #include "catalog/routing/shard_map.h"
+#include "catalog/state/safekeeping_commands.h"
 
 namespace varde::catalog {
 
@@ -142,7 +143,7 @@ using Command =
                  command::RenewPins, command::BeginRestore, command::FinishRestore,
                  command::RedefineCollection, command::DeleteCollection, command::ConfirmFence,
                  command::Remember, command::Resume, command::DropStoredRequests, command::InsertEra,
-                 command::ConfirmMended, command::RememberUnlessRevised>;
+                 command::ConfirmMended, command::RememberUnlessRevised, command::Safekeep>;
 
 // Names one submission, however often it is sent.
 struct Ticket {
@@ -197,6 +198,10 @@ CatalogState founding_state(const std::vector<NodeId>& founders, Settings settin
 
 // Returns the id that the command made, or zero. Success raises the edition by one; failure changes nothing.
 Result<uint64_t> execute(CatalogState& state, const Command& command);
+
+// For commands. Neither checks anything.
+void insert_pin(CatalogState& state, const Pin& pin);
+void release_pins(CatalogState& state, Pin::Kind kind, uint64_t owner);
 
 // Shards, nodes, collections, pins and accounts.
 size_t count_items(const CatalogState& state);

@@ -51,6 +51,7 @@ class QuietCatalog : public Catalog {
   MOCK_METHOD(Task<Status>, begin_restore, (uint64_t, Timestamp, Timestamp, std::vector<Pin>, Instant),
               (override));
   MOCK_METHOD(Task<Status>, finish_restore, (catalog::command::FinishRestore, Instant), (override));
+  MOCK_METHOD(Task<Status>, safekeep, (catalog::command::Safekeep, Errand), (override));
 
  private:
   CatalogView view_;

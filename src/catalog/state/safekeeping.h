@@ -1,0 +1,69 @@
+// What the catalogue knows of the means to recover: the archive, a restore's progress, and collections that
+// have rows but no name.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "base/env/objects.h"
+
+namespace varde {
+
+inline constexpr Format kArchiveFormat = 4;
+
+// The moments from `since` to `until`.
+struct TimeSpan {
+  Timestamp since{}, until{};
+  auto operator<=>(const TimeSpan&) const = default;
+};
+
+struct ArchiveTerms {
+  Destination destination;
+  Duration step = 15s;
+  Duration retention = 7 * 24h;  // Every moment this young stays restorable.
+  Duration hold = 6h;            // For so long, shards keep what an archive that is stuck has yet to get.
+  bool operator==(const ArchiveTerms&) const = default;
+};
+
+// The archiver's own record: see coordinator/archive/README.md.
+struct ArchiveProgress {
+  struct Base {
+    uint64_t id = 0;  // Owns its pins.
+    Timestamp at{};   // kNever until a link ends there.
+    bool operator==(const Base&) const = default;
+  };
+  Timestamp until{};         // Of the last link. The horizon stays below. kNever if no chain can go on.
+  uint64_t lineage = 0;      // Of the restore and the overrides that the chain comes after.
+  std::optional<Base> base;  // In progress.
+  Timestamp last_base{};
+  uint64_t base_bytes = 0, link_bytes = 0;  // Of that one, and of the links since.
+  std::vector<TimeSpan> restorable;         // In order, with gaps between.
+  std::string trouble;
+  bool operator==(const ArchiveProgress&) const = default;
+
+  // It holds nothing back, and the next chain begins after a gap.
+  [[nodiscard]] ArchiveProgress broken() const { return {.restorable = restorable, .trouble = trouble}; }
+};
+
+struct ArchiveState {
+  uint64_t id = 0;
+  ArchiveTerms terms;
+  uint64_t asked = 0;  // Rises to ask for a link at once.
+  ArchiveProgress progress;
+  std::set<CollectionId> arrived;  // Their versions came with old times, so the next link takes them whole.
+  Duration stuck{};                // Since progress.until last changed.
+
+  // The latest time that can be restored, if any.
+  [[nodiscard]] Timestamp reach() const {
+    return progress.restorable.empty() ? kNever : progress.restorable.back().until;
+  }
+};
+
+// The parts of a restore that come before these, in the order of its plan, have been loaded.
+struct RestoreMark {
+  TimeSpan link;
+  uint64_t parts = 0;
+  uint64_t digest = 0;  // Of the link's list of parts.
+};
+
+}  // namespace varde

@@ -1,0 +1,157 @@
+#include "catalog/state/safekeeping_commands.h"
+
+#include "base/rules.h"
+#include "catalog/state/collections.h"
+#include "catalog/state/history_horizons.h"
+
+namespace varde::catalog {
+namespace {
+
+using namespace command;
+
+constexpr Duration kArrivalTime = 24h;
+
+// Every later pin is above the present horizon, or repeats one of the present pins.
+void pin_for(CatalogState& state, ArchiveProgress::Base base) {
+  std::vector<Pin> pins{{.at = state.view.horizon, .until = kLatest}};
+  std::ranges::copy(std::views::values(state.view.pins), std::back_inserter(pins));
+  for (Pin& pin : pins) {
+    std::tie(pin.kind, pin.owner, pin.lifetime) = std::tuple(Pin::Kind::backup, base.id, 0s);
+    insert_pin(state, pin);
+  }
+}
+
+// What comes after a base's time is the links' to keep.
+void narrow_pins(CatalogState& state, ArchiveProgress::Base base) {
+  std::vector<Pin> pins;
+  for (auto [lease, last] = state.leases.equal_range({Pin::Kind::backup, base.id}); lease != last; ++lease)
+    pins.push_back(lease->second.pin);
+  release_pins(state, Pin::Kind::backup, base.id);
+  for (Pin& pin : pins) {
+    pin.until = std::min(pin.until, base.at);
+    insert_pin(state, pin);
+  }
+}
+
+void set_progress(CatalogState& state, ArchiveProgress wanted) {
+  ArchiveState& archive = *state.view.archive;
+  const auto was = archive.progress.base.value_or(ArchiveProgress::Base{});
+  const auto now = wanted.base.value_or(ArchiveProgress::Base{});
+  if (was.id != now.id) {
+    if (archive.progress.base) release_pins(state, Pin::Kind::backup, was.id);
+    if (wanted.base) pin_for(state, now);
+  } else if (was.at != now.at) {
+    narrow_pins(state, now);
+  }
+  if (wanted.until != archive.progress.until) archive.stuck = 0s;
+  archive.progress = std::move(wanted);
+}
+
+Status take(CatalogState& state, const StartArchive& start) {
+  std::optional<ArchiveState>& archive = state.view.archive;
+  if (archive && archive->terms.destination.location != start.terms.destination.location) {
+    return fail(Errc::exists, "the cluster is being archived to {}; run `varde archive stop` first",
+                archive->terms.destination.location);
+  }
+  if (!archive) archive = ArchiveState{start.id};
+  archive->terms = start.terms;
+  ++archive->asked;
+  return Done{};
+}
+
+Status take(CatalogState& state, const HurryArchive& /*hurry*/) {
+  if (state.view.archive) ++state.view.archive->asked;
+  return Done{};
+}
+
+Status take(CatalogState& state, const StopArchive& /*stop*/) {
+  if (state.view.archive) set_progress(state, {});
+  state.view.archive.reset();
+  return Done{};
+}
+
+Status take(CatalogState& state, const NoteArchive& note) {
+  std::optional<ArchiveState>& archive = state.view.archive;
+  if (!archive || archive->id != note.id || archive->progress != note.was) return Error{Errc::stale};
+  set_progress(state, note.wanted);
+  for (const CollectionId id : note.taken) archive->arrived.erase(id);
+  return Done{};
+}
+
+Status take(CatalogState& state, const NoteRestore& note) {
+  if (state.view.restoring() && state.view.restore->backup == note.backup) state.view.restored_to = note.mark;
+  return Done{};
+}
+
+Status take(CatalogState& state, const BeginArrival& begin) {
+  CatalogView& view = state.view;
+  TRY(check_name_is_free(view, begin.copy.collection.name));
+  if (begin.copy.original != 0) {
+    const auto original = view.shelved.find(begin.copy.original);
+    if (original == view.shelved.end() || original->second.left <= 0s)
+      return Error{Errc::not_found, "the deleted collection is no longer kept"};
+    original->second.left = std::max(original->second.left, kArrivalTime);
+  }
+  const Shelved* known = view.arrival_by(begin.copy.restore);
+  const CollectionId id = known != nullptr ? known->collection.id : ++state.last_collection;
+  Shelved& copy = view.shelved.try_emplace(id, begin.copy).first->second;
+  std::tie(copy.collection.id, copy.collection.request, copy.left) =
+      std::tuple(id, copy.restore, kArrivalTime);
+  view.history.horizons.try_emplace(id, std::min(begin.whole_from, view.horizon));
+  return Done{};
+}
+
+Status take(CatalogState& state, const FinishArrival& finish) {
+  CatalogView& view = state.view;
+  const Shelved* found = view.arrival_by(finish.restore);
+  if (found == nullptr) {
+    if (std::ranges::count(std::views::values(view.collections), finish.restore, &Collection::request) > 0)
+      return Done{};
+    return Error{Errc::not_found, "the copy was purged, or took more than a day"};
+  }
+  auto [collection, left, at, revision, restore, original] = *found;
+  collection.succession = {collection.id, finish.now};  // No earlier snapshot has it.
+  TRY(enter(state, collection));
+  view.shelved.erase(collection.id);
+  follow_history_of(state, collection, view.history.horizons.extract(collection.id).mapped());
+  if (view.archive) view.archive->arrived.insert(collection.id);
+  if (view.shelved.contains(original)) view.shelved.at(original).left = 0s;
+  return Done{};
+}
+
+// A copy never outlives its original.
+Status take(CatalogState& state, const Purge& purge) {
+  for (auto& [id, shelved] : state.view.shelved) {
+    if (id == purge.id || (shelved.original == purge.id && purge.id != 0)) shelved.left = 0s;
+  }
+  return Done{};
+}
+
+}  // namespace
+
+Result<uint64_t> run(CatalogState& state, const Safekeep& safekeep) {
+  TRY(std::visit([&](const auto& step) { return take(state, step); }, safekeep.step));
+  advance_safekeeping(state, 0s);
+  return 0;
+}
+
+Timestamp advance_safekeeping(CatalogState& state, Duration elapsed) {
+  CatalogView& view = state.view;
+  if (view.archive && (view.archive->stuck += elapsed) > view.archive->terms.hold + view.archive->terms.step)
+    set_progress(state, view.archive->progress.broken());
+  const bool holds = view.archive && view.archive->progress.until != kNever && enforced("archive-hold");
+  const Timestamp archived = holds ? view.archive->progress.until : kForever;
+
+  std::erase_if(view.shelved, [&](const auto& one) {
+    const Shelved& shelved = one.second;
+    const bool is_wanted = !shelved.is_arriving() && holds && (shelved.at == kNever || shelved.at > archived);
+    if (shelved.left > 0s || is_wanted) return false;
+    view.history.horizons.erase(one.first);
+    if (shelved.is_arriving()) mark_deleted(view.definitions, one.first);
+    return true;
+  });
+  for (auto& [id, shelved] : view.shelved) shelved.left -= std::min(shelved.left, elapsed);
+  return archived;
+}
+
+}  // namespace varde::catalog
