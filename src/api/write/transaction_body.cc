@@ -63,18 +63,14 @@ Result<Stated> read_write(const binary::Write& write, Foreign foreign) {
                 .collection = std::string(write.collection),
                 .binary_id = write.id};
   const bool takes_id = write.op != binary::Write::Op::insert && write.op != binary::Write::Op::upsert;
-  if (takes_id && !(write.id && parse_id(format_id(*write.id)))) {
+  if (takes_id && !(write.id && key_of(point_of(write.id->home)) == write.id->home)) {
     return Error{Errc::invalid, "the id is missing or malformed"};
   }
   if (foreign == Foreign::refused) TRY(check_nothing_stray(write, takes_id));
   if (!takes_id) stated.binary_id.reset();
   if (write.if_match) stated.if_match.emplace({*write.if_match});
   if (stated.op == Op::update) {
-    if (!write.properties.empty()) {
-      JsonParser parser;
-      TRY(parse_json(parser, write.properties));  // Alone first, so that it cannot close the braces below.
-      stated.patch = TRY(parse_patch(fmt::format(R"({{"properties":{}}})", write.properties)));
-    }
+    if (!write.properties.empty()) stated.patch = TRY(parse_patch_of_properties(write.properties));
     if (write.feature.empty()) return stated;
     const Feature shape = TRY(Feature::validate(write.feature));
     if (foreign == Foreign::refused && shape.properties() != "null" && shape.properties() != "{}")
@@ -125,7 +121,7 @@ Result<std::array<std::optional<uint64_t>, 2>> read_skeleton(std::string_view te
 
 Result<Piece> read_binary_writes(BytesView run, Foreign foreign) {
   Piece piece;
-  piece.writes.reserve(std::min(run.size(), kPieceBytes) / 128);
+  piece.writes.reserve(std::min(run.size(), kPieceBytes) / 128 + 2);
   for (Decoder decoder(run); !decoder.rest().empty();) {
     if (!piece.writes.emplace_back(read_write(decoder.read<binary::Write>(), foreign))) break;
   }

@@ -38,6 +38,7 @@ Result<Patch> parse_patch(std::string_view text, std::string_view name = {},
                           Foreign foreign = Foreign::refused);
 Result<Patch> parse_patch(simdjson::dom::element json, std::string_view name = {},
                           Foreign foreign = Foreign::refused);
+Result<Patch> parse_patch_of_properties(std::string_view text);  // From the value of "properties" alone.
 
 // Errc::io if a stored geometry does not decode. The writer cannot fail in mid-reply, and would give null.
 Status check_geometry(Feature feature);

@@ -89,6 +89,13 @@ Result<Bytes> read_properties(element json) {
   return stored;
 }
 
+Result<Patch> within_limit(Patch patch) {
+  if (patch.properties.size() > kMaxFeatureBytes) {
+    return fail(Errc::too_large, "the patch takes more than {} bytes", kMaxFeatureBytes);
+  }
+  return patch;
+}
+
 Result<Bytes> read_client_id(element json) {
   Bytes stored;
   if (json.is_null()) return stored;
@@ -310,14 +317,16 @@ Result<Patch> parse_patch(element json, std::string_view name, Foreign foreign) 
     }
     patch.properties = flat + '}';
   }
-  if (patch.properties.size() > kMaxFeatureBytes) {
-    return fail(Errc::too_large, "the patch takes more than {} bytes", kMaxFeatureBytes);
-  }
-  return patch;
+  return within_limit(std::move(patch));
 }
 
 Result<Patch> parse_patch(std::string_view text, std::string_view name, Foreign foreign) {
   return read_text(text, [&](element json) { return parse_patch(json, name, foreign); });
+}
+
+Result<Patch> parse_patch_of_properties(std::string_view text) {
+  return within_limit(
+      {.properties = are_plain_properties(text) ? Bytes(text) : TRY(read_text(text, read_properties))});
 }
 
 Result<Bytes> make_feature(const Geometry& geometry, std::string_view properties,

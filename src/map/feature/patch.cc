@@ -1,6 +1,7 @@
 #include "map/feature/patch.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <map>
 
 #include "base/effort.h"
@@ -23,29 +24,47 @@ BytesView take(Values& values, BytesView key) {
   return found ? found.mapped() : BytesView();
 }
 
-// Rebuilds `target` with `combine(old value, new value)` for each key of `changes`. Empty text stands for
-// an absent value. Members keep their order, and new ones go last.
+constexpr size_t kFewMembers = 8;
+using Members = boost::container::small_vector<json::Member, kFewMembers>;
+
+// Appends `target`, where `combine(old value, new value)` appends the value for each key of `changes`. Empty
+// text stands for an absent value. Members keep their order, and new ones go last.
 template <class Combine>
-Bytes change_members(BytesView target, const std::vector<json::Member>& changes, const Combine& combine) {
-  Values pending;
-  for (const json::Member& change : changes) pending.emplace(change.key, change.value);
-  json::ObjectWriter out;
-  const auto put = [&](BytesView key, BytesView old_value) {
-    const auto change = pending.extract(key);
-    const Bytes value = change ? combine(old_value, change.mapped()) : Bytes(old_value);
-    if (!value.empty()) out.add({key, value});
+void change_members(Bytes& out, BytesView target, const Members& changes, const Combine& combine) {
+  struct Change {
+    BytesView key;
+    size_t index = 0;
+    bool made = false;
+    auto operator<=>(const Change&) const = default;
   };
-  for (const json::Member& member : json::members(target)) put(member.key, member.value);
+  boost::container::small_vector<Change, kFewMembers> by_key;
+  for (const json::Member& change : changes) by_key.push_back({change.key, by_key.size()});
+  std::ranges::sort(by_key);
+  out += '{';
+  const size_t first = out.size();
+  const auto put = [&](BytesView key, BytesView old_value) {
+    const auto change = std::ranges::lower_bound(by_key, key, {}, &Change::key);
+    const bool changed = change != by_key.end() && change->key == key && !std::exchange(change->made, true);
+    if (!changed && old_value.empty()) return;
+    const size_t start = out.size();
+    if (start > first) out += ',';
+    if (!changed) return void(out.append(key.data(), old_value.end() - key.begin()));
+    const size_t value = (out.append(key) += ':').size();
+    combine(old_value, changes[change->index].value);
+    if (out.size() == value) out.resize(start);
+  };
+  for (json::Members walk(target); const auto member = walk.next();) put(member->key, member->value);
   for (const json::Member& change : changes) put(change.key, {});
-  return out.finish();
+  out += '}';
 }
 
-// RFC 7396, or with `whole_values` only its first level.
-Bytes merge(BytesView target, BytesView patch, bool whole_values = false) {
-  if (!patch.starts_with('{')) return Bytes(patch);
-  return change_members(target, json::members(patch), [&](BytesView old_value, BytesView change) {
-    if (change == "null") return Bytes();
-    return whole_values ? Bytes(change) : merge(old_value, change);
+// Appends the result of RFC 7396, or with `whole_values` of only its first level.
+void merge(Bytes& out, BytesView target, BytesView patch, bool whole_values = false) {
+  if (!patch.starts_with('{')) return void(out += patch);
+  Members changes;
+  for (json::Members walk(patch); const auto member = walk.next();) changes.push_back(*member);
+  change_members(out, target, changes, [&](BytesView old_value, BytesView change) {
+    if (change != "null") whole_values ? void(out += change) : merge(out, old_value, change);
   });
 }
 
@@ -75,8 +94,11 @@ Result<Bytes> apply_patch(Feature feature, const Patch& patch) {
   layout::Sections sections = layout::split(feature);
   if (patch.geometry) sections.shape = layout::split(Feature(*patch.geometry)).shape;
   Bytes merged;
-  if (!patch.properties.empty())
-    sections.properties = merged = merge(sections.properties, patch.properties, patch.whole_values);
+  if (!patch.properties.empty()) {
+    merged.reserve(sections.properties.size() + patch.properties.size());
+    merge(merged, sections.properties, patch.properties, patch.whole_values);
+    sections.properties = merged;
+  }
   return layout::join_within_limit(sections);
 }
 
@@ -111,7 +133,7 @@ Bytes lay_over(Feature theirs, Feature mine, const FieldSet& fields) {
     sections.properties = own.properties;
   } else if (!fields.properties.empty()) {
     // Every chosen field in the order of `mine`, so that laying all changes over the base gives `mine`.
-    std::vector<json::Member> changes;
+    Members changes;
     Values own_values = values_of(own.properties);
     for (const BytesView object : {own.properties, sections.properties}) {
       for (const json::Member& member : json::members(object)) {
@@ -119,8 +141,9 @@ Bytes lay_over(Feature theirs, Feature mine, const FieldSet& fields) {
         changes.push_back({member.key, take(own_values, member.key)});
       }
     }
-    sections.properties = merged =
-        change_members(sections.properties, changes, [](BytesView, BytesView value) { return Bytes(value); });
+    change_members(merged, sections.properties, changes,
+                   [&](BytesView, BytesView value) { merged += value; });
+    sections.properties = merged;
   }
   return layout::join(sections);
 }
