@@ -10,6 +10,7 @@
 #include "shard/protocol/past.h"
 #include "shard/read/searcher.h"
 #include "shard/reshape/reshaper.h"
+#include "shard/vote/old_votes.h"
 #include "shard/vote/settler.h"
 #include "store/summary/survey.h"
 
@@ -108,7 +109,14 @@ class Leader {
   // leader_votes.cc
   [[nodiscard]] std::optional<Vote> recorded_vote(const VoteKey& key);
   bool fold_for(const Part& part);
-  Task<Result<Vote>> cast(VoteKey key, Vote vote, std::optional<Pending> pending);
+  // A vote that may be told once its entry has been applied, if it has a new one.
+  struct Cast {
+    Vote vote;
+    std::optional<Future<Status>> applied;
+  };
+  Task<Result<Cast>> deliberate(const VoteRequest& request, Instant arrived);
+  Cast accept(VoteKey key, Vote vote, Pending& pending, std::shared_ptr<const Part> logged);
+  Cast refuse(VoteKey key, Vote vote);
 
   // leader_fence.cc
   void keep_fence_current();
@@ -135,6 +143,7 @@ class Leader {
   Demand demand_;
   Reshaper reshaper_;
 
+  OldVotes old_votes_;
   bool forgetting_ = false;
   Instant next_drop_;
   uint64_t dropped_revision_ = 0;

@@ -7,7 +7,6 @@ namespace varde {
 namespace {
 
 constexpr Duration kNewLeaderTime = 1500ms;
-constexpr Duration kForgetBatch = 2s;
 
 // Recovery makes silent parts refuse, so it allows for the time that it takes to ask so many.
 Duration patience_for_coordinator(const Part& part) {
@@ -22,15 +21,14 @@ void Leader::tick(Timestamp long_ago) {
   if (demand_.age() < kNewLeaderTime && demand_.load() > kHotLoad / 16) catalog_.report_soon();
   concurrency_.expire(env_.now());
   for (const Pending& pending : concurrency_.pending()) {
-    if (!pending.recovering && env_.now() - pending.since >= patience_for_coordinator(*pending.part) &&
+    if (!pending.recovering && !pending.finishing &&
+        env_.now() - pending.since >= patience_for_coordinator(*pending.part) &&
         ledger().prepared.contains(pending.txn)) {
       tenure_.spawn(recover(pending.txn));
     }
   }
-  const auto& votes = ledger().votes;
-  if (!forgetting_ && !votes.empty() && votes.begin()->first.txn.started + kForgetBatch < long_ago) {
+  if (!forgetting_ && old_votes_.are_many(ledger().votes, long_ago, catalog_.view().settings.recent_window))
     tenure_.spawn(forget_votes(long_ago));
-  }
   keep_fence_current();
   drop_deleted_collections();
   drop_closed_workspaces();
@@ -56,10 +54,12 @@ Task<> Leader::forget_votes(Timestamp below) {
   };
   std::set<Key> others;
   std::set<TxnId> asked_about;
-  for_each_old_vote([&](TxnId txn, const VoteRecord& record) {
-    others.insert(record.others.begin(), record.others.end());
-    if (!record.others.empty()) asked_about.insert(txn);
-  });
+  if (old_votes_.start_round()) {
+    for_each_old_vote([&](TxnId txn, const VoteRecord& record) {
+      others.insert(record.others.begin(), record.others.end());
+      if (!record.others.empty()) asked_about.insert(txn);
+    });
+  }
   Settler::Survey oldest_prepared;
   if (!others.empty()) oldest_prepared = co_await settler_.survey(others);
 

@@ -16,12 +16,24 @@ using enum Vote::Kind;
 // The other parts of a wide commit may be what fills the host's log, and would do so again at every retry.
 constexpr Duration kRoomWait = 200ms;
 
-// Of a logged part's premises, a later leader needs only the regions.
+bool is_small(const Part& part) {
+  constexpr size_t kFewWrites = 64;
+  return part.writes.size() <= kFewWrites && !part.landing && !part.staged;
+}
+
+// Of a logged part's premises, a later leader needs only the regions, and only while it is prepared.
 std::shared_ptr<const Part> for_the_log(std::shared_ptr<const Part> part) {
   constexpr size_t kFewPremises = 64, kLittleText = 4 << 10;
-  if (part->premises.size() <= kFewPremises && text_in(part->premises) <= kLittleText) return part;
-  auto lighter = std::make_shared<Part>(*part);
-  lighter->premises = outlines_of(part->premises);
+  if (part->premises.empty()) return part;
+  const auto is_light = [](const RowWrite& write) {
+    return !write.image || write.image->size() <= kLittleText;
+  };
+  const bool cheap_to_drop =
+      part->others.empty() && is_small(*part) && std::ranges::all_of(part->writes, is_light);
+  if (!cheap_to_drop && part->premises.size() <= kFewPremises && text_in(part->premises) <= kLittleText)
+    return part;
+  auto lighter = std::make_shared<Part>(without<Premise>(*part));
+  if (!part->others.empty()) lighter->premises = outlines_of(part->premises);
   return lighter;
 }
 
@@ -32,22 +44,40 @@ bool may_have_lost_rows(const Part& part, Timestamp horizon) {
 // A part that waits for its round in the log stops the reads that touch it, and they send the round off
 // early. So it waits before it votes, unless it is bulky or has lost time to other commits already.
 bool can_wait_outside(const VoteRequest& request) {
-  constexpr size_t kFewWrites = 64;
   constexpr Duration kFirstTry = 3ms;
-  const Part* part = request.part.get();
-  return part != nullptr && part->writes.size() <= kFewWrites && !part->landing && !part->staged &&
-         request.txn.started < part->first_tried + kFirstTry;
+  return request.part && is_small(*request.part) &&
+         request.txn.started < request.part->first_tried + kFirstTry;
 }
 
 }  // namespace
 
 Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
-  const VoteKey key{request.txn, request.key};
   const Instant arrived = env_.now();
   if (const auto round = can_wait_outside(request) ? group_.next_round() : std::nullopt) {
     co_await *round;
-    CO_TRY(tenure_.owns(key.key));
+    CO_TRY(tenure_.owns(request.key));
   }
+  Cast cast = CO_TRY(co_await deliberate(request, arrived));
+  if (!cast.applied) co_return std::move(cast.vote);
+  if (cast.vote.kind == accepted && cast.applied->ready()) {  // The log did not take it.
+    const Error error = (co_await *cast.applied).error();
+    if (error.code == Errc::moved) co_return error;
+    cast = refuse({request.txn, request.key},
+                  {error.code == Errc::disk_full ? disk_full : overloaded, {}, error.detail});
+  }
+  Timer hurry(env_);
+  // Each commit in the queue would wait for a round of its own.
+  if (request.has_a_queue && cast.vote.kind != busy)
+    hurry.start(0ns, [&] {
+      if (tenure_.owns(request.key)) group_.hurry();
+    });
+  CO_TRY(co_await tenure_.await(*cast.applied));
+  co_return std::move(cast.vote);
+}
+
+// Unless something is in the part's way, this is one step, and leaves only what a pending part needs.
+Task<Result<Leader::Cast>> Leader::deliberate(const VoteRequest& request, Instant arrived) {
+  const VoteKey key{request.txn, request.key};
   std::shared_ptr<const Part> logged = request.part;
   if (logged && is_worth_coding(*logged, catalog_)) {
     logged = co_await with_coded_images(env_, logged);
@@ -60,7 +90,7 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
     return knows_conversions(catalog_.view(), state_.store(), hold.first.first);
   };
   while (true) {
-    if (std::optional<Vote> vote = recorded_vote(key)) co_return *std::move(vote);
+    if (std::optional<Vote> vote = recorded_vote(key)) co_return Cast{*std::move(vote)};
     const bool voting = concurrency_.is_voting(key);
     Instant until = arrived + kVoteWait;
     Awaited awaited = kProgress;
@@ -71,24 +101,22 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
                         "a majority of its replicas does not answer"};
       }
     } else if (key.txn.started < ledger().forgotten_below) {
-      co_return Vote{forgotten};
+      co_return Cast{{forgotten}};
     } else if (!request.part) {
-      if (!enforced("durable-refusal")) co_return Vote{aborted};
-      co_return co_await cast(key, {aborted}, std::nullopt);
+      if (!enforced("durable-refusal")) co_return Cast{{aborted}};
+      co_return refuse(key, {aborted});
     } else if (request.part->keys != ledger().keys) {
-      co_return co_await cast(key, {.kind = mismatched, .shard = describe_shard(group_, ledger())},
-                              std::nullopt);
+      co_return refuse(key, {.kind = mismatched, .shard = describe_shard(group_, ledger())});
     } else if (!knows_conversions(catalog_.view(), state_.store(), *request.part) ||
                !std::ranges::all_of(ledger().holds, can_judge)) {
       co_return co_await hear_of_collections(env_, catalog_);
     } else if (is_outdated(*request.part)) {
-      co_return co_await cast(key, {outdated, {}, "a collection has just been redefined"}, std::nullopt);
+      co_return refuse(key, {outdated, {}, "a collection has just been redefined"});
     } else if (may_have_lost_rows(*request.part,
                                   std::max(catalog_.view().horizon, ledger().dropped_horizon))) {
-      co_return co_await cast(key, {clashed}, std::nullopt);
+      co_return refuse(key, {clashed});
     } else if (concurrency_.is_full() && !request.part->others.empty() && !request.part->landing) {
-      co_return co_await cast(key, {overloaded, {}, "a shard has too many commits in progress"},
-                              std::nullopt);
+      co_return refuse(key, {overloaded, {}, "a shard has too many commits in progress"});
     } else if (env_.now() < arrived + kRoomWait && !group_.has_room(/*bulky=*/false)) {
       until = env_.now() + kRoomWait / 100;
     } else if (!fold_for(*request.part)) {
@@ -99,25 +127,19 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
       if (held > 0ns) {
         obstacle = Concurrency::hold_for(*request.part, *held);
       } else if (has_lapsed(request.expiry, clock_)) {
-        co_return co_await cast(key, {aborted, {}, "it took too long to get a vote"}, std::nullopt);
+        co_return refuse(key, {aborted, {}, "it took too long to get a vote"});
       } else if (held && validation.step()) {
         Pending mine(state_.store(), request.txn, request.part, validation.regions());
         obstacle = concurrency_.find_obstacle(mine, judge);
         if (!obstacle) {
-          const Vote vote = concurrency_.evaluate(mine, validation);
-          mine.logged = std::move(logged);
-          Timer hurry(env_);
-          // Each commit in the queue would wait for a round of its own.
-          if (request.has_a_queue)
-            hurry.start(0ns, [&] {
-              if (tenure_.owns(key.key)) group_.hurry();
-            });
-          co_return co_await cast(key, vote, std::move(mine));
+          Vote vote = concurrency_.evaluate(mine, validation);
+          if (vote.kind != accepted) co_return refuse(key, std::move(vote));
+          co_return accept(key, std::move(vote), mine, std::move(logged));
         }
       }
       if (!obstacle || judge.missed()) {
         if (const std::optional<Vote> refusal = validation.refusal(clock_.now()))
-          co_return co_await cast(key, *refusal, std::nullopt);
+          co_return refuse(key, *refusal);
         CO_TRY(co_await validation.wait());
         CO_TRY(tenure_.owns(key.key));
         continue;
@@ -128,7 +150,7 @@ Task<Result<Vote>> Leader::serve(const VoteRequest& request) {
         Vote refusal{.kind = busy, .detail = obstacle->detail, .stuck = obstacle->stuck};
         if (!obstacle->hold) refusal.contended = concurrency_.contended_row(*request.part);
         if (obstacle->hold && !request.part->others.empty()) refusal.held = request.part->keys.begin;
-        co_return co_await cast(key, std::move(refusal), std::nullopt);
+        co_return refuse(key, std::move(refusal));
       }
       if (obstacle->hold) concurrency_.turns().pass_on(*request.part, env_.now());
       awaited = obstacle->end;
@@ -158,40 +180,45 @@ bool Leader::fold_for(const Part& part) {
   });
 }
 
-Task<Result<Vote>> Leader::cast(VoteKey key, Vote vote, std::optional<Pending> pending) {
+Leader::Cast Leader::accept(VoteKey key, Vote vote, Pending& pending, std::shared_ptr<const Part> logged) {
   VARDE_CHECK(tenure_.serving() && !recorded_vote(key));
-  if (vote.kind == accepted) {
-    const Part& part = *pending->part;
-    demand_.note_commit(pending->bounds ? first_key(*pending->bounds) : key.key, part.writes.size());
-    const Future<Status> done = group_.propose(tenure_.entry_for(command::Accept{
-        key.txn, vote.window, for_the_log(std::move(pending->logged)), std::exchange(pending->replaced, {}),
-        retries_horizon_of(catalog_.view(), catalog_.format(), state_.store())}));
-    if (!done.ready()) {
-      if (pending->alone()) vote.kind = committed;
-      if (part.landing) group_.hurry();  // It is in many people's way, in all of its shards.
-      concurrency_.accept(*std::move(pending), vote.window, env_.now());
-      CO_TRY(co_await tenure_.await(done));
-      co_return vote;
-    }
-    const Error error = (co_await done).error();
-    if (error.code == Errc::moved) co_return error;
-    vote = {error.code == Errc::disk_full ? disk_full : overloaded, {}, error.detail};
-  }
-  // A refusal is durable too: the same request may arrive again, and an inquiry must hear the same.
-  const Future<Status> done =
-      group_.propose(tenure_.entry_for(command::Refuse{key, vote.kind}), /*urgent=*/true);
-  if (!done.ready()) concurrency_.refuse(key);
-  CO_TRY(co_await tenure_.await(done));
-  co_return vote;
+  const Part& part = *pending.part;
+  demand_.note_commit(pending.bounds ? first_key(*pending.bounds) : key.key, part.writes.size());
+  Future<Status> applied = group_.propose(tenure_.entry_for(command::Accept{
+      key.txn, vote.window, for_the_log(std::move(logged)), std::exchange(pending.replaced, {}),
+      retries_horizon_of(catalog_.view(), catalog_.format(), state_.store())}));
+  if (applied.ready()) return {std::move(vote), std::move(applied)};
+  if (pending.alone()) vote.kind = committed;
+  if (part.landing) group_.hurry();  // It is in many people's way, in all of its shards.
+  concurrency_.accept(std::move(pending), vote.window, env_.now());
+  return {std::move(vote), std::move(applied)};
 }
 
+// A refusal is durable too: the same request may arrive again, and an inquiry must hear the same.
+Leader::Cast Leader::refuse(VoteKey key, Vote vote) {
+  VARDE_CHECK(tenure_.serving() && !recorded_vote(key));
+  Future<Status> applied =
+      group_.propose(tenure_.entry_for(command::Refuse{key, vote.kind}), /*urgent=*/true);
+  if (!applied.ready()) concurrency_.refuse(key);
+  return {std::move(vote), std::move(applied)};
+}
+
+// The votes have decided already. So a small commit's outcome gets no round of its own unless somebody waits
+// for it.
 Task<Status> Leader::serve(const FinishRequest& request) {
-  const Pending* pending = concurrency_.find(request.txn);
+  Pending* pending = concurrency_.find(request.txn);
   if (pending == nullptr || pending->part->keys.begin != request.key) co_return Done{};
   VARDE_CHECK(!pending->alone());
   const bool torn = request.commit && !pending->window.contains(*request.commit);
   if (torn) report_torn_commit();
-  co_return co_await tenure_.replicate(command::Finish{request.txn, torn ? std::nullopt : request.commit});
+  const command::Finish finish{request.txn, torn ? std::nullopt : request.commit};
+  if (!finish.commit || !is_small(*pending->part) || pending->recovering || !tenure_.serving() ||
+      tenure_.waiters().waits_for_log())
+    co_return co_await tenure_.replicate(finish);
+  const Future<Status> applied = group_.propose_lazily(tenure_.entry_for(finish));
+  if (applied.ready()) co_return co_await applied;
+  pending->finishing = true;
+  co_return Done{};
 }
 
 Task<Result<HoldRequest::Reply>> Leader::serve(const HoldRequest& request) {

@@ -47,6 +47,7 @@ void Tenure::enter(Phase next) {
   VARDE_CHECK(may_follow(phase_, next));
   phase_ = next;
   waiters_.wake(kPhase);
+  if (next == Phase::draining) group_.hurry();  // Outcomes that nobody has waited for until now.
   if (next != Phase::resigned) return waiters_.wake(kProgress);
   scope_.reset();
   waiters_.wake_all();

@@ -19,14 +19,6 @@ bool can_be_coded(const RowWrite& write) {
 
 void charge_for(const Bytes& image) { charge(300ns + per_kilobyte(1us, image.size())); }
 
-Part without_writes(const Part& part) {
-  Part rest;
-  boost::pfr::for_each_field(rest, [&]<class Field>(Field& field, auto position) {
-    if constexpr (!std::is_same_v<Field, std::vector<RowWrite>>) field = boost::pfr::get<position>(part);
-  });
-  return rest;
-}
-
 }  // namespace
 
 bool is_worth_coding(const Part& part, const Catalog& catalog) {
@@ -49,7 +41,7 @@ Task<std::shared_ptr<const Part>> with_coded_images(Env& env, std::shared_ptr<co
     co_await meter.refill();
     in_time = env.now() < until;
   }
-  const auto part = std::make_shared<Part>(without_writes(*plain));
+  const auto part = std::make_shared<Part>(without<RowWrite>(*plain));
   part->writes.reserve(writes.size());
   size_t bytes = 0;
   for (const RowWrite& write : writes) bytes += can_be_coded(write) ? write.image->size() : 0;

@@ -12,4 +12,14 @@ bool is_worth_coding(const Part& part, const Catalog& catalog);
 Task<std::shared_ptr<const Part>> with_coded_images(Env& env, std::shared_ptr<const Part> plain);
 std::shared_ptr<const Part> with_plain_images(std::shared_ptr<const Part> part);
 
+// A copy without its list of writes, or of premises.
+template <class Element>
+Part without(const Part& part) {
+  Part rest;
+  boost::pfr::for_each_field(rest, [&]<class Field>(Field& field, auto position) {
+    if constexpr (!std::is_same_v<Field, std::vector<Element>>) field = boost::pfr::get<position>(part);
+  });
+  return rest;
+}
+
 }  // namespace varde

@@ -16,7 +16,7 @@ Duration patience_of(const Pending& waiter, const Pending& blocker) {
   // At the same age the later attempt waits, since the blocker may be its own last one, about to be undone.
   const bool younger =
       std::tie(blocker.part->first_tried, waiter.txn) < std::tie(waiter.part->first_tried, blocker.txn);
-  return younger && !waiter.alone() && !blocker.alone() ? kPatienceYounger : kVoteWait;
+  return younger && !waiter.alone() && !blocker.alone() && !blocker.finishing ? kPatienceYounger : kVoteWait;
 }
 
 // A commit passes every hold that ranks after its own first. The order is total, so no two wait for each

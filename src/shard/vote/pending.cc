@@ -36,6 +36,7 @@ Pending::Pending(const Store& store, TxnId txn, std::shared_ptr<const Part> shar
       // Only the live map's rows are the same on all replicas: each cleans up the others at its own pace.
       if (alone() && write.row.layer == live_layer(write.row.layer.collection) &&
           old->feature.bytes().size() <= kLargestReplaced) {
+        replaced.reserve(part->writes.size());
         replaced.resize(touches.size());
         replaced.back() = {old->begin, old->feature.bytes()};
       }

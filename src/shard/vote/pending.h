@@ -35,11 +35,11 @@ struct Pending {
   uint64_t row_bits = 0;          // One for each row written. Parts that share a row share a bit.
   // Points into the store, so it is good only until the part's vote is proposed.
   command::AllReplaced replaced;
-  std::shared_ptr<const Part> logged;  // The part as it is to be proposed. Null afterwards.
 
   Window window;
   uint64_t serial = 0;  // Order of arrival at this leader.
   Instant since;
+  bool finishing = false;  // Its outcome is in the log.
   bool recovering = false;
   std::string trouble;  // Why recovery cannot finish it.
 };
