@@ -99,20 +99,35 @@ Duration cost_to_check(const Target& target, const Stated& stated) {
 }  // namespace
 
 Task<Result<Edit>> Edit::of(Call& call, Read read) {
+  Edit edit(call);
+  CO_TRY(co_await edit.fill(read));
+  co_return std::move(edit);
+}
+
+Task<Status> Edit::fill(Read read) {
   // Smaller bodies are bounded by the limit on bodies in memory.
   constexpr size_t kSmallBody = 4 << 20, kMemoryPerByte = 6;
-  Edit edit(call);
-  edit.transaction = {.workspace = call.workspace, .retry_key = CO_TRY(call.retry_key())};
+  Call& call = *call_;
+  transaction.workspace = call.workspace;
+  transaction.retry_key = CO_TRY(call.retry_key());
   CO_TRY(withdrawal_of(call));
-  edit.transaction.conditions.tracked = CO_TRY(call.flag("track", true));
+  transaction.conditions.tracked = CO_TRY(call.flag("track", true));
   if (const size_t bytes = call.request.body.size(); bytes > kSmallBody) {
-    edit.reserved_ =
+    reserved_ =
         CO_TRY(co_await call.database.reserve(kMemoryPerByte * bytes, call.env.now() + kRequestTime / 2));
   }
-  const Status was_read = co_await read(edit);
-  if (!edit.transaction.retry_key.empty()) co_return co_await under_its_key(std::move(edit), was_read, read);
-  CO_TRY(was_read);
-  co_return std::move(edit);
+  const Status was_read = co_await read(*this);
+  if (transaction.retry_key.empty() || (!was_read && !is_final(was_read.error()))) co_return was_read;
+  const FeatureId record = co_await record_as_sent(call, place_);
+  if (was_read && !missing_ && !may_have_old_keys(call.catalog.view())) co_return record_at(record);
+  co_return co_await reconsider(record, was_read, read);
+}
+
+Status Edit::record_at(FeatureId record) {
+  transaction.retry.records.push_back(record);
+  if (std::optional<Error> withdrawn = TRY(withdrawal_of(*call_)))
+    transaction.retry.refusal = std::move(withdrawn);
+  return Done{};
 }
 
 Edit Edit::anew() const {
@@ -129,31 +144,28 @@ Status Edit::place_by(const Stated& first) {
   return Done{};
 }
 
-Task<Result<Edit>> Edit::under_its_key(Edit edit, Status was_read, Read read) {
-  Call& call = *edit.call_;
-  if (!was_read && !is_final(was_read.error())) co_return was_read.error();
-  const FeatureId record = co_await record_as_sent(call, edit.place_);
-  Edit refusing = edit.anew();
-  refusing.transaction.retry = {{record}, edit.transaction.retry.collections};
-  refusing.reserved_ = std::move(edit.reserved_);
+Task<Status> Edit::reconsider(FeatureId record, Status was_read, Read read) {
+  const Call& call = *call_;
+  Edit refusing = anew();
+  refusing.transaction.retry = {{record}, transaction.retry.collections};
+  refusing.reserved_ = std::move(reserved_);
 
   const bool has_old_keys = may_have_old_keys(call.catalog.view());
   if (has_old_keys) {
-    was_read = co_await heed_old_keys(edit, std::move(was_read), read);
-  } else if (edit.missing_) {
-    was_read = edit.missing_->second;
+    was_read = co_await heed_old_keys(*this, std::move(was_read), read);
+  } else if (missing_) {
+    was_read = missing_->second;
   }
-  const std::optional<Error> withdrawn = CO_TRY(withdrawal_of(call));
   if (was_read) {
-    edit.transaction.retry.records.push_back(record);
-    if (withdrawn) edit.transaction.retry.refusal = withdrawn;
-    edit.reserved_ = std::move(refusing.reserved_);
-    co_return std::move(edit);
+    reserved_ = std::move(refusing.reserved_);
+    co_return record_at(record);
   }
   if (!is_final(was_read.error()) || was_read.is(Errc::deleted) || call.catalog.format() < 4)
     co_return was_read.error();
+  const std::optional<Error> withdrawn = CO_TRY(withdrawal_of(call));
   const Error why = withdrawn && !has_old_keys ? *withdrawn : was_read.error();
-  co_return co_await refusing.refuse(why, read);
+  *this = CO_TRY(co_await refusing.refuse(why, read));
+  co_return Done{};
 }
 
 Task<Result<Edit>> Edit::refuse(Error why, Read read) {
@@ -227,20 +239,21 @@ Task<Status> Edit::aim_at(std::string_view collection) {
 }
 
 Task<Status> Edit::add(Stated& stated) {
-  Call& call = *call_;
   CO_TRY(place_by(stated));
   if (!last_target_ || last_target_->first != stated.collection) CO_TRY(co_await aim_at(stated.collection));
   const Target& target = last_target_->second;
   const Duration cost = cost_to_check(target, stated);
-  if (!is_too_long(call.env, cost)) {
-    charge(cost);
-    co_return append(check(target, stated), std::move(stated.id));
-  }
-  auto job = [target, stated = std::move(stated)]() mutable {
+  if (is_too_long(call_->env, cost)) co_return co_await check_elsewhere(stated);
+  charge(cost);
+  co_return append(check(target, stated), std::move(stated.id));
+}
+
+Task<Status> Edit::check_elsewhere(Stated& stated) {
+  auto job = [target = last_target_->second, stated = std::move(stated)]() mutable {
     Result<Write> write = check(target, stated);
     return std::pair(std::move(write), std::move(stated.id));
   };
-  auto [write, client_id] = co_await offload(call.env, Work::costly, std::move(job));
+  auto [write, client_id] = co_await offload(call_->env, Work::costly, std::move(job));
   co_return append(std::move(write), std::move(client_id));
 }
 

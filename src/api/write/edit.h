@@ -28,8 +28,12 @@ class Edit {
  public:
   using Read = FunctionRef<Task<Status>(Edit&)>;
 
-  // Waits for memory if the body is large, and has `read` add the request's writes. It may do so again with
-  // another Edit, if the request repeats one to a deleted collection that understood it otherwise.
+  explicit Edit(Call& call)
+      : call_(&call), deadline_(call.deadline()), revision_(call.catalog.view().definitions.revision) {}
+
+  // Comes first. Waits for memory if the body is large, and has `read` add the request's writes. It may do so
+  // again with another Edit, if the request repeats one to a deleted collection that understood it otherwise.
+  Task<Status> fill(Read read);
   static Task<Result<Edit>> of(Call& call, Read read);
   // Whatever the collections are, this or add() must get the first write, as it was sent.
   Status place_by(const Stated& first);
@@ -47,13 +51,13 @@ class Edit {
   friend class OldKeys;
   using Dialects = std::map<std::string, Bytes, std::less<>>;  // By the name of the collection.
 
-  explicit Edit(Call& call)
-      : call_(&call), deadline_(call.deadline()), revision_(call.catalog.view().definitions.revision) {}
-
   [[nodiscard]] Edit anew() const;  // Of the same request, with nothing read.
-  static Task<Result<Edit>> under_its_key(Edit edit, Status was_read, Read read);
+  // For a keyed request that could not be read, or that an earlier release may have recorded otherwise.
+  Task<Status> reconsider(FeatureId record, Status was_read, Read read);
   // Fails with the refusal that stands, or gives an Edit whose commit() has an earlier try's outcome.
   Task<Result<Edit>> refuse(Error why, Read read);
+  Status record_at(FeatureId record);
+  Task<Status> check_elsewhere(Stated& stated);
   Task<Status> heed_succession(Succession succession);
   Result<Dataset> deleted_dataset(std::string_view collection, Error missing);
   Status append(Result<Write>&& write, Bytes&& client_id);

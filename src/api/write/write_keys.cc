@@ -5,6 +5,8 @@
 namespace varde::api {
 namespace {
 
+constexpr size_t kUsualHead = 120;  // In bytes.
+
 Result<bool> puts_north_first(const Call& call) {
   const std::optional<std::string_view> named = call.header("content-crs");
   if (!named) return false;
@@ -35,9 +37,11 @@ Result<std::optional<Key>> place_as_sent(const Call& call, const Stated& first) 
 
 Task<FeatureId> record_as_sent(const Call& call, std::optional<Key> place) {
   // Not the URL, since several lead to the same feature.
-  Bytes head = encode(std::pair(call.workspace, call.sent_binary()));
-  for (const std::string* part : {&call.session.user, &call.request.method, &call.collection, &call.id})
-    encode_to(head, *part);
+  const std::array<BytesView, 4> names{call.session.user, call.request.method, call.collection, call.id};
+  Bytes head;
+  head.reserve(kUsualHead);
+  encode_to(head, std::pair(call.workspace, call.sent_binary()));
+  for (const BytesView name : names) encode_to(head, name);
   for (const char* name : {"idempotency-key", "content-crs", "if-match", "if-none-match"})
     encode_to(head, call.header(name));
   Hasher hasher;

@@ -29,6 +29,7 @@ class Committer {
  private:
   // What a commit keeps from one attempt to the next.
   struct Standing {
+    Instant deadline;
     Timestamp first_tried{};
     std::vector<TurnRequest> places;
     std::optional<Instant> last_turn;  // Set while it loses to other writers only.
@@ -37,17 +38,24 @@ class Committer {
     const Session* session = nullptr;
     std::optional<RowKey> known_row;
     std::unique_ptr<RowLines::Ticket> ticket;  // For the last of its places.
+    bool insists = false;                      // As its last plan.
+    std::optional<Error> excuse;
+    Duration backoff{}, relief = 4ms;
+
+    [[nodiscard]] Instant last_try() const;
+    [[nodiscard]] Error give_up() const;
   };
 
-  Task<Result<Timestamp>> commit(Planner planner, Instant deadline, Standing standing);
   Task<Result<Timestamp>> insist(Plan plan, Instant deadline);
-  Task<Result<Timestamp>> keep_trying(const Planner& planner, Standing& standing, Instant deadline);
-  Task<Status> await_turn(Standing& standing, RowKey row, Instant deadline);
-  Task<Status> wait_in_line(Standing& standing, TurnRequest place, Instant deadline);
+  Task<Result<Timestamp>> keep_trying(Planner planner, Standing standing);
+  // Gives the outcome, or fails if there is to be no other attempt.
+  Task<Result<Vote>> attempt(const Planner& planner, std::optional<Vote::Kind> refusal, Standing& standing,
+                             Parts& parts);
+  // Waits until another attempt is worth while, or fails.
+  Task<Status> recover_from(const Vote& refusal, const Parts& parts, Standing& standing);
+  Task<Status> await_turn(Standing& standing, RowKey row);
+  Task<Status> wait_in_line(Standing& standing, TurnRequest place);
   void leave(std::span<const TurnRequest> places);
-  // A part that is silent at `last_vote` is asked to refuse.
-  Task<Result<Vote>> attempt(TxnId txn, const Parts& parts, std::optional<Timestamp> expiry, bool has_a_queue,
-                             Instant last_vote, Instant deadline);
 
   const Context& context_;
   RowLines lines_{context_.env};

@@ -18,6 +18,9 @@ constexpr Duration kCell = 300ns;
 constexpr size_t kRemovalBytes = 256;  // What it counts as to end a copy: about as much as a stub.
 // Each shard gets a copy of every premise that touches it. Beyond this, wide ones are joined into outlines.
 constexpr size_t kMostExactBytes = 64 << 20, kFewPremises = 8, kFewCells = 4;
+constexpr size_t kFewWrites = 8;
+
+using Cells = boost::container::small_vector<KeyRange, kFewCells>;
 
 size_t bytes_of(const Premise& premise) { return sizeof premise + text_in({&premise, 1}); }
 
@@ -53,18 +56,16 @@ uint16_t residue_for(const Context& context, const Plan& plan) {
 
 class Divider {
  public:
-  Divider(const Context& context, const Plan& plan, Timestamp first_tried, uint64_t revision)
+  Divider(const Context& context, Plan& plan, Timestamp first_tried, uint64_t revision)
       : context_(context),
-        blank_{.after = plan.after,
-               .first_tried = first_tried,
-               .landing = plan.landing,
-               .staged = plan.staged,
-               .revision = revision,
-               .holder = plan.holder,
-               .signature = signature_of(context, plan),
-               .residue = residue_for(context, plan)} {}
+        plan_(plan),
+        first_tried_(first_tried),
+        revision_(revision),
+        signature_(signature_of(context, plan)),
+        residue_(residue_for(context, plan)) {}
 
-  Task<Result<Parts>> run(Plan plan) {
+  Task<Result<Parts>> run() {
+    Plan& plan = plan_;
     const AuthorNote author(plan);
     for (const GridBox& area : plan.extent) {
       if (meter_.spent()) co_await meter_.refill();
@@ -72,18 +73,19 @@ class Divider {
     }
     if (plan.premises.size() > kFewPremises && co_await copies_take_too_much(plan.premises))
       plan.premises = co_await with_wide_ones_outlined(std::move(plan.premises));
-    for (const Premise& premise : plan.premises) {
+    for (Premise& premise : plan.premises) {
       if (meter_.spent()) co_await meter_.refill();
-      const std::vector<KeyRange> cells = cells_under(premise);
+      const Cells cells = cells_under(premise);
       if ((bytes_ += cells.size() * bytes_of(premise)) > kMostWrittenBytes) co_return reads_too_much();
-      for (const KeyRange cell : cells) part_of(cell).premises.push_back(premise);
+      for (size_t i = 1; i < cells.size(); ++i) part_of(cells[i]).premises.push_back(premise);
+      if (!cells.empty()) part_of(cells.front()).premises.push_back(std::move(premise));
     }
     bytes_ = 0;
     if (!std::ranges::is_sorted(plan.changes, {}, &Change::row))
       std::ranges::sort(plan.changes, {}, &Change::row);
     for (Change& change : plan.changes) {
       if (meter_.spent()) co_await meter_.refill();
-      CO_TRY(add(std::move(change)));
+      CO_TRY(add(change));
     }
     co_return link(author);
   }
@@ -92,8 +94,8 @@ class Divider {
   // used, and trims others to fit between them. A shard refuses a part that does not have its extent.
   [[nodiscard]] KeyRange cell_of(Key key) const {
     const auto next = parts_.upper_bound(key);
-    const Key free_from = next == parts_.begin() ? 0 : std::prev(next)->second.keys.end;
-    if (key < free_from) return std::prev(next)->second.keys;
+    const Key free_from = next == parts_.begin() ? 0 : std::prev(next)->second->keys.end;
+    if (key < free_from) return std::prev(next)->second->keys;
     const KeyRange cell = context_.router.cell_of(key);
     return {std::max(cell.begin, free_from),
             next == parts_.end() ? cell.end : std::min(cell.end, next->first)};
@@ -108,10 +110,10 @@ class Divider {
     });
   }
 
-  std::vector<KeyRange> cells_under(const Premise& premise, size_t most = SIZE_MAX) {
+  Cells cells_under(const Premise& premise, size_t most = SIZE_MAX) {
     charge(200ns + per_kilobyte(1us, premise.query.filter.size()));
     const Key end = premise.query.before ? premise.query.before->key + 1 : kEndKey;
-    std::vector<KeyRange> cells;
+    Cells cells;
     for_each_cell(*this, Predicate::area_of(premise.query), {0, end}, [&](Key /*key*/, KeyRange cell) {
       charge(kCell);
       cells.push_back(cell);
@@ -158,14 +160,24 @@ class Divider {
   }
 
   Part& part_of(KeyRange cell) {
-    Part& part = parts_.try_emplace(cell.begin, blank_).first->second;
-    part.keys = cell;
-    return part;
+    std::shared_ptr<Part>& part = parts_[cell.begin];
+    if (part) return *part;
+    part = std::make_shared<Part>(Part{.keys = cell,
+                                       .after = plan_.after,
+                                       .first_tried = first_tried_,
+                                       .landing = plan_.landing,
+                                       .staged = plan_.staged,
+                                       .revision = revision_,
+                                       .holder = plan_.holder,
+                                       .signature = signature_,
+                                       .residue = residue_});
+    part->writes.reserve(std::min(plan_.changes.size(), kFewWrites));
+    return *part;
   }
 
   // Other than its home, in order.
-  std::vector<KeyRange> cells_with_copies(Feature image, KeyRange home) {
-    std::vector<KeyRange> cells;
+  Cells cells_with_copies(Feature image, KeyRange home) {
+    Cells cells;
     if (home.contains(first_key(image.box())) && home.contains(last_key(image.box()))) return cells;
     image.cover([&](const GridBox& box) {
       cells_of(box, {}, [&](KeyRange cell) {
@@ -177,8 +189,8 @@ class Divider {
     return cells;
   }
 
-  std::vector<KeyRange> cells_with_old_copies(const Change& change, KeyRange home) {
-    std::vector<KeyRange> cells;
+  Cells cells_with_old_copies(const Change& change, KeyRange home) {
+    Cells cells;
     if (change.before) cells = cells_with_copies(change.before->feature(), home);
     if (!change.stray) return cells;
     const std::ptrdiff_t known = std::ssize(cells);
@@ -191,7 +203,7 @@ class Divider {
   }
 
   // So that a hold need not take every change to a stub for a clash.
-  void note_altered_fields(const Change& change, std::span<const KeyRange> cells) {
+  void note_altered_fields(const Change& change, const Cells& cells) {
     constexpr size_t kFewFields = 16, kShortName = 256;
     if (change.row.layer != live_layer(change.row.layer.collection) || context_.catalog.format() < 3) return;
     const Feature before = change.before->feature(), after(*change.after);
@@ -204,11 +216,11 @@ class Divider {
     for (const KeyRange cell : cells) part_of(cell).altered[change.row] = fields;
   }
 
-  Status add(Change change) {
+  Status add(Change& change) {
     charge(kCell);
     const KeyRange home = cell_of(change.row.id.home);
     RowWrite write{change.row, expectation_of(change), change.before ? change.before->version : kNever};
-    std::vector<KeyRange> cells;
+    Cells cells;
     if (change.after) {
       cells = cells_with_copies(Feature(*change.after), home);
       const size_t largest_copy =
@@ -235,7 +247,8 @@ class Divider {
     const bool wide = parts_.size() > kMostPeers && context_.catalog.format() >= 2;
     Parts linked;
     linked.reserve(parts_.size());
-    for (auto& [begin, part] : parts_) {
+    for (const auto& [begin, shared] : parts_) {
+      Part& part = *shared;
       VARDE_CHECK(linked.empty() || linked.back()->keys.end <= begin);
       part.anchored = wide && !linked.empty();
       for (const auto& other : parts_) {
@@ -243,15 +256,19 @@ class Divider {
         if (part.anchored) break;
       }
       author.add_to(part, context_.env.random());
-      linked.push_back(std::make_shared<Part>(std::move(part)));
+      linked.push_back(shared);
     }
     return linked;
   }
 
   const Context& context_;
-  const Part blank_;
+  Plan& plan_;
+  Timestamp first_tried_;
+  uint64_t revision_;
+  std::shared_ptr<const Signature> signature_;
+  uint16_t residue_;
   Meter meter_{context_.env};
-  std::map<Key, Part> parts_;
+  std::map<Key, std::shared_ptr<Part>> parts_;
   size_t bytes_ = 0;
 };
 
@@ -274,7 +291,7 @@ void extend(std::vector<GridBox>& extent, const GridBox& box) {
   extent.erase(extent.begin() + static_cast<ptrdiff_t>(dropped));
 }
 
-Task<Result<Parts>> divide(const Context& context, Plan plan, Timestamp first_tried, uint64_t revision) {
+Task<Result<Parts>> divide(const Context& context, Plan& plan, Timestamp first_tried, uint64_t revision) {
   if (rests_on_deleted(plan, context.catalog.view().definitions)) co_return collection_deleted();
   for (const Premise& premise : plan.premises) plan.after = std::max(plan.after, premise.at);
   // In the past, it could break a rule that still stood then.
@@ -283,7 +300,7 @@ Task<Result<Parts>> divide(const Context& context, Plan plan, Timestamp first_tr
     plan.after = std::max({plan.after, ending.at, ending.fenced ? kNever : context.clock.now()});
   }
   Divider divider(context, plan, first_tried, revision);
-  Parts parts = CO_TRY(co_await divider.run(std::move(plan)));
+  Parts parts = CO_TRY(co_await divider.run());
   // A commit is named by this host's clock. After a start that may be so slow that shards would take the
   // commit for one whose votes they have forgotten. Any leader's reply sets it right.
   if (!parts.empty() && !context.catalog.has_answered()) {

@@ -1,6 +1,8 @@
 // What a commit is to do, and each shard's share of that.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "coordinator/context.h"
 #include "shard/protocol/messages.h"
 
@@ -49,9 +51,9 @@ inline size_t largest_whole_copy(size_t copy_bytes, size_t copies) {
 // not involve all the shards between.
 void extend(std::vector<GridBox>& extent, const GridBox& box);
 
-using Parts = std::vector<std::shared_ptr<const Part>>;  // In the order of their keys.
+using Parts = boost::container::small_vector<std::shared_ptr<const Part>, 1>;  // In the order of their keys.
 
-// By this host's map of shards. If that was out of date, a vote says so.
-Task<Result<Parts>> divide(const Context& context, Plan plan, Timestamp first_tried, uint64_t revision);
+// By this host's map of shards. If that was out of date, a vote says so. It uses the plan up.
+Task<Result<Parts>> divide(const Context& context, Plan& plan, Timestamp first_tried, uint64_t revision);
 
 }  // namespace varde

@@ -17,12 +17,12 @@ constexpr size_t kMostPremiseText = 8 << 20;
 // One request.
 class ShortTransaction {
  public:
-  ShortTransaction(const Context& context, Committer& committer, Session& session, Transaction transaction,
-                   Instant deadline)
+  ShortTransaction(const Context& context, Committer& committer, Session& session,
+                   const Transaction& transaction, Instant deadline)
       : context_(context),
         committer_(committer),
         session_(session),
-        transaction_(std::move(transaction)),
+        transaction_(transaction),
         deadline_(deadline),
         reader_(context, deadline_),
         rewriter_(context, transaction_, deadline_) {}
@@ -224,7 +224,7 @@ class ShortTransaction {
 
   Task<Status> start_staging() {
     CO_TRY(co_await find_earlier_try(deadline_));  // Or only the last vote would tell.
-    staged_.emplace(context_, committer_, rewriter_, session_, deadline_);
+    staged_ = std::make_unique<StagedWrites>(context_, committer_, rewriter_, session_, deadline_);
     co_return Done{};
   }
 
@@ -304,20 +304,20 @@ class ShortTransaction {
       co_return co_await draft.unload(context_, committer_, deadline_);
     };
     CO_TRY(co_await rewriter_.run(draft.view(), write));
-    if (draft.staging()) staged_draft_ = draft;
+    if (draft.staging()) staged_draft_ = std::make_unique<Draft>(draft);
     co_return Done{};
   }
 
   const Context& context_;
   Committer& committer_;
   Session& session_;
-  Transaction transaction_;
+  const Transaction& transaction_;
   Instant deadline_;
   Reader reader_;
   Rewriter rewriter_;
-  std::optional<StagedWrites> staged_;  // For the live map.
-  std::optional<Draft> staged_draft_;   // For a workspace,
-  uint64_t staged_edition_ = 0;         // and what that showed before.
+  std::unique_ptr<StagedWrites> staged_;  // For the live map.
+  std::unique_ptr<Draft> staged_draft_;   // For a workspace,
+  uint64_t staged_edition_ = 0;           // and what that showed before.
   std::vector<Receipt> receipts_;
   std::vector<Change> retry_records_;
   Outcome outcome_;
@@ -330,8 +330,7 @@ class ShortTransaction {
 
 Task<Result<Outcome>> run_transaction(const Context& context, Committer& committer, Workspaces& workspaces,
                                       Session& session, Transaction transaction, Instant deadline) {
-  co_return co_await ShortTransaction(context, committer, session, std::move(transaction), deadline)
-      .run(workspaces);
+  co_return co_await ShortTransaction(context, committer, session, transaction, deadline).run(workspaces);
 }
 
 }  // namespace varde

@@ -73,7 +73,7 @@ Status apply(const Write& write, size_t index, const ShownVertices* shown, Rewri
   state.conditional |= write.if_match && !write.if_match->empty();
   if (write.op == Write::Op::update) {
     state.image = TRY(apply_patch(Feature(*state.image), write.patch));
-    state.fields.add(write.patch.fields());
+    if (!state.fields.all) state.fields.add(write.patch.fields());
     return Done{};
   }
   state.fields = {.all = true};
@@ -98,13 +98,13 @@ size_t bytes_of(std::span<const Lookup> found) {
   return bytes;
 }
 
-Result<Rewrite> before_any_write(const FeatureKey& key, Lookup was) {
+Status start_from(Lookup&& was, Rewrite& state) {
   TRY(was.check_known());
-  Rewrite state{key, std::move(was)};
+  state.was = std::move(was);
   if (state.was.visible()) state.image = state.was.visible()->bytes;
   if (state.was.edit) state.fields = decode_trusted<Edit>(state.was.edit->feature().payload()).fields;
   charge(200ns + per_kilobyte(200ns, state.image ? state.image->size() : 0));
-  return state;
+  return Done{};
 }
 
 }  // namespace
@@ -121,7 +121,7 @@ std::optional<Key> first_home_as_sent(const Transaction& transaction) {
 
 Task<> hash_in_slices(Meter& meter, Hasher& hasher, BytesView bytes) {
   for (; !bytes.empty(); bytes.remove_prefix(std::min(kPiece, bytes.size()))) {
-    co_await meter.pace();
+    if (meter.spent()) co_await meter.refill();
     charge(per_kilobyte(1us, std::min(kPiece, bytes.size())));
     hasher.add(bytes.substr(0, kPiece));
   }
@@ -275,6 +275,7 @@ Rewriter::Steps Rewriter::next_batch(Steps& steps) const {
 
 std::vector<FeatureKey> Rewriter::named_in(Steps batch) {
   std::vector<FeatureKey> named;
+  named.reserve(batch.size());
   for (const Step& step : batch) {
     if (!step.new_id && (named.empty() || named.back() != step.key)) named.push_back(step.key);
   }
@@ -318,8 +319,11 @@ Task<Status> Rewriter::rewrite(Steps batch, std::vector<Lookup> found, Take take
   const auto is_ruled = [&](const Rewrite& one) { return inspection_.concerns(one.key.collection); };
   for (auto lookup = found.begin(); !batch.empty();) {
     const FeatureKey key = batch.front().key;
-    Rewrite state = batch.front().new_id ? Rewrite{.key = key, .new_id = true}
-                                         : CO_TRY(before_any_write(key, std::move(*lookup++)));
+    if (done.empty()) done.reserve(std::min(batch.size(), kRewritesAtOnce));
+    Rewrite& state = done.emplace_back(key);
+    state.new_id = batch.front().new_id;
+    if (!state.new_id) CO_TRY(start_from(std::move(*lookup++), state));
+    if (transaction_.workspace == kLiveMap) state.fields.all = true;
     for (; !batch.empty() && batch.front().key == key; batch = batch.subspan(1)) {
       const uint32_t index = state.write = batch.front().write;
       if (failure_ && failure_->first < index) continue;
@@ -335,10 +339,11 @@ Task<Status> Rewriter::rewrite(Steps batch, std::vector<Lookup> found, Take take
       }
       if (!applied) failure_ = {index, applied.error()};
     }
-    if (failure_) continue;
+    if (failure_) {
+      done.clear();
+      continue;
+    }
     bytes += state.image ? state.image->size() : 0;
-    if (done.empty()) done.reserve(std::min(batch.size() + 1, kRewritesAtOnce));
-    done.push_back(std::move(state));
     if (batch.empty() || done.size() == kRewritesAtOnce || bytes > kBytesAtOnce) {
       if (inspection_.is_needed() && std::ranges::any_of(done, is_ruled)) CO_TRY(co_await inspect(done));
       if (inspection_.violations().empty()) CO_TRY(co_await take(std::move(done)));

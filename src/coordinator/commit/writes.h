@@ -25,7 +25,7 @@ struct Rewrite {
   Lookup was;
   bool new_id = false;
   std::optional<Bytes> image;
-  FieldSet fields;
+  FieldSet fields;           // That have been written. On the live map it is always all.
   uint32_t write = 0;        // The last one to it.
   bool conditional = false;  // One of them names the version that it rests on.
 };
