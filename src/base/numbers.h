@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <charconv>
 #include <optional>
 
@@ -18,10 +19,22 @@ std::optional<T> parse_number(std::string_view text, Base... base) {
 }
 
 // Keys, timestamps, and the ids of workspaces and snapshots are sixteen hex digits.
-inline std::string format_hex(uint64_t value) { return fmt::format("{:016x}", value); }
+inline constexpr size_t kHexDigits = 16;
+
+inline void append_hex(std::string& text, uint64_t value) {
+  std::array<char, kHexDigits> digits{};
+  for (size_t i = kHexDigits; i-- > 0; value >>= 4) digits[i] = "0123456789abcdef"[value & 15];
+  text.append(digits.data(), digits.size());
+}
+
+inline std::string format_hex(uint64_t value) {
+  std::string text;
+  append_hex(text, value);
+  return text;
+}
 
 inline std::optional<uint64_t> parse_hex(std::string_view text) {
-  return text.size() == 16 ? parse_number<uint64_t>(text, 16) : std::nullopt;
+  return text.size() == kHexDigits ? parse_number<uint64_t>(text, 16) : std::nullopt;
 }
 
 }  // namespace varde

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <memory>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -39,32 +40,75 @@ struct Error {
 };
 
 template <class... Args>
-Error fail(Errc code, fmt::format_string<Args...> format, Args&&... args) {
+[[gnu::cold]] Error fail(Errc code, fmt::format_string<Args...> format, Args&&... args) {
   return {code, fmt::format(format, std::forward<Args>(args)...)};
 }
 
 struct Done {};
 
+namespace detail {
+[[noreturn]] void throw_wrong_side();
+}
+
+// A value or an error. Taking the one that it does not hold throws. It is a bare union since the moves and
+// destructors of a std::variant are not inlined, and every request passes dozens of these along.
 template <class T = Done>
 class [[nodiscard]] Result {
  public:
   template <class U = T>
     requires std::is_constructible_v<T, U&&> && (!std::is_same_v<std::remove_cvref_t<U>, Error>) &&
-             (!std::is_same_v<std::remove_cvref_t<U>, Result>)
-  Result(U&& value) : state_(std::in_place_index<0>, std::forward<U>(value)) {}
-  Result(Error error) : state_(std::in_place_index<1>, std::move(error)) {}
+                 (!std::is_same_v<std::remove_cvref_t<U>, Result>)
+  Result(U&& value) : value_(std::forward<U>(value)), ok_(true) {}
+  Result(Error error) : error_(std::move(error)), ok_(false) {}
+  Result(const Result& other)
+    requires std::is_copy_constructible_v<T>
+      : ok_(other.ok_) {
+    construct_from(other);
+  }
+  Result(Result&& other) noexcept : ok_(other.ok_) { construct_from(std::move(other)); }
+  Result& operator=(const Result& other)
+    requires std::is_copy_constructible_v<T>
+  {
+    *this = Result(other);
+    return *this;
+  }
+  Result& operator=(Result&& other) noexcept {
+    if (this == &other) return *this;
+    destroy();
+    ok_ = other.ok_;
+    construct_from(std::move(other));
+    return *this;
+  }
+  ~Result() { destroy(); }
 
-  explicit operator bool() const { return state_.index() == 0; }
-  [[nodiscard]] bool is(Errc code) const { return !*this && error().code == code; }
-  [[nodiscard]] const Error& error() const { return std::get<1>(state_); }
-  T& operator*() & { return std::get<0>(state_); }
-  const T& operator*() const& { return std::get<0>(state_); }
-  T&& operator*() && { return std::get<0>(std::move(state_)); }
+  explicit operator bool() const { return __builtin_expect(ok_, true); }
+  [[nodiscard]] bool is(Errc code) const { return !*this && error_.code == code; }
+  [[nodiscard]] const Error& error() const { return expect(false), error_; }
+  T& operator*() & { return expect(true), value_; }
+  const T& operator*() const& { return expect(true), value_; }
+  T&& operator*() && { return std::move(**this); }
   T* operator->() { return &**this; }
   const T* operator->() const { return &**this; }
 
  private:
-  std::variant<T, Error> state_;
+  void expect(bool ok) const {
+    if (ok != ok_) detail::throw_wrong_side();
+  }
+  template <class Other>
+  void construct_from(Other&& other) {
+    if (*this) {
+      std::construct_at(&value_, std::forward<Other>(other).value_);
+    } else {
+      std::construct_at(&error_, std::forward<Other>(other).error_);
+    }
+  }
+  void destroy() { *this ? std::destroy_at(&value_) : std::destroy_at(&error_); }
+
+  union {
+    T value_;      // NOLINT(readability-identifier-naming): it is private.
+    Error error_;  // NOLINT(readability-identifier-naming)
+  };
+  bool ok_;
 };
 using Status = Result<Done>;
 

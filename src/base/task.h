@@ -5,6 +5,7 @@
 // value, and do not capture in a coroutine lambda that is not kept alive.
 #pragma once
 
+#include <concepts>
 #include <coroutine>
 #include <exception>
 #include <list>
@@ -17,7 +18,11 @@ namespace detail {
 template <class T>
 struct TaskValue {
   std::optional<T> value;
-  void return_value(T result) { value.emplace(std::move(result)); }
+  void return_value(T&& result) { value.emplace(std::move(result)); }
+  template <std::convertible_to<T> U>
+  void return_value(U&& result) {
+    value.emplace(std::forward<U>(result));
+  }
   T take() { return *std::move(value); }
 };
 template <>

@@ -11,19 +11,16 @@ namespace {
 
 constexpr char kTokenFormat = 1;
 constexpr size_t kSignatureBytes = 12;
-constexpr size_t kHexDigits = 16;
 
 // A truncated hash cannot be extended, so a secret prefix is a sound signature.
 std::array<uint64_t, 2> signature_of(BytesView secret, char tag, BytesView message) {
-  Bytes keyed;
-  keyed.reserve(secret.size() + 1 + message.size());
-  return hash128(keyed.append(secret).append(1, tag).append(message));
+  Hasher hasher;
+  for (const BytesView part : {secret, BytesView(&tag, 1), message}) hasher.add(part);
+  return hasher.finish();
 }
 
-std::string hex(uint64_t value) {
-  std::string text(kHexDigits, '0');
-  for (size_t i = kHexDigits; i-- > 0; value >>= 4) text[i] = "0123456789abcdef"[value & 15];
-  return text;
+uint64_t signature_of(BytesView secret, Signer signer, Timestamp at) {
+  return signature_of(secret, static_cast<char>(signer), encode(at))[0];
 }
 
 // It writes every character, so that the compiler can take many at once.
@@ -73,13 +70,17 @@ Result<Bytes> verify_bytes(BytesView secret, char tag, std::string_view name, st
 }
 
 std::string sign_session(BytesView secret, Timestamp at, Signer signer) {
-  return format_timestamp(at) + hex(signature_of(secret, static_cast<char>(signer), encode(at))[0]);
+  std::string text;
+  text.reserve(kSignedSessionSize + kHexDigits);
+  append_hex(text, raw(at));
+  append_hex(text, signature_of(secret, signer, at));
+  return text;
 }
 
 bool is_session_of(Signer signer, BytesView secret, std::string_view text) {
   const std::optional<Timestamp> at = time_of_session(text);
   return at && !secret.empty() &&
-         CRYPTO_memcmp(sign_session(secret, *at, signer).data(), text.data(), kSignedSessionSize) == 0;
+         parse_hex(text.substr(kHexDigits, kHexDigits)) == signature_of(secret, signer, *at);
 }
 
 std::optional<Timestamp> time_of_session(std::string_view text) {
@@ -95,7 +96,7 @@ Result<std::optional<Timestamp>> verify_session(BytesView secret, std::string_vi
   return signed_here ? at : std::nullopt;
 }
 
-std::string format_timestamp(Timestamp at) { return hex(raw(at)); }
+std::string format_timestamp(Timestamp at) { return format_hex(raw(at)); }
 
 std::optional<Timestamp> parse_timestamp(std::string_view text) {
   const std::optional<uint64_t> value = parse_hex(text);

@@ -59,30 +59,20 @@ std::optional<std::string_view> parameter_of(std::string_view range, std::string
   return std::nullopt;
 }
 
-// Whether a range for the binary encoding passes the test. A weight of 0 rules a range out.
-bool accepts_binary(std::string_view accept, auto test) {
-  while (!accept.empty()) {
-    const std::string_view range = trim(take_until(accept, ','));
-    if (!range.starts_with(binary::kMediaType) || !test(range)) continue;
-    const auto weight = parameter_of(range, "q");
-    if (!weight || parse_number<double>(*weight) != 0) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
-std::optional<std::string_view> Call::parameter(std::string_view name) const {
-  const auto found = std::ranges::find(parameters, name, &Parameter::name);
-  if (found == parameters.end()) return std::nullopt;
-  return found->value;
-}
-
-std::optional<std::string_view> Call::header(std::string_view lower_case_name) const {
-  for (const auto& [name, value] : request.headers) {
-    if (name == lower_case_name) return value;
+Encoding Encoding::accepted_by(const HttpRequest& request) {
+  Encoding found{.ordered = false};
+  for (std::string_view accept = find_header(request.headers, "accept"); !accept.empty();) {
+    std::string_view range = trim(take_until(accept, ','));
+    if (!take_until(range, ';').starts_with(binary::kMediaType)) continue;
+    const auto weight = parameter_of(range, "q");
+    if (weight && parse_number<double>(*weight) == 0) continue;  // That rules a range out.
+    found.binary = true;
+    found.compact |= parameter_of(range, "version") == "2";
+    found.ordered |= parameter_of(range, "order") == "position";
   }
-  return std::nullopt;
+  return found.binary ? found : Encoding{};
 }
 
 Result<uint32_t> Call::limit(uint32_t otherwise) const {
@@ -100,19 +90,6 @@ Result<bool> Call::flag(std::string_view name, bool otherwise) const {
   if (text != "true" && text != "false")
     return fail(Errc::invalid, "{} must be true or false, not '{}'", name, *text);
   return text == "true";
-}
-
-bool Call::wants_binary() const {
-  return accepts_binary(header("accept").value_or(""), [](std::string_view /*range*/) { return true; });
-}
-
-bool Call::wants_compact() const { return wants_binary_with("version", "2"); }
-
-bool Call::wants_order() const { return !wants_binary() || wants_binary_with("order", "position"); }
-
-bool Call::wants_binary_with(std::string_view name, std::string_view value) const {
-  return accepts_binary(header("accept").value_or(""),
-                        [&](std::string_view range) { return parameter_of(range, name) == value; });
 }
 
 bool Call::sent_binary() const { return header("content-type").value_or("").starts_with(binary::kMediaType); }

@@ -8,6 +8,7 @@
 #include "api/http/url.h"
 #include "base/env/meter.h"
 #include "base/env/promises.h"
+#include "base/soon.h"
 #include "coordinator/database.h"
 
 namespace varde::api {
@@ -25,6 +26,15 @@ inline constexpr Duration kRefreshPatience = 1s;
 
 class Profile;
 const Profile& plain_profile();
+
+// What a request's Accept header asks for.
+struct Encoding {
+  bool binary = false;
+  bool compact = false;  // Version 2 of the binary encoding.
+  bool ordered = true;   // The rows within a page.
+
+  static Encoding accepted_by(const HttpRequest& request);
+};
 
 struct Call : Services {
   const HttpRequest& request;
@@ -49,15 +59,25 @@ struct Call : Services {
   // earlier try, which has done the work. See api/write/keys.h.
   std::optional<KeyedRequest> keyed, earlier;
   std::string_view foreign_session;  // Its Varde-Session, if another cluster signed that.
+  Encoding wanted = Encoding::accepted_by(request);
 
-  [[nodiscard]] std::optional<std::string_view> parameter(std::string_view name) const;
-  [[nodiscard]] std::optional<std::string_view> header(std::string_view lower_case_name) const;
+  [[nodiscard]] std::optional<std::string_view> parameter(std::string_view name) const {
+    for (const Parameter& given : parameters) {
+      if (given.name == name) return given.value;
+    }
+    return std::nullopt;
+  }
+  [[nodiscard]] std::optional<std::string_view> header(std::string_view lower_case_name) const {
+    for (const auto& [name, value] : request.headers) {
+      if (name == lower_case_name) return value;
+    }
+    return std::nullopt;
+  }
   [[nodiscard]] Result<uint32_t> limit(uint32_t otherwise) const;  // At most kMaxLimit.
   [[nodiscard]] Result<bool> flag(std::string_view name, bool otherwise) const;
-  [[nodiscard]] bool wants_binary() const;
-  [[nodiscard]] bool wants_compact() const;  // Version 2 of the binary encoding.
-  [[nodiscard]] bool wants_order() const;    // Of the rows within a page.
-  [[nodiscard]] bool wants_binary_with(std::string_view name, std::string_view value) const;
+  [[nodiscard]] bool wants_binary() const { return wanted.binary; }
+  [[nodiscard]] bool wants_compact() const { return wanted.compact; }
+  [[nodiscard]] bool wants_order() const { return wanted.ordered; }
   [[nodiscard]] bool sent_binary() const;
   // Both are empty without an Idempotency-Key.
   [[nodiscard]] Result<std::string> retry_key() const;

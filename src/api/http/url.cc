@@ -20,10 +20,13 @@ std::string percent_encode(std::string_view text) {
 }
 
 Result<std::string> percent_decode(std::string_view text, bool in_query) {
-  const bool plus_is_space = in_query && text.find("%20") == std::string_view::npos;
   std::string out(text);
-  size_t size = std::min({text.find('%'), text.find('+'), text.size()});
-  for (size_t i = size; i < text.size(); ++i) {
+  bool as_it_stands = true;
+  for (const char c : text) as_it_stands &= c != '%' && c != '+' && (c & 0x80) == 0;
+  if (as_it_stands) return out;
+  const bool plus_is_space = in_query && text.find("%20") == std::string_view::npos;
+  size_t size = 0;
+  for (size_t i = 0; i < text.size(); ++i) {
     char c = text[i];
     if (c == '%') {
       const auto byte = i + 2 < text.size() ? parse_number<uint8_t>(text.substr(i + 1, 2), 16) : std::nullopt;
@@ -38,18 +41,6 @@ Result<std::string> percent_decode(std::string_view text, bool in_query) {
   out.resize(size);
   if (!simdjson::validate_utf8(out)) return Error{Errc::invalid, "the URL is not UTF-8"};
   return out;
-}
-
-std::string_view take_until(std::string_view& rest, char separator) {
-  const std::string_view taken = rest.substr(0, rest.find(separator));
-  rest.remove_prefix(std::min(taken.size() + 1, rest.size()));
-  return taken;
-}
-
-std::string_view trim(std::string_view text) {
-  while (text.starts_with(' ')) text.remove_prefix(1);
-  while (text.ends_with(' ')) text.remove_suffix(1);
-  return text;
 }
 
 }  // namespace varde::api

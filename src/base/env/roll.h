@@ -14,10 +14,12 @@ class Roll {
   // One request, for as long as this lives. The roll outlives it.
   class Entry {
    public:
-    Entry(Roll& roll, Instant now) : roll_(roll), place_(roll.new_.insert(roll.new_.end(), now)) {}
+    Entry(Roll& roll, Instant now) : roll_(roll), place_(roll.enter(now)) {}
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
-    ~Entry() { (*place_ == kLongAgo ? roll_.old_ : roll_.new_).erase(place_); }
+    ~Entry() {
+      roll_.spare_.splice(roll_.spare_.begin(), *place_ == kLongAgo ? roll_.old_ : roll_.new_, place_);
+    }
 
    private:
     Roll& roll_;
@@ -35,7 +37,15 @@ class Roll {
 
  private:
   static constexpr Instant kLongAgo = Instant::min();
-  std::list<Instant> new_, old_;
+
+  std::list<Instant>::iterator enter(Instant now) {
+    if (spare_.empty()) spare_.emplace_back();
+    spare_.front() = now;
+    new_.splice(new_.end(), spare_, spare_.begin());
+    return std::prev(new_.end());
+  }
+
+  std::list<Instant> new_, old_, spare_;
 };
 
 }  // namespace varde
