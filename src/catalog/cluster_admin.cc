@@ -27,12 +27,34 @@ Task<Result<WhatIsLost::Reply>> answer(const LostAreas& areas, WhatIsLost reques
   co_return reply;
 }
 
+// WhatWaits for many hosts. One host could not even connect to them all in time.
+struct RollCall {
+  static constexpr Verb kVerbOfTree = 143;
+  static constexpr Format kSince = 4;
+  struct Entry {
+    std::vector<GroupId> waiting;
+    std::string warning;
+  };
+  struct Reply {
+    std::map<HostId, Entry> present;
+    void merge(Reply other) { present.merge(other.present); }
+  };
+};
+
+Task<RollCall::Reply> answer_the_roll(Rpc& rpc) {
+  RollCall::Reply reply;
+  if (const auto own = co_await rpc.call(rpc.self(), WhatWaits{}, kRollCallTime))
+    reply.present[rpc.self()] = {own->waiting, own->warning};
+  co_return reply;
+}
+
 }  // namespace
 
-ClusterAdmin::ClusterAdmin(Rpc& rpc, CatalogClient& catalog, const Router& router, Replicas& replicas,
+ClusterAdmin::ClusterAdmin(Rpc& rpc, CatalogClient& catalog, Router& router, Replicas& replicas,
                            SplitAt split_at)
     : rpc_(rpc), catalog_(catalog), router_(router), replicas_(replicas), split_at_(std::move(split_at)) {
   rpc_.serve<TrustDisk>([this](HostId /*from*/, TrustDisk /*trust*/) { return replicas_.overrule(); });
+  router_.hosts().serve<RollCall>([this](const RollCall& /*call*/) { return answer_the_roll(rpc_); });
   rpc_.serve<WhatIsLost>(
       [this](HostId /*from*/, WhatIsLost request) { return answer(router_.lost_areas(), request); });
 }
@@ -49,20 +71,43 @@ Task<std::vector<Result<typename Request::Reply>>> ClusterAdmin::ask_each(const 
 // What the hosts' heartbeats would have told the catalogue, without the figures.
 Task<Census> ClusterAdmin::call_the_roll() {
   const std::vector<HostId> hosts = catalog_.hosts();
-  std::vector<Result<WhatWaits::Reply>> waiting;
-  if (catalog_.format() >= kRollCallFormat) {
-    waiting = co_await ask_each(hosts, WhatWaits{}, kRollCallTime);
+  RollCall::Reply roll;
+  if (catalog_.format() >= RollCall::kSince) {
+    roll = (co_await router_.hosts().ask(RollCall{}, hosts, /*waits_for_all=*/true)).merged;
+  } else if (catalog_.format() >= kRollCallFormat) {
+    const auto told = co_await ask_each(hosts, WhatWaits{}, kRollCallTime);
+    for (size_t i = 0; i < hosts.size(); ++i) {
+      if (told[i]) roll.present[hosts[i]] = {told[i]->waiting, told[i]->warning};
+    }
   } else {
-    for (const Result<HostAddress>& answer : co_await ask_each(hosts, WhoLeads{}, kRollCallTime))
-      waiting.push_back(answer ? Result<WhatWaits::Reply>(WhatWaits::Reply{}) : answer.error());
+    const auto told = co_await ask_each(hosts, WhoLeads{}, kRollCallTime);
+    for (size_t i = 0; i < hosts.size(); ++i) {
+      if (told[i]) roll.present[hosts[i]] = {};
+    }
   }
   Census census;
-  for (size_t i = 0; i < hosts.size(); ++i) {
-    const WhatWaits::Reply told = waiting[i] ? *waiting[i] : WhatWaits::Reply{};
-    census.hear(hosts[i], {.edition = 1, .waiting = told.waiting, .warning = told.warning}, rpc_.env().now());
-    if (!waiting[i]) census.lose(hosts[i]);
+  for (const HostId host : hosts) {
+    const auto entry = roll.present.extract(host);
+    const RollCall::Entry told = entry ? entry.mapped() : RollCall::Entry{};
+    census.hear(host, {.edition = 1, .waiting = told.waiting, .warning = told.warning}, rpc_.env().now());
+    if (!entry) census.lose(host);
   }
   co_return census;
+}
+
+// A new leader of the catalogue takes a round of heartbeats to learn who is there.
+Task<> ClusterAdmin::ask_the_unheard(ClusterStatus& status) {
+  if (catalog_.format() < RollCall::kSince) co_return;
+  std::vector<HostId> unheard;
+  for (const NodeStatus& node : status.nodes) {
+    for (uint8_t lane = 0; node.trouble == kYetToBeHeard && lane < node.info.lanes; ++lane)
+      unheard.push_back(host_id(node.info.id, lane));
+  }
+  std::set<NodeId> present;
+  for (const HostId host : unheard) present.insert(node_of(host));
+  const auto roll = co_await router_.hosts().ask(RollCall{}, std::move(unheard), /*waits_for_all=*/true);
+  for (const HostId host : roll.silent) present.erase(node_of(host));
+  for (NodeStatus& node : status.nodes) node.up |= present.contains(node.info.id);
 }
 
 Task<Result<std::vector<NodeId>>> ClusterAdmin::announce(Instant deadline) {
@@ -86,7 +131,10 @@ Task<std::vector<NodeId>> ClusterAdmin::tell_every_host() {
 Task<ClusterStatus> ClusterAdmin::status(Instant deadline) {
   Result<ClusterStatus> told =
       co_await catalog_.link().call(GetStatus{}, std::min(deadline, rpc_.env().now() + kStatusTime));
-  if (told) co_return *std::move(told);
+  if (told) {
+    co_await ask_the_unheard(*told);
+    co_return *std::move(told);
+  }
   const Census census = co_await call_the_roll();
   ClusterStatus cached = describe_cluster(catalog_.state(), router_.map(), census);
   cached.catalog_trouble = told.error().detail;

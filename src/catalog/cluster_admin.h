@@ -7,7 +7,7 @@ namespace varde::catalog {
 class ClusterAdmin final : public Admin {
  public:
   using SplitAt = std::function<Task<Status>(Key, Instant deadline)>;
-  ClusterAdmin(Rpc& rpc, CatalogClient& catalog, const Router& router, Replicas& replicas, SplitAt split_at);
+  ClusterAdmin(Rpc& rpc, CatalogClient& catalog, Router& router, Replicas& replicas, SplitAt split_at);
 
   Task<ClusterStatus> status(Instant deadline) override;
   [[nodiscard]] std::vector<NodeInfo> known_nodes() const override;
@@ -27,6 +27,7 @@ class ClusterAdmin final : public Admin {
 
  private:
   Task<Census> call_the_roll();
+  Task<> ask_the_unheard(ClusterStatus& status);
   template <class Request>
   Task<std::vector<Result<typename Request::Reply>>> ask_each(const std::vector<HostId>& hosts,
                                                               Request request, Duration timeout);
@@ -36,7 +37,7 @@ class ClusterAdmin final : public Admin {
 
   Rpc& rpc_;
   CatalogClient& catalog_;
-  const Router& router_;
+  Router& router_;
   Replicas& replicas_;
   SplitAt split_at_;
 };

@@ -55,6 +55,7 @@ struct Heartbeat {
     HostId deputy = kNoHost;  // Who is to carry its next heartbeats.
     ClusterLoad load;
     std::optional<ClockReading> clocks;
+    HostId relay = kNoHost;  // For its Courier.
     static constexpr std::tuple kAdded{Added{2, &Reply::deputy}, Added{4, &Reply::clocks}};
   };
 };
@@ -140,6 +141,37 @@ struct Submit {
     Verdict verdict;
     CatalogUpdate update;
   };
+};
+
+// A change of pins that is not keyed, and does not expire.
+struct Order {
+  Ticket ticket;
+  Command command;
+};
+
+// Many callers' Submits and Refreshes in one: see cache/courier.h.
+struct Parcel {
+  uint64_t edition = 0;  // The sender's.
+  bool refreshes = false;
+  std::vector<Order> orders;
+
+  struct Reply {
+    std::vector<Verdict> verdicts;
+    CatalogUpdate update;
+  };
+};
+
+struct DeliverParcel {
+  static constexpr Verb kVerb = 141;
+  using Reply = Parcel::Reply;
+  Parcel parcel;
+};
+
+// The same, to a relay.
+struct PassParcel {
+  static constexpr Verb kVerb = 142;
+  using Reply = Parcel::Reply;
+  Parcel parcel;
 };
 
 struct GetStatus {

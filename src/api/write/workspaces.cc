@@ -188,11 +188,15 @@ Reply list_workspaces(Call& call) {
 }
 
 Reply open_workspace(Call& call) {
-  const Status fresh = co_await call.catalog.refresh(call.env.now() + kRefreshPatience);
   Result<Workspace> parsed = parse_workspace(call);
   // The collections of this moment decide for good what it tracks, and where its history is kept.
-  if (!fresh && (parsed ? parsed->bbox || parsed->tracking.collections : parsed.is(Errc::not_found)))
-    co_return Error{Errc::unavailable, fresh.error().detail};
+  if (!parsed || parsed->bbox || parsed->tracking.collections || parsed->tracking.area ||
+      !parsed->reviewers.empty() || call.catalog.format() < kFormat) {
+    const Status fresh = co_await call.catalog.refresh(call.env.now() + kRefreshPatience);
+    parsed = parse_workspace(call);
+    if (!fresh && (parsed ? parsed->bbox || parsed->tracking.collections : parsed.is(Errc::not_found)))
+      co_return Error{Errc::unavailable, fresh.error().detail};
+  }
   Workspace wanted = CO_TRY(std::move(parsed));
   const std::string key = CO_TRY(call.retry_key_with_body());
   const PinScope scope = CO_TRY(co_await pin_scope(call, wanted.bbox));

@@ -33,6 +33,11 @@ std::string warning_of(const Replicas& replicas) {
   return own.empty() || recipes.empty() ? own + recipes : own + "; " + recipes;
 }
 
+Result<uint64_t> result_of(const Verdict& verdict) {
+  if (const auto* error = std::get_if<Error>(&verdict)) return *error;
+  return std::get<uint64_t>(verdict);
+}
+
 }  // namespace
 
 CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const CatalogServer& server,
@@ -49,6 +54,9 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
       deputy_(rpc, link_, editions_,
               {.accept = [this](const CatalogUpdate& update) { accept(update); },
                .roused = [this] { rest_until_ = {}; }}),
+      courier_(
+          rpc, link_, editions_,
+          [this](const CatalogUpdate& update, Instant deadline) { return accept_in_full(update, deadline); }),
       updated_(env_),
       catch_up_(rpc, {.cache = editions_,
                       .replica = [&server] { return server.applied(); },
@@ -283,6 +291,7 @@ Task<> CatalogClient::beat(bool urgent) {
   period_ = reply->period;
   rest_ = reply->rest;
   cluster_load_ = reply->load;
+  courier_.set_relay(reply->relay);
   reported_ = std::move(digests);
   if (std::exchange(roll_call_, reply->term) != reply->term) {
     reported_.clear();
@@ -345,6 +354,11 @@ Task<Result<CatalogUpdate>> CatalogClient::relay(HostId from, uint64_t edition) 
 }
 
 Task<Status> CatalogClient::refresh(Instant deadline) {
+  if (courier_.has_relay() && co_await courier_.send(std::nullopt, deadline)) co_return Done{};
+  co_return co_await refresh_directly(deadline);
+}
+
+Task<Status> CatalogClient::refresh_directly(Instant deadline) {
   if (next_refresh_.size() >= kMaxRefreshWaiters)
     co_return Error{Errc::overloaded, "too many wait for the catalogue"};
   const Future<Status> done = next_refresh_.emplace_back(env_);
@@ -388,13 +402,20 @@ Task<Result<uint64_t>> CatalogClient::submit(Command command, Errand errand) {
   // A host that has heard from nobody may have a clock so slow that its ticket would be refused.
   if (!has_answered()) CO_TRY(co_await refresh(deadline));
   const Ticket ticket{rpc_.clock().now(), env_.random().next()};
+  const bool of_pins = std::holds_alternative<command::AddPin>(command) ||
+                       std::holds_alternative<command::ReleasePins>(command);
+  const bool by_courier = of_pins && !errand.request && !errand.unkeyed && courier_.has_relay();
+  if (by_courier) {
+    if (const Result<Verdict> verdict = co_await courier_.send(Order{ticket, command}, deadline))
+      co_return result_of(*verdict);
+  }
   Submit request{ticket, std::move(command), view().edition, std::move(errand.request)};
-  const Submit::Reply reply =
-      CO_TRY(co_await (errand.unkeyed ? send_while_awaited(std::move(request), *errand.unkeyed, deadline)
-                                      : link_.call(std::move(request), deadline)));
-  if (!co_await accept_in_full(reply.update, deadline)) co_return still_behind();
-  if (const auto* error = std::get_if<Error>(&reply.verdict)) co_return *error;
-  co_return std::get<uint64_t>(reply.verdict);
+  const Result<Submit::Reply> reply =
+      co_await (errand.unkeyed ? send_while_awaited(std::move(request), *errand.unkeyed, deadline)
+                               : link_.call(std::move(request), deadline));
+  if (!reply) co_return by_courier ? Error{Errc::outcome_unknown, reply.error().detail} : reply.error();
+  if (!co_await accept_in_full(reply->update, deadline)) co_return still_behind();
+  co_return result_of(reply->verdict);
 }
 
 Task<Result<Submit::Reply>> CatalogClient::send_while_awaited(Submit request, UnkeyedChange change,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalog/cache/catch_up.h"
+#include "catalog/cache/courier.h"
 #include "catalog/cache/view_file.h"
 #include "catalog/leader/deputy.h"
 #include "catalog/placement/grain.h"
@@ -105,6 +106,7 @@ class CatalogClient final : public Catalog {
   Task<> fetch_from(HostAddress relay);
   Task<Result<CatalogUpdate>> relay(HostId from, uint64_t edition);
   Task<> run_refreshes();
+  Task<Status> refresh_directly(Instant deadline);
 
   Rpc& rpc_;
   Env& env_;
@@ -116,6 +118,7 @@ class CatalogClient final : public Catalog {
   ViewFile file_;
   LeaderLink link_;
   Deputy deputy_;
+  Courier courier_;
   Signal updated_;
   CatchUp catch_up_;
 

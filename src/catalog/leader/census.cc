@@ -188,7 +188,7 @@ ClusterStatus describe_cluster(const CatalogState& state, const ShardMap& map, c
     for (uint8_t lane = 0; lane < info.lanes; ++lane) {
       const auto host = census.hosts().find(host_id(id, lane));
       node.up = node.up && host != census.hosts().end() && host->second.up;
-      if (!node.up && !census.is_down(id)) node.trouble = "the catalogue has yet to hear from it";
+      if (!node.up && !census.is_down(id)) node.trouble = kYetToBeHeard;
       if (!node.up) break;
       node.free_bytes = host->second.free_bytes;
       if (node.trouble.empty()) node.trouble = host->second.trouble;

@@ -8,6 +8,8 @@
 
 namespace varde::catalog {
 
+inline constexpr std::string_view kYetToBeHeard = "the catalogue has yet to hear from it";
+
 class Census {
  public:
   // A slow host may look well once it has no work, so each relapse keeps it from leading for longer.

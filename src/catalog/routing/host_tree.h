@@ -40,12 +40,12 @@ class HostTree {
     });
   }
 
-  // A host that was silent the last time is asked too, but not waited for.
+  // A host that was silent the last time is asked too, but not waited for unless `waits_for_all`.
   template <class Request, class Reply = Gathered<typename Request::Reply>>
-  Task<Reply> ask(Request request, std::vector<HostId> hosts) {
+  Task<Reply> ask(Request request, std::vector<HostId> hosts, bool waits_for_all = false) {
     std::vector<std::pair<HostId, Future<Reply>>> probes;
     std::erase_if(hosts, [&](HostId host) {
-      if (host == rpc_.self() || !silent_.contains(host)) return false;
+      if (waits_for_all || host == rpc_.self() || !silent_.contains(host)) return false;
       probes.emplace_back(host, start(rpc_.env(), probes_, probe(request, host)));
       return true;
     });

@@ -193,6 +193,7 @@ CatalogServer::CatalogServer(Rpc& rpc, FilePool& files, Hosts hosts)
   serve<Heartbeats>();
   serve<Refresh>();
   serve<Submit>();
+  serve<DeliverParcel>();
   serve<GetStatus>();
   rpc_.on_closed([this](HostId peer) {
     if (leader_) leader_->steward_->lost(peer);
@@ -228,14 +229,40 @@ Task<Result<Heartbeats::Reply>> CatalogServer::answer(HostId from, Heartbeats re
   co_return leader_->steward_->hear(from, std::move(request.batch));
 }
 
-Task<Result<CatalogUpdate>> CatalogServer::answer(HostId /*from*/, Refresh refresh) {
+Task<Status> CatalogServer::confirm() {
   if (!leader_) co_return not_leading();
   CO_TRY(co_await within(rpc_.env(), kLongestRound, leader_->group_.confirm(), not_leading()));
   if (!leader_) co_return not_leading();
+  co_return Done{};
+}
+
+Task<Result<CatalogUpdate>> CatalogServer::answer(HostId /*from*/, Refresh refresh) {
+  CO_TRY(co_await confirm());
   co_return leader_->editions_.since(refresh.edition);
 }
 
 Task<Result<Submit::Reply>> CatalogServer::answer(HostId /*from*/, Submit submit) {
+  const uint64_t edition = submit.edition;
+  Verdict verdict = CO_TRY(co_await decide(std::move(submit)));
+  co_return Submit::Reply{std::move(verdict), leader_->editions_.briefly_since(edition)};
+}
+
+Task<Result<Parcel::Reply>> CatalogServer::answer(HostId /*from*/, DeliverParcel request) {
+  if (request.parcel.refreshes) CO_TRY(co_await confirm());
+  std::vector<Task<Result<Verdict>>> deciding;
+  deciding.reserve(request.parcel.orders.size());
+  for (Order& order : request.parcel.orders)
+    deciding.push_back(decide({order.ticket, std::move(order.command)}));
+  Parcel::Reply reply;
+  for (Result<Verdict>& verdict : co_await all(rpc_.env(), std::move(deciding)))
+    reply.verdicts.push_back(CO_TRY(std::move(verdict)));
+  if (!leader_) co_return lost_lead();
+  reply.update = leader_->editions_.since(request.parcel.edition);
+  co_return reply;
+}
+
+// It still leads on success.
+Task<Result<Verdict>> CatalogServer::decide(Submit submit) {
   // Descriptions change no faster than checkpoints can follow.
   const auto far_ahead = [&] {
     return leader_ && leader_->applied_bytes_ - leader_->saved_bytes_ > 2 * kMostBytesToReplay;
@@ -247,8 +274,7 @@ Task<Result<Submit::Reply>> CatalogServer::answer(HostId /*from*/, Submit submit
   if (!leader_->verdicts_.contains(submit.ticket)) {
     if (has_lapsed(submit.expiry, rpc_.clock()))
       co_return Error{Errc::unavailable, "the request took too long to reach the catalogue"};
-    if (Status vetted = leader_->steward_->vet(submit.command); !vetted)
-      co_return Submit::Reply{vetted.error(), leader_->editions_.since(submit.edition)};
+    if (Status vetted = leader_->steward_->vet(submit.command); !vetted) co_return Verdict(vetted.error());
     // Growing the cluster and releasing pins are how a full disk is cured.
     const bool urgent = !std::holds_alternative<command::AddPin>(submit.command) &&
                         !std::holds_alternative<command::CreateCollection>(submit.command);
@@ -258,11 +284,8 @@ Task<Result<Submit::Reply>> CatalogServer::answer(HostId /*from*/, Submit submit
     if (!leader_) co_return lost_lead();
   }
   const auto verdict = leader_->verdicts_.find(submit.ticket);
-  co_return Submit::Reply{
-      verdict != leader_->verdicts_.end()
-          ? verdict->second
-          : Error{Errc::outcome_unknown, "the request took too long to reach the catalogue"},
-      leader_->editions_.briefly_since(submit.edition)};
+  if (verdict != leader_->verdicts_.end()) co_return verdict->second;
+  co_return Verdict(Error{Errc::outcome_unknown, "the request took too long to reach the catalogue"});
 }
 
 Task<Result<ClusterStatus>> CatalogServer::answer(HostId /*from*/, GetStatus /*get*/) {

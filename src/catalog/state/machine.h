@@ -32,7 +32,10 @@ class CatalogServer {
   Task<Result<Heartbeats::Reply>> answer(HostId from, Heartbeats request);
   Task<Result<CatalogUpdate>> answer(HostId from, Refresh refresh);
   Task<Result<Submit::Reply>> answer(HostId from, Submit submit);
+  Task<Result<Parcel::Reply>> answer(HostId from, DeliverParcel request);
   Task<Result<ClusterStatus>> answer(HostId from, GetStatus get);
+  Task<Status> confirm();
+  Task<Result<Verdict>> decide(Submit submit);
   template <class Request>
   void serve();
 

@@ -1,0 +1,77 @@
+// The catalogue of a cluster that is too large for its leader to talk to every host.
+#include <gtest/gtest.h>
+#include <simdjson.h>
+
+#include "catalog/protocol.h"
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+constexpr uint32_t kNodes = 60;
+
+class ManyHosts : public testing::Test {
+ protected:
+  ManyHosts() { world_.run_for(20s); }
+
+  // A thousand a second, at the nodes from `first` on. Gives how many opened.
+  int open_workspaces(int count, NodeId first) {
+    int opened = 0;
+    const auto open = [&](int index) -> Task<> {
+      co_await cluster_.sleep(index * 1ms);
+      const auto reply =
+          co_await cluster_.send(first - 1 + index % (kNodes - first + 1),
+                                 check::post("/workspaces", R"({"name":"w","bbox":[9,47,10,48]})"), 10s);
+      opened += reply && reply->status == 201;
+    };
+    Scope opening;
+    for (int index = 0; index < count; ++index) opening.spawn(open(index));
+    world_.run_until([&] { return opening.size() == 0; });
+    return opened;
+  }
+
+  NodeId catalogue_leader() {
+    simdjson::dom::parser parser;
+    return static_cast<NodeId>(
+        uint64_t(parser.parse(cluster_.call(kNodes, check::get("/cluster"))->body)["catalogue"]["leader"]));
+  }
+
+  World world_{1};
+  Cluster cluster_{world_, {.nodes = kNodes}};
+};
+
+TEST_F(ManyHosts, OpenWorkspacesWithFewerRequestsToTheCatalogueThanThereAreOfThem) {
+  using namespace catalog;
+  constexpr int kWorkspaces = 2000;
+  const NodeId leader = catalogue_leader();
+  int requests = 0;
+  world_.watch = [&](HostId /*from*/, HostId to, BytesView message) {
+    const std::set verbs{Refresh::kVerb, Submit::kVerb, CatchUpStep::kVerb, DeliverParcel::kVerb};
+    requests += node_of(to) == leader && verbs.contains(Decoder(message).read<Verb>());
+  };
+  EXPECT_EQ(open_workspaces(kWorkspaces, 20), kWorkspaces);
+  EXPECT_LT(requests, kWorkspaces / 4);
+  world_.watch = {};
+}
+
+TEST_F(ManyHosts, OpenWorkspacesPastARelayThatHasStopped) {
+  std::optional<NodeId> relay;
+  world_.watch = [&](HostId /*from*/, HostId to, BytesView message) {
+    if (Decoder(message).read<Verb>() == catalog::PassParcel::kVerb) relay = node_of(to);
+  };
+  ASSERT_EQ(open_workspaces(1, kNodes), 1);
+  world_.watch = {};
+  ASSERT_TRUE(relay);
+  world_.after(100ms, [&] { cluster_.node(*relay).pause(true); });
+  EXPECT_EQ(open_workspaces(300, 20), 300);
+}
+
+TEST_F(ManyHosts, AreAllCountedJustAfterTheCatalogueHasChangedItsLeader) {
+  cluster_.node(catalogue_leader()).crash(Crash::process);
+  const Survey survey = cluster_.run(cluster_.survey(kNodes, 10s))->value();
+  EXPECT_TRUE(survey.from_the_catalogue);
+  EXPECT_EQ(survey.up.size(), kNodes - 1);
+}
+
+}  // namespace
+}  // namespace varde::sim
