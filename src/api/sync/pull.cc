@@ -14,9 +14,48 @@ namespace {
 constexpr uint32_t kRowsAtOnce = 2000;
 constexpr size_t kFullReply = 2 << 20;  // Of rows. The search's page that passes it is the last.
 
+struct News {
+  Bytes encoded;
+  std::vector<size_t> shapeless;  // The places of those that come without the geometry, which the client has.
+  uint64_t shape_sum = 0;
+};
+
+Result<Bytes> as_geojson(BytesView rows) {
+  Bytes text = "[";
+  while (!rows.empty()) {
+    const auto [feature, version] = take_row(rows);
+    TRY(check_geometry(feature));
+    append_geojson(text, feature);
+    text.back() = ',';
+    text += R"("etag":)" + json::quote(format_etag(version)) + (rows.empty() ? "}" : "},");
+  }
+  return text + ']';
+}
+
+Result<News> encode_news(BytesView rows, const KnownShapes& shapes, bool compact) {
+  News news;
+  Bytes sent;
+  for (size_t place = 0; !rows.empty(); ++place) {
+    const auto [feature, version] = take_row(rows);
+    if (const std::optional<uint64_t> hash = shapes.find(feature)) {
+      news.shapeless.push_back(place);
+      news.shape_sum ^= *hash;
+      append_row(sent, Feature(TRY(with_geometry(feature, {}))), version);
+    } else {
+      append_row(sent, feature, version);
+    }
+  }
+  news.encoded = compact ? compact_rows(sent) : TRY(as_geojson(sent));
+  return news;
+}
+
 class Pull {
  public:
-  Pull(Call& call, const Pushed& pushed) : call_(call), pushed_(pushed), meter_(call.env) {}
+  Pull(Call& call, const Pushed& pushed, KnownShapes shapes)
+      : call_(call),
+        pushed_(pushed),
+        meter_(call.env),
+        shapes_(std::make_shared<KnownShapes>(std::move(shapes))) {}
 
   Reply run(std::vector<Holding> holdings) {
     const std::string cursor(call_.parameter("cursor").value_or(""));
@@ -47,6 +86,7 @@ class Pull {
     std::vector<FeatureMark> marks;
     std::vector<size_t> as_sent;
     Bytes news;
+    size_t changed = 0;
     do {
       Search search{.query = holding.query,
                     .limit = kRowsAtOnce,
@@ -68,6 +108,7 @@ class Pull {
         } else {
           charge(per_kilobyte(200ns, feature.bytes().size()));
           append_row(news, feature, version);
+          ++changed;
           bytes_ += feature.bytes().size();
         }
       }
@@ -79,10 +120,12 @@ class Pull {
         {"id", holding.name}, {"asSent", as_sent}, {"cursor", unless_empty(cursor)}};
     if (from_the_start && holding.since == kNever) CO_TRY(co_await introduce(holding.dataset, members));
     if (from_the_start && cursor.empty()) {
-      const size_t most_held = std::max(holding.count + as_sent.size(), marks.size());
-      members.emplace_back("unchanged", co_await sketch_of(meter_, marks, most_held - marks.size()));
+      // Most of the news replace features of the client's. If fewer do, it has to ask again.
+      const size_t others = std::max(holding.count + as_sent.size(), marks.size()) - marks.size();
+      const size_t missing = others - std::min(others, changed) * 3 / 4;
+      members.emplace_back("unchanged", co_await sketch_of(meter_, marks, missing));
     }
-    members.push_back(CO_TRY(co_await encode_rows(std::move(news))));
+    CO_TRY(co_await add_news(std::move(news), members));
     co_return JsonText::object(members);
   }
 
@@ -96,30 +139,29 @@ class Pull {
     co_return Done{};
   }
 
-  Task<Result<JsonText::Member>> encode_rows(Bytes rows) {
+  Task<Status> add_news(Bytes rows, std::vector<JsonText::Member>& members) {
     const bool compact = call_.wants_compact();
-    const Duration cost = cost_to_write(rows.size());
-    auto encode = [rows = std::move(rows), compact]() -> Result<Bytes> {
-      if (compact) return compact_rows(rows);
-      Bytes text = "[";
-      for (BytesView rest = rows; !rest.empty();) {
-        const auto [feature, version] = take_row(rest);
-        TRY(check_geometry(feature));
-        append_geojson(text, feature);
-        text.back() = ',';
-        text += R"("etag":)" + json::quote(format_etag(version)) + (rest.empty() ? "}" : "},");
-      }
-      return text + ']';
+    const Duration cost = cost_to_write(rows.size()) * (shapes_->empty() ? 1 : 4);
+    auto job = [rows = std::move(rows), shapes = shapes_, compact] {
+      return encode_news(rows, *shapes, compact);
     };
-    Bytes encoded = CO_TRY(co_await run_whole(call_.env, cost, std::move(encode)));
-    if (!compact) co_return JsonText::Member{"features", JsonText::raw(std::move(encoded))};
-    compact_ += encoded;
-    co_return JsonText::Member{"rowBytes", encoded.size()};
+    News news = CO_TRY(co_await run_whole(call_.env, cost, std::move(job)));
+    if (!news.shapeless.empty())
+      members.insert(members.end(),
+                     {{"shapeless", news.shapeless}, {"shapeSum", format_hex(news.shape_sum)}});
+    if (compact) {
+      compact_ += news.encoded;
+      members.emplace_back("rowBytes", news.encoded.size());
+    } else {
+      members.emplace_back("features", JsonText::raw(std::move(news.encoded)));
+    }
+    co_return Done{};
   }
 
   Call& call_;
   const Pushed& pushed_;
   Meter meter_;
+  std::shared_ptr<const KnownShapes> shapes_;
   Timestamp at_{};
   size_t bytes_ = 0;
   Bytes compact_;
@@ -127,10 +169,10 @@ class Pull {
 
 }  // namespace
 
-Reply pull_changes(Call& call, std::vector<Holding> holdings, const Pushed& pushed, Instant deadline) {
+Reply pull_changes(Call& call, OfflineCopy copy, const Pushed& pushed, Instant deadline) {
   constexpr Duration kGrace = 1s;  // So that a shard without a leader is named first.
-  Pull pull(call, pushed);
-  co_return co_await within(call.env, deadline + kGrace - call.env.now(), pull.run(std::move(holdings)),
+  Pull pull(call, pushed, std::move(copy.shapes));
+  co_return co_await within(call.env, deadline + kGrace - call.env.now(), pull.run(std::move(copy.holdings)),
                             Error{Errc::overloaded, "there was no time to compare the area"});
 }
 

@@ -3,6 +3,7 @@
 // rest.
 #pragma once
 
+#include "api/sync/known_shapes.h"
 #include "api/sync/push.h"
 
 namespace varde::api {
@@ -16,6 +17,12 @@ struct Holding {
   size_t count = 0;          // among this many features.
 };
 
-Reply pull_changes(Call& call, std::vector<Holding> holdings, const Pushed& pushed, Instant deadline);
+struct OfflineCopy {
+  std::vector<Holding> holdings;
+  KnownShapes shapes;
+  std::optional<Timestamp> foreign;  // Its time, if it is of another cluster.
+};
+
+Reply pull_changes(Call& call, OfflineCopy copy, const Pushed& pushed, Instant deadline);
 
 }  // namespace varde::api

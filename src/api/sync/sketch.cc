@@ -21,10 +21,12 @@ std::string in_hex(std::span<const uint32_t> words) {
 
 }  // namespace
 
+std::string id_as_text(Feature feature) {
+  return feature.client_id().empty() ? format_id(feature.id()) : name_of_client_id(feature.client_id());
+}
+
 FeatureMark mark_of(Feature feature, Timestamp version) {
-  const BytesView client_id = feature.client_id();
-  std::string name = client_id.empty() ? format_id(feature.id()) : name_of_client_id(client_id);
-  return std::bit_cast<FeatureMark>(hash128(name.append("\"").append(format_hex(raw(version))).append("\"")));
+  return std::bit_cast<FeatureMark>(hash128(id_as_text(feature) + '"' + format_hex(raw(version)) + '"'));
 }
 
 Task<JsonText> sketch_of(Meter& meter, std::span<const FeatureMark> marks, size_t missing) {

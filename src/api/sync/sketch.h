@@ -8,10 +8,12 @@
 
 namespace varde::api {
 
+std::string id_as_text(Feature feature);
+
 using FeatureMark = std::array<uint32_t, 4>;  // Of one version of one feature.
 FeatureMark mark_of(Feature feature, Timestamp version);
 
-// The client has at most `missing` features beside these.
+// It suits a client that has up to `missing` features beside these.
 Task<JsonText> sketch_of(Meter& meter, std::span<const FeatureMark> marks, size_t missing);
 
 }  // namespace varde::api

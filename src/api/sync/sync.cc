@@ -11,13 +11,8 @@ namespace {
 constexpr Format kSyncFormat = 4;
 constexpr size_t kMostHeld = 2'000'000;  // One request must read them all.
 
-struct Copy {
-  std::vector<Holding> holdings;
-  std::optional<Timestamp> foreign;  // Its time, if it is of another cluster.
-};
-
-Result<Copy> parse_copy(const Call& call) {
-  Copy copy;
+Result<OfflineCopy> parse_copy(const Call& call) {
+  OfflineCopy copy{.shapes = TRY(KnownShapes::parse(call.header("varde-shapes").value_or("")))};
   std::string_view names = call.parameter("collections").value_or(""),
                    have = call.parameter("have").value_or("");
   size_t held = 0;
@@ -59,13 +54,13 @@ HttpResponse refuse_foreign_copy(const Call& call, Timestamp time) {
 Reply exchange(Call& call) {
   const Instant deadline = call.deadline();
   CO_TRY(co_await call.database.await_format(kSyncFormat, deadline));
-  Copy copy = CO_TRY(co_await look_up(call, [&call] { return parse_copy(call); }));
+  OfflineCopy copy = CO_TRY(co_await look_up(call, [&call] { return parse_copy(call); }));
   if (copy.foreign) co_return refuse_foreign_copy(call, *copy.foreign);
   if (call.workspace != kLiveMap && !copy.holdings.empty())
     co_return Error{Errc::invalid, "a workspace takes edits, but gives no changes: leave out collections"};
   if (call.request.method != "POST") {
     if (copy.holdings.empty()) co_return Error{Errc::invalid, "a sync needs the parameter collections"};
-    co_return co_await pull_changes(call, std::move(copy.holdings), {}, deadline);
+    co_return co_await pull_changes(call, std::move(copy), {}, deadline);
   }
   // The commit must come after all that the client has seen.
   for (const Holding& holding : copy.holdings) {
@@ -75,7 +70,7 @@ Reply exchange(Call& call) {
   Pushed pushed = CO_TRY(co_await push_edits(call));
   if (pushed.refusal) co_return *std::move(pushed.refusal);
   if (!copy.holdings.empty()) {
-    Result<HttpResponse> both = co_await pull_changes(call, std::move(copy.holdings), pushed, deadline);
+    Result<HttpResponse> both = co_await pull_changes(call, std::move(copy), pushed, deadline);
     if (both) co_return std::move(both);  // An error would say that nothing was written.
   }
   co_return respond(200, JsonText::object({{"commit", pushed.commit}, {"collections", JsonText::array({})}}));
