@@ -106,10 +106,11 @@ Status Converter::finish() {
   if (status == 0) return Done{};
   if (WIFSIGNALED(status)) return fail(Errc::io, "the converter was ended by signal {}", WTERMSIG(status));
   if (WEXITSTATUS(status) == kNotRun) {
-    return fail(Errc::io,
-                "this format needs Python with GDAL, but {} cannot be run. Install Debian's python3-gdal, or "
-                "name another Python in VARDE_PYTHON",
-                python());
+    return fail(
+        Errc::io,
+        "this needs Python, with GDAL for an import or export, but {} cannot be run. Install Debian's "
+        "python3-gdal, or name another Python in VARDE_PYTHON",
+        python());
   }
   if (std::fseek(reason_.get(), 0, SEEK_SET) != 0) return system_failure("hear from", "the converter");
   const Bytes reason = TRY(read_stream(reason_));

@@ -22,6 +22,7 @@ void add_workspace_command(CLI::App& app);
 void add_history_commands(CLI::App& app);
 void add_import_command(CLI::App& app);
 void add_export_command(CLI::App& app);
+void add_offline_commands(CLI::App& app);
 void add_backup_commands(CLI::App& app);
 void add_generate_command(CLI::App& app);
 void add_bench_command(CLI::App& app);

@@ -31,6 +31,7 @@ int main(int argc, char** argv) try {
   varde::add_history_commands(app);
   varde::add_import_command(app);
   varde::add_export_command(app);
+  varde::add_offline_commands(app);
   varde::add_backup_commands(app);
   varde::add_generate_command(app);
   varde::add_bench_command(app);

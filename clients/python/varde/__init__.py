@@ -14,6 +14,7 @@ from .errors import (
 from .history import Ambiguous, Version, Versions
 from .map import Map, Transaction
 from .mirror import Mirror
+from .offline import Synced
 from .pins import Pin
 from .values import BBox, Change, Changes, Clash, Commit, Count, Feature, FeatureId, Features, Keep, Review
 from .workspace import Difference, Differences, Workspace
@@ -43,6 +44,7 @@ __all__ = [
     "Review",
     "RuleBroken",
     "Stale",
+    "Synced",
     "Transaction",
     "Unavailable",
     "VardeError",

@@ -13,10 +13,11 @@ from .definitions import Definitions
 from .history import History
 from .map import Map
 from .mirror import Mirror
+from .offline import Synced, check_out, synchronise
 from .pins import Pin
 from .transport import Transport, next_cursor
-from .values import BBox, Change, Changes, Json
-from .workspace import Workspace
+from .values import BBox, Change, Changes, FeatureId, Json, Keep
+from .workspace import Resolver, Workspace
 
 
 def _edges(bbox: BBox | None) -> list[float] | None:
@@ -71,6 +72,9 @@ class Client(Definitions, History, Map):
     def collections(self) -> list[str]:
         return [collection["id"] for collection in self._get("/collections")["collections"]]
 
+    def describe(self, collection: str) -> Json:
+        return self._get(self._collection(collection))
+
     def create_collection(
         self,
         name: str,
@@ -106,6 +110,37 @@ class Client(Definitions, History, Map):
     ) -> Mirror:
         """Downloads an area. Its sync() then keeps the copy in step, also after days without a link."""
         return Mirror(self, [collections] if isinstance(collections, str) else collections, bbox, filter)
+
+    def checkout(
+        self,
+        path: str | os.PathLike[str],
+        collections: str | Sequence[str],
+        bbox: BBox | None = None,
+        *,
+        filter: str | None = None,
+    ) -> Synced:
+        """Writes one snapshot of an area to a new GeoPackage, in the coordinates that are stored."""
+        names = [collections] if isinstance(collections, str) else list(collections)
+        area = self._area_query(bbox, filter)
+        crs = area.pop("crs") or "OGC:CRS84"
+        return check_out(self._transport, os.fspath(path), names, area | {"bbox-crs": crs, "filter-crs": crs})
+
+    def sync(
+        self,
+        path: str | os.PathLike[str],
+        keep: Resolver = "merge",
+        *,
+        answers: Mapping[tuple[str, FeatureId], Keep] | None = None,
+        reviewers: Sequence[str] = ("*",),
+    ) -> Synced:
+        """Lands a checkout's edits as one commit, and brings in the map's changes. Repeat it after any error.
+
+        Conflict lists the clashes that are left. `answers` is for those of the last listing, by collection
+        and id, and `keep` for all others. If the edits need approval, they wait in a workspace that
+        `reviewers` may see, and a later sync() lands them.
+        """
+        named = {(collection, str(id)): answer for (collection, id), answer in (answers or {}).items()}
+        return synchronise(self._transport, os.fspath(path), keep, named, list(reviewers))
 
     def changes(
         self,

@@ -30,7 +30,7 @@ class Page:
     cursor: str | None  # Of the next one.
 
 
-def _spell_ids(numbers: list[int]) -> list[str]:
+def spell_ids(numbers: list[int]) -> list[str]:
     data = b"".join([(_FIRST_CAPITAL + number).to_bytes(18, "big") for number in numbers])
     text = base64.b64encode(data).translate(_ID_DIGITS).decode()
     return [text[at + 2 : at + 24] for at in range(0, len(text), 24)]
@@ -64,6 +64,10 @@ def read_page(body: bytes) -> Page:
     _count, at = read_varint(body, 9)
     receipt, at = read_bytes(body, at)
     cursor, at = read_bytes(body, at)
+    return Page(read_rows(body, at), snapshot, receipt.decode(), cursor.decode() or None)
+
+
+def read_rows(body: bytes, at: int = 0) -> list[Feature]:
     dictionary = _Dictionary()
     numbers, client_ids, geometries, texts, etags = [], [], [], [], []
     etag = ""
@@ -88,7 +92,6 @@ def read_page(body: bytes) -> Page:
         geometries.append(geometry)
         texts.append(dictionary.spell(coded))
     # A collection's ids are all of one kind.
-    ids = json.loads(b"[%b]" % b",".join(client_ids)) if client_ids else _spell_ids(numbers)
+    ids = json.loads(b"[%b]" % b",".join(client_ids)) if client_ids else spell_ids(numbers)
     properties = json.loads(b"[{%b}]" % b"},{".join(texts))
-    features = list(map(Feature.from_row, ids, geometries, properties, etags))
-    return Page(features, snapshot, receipt.decode(), cursor.decode() or None)
+    return list(map(Feature.from_row, ids, geometries, properties, etags))

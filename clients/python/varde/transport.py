@@ -10,6 +10,7 @@ import ssl
 import threading
 import time
 import uuid
+import zlib
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
@@ -133,6 +134,7 @@ class Transport:
         self._patience = patience
         self._lock = threading.Lock()
         self._idle: dict[str, list[http.client.HTTPConnection]] = {}
+        self._connecting: threading.Thread | None = None
         self._process = os.getpid()
 
     def close(self) -> None:
@@ -149,20 +151,22 @@ class Transport:
         self,
         method: str,
         path: str,
-        body: Json | str | None = None,
+        body: Json | str | bytes | None = None,
         *,
         query: Mapping[str, object] | None = None,
         headers: Mapping[str, str] | None = None,
         near: int | None = None,
         tries: Tries | None = None,
         patience: float | None = None,
+        lists_nodes: bool = True,
     ) -> Reply:
         """The first reply that settles the request. Pass the same `tries` to repeat an earlier call."""
         if self._process != os.getpid():
             self.close()  # After a fork the connections are the parent's, and so are the replies on them.
         given = {name: value for name, value in (query or {}).items() if value is not None}
         target = f"{path}?{urlencode(given)}" if given else path
-        payload = b"" if body is None else (body if isinstance(body, str) else encoded(body)).encode()
+        text = encoded(body) if isinstance(body, dict) else body or b""
+        payload = text.encode() if isinstance(text, str) else text
         began = time.monotonic()
         deadline = began + (self._patience if patience is None else patience)
         headers = dict(headers or {})
@@ -176,7 +180,8 @@ class Transport:
         while True:
             for failed in self.routes.take_due_probes():
                 threading.Thread(target=self._probe, args=(failed,), daemon=True).start()
-            self._refresh_nodes()
+            if lists_nodes or attempt:
+                self._refresh_nodes()
             url = self.routes.choose(near)
             thread = self.routes.thread_of(near, url)
             aimed = {**headers, "Varde-Thread": thread} if thread else headers
@@ -227,6 +232,8 @@ class Transport:
         seconds: float,
     ) -> Reply:
         """Raises Unavailable if the node did nothing, and OutcomeUnknown if it may have."""
+        if self._connecting:
+            self._connecting.join()
         connection = self._connect(url)
         sent = self.session
         session = {"Varde-Session": sent} if sent else {}
@@ -241,10 +248,18 @@ class Transport:
             connection.request(method, urlsplit(url).path + target, pieces, headers)
             response = self._await_reply(url, connection, seconds, len(payload))
             text = response.read()
+            if response.headers.get("Content-Encoding") == "gzip":
+                text = zlib.decompress(text, zlib.MAX_WBITS + 16)
             # A proxy may end a reply that was cut short as if it were whole.
             is_json = "json" in response.headers.get_content_type() and text
             reply = Reply(response.status, response.headers, json.loads(text) if is_json else {}, text)
-        except (OSError, http.client.HTTPException, json.JSONDecodeError, UnicodeDecodeError) as error:
+        except (
+            OSError,
+            http.client.HTTPException,
+            json.JSONDecodeError,
+            UnicodeDecodeError,
+            zlib.error,
+        ) as error:
             connection.close()
             if isinstance(error, TimeoutError):
                 self.close()  # A firewall may have forgotten the idle connections too.
@@ -318,6 +333,20 @@ class Transport:
         if url.startswith("https:"):
             return http.client.HTTPSConnection(address, timeout=timeout, context=self._tls)
         return http.client.HTTPConnection(address, timeout=timeout)
+
+    def connect_ahead(self) -> None:
+        """Lets the handshakes of the first request pass while the caller prepares it."""
+
+        def connect(url: str) -> None:
+            with suppress(VardeError):
+                connection = self._connect(url)
+                with self._lock:
+                    self._idle.setdefault(url, []).append(connection)
+
+        if not self._idle:
+            thread = threading.Thread(target=connect, args=(self.routes.choose(None),), daemon=True)
+            thread.start()
+            self._connecting = thread
 
     def _connect(self, url: str) -> http.client.HTTPConnection:
         with self._lock:

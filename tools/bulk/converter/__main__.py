@@ -2,6 +2,7 @@
 
     read PATH LAYER CRS ID_PROPERTY    prints a GeoJSON document
     write LINES PATH LAYER CRS         takes a file of one GeoJSON feature a line; see proof.py
+    checkout|sync PATH OPTIONS         need no GDAL, and take a JSON object; see offline.py
 
 An option that was not given is empty. Notes go to standard error, and why it failed to descriptor 3.
 """
@@ -16,6 +17,10 @@ REASON = 3
 
 def run(command: str, *arguments: str) -> str:
     """Why it failed, or nothing."""
+    if command in ("checkout", "sync"):
+        from varde_converter import offline
+
+        return offline.run(command, *arguments)
     try:
         from varde_converter import library
     except ImportError as error:

@@ -4,8 +4,10 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import cached_property
 
+from varde.columns import Column, Kind, free_name
+
 from .library import ETAG_FIELD, ID_FIELD, Json, note, to_json
-from .survey import Column, Kind, Survey
+from .survey import Survey
 
 
 @dataclass
@@ -23,23 +25,6 @@ class Field:
         if self.key is None:
             return feature.get("id" if self.name == ID_FIELD else "etag")
         return feature["properties"].get(self.key)
-
-
-def as_text(value: Json) -> str:
-    """For a format that has no type for the value."""
-    return value if isinstance(value, str) and "\0" not in value else to_json(value)
-
-
-def free_name(wanted: str, taken: set[str], length: int | None = None) -> str:
-    """A name of at most that many bytes. `taken` is in lower case, as few formats tell cases apart."""
-    number, suffix = 1, ""
-    while True:
-        name = wanted.encode()[: length and length - len(suffix)].decode(errors="ignore") + suffix
-        if name.lower() not in taken:
-            taken.add(name.lower())
-            return name
-        number += 1
-        suffix = f"_{number}"
 
 
 def plan_fields(

@@ -4,12 +4,13 @@ import csv
 from pathlib import Path
 
 from osgeo import osr
+from varde.columns import Kind
 
 from .columns import Field, note_renamed, plan_fields
 from .crs import prj_text
 from .geometry import to_wkt
 from .library import Json, note, to_json
-from .survey import Kind, Survey
+from .survey import Survey
 
 TYPES = {
     Kind.BOOLEAN: "Integer(Boolean)",

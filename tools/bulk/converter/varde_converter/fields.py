@@ -8,8 +8,9 @@ from datetime import date
 from typing import Any
 
 from osgeo import _ogr, ogr
+from varde.columns import json_or_text
 
-from .library import Json, Refusal, excerpt, from_json
+from .library import Json, Refusal, excerpt
 
 # Takes a feature and a field's index. The module's own methods look each index up again, which is slower
 # than reading the value.
@@ -36,12 +37,6 @@ def shortest_single(number: float) -> float | None:
             if _SINGLE.unpack(_SINGLE.pack(short))[0] == number:
                 return without_nan(short)
     return without_nan(number)
-
-
-def json_or_text(text: str) -> Json:
-    with suppress(ValueError, RecursionError):
-        return from_json(text)
-    return text
 
 
 def _date(feature: Any, index: int) -> str:

@@ -2,7 +2,6 @@
 
 import ctypes
 import io
-import json
 import os
 import re
 import sys
@@ -12,12 +11,13 @@ from functools import cache
 from typing import Any
 
 from osgeo import _gdal, gdal
+from varde.columns import ID_FIELD as ID_FIELD
+from varde.columns import from_json as from_json
+from varde.columns import to_json as to_json
 
 Json = Any
 
-# Few formats keep ids of every kind, so exported files carry them in this field.
-ID_FIELD = "varde_id"
-ETAG_FIELD = "varde_etag"  # Likewise the version that was exported.
+ETAG_FIELD = "varde_etag"  # The version that was exported.
 # A layer's metadata item: the properties' names, by the names of fields that could not have them.
 NAMES_ITEM = "VARDE_NAMES"
 
@@ -53,16 +53,6 @@ def checked_name(name: str) -> str:
     if any("\ud800" <= letter <= "\udfff" for letter in name):
         raise Refusal(f"the name '{name}' is not UTF-8; rename it")
     return name
-
-
-def _refuse_constant(name: str) -> None:
-    raise ValueError(name)
-
-
-to_json = json.JSONEncoder(
-    ensure_ascii=False, check_circular=False, allow_nan=False, separators=(",", ":")
-).encode
-from_json = json.JSONDecoder(parse_constant=_refuse_constant).decode
 
 
 def beside(path: str, ending: str) -> str | None:

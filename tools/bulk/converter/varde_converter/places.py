@@ -5,9 +5,10 @@ import re
 from collections.abc import Sequence
 
 from osgeo import ogr
+from varde.columns import json_or_text
+from varde.wkb import TYPES
 
 from . import crs, geometry
-from .fields import json_or_text
 from .library import Json, Refusal, excerpt, to_json, trying
 
 SHAPES = ("wkt", "geometry", "geom", "the_geom", "wkt_geom")
@@ -56,7 +57,7 @@ def _from_wkt(text: str) -> ogr.Geometry | None:
 def _from_json(text: str) -> tuple[Json, int | None]:
     """It is passed on as it is, since GDAL leaves out the parts that it cannot read."""
     shape = json_or_text(text)
-    if not isinstance(shape, dict) or shape.get("type") not in geometry.TYPES:
+    if not isinstance(shape, dict) or shape.get("type") not in TYPES:
         return None, None
     if (member := shape.pop("crs", None)) is None:
         return shape, None

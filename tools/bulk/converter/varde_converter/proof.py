@@ -10,15 +10,16 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from osgeo import osr
+from varde.columns import Kind, as_text
 
 from . import crs, shapefile
-from .columns import Field, as_text, renamed
+from .columns import Field, renamed
 from .formats import open_any
 from .library import Json, Refusal, from_json, note, quietly, to_json
 from .opened import layer_names
 from .reader import contents_of
 from .sources import TEXT_TABLES, Source, ending_of
-from .survey import Kind, Survey
+from .survey import Survey
 
 
 def _source(path: Path, count: int) -> Source | None:

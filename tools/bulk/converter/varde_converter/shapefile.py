@@ -5,10 +5,11 @@ from decimal import Decimal
 from itertools import pairwise
 
 from osgeo import ogr
+from varde.columns import Column, Kind, as_text
 
-from .columns import Field, as_text
+from .columns import Field
 from .library import Json, Refusal, excerpt, note
-from .survey import Column, Kind, Survey
+from .survey import Survey
 
 NAME_BYTES, VALUE_BYTES = 10, 254
 OTHERS = "GeoPackage and GeoJSON can hold it"

@@ -5,8 +5,9 @@ from collections.abc import Iterator
 from datetime import datetime, timedelta
 
 from osgeo import gdal, ogr
+from varde.columns import json_or_text
 
-from .fields import fields_of, json_or_text, shortest_single, without_nan
+from .fields import fields_of, shortest_single, without_nan
 from .library import Json, Refusal, check, checked_name, excerpt, note
 from .opened import DAMAGED, Opened
 

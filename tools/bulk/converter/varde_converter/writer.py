@@ -7,13 +7,15 @@ from pathlib import Path
 from typing import Any
 
 from osgeo import _ogr, gdal, ogr, osr
+from varde.columns import Column, Kind, as_text, free_name
+from varde.wkb import CODES, to_wkb
 
 from . import crs, geometry, shapefile
-from .columns import Field, as_text, free_name, note_renamed, plan_fields, renamed
+from .columns import Field, note_renamed, plan_fields, renamed
 from .csv_writer import SEPARATORS, write_csv
 from .library import NAMES_ITEM, Json, Refusal, check, checked_name, errors, note, to_json
 from .proof import compare
-from .survey import Column, Kind, Survey
+from .survey import Survey
 
 Setter = Callable[[Any, int, Json], object]
 
@@ -127,9 +129,9 @@ class Writer:
         if self.is_sheet:
             return int(ogr.wkbNone)
         if self.form is SHAPEFILE:
-            code = geometry.CODES[shapefile.shape_type(self.survey)]
+            code = CODES[shapefile.shape_type(self.survey)]
         else:
-            code = geometry.CODES[min(shapes)] if len(shapes) == 1 else ogr.wkbUnknown
+            code = CODES[min(shapes)] if len(shapes) == 1 else ogr.wkbUnknown
         return int(ogr.GT_SetZ(code)) if any(heights) else code
 
     def _options(self) -> list[str]:
@@ -178,7 +180,7 @@ class Writer:
             elif shape:
                 if self.form is SHAPEFILE:
                     shape = shapefile.wound(shape)
-                wkb = geometry.to_wkb(shape, raised or bool(heights))
+                wkb = to_wkb(shape, raised or bool(heights))
                 row.SetGeometryDirectly(ogr.CreateGeometryFromWkb(wkb))
             if layer.CreateFeature(row) != 0 or errors:
                 errors.append("it was not taken")

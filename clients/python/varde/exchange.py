@@ -1,0 +1,194 @@
+"""The messages of a sync, as docs/sync-protocol.md describes them."""
+
+import json
+import struct
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from functools import reduce
+from hashlib import sha256
+from operator import xor
+from typing import NamedTuple
+
+from .cells import positions, same_value, wkb_of
+from .columns import to_json
+from .pages import read_rows, spell_ids
+from .routing import key_of
+from .transport import Reply
+from .values import FeatureId, Json
+
+_PARTS, _WORD = 3, 0xFFFF_FFFF
+_MOST_MISSES = 3
+
+
+class Edit(NamedTuple):
+    """Its features have "id", "geometry" and "properties"."""
+
+    collection: str
+    name: str  # The id as text, since 7 and "7" are one.
+    etag: str | None
+    base: Json | None
+    mine: Json | None
+
+
+def _differences(base: Json, mine: Json) -> tuple[list[str], bool]:
+    """Which properties differ, and whether the geometry does."""
+    old, new = base["properties"], mine["properties"]
+    keys = [key for key in old | new if not same_value(old.get(key), new.get(key))]
+    return keys, wkb_of(base["geometry"]) != wkb_of(mine["geometry"])
+
+
+def with_changes(feature: Json | None, base: Json | None, mine: Json | None) -> Json | None:
+    """`feature` with the fields in which `mine` differs from `base`."""
+    if base is None or mine is None:
+        return feature if base is mine else mine
+    if feature is None:
+        return None
+    keys, is_moved = _differences(base, mine)
+    properties = {key: value for key, value in feature["properties"].items() if key not in keys}
+    properties |= {key: mine["properties"][key] for key in keys if key in mine["properties"]}
+    return {
+        "id": feature["id"],
+        "geometry": (mine if is_moved else feature)["geometry"],
+        "properties": properties,
+    }
+
+
+def _spell(edit: Edit) -> Json:
+    base, mine = edit.base, edit.mine
+    whole = base or mine or {}
+    keys, is_moved = _differences(base, mine) if base and mine else (whole["properties"], True)
+
+    def fields(side: Json) -> Json:
+        return {"properties": {key: side["properties"][key] for key in keys if key in side["properties"]}}
+
+    spelt: Json = {"collection": edit.collection, "id": whole["id"]} | (
+        {"etag": edit.etag} if edit.etag else {}
+    )
+    if base:
+        spelt["base"] = fields(base)
+        if is_moved:
+            spelt["base"]["geometryHash"] = sha256(wkb_of(base["geometry"])).hexdigest()[:16]
+    if mine:
+        spelt["mine"] = {
+            "type": "Feature",
+            "geometry": mine["geometry"] if is_moved else None,
+            **fields(mine),
+        }
+    return spelt
+
+
+def body_of(edits: Sequence[Edit]) -> str:
+    return to_json({"edits": list(map(_spell, edits))})
+
+
+def new_id(seed: bytes, geometry: Json | None, client_ids: bool) -> FeatureId:
+    tag, place = struct.unpack_from("<QQ", sha256(seed).digest())
+    if client_ids:
+        return int(1 << 52 | tag >> 12)
+    vertex = next(positions(geometry), None) if geometry else None
+    return spell_ids([(key_of(*vertex[:2]) if vertex else 1 << 63 | place >> 2) << 64 | tag])[0]
+
+
+def shape_of(name: str, geometry: Json | None) -> tuple[bytes, int]:
+    """The hash by which a feature's geometry need not be sent again, and its size."""
+    wkb = wkb_of(geometry)
+    return sha256(name.encode() + wkb).digest()[:8], len(wkb)
+
+
+def read_reply(reply: Reply) -> Json:
+    """Each of its collections gets its "features"."""
+    if reply.checked():
+        return reply.json
+    head, _, rows = reply.body.partition(b"\n")
+    answer: Json = json.loads(head)
+    for part in answer["collections"]:
+        part["features"], rows = read_rows(rows[: part["rowBytes"]]), rows[part["rowBytes"] :]
+    return answer
+
+
+def missing_from(sketch: Json, etags: Mapping[str, str]) -> list[str] | None:
+    """The features that must go for the rest to be the sketch's set. None if that cannot be told."""
+    marks = {
+        int.from_bytes(sha256((name + etag).encode()).digest()[:16], "little"): name
+        for name, etag in etags.items()
+    }
+    rest = reduce(xor, marks, int.from_bytes(bytes.fromhex(sketch["sum"]), "little"))
+    cells = [word for (word,) in struct.iter_unpack("<I", bytes.fromhex(sketch["cells"]))]
+    if not rest or not cells:
+        return None if rest else []
+    width = len(cells) // _PARTS
+
+    def places(mark: int) -> list[int]:
+        return [part * width + (mark >> 32 * (part + 1) & _WORD) % width for part in range(_PARTS)]
+
+    by_word: dict[int, list[int]] = {}
+    for mark in marks:
+        by_word.setdefault(mark & _WORD, []).append(mark)
+        for place in places(mark):
+            cells[place] ^= mark & _WORD
+    missing, due = [], list(range(len(cells)))
+    while due:
+        place = due.pop()
+        for mark in by_word.get(cells[place], ()):
+            if mark in marks and place in places(mark):
+                missing.append(marks.pop(mark))
+                rest ^= mark
+                for other in places(mark):
+                    cells[other] ^= mark & _WORD
+                    due.append(other)
+    return None if rest else missing
+
+
+@dataclass
+class Holding:
+    """What a copy has of one collection, and what has come in for it."""
+
+    since: str | None  # It has every feature of this snapshot,
+    etags: dict[str, str]  # among these.
+    geometry_of: Callable[[str], Json | None] = lambda _: None  # Before any changes.
+    changes: dict[str, Json | None] = field(default_factory=dict)
+    misses: int = 0  # Sketches that could not be read.
+
+    @property
+    def have(self) -> str:
+        """Claiming more features than it has gets it a larger sketch."""
+        return f"{len(self.etags) + 100 * self.misses**2}:{self.since}" if self.since else ""
+
+    def reach(self, resume: str) -> None:
+        """If no sketch can be read, it lacks some old features, as after a restore, and needs them all."""
+        self.since = None if self.misses == _MOST_MISSES else resume
+        self.misses %= _MOST_MISSES
+
+    def add_shapes(self, part: Json) -> bool:
+        """Gives features back the geometries that were left out. Returns whether it had the right ones."""
+        features, rest = part["features"], int(part.get("shapeSum", "0"), 16)
+        for place in part.get("shapeless", ()):
+            name = str(features[place].id)
+            features[place] = replace(features[place], geometry=self.geometry_of(name))
+            rest ^= int.from_bytes(shape_of(name, features[place].geometry)[0], "little")
+        return not rest
+
+    def take(self, part: Json, edits: Sequence[Edit], commit: str | None) -> bool:
+        """From a reply. Returns whether it now has exactly the reply's snapshot."""
+        for edit in map(edits.__getitem__, part["asSent"]):
+            self.changes[edit.name], self.etags[edit.name] = edit.mine, f'"{commit}"'
+        news = {str(feature.id): feature for feature in part["features"]}
+        for name, feature in news.items():
+            if self.etags.get(name) != feature.etag:
+                self.changes[name] = {
+                    "id": feature.id,
+                    "geometry": feature.geometry,
+                    "properties": feature.properties,
+                }
+                self.etags[name] = feature.etag
+        if "unchanged" not in part:
+            return False
+        old = {name: etag for name, etag in self.etags.items() if name not in news}
+        missing = missing_from(part["unchanged"], old) if self.since or part["asSent"] else list(old)
+        if missing is None:
+            self.misses += 1
+            return False
+        for name in missing:
+            self.changes[name] = None
+            del self.etags[name]
+        return True

@@ -1,0 +1,410 @@
+"""Checkouts, and the steps of a sync. docs/offline.md says what they promise.
+
+Edits travel as a batch, which is in the file with its key before it is sent, and leaves only when the cluster
+has said that it landed or that it never will. So a sync may end anywhere.
+"""
+
+import gzip
+import os
+import sqlite3
+import tempfile
+import time
+import uuid
+from base64 import b64encode
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
+from urllib.parse import quote
+
+from .columns import Kind
+from .errors import Conflict, OutcomeUnknown, Unavailable, VardeError
+from .exchange import Edit, Holding, body_of, read_reply
+from .geopackage import common_shape, create_table
+from .ledger import Ledger
+from .pages import MEDIA_TYPE
+from .transport import Reply, Transport, Tries
+from .values import Clash, Json, Keep
+from .wkb import TYPES
+from .workspace import Resolver
+
+_MOST_ROUNDS = 20
+_TOKEN_SECONDS = 86_400  # An older resume token may be too old to date a batch by.
+_HEADERS = {"Accept": MEDIA_TYPE, "Accept-Encoding": "gzip"}
+_SCHEMA_KINDS = {
+    "boolean": Kind.BOOLEAN,
+    "integer": Kind.LONG,
+    "number": Kind.REAL,
+    "date": Kind.DATE,
+    "date-time": Kind.MOMENT,
+    "array": Kind.JSON,
+    "object": Kind.JSON,
+}
+
+
+@dataclass
+class Synced:
+    """But for its unsent edits, the file equals a search at `snapshot`."""
+
+    snapshot: str = ""
+    received: int = 0  # Features that were added, changed or removed in the file.
+    sent: int = 0  # Edits that have landed,
+    commit: str | None = None  # and when.
+    unsent: int = 0  # Edits that await approval, or were saved during the sync.
+    workspace: str | None = None  # Where they await it.
+    recovered: int = 0  # Earlier edits that a restore had lost, and that were sent again.
+
+
+@contextmanager
+def _opened(path: str, new_state: Json | None = None) -> Iterator[Ledger]:
+    try:
+        with closing(Ledger(path, new_state)) as ledger:
+            yield ledger
+    except sqlite3.Error as error:
+        if "locked" in str(error):
+            raise VardeError(
+                "busy", f"another program has locked {path}: save there, and sync again"
+            ) from error
+        raise VardeError("invalid", f"{path}: {error}") from error
+
+
+class _Download:
+    """Brings holdings to one snapshot."""
+
+    def __init__(
+        self, transport: Transport, area: Json, holdings: dict[str, Holding], shapes: bytes = b""
+    ) -> None:
+        self.headers = _HEADERS | ({"Varde-Shapes": b64encode(shapes).decode()} if shapes else {})
+        self._transport, self._area, self.holdings = transport, area, holdings
+        self.snapshot: str | None = None  # Once all are there.
+        self.introductions: dict[str, Json] = {}
+
+    def query(self, *names: str) -> Json:
+        names = names or tuple(self.holdings)
+        have = ",".join(self.holdings[name].have for name in names)
+        return self._area | {"collections": ",".join(names), "have": have}
+
+    def ask(self, query: Json) -> Reply:
+        for _ in range(2):  # A session is told once of a restore.
+            reply = self._transport.send("GET", "/sync", query=query, headers=self.headers, lists_nodes=False)
+            if reply.status != 410:
+                break
+        return reply
+
+    def take(self, answer: Json, edits: Sequence[Edit] = ()) -> None:
+        exact, self.headers = 0, _HEADERS
+        for part in answer["collections"]:
+            name, holding = part["id"], self.holdings[part["id"]]
+            self.introductions.setdefault(name, part)
+            if not holding.add_shapes(part):
+                continue
+            exact += holding.take(part, edits, answer.get("commit"))
+            while "cursor" in part:
+                [part] = read_reply(self.ask(self.query(name) | {"cursor": part["cursor"]}))["collections"]
+                holding.take(part, (), None)
+            holding.reach(answer["resume"])
+        self.snapshot = answer["snapshot"] if exact == len(self.holdings) else None
+
+    def finish(self) -> str:
+        for _ in range(_MOST_ROUNDS + len(self.holdings)):
+            if self.snapshot:
+                return self.snapshot
+            self.take(read_reply(self.ask(self.query())))
+        raise Unavailable("unavailable", "the area changes faster than it can be downloaded")
+
+
+def _offered(schema: Json) -> tuple[list[str], dict[str, Kind | None]]:
+    """The types of geometry and the fields of a whole collection. Its "string" may be any mixture."""
+    shapes, kinds = [], {}
+    for key, field in schema.get("properties", {}).items():
+        if field.get("x-ogc-role") == "primary-geometry":
+            shapes = [name for name in TYPES if name.lower() in field["format"].split("-")]
+        else:
+            kinds[key] = _SCHEMA_KINDS.get(field.get("format"), _SCHEMA_KINDS.get(str(field.get("type"))))
+    return shapes, kinds
+
+
+def _add_layer(ledger: Ledger, name: str, holding: Holding, introduction: Json, schema: Json) -> None:
+    features = [feature for feature in holding.changes.values() if feature]
+    shapes, kinds = _offered(schema)
+    keys = {key for feature in features for key in feature["properties"]}
+    if len(kinds) > 200:  # Such as free tags, of which the area has few.
+        kinds = {key: kind for key, kind in kinds.items() if key in keys}
+    shape = common_shape(shapes or {one["geometry"]["type"] for one in features if one["geometry"]})
+    epsg, ids = introduction["epsg"], introduction["ids"]
+    ledger.state["layers"][name] = {
+        "table": create_table(ledger.db, name, epsg, introduction["wkt"], shape, [*keys, *kinds]),
+        "epsg": epsg,
+        "ids": ids,
+        "integer_ids": ids == "client" and all(isinstance(feature["id"], int) for feature in features),
+        "columns": {},
+        "since": None,
+    }
+    ledger.layer(name).table.make_room(features, kinds)
+
+
+def check_out(transport: Transport, path: str, collections: list[str], area: Json) -> Synced:
+    def check_is_free() -> None:
+        for name in (path, f"{path}-wal", f"{path}-journal"):
+            if os.path.lexists(name):
+                raise VardeError("exists", f"{name} exists, and may have unsent edits: sync or remove it")
+
+    if not path.lower().endswith(".gpkg"):
+        raise VardeError("invalid", "a checkout is a GeoPackage, so its name must end in .gpkg")
+    check_is_free()
+    schemas = {}
+    for name in collections:
+        reply = transport.send(
+            "GET", f"/collections/{quote(name, safe='')}/schema", headers={"Accept-Encoding": "gzip"}
+        )
+        schemas[name] = {} if reply.status == 413 else reply.checked()
+    download = _Download(transport, area, {name: Holding(None, {}) for name in collections})
+    snapshot = download.finish()
+    with tempfile.TemporaryDirectory(prefix=".varde-", dir=os.path.dirname(path) or ".") as folder:
+        draft = os.path.join(folder, os.path.basename(path))
+        with (
+            _opened(draft, {"area": area, "layers": {}, "batch": None, "listed": {}}) as ledger,
+            ledger.transaction(),
+        ):
+            for name, holding in download.holdings.items():
+                _add_layer(ledger, name, holding, download.introductions[name], schemas[name])
+            received, _ = ledger.catch_up(download.holdings)
+        check_is_free()
+        os.rename(draft, path)
+    return Synced(snapshot, received)
+
+
+class _Sync:
+    def __init__(
+        self,
+        transport: Transport,
+        ledger: Ledger,
+        keep: Resolver,
+        answers: Mapping[tuple[str, str], Keep],
+        reviewers: list[str],
+    ) -> None:
+        self._transport, self._ledger, self._state = transport, ledger, ledger.state
+        self._keep, self._answers, self._reviewers = keep, dict(answers), reviewers
+        self._download = _Download(transport, self._state["area"], ledger.holdings(), ledger.largest_shapes())
+        self._result = Synced()
+
+    def run(self) -> Synced:
+        for _ in range(_MOST_ROUNDS):
+            if self._step():
+                break
+        else:
+            raise Unavailable("overloaded", "colleagues keep changing the edited features: sync again")
+        self._result.snapshot = self._download.finish()
+        with self._ledger.transaction():
+            self._result.received, self._result.unsent = self._ledger.catch_up(self._download.holdings)
+        return self._result
+
+    def _step(self) -> bool:
+        """Returns whether all the edits that it found have got as far as they can."""
+        is_repeat = self._state["batch"] is not None
+        name, about = next(iter(self._state["layers"].items()))
+        with self._ledger.transaction():
+            edits = self._ledger.edits()
+            # A repeat must be dated by a token from before its first try, unless an ETag can tell its fate.
+            is_dated = (
+                any(edit.etag for edit in edits) or abs(time.time() - self._state["synced"]) < _TOKEN_SECONDS
+            )
+            if is_dated and not is_repeat:
+                self._state["batch"] = _new_batch(edits, about["since"])
+        if edits and not self._state["batch"]:
+            now = self._state["area"] | {"collections": name, "since": "now"}
+            reply = self._transport.send("GET", "/changes", query=now, lists_nodes=False)
+            self._set_batch(edits, reply.json.get("resume", about["since"]))
+        batch = self._state["batch"]
+        if batch is None:
+            reply = self._download.ask(self._download.query())
+            if not self._follows_restore(reply):
+                self._download.take(read_reply(reply))
+            return reply.status == 200
+        is_current: bool = not is_repeat or batch["body"] == body_of(edits)
+        if "workspace" in batch:
+            return self._seek_approval(batch, is_current) and is_current
+        query = self._download.query()
+        if is_repeat:  # One that the user has gone on from should land together with the rest.
+            query |= {"triedAfter": batch["after"], "withdraw": None if is_current else "true"}
+        try:
+            reply = self._send(batch, "/sync", query)
+        except VardeError as error:
+            if not is_repeat and not isinstance(error, OutcomeUnknown):
+                self._set_batch()
+            raise
+        if reply.status != 200:
+            self._heed_refusal(batch, reply, is_repeat, is_current)
+            return False
+        answer = read_reply(reply)
+        self._download.take(answer, self._note_landed(batch, answer["commit"]))
+        return is_current
+
+    def _set_batch(self, edits: Sequence[Edit] = (), after: str = "", **more: object) -> None:
+        with self._ledger.transaction():
+            self._state["batch"] = _new_batch(edits, after, **more)
+
+    def _send(self, batch: Json, path: str, query: Json) -> Reply:
+        return self._transport.send(
+            "POST",
+            path,
+            gzip.compress(batch["body"].encode(), 6),
+            query=query,
+            headers=self._download.headers | {"Content-Encoding": "gzip"},
+            tries=Tries(batch["key"]),
+            lists_nodes=False,
+        )
+
+    def _note_landed(self, batch: Json, commit: str) -> list[Edit]:
+        edits = _edits_of(batch)
+        with self._ledger.transaction():
+            self._ledger.note_landed(edits, commit)
+            self._state |= {"batch": None, "listed": {}}
+        self._download.snapshot = None
+        self._result.sent += len(edits)
+        self._result.commit = commit
+        return edits
+
+    def _heed_refusal(self, batch: Json, reply: Reply, is_repeat: bool, is_current: bool) -> None:
+        """Raises it, unless another step may get past it."""
+        problem = reply.json
+        if problem.get("needsApproval") and is_current:
+            self._set_batch(_edits_of(batch), batch["after"], workspace=None, reviewers=self._reviewers)
+        elif "conflicts" in problem and (is_current or problem.get("inDoubt")):
+            self._answer_clashes(batch, problem)
+        else:
+            if problem.get("final") or not is_repeat:
+                self._set_batch()
+            if not self._follows_restore(reply) and (is_current or self._state["batch"]):
+                reply.checked()
+
+    def _answer_clashes(self, batch: Json, problem: Json) -> None:
+        edits = {(edit.collection, edit.name): edit for edit in _edits_of(batch)}
+        answered, left, listed = [], [], {}
+        for one in problem["conflicts"]:
+            key = one["collection"], str(one["id"])
+            edit, label, theirs = edits[key], "/".join(key), one["theirs"]
+            change = "deleted" if theirs is None else "updated" if edit.base else "inserted"
+            sides = {"change": change, "base": edit.base, "mine": edit.mine, "merged": edit.mine} | one
+            clash = Clash.parse(sides)
+            keep = self._answers.pop(key, None)
+            # An answer to a listing does not hold for what a colleague has done since.
+            if keep is None or self._state["listed"].get(label, one.get("etag")) != one.get("etag"):
+                keep = self._keep if isinstance(self._keep, str) else self._keep(clash)
+            if keep not in ("merge", "mine", "theirs"):
+                raise ValueError(f'an answer is "merge", "mine" or "theirs", not {keep!r}')
+            if keep == "merge":
+                left.append(clash)
+                listed[label] = one.get("etag")
+            else:
+                answered.append((edits.pop(key), theirs, theirs if keep == "theirs" else sides["merged"]))
+        with self._ledger.transaction():
+            layers = self._ledger.layers() if answered else {}
+            for edit, theirs, chosen in answered:
+                layers[edit.collection].answer(edit, theirs, chosen)
+            # A doubt must outlive this sync, or the next would send those edits as if for the first time.
+            doubted = list(edits.values()) if problem.get("inDoubt") else []
+            self._state |= {
+                "batch": _new_batch(doubted, batch["after"]),
+                "listed": listed or self._state["listed"],
+            }
+        if left:
+            conflict = Conflict(
+                "conflict",
+                problem["detail"]
+                if problem.get("inDoubt")
+                else f"nothing was written: {len(left)} of the edits clashed with the map",
+            )
+            conflict.clashes, conflict.up_to, conflict.incomplete = left, None, False
+            raise conflict
+
+    def _follows_restore(self, reply: Reply) -> bool:
+        if not (snapshot := reply.json.get("restoredTo")):
+            return False
+        old = [
+            f"/collections/{quote(collection, safe='')}/items/{quote(name, safe='')}"
+            for collection, holding in self._download.holdings.items()
+            for name, etag in holding.etags.items()
+            if etag.strip('"') <= snapshot
+        ]
+        samples = old[:: len(old) // 20 + 1]
+        if samples and all(self._transport.send("GET", path).status != 200 for path in samples * 2):
+            raise VardeError("history-gone", "this cluster was restored from another map than the file's")
+        with self._ledger.transaction():
+            if lost := self._ledger.go_back_to(snapshot, reply.json["resume"]):
+                self._state["batch"] = None  # It came after those, so the backup lacks it too.
+        self._result.recovered += lost
+        self._download = _Download(self._transport, self._state["area"], self._ledger.holdings())
+        return True
+
+    def _seek_approval(self, batch: Json, is_current: bool) -> bool:
+        """Takes the batch on through a workspace. Returns whether it has landed, or must wait."""
+        send = self._transport.send
+        if batch["workspace"] is None:
+            self._submit(batch)
+            return False
+        root = f"/workspaces/{batch['workspace']}"
+        reply = send("POST", f"{root}/commit")
+        if reply.status == 200:
+            self._note_landed(batch, reply.json["commit"])
+            return True
+        if reply.status == 404:  # It was discarded, or landed too long ago to be known.
+            self._set_batch(_edits_of(batch), batch["after"])
+        elif not is_current or reply.status in (409, 410):
+            if (discarded := send("DELETE", root)).status != 404:  # Otherwise it may just have landed.
+                discarded.checked()
+                self._set_batch()
+        elif reply.status == 403 and send("GET", root).checked():
+            self._result.workspace = batch["workspace"]
+            return True
+        else:
+            reply.checked()
+        return False
+
+    def _submit(self, batch: Json) -> None:
+        area = self._state["area"]
+        wanted: Json = {
+            "name": f"Offline edits of {', '.join(self._state['layers'])}"[:100],
+            "reviewers": batch["reviewers"],
+        }
+        if area["bbox"] and (box := list(map(float, area["bbox"].split(","))))[0] <= box[2]:
+            wanted["bbox"] = box
+        query = {"bbox-crs": area["bbox-crs"]}
+        opened = self._transport.send(
+            "POST", "/workspaces", wanted, query=query, tries=Tries(batch["key"])
+        ).checked()
+        root = f"/workspaces/{opened['id']}"
+        reply = self._send(batch, f"{root}/sync", {})
+        if reply.status == 200:
+            with self._ledger.transaction():
+                batch["workspace"] = opened["id"]
+        else:
+            self._transport.send("DELETE", root)
+            self._set_batch()
+            if reply.status not in (404, 409, 410):
+                reply.checked()
+
+
+def _new_batch(edits: Sequence[Edit], after: str, **more: object) -> Json | None:
+    return (
+        {"key": uuid.uuid4().hex, "after": after, "body": body_of(edits), "edits": edits, **more}
+        if edits
+        else None
+    )
+
+
+def _edits_of(batch: Json) -> list[Edit]:
+    return [Edit(*edit) for edit in batch["edits"]]
+
+
+def synchronise(
+    transport: Transport,
+    path: str,
+    keep: Resolver,
+    answers: Mapping[tuple[str, str], Keep],
+    reviewers: list[str],
+) -> Synced:
+    if not os.path.exists(path):
+        raise VardeError("invalid", f"there is no file {path}")
+    transport.connect_ahead()
+    with _opened(path) as ledger:
+        return _Sync(transport, ledger, keep, answers, reviewers).run()

@@ -1,0 +1,111 @@
+"""`varde checkout` and `varde sync`: the Python client's, with their results in words."""
+
+import json
+import sys
+from dataclasses import asdict
+
+from varde.client import Client
+from varde.columns import to_json
+from varde.errors import Conflict, OutcomeUnknown, RuleBroken, Unavailable, VardeError
+from varde.values import Clash, FeatureId, Json, Keep
+
+SIDES = ("base", "mine", "theirs")
+
+
+def _print(text: str) -> None:
+    sys.stdout.buffer.write(text.encode(errors="surrogateescape") + b"\n")
+
+
+def _count(number: int, noun: str) -> str:
+    return f"{number} {noun}{'' if number == 1 else 's'}"
+
+
+def checkout(path: str, url: str, collections: list[str], bbox: str, crs: str, filter: str) -> None:
+    box = None
+    if bbox:
+        try:
+            west, south, east, north = map(float, bbox.split(","))
+        except ValueError:
+            raise ValueError(f"--bbox is four numbers, WEST,SOUTH,EAST,NORTH, not '{bbox}'") from None
+        box = west, south, east, north
+    if not crs and (bbox or filter):
+        with Client(url, route=False) as db:
+            systems = {db.describe(name)["storageCrs"] for name in collections}
+        if len(systems) > 1:
+            raise ValueError("the collections have different coordinate systems, so name one with --bbox-crs")
+        crs = systems.pop()
+    done = Client(url, crs=crs, route=False).checkout(path, collections, box, filter=filter or None)
+    _print(f"Wrote {_count(done.received, 'feature')} to {path}, at the snapshot {done.snapshot}.")
+    if bbox and not done.received:
+        _print(f"The box was read in {crs}. If it is in another system, name that with --bbox-crs.")
+
+
+def _as_json(clash: Clash) -> Json:
+    sides = {name: (side := getattr(clash, name)) and side.__geo_interface__ for name in (*SIDES, "merged")}
+    return vars(clash) | sides
+
+
+def _show(clash: Json) -> None:
+    _print(f"{clash['collection']}/{clash['id']}")
+    for pointer in clash["contested"] or [""]:
+        _print(f"  {pointer.removeprefix('/properties').removeprefix('/') or 'the whole feature'}")
+        for name in SIDES:
+            value = clash[name]
+            for step in pointer.split("/")[1:]:
+                value = (
+                    value.get(step.replace("~1", "/").replace("~0", "~")) if isinstance(value, dict) else None
+                )
+            text = to_json(value) if clash[name] else "(no feature)"
+            _print(f"    {name + ':':8}{text[:300]}{'...' * (len(text) > 300)}")
+
+
+def sync(
+    path: str, url: str, keep: Keep, mine: list[str], theirs: list[str], reviewers: list[str], as_json: bool
+) -> None:
+    answers: dict[tuple[str, FeatureId], Keep] = {}
+    for name in (*mine, *theirs):
+        collection, _, id = name.partition("/")
+        if not id or (name in mine and name in theirs):
+            raise ValueError(f"'{name}' has two answers" if id else f"expected COLLECTION/ID, not '{name}'")
+        answers[collection, id] = "mine" if name in mine else "theirs"
+    try:
+        done = Client(url, route=False).sync(
+            path, keep or "merge", answers=answers, reviewers=reviewers or ["*"]
+        )
+    except Conflict as conflict:
+        for clash in map(_as_json, conflict.clashes):
+            _print(to_json(clash)) if as_json else _show(clash)
+        conflict.detail += ". Answer each with --mine or --theirs COLLECTION/ID, or all with --keep"
+        raise
+    except RuleBroken as broken:
+        for violation in broken.violations:
+            _print(to_json(violation) if as_json else violation["detail"])
+        broken.detail = "nothing was written, since the edits break rules. Mend them, and sync again"
+        raise
+    if as_json:
+        _print(to_json(asdict(done)))
+        return
+    sent, unsent, recovered = (_count(number, "edit") for number in (done.sent, done.unsent, done.recovered))
+    if done.recovered:
+        _print(f"The cluster has been restored, and had lost {recovered} of this file.")
+    _print(f"Sent {sent} and received {_count(done.received, 'change')}, up to the snapshot {done.snapshot}.")
+    if done.workspace:
+        _print(f"Waiting for approval: {unsent}, in the workspace {done.workspace}. Sync again after that.")
+    elif done.unsent:
+        _print(f"Saved meanwhile, and not yet sent: {unsent}.")
+
+
+def run(command: str, path: str, options: str) -> str:
+    """Why it failed, or nothing."""
+    try:
+        if command == "checkout":
+            checkout(path, **json.loads(options))
+        else:
+            sync(path, **json.loads(options))
+    except (OutcomeUnknown, Unavailable) as error:
+        return f"{error.detail}. Nothing is lost: run the same command again"
+    except VardeError as error:
+        return error.detail
+    except (OSError, ValueError) as error:
+        return str(error)
+    return ""
