@@ -8,6 +8,8 @@
 
 namespace varde::storage {
 
+class Search;
+
 // Enough to plan merges and to skip searches without reading the run. Counts dead rows too.
 struct RunSummary {
   bool history = false;

@@ -1,6 +1,7 @@
 // Reading and changing versions.
 #include <ranges>
 
+#include "store/search.h"
 #include "store/store_impl.h"
 
 namespace varde {
@@ -188,9 +189,21 @@ void Store::versions_of(Layer layer, FeatureId id, const Lifetimes& lifetimes,
 
 void Store::scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
                  FunctionRef<bool(const Version&)> visit, Form form, const Ranking* ranking) const {
+  constexpr size_t kBatch = 24;
+  const auto visit_each = [&](const VersionBatch& batch) {
+    return std::ranges::all_of(batch.versions, [&](const Version& version) {
+      charge(kVisit);
+      return visit(version);
+    });
+  };
+  scan_in_batches(layer, area, lifetimes, keys, ranking != nullptr ? 1 : kBatch, visit_each, form, ranking);
+}
+
+void Store::scan_in_batches(Layer layer, const GridBox& area, const Lifetimes& lifetimes,
+                            const KeyRange& keys, size_t batch, FunctionRef<bool(const VersionBatch&)> visit,
+                            Form form, const Ranking* ranking) const {
   charge(kLookUp);
-  storage::Search search(area, lifetimes, keys, form, visit);
-  search.ranking = ranking;
+  storage::Search search(area, lifetimes, keys, form, ranking, batch, visit);
   if (!impl_->live.scan(layer, search)) return;
   if (lifetimes.ended_after >= impl_->last_end || impl_->history.scan(layer, search)) search.finish();
 }

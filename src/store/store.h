@@ -9,7 +9,7 @@
 
 #include "base/env/async.h"
 #include "base/env/file_pool.h"
-#include "map/feature/dictionary.h"
+#include "map/feature/version.h"
 
 namespace varde {
 
@@ -38,15 +38,6 @@ struct Layer {
   [[nodiscard]] bool is_of_a_collection() const {
     return kind != Kind::workspaces && kind != Kind::retries && kind != Kind::landings;
   }
-};
-
-struct Version {
-  Feature feature;
-  Timestamp begin;
-  Timestamp end;      // kForever while it is live.
-  uint64_t hash = 0;  // hash64() of the feature, where the store has that at hand.
-  const Dictionary* dictionary =
-      nullptr;  // If there is one, `feature` is coded, and `hash` is of the plain one.
 };
 
 // Whether a scan's visitor can take coded features, which is how they are stored.
@@ -158,6 +149,10 @@ class Store {
   void scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
             FunctionRef<bool(const Version&)> visit, Form form = Form::plain,
             const Ranking* ranking = nullptr) const;
+  // Likewise, about `batch` versions at a time. More are quicker, but put off what a visit narrows.
+  void scan_in_batches(Layer layer, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
+                       size_t batch, FunctionRef<bool(const VersionBatch&)> visit, Form form,
+                       const Ranking* ranking = nullptr) const;
 
   struct LayerInfo {
     uint64_t rows = 0;   // Live, copies included.

@@ -227,15 +227,16 @@ class Benchmark {
   uint64_t page(const Box& area, Timestamp at, Form form) {
     hits_.clear();
     size_t bytes = 0;
-    const auto note = [&](const Version& version) {
-      bytes += kRowHeaderBytes + hits_.emplace_back(version).feature.bytes().size();
+    const auto note = [&](const VersionBatch& found) {
+      for (const Version& version : found.versions) bytes += kRowHeaderBytes + version.feature.bytes().size();
+      hits_.insert(hits_.end(), found.versions.begin(), found.versions.end());
       return true;
     };
-    store_->scan(kLayer, to_grid(area), Lifetimes::visible_at(at), {}, note, form);
+    store_->scan_in_batches(kLayer, to_grid(area), Lifetimes::visible_at(at), {}, VersionBatch::kMost, note,
+                            form);
     Bytes rows;
     if (form == Form::coded) {
-      CompactWriter writer(rows, bytes);
-      for (const Version& hit : hits_) writer.add(hit.feature, hit.begin, hit.dictionary);
+      CompactWriter(rows, bytes).add(hits_);
     } else {
       rows.resize(bytes);
       for (char* out = rows.data(); const Version& hit : hits_) out = write_row(out, hit.feature, hit.begin);

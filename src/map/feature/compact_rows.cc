@@ -18,6 +18,23 @@ T read_fixed(Decoder& decoder) {
   return bytes.empty() ? T{} : load_fixed<T>(bytes.data());
 }
 
+// The client id, the properties and the geometry.
+BytesView fields_of(Feature feature) {
+  const uint8_t flags = layout::flags(feature);
+  VARDE_CHECK((flags & (layout::kNote | layout::kStub)) == 0);
+  BytesView fields = feature.bytes();
+  fields.remove_prefix(layout::kHeaderBytes + ((flags & layout::kHasCover) != 0 ? sizeof(Cover::Rows) : 0));
+  return fields;
+}
+
+BytesView codes_in(BytesView fields) {
+  const char* field = fields.data();
+  const uint64_t client_id_size = read_trusted_varint(field);
+  field += client_id_size;
+  const uint64_t codes = read_trusted_varint(field) != 0 ? read_trusted_varint(field) : 0;
+  return {field, codes};
+}
+
 Error malformed() { return {Errc::invalid, "the page's rows are malformed"}; }
 
 }  // namespace
@@ -39,36 +56,69 @@ void CompactWriter::define(Dictionary::Code code, const Dictionary& dictionary) 
   size_ = write_bytes(write_fixed(at, code), text) - out_.data();
 }
 
-void CompactWriter::add(Feature feature, Timestamp version, const Dictionary* dictionary) {
-  if (dictionary == nullptr) {
+void CompactWriter::define(BytesView codes, const Dictionary& dictionary) {
+#pragma unroll 4
+  for (const Dictionary::Code code : codes) {
+    if (defined_[code] != &dictionary) [[unlikely]]
+      define(code, dictionary);
+  }
+}
+
+size_t CompactWriter::add(std::span<const Version> rows, size_t full_at) {
+  size_t count = 0;
+  while (count < rows.size() && size_ < full_at) {
+    const Version& row = rows[count];
+    if (row.dictionary != nullptr) {
+      count += add_coded(rows.subspan(count), full_at);
+      continue;
+    }
     if (!coder_) coder_ = std::make_unique<Coder>();
     coder_->renew_if_crowded();
     coded_.clear();
-    coder_->code(feature, coded_);
-    return add(Feature(coded_), version, &coder_->dictionaries().back());
+    coder_->code(row.feature, coded_);
+    add(Feature(coded_), row.begin, &coder_->dictionaries().back());
+    ++count;
   }
-  const uint8_t flags = layout::flags(feature);
-  VARDE_CHECK((flags & (layout::kNote | layout::kStub)) == 0);
-  const BytesView rest = feature.bytes().substr(layout::kHeaderBytes +
-                                                ((flags & layout::kHasCover) != 0 ? sizeof(Cover::Rows) : 0));
-  const char* field = rest.data();
-  const uint64_t client_id_size = read_trusted_varint(field);
-  field += client_id_size;
-  if (read_trusted_varint(field) != 0) {
-    const uint64_t codes = read_trusted_varint(field);
-    for (const Dictionary::Code code : BytesView(field, codes)) {
-      if (defined_[code] != dictionary) define(code, *dictionary);
+  return count;
+}
+
+// What varies from row to row is handled by copying a fixed size and moving on by the true one, since a
+// branch would often be guessed wrong.
+size_t CompactWriter::add_coded(std::span<const Version> rows, size_t full_at) {
+  constexpr size_t kMostRows = 64, kUsualCodes = 16;
+  const Dictionary& dictionary = *rows.front().dictionary;
+  std::array<char, kMostRows * kUsualCodes> codes;  // NOLINT(*-member-init): filled as far as it is read.
+  size_t count = 0, bytes = 0, code_count = 0;
+  for (; count < std::min(rows.size(), kMostRows) && rows[count].dictionary == &dictionary; ++count) {
+    const BytesView fields = fields_of(rows[count].feature), own = codes_in(fields);
+    bytes += kLongestHead + fields.size();
+    if (own.size() <= kUsualCodes && std::cmp_less_equal(kUsualCodes, fields.end() - own.begin())) {
+      std::memcpy(&codes[code_count], own.data(), kUsualCodes);
+      code_count += own.size();
+    } else {
+      define(own, dictionary);
     }
   }
+  define({codes.data(), code_count}, dictionary);
 
-  const bool has_version = version_ != version, has_home = (flags & layout::kAtHome) == 0;
-  version_ = version;
-  char* at =
-      write_varint(room_for(kLongestHead + rest.size()),
-                   rest.size() << kSizeShift | (has_version ? kHasVersion : 0) | (has_home ? kHasHome : 0));
-  if (has_version) at = write_fixed(at, version);
-  if (has_home) at = write_fixed(at, feature.id().home);
-  size_ = write_bytes(write_fixed(at, feature.id().tag), rest) - out_.data();
+  char* at = room_for(bytes);
+  Timestamp told = version_.value_or(Timestamp{~raw(rows.front().begin)});
+  size_t added = 0;
+  for (const char* start = out_.data();
+       added < count && (added == 0 || std::cmp_less(at - start, full_at));) {
+    const Version& row = rows[added++];
+    const Feature feature = row.feature;
+    const BytesView fields = fields_of(feature);
+    const size_t has_version = std::exchange(told, row.begin) != row.begin ? 1 : 0;
+    const size_t has_home = (layout::flags(feature) & layout::kAtHome) == 0 ? 1 : 0;
+    at = write_varint(at, fields.size() << kSizeShift | has_version * kHasVersion | has_home * kHasHome);
+    write_fixed(std::exchange(at, at + has_version * sizeof told), told);
+    write_fixed(std::exchange(at, at + has_home * sizeof(Key)), feature.id().home);
+    at = write_bytes(write_fixed(at, feature.id().tag), fields);
+  }
+  version_ = told;
+  size_ = at - out_.data();
+  return added;
 }
 
 Bytes compact_rows(BytesView rows) {

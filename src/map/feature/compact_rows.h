@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "map/feature/dictionary.h"
+#include "map/feature/version.h"
 
 namespace varde {
 
@@ -18,11 +18,18 @@ class CompactWriter {
   ~CompactWriter() { out_.resize(size_); }
 
   // A coded feature is copied, and its dictionary must outlive the writer. Without one, it is coded first.
-  void add(Feature feature, Timestamp version, const Dictionary* dictionary = nullptr);
+  // Many at once are quicker, and their entries may come some rows before they are needed. It stops once
+  // size() is `full_at`, and says how many it has added.
+  size_t add(std::span<const Version> rows, size_t full_at = SIZE_MAX);
+  void add(Feature feature, Timestamp version, const Dictionary* dictionary = nullptr) {
+    add(std::array{Version{feature, version, kForever, 0, dictionary}});
+  }
   [[nodiscard]] size_t size() const { return size_; }  // Of all of `out`.
 
  private:
   char* room_for(size_t bytes);
+  size_t add_coded(std::span<const Version> rows, size_t full_at);  // The first few that share a dictionary.
+  void define(BytesView codes, const Dictionary& dictionary);
   void define(Dictionary::Code code, const Dictionary& dictionary);
 
   Bytes& out_;

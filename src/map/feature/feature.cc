@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "map/feature/layout.h"
+#include "map/feature/version.h"
 
 namespace varde {
 namespace {
@@ -99,6 +100,10 @@ std::optional<Bytes> stub_for(Feature feature, size_t copy_bytes) {
   Bytes stub = layout::join(sections);
   stub[layout::kFlagsAt] |= layout::kStub;
   return stub;
+}
+
+bool has_stubs(std::span<const Version> versions) {
+  return std::ranges::any_of(versions, [](const Version& version) { return version.feature.is_stub(); });
 }
 
 Bytes with_id(Feature feature, FeatureId id, BytesView client_id) {

@@ -121,8 +121,7 @@ bool is_sound(BytesView bytes);  // Whether every walk of them stays in bounds a
 // Whatever gives stored bytes to for_each_number(), or to the functions below, takes them from here.
 BytesView or_null(BytesView bytes);
 
-// These take valid bytes.
-bool is_one_path(BytesView bytes);
-bool intersects(BytesView bytes, const Box& box);
+bool is_one_path(BytesView bytes);                 // Takes any bytes.
+bool intersects(BytesView bytes, const Box& box);  // Takes valid bytes.
 
 }  // namespace varde::packed

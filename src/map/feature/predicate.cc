@@ -6,14 +6,17 @@
 #include "base/effort.h"
 #include "base/hash.h"
 #include "map/feature/filter.h"
+#include "map/feature/layout.h"
 #include "map/feature/nearness.h"
 #include "map/feature/patch.h"
+#include "map/feature/version.h"
 #include "map/geo/recipe.h"
 
 namespace varde {
 namespace {
 
 constexpr size_t kOrdinaryBytes = 1000;
+constexpr Duration kUntestedRow = 40ns;
 
 }  // namespace
 
@@ -171,10 +174,33 @@ bool Predicate::is_near_enough(Feature feature) const {
   return Position{steps_to(*ruler_, feature, edge), feature.id()} < Position{edge, before->id};
 }
 
+bool Predicate::asks_only_for_its_box() const {
+  return is_plain() && !query_.id && !query_.second_bbox && !query_.before &&
+         (!query_.bbox || query_.bbox->min_x <= query_.bbox->max_x);
+}
+
 bool Predicate::box_decides(Feature feature) const {
-  if (!is_plain() || query_.id || query_.second_bbox || query_.before) return false;
-  const std::optional<Box>& bbox = query_.bbox;
-  return !bbox || (bbox->min_x <= bbox->max_x && bbox->contains(from_grid(feature.box())));
+  return asks_only_for_its_box() && (!query_.bbox || query_.bbox->contains(from_grid(feature.box())));
+}
+
+// A geometry whose box is strictly inside the area needs no test.
+void Predicate::add_matches(const VersionBatch& found, std::vector<Version>& matching) const {
+  const std::span versions = found.versions;
+  uint8_t common_flags = layout::kHasGeometry;
+  for (const Version& version : versions) common_flags &= layout::flags(version.feature);
+  if (common_flags == 0 || !asks_only_for_its_box()) {
+    std::ranges::copy_if(versions, std::back_inserter(matching),
+                         [&](const Version& version) { return matches(version.feature); });
+    return;
+  }
+  charge(kUntestedRow * (versions.size() - found.on_edge.size()));
+  auto from = versions.begin();
+  for (const uint8_t place : found.on_edge) {
+    if (matches(versions[place].feature)) continue;
+    matching.insert(matching.end(), from, versions.begin() + place);
+    from = versions.begin() + place + 1;
+  }
+  matching.insert(matching.end(), from, versions.end());
 }
 
 // A feature read by id need not touch its home.
@@ -197,6 +223,13 @@ uint64_t Predicate::fingerprint(Feature feature, uint64_t hash) const {
   if (query_.ids_only) return hash64(feature.bytes().substr(0, sizeof(FeatureId)));
   if (query_.fields) return hash64(project(feature, *fields_read_));
   return hash != 0 ? hash : hash64(feature.bytes());
+}
+
+uint64_t Predicate::digest(std::span<const Version> matching) const {
+  const bool whole = !query_.ids_only && !query_.fields;
+  uint64_t sum = 0;
+  for (const Version& row : matching) sum += whole && row.hash != 0 ? row.hash : fingerprint(row.feature);
+  return sum;
 }
 
 Bytes Predicate::what_is_read(Feature feature) const {

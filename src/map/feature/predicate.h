@@ -80,6 +80,8 @@ inline constexpr size_t kRosterFeatures = 32;  // A receipt lists an answer of u
 struct FieldSet;
 class Filter;
 class Ruler;
+struct Version;
+struct VersionBatch;
 
 inline constexpr Duration kCompilingAByte = 100ns;
 
@@ -100,6 +102,8 @@ class Predicate {
   [[nodiscard]] const GridBox& area() const { return area_; }
   // Of a stub, this and affected_by() say whether it may be so.
   [[nodiscard]] bool matches(Feature feature) const;
+  // Appends those that match, of versions that were found in area(). Requires is_plain().
+  void add_matches(const VersionBatch& found, std::vector<Version>& matching) const;
   [[nodiscard]] Duration cost() const;  // Of finding a feature of ordinary size, and of matches().
   [[nodiscard]] Duration cost(Feature feature) const;
   [[nodiscard]] size_t bytes() const;  // Of memory, roughly.
@@ -118,6 +122,7 @@ class Predicate {
   // Of a match: a hash of what was read, which is the id, the geometry, the fields and the filtered fields.
   // Summed over an answer, it is the answer's digest. `hash` is hash64() of the feature, or 0 if unknown.
   [[nodiscard]] uint64_t fingerprint(Feature feature, uint64_t hash = 0) const;
+  [[nodiscard]] uint64_t digest(std::span<const Version> matching) const;
   [[nodiscard]] Seen seen(Feature feature, uint64_t hash = 0) const {
     return {feature.id(), fingerprint(feature, hash), Bytes(feature.client_id())};
   }
@@ -132,6 +137,7 @@ class Predicate {
   Predicate() = default;
   void drop_filter() { filter_.reset(); }  // Of its tests, only fingerprint() still works.
   Status complete(Query query);
+  [[nodiscard]] bool asks_only_for_its_box() const;
   [[nodiscard]] bool is_in_tracked_area(Feature feature) const;
   [[nodiscard]] bool is_near_enough(Feature feature) const;
 

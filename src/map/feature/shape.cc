@@ -22,15 +22,17 @@ bool Feature::intersects(const Box& exact, const GridBox& grid) const {
   if (!own.touches(grid)) return false;
   const uint8_t flags = layout::flags(*this);
   if ((flags & layout::kHasGeometry) == 0) return (flags & layout::kNote) != 0;
-  const bool within_x = grid.min_x < own.min_x && own.max_x < grid.max_x;
-  const bool within_y = grid.min_y < own.min_y && own.max_y < grid.max_y;
-  if (within_x && within_y) return true;
+  // As numbers, since no branch could guess which side of the box a feature is on.
+  const int within_x = int{grid.min_x < own.min_x} & int{own.max_x < grid.max_x};
+  const int within_y = int{grid.min_y < own.min_y} & int{own.max_y < grid.max_y};
+  if (within_x + within_y == 2) return true;
   const BytesView geometry = layout::split(*this).shape.geometry;
-  if (!packed::is_sound(geometry)) return true;  // So that a search fails on it, and does not leave it out.
   // An unbroken path between two opposite sides of the box cannot pass it by.
-  const bool straddles = (within_x && grid.min_y < own.max_y && own.min_y < grid.max_y) ||
-                         (within_y && grid.min_x < own.max_x && own.min_x < grid.max_x);
+  const int across_x = within_y + int{grid.min_x < own.max_x} + int{own.min_x < grid.max_x};
+  const int across_y = within_x + int{grid.min_y < own.max_y} + int{own.min_y < grid.max_y};
+  const bool straddles = std::max(across_x, across_y) == 3;
   if (straddles && packed::is_one_path(geometry)) return true;
+  if (!packed::is_sound(geometry)) return true;  // So that a search fails on it, and does not leave it out.
   if ((flags & layout::kHasCover) != 0 && !first_key_in(grid)) return false;
   return packed::intersects(geometry, exact);
 }

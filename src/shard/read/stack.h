@@ -60,6 +60,12 @@ class Stack {
         form_, ranking);
   }
 
+  // Requires flat().
+  void scan_in_batches(const KeyRange& keys, size_t batch,
+                       FunctionRef<bool(const VersionBatch&)> visit) const {
+    store_.scan_in_batches(bottom_, area_, Lifetimes::visible_at(bottom_at_), keys, batch, visit, form_);
+  }
+
   // An edit's note has the box of what it hides, so one walk finds all that matter within these keys.
   void find_hidden(const KeyRange& keys) {
     for (size_t level = 1; level <= overlays_.size(); ++level) {

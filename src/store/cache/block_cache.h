@@ -26,6 +26,7 @@ struct alignas(16) Block {
   // The allocation goes on with the children and then the bytes.
   std::span<Block*> children() { return {reinterpret_cast<Block**>(this + 1), child_count}; }
   char* data() { return reinterpret_cast<char*>(children().data() + child_count); }
+  char* leaf_data() { return reinterpret_cast<char*>(this + 1); }  // Without waiting for `child_count`.
 };
 
 // Lets merges run one at a time and in order, so that a flush waits behind one at most.

@@ -1,23 +1,27 @@
+// Columns of a tree's node, which are tested many entries at a time. Results have a bit for each entry.
 #pragma once
 
 #include <cstring>
 #include <utility>
 
+#include "base/types.h"
 #include "map/geo/grid.h"
 
 namespace varde::storage {
 
-// A view of up to 32 boxes, in groups of four with each edge side by side. One group fills a cache line, and
-// is tested at once.
+// A view of 1 to 32 boxes, in groups of eight with each edge side by side.
 class BoxColumns {
  public:
-  static constexpr size_t bytes_for(size_t boxes) { return groups_for(boxes) * sizeof(Group); }
+  static constexpr size_t kLanes = 8, kEdgeBytes = kLanes * sizeof(int32_t), kGroupBytes = 4 * kEdgeBytes;
+  static constexpr uint32_t kBias = 1U << 31;  // Every processor can compare signed lanes.
+
+  static constexpr size_t bytes_for(size_t boxes) { return (boxes + kLanes - 1) / kLanes * kGroupBytes; }
 
   static void set(char* columns, size_t index, const GridBox& box) {
     char* at = columns + place_of(index);
     for (const uint32_t edge : {box.min_x, box.min_y, box.max_x, box.max_y}) {
-      const int32_t value = biased(edge);
-      std::memcpy(std::exchange(at, at + sizeof(Lanes)), &value, sizeof value);
+      const uint32_t value = edge ^ kBias;
+      std::memcpy(std::exchange(at, at + kEdgeBytes), &value, sizeof value);
     }
   }
 
@@ -26,42 +30,31 @@ class BoxColumns {
   [[nodiscard]] GridBox operator[](size_t index) const {
     const auto edge = [at = columns_ + place_of(index)](size_t which) {
       uint32_t value = 0;
-      std::memcpy(&value, at + which * sizeof(Lanes), sizeof value);
+      std::memcpy(&value, at + which * kEdgeBytes, sizeof value);
       return value ^ kBias;
     };
     return {edge(0), edge(1), edge(2), edge(3)};
   }
 
-  // A bit for each box that touches the area.
-  [[nodiscard]] uint32_t touching(const GridBox& area) const {
-    Bits found{}, bits{1, 2, 4, 8};
-    for (size_t index = 0; index < groups_for(boxes_); ++index, bits <<= kLanes) {
-      Group group;
-      std::memcpy(&group, columns_ + index * sizeof(Group), sizeof group);
-      const Lanes apart = (group.min_x > biased(area.max_x)) | (group.min_y > biased(area.max_y)) |
-                          (group.max_x < biased(area.min_x)) | (group.max_y < biased(area.min_y));
-      found |= bits & ~reinterpret_cast<Bits>(apart);
-    }
-    return (found[0] | found[1] | found[2] | found[3]) & ((uint64_t{1} << boxes_) - 1);
-  }
+  struct Contact {
+    uint32_t touching = 0;
+    uint32_t inside = 0;  // Strictly.
+  };
+  [[nodiscard]] Contact contact(const GridBox& area) const;
+  [[nodiscard]] uint32_t touching(const GridBox& area) const { return contact(area).touching; }
+  // The box that grows least by taking in another, and then the smallest. Ties go to the last.
+  [[nodiscard]] size_t best_for(const GridBox& added) const;
 
  private:
-  static constexpr size_t kLanes = 4;
-  static constexpr uint32_t kBias = 1U << 31;  // Every processor can compare signed lanes.
-  using Lanes [[gnu::vector_size(16)]] = int32_t;
-  using Bits [[gnu::vector_size(16)]] = uint32_t;
-  struct Group {
-    Lanes min_x, min_y, max_x, max_y;
-  };
-
-  static constexpr size_t groups_for(size_t boxes) { return (boxes + kLanes - 1) / kLanes; }
   static size_t place_of(size_t index) {
-    return index / kLanes * sizeof(Group) + index % kLanes * sizeof(int32_t);
+    return index / kLanes * kGroupBytes + index % kLanes * sizeof(int32_t);
   }
-  static int32_t biased(uint32_t edge) { return static_cast<int32_t>(edge ^ kBias); }
 
   const char* columns_;
   size_t boxes_;
 };
+
+// Those of 1 to 32 times that are in (after, by]. It reads up to 24 bytes beyond them.
+uint32_t times_within(const char* times, size_t count, Timestamp after, Timestamp by);
 
 }  // namespace varde::storage

@@ -2,6 +2,7 @@
 // that it reads the rest only of those that it finds.
 #pragma once
 
+#include "store/cache/box_columns.h"
 #include "store/files/segment_format.h"
 
 namespace varde::storage {
@@ -47,12 +48,22 @@ class CachedLeaf {
       : boxes_(block, shape.rows),
         hashes_(block + BoxColumns::bytes_for(shape.rows)),
         leaf_(block + shape.added_bytes(), shape.rows, shape.history),
+        shape_(shape),
         dictionary_(dictionary) {}
 
   // From a plain leaf on the disk.
   static void unpack(BytesView packed, LeafShape shape, char* into);
 
   [[nodiscard]] BoxColumns boxes() const { return boxes_; }
+  // A bit for each row with one of these lifetimes.
+  [[nodiscard]] uint32_t admitted(const Lifetimes& lifetimes) const {
+    const auto [rows, history] = shape_;
+    const char* begins = hashes_ + rows * (sizeof(uint64_t) + sizeof(uint32_t));
+    const uint32_t begun = times_within(begins, rows, lifetimes.begun_after, lifetimes.begun_by);
+    if (!history) return lifetimes.ended_after < kForever && lifetimes.ended_by == kForever ? begun : 0;
+    return begun &
+           times_within(begins + rows * sizeof(Timestamp), rows, lifetimes.ended_after, lifetimes.ended_by);
+  }
   [[nodiscard]] Version version(size_t index) const {
     Version version = leaf_.version(index);
     version.hash = load_fixed<uint64_t>(hashes_ + index * sizeof(uint64_t));
@@ -79,6 +90,7 @@ class CachedLeaf {
   BoxColumns boxes_;
   const char* hashes_;
   Leaf leaf_;
+  LeafShape shape_;
   const Dictionary* dictionary_;
 };
 

@@ -3,6 +3,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "store/cache/patient_read.h"
+#include "store/search.h"
 
 namespace varde::storage {
 namespace {
@@ -262,7 +263,7 @@ bool Segment::scan(const Node& node, const Bounds& around, Search& search, const
   if (dead.contains_all(node.rows)) return true;
   if (cache_->patient != nullptr && cache_->patient->has_enough()) return false;
   ++search.visits;
-  if (node.height == 0) return scan_leaf(node, search, dead);
+  if (node.height == 0) return scan_leaf(node, around, search, dead);
   Block* loaded = load_branch(node);
   if (loaded == nullptr) return true;
   Block& branch = *loaded;
@@ -270,7 +271,7 @@ bool Segment::scan(const Node& node, const Bounds& around, Search& search, const
   const CachedBranch view = node.view(branch);
   const bool all_in_time = around.holds_only(search.lifetimes);
   return search.descend(
-      view.boxes(),
+      view.boxes(), node.height == 1,
       [&](size_t index) { return all_in_time || view.entries()[index].bounds.may_hold(search.lifetimes); },
       [&](size_t index) {
         const Node child = node.child(branch, index);
@@ -284,25 +285,22 @@ bool Segment::scan(const Node& node, const Bounds& around, Search& search, const
       },
       [&](size_t index) {
         const Node child = node.child(branch, index);
-        if (child.height == 0 && !child.at_hand(search.form)) {
+        const Bounds& bounds = all_in_time ? around : child.entry->bounds;
+        if (child.height > 0) return scan(child, bounds, search, dead);
+        if (!child.at_hand(search.form)) {
           if (!std::exchange(leaves_loaded, true)) load_leaves(node, branch, search, dead);
           if (!child.at_hand(search.form)) return true;
         }
-        return scan(child, all_in_time ? around : child.entry->bounds, search, dead);
+        ++search.visits;
+        return scan_leaf(child, bounds, search, dead);
       });
 }
 
-bool Segment::scan_leaf(const Node& node, Search& search, const Bitmap& dead) const {
-  const std::optional<CachedLeaf> leaf = load_leaf(node, search.form);
-  if (!leaf) return true;
-  static_assert(kLeafRows <= 32);
-  const uint32_t touching = leaf->boxes().touching(search.area) & ~dead.from(node.rows.begin);
-  if (search.form == Form::coded && !node.coded) uncoded += std::popcount(touching);
-  for (uint32_t found = touching; found != 0; found &= found - 1) {
-    const Version version = leaf->version(std::countr_zero(found));
-    if (search.lifetimes.admits(version.begin, version.end) && !search.offer(version)) return false;
-  }
-  return true;
+bool Segment::scan_leaf(const Node& node, const Bounds& around, Search& search, const Bitmap& dead) const {
+  if (node.slot(search.form) == nullptr && !load_leaf(node, search.form)) return true;
+  const bool coded = node.coded && search.form == Form::coded;
+  return search.add({this, node.slot(search.form), coded ? &dictionary_of(node.rows.begin) : nullptr, &around,
+                     &dead, node.rows.begin, node.rows.size()});
 }
 
 std::optional<Segment::Node> Segment::locate(OpenTree& tree, RowNumber row,

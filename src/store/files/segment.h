@@ -89,7 +89,7 @@ class Segment final : public Run {
 
   // `around` is the node's own bounds, or an ancestor's.
   bool scan(const Node& node, const Bounds& around, Search& search, const Bitmap& dead) const;
-  bool scan_leaf(const Node& node, Search& search, const Bitmap& dead) const;
+  bool scan_leaf(const Node& node, const Bounds& around, Search& search, const Bitmap& dead) const;
   // Visits the id entries from `first` on, a leaf at a time, until `visit` returns false.
   bool scan_ids(const IdChild& entry, Block*& slot, uint32_t height, IdKey first,
                 FunctionRef<bool(std::span<const IdEntry>)> visit) const;

@@ -1,20 +1,24 @@
 #include "store/memory/memtable.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/hash.h"
 #include "store/memory/radix_sort.h"
+#include "store/search.h"
 
 namespace varde::storage {
 namespace {
 
 constexpr size_t kLargestCoded = 2048, kMostCodedInAScan = 2048;
 constexpr size_t kIndexBytesPerRow =
-    124;  // Its slot, pointer, id entry and, if searched, part of a tree node.
+    132;  // Its slot, pointer, id entry and, if searched, part of a tree node.
 constexpr size_t kBytesPerTable = 512;
 constexpr size_t kFewRows = 32;  // Quicker to look through than to index.
 constexpr size_t kSlotsPerGroup = 64;
 // So that a scan spends about as long on indexing as it did on what was not indexed.
 constexpr size_t kFewestIndexed = 32, kSlotsTestedPerIndexed = 256;
-constexpr size_t kRowsPerVisit = 16, kRowHeadBytes = 64;
+constexpr size_t kRowsAtOnce = 64, kRowHeadBytes = 128;
+constexpr size_t kMostRecent = 64;  // Slots that are quicker to look through than the tree.
 
 }  // namespace
 
@@ -96,9 +100,9 @@ void Memtable::enter(const Layer& layer, const char* place) {
   const Bounds bounds = Bounds::of(version);
   if (table.slots.size() % kSlotsPerGroup == 0) table.groups.push_back(bounds.box);
   table.groups.back() = table.groups.back().merged(bounds.box);
-  table.slots.push_back({bounds.box, id, row});
-  if (layer.space != kLiveMap) index_ids(table);  // Each will be looked up, when it is folded at the latest.
   table.bounds.add(bounds);
+  table.slots.push_back({bounds.box, id, row, table.bounds.newest()});
+  if (layer.space != kLiveMap) index_ids(table);  // Each will be looked up, when it is folded at the latest.
   summary_.add(layer, bounds);
   summary_.bytes += kIndexBytesPerRow + (is_new ? kBytesPerTable : 0);
 }
@@ -155,38 +159,64 @@ void Memtable::index_some(const Table& table, const Bitmap& dead) const {
   }
 }
 
+std::optional<size_t> Memtable::start_of_recent(const Table& table, const Lifetimes& lifetimes) const {
+  const Timestamp since = std::max(lifetimes.begun_after, summary_.history ? lifetimes.ended_after : kNever);
+  if (since == kNever) return std::nullopt;
+  size_t first = table.slots.size();
+  for (; first > 0 && table.slots[first - 1].newest > since; --first) {
+    if (table.slots.size() - first == kMostRecent) return std::nullopt;
+  }
+  return first;
+}
+
+// Rows are scattered, so it takes each step for all of them, and their cache misses overlap.
+bool Memtable::add_to(Search& search, std::span<RowNumber> rows, const Bitmap& dead,
+                      size_t& allowance) const {
+  size_t alive = 0;
+  for (const RowNumber row : rows) {
+    rows[alive] = row;
+    alive += dead.contains(row) ? 0 : 1;
+  }
+  const bool coded = search.form == Form::coded;
+  for (const RowNumber row : rows.first(alive)) {
+    const char* copy = coded ? coded_copy(row) : nullptr;
+    prefetch(copy != nullptr ? copy : rows_[row], kRowHeadBytes);
+  }
+  return std::ranges::all_of(rows.first(alive), [&](RowNumber row) {
+    const Version version = coded ? read_coded(row, allowance) : read(row);
+    return !search.lifetimes.admits(version.begin, version.end) || search.add(version);
+  });
+}
+
 bool Memtable::scan(const Layer& layer, Search& search, const Bitmap& dead) const {
-  const Table* table = table_of(layer);
-  if (table == nullptr || !search.reaches(table->bounds)) return true;
-  index_some(*table, dead);
+  if (last_scanned_ == nullptr || last_scanned_->first != layer) {
+    const auto found = tables_.find(layer);
+    if (found == tables_.end()) return true;
+    last_scanned_ = &*found;
+  }
+  const Table* table = &last_scanned_->second;
+  if (!search.reaches(table->bounds)) return true;
+  const std::optional<size_t> recent = start_of_recent(*table, search.lifetimes);
+  if (!recent) index_some(*table, dead);
   ++scans_under_way_;
   const std::unique_ptr<int, decltype([](int* scans) { --*scans; })> leave(&scans_under_way_);
 
-  // Rows are scattered, so a few are gathered and their cache misses overlap.
-  boost::container::static_vector<RowNumber, kRowsPerVisit> batch;
-  const bool coded = search.form == Form::coded;
+  boost::container::static_vector<RowNumber, kRowsAtOnce> batch;
   size_t allowance = kMostCodedInAScan;
   const auto visit_batch = [&] {
-    for (const RowNumber row : batch) {
-      const char* copy = coded ? coded_copy(row) : nullptr;
-      prefetch(copy != nullptr ? copy : rows_[row], kRowHeadBytes);
-    }
-    const bool going = std::ranges::all_of(batch, [&](RowNumber row) {
-      const Version version = coded ? read_coded(row, allowance) : read(row);
-      return !search.lifetimes.admits(version.begin, version.end) || search.offer(version);
-    });
+    const bool going = add_to(search, {batch.data(), batch.size()}, dead, allowance);
     batch.clear();
     return going;
   };
-  const auto offer = [&](RowNumber row) {
-    if (!dead.contains(row)) batch.push_back(row);
-    return batch.size() < kRowsPerVisit || visit_batch();
+  const auto offer = [&, most = std::clamp(search.batch(), kRowsAtOnce / 4, kRowsAtOnce)](RowNumber row) {
+    batch.push_back(row);
+    return batch.size() < most || visit_batch();
   };
-  if (!table->tree.scan(search, table->bounds, offer)) return false;
+  if (!recent && !table->tree.scan(search, table->bounds, offer)) return false;
   const auto wanted = [&](const GridBox& box) {
     return box.touches(search.area) && search.first_key_of(box);
   };
-  for (size_t next = table->indexed, end = 0; next < table->slots.size(); next = end) {
+  for (size_t next = recent.value_or(table->indexed), end = 0; next < table->slots.size(); next = end) {
     const size_t group = next / kSlotsPerGroup;
     end = std::min(table->slots.size(), (group + 1) * kSlotsPerGroup);
     if (!wanted(table->groups[group])) continue;

@@ -72,6 +72,7 @@ class Memtable final : public Run {
     GridBox box;
     FeatureId id;
     RowNumber row;
+    Timestamp newest;  // Neither it nor any slot before it began or ended after this.
   };
   struct Table {
     Bounds bounds;
@@ -98,9 +99,13 @@ class Memtable final : public Run {
   // Visits the rows with this id, newest first, until `visit` returns false.
   void for_each_row(const Layer& layer, FeatureId id, const Bitmap& dead,
                     FunctionRef<bool(RowNumber)> visit) const;
+  // The first slot that may have such a lifetime, if only a few come after it.
+  [[nodiscard]] std::optional<size_t> start_of_recent(const Table& table, const Lifetimes& lifetimes) const;
+  bool add_to(Search& search, std::span<RowNumber> rows, const Bitmap& dead, size_t& allowance) const;
   void index_some(const Table& table, const Bitmap& dead) const;
 
   std::map<Layer, Table> tables_;
+  mutable const std::pair<const Layer, Table>* last_scanned_ = nullptr;  // Workspaces make `tables_` deep.
   std::vector<const char*> rows_;
   Arena arena_;
   std::vector<std::shared_ptr<const Dictionary>> dictionaries_;  // Of the rows that came coded.

@@ -1,9 +1,9 @@
 #include "store/memory/rtree.h"
 
+#include "store/search.h"
+
 namespace varde::storage {
 namespace {
-
-double area(const GridBox& box) { return (box.max_x - box.min_x + 1.0) * (box.max_y - box.min_y + 1.0); }
 
 GridPoint centre(const GridBox& box) {
   return {box.min_x / 2 + box.max_x / 2, box.min_y / 2 + box.max_y / 2};
@@ -11,111 +11,95 @@ GridPoint centre(const GridBox& box) {
 
 }  // namespace
 
-void RTree::Node::outline(size_t first, size_t end) {
-  count = std::min(entries.size(), kFanout);
-  leaf = entries.empty() || !entries.front().child;
-  for (size_t index = first; index < std::min<size_t>(end, count); ++index) {
-    const Entry& entry = entries[index];
-    BoxColumns::set(boxes.data(), index, entry.bounds.box);
-    targets[index] = leaf ? Target{.row = entry.row} : Target{.child = entry.child.get()};
+Bounds RTree::Node::around() const {
+  Bounds all;
+  for (const Bounds& own : std::span(bounds).first(count)) all.add(own);
+  return all;
+}
+
+void RTree::Node::set(size_t index, const Bounds& own, Target target) {
+  BoxColumns::set(columns.data(), index, own.box);
+  targets[index] = target;
+  bounds[index] = own;
+}
+
+// The newest row stays, so that the leaf is never empty.
+void RTree::Node::shed(const Bitmap& dead) {
+  const size_t before = std::exchange(count, 0);
+  for (size_t index = 0; index < before; ++index) {
+    if (index + 1 == before || !dead.contains(targets[index].row)) add(bounds[index], targets[index]);
   }
 }
 
 void RTree::insert(const Bounds& bounds, RowNumber row, const Bitmap& dead) {
-  if (!root_) root_ = std::make_unique<Node>();
-  std::unique_ptr<Node> sibling = insert(*root_, {bounds, nullptr, row}, dead);
-  if (!sibling) return;
-  std::unique_ptr<Node> old_root = std::exchange(root_, std::make_unique<Node>());
-  root_->entries.push_back(entry_for(std::move(old_root)));
-  root_->entries.push_back(entry_for(std::move(sibling)));
-  root_->outline();
+  if (root_ == nullptr) root_ = &new_node();
+  Node* sibling = insert(*root_, height_, bounds, row, dead);
+  if (sibling == nullptr) return;
+  for (Node* half : {std::exchange(root_, &new_node()), sibling}) root_->add(half->around(), {.child = half});
+  ++height_;
 }
 
-std::unique_ptr<RTree::Node> RTree::insert(Node& node, Entry entry, const Bitmap& dead) {
-  auto& entries = node.entries;
-  if (node.leaf) {
-    if (entries.size() == kFanout) {
-      const auto gone =
-          std::ranges::remove_if(entries, [&](const Entry& old) { return dead.contains(old.row); });
-      entries.erase(gone.begin(), gone.end());
-      node.outline();
-    }
-    entries.push_back(std::move(entry));
-    node.outline(entries.size() - 1);
+RTree::Node* RTree::insert(Node& node, uint32_t height, const Bounds& bounds, RowNumber row,
+                           const Bitmap& dead) {
+  if (height == 0) {
+    node.add(bounds, {.row = row});
+    if (node.count == kFanout) node.shed(dead);
   } else {
-    Entry& subtree = choose_subtree(node, entry.bounds.box);
-    subtree.bounds.add(entry.bounds);
-    if (std::unique_ptr<Node> sibling = insert(*subtree.child, std::move(entry), dead)) {
-      subtree = entry_for(std::move(subtree.child));
-      entries.push_back(entry_for(std::move(sibling)));
-      node.outline(entries.size() - 1);
+    const size_t index = node.boxes().best_for(bounds.box);
+    Node& child = *node.targets[index].child;
+    Bounds grown = node.bounds[index];
+    grown.add(bounds);
+    if (Node* sibling = insert(child, height - 1, bounds, row, dead)) {
+      grown = child.around();
+      node.add(sibling->around(), {.child = sibling});
     }
-    const size_t index = &subtree - entries.data();
-    node.outline(index, index + 1);
+    node.set(index, grown, {.child = &child});
   }
-  return entries.size() > kFanout ? split(node) : nullptr;
+  return node.count == kFanout ? split(node) : nullptr;
 }
 
-// The child that grows least, and then the smallest. Ties go to the last, which holds the newest rows.
-RTree::Entry& RTree::choose_subtree(Node& branch, const GridBox& box) {
-  Entry* best = &branch.entries.front();
-  std::pair<double, double> least{std::numeric_limits<double>::infinity(), 0};
-  for (Entry& entry : branch.entries) {
-    const double before = area(entry.bounds.box);
-    const std::pair cost{area(entry.bounds.box.merged(box)) - before, before};
-    if (cost.first < least.first || (cost.first == least.first && cost.second <= least.second)) {
-      least = cost;
-      best = &entry;
-    }
-  }
-  return *best;
-}
-
-// Cuts in half across the axis along which the centres spread most.
-std::unique_ptr<RTree::Node> RTree::split(Node& node) {
-  auto& entries = node.entries;
+// Cuts in half across the axis along which the centres spread most. Of a pile, the sibling gets the newest
+// rows.
+RTree::Node* RTree::split(Node& node) {
+  const Node full = node;
   GridBox spread = Bounds{}.box;
-  for (const Entry& entry : entries) {
-    const auto [x, y] = centre(entry.bounds.box);
+  for (const Bounds& bounds : full.bounds) {
+    const auto [x, y] = centre(bounds.box);
     spread = spread.merged({x, y, x, y});
   }
   const auto axis = spread.max_x - spread.min_x > spread.max_y - spread.min_y ? &GridPoint::x : &GridPoint::y;
-  std::ranges::sort(entries, {}, [&](const Entry& entry) {
-    return std::pair(centre(entry.bounds.box).*axis, entry.bounds.last_begin);
-  });
-  auto sibling = std::make_unique<Node>();
-  const auto middle = entries.begin() + kFanout / 2;
-  std::move(middle, entries.end(), std::back_inserter(sibling->entries));
-  entries.erase(middle, entries.end());
-  node.outline();
-  sibling->outline();
-  return sibling;
-}
-
-RTree::Entry RTree::entry_for(std::unique_ptr<Node> node) {
-  Bounds bounds;
-  for (const Entry& entry : node->entries) bounds.add(entry.bounds);
-  return {bounds, std::move(node)};
+  std::array<std::tuple<uint32_t, Timestamp, size_t>, kFanout> order;
+  for (size_t index = 0; index < kFanout; ++index)
+    order[index] = {centre(full.bounds[index].box).*axis, full.bounds[index].last_begin, index};
+  std::ranges::sort(order);
+  Node& sibling = new_node();
+  node.count = 0;
+  for (const auto& [place, begin, index] : order)
+    (node.count < kFanout / 2 ? node : sibling).add(full.bounds[index], full.targets[index]);
+  return &sibling;
 }
 
 bool RTree::scan(const Search& search, const Bounds& all, FunctionRef<bool(RowNumber)> visit) const {
-  return !root_ || scan(*root_, search, all, visit);
+  return root_ == nullptr || scan(*root_, height_, search, all, visit);
 }
 
-bool RTree::scan(const Node& node, const Search& search, const Bounds& all,
+bool RTree::scan(const Node& node, uint32_t height, const Search& search, const Bounds& around,
                  FunctionRef<bool(RowNumber)> visit) {
   ++search.visits;
-  const BoxColumns boxes(node.boxes.data(), node.count);
-  const auto may_hold = [&, only = all.holds_only(search.lifetimes)](size_t index) {
-    return only || node.entries[index].bounds.may_hold(search.lifetimes);
+  const bool all_in_time = around.holds_only(search.lifetimes);
+  const auto may_hold = [&](size_t index) {
+    return all_in_time || node.bounds[index].may_hold(search.lifetimes);
   };
-  if (!node.leaf) {
+  if (height > 0) {
     return search.descend(
-        boxes, may_hold,
-        [&](size_t index) { prefetch(node.targets[index].child, sizeof(Node) - sizeof node.entries); },
-        [&](size_t index) { return scan(*node.targets[index].child, search, all, visit); });
+        node.boxes(), height == 1, may_hold,
+        [&](size_t index) { prefetch(node.targets[index].child, offsetof(Node, bounds)); },
+        [&](size_t index) {
+          return scan(*node.targets[index].child, height - 1, search,
+                      all_in_time ? around : node.bounds[index], visit);
+        });
   }
-  for (uint32_t touching = boxes.touching(search.area); touching != 0; touching &= touching - 1) {
+  for (uint32_t touching = node.boxes().touching(search.area); touching != 0; touching &= touching - 1) {
     const size_t index = std::countr_zero(touching);
     if (may_hold(index) && !visit(node.targets[index].row)) return false;
   }

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
-
 #include "store/bitmap.h"
 #include "store/bounds.h"
+#include "store/cache/box_columns.h"
 
 namespace varde::storage {
+
+class Search;
 
 // A mutable R-tree of row numbers. Nothing outside refers to its nodes, so it may split them at will.
 class RTree {
@@ -16,41 +17,37 @@ class RTree {
   bool scan(const Search& search, const Bounds& all, FunctionRef<bool(RowNumber)> visit) const;
 
  private:
-  static constexpr size_t kFanout = 16;
-  static_assert(kFanout <= kMaxFanout);
+  static constexpr size_t kFanout = kMaxFanout;
 
   struct Node;
-  struct Entry {
-    Bounds bounds;
-    std::unique_ptr<Node> child;  // Null in a leaf.
-    RowNumber row = 0;
+  union Target {
+    Node* child;
+    RowNumber row;  // In a leaf.
   };
+  // A search of the present reads only what comes before the bounds.
   struct Node {
-    // What a search needs of each entry, in a quarter of the memory. Whoever changes `entries` calls
-    // outline().
-    std::array<char, BoxColumns::bytes_for(kFanout)> boxes{};
-    union Target {
-      const Node* child;
-      RowNumber row;
-    };
-    std::array<Target, kFanout> targets{};
     uint32_t count = 0;
-    bool leaf = true;
+    std::array<char, BoxColumns::bytes_for(kFanout)> columns{};
+    std::array<Target, kFanout> targets{};
+    std::array<Bounds, kFanout> bounds;
 
-    boost::container::static_vector<Entry, kFanout + 1> entries;  // One too many only until it splits.
-
-    void outline(size_t first = 0, size_t end = kFanout);
+    [[nodiscard]] BoxColumns boxes() const { return {columns.data(), count}; }
+    [[nodiscard]] Bounds around() const;
+    void set(size_t index, const Bounds& own, Target target);
+    void add(const Bounds& own, Target target) { set(count++, own, target); }
+    void shed(const Bitmap& dead);
   };
 
+  Node& new_node() { return *nodes_.emplace_back(std::make_unique<Node>()); }
   // Returns the new sibling if the node had to split.
-  static std::unique_ptr<Node> insert(Node& node, Entry entry, const Bitmap& dead);
-  static Entry& choose_subtree(Node& branch, const GridBox& box);
-  static std::unique_ptr<Node> split(Node& node);
-  static Entry entry_for(std::unique_ptr<Node> node);
-  static bool scan(const Node& node, const Search& search, const Bounds& all,
+  Node* insert(Node& node, uint32_t height, const Bounds& bounds, RowNumber row, const Bitmap& dead);
+  Node* split(Node& node);
+  static bool scan(const Node& node, uint32_t height, const Search& search, const Bounds& around,
                    FunctionRef<bool(RowNumber)> visit);
 
-  std::unique_ptr<Node> root_;
+  std::vector<std::unique_ptr<Node>> nodes_;  // None is empty or full.
+  Node* root_ = nullptr;
+  uint32_t height_ = 0;  // The levels of branches.
 };
 
 }  // namespace varde::storage
