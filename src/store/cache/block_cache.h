@@ -10,6 +10,7 @@
 
 namespace varde {
 
+class CompactBlock;
 class PatientRead;
 
 namespace storage {
@@ -59,8 +60,9 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   Bytes& scratch() { return scratch_; }
   Bytes& leaf_scratch() { return leaf_scratch_; }
   Expander& expander() { return expander_; }
-  // Of a coded version. It stays as long as a block would.
+  // What these two give stays as long as a block would.
   Version expanded(Version coded);
+  Version version_in(const CompactBlock& block, size_t row);
 
   storage::MergeQueue& merges() { return merges_; }
   storage::FileUsage& usage() { return usage_; }
@@ -68,6 +70,7 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   PatientRead* patient = nullptr;  // Whose attempt is under way.
 
  private:
+  char* keep(size_t bytes);
   void trim_soon();
   void trim();
 
