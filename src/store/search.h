@@ -3,8 +3,6 @@
 // visited in batches.
 #pragma once
 
-#include <boost/container/static_vector.hpp>
-
 #include "base/prefetch.h"
 #include "store/cache/block_cache.h"
 #include "store/cache/cached_nodes.h"
@@ -14,29 +12,28 @@ namespace varde::storage {
 // Calls that return false say that the visitor has stopped it.
 class Search {
  public:
-  Search(BlockCache& cache, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys, Form form,
+  Search(const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys, Form form,
          const Ranking* ranking, size_t batch, FunctionRef<bool(const VersionBatch&)> visit);
 
-  GridBox area;                 // With a ranking, it follows the caller's, which a visit may change.
-  const Lifetimes& lifetimes;   // May narrow during any visit.
-  const KeyRange& keys;         // Its end may fall during any visit.
-  const Form form;              // Plain or coded.
+  GridBox area;                // With a ranking, it follows the caller's, which a visit may change.
+  const Lifetimes& lifetimes;  // May narrow during any visit.
+  const KeyRange& keys;        // Its end may fall during any visit.
+  const Form form;
   mutable uint64_t visits = 0;  // Of nodes.
 
   struct QueuedLeaf {
     const Run* run;
-    Block* block;  // A CompactLeaf if `compact`, and otherwise a CachedLeaf.
+    Block* block;  // A CachedLeaf.
     const Dictionary* dictionary;
     const Bounds* around;  // Its own bounds, or an ancestor's.
     const Bitmap* dead;
     RowNumber first_row;
     uint32_t rows;
-    bool compact;
   };
   bool add(const QueuedLeaf& leaf) {
-    leaves_.push_back(leaf);
+    leaves_[queued_++] = leaf;
     queued_rows_ += leaf.rows;
-    return (leaves_.size() < kMaxFanout && queued_rows_ < kTestedPerFound * batch_) || test_leaves();
+    return (queued_ < leaves_.size() && queued_rows_ < kTestedPerFound * batch_) || test_leaves();
   }
   bool add(const Version& version);  // One that has passed the tests.
   bool finish() { return test_leaves() && visit_found(); }
@@ -94,32 +91,20 @@ class Search {
 
   bool test_leaves();
   void test(const QueuedLeaf& queued);
-  void add_rows(const CachedLeaf& leaf, uint32_t rows, uint32_t inside);
-  void add_rows(const CompactBlock& block, uint32_t rows, const BoxColumns::Contact& contact);
-  void note(const Version& version, bool on_edge);
   bool visit_found();
 
-  struct Wanted {
-    BlockRows taken;
-    uint32_t inside;
-  };
-  template <class T>
-  using ForLeaves = boost::container::static_vector<T, kMaxFanout>;
-
-  BlockCache& cache_;
-  bool takes_blocks_;
   const GridBox& narrowing_;
   const Ranking* ranking_;
   Key last_key_;  // While keys.end is above this, the keys leave nothing out.
   size_t batch_;
   FunctionRef<bool(const VersionBatch&)> visit_;
 
-  size_t queued_rows_ = 0, found_ = 0, found_on_edge_ = 0;
-  ForLeaves<QueuedLeaf> leaves_;
-  ForLeaves<BlockRows> certain_;
-  ForLeaves<Wanted> wanted_;  // As versions, once their bytes have come from memory.
-  boost::container::static_vector<Version, VersionBatch::kMost> versions_;
+  size_t queued_ = 0, queued_rows_ = 0, found_ = 0, found_on_edge_ = 0;
+  std::array<QueuedLeaf, kMaxFanout> leaves_;
   std::array<uint8_t, VersionBatch::kMost> on_edge_;
+  union {
+    std::array<Version, VersionBatch::kMost> versions_;  // NOLINT(*-identifier-naming): it is private.
+  };
 };
 
 }  // namespace varde::storage

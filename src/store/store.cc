@@ -203,7 +203,7 @@ void Store::scan_in_batches(Layer layer, const GridBox& area, const Lifetimes& l
                             const KeyRange& keys, size_t batch, FunctionRef<bool(const VersionBatch&)> visit,
                             Form form, const Ranking* ranking) const {
   charge(kLookUp);
-  storage::Search search(*impl_->context.cache, area, lifetimes, keys, form, ranking, batch, visit);
+  storage::Search search(area, lifetimes, keys, form, ranking, batch, visit);
   if (!impl_->live.scan(layer, search)) return;
   if (lifetimes.ended_after >= impl_->last_end || impl_->history.scan(layer, search)) search.finish();
 }

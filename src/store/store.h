@@ -40,9 +40,8 @@ struct Layer {
   }
 };
 
-// Whether a scan's visitor can take coded features, which is how they are stored, and whether it can also
-// take VersionBatch::certain.
-enum class Form : uint8_t { plain, coded, blocks };
+// Whether a scan's visitor can take coded features, which is how they are stored.
+enum class Form : uint8_t { plain, coded };
 
 // Takes the curve's place in a scan. It gives each box of the trees a key, and the scan enters the lowest
 // first and leaves out those at or above keys.end.

@@ -1,19 +1,30 @@
 #include "map/feature/compact_rows.h"
 
 #include "map/feature/coded_properties.h"
-#include "map/feature/compact_record.h"
+#include "map/feature/layout.h"
 #include "map/feature/packed_geometry.h"
 
 namespace varde {
 namespace {
 
-using record::fields_of, record::kHasHome, record::kHasVersion, record::kIsEntry, record::kLongestHead,
-    record::kSizeShift;
+// A record starts with a varint: the size of its last field, above these bits.
+constexpr uint64_t kIsEntry = 1, kHasVersion = 2, kHasHome = 4;
+constexpr int kSizeShift = 3;
+constexpr size_t kLongestHead = 5 + sizeof(Timestamp) + sizeof(FeatureId);
 
 template <class T>
 T read_fixed(Decoder& decoder) {
   const BytesView bytes = decoder.take(sizeof(T));
   return bytes.empty() ? T{} : load_fixed<T>(bytes.data());
+}
+
+// The client id, the properties and the geometry.
+BytesView fields_of(Feature feature) {
+  const uint8_t flags = layout::flags(feature);
+  VARDE_CHECK((flags & (layout::kNote | layout::kStub)) == 0);
+  BytesView fields = feature.bytes();
+  fields.remove_prefix(layout::kHeaderBytes + ((flags & layout::kHasCover) != 0 ? sizeof(Cover::Rows) : 0));
+  return fields;
 }
 
 BytesView codes_in(BytesView fields) {
@@ -38,9 +49,7 @@ char* CompactWriter::room_for(size_t bytes) {
 }
 
 void CompactWriter::define(Dictionary::Code code, const Dictionary& dictionary) {
-  if (std::exchange(last_, &dictionary) != &dictionary) known_ = {};
   const Dictionary* before = std::exchange(defined_[code], &dictionary);
-  if (before == &dictionary) return;
   const BytesView text = dictionary[code];
   if (code == Dictionary::kNoCode || (before != nullptr && (*before)[code] == text)) return;
   char* at = write_varint(room_for(kLongestHead + text.size()), text.size() << kSizeShift | kIsEntry);
@@ -52,32 +61,6 @@ void CompactWriter::define(BytesView codes, const Dictionary& dictionary) {
   for (const Dictionary::Code code : codes) {
     if (defined_[code] != &dictionary) [[unlikely]]
       define(code, dictionary);
-  }
-}
-
-void CompactWriter::define(const CodeSet& codes, const Dictionary& dictionary) {
-  if (std::exchange(last_, &dictionary) != &dictionary) known_ = {};
-  for (size_t word = 0; word < codes.size(); ++word) {
-    for (uint64_t fresh = codes[word] & ~known_[word]; fresh != 0; fresh &= fresh - 1)
-      define(64 * word + std::countr_zero(fresh), dictionary);
-    known_[word] |= codes[word];
-  }
-}
-
-void CompactWriter::add(const BlockRows& taken) {
-  const CompactBlock block = taken.block;
-  define(block.summary().codes, *block.dictionary_);
-  for (uint64_t rows = taken.rows; rows != 0;) {
-    const uint64_t carried = rows + (rows & -rows);  // Past the lowest run of bits.
-    const size_t first = std::countr_zero(rows), end = std::countr_zero(carried);
-    rows &= carried;
-    const BytesView records = block.pieces(first, end);
-    const char* from = records.begin();
-    char* at = room_for(sizeof(Timestamp) + records.size());
-    if (version_ != block.begin(first) && (*from & kHasVersion) == 0)
-      at = write_fixed(write_varint(at, read_trusted_varint(from) | kHasVersion), block.begin(first));
-    size_ = write_bytes(at, {from, records.end()}) - out_.data();
-    version_ = block.begin(end - 1);
   }
 }
 
@@ -99,14 +82,14 @@ size_t CompactWriter::add(std::span<const Version> rows, size_t full_at) {
   return count;
 }
 
-// It gathers their codes first, since the end of a loop over each row's own would often be guessed wrong.
+// What varies from row to row is handled by copying a fixed size and moving on by the true one, since a
+// branch would often be guessed wrong.
 size_t CompactWriter::add_coded(std::span<const Version> rows, size_t full_at) {
   constexpr size_t kMostRows = 64, kUsualCodes = 16;
   const Dictionary& dictionary = *rows.front().dictionary;
   std::array<char, kMostRows * kUsualCodes> codes;  // NOLINT(*-member-init): filled as far as it is read.
   size_t count = 0, bytes = 0, code_count = 0;
   for (; count < std::min(rows.size(), kMostRows) && rows[count].dictionary == &dictionary; ++count) {
-    VARDE_CHECK((layout::flags(rows[count].feature) & (layout::kNote | layout::kStub)) == 0);
     const BytesView fields = fields_of(rows[count].feature), own = codes_in(fields);
     bytes += kLongestHead + fields.size();
     if (own.size() <= kUsualCodes && std::cmp_less_equal(kUsualCodes, fields.end() - own.begin())) {
@@ -124,8 +107,14 @@ size_t CompactWriter::add_coded(std::span<const Version> rows, size_t full_at) {
   for (const char* start = out_.data();
        added < count && (added == 0 || std::cmp_less(at - start, full_at));) {
     const Version& row = rows[added++];
-    at = record::write_head(at, row.feature, row.begin, std::exchange(told, row.begin) != row.begin);
-    at = write_bytes(at, fields_of(row.feature));
+    const Feature feature = row.feature;
+    const BytesView fields = fields_of(feature);
+    const size_t has_version = std::exchange(told, row.begin) != row.begin ? 1 : 0;
+    const size_t has_home = (layout::flags(feature) & layout::kAtHome) == 0 ? 1 : 0;
+    at = write_varint(at, fields.size() << kSizeShift | has_version * kHasVersion | has_home * kHasHome);
+    write_fixed(std::exchange(at, at + has_version * sizeof told), told);
+    write_fixed(std::exchange(at, at + has_home * sizeof(Key)), feature.id().home);
+    at = write_bytes(write_fixed(at, feature.id().tag), fields);
   }
   version_ = told;
   size_ = at - out_.data();

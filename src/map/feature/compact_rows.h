@@ -1,11 +1,11 @@
 // The rows of a page in version 2 of the binary encoding (docs/encoding.md): coded features without what a
-// client can work out, each somewhere after the dictionary entries that it needs. Two series of such
+// client can work out, each after the dictionary entries that it is the first to need. Two series of such
 // rows, one after the other, are a series too.
 #pragma once
 
 #include <memory>
 
-#include "map/feature/compact_block.h"
+#include "map/feature/version.h"
 
 namespace varde {
 
@@ -24,13 +24,11 @@ class CompactWriter {
   void add(Feature feature, Timestamp version, const Dictionary* dictionary = nullptr) {
     add(std::array{Version{feature, version, kForever, 0, dictionary}});
   }
-  void add(const BlockRows& taken);                    // With the entries that any row of the block needs.
   [[nodiscard]] size_t size() const { return size_; }  // Of all of `out`.
 
  private:
   char* room_for(size_t bytes);
   size_t add_coded(std::span<const Version> rows, size_t full_at);  // The first few that share a dictionary.
-  void define(const CodeSet& codes, const Dictionary& dictionary);
   void define(BytesView codes, const Dictionary& dictionary);
   void define(Dictionary::Code code, const Dictionary& dictionary);
 
@@ -38,8 +36,6 @@ class CompactWriter {
   size_t size_;
   std::optional<Timestamp> version_;
   std::array<const Dictionary*, Dictionary::kCodes> defined_{};  // As the reader has each code by now.
-  const Dictionary* last_ = nullptr;                             // The reader has `known_` as this has them.
-  CodeSet known_{};
   std::unique_ptr<Coder> coder_;
   Bytes coded_;
 };

@@ -109,8 +109,6 @@ class Predicate {
   [[nodiscard]] size_t bytes() const;  // Of memory, roughly.
   [[nodiscard]] const Filter* filter() const { return filter_.get(); }
   [[nodiscard]] const Ruler* ruler() const { return ruler_.get(); }  // If the query has `near`.
-  // Whether every geometry that enters area() matches.
-  [[nodiscard]] bool asks_only_for_its_box() const;
   // Whether a feature matches for certain by its box alone, which a stub has too.
   [[nodiscard]] bool box_decides(Feature feature) const;
   // Every row that its area finds is cheap to test, and nearly all match, so a page's limit bounds its work.
@@ -139,6 +137,7 @@ class Predicate {
   Predicate() = default;
   void drop_filter() { filter_.reset(); }  // Of its tests, only fingerprint() still works.
   Status complete(Query query);
+  [[nodiscard]] bool asks_only_for_its_box() const;
   [[nodiscard]] bool is_in_tracked_area(Feature feature) const;
   [[nodiscard]] bool is_near_enough(Feature feature) const;
 

@@ -16,8 +16,6 @@ struct Version {
 
 bool has_stubs(std::span<const Version> versions);
 
-struct BlockRows;
-
 // Versions whose boxes touch an area.
 struct VersionBatch {
   static constexpr size_t kMost = 192;
@@ -25,8 +23,6 @@ struct VersionBatch {
   std::span<const Version> versions;
   // The places of those whose boxes meet the area's edge. The others lie strictly inside it.
   std::span<const uint8_t> on_edge;
-  // More of them, for a visitor that has asked for this. Their geometries certainly enter the area.
-  std::span<const BlockRows> certain;
 };
 
 }  // namespace varde

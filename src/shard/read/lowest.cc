@@ -30,27 +30,16 @@ auto Lowest::by_position() const {
 void Lowest::offer(const VersionBatch& found) {
   const size_t earlier = rows_.size();
   read_.add_matches(found, rows_);
-  if (!found.certain.empty()) in_blocks_.blocks.reserve(32);
-  for (const BlockRows& taken : found.certain) {
-    const auto [hashes, bytes, header_bytes] = taken.block.totals(taken.rows);
-    const size_t count = std::popcount(taken.rows);
-    in_blocks_.blocks.push_back(taken);
-    in_blocks_.count += count;
-    in_blocks_.bytes += bytes;
-    in_blocks_.hashes += hashes;
-    // No less than bytes_of() each, so that what fits still does once it is taken out.
-    if (!placed_) offered_bytes_ += bytes + header_bytes + count * kRowHeaderBytes;
-  }
   if (placed_) place_new_rows();
   size_t bytes = 0;
   for (const Version& row : rows().subspan(earlier)) bytes += bytes_of(row);
   offered_bytes_ += bytes;
-  if (size() >= 2 * keep_) trim();
-  if (offered_bytes_ > bytes_ + trimmed_at_ && size() > 2 * trimmed_to_) trim_to_bytes();
+  if (rows_.size() >= 2 * keep_) trim();
+  if (offered_bytes_ > bytes_ + trimmed_at_ && rows_.size() > 2 * trimmed_to_) trim_to_bytes();
 }
 
 void Lowest::sort() {
-  if (size() > keep_) trim();
+  if (rows_.size() > keep_) trim();
   sort_places();
   keep_first(places_.size());
 }
@@ -61,19 +50,7 @@ Position Lowest::highest() const {
   return {last.key, rows_[last.row].feature.id()};
 }
 
-void Lowest::take_out_of_blocks() {
-  for (const auto& [block, rows] : in_blocks_.blocks) block.expect_headers(rows);
-  for (auto [block, rows] : in_blocks_.blocks) {
-    for (; rows != 0; rows &= rows - 1) {
-      const int row = std::countr_zero(rows);
-      rows_.push_back(block.version(row, features_.allocate(block.feature_bytes(row))));
-    }
-  }
-  in_blocks_ = {};
-}
-
 void Lowest::place_new_rows() {
-  take_out_of_blocks();
   placed_ = true;
   places_.reserve(rows_.capacity());
   for (const Version& row : rows().subspan(places_.size())) {

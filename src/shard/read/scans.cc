@@ -8,7 +8,6 @@ namespace varde {
 namespace {
 
 constexpr Duration kMarkedRow = 400ns;
-constexpr size_t kUsualEntryBytes = 1536;
 
 // These two return how many of the hits they have added.
 size_t add_plain_rows(std::span<const Version> hits, size_t bytes, SearchReply& reply) {
@@ -20,13 +19,9 @@ size_t add_plain_rows(std::span<const Version> hits, size_t bytes, SearchReply& 
 }
 
 // `bytes` does not count dictionary entries, so a page may turn out to be full early.
-size_t add_compact_rows(std::span<const Version> hits, const Lowest::InBlocks& more, size_t bytes,
-                        size_t full_at, const Predicate& read, SearchReply& reply) {
-  CompactWriter writer(reply.rows,
-                       bytes - reply.rows.size() + more.bytes + more.bytes / 16 + kUsualEntryBytes);
-  for (const BlockRows& taken : more.blocks) writer.add(taken);
-  reply.count += more.count;
-  reply.digest += more.hashes;
+size_t add_compact_rows(std::span<const Version> hits, size_t bytes, size_t full_at, const Predicate& read,
+                        SearchReply& reply) {
+  CompactWriter writer(reply.rows, bytes - reply.rows.size());
   const size_t count = writer.add(hits, full_at);
   if (reply.count + count > kRosterFeatures) return count;
   reply.roster.reserve(reply.count + count);
@@ -34,10 +29,9 @@ size_t add_compact_rows(std::span<const Version> hits, const Lowest::InBlocks& m
   return count;
 }
 
-// Adds as many of the hits as the request has room for. False if the reply must end there. Rows in blocks
-// must all fit beside them.
+// Adds as many of the hits as the request has room for. False if the reply must end there.
 bool add_rows(const SearchRequest& request, const Predicate& read, std::span<const Version> hits, bool sorted,
-              SearchReply& reply, const Lowest::InBlocks& in_blocks = {}) {
+              SearchReply& reply) {
   size_t count = 0, bytes = reply.rows.size();
   for (const size_t most = std::min<size_t>(hits.size(), request.limit - reply.count);
        count < most && bytes < request.max_bytes; ++count) {
@@ -52,7 +46,7 @@ bool add_rows(const SearchRequest& request, const Predicate& read, std::span<con
   reply.stubs |= has_stubs(page);
   if (request.compact && reply.stubs) return false;
   const size_t full_at = sorted ? request.max_bytes : SIZE_MAX;
-  count = request.compact ? add_compact_rows(page, in_blocks, bytes, full_at, read, reply)
+  count = request.compact ? add_compact_rows(page, bytes, full_at, read, reply)
                           : add_plain_rows(page, bytes, reply);
   if (count < page.size()) reply.withheld = 0;
   if (request.compact && sorted && count > 0) reply.last = read.position(page[count - 1].feature);
@@ -66,9 +60,8 @@ bool add_rows(const SearchRequest& request, const Predicate& read, std::span<con
 bool search_at_once(const Store& store, const Stack& stack, const SearchRequest& request,
                     const Predicate& read, Judge& judge, SearchReply& reply) {
   Lowest lowest(read, {request.key, request.first_id}, reply.end, request.limit, request.max_bytes);
-  const bool takes_blocks = request.compact && read.asks_only_for_its_box() && !request.query.ids_only;
   const auto find_hits = [&] {
-    stack.scan_in_batches(lowest.keys(), lowest.batch(), takes_blocks, [&](const VersionBatch& found) {
+    stack.scan_in_batches(lowest.keys(), lowest.batch(), [&](const VersionBatch& found) {
       charge(kVisit * found.versions.size());
       lowest.offer(found);
       return true;
@@ -77,9 +70,8 @@ bool search_at_once(const Store& store, const Stack& stack, const SearchRequest&
   if (!judge.attempt(store, find_hits)) return false;
   const bool sorted = request.ordered || !lowest.fits();
   if (sorted) lowest.sort();
-  if (lowest.size() <= kRosterFeatures) lowest.take_out_of_blocks();
   if (request.compact && !sorted) reply.last = lowest.highest();
-  add_rows(request, read, lowest.rows(), sorted, reply, lowest.in_blocks());
+  add_rows(request, read, lowest.rows(), sorted, reply);
   return true;
 }
 

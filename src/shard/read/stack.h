@@ -61,10 +61,9 @@ class Stack {
   }
 
   // Requires flat().
-  void scan_in_batches(const KeyRange& keys, size_t batch, bool takes_blocks,
+  void scan_in_batches(const KeyRange& keys, size_t batch,
                        FunctionRef<bool(const VersionBatch&)> visit) const {
-    store_.scan_in_batches(bottom_, area_, Lifetimes::visible_at(bottom_at_), keys, batch, visit,
-                           takes_blocks ? Form::blocks : form_);
+    store_.scan_in_batches(bottom_, area_, Lifetimes::visible_at(bottom_at_), keys, batch, visit, form_);
   }
 
   // An edit's note has the box of what it hides, so one walk finds all that matter within these keys.

@@ -1,6 +1,5 @@
 #include "store/cache/block_cache.h"
 
-#include "map/feature/compact_block.h"
 #include "store/store.h"
 
 namespace varde {
@@ -32,19 +31,11 @@ Block& BlockCache::add(Block*& slot, uint32_t size, uint32_t child_count) {
   return *slot;
 }
 
-char* BlockCache::keep(size_t bytes) {
-  constexpr size_t kWorthFreeing = 32 << 10;
-  if (kept_.bytes() + bytes > kWorthFreeing) trim_soon();
-  return kept_.allocate(bytes);
-}
-
-Version BlockCache::version_in(const CompactBlock& block, size_t row) {
-  return block.version(row, keep(block.feature_bytes(row)));
-}
-
 Version BlockCache::expanded(Version coded) {
+  constexpr size_t kWorthFreeing = 64 << 10;
   const BytesView bytes = expander_.expand(coded.feature, *coded.dictionary).bytes();
-  char* copy = keep(bytes.size());
+  char* copy = kept_.allocate(bytes.size());
+  if (kept_.bytes() > kWorthFreeing) trim_soon();
   return {Feature({copy, write_bytes(copy, bytes)}), coded.begin, coded.end, coded.hash};
 }
 

@@ -10,7 +10,6 @@
 
 namespace varde {
 
-class CompactBlock;
 class PatientRead;
 
 namespace storage {
@@ -60,9 +59,8 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   Bytes& scratch() { return scratch_; }
   Bytes& leaf_scratch() { return leaf_scratch_; }
   Expander& expander() { return expander_; }
-  // What these two give stays as long as a block would.
+  // Of a coded version. It stays as long as a block would.
   Version expanded(Version coded);
-  Version version_in(const CompactBlock& block, size_t row);
 
   storage::MergeQueue& merges() { return merges_; }
   storage::FileUsage& usage() { return usage_; }
@@ -70,7 +68,6 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   PatientRead* patient = nullptr;  // Whose attempt is under way.
 
  private:
-  char* keep(size_t bytes);
   void trim_soon();
   void trim();
 

@@ -54,21 +54,18 @@ uint32_t first_bits(size_t count) { return (uint64_t{1} << count) - 1; }
 // Testing the last group again is quicker than a loop whose end the processor cannot guess.
 VARDE_VECTORIZED BoxColumns::Contact test_boxes(const char* columns, size_t count, const GridBox& box) {
   const Group area = Group::all(box);
-  uint32_t apart = 0, inside = 0, straddling = 0;
+  uint32_t apart = 0, inside = 0;
 #pragma unroll
   for (size_t index = 0; index < kGroups; ++index) {
     const Group own = Group::at(columns, std::min(index, (count - 1) / kLanes));
     apart |= bits_of<EightBits>((own.min_x > area.max_x) | (own.min_y > area.max_y) |
                                 (own.max_x < area.min_x) | (own.max_y < area.min_y))
              << index * kLanes;
-    const Edges within_x = (own.min_x > area.min_x) & (own.max_x < area.max_x);
-    const Edges within_y = (own.min_y > area.min_y) & (own.max_y < area.max_y);
-    inside |= bits_of<EightBits>(within_x & within_y) << index * kLanes;
-    straddling |= bits_of<EightBits>((within_x & (own.max_y > area.min_y) & (own.min_y < area.max_y)) |
-                                     (within_y & (own.max_x > area.min_x) & (own.min_x < area.max_x)))
-                  << index * kLanes;
+    inside |= bits_of<EightBits>((own.min_x > area.min_x) & (own.min_y > area.min_y) &
+                                 (own.max_x < area.max_x) & (own.max_y < area.max_y))
+              << index * kLanes;
   }
-  return {~apart & first_bits(count), inside & first_bits(count), straddling & first_bits(count)};
+  return {~apart & first_bits(count), inside & first_bits(count)};
 }
 
 VARDE_VECTORIZED uint32_t test_times(const char* column, size_t count, uint64_t after, uint64_t by) {
@@ -108,11 +105,8 @@ BoxColumns::Contact BoxColumns::contact(const GridBox& area) const {
 
 size_t BoxColumns::best_for(const GridBox& added) const { return choose_box(columns_, boxes_, added); }
 
-uint32_t admitted(const Lifetimes& lifetimes, const char* begins, size_t count, bool history) {
-  const auto [begun_after, begun_by, ended_after, ended_by] = lifetimes;
-  const uint32_t begun = test_times(begins, count, raw(begun_after), raw(begun_by));
-  if (!history) return ended_after < kForever && ended_by == kForever ? begun : 0;
-  return begun & test_times(begins + count * sizeof(Timestamp), count, raw(ended_after), raw(ended_by));
+uint32_t times_within(const char* times, size_t count, Timestamp after, Timestamp by) {
+  return test_times(times, count, raw(after), raw(by));
 }
 
 }  // namespace varde::storage

@@ -4,7 +4,8 @@
 #include <cstring>
 #include <utility>
 
-#include "store/store.h"
+#include "base/types.h"
+#include "map/geo/grid.h"
 
 namespace varde::storage {
 
@@ -26,7 +27,6 @@ class BoxColumns {
 
   BoxColumns(const char* columns, size_t boxes) : columns_(columns), boxes_(boxes) {}
 
-  [[nodiscard]] BytesView bytes() const { return {columns_, bytes_for(boxes_)}; }
   [[nodiscard]] GridBox operator[](size_t index) const {
     const auto edge = [at = columns_ + place_of(index)](size_t which) {
       uint32_t value = 0;
@@ -39,9 +39,6 @@ class BoxColumns {
   struct Contact {
     uint32_t touching = 0;
     uint32_t inside = 0;  // Strictly.
-    // Strictly inside along one axis, and overlapping along the other. An unbroken path between two opposite
-    // sides of such a box cannot pass the area by.
-    uint32_t straddling = 0;
   };
   [[nodiscard]] Contact contact(const GridBox& area) const;
   [[nodiscard]] uint32_t touching(const GridBox& area) const { return contact(area).touching; }
@@ -57,7 +54,7 @@ class BoxColumns {
   size_t boxes_;
 };
 
-// Of 1 to 32 begins, which in history the ends follow. It reads up to 24 bytes beyond them.
-uint32_t admitted(const Lifetimes& lifetimes, const char* begins, size_t count, bool history);
+// Those of 1 to 32 times that are in (after, by]. It reads up to 24 bytes beyond them.
+uint32_t times_within(const char* times, size_t count, Timestamp after, Timestamp by);
 
 }  // namespace varde::storage

@@ -1,7 +1,5 @@
 #include "store/cache/cached_nodes.h"
 
-#include <boost/container/static_vector.hpp>
-
 namespace varde::storage {
 
 void CachedBranch::unpack(BytesView branch, char* into) {
@@ -38,14 +36,6 @@ void CachedLeaf::Builder::add(char* end, const GridBox& box, Timestamp begin, Ti
   if (shape_.history) put(ended);
   next_ = end;
   ++index_;
-}
-
-void CompactLeaf::make(const CachedLeaf& coded, uint32_t rows, FunctionRef<char*(size_t)> allocate) {
-  boost::container::static_vector<Version, kLeafRows> all;
-  for (uint32_t row = 0; row < rows; ++row) all.push_back(coded.version(row));
-  const std::span versions(all.data(), all.size());
-  char* into = allocate(BoxColumns::bytes_for(rows) + CompactBlock::bytes_for(versions));
-  CompactBlock::write(versions, write_bytes(into, coded.boxes().bytes()));
 }
 
 }  // namespace varde::storage

@@ -2,7 +2,6 @@
 // that it reads the rest only of those that it finds.
 #pragma once
 
-#include "map/feature/compact_block.h"
 #include "store/cache/box_columns.h"
 #include "store/files/segment_format.h"
 
@@ -49,14 +48,22 @@ class CachedLeaf {
       : boxes_(block, shape.rows),
         hashes_(block + BoxColumns::bytes_for(shape.rows)),
         leaf_(block + shape.added_bytes(), shape.rows, shape.history),
-        begins_(block + shape.added_bytes() + shape.rows * sizeof(uint32_t)),
+        shape_(shape),
         dictionary_(dictionary) {}
 
   // From a plain leaf on the disk.
   static void unpack(BytesView packed, LeafShape shape, char* into);
 
   [[nodiscard]] BoxColumns boxes() const { return boxes_; }
-  [[nodiscard]] const char* begins() const { return begins_; }  // The ends follow.
+  // A bit for each row with one of these lifetimes.
+  [[nodiscard]] uint32_t admitted(const Lifetimes& lifetimes) const {
+    const auto [rows, history] = shape_;
+    const char* begins = hashes_ + rows * (sizeof(uint64_t) + sizeof(uint32_t));
+    const uint32_t begun = times_within(begins, rows, lifetimes.begun_after, lifetimes.begun_by);
+    if (!history) return lifetimes.ended_after < kForever && lifetimes.ended_by == kForever ? begun : 0;
+    return begun &
+           times_within(begins + rows * sizeof(Timestamp), rows, lifetimes.ended_after, lifetimes.ended_by);
+  }
   [[nodiscard]] Version version(size_t index) const {
     Version version = leaf_.version(index);
     version.hash = load_fixed<uint64_t>(hashes_ + index * sizeof(uint64_t));
@@ -83,20 +90,8 @@ class CachedLeaf {
   BoxColumns boxes_;
   const char* hashes_;
   Leaf leaf_;
-  const char* begins_;
+  LeafShape shape_;
   const Dictionary* dictionary_;
-};
-
-// How a coded leaf of many small rows is cached instead: their boxes, and then a CompactBlock.
-struct CompactLeaf {
-  // Of a few large rows, each is better used where it lies.
-  static bool suits(uint32_t rows) { return rows > 4; }
-  static_assert(2 * kLeafBytes <= CompactBlock::kMostFeatureBytes);
-
-  static CompactBlock block(const char* bytes, LeafShape shape, const Dictionary* dictionary) {
-    return {bytes + BoxColumns::bytes_for(shape.rows), shape.rows, shape.history, dictionary};
-  }
-  static void make(const CachedLeaf& coded, uint32_t rows, FunctionRef<char*(size_t bytes)> allocate);
 };
 
 }  // namespace varde::storage

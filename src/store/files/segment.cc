@@ -175,12 +175,11 @@ void Segment::cache_leaf(const Node& node, Form form, BytesView packed) const {
   const auto add = [&](size_t bytes) { return cache_->add(node.slot(form), bytes, 0).data(); };
   if (!node.coded) return CachedLeaf::unpack(packed, shape, add(shape.added_bytes() + unpacked_size(packed)));
   const size_t bytes = coded_leaf_bytes(packed, shape);
-  if (form == Form::coded && !node.is_compact(form)) return unpack_coded_leaf(packed, shape, add(bytes));
+  if (form == Form::coded) return unpack_coded_leaf(packed, shape, add(bytes));
   Bytes& coded = cache_->leaf_scratch();
   if (coded.size() < bytes) coded.resize(bytes);
   unpack_coded_leaf(packed, shape, coded.data());
-  if (form == Form::plain) return cache_expanded(node, {coded.data(), bytes});
-  CompactLeaf::make(CachedLeaf(coded.data(), shape), shape.rows, add);
+  cache_expanded(node, {coded.data(), bytes});
 }
 
 void Segment::cache_expanded(const Node& node, BytesView coded) const {
@@ -214,33 +213,27 @@ void Segment::load_leaves(const Node& parent, Block& branch, const Search& searc
   }
 }
 
-Block* Segment::load_leaf(const Node& node, Form form) const {
+std::optional<CachedLeaf> Segment::load_leaf(const Node& node, Form form) const {
   Block*& slot = node.slot(form);
   if (!node.at_hand(form)) {
     const Extent extent = node.entry->extent();
     const std::optional<Stretch> stretch = fetch(extent, extent, node.rows.size());
-    if (!stretch) return nullptr;
+    if (!stretch) return std::nullopt;
     cache_leaf(node, form, stretch->block(extent));
   } else if (slot == nullptr) {
     Block& coded = *node.slot(Form::coded);
     cache_expanded(node, {coded.data(), coded.size});
   }
   slot->used = true;
-  return slot;
+  const bool coded = node.coded && form == Form::coded;
+  return CachedLeaf(slot->data(), shape_of(node.rows), coded ? &dictionary_of(node.rows.begin) : nullptr);
 }
 
 // A large row is expanded once, into the cache, and not each time that it is found.
-std::optional<Version> Segment::load_row(const Node& leaf, RowNumber row) const {
-  const bool plain = !leaf.coded || leaf.slot(Form::plain) != nullptr ||
-                     (leaf.rows.size() == 1 && leaf.entry->size > kLargestToExpand);
-  const Form form = plain ? Form::plain : Form::coded;
-  Block* block = load_leaf(leaf, form);
-  if (block == nullptr) return std::nullopt;
-  const LeafShape shape = shape_of(leaf.rows);
-  const Dictionary* dictionary = plain ? nullptr : &dictionary_of(row);
-  const size_t index = row - leaf.rows.begin;
-  if (!leaf.is_compact(form)) return CachedLeaf(block->leaf_data(), shape, dictionary).version(index);
-  return cache_->version_in(CompactLeaf::block(block->leaf_data(), shape, dictionary), index);
+std::optional<CachedLeaf> Segment::load_cheapest(const Node& node) const {
+  const bool plain =
+      node.slot(Form::plain) != nullptr || (node.rows.size() == 1 && node.entry->size > kLargestToExpand);
+  return load_leaf(node, plain ? Form::plain : Form::coded);
 }
 
 Version Segment::plain(Version version) const {
@@ -304,10 +297,10 @@ bool Segment::scan(const Node& node, const Bounds& around, Search& search, const
 }
 
 bool Segment::scan_leaf(const Node& node, const Bounds& around, Search& search, const Bitmap& dead) const {
-  if (node.slot(search.form) == nullptr && load_leaf(node, search.form) == nullptr) return true;
+  if (node.slot(search.form) == nullptr && !load_leaf(node, search.form)) return true;
   const bool coded = node.coded && search.form == Form::coded;
   return search.add({this, node.slot(search.form), coded ? &dictionary_of(node.rows.begin) : nullptr, &around,
-                     &dead, node.rows.begin, node.rows.size(), node.is_compact(search.form)});
+                     &dead, node.rows.begin, node.rows.size()});
 }
 
 std::optional<Segment::Node> Segment::locate(OpenTree& tree, RowNumber row,
@@ -354,10 +347,11 @@ void Segment::for_each_row(const Layer& layer, FeatureId id, const Lifetimes& li
       if (!node || entry.row >= node->rows.end) node = locate(*tree, entry.row, lifetimes);
       if (!node) return false;
       if (!node->entry->bounds.may_hold(lifetimes)) continue;
-      const std::optional<Version> version = load_row(*node, entry.row);
-      if (!version) return false;
-      if (version->feature.id() == id && lifetimes.admits(version->begin, version->end) &&
-          !visit(entry.row, *version))
+      const std::optional<CachedLeaf> leaf = load_cheapest(*node);
+      if (!leaf) return false;
+      const Version version = leaf->version(entry.row - node->rows.begin);
+      if (version.feature.id() == id && lifetimes.admits(version.begin, version.end) &&
+          !visit(entry.row, version))
         return false;
     }
     return true;
@@ -404,7 +398,7 @@ Segment::OpenTree& Segment::tree_with(RowNumber row) const {
 Version Segment::read(RowNumber row) const {
   const Node node = locate(tree_with(row), row, {}).value();
   VARDE_CHECK(node.height == 0);
-  return plain(load_row(node, row).value());
+  return plain(load_cheapest(node).value().version(row - node.rows.begin));
 }
 
 std::vector<std::pair<Layer, Outline>> Segment::outlines() const {
@@ -463,8 +457,9 @@ void Segment::find_covering(const Node& node, Side& side, const Bitmap& dead) co
     for (size_t index = 0; index < node.view(branch).entries().size(); ++index)
       find_covering(node.child(branch, index), side, dead);
   } else {
-    for (RowNumber row = node.rows.begin; row < node.rows.end; ++row) {
-      if (load_row(node, row).value().feature.resides_in(side.keys)) side.residents.add(row);
+    const CachedLeaf leaf = load_cheapest(node).value();
+    for (uint32_t index = 0; index < node.rows.size(); ++index) {
+      if (leaf.version(index).feature.resides_in(side.keys)) side.residents.add(node.rows.begin + index);
     }
   }
 }

@@ -57,10 +57,7 @@ class Segment final : public Run {
     }
     // Whether it can be had in this form without reading.
     [[nodiscard]] bool at_hand(Form form) const {
-      return slot(form) != nullptr || (slot(Form::coded) != nullptr && !is_compact(Form::coded));
-    }
-    [[nodiscard]] bool is_compact(Form form) const {
-      return coded && form == Form::coded && CompactLeaf::suits(rows.size());
+      return slot(form) != nullptr || slot(Form::coded) != nullptr;
     }
     [[nodiscard]] size_t slots_per_child() const { return height == 1 && coded ? 2 : 1; }
     [[nodiscard]] CachedBranch view(Block& branch) const {
@@ -77,8 +74,8 @@ class Segment final : public Run {
   [[nodiscard]] std::optional<Stretch> fetch(Extent first, Extent last, size_t rows) const;
   [[nodiscard]] Block* load_ids(Block*& slot, Extent extent, uint32_t child_count) const;
   [[nodiscard]] Block* load_branch(const Node& node) const;
-  [[nodiscard]] Block* load_leaf(const Node& node, Form form) const;
-  [[nodiscard]] std::optional<Version> load_row(const Node& leaf, RowNumber row) const;  // In either form.
+  [[nodiscard]] std::optional<CachedLeaf> load_leaf(const Node& node, Form form) const;
+  [[nodiscard]] std::optional<CachedLeaf> load_cheapest(const Node& node) const;  // For a few of its rows.
   // The leaf that holds the row, or the first node on the way to it that has nothing of `lifetimes`.
   [[nodiscard]] std::optional<Node> locate(OpenTree& tree, RowNumber row, const Lifetimes& lifetimes) const;
   [[nodiscard]] OpenTree& tree_with(RowNumber row) const;
