@@ -37,7 +37,14 @@ bool Search::add(const Version& version) {
 
 bool Search::test_leaves() {
   queued_rows_ = 0;
-  for (const QueuedLeaf& leaf : std::span(leaves_).first(std::exchange(queued_, 0))) {
+  const std::span leaves = std::span(leaves_).first(std::exchange(queued_, 0));
+  // Translating an address takes longer than loading from it, so all the translations start first.
+  for (const QueuedLeaf& leaf : leaves) __builtin_prefetch(leaf.block);
+  for (const QueuedLeaf& leaf : leaves) {
+    prefetch(leaf.block, sizeof(Block) + LeafShape{leaf.rows, leaf.run->summary().history}.head_bytes());
+    leaf.dead->expect(leaf.first_row);
+  }
+  for (const QueuedLeaf& leaf : leaves) {
     test(leaf);
     if (found_ >= batch_ && !visit_found()) return false;
   }

@@ -8,6 +8,8 @@ using storage::Block;
 
 namespace {
 
+constexpr size_t kMostPrefetched = 8 << 10;
+
 size_t allocation(uint32_t size, uint32_t child_count) {
   return sizeof(Block) + child_count * sizeof(Block*) + size;
 }
@@ -24,6 +26,8 @@ std::shared_ptr<BlockCache> make_block_cache(Env& env, uint64_t budget_bytes) {
 Block& BlockCache::add(Block*& slot, uint32_t size, uint32_t child_count) {
   slot = new (operator new(allocation(size, child_count)))
       Block{&slot, static_cast<uint32_t>(clock_.size()), size, child_count, true};
+  prefetch(slot,
+           std::min(allocation(size, child_count), kMostPrefetched));  // Or each store would wait in turn.
   std::ranges::fill(slot->children(), nullptr);
   clock_.push_back(slot);
   bytes_ += cost(*slot);

@@ -274,13 +274,12 @@ bool Segment::scan(const Node& node, const Bounds& around, Search& search, const
       view.boxes(), node.height == 1,
       [&](size_t index) { return all_in_time || view.entries()[index].bounds.may_hold(search.lifetimes); },
       [&](size_t index) {
+        if (node.height == 1) return;  // The search does this for all its leaves together.
         const Node child = node.child(branch, index);
-        const Block* block = child.slot(search.form);
-        if (block == nullptr) return;
-        prefetch(block, sizeof(Block) + (child.height == 0
-                                             ? shape_of(child.rows).head_bytes()
-                                             : kBranchFanout * child.slots_per_child() * sizeof(Block*) +
-                                                   CachedBranch::head_bytes(kBranchFanout)));
+        if (const Block* block = child.slot(search.form)) {
+          prefetch(block, sizeof(Block) + kBranchFanout * child.slots_per_child() * sizeof(Block*) +
+                              CachedBranch::head_bytes(kBranchFanout));
+        }
         dead.expect(child.rows.begin);
       },
       [&](size_t index) {

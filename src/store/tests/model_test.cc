@@ -216,6 +216,26 @@ class Trial {
     return found;
   }
 
+  // How many versions the batches have.
+  static size_t check_batches(const Store& store, const GridBox& area, const Lifetimes& lifetimes,
+                              size_t size) {
+    size_t count = 0;
+    const auto check = [&](const VersionBatch& batch) {
+      std::vector<uint8_t> on_edge;
+      for (size_t place = 0; place < batch.versions.size(); ++place) {
+        const GridBox box = batch.versions[place].feature.box();
+        if (box.min_x <= area.min_x || box.min_y <= area.min_y || box.max_x >= area.max_x ||
+            box.max_y >= area.max_y)
+          on_edge.push_back(place);
+      }
+      EXPECT_THAT(batch.on_edge, testing::ElementsAreArray(on_edge));
+      count += batch.versions.size();
+      return true;
+    };
+    store.scan_in_batches(kLayers[0], area, lifetimes, {}, size, check, Form::coded);
+    return count;
+  }
+
   std::set<Entry> contents(const Store& store) {
     const Form form = any_form();
     std::set<Entry> all;
@@ -273,6 +293,8 @@ class Trial {
         expected.insert(entry);
       }
     }
+    for (const size_t size : {1, 1000})
+      ASSERT_EQ(check_batches(store, area, lifetimes, size), expected.size());
     ASSERT_TRUE(scan(store, kLayers[0], area, lifetimes, any_form()) == expected);
 
     // A page of one: the lowest key from some point on, found by narrowing the range.

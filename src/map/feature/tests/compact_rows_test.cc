@@ -89,6 +89,34 @@ TEST(CompactRows, MixDictionariesAndJoinEndToEnd) {
   EXPECT_TRUE(*expand_rows(compact) == rows);
 }
 
+TEST(CompactRows, TakeManyRowsAtOnceUntilFull) {
+  samples::Shapes shapes{Random(3), -70, 1e3};
+  std::array<Coder, 3> coders;
+  std::deque<Bytes> coded;
+  std::vector<Version> versions;
+  Bytes rows;
+  for (size_t dialect = 0; versions.size() < 2000;) {
+    if (shapes.random.chance(0.02)) dialect = shapes.random.below(coders.size());
+    const Bytes feature = any_feature(shapes, dialect);
+    const Timestamp begin{shapes.random.below(3)};
+    append_row(rows, Feature(feature), begin);
+    coders[dialect].code(Feature(feature), coded.emplace_back());
+    versions.push_back({Feature(coded.back()), begin, kForever, 0, &coders[dialect].dictionaries().back()});
+  }
+  for (const size_t full_at : {size_t{1}, size_t{5000}, SIZE_MAX}) {
+    Bytes expanded;
+    size_t pages = 0;
+    for (std::span<const Version> left = versions; !left.empty(); ++pages) {
+      Bytes page;
+      left = left.subspan(CompactWriter(page, 0).add(left, full_at));
+      ASSERT_TRUE(left.empty() || page.size() >= full_at);
+      expanded += *expand_rows(page);
+    }
+    EXPECT_TRUE(expanded == rows);
+    EXPECT_EQ(pages == versions.size(), full_at == 1);
+  }
+}
+
 TEST(CompactRows, ReadAsTheManualSays) {
   const Bytes rows = "\x69\x07\"kind\":\"road\""s + "\x39\x09\"name\":" + "\x6e" + "\x05\0\0\0\0\0\0\0"s +
                      "\x03\0\0\0\0\0\0\0\x04\0\0\0\0\0\0\0"s + "\0\x07\x02\x07\x09\x07"s + "Eik" +
