@@ -13,6 +13,7 @@
 #include "coordinator/rules/proposals.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/searches.h"
+#include "coordinator/search/summaries.h"
 #include "coordinator/workspace/keys.h"
 #include "coordinator/workspace/landing.h"
 #include "coordinator/workspace/old_reads.h"
@@ -42,7 +43,7 @@ struct Database::Parts {
   Workspaces workspaces{context, committer};
   Keys keys{context, committer, workspaces};
   Proposals proposals{context};
-  std::map<CollectionId, std::pair<Instant, CollectionSummary>> summaries;  // With their expiry.
+  Summaries summaries{context};
   Scope mender;
 
   template <class T, class... Args>
@@ -89,45 +90,12 @@ Task<> Database::settle_proposal(CollectionId collection, uint64_t proposal, Ins
   return parts_->proposals.settle(collection, proposal, until);
 }
 
-Task<Result<CollectionSummary>> Database::summarise(CollectionId collection) {
-  const Context& context = parts_->context;
-  auto& [expiry, cached] = parts_->summaries[collection];
-  if (context.env.now() < expiry) co_return cached;
-  const Instant deadline = context.deadline() + time_for_shards(context, kWholeMap);
-  const auto replies = CO_TRY(co_await sweep(context, {kWholeMap}, SummaryRequest{0, collection}, deadline));
-  CollectionSummary summary;
-  std::optional<GridBox> bounds;
-  for (const SummaryRequest::Reply& reply : replies) {
-    summary.features += reply.features;
-    if (reply.bounds) bounds = bounds.value_or(*reply.bounds).merged(*reply.bounds);
-  }
-  if (bounds) summary.extent = from_grid(*bounds);
-  // The more shards it takes to ask, the longer the answer has to do.
-  expiry = context.env.now() + Duration(1ms) * replies.size();
-  co_return cached = summary;
+Task<Result<std::vector<CollectionSummary>>> Database::summarise(std::vector<CollectionId> collections) {
+  return parts_->summaries.of(std::move(collections));
 }
 
 Task<Result<Traits>> Database::survey(Session& session, WorkspaceId workspace, CollectionId collection) {
-  const Context& context = parts_->context;
-  const Instant deadline = context.deadline() + time_for_shards(context, kEverywhere);
-  for (bool may_start_over = workspace != kLiveMap;; may_start_over = false) {
-    SurveyRequest request{.collection = collection};
-    if (workspace != kLiveMap) {
-      const Draft draft = CO_TRY(
-          co_await Draft::read_open(Reader(context, deadline), session, workspace, {ReadTime::Mode::fresh}));
-      request.overlay = draft.view().overlay;
-      request.at = draft.at();
-    }
-    const auto replies = co_await sweep(context, {kEverywhere}, request, deadline);
-    if (replies.is(Errc::history_gone) && may_start_over) continue;  // It has just left its base.
-    if (!replies) co_return replies.error();
-    Traits traits;
-    for (const SurveyRequest::Reply& reply : *replies) {
-      for (const auto& [key, field] : reply.traits.fields) traits.add(key, field);
-    }
-    CO_TRY(traits.check_size());
-    co_return traits;
-  }
+  return survey_collection(parts_->context, session, workspace, collection);
 }
 
 std::string Database::format_session(const Session& session) {

@@ -232,7 +232,7 @@ class Database {
   Task<> settle_proposal(CollectionId collection, uint64_t proposal,
                          Instant until);  // See coordinator/rules/proposals.h.
 
-  Task<Result<CollectionSummary>> summarise(CollectionId collection);
+  Task<Result<std::vector<CollectionSummary>>> summarise(std::vector<CollectionId> collections);
   // Of every feature, after every acknowledged write. It adds no dependency to a workspace.
   Task<Result<Traits>> survey(Session& session, WorkspaceId workspace, CollectionId collection);
   // The Varde-Session header. Without a token it stands for the present.

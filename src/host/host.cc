@@ -42,7 +42,8 @@ struct Host::Parts {
         files(env),
         member(rpc, files, member_config(config)),
         shards(rpc, member.router(), member.catalog(), member.replicas().vitals(),
-               member.replicas().bulletin(), {env, files, make_block_cache(env, cache_bytes(config))}) {}
+               member.replicas().quorums(), member.replicas().bulletin(),
+               {env, files, make_block_cache(env, cache_bytes(config))}) {}
 
   // Whatever may be waiting inside a machine goes before the machines, and they go before their shards.
   ~Parts() {

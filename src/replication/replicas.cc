@@ -75,6 +75,8 @@ std::vector<GroupId> Replicas::waiting() const {
   return groups;
 }
 
+Quorums& Replicas::quorums() { return hub_->quorums; }
+
 Vitals& Replicas::vitals() { return hub_->vitals; }
 
 replica::Bulletin& Replicas::bulletin() { return hub_->bulletin; }

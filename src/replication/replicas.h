@@ -9,6 +9,7 @@
 
 namespace varde {
 
+class Quorums;
 namespace replica {
 class Bulletin;
 class Hub;
@@ -97,6 +98,7 @@ class Replicas {
   [[nodiscard]] std::vector<GroupId> waiting() const;
   [[nodiscard]] ReplicaStats stats() const;
   Vitals& vitals();
+  Quorums& quorums();
   replica::Bulletin& bulletin();
 
   // For a planned stop: hands over every leadership, and takes no new one that another host could take.

@@ -53,6 +53,7 @@ void Shard::apply(const Command& command) {
       },
       command);
   context_.fence.raise(ledger().fence);
+  seat_.stir();
   if (leader_) leader_->applied(command);
   if (shape != std::tuple(ledger().epoch, ledger().frozen, ledger().keys)) shards_.changed(*this);
   if (state_.folding()) shards_.fold_soon();
@@ -74,12 +75,15 @@ bool Shard::has_unreported_override() const {
 
 void Shard::lead() {
   leader_ = std::make_shared<Leader>(context_, group_, state_);
+  leader_->take(seat_ = shards_.overview_.add(*this));
   shards_.changed(*this);
 }
 
 void Shard::follow() {
   if (!leader_) return;
   std::exchange(leader_, nullptr)->resign();
+  seat_ = {};
+  shards_.overview_.remove(*this);
   shards_.stop_serving(*this);
 }
 
@@ -109,6 +113,10 @@ void Shard::tick(Timestamp long_ago) {
     state_.store().maintain([&] { return retention_for(context_.catalog.view(), shards_.pins_, state_); });
     if (state_.store().wants_checkpoint()) group_.request_checkpoint();
     if (leader_) leader_->tick(long_ago);
+    const Timestamp cleaned = state_.store().cleaned_horizon();
+    if (std::exchange(cleaned_horizon_, cleaned) != cleaned ||
+        (leader_ && (leader_->superseded() || awaits_mending())))
+      seat_.stir();
   } catch (const Damaged& damage) {
     group_.report_damage(damage.what());
   }

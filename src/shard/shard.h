@@ -39,6 +39,7 @@ class Shard : public Machine {
   void tick(Timestamp long_ago);
   [[nodiscard]] bool folding() const { return state_.folding() && !damaged_; }
   bool fold_some();  // False if there was nothing to fold, or no memory for that.
+  [[nodiscard]] const ShardState& state() const { return state_; }
   [[nodiscard]] const Ledger& ledger() const { return state_.ledger(); }
   [[nodiscard]] ShardInfo info() const { return describe_shard(group_, ledger()); }
   [[nodiscard]] const std::shared_ptr<Leader>& leader() const { return leader_; }
@@ -60,6 +61,8 @@ class Shard : public Machine {
   std::shared_ptr<Leader> leader_;
   std::shared_ptr<Follower> follower_;
   PatientRead patient_{context_.env, SIZE_MAX};
+  Seat seat_;                    // While it leads.
+  Timestamp cleaned_horizon_{};  // At the last tick.
   bool damaged_ = false;
   Scope scope_, going_;
 };

@@ -70,12 +70,13 @@ Task<Result<Reply>> put_off_until_mended(Env& env, GroupId shard, std::function<
 
 }  // namespace
 
-Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, replica::Bulletin& bulletin,
-               StoreContext stores)
+Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quorums& quorums,
+               replica::Bulletin& bulletin, StoreContext stores)
     : settler_(rpc.env(), router),
       compiler_(rpc.env()),
       fence_(catalog, bulletin.newest()),
       context_{rpc, rpc.env(), rpc.clock(), router, catalog, settler_, compiler_, fence_},
+      overview_(context_, quorums),
       stores_(std::move(stores)),
       vitals_(vitals),
       timer_(rpc.env()),

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "replication/vitals.h"
+#include "shard/overview/overview.h"
 #include "shard/shard.h"
 #include "shard/state/history.h"
 
@@ -11,8 +12,8 @@ namespace varde {
 
 class Shards {
  public:
-  Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, replica::Bulletin& bulletin,
-         StoreContext stores);
+  Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quorums& quorums,
+         replica::Bulletin& bulletin, StoreContext stores);
 
   // Destroy the machines before this object.
   Result<std::unique_ptr<Machine>> open(Group& group, const Checkpoint& checkpoint);
@@ -27,6 +28,7 @@ class Shards {
     timer_.cancel();
     rest_of_round_.cancel();
     folder_.reset();
+    overview_.stop();
     settler_.stop();
   }
 
@@ -55,6 +57,7 @@ class Shards {
   Compiler compiler_;
   HostFence fence_;
   ShardContext context_;
+  Overview overview_;
   StoreContext stores_;
   FollowerStats follower_stats_;
   std::vector<Shard*> replicas_;

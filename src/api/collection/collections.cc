@@ -142,12 +142,23 @@ JsonText describe(const Summarised& summarised) {
 }
 
 // A shard that is down must not keep clients from opening layers, so the summary is optional.
+Task<std::vector<Summarised>> summarise_all(Call& call, std::vector<Collection> collections,
+                                            Duration patience) {
+  std::vector<CollectionId> ids;
+  std::ranges::transform(collections, std::back_inserter(ids), &Collection::id);
+  const auto summaries =
+      co_await within(call.env, patience, call.database.summarise(std::move(ids)), Error{Errc::unavailable});
+  std::vector<Summarised> all;
+  for (const Collection& collection : collections) {
+    all.push_back(Summarised::of(
+        call, collection, summaries ? std::optional((*summaries)[all.size()]) : std::nullopt, collection));
+    if (all.size() % kSummariesAtOnce == 0) co_await give_way(call.env);
+  }
+  co_return all;
+}
+
 Task<Summarised> summarise(Call& call, Collection collection, Duration patience = kCatalogPatience) {
-  Scope scope;
-  const auto pending = start(call.env, scope, call.database.summarise(collection.id));
-  const Result<CollectionSummary> summary =
-      co_await within(call.env, patience, pending, Error{Errc::unavailable});
-  co_return Summarised::of(call, collection, summary ? std::optional(*summary) : std::nullopt, collection);
+  co_return std::move((co_await summarise_all(call, std::vector{std::move(collection)}, patience)).front());
 }
 
 // Also checks the workspace in the path.
@@ -247,17 +258,8 @@ Task<Result<Collection>> make(Call& call, const JsonObject& body, Collection& wa
 Reply list_collections(Call& call) {
   CO_TRY(co_await prepare(call));
   const auto known = std::views::values(call.catalog.view().collections);
-  const std::vector<Collection> collections(known.begin(), known.end());
-  const Instant deadline = call.env.now() + kCatalogPatience;
-  std::vector<Summarised> summarised;
-  while (summarised.size() < collections.size()) {
-    if (!summarised.empty()) co_await give_way(call.env);
-    std::vector<Task<Summarised>> wave;
-    for (const Collection& collection :
-         std::span(collections).subspan(summarised.size()) | std::views::take(kSummariesAtOnce))
-      wave.push_back(summarise(call, collection, std::max<Duration>(deadline - call.env.now(), 0s)));
-    std::ranges::move(co_await all(call.env, std::move(wave)), std::back_inserter(summarised));
-  }
+  std::vector<Summarised> summarised =
+      co_await summarise_all(call, std::vector(known.begin(), known.end()), kCatalogPatience);
   const JsonText links = JsonText::array({link("self", kJson, call.service_url() + "/collections")});
   co_return respond_with_each(JsonText::object({{"links", links}}), "collections", std::move(summarised),
                               describe);

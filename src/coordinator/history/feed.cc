@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "coordinator/commit/authors.h"
 #include "coordinator/history/feature_history.h"
+#include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/searches.h"
 #include "coordinator/tokens.h"
@@ -75,7 +76,7 @@ Task<Result<Recent<ChangeRun>::Kept>> find_marks(const Context& context, const F
     }
     request.limit += std::min(kMarksAheadInAShard, kMarksAhead / std::max<size_t>(shards.size(), 1));
   }
-  const auto replies = CO_TRY(co_await sweep(context, areas, request, deadline));
+  const auto replies = CO_TRY(co_await sweep_changes(context, areas, request, deadline));
   std::optional<ChangeMark> last;  // Beyond it, some shard may have more than it sent.
   for (const ChangesRequest::Reply& reply : replies) {
     if (reply.marks.size() == request.limit && (!last || reply.marks.back().first < last))

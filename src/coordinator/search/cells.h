@@ -42,11 +42,14 @@ inline Duration time_for_shards(const Context& context, const PinScope& scope) {
   return time_for_shards(context, scope.box && !scope.projected ? to_grid(*scope.box) : kEverywhere);
 }
 
+inline constexpr std::array kAllKeys{KeyRange{}};
+
 // Sends the request to every shard that touches the areas. A reply's `end` says how far its shard reaches,
-// so an outdated map leaves no gap, though a shard may be asked twice.
+// so an outdated map leaves no gap, though a shard may be asked twice. It leaves out keys that are not in
+// `only`.
 template <class Request, class Reply = typename Request::Reply>
 Task<Result<std::vector<Reply>>> sweep(const Context& context, std::vector<GridBox> areas, Request request,
-                                       Instant deadline) {
+                                       Instant deadline, std::span<const KeyRange> only = kAllKeys) {
   constexpr size_t kWave = 512;
   std::map<Key, Key> firsts;  // By the end of their cells.
   const auto plan = [&](KeyRange keys) {
@@ -58,7 +61,7 @@ Task<Result<std::vector<Reply>>> sweep(const Context& context, std::vector<GridB
       });
     }
   };
-  plan({});
+  for (const KeyRange& keys : only) plan(keys);
 
   std::vector<Reply> replies;
   while (!firsts.empty()) {

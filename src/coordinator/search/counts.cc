@@ -1,5 +1,6 @@
 #include "coordinator/search/counts.h"
 
+#include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/receipts.h"
 
@@ -14,6 +15,11 @@ class Counter {
       : context_(reader.context()), reader_(reader), read_(read), view_(view), answer_{.at = view.time.at} {}
 
   Task<Result<Answer>> run() {
+    const Question question{.at = view_.time.at,
+                            .collections = {read_.query().collection},
+                            .area = read_.area(),
+                            .overlay = view_.overlay};
+    keys_ = (co_await canvass(context_, question)).rest;
     const size_t width = widest_wave(read_.query(), kMostAtOnce);
     std::vector<Task<Status>> workers;
     size_t cells = 0;
@@ -32,7 +38,8 @@ class Counter {
   // Takes the next cell until none is left. Each key is in one request's range, whatever the shards are by
   // then.
   Task<Status> work() {
-    while (const std::optional<Key> first = failed_ ? std::nullopt : next_key_in(read_.area(), next_)) {
+    while (const std::optional<Key> first =
+               failed_ ? std::nullopt : next_key_in(read_.area(), keys_, next_)) {
       next_ = context_.router.cell_of(*first).end;
       if (const Status counted = co_await add({*first, next_}); !counted) {
         failed_ = true;
@@ -88,6 +95,7 @@ class Counter {
   const Predicate& read_;
   View view_;
   Answer answer_;
+  std::vector<KeyRange> keys_;  // Of the shards that may have any.
   Key next_ = 0;
   bool failed_ = false;
   std::vector<FeatureKey> unsure_;
@@ -108,7 +116,7 @@ Task<Result<std::optional<std::vector<Conflict>>>> changes_to_count(Reader& read
   constexpr uint32_t kMostChanges = 50'000;
   const ChangesRequest request{
       .queries = {read.query()}, .since = since, .until = until, .net = true, .limit = kMostChanges};
-  auto replies = co_await sweep(reader.context(), {read.area()}, request, reader.deadline());
+  auto replies = co_await sweep_changes(reader.context(), {read.area()}, request, reader.deadline());
   if (replies.is(Errc::history_gone)) co_return std::nullopt;
   std::set<FeatureKey> changed;
   for (const ChangesRequest::Reply& reply : CO_TRY(std::move(replies))) {

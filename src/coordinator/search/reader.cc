@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "coordinator/search/cells.h"
+#include "coordinator/search/itinerary.h"
 #include "shard/protocol/overlay.h"
 
 namespace varde {
@@ -151,17 +152,20 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
   Position last;
   size_t wave = kFirstWave;
   const size_t widest = widest_wave(read.query(), kWidestWave);
+  Itinerary itinerary(context_, read.query().collection, area);
   for (Key next = from.key; next < end;) {
     if (!one_shard && view.time.mode != ReadTime::Mode::exact)
       view.time = ReadTime::exactly(CO_TRY(co_await common_time(area, view)));
     const Instant began = context_.env.now();
+    if (kind == Layer::Kind::features && itinerary.should_look_ahead(next))
+      co_await itinerary.look_ahead(next, view.time.at, view.overlay);
     const size_t left = room.is_full(answer.rows.size()) ? 0 : room.left(answer.rows.size());
     const auto bytes = static_cast<uint32_t>(std::min({left, kSearchBytes, kWaveBytes / wave}));
     const auto row_bytes =
         static_cast<uint32_t>(room.largest_row() == 0 ? 0 : std::max<size_t>(room.largest_row(), bytes));
     std::vector<KeyRange> asked;
     std::vector<Task<Result<SearchReply>>> calls;
-    for_each_cell(context_.router, area, {next, end}, [&](Key key, KeyRange cell) {
+    itinerary.for_each_cell({next, end}, [&](Key key, KeyRange cell) {
       asked.push_back({key, std::min(cell.end, end)});
       calls.push_back(context_.replica_reads.search(
           SearchRequest{key, key == from.key ? from.id : FeatureId{}, asked.back().end, kind, read.query(),
@@ -187,6 +191,7 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
         wave = 1;
         break;
       }
+      itinerary.note(reply);
       answer.at = reply.at;
       answer.count += reply.count;
       answer.digest += reply.digest;

@@ -11,6 +11,7 @@
 #include "replication/replicas.h"
 #include "replication/restart/custody.h"
 #include "replication/restart/solitude.h"
+#include "replication/time/quorums.h"
 
 namespace varde::replica {
 
@@ -44,7 +45,10 @@ class Hub {
   void schedule_flush();
   // All groups ask the same follower first, so that one packet and one sync of its disk serve them all.
   void prefer(HostId follower);
-  void survey_soon() { survey_due_ = true; }
+  void survey_soon() {
+    survey_due_ = true;
+    quorums.forget();
+  }
   void greet_first_company(const Membership& members);
 
   [[nodiscard]] Fitness fitness() const { return fitness_; }
@@ -67,6 +71,7 @@ class Hub {
   Ceilings ceilings;
   Bulletin bulletin;
   Peers peers;
+  Quorums quorums{*this};
   Solitude solitude;
   Custody custody{*this};
   Budget budget;

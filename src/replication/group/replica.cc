@@ -359,6 +359,7 @@ void Replica::start_leading() {
   if (machine_->reads_beneath_ceilings() && !pledges_.try_to_reach_floor()) return hub_.advance_later(*this);
   phase_ = Leading{core_.term()};
   ++hub_.stats.elections;
+  hub_.quorums.forget();
   hear_of_overrides(overruled_voters());  // Before format 3, only their pings tell.
   guarded([&] { machine_->lead(); });
 }
@@ -366,6 +367,7 @@ void Replica::start_leading() {
 void Replica::stop_leading() {
   if (tenure() == nullptr) return;
   const Leading ended = std::get<Leading>(std::exchange(phase_, Applying{}));
+  hub_.quorums.forget();
   guarded([&] { machine_->follow(); });
   for (const auto& [index, done] : ended.proposals) {
     done.set(fail(Errc::outcome_unknown, "shard {} lost its leader during the write", id_));

@@ -62,6 +62,11 @@ class Replica final : public Group {
 
   [[nodiscard]] const raft::Core& core() const { return core_; }
   [[nodiscard]] Machine* machine() const { return machine_.get(); }
+  [[nodiscard]] bool has_tenure() const { return tenure() != nullptr; }
+  // Its tenure is not over, which advance() would be the first to act on.
+  [[nodiscard]] bool serving() const {
+    return tenure() != nullptr && tenure()->term == core_.term() && core_.leading() && !is<Leaving>();
+  }
   Pledges& pledges() { return pledges_; }
   void receive(HostId from, const raft::Message& message);
   void hear_of_overrides(const std::vector<uint64_t>& names);
@@ -150,10 +155,6 @@ class Replica final : public Group {
   }
   [[nodiscard]] Leading* tenure() { return std::get_if<Leading>(&phase_); }
   [[nodiscard]] const Leading* tenure() const { return std::get_if<Leading>(&phase_); }
-  // Its tenure is not over, which advance() would be the first to act on.
-  [[nodiscard]] bool serving() const {
-    return tenure() != nullptr && tenure()->term == core_.term() && core_.leading() && !is<Leaving>();
-  }
   void check_invariants() const;
   [[nodiscard]] Error not_leader() const;
   [[nodiscard]] Status admit(size_t bytes, bool urgent) const;

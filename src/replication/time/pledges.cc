@@ -58,7 +58,10 @@ void Pledges::add_to(RaftMessage& message, HostId to) {
 void Pledges::hear(HostId from, const RaftMessage& message) {
   const raft::Message& inner = message.message;
   if (message.bulletin) hub_.bulletin.post(*message.bulletin);
-  if (message.pledge != 0 && inner.term == core_.term()) held_[from] = {inner.term, message.pledge};
+  if (message.pledge != 0 && inner.term == core_.term() && held_from(from) != message.pledge) {
+    held_[from] = {inner.term, message.pledge};
+    hub_.quorums.forget();
+  }
   // It reads no more, and its message has brought this host's clock above all that it did read.
   if (hands_over(inner) && inner.term == core_.term() && from == core_.leader()) {
     given_to_ = kNoHost;
@@ -77,26 +80,38 @@ bool Pledges::try_to_reach_floor() {
   return hub_.rpc.clock().try_to_reach(enforced("floor-of-votes") ? floor() : kNever);
 }
 
+uint64_t Pledges::held_from(HostId voter) const {
+  const auto held = held_.find(voter);
+  return held != held_.end() && held->second.term == core_.term() ? held->second.name : 0;
+}
+
+void Pledges::ask_again() {
+  if (!core_.leading() || hub_.env.now() < ask_at_) return;
+  ask_at_ = hub_.env.now() + kAskingGap;
+  core_.announce();
+  hub_.flush_soon(replica_);
+}
+
 bool Pledges::cover(Timestamp at) {
-  hub_.rpc.clock().observe(at);
-  const Timestamp own = hub_.ceilings.own(at);
-  bool lacks_a_pledge = false;
-  const bool covered = core_.log().members().is_majority([&](HostId voter) {
-    if (voter == hub_.self) return at <= own;
-    const Promise promise = hub_.ceilings.promise_of(voter, at);
+  const Cover cover =
+      cover_of(hub_, core_.log().members(), [&](HostId voter) { return held_from(voter); }, at);
+  if (cover == Cover::lacks_a_pledge) ask_again();
+  return cover == Cover::enough;
+}
+
+Cover cover_of(Hub& hub, const Membership& members, FunctionRef<uint64_t(HostId)> held_from, Timestamp at) {
+  hub.rpc.clock().observe(at);
+  const Timestamp own = hub.ceilings.own(at);
+  Cover lack = Cover::lacks_a_promise;
+  const bool covered = members.is_majority([&](HostId voter) {
+    if (voter == hub.self) return at <= own;
+    const Promise promise = hub.ceilings.promise_of(voter, at);
     if (promise.ceiling < at) return false;
-    const auto held = held_.find(voter);
-    const bool binds =
-        held != held_.end() && held->second.term == core_.term() && held->second.name == promise.pledge;
-    lacks_a_pledge |= !binds;
+    const bool binds = held_from(voter) == promise.pledge;
+    if (!binds) lack = Cover::lacks_a_pledge;
     return binds;
   });
-  if (!covered && lacks_a_pledge && hub_.env.now() >= ask_at_) {
-    ask_at_ = hub_.env.now() + kAskingGap;
-    core_.announce();
-    hub_.flush_soon(replica_);
-  }
-  return covered;
+  return covered ? Cover::enough : lack;
 }
 
 }  // namespace varde::replica

@@ -6,12 +6,18 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "base/function_ref.h"
 #include "replication/protocol.h"
 
 namespace varde::replica {
 
 class Hub;
 class Replica;
+
+// Whether a majority has promised `at` under the pledges that a leader holds, and if not, whether asking for
+// new pledges may help.
+enum class Cover : uint8_t { enough, lacks_a_promise, lacks_a_pledge };
+Cover cover_of(Hub& hub, const Membership& members, FunctionRef<uint64_t(HostId)> held_from, Timestamp at);
 
 class Pledges {
  public:
@@ -25,6 +31,8 @@ class Pledges {
   bool try_to_reach_floor();  // As in ClusterClock.
   // Whether a majority has promised that much.
   bool cover(Timestamp at);
+  [[nodiscard]] uint64_t held_from(HostId voter) const;  // The name of its pledge for this term, or zero.
+  void ask_again();
 
  private:
   struct Pledge {

@@ -86,6 +86,16 @@ class Leader {
   void keep_ceiling_ahead() { tenure_.under_ceiling(clock_.now()); }
   Demand& demand() { return demand_; }
 
+  // For its host's overview.
+  void take(Seat seat) {
+    tenure_.take(seat);
+    concurrency_.take(seat);
+  }
+  [[nodiscard]] bool may_be_read() const {
+    return tenure_.serving() && !tenure_.lowering_ceiling() && !superseded();
+  }
+  [[nodiscard]] const Concurrency& concurrency() const { return concurrency_; }
+
  private:
   [[nodiscard]] const Ledger& ledger() const { return state_.ledger(); }
 

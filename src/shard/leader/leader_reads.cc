@@ -3,6 +3,7 @@
 #include "base/finally.h"
 #include "base/rules.h"
 #include "shard/leader/leader.h"
+#include "shard/overview/holdings.h"
 #include "shard/read/scans.h"
 #include "shard/state/history.h"
 #include "shard/state/known_conversions.h"
@@ -312,14 +313,10 @@ Task<Result<AuthorsRequest::Reply>> Leader::serve(const AuthorsRequest& request)
 }
 
 Task<Result<SummaryRequest::Reply>> Leader::serve(const SummaryRequest& request) {
-  SummaryRequest::Reply reply{.end = ledger().keys.end};
   const auto& layers = state_.store().layers();
   const auto layer = layers.find(live_layer(request.collection));
-  if (layer != layers.end() && ledger().keys.begin < kOffMap) {
-    reply.features = layer->second.rows;
-    if (kWholeMap.contains(layer->second.bounds)) reply.bounds = layer->second.bounds;
-  }
-  co_return reply;
+  const Totals totals = layer != layers.end() ? totals_of(ledger().keys, layer->second) : Totals{};
+  co_return SummaryRequest::Reply{totals.features, totals.bounds, ledger().keys.end};
 }
 
 // No transaction rests on the answer, so it leaves no lock.
@@ -337,6 +334,8 @@ Task<Result<SurveyRequest::Reply>> Leader::serve(const SurveyRequest& request) {
     CO_TRY(co_await admit(request.key, view.base.at, writes_map, kNothingToFold));
     CO_TRY(
         co_await admit(request.key, request.at, writes_overlay, [&] { return state_.deliver_some(space); }));
+  } else if (request.at != kNever) {
+    CO_TRY(co_await admit(request.key, request.at, writes_map, kNothingToFold));
   } else {
     CO_TRY(co_await choose_time(request.key, {ReadTime::Mode::fresh}, writes_map));
   }

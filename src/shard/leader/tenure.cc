@@ -44,6 +44,7 @@ Tenure::Tenure(Env& env, ClusterClock& clock, const Catalog& catalog, Group& gro
     : env_(env), clock_(clock), catalog_(catalog), group_(group), state_(state) {}
 
 void Tenure::enter(Phase next) {
+  seat_.stir();
   VARDE_CHECK(may_follow(phase_, next));
   phase_ = next;
   waiters_.wake(kPhase);

@@ -13,6 +13,7 @@
 #include "replication/group.h"
 #include "shard/leader/wait_queue.h"
 #include "shard/state/state.h"
+#include "shard/vote/commons.h"
 
 namespace varde {
 
@@ -30,6 +31,7 @@ class Tenure {
 
   [[nodiscard]] Phase phase() const { return phase_; }
   [[nodiscard]] bool serving() const { return phase_ == Phase::serving; }
+  void take(Seat seat) { seat_ = seat; }
   void enter(Phase next);
   [[nodiscard]] Status owns(Key key) const;
 
@@ -71,6 +73,7 @@ class Tenure {
   Group& group_;
   const ShardState& state_;
 
+  Seat seat_;
   Phase phase_ = Phase::serving;
   WaitQueue waiters_{env_};
   bool awaits_ceiling_ = false;

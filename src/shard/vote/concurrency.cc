@@ -132,6 +132,7 @@ Vote Concurrency::evaluate(const Pending& mine, const Validation& validation) {
   if (latest == kForever) return {accepted, {part.first_time_from(clock_.now())}};
   above = std::max(above, clock_.now() - kFarthestBack);
   if (enforced("read-locks")) above = locks_.latest(mine.touches, above);
+  if (seat_.commons != nullptr) above = seat_.commons->locks.latest(mine.touches, above);
   const Timestamp earliest = part.first_time_from(above + 1ns);
   if (above >= latest || earliest > latest) return {clashed};
   return {accepted, {earliest, latest}};
@@ -151,6 +152,7 @@ void Concurrency::add(Pending part, Window window, Instant now) {
   part.serial = ++serial_;
   part.since = now;
   pending_.add(std::move(part));
+  seat_.stir();
 }
 
 void Concurrency::refuse(const VoteKey& key) {

@@ -12,6 +12,7 @@
 #include "base/rpc/clock.h"
 #include "shard/protocol/zone_holds.h"
 #include "shard/state/state.h"
+#include "shard/vote/commons.h"
 #include "shard/vote/pending_parts.h"
 #include "shard/vote/turns.h"
 #include "shard/vote/validation.h"
@@ -30,6 +31,7 @@ class Concurrency {
 
   // Takes over from earlier leaders, whose locks are gone.
   Concurrency(ShardState& state, ClusterClock& clock, WaitQueue& waiters, Instant now);
+  void take(Seat seat) { seat_ = seat; }
   void applied(const Command& command);
   void expire(Instant now);  // Old locks and turns.
 
@@ -86,6 +88,7 @@ class Concurrency {
   const ShardState& state_;
   ClusterClock& clock_;
   WaitQueue& waiters_;
+  Seat seat_;
   RegionLocks locks_;
   PendingParts pending_;
   std::set<VoteKey> refusing_;

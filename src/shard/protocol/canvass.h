@@ -1,0 +1,70 @@
+// A canvass asks each host about all the shards that it leads. shard/README.md has the argument.
+#pragma once
+
+#include "shard/protocol/messages.h"
+
+namespace varde {
+
+inline constexpr Format kCanvassFormat = 4;
+
+// Tells whether some ranges cover every key exactly once, without listing them. Each adds the hash of its end
+// and subtracts that of its beginning, so that neighbours cancel.
+struct Coverage {
+  std::array<uint64_t, 2> sum{};
+
+  void add(KeyRange keys);
+  void remove(KeyRange keys) { add({keys.end, keys.begin}); }
+  void merge(const Coverage& other);
+  [[nodiscard]] bool is_whole() const;
+};
+
+// Of a collection's live features. Copies count, and the bounds may be too large.
+struct Totals {
+  uint64_t features = 0;
+  std::optional<GridBox> bounds;
+
+  void merge(const Totals& other);
+};
+
+struct Canvassed {
+  // The keys whose shards must be asked one by one. The rest of the answer is for all other keys.
+  std::vector<KeyRange> rest;
+  Key looked_to = kEndKey;  // All later keys are in `rest`, since a host had too many shards to name.
+  std::map<CollectionId, Totals> totals;
+  Traits traits;
+  bool has_too_many_traits = false;
+  Coverage coverage;
+  std::vector<KeyRange> led;  // If they are to be listed.
+
+  void merge(Canvassed other);
+  void add(const Traits& more);
+};
+
+struct Question {
+  static constexpr Verb kVerbOfTree = 124;
+  using Reply = Canvassed;
+  enum class Topic : uint8_t {
+    shards,  // Which may have rows of the collections in the area. With `since`, only changes count.
+    totals,
+    traits,  // Of one collection, after every commit up to `at`.
+  };
+
+  Topic topic{};
+  // Hosts make sure that they still lead, and that no commit in the area may be above their clocks.
+  bool confirm = false;
+  // Leaves a lock on the collections in the area. With `settles`, it is on everything.
+  std::optional<Timestamp> at;
+  bool settles = false;
+  std::vector<CollectionId> collections;
+  GridBox area = kEverywhere;
+  std::optional<Timestamp> since;
+  bool net = false;  // No history is needed between the two times.
+  std::optional<OverlayView> overlay;
+  Key from = 0;                // Earlier keys are of no interest.
+  uint32_t most = UINT32_MAX;  // Shards for each host to name.
+  bool lists = false;
+
+  [[nodiscard]] SurveyRequest survey_of(Key key) const;  // The same question of traits, for one shard.
+};
+
+}  // namespace varde

@@ -1,0 +1,129 @@
+// Requests that ask hosts instead of shards: what they cost, and that a shard which they skip stays as they
+// took it to be.
+#include "shard/protocol/changes.h"
+#include "shard/protocol/messages.h"
+#include "sim/leaps.h"
+#include "sim/narrow.h"
+
+namespace varde::sim {
+namespace {
+
+// The last town is alone in the last of many shards, beside a suburb that is outside the wide area.
+class NarrowCanvass : public Narrow {
+ protected:
+  static constexpr check::Area kLastTown = town(kTowns - 1), kWide{0, 0, kLastTown.east, 10},
+                               kSuburb{kLastTown.east + 4, 0, kLastTown.east + 8, 6};
+
+  NarrowCanvass() : Narrow({.nodes = 3, .settings = {.repair_after = 1h}}) {}
+
+  void cut_between(int32_t west, int32_t east) {
+    std::vector<Key> cuts;
+    for (int32_t x = west + 1; x < east; ++x) cuts.push_back(key_at({x, 0}));
+    ASSERT_EQ(stage_.ask(1, split_request(cuts)).status, 204);
+  }
+  NodeId cut_finely() {  // Returns the leader of the last town.
+    cut_between(0, kLastTown.west);
+    world_.run_for(10s);
+    const std::vector<ShardState> shards = stage_.cluster.shards(1);
+    return std::prev(std::ranges::find(shards, false, &ShardState::on_map))->leader;
+  }
+
+  // A count of none says as much as an empty page.
+  std::optional<uint64_t> count(NodeId node, const check::Area& area, Headers headers = {}) {
+    check::Read read{.call = {.sent = world_.now()}, .query = {.area = area}};
+    HttpRequest request = check::get(check::items_target({.area = area, .counted = true}, 1));
+    request.headers = std::move(headers);
+    const Answered reply = stage_.ask(node, request);
+    read.call.answered = world_.now();
+    EXPECT_TRUE(reply.status == 200 || reply.status == 503) << reply.body;
+    read.snapshot = reply.document.snapshot;
+    if (reply.document.count == 0) history_.reads.push_back(read);
+    return reply.document.count;
+  }
+
+  World& world_ = stage_.world;
+};
+
+TEST_F(NarrowCanvass, NoRequestWithoutABoxVisitsEveryShard) {
+  cut_finely();
+  const std::string since = fmt::format("{:016x}", raw(search(1, town(0)).read.snapshot.value()));
+  ASSERT_EQ(commit(1, {house_in(kLastTown)}), 200);
+  const std::string space = stage_.open_workspace(),
+                    roads = "/collections/" + check::collection_name("roads");
+  ASSERT_EQ(
+      stage_.ask(1, check::post(space + "/transactions", check::transaction_body({}, {house_in(town(2))})))
+          .status,
+      200);
+  size_t visits = 0;
+  world_.watch = [&](HostId, HostId, BytesView message) {
+    visits +=
+        std::set{SearchRequest::kVerb, SummaryRequest::kVerb, SurveyRequest::kVerb, ChangesRequest::kVerb}
+            .count(Decoder(message).read<Verb>());
+  };
+  for (const auto& [target, expected] : std::map<std::string, std::string>{
+           {"/collections", R"("approximateCount":1)"},
+           {roads + "/schema", R"("a":)"},
+           {roads + "/items", R"("numberReturned":1)"},
+           {roads + "/count", R"("count":1)"},
+           {"/changes?collections=" + check::collection_name("roads") + "&since=" + since, R"("Point")"},
+           {space + roads + "/schema", R"("a":)"},
+           {space + roads + "/items?track=false", R"("numberReturned":2)"}}) {
+    const Answered reply = stage_.ask(2, check::get(target));
+    EXPECT_NE(reply.body.find(expected), std::string::npos) << target << ": " << reply.body;
+    EXPECT_LT(std::exchange(visits, 0), 8) << target;
+  }
+}
+
+// The change in the suburb makes the last commit look for a place in the past.
+TEST_F(NarrowCanvass, ASkippedShardCommitsNothingBeneathTheRead) {
+  cut_finely();
+  const check::Evidence suburb = search(1, kSuburb);
+  ASSERT_EQ(commit(1, {house_in(kSuburb)}), 200);
+  search(1, kWide);
+  EXPECT_EQ(commit(1, {house_in(kLastTown)}, {suburb}), 409);
+}
+
+TEST_F(NarrowCanvass, ItsReceiptIsRefusedAfterAnInsertInASkippedShard) {
+  cut_finely();
+  const check::Evidence nothing = search(1, kWide);
+  ASSERT_EQ(commit(2, {house_in(kLastTown)}, {search(2, town(0))}), 200);
+  EXPECT_EQ(commit(1, {house_in(town(0))}, {nothing}), 409);
+}
+
+TEST_F(NarrowCanvass, AnEmptyShardWithACommitOnItsWayIsAsked) {
+  const NodeId leader = cut_finely();
+  search(leader, kWide);
+  stage_.for_each_env([](SimEnv& env) { env.job_time = 200ms; });
+  EXPECT_EQ(commit(leader, {house_in(kLastTown)}, {},
+                   [&] {
+                     world_.run_for(20ms);
+                     EXPECT_EQ(search(leader, kWide).read.answer.size(), 1);
+                   }),
+            200);
+}
+
+TEST_F(NarrowCanvass, TheKeysOfASilentHostAreAskedOneByOne) {
+  const NodeId leader = cut_finely();
+  ASSERT_EQ(commit(leader, {house_in(kLastTown)}), 200);
+  world_.isolate(leader);
+  EXPECT_EQ(count(leader % 3 + 1, kWide), 1);
+}
+
+// The pieces of a shard that has just been cut all have its leader.
+TEST_F(NarrowCanvass, ADeposedHostVouchesForNothingAboveItsCeiling) {
+  const NodeId leader = stage_.shard_of(0).leader;
+  const HttpResponse first =
+      *stage_.cluster.call(leader, check::get(check::items_target({.area = town(0)}, 1)));
+  cut_between(town(0).west, town(0).east);
+  world_.isolate(leader);
+  world_.reset_connections(host_id(leader, 0));
+  world_.run_for(20ms);
+  ASSERT_EQ(commit(leader % 3 + 1, {house_in(town(0))}), 200);
+  set_both_clocks(world_.host(host_id(leader, 0)), 1500ms);
+  EXPECT_EQ(
+      count(leader, town(0), {{"varde-session", std::string(find_header(first.headers, "varde-session"))}}),
+      std::nullopt);
+}
+
+}  // namespace
+}  // namespace varde::sim
