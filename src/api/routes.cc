@@ -1,5 +1,7 @@
 #include "api/routes.h"
 
+#include "api/admin/archive.h"
+
 namespace varde::api {
 
 const std::vector<Route>& routes() {
@@ -49,7 +51,7 @@ const std::vector<Route>& routes() {
       {"POST", "/collections", live, create_collection, "Create a collection", {}, "Collection", 201},
       {"GET", kCollection, both, get_collection, "Describe a collection"},
       {"PATCH", kCollection, live, patch_collection, "Change a title, description, schema or rules", {}, "Description"},
-      {"DELETE", kCollection, live, delete_collection, "Delete a collection and all its features, for good", {}, "", 204},
+      {"DELETE", kCollection, live, delete_collection, "Delete a collection and all its features", {}, "", 204},
       {"GET", "/collections/{collectionId}/schema", both, get_schema, "The JSON Schema of the features", {"profile"}},
       {"GET", "/collections/{collectionId}/queryables", both, get_queryables, "What a filter can name"},
 
@@ -107,6 +109,20 @@ const std::vector<Route>& routes() {
        {}, Route::kBinary, 204},
       {"POST", "/cluster/restores/{backupId}/finish", live, finish_restore, "End a restore",
        {}, Route::kBinary, 204},
+      {"GET", "/cluster/restores", live, get_restore, "How far the restore has come"},
+      {"POST", "/cluster/restores/{backupId}/parts", live, restore_part, "Check or restore a part that the node fetches",
+       {}, Route::kBinary},
+      {"PUT", "/cluster/restores/{backupId}/mark", live, note_restore, "Record that progress", {}, Route::kBinary, 204},
+      {"PUT", "/cluster/restores/{backupId}/arrival", live, begin_arrival, "Begin to restore one collection",
+       {}, Route::kBinary, 204},
+      {"POST", "/cluster/restores/{backupId}/arrival", live, finish_arrival, "Give that collection its name", {}, "", 204},
+      {"GET", "/cluster/archive", live, get_archive, "What the archive can restore"},
+      {"PUT", "/cluster/archive", live, start_archive, "Start archiving, or change how", {}, "Archive", 204},
+      {"DELETE", "/cluster/archive", live, stop_archive, "Stop archiving"},
+      {"GET", "/cluster/deleted-collections", live, list_deleted_collections, "The deleted collections that are kept"},
+      {"POST", "/cluster/deleted-collections/{number}/undelete", live, undelete_collection,
+       "Bring one back; repeat it after a 202", {}, "Undeletion", 201},
+      {"DELETE", "/cluster/deleted-collections/{number}", live, purge_collection, "Remove one for good", {}, "", 204},
       {"GET", "/metrics", live, get_metrics, "Figures for Prometheus", {"cluster"}},
 
       {"GET", "/accounts", live, list_accounts, "List the accounts"},

@@ -1,2 +1,2 @@
-varde_library(coordinator varde_map varde_shard)
+varde_library(coordinator varde_map varde_shard zstd)
 target_link_libraries(coordinator_test varde_simenv)

@@ -1,3 +1,3 @@
-varde_library(runtime varde_base ssl crypto)
+varde_library(runtime varde_base ssl crypto curl)
 # Beast 1.81 asserts, wrongly, that the last chunk of a body arrives in one piece.
 target_compile_definitions(varde_runtime PRIVATE BOOST_DISABLE_ASSERTS)

@@ -4,6 +4,7 @@
 #include <sys/random.h>
 
 #include "base/codec.h"
+#include "runtime/objects/object_stores.h"
 
 namespace varde {
 
@@ -36,6 +37,10 @@ void Lane::offload(Work kind, Callback job, Callback done) {
     logging_ = false;
     done();
   });
+}
+
+std::shared_ptr<ObjectStore> Lane::objects_at(const Destination& destination) {
+  return open_objects(destination);
 }
 
 Bytes random_bytes(size_t size) {

@@ -30,6 +30,7 @@ class Lane final : public Env {
   Disk& disk() override { return *disk_; }
   std::span<char> note() override { return note_.bytes(); }
   PeerNetwork& network() override { return network_; }
+  std::shared_ptr<ObjectStore> objects_at(const Destination& destination) override;
 
  private:
   Metrics metrics_;

@@ -2,21 +2,11 @@
 
 #include "api/read/binary.h"
 #include "check/inspector.h"
+#include "coordinator/archive/gather.h"
 #include "coordinator/backup/backup_pages.h"
 
 namespace varde::sim {
 namespace {
-
-Task<Result<Bytes>> insist(Cluster& cluster, HttpRequest request) {
-  while (true) {
-    const size_t node = cluster.world().random().below(cluster.nodes());
-    Result<HttpResponse> response = co_await cluster.send(node, request, 11s);
-    if (response && response->status < 300) co_return std::move(response->body);
-    if (response && response->status != 429 && response->status != 503 && response->status != 504)
-      co_return fail(Errc::invalid, "{} {} got {}", request.method, request.target, response->body);
-    co_await cluster.sleep(100ms);
-  }
-}
 
 Task<Status> restore(Cluster& cluster, const Backup& backup) {
   const std::string path = fmt::format("/cluster/restores/{:016x}", backup.manifest.id);
@@ -32,19 +22,32 @@ Task<Status> restore(Cluster& cluster, const Backup& backup) {
 
 }  // namespace
 
+Task<Result<Bytes>> insist(Cluster& cluster, HttpRequest request) {
+  while (true) {
+    const size_t node = cluster.world().random().below(cluster.nodes());
+    Result<HttpResponse> response = co_await cluster.send(node, request, 11s);
+    if (response && response->status < 300) co_return std::move(response->body);
+    if (response && response->status != 429 && response->status != 503 && response->status != 504)
+      co_return fail(Errc::invalid, "{} {} got {}", request.method, request.target, response->body);
+    co_await cluster.sleep(100ms);
+  }
+}
+
 Task<Result<Backup>> take_backup(Cluster& cluster) {
   Backup backup{
       CO_TRY(binary::read<Manifest>(CO_TRY(co_await insist(cluster, {"POST", "/cluster/backups"}))))};
   const std::string path = fmt::format("/cluster/backups/{:016x}", backup.manifest.id);
-  for (std::vector<ArchiveRequest> left{first_request(backup.manifest)}; !left.empty();) {
-    const ArchiveRequest request = std::move(left.back());
-    left.pop_back();
+  const auto read = [&](const ArchiveRequest& request) -> Task<Result<ArchiveRequest::Reply>> {
     co_await cluster.sleep(cluster.world().random().between(0ms, 300ms));
     const Bytes body =
         CO_TRY(co_await insist(cluster, {"POST", path + "/pages", {}, binary::write(request)}));
-    auto reply = CO_TRY(binary::read<ArchiveRequest::Reply>(body));
-    add_remainder(request, reply, left);
-    backup.pages.push_back(std::move(reply.versions));
+    co_return binary::read<ArchiveRequest::Reply>(body);
+  };
+  for (std::vector<archive::Cursor> left{{}}; !left.empty();) {
+    archive::Gathered gathered = CO_TRY(co_await archive::gather(first_request(backup.manifest), left, read,
+                                                                 [](size_t bytes) { return bytes == 0; }));
+    backup.pages.push_back(gathered.versions.page());
+    left = std::move(gathered.haul.left);
   }
   CO_TRY(co_await insist(cluster, {"DELETE", path}));
   co_return std::move(backup);
@@ -64,12 +67,19 @@ bool restore_into(Cluster& cluster, const Backup& backup) {
 
 void restore_and_inspect(const Backup& backup, uint64_t seed, const ClusterOptions& options,
                          check::History& history, const std::vector<Fault>& faults) {
+  load_and_inspect([&](Cluster& cluster) { return restore(cluster, backup); }, backup.manifest.at, seed,
+                   options, history, faults);
+}
+
+void load_and_inspect(FunctionRef<Task<Status>(Cluster&)> load, Timestamp at, uint64_t seed,
+                      const ClusterOptions& options, check::History& history,
+                      const std::vector<Fault>& faults) {
   World world(Random(seed).next());  // Or it would draw the same ids as the cluster that was backed up.
   Cluster cluster(world, options);
   world.run_for(1s);
   Nemesis nemesis(cluster, seed);
   Scope scope;
-  const Future<Status> restoring = start(cluster.clients(), scope, restore(cluster, backup));
+  const Future<Status> restoring = start(cluster.clients(), scope, load(cluster));
   if (!faults.empty()) {
     nemesis.rage({faults, 300ms, 1s}, 3s);
     nemesis.heal();
@@ -79,8 +89,7 @@ void restore_and_inspect(const Backup& backup, uint64_t seed, const ClusterOptio
   if (!restored) return history.complaints.push_back({"backup", "restoring: " + restored.error().detail});
   // By then only the pins keep history.
   if (options.settings.recent_window < 1min) world.run_for(3 * options.settings.recent_window);
-  history.merge(
-      cluster.run(check::inspect_restored(cluster, backup.manifest.at, history)).value_or(check::History{}));
+  history.merge(cluster.run(check::inspect_restored(cluster, at, history)).value_or(check::History{}));
   history.complaints.insert(history.complaints.end(), cluster.complaints().begin(),
                             cluster.complaints().end());
 }

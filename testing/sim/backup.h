@@ -11,6 +11,9 @@ struct Backup {
   std::vector<Bytes> pages;
 };
 
+// Repeats it at any node, until it has an answer.
+Task<Result<Bytes>> insist(Cluster& cluster, HttpRequest request);
+
 // Goes on asking, at any node, until it has the whole backup.
 Task<Result<Backup>> take_backup(Cluster& cluster);
 
@@ -21,5 +24,9 @@ Task<Result<Backup>> take_backup(Cluster& cluster);
 // afterwards to the history.
 void restore_and_inspect(const Backup& backup, uint64_t seed, const ClusterOptions& options,
                          check::History& history, const std::vector<Fault>& faults = {});
+// Likewise, for whatever `load` restores.
+void load_and_inspect(FunctionRef<Task<Status>(Cluster&)> load, Timestamp at, uint64_t seed,
+                      const ClusterOptions& options, check::History& history,
+                      const std::vector<Fault>& faults);
 
 }  // namespace varde::sim

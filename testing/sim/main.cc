@@ -20,7 +20,7 @@ struct Options {
   std::optional<std::vector<std::string>> faults;
   std::string broken;
   bool trace = false, destroy = false, zoned = false, long_lived_only = false, side_shows = false,
-       wrong_answers_only = false;
+       wrong_answers_only = false, archive = false;
   std::string replay;  // The command, up to the seed.
 };
 
@@ -38,6 +38,7 @@ bool passes(uint64_t seed, const Options& options, Totals& totals) {
   }
   scenario.destruction = options.destroy;
   if (options.side_shows) scenario.zoning = scenario.succession = true;
+  if (options.archive) scenario.add_archive();
   if (options.destroy && !scenario.survives_destruction()) return true;
   if (options.long_lived_only && !scenario.long_lived) return true;
   ++totals.played;
@@ -133,6 +134,7 @@ int main(int argc, char** argv) {
   app.add_flag("--long-lived", options.long_lived_only,
                "Skip all seeds but those in which nodes and disks come and go in turn");
   app.add_flag("--rules", options.side_shows, "Let rules and deleted collections come and go in every seed");
+  app.add_flag("--archive", options.archive, "Keep an archive in every seed, and restore it to two moments");
   app.add_flag("--trace", options.trace, "Print every request, fault and log line");
 #ifdef VARDE_BREAKABLE
   app.add_option("--break", options.broken, "Switch this safety rule off");
@@ -147,6 +149,7 @@ int main(int argc, char** argv) {
   if (options.destroy) options.replay += " --destroy";
   if (options.zoned) options.replay += " --zones";
   if (options.side_shows) options.replay += " --rules";
+  if (options.archive) options.replay += " --archive";
   if (options.trace) setenv("SPDLOG_LEVEL", "debug", /*replace=*/0);
   return sim::play_all(options) == 0 ? 0 : 1;
 }

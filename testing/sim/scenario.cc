@@ -45,6 +45,25 @@ Task<Result<Backup>> back_up_after(Cluster& cluster, Duration delay) {
   co_return co_await take_backup(cluster);
 }
 
+void inspect_archive(const Scenario& scenario, Cluster& cluster, const Future<Status>& starting,
+                     check::History& history) {
+  const Status started = cluster.world().run(starting).value_or(Error{Errc::unavailable, "it hangs"});
+  // An upgrade may not have reached every node, and has a verdict of its own.
+  if (!started && scenario.cluster.release == kOldRelease && !starting.ready()) return;
+  if (!started)
+    return history.complaints.push_back({"progress", "starting the archive: " + started.error().detail});
+  const std::vector<TimeSpan> spans = await_archive(cluster, history);
+  if (spans.empty()) return history.complaints.push_back({"progress", "the archive does not catch up"});
+  if (spans.size() > 1 && scenario.archive->hold > 1h)
+    history.complaints.push_back({"backup", "the archive has a gap"});
+  Random random(scenario.seed);
+  for (const bool troubled : {false, scenario.troubled_restore}) {
+    const Timestamp at = draw_moment(random, spans, history);
+    restore_and_inspect(*cluster.world().objects, at, random.next(), {.settings = scenario.cluster.settings},
+                        history, troubled ? scenario.plan.faults : std::vector<Fault>{});
+  }
+}
+
 }  // namespace
 
 Scenario Scenario::draw(uint64_t seed) {
@@ -99,7 +118,17 @@ Scenario Scenario::draw(uint64_t seed) {
   scenario.zoning = random.chance(0.12);
   scenario.succession = random.chance(0.08);
   scenario.workload.accounts = scenario.cluster.accounts = random.chance(0.25);
+  if (random.chance(0.2)) scenario.add_archive();
   return scenario;
+}
+
+void Scenario::add_archive() {
+  Random random(hash64("archive", seed));
+  archive = {.after = random.between(0s, duration / 2),
+             .step = one_of<Duration>(random, {100ms, 100ms, 1s, 15s}),
+             .retention = one_of<Duration>(random, {3s, 24h, 24h}),
+             .hold = one_of<Duration>(random, {2s, 24h, 24h, 24h}),
+             .failures = one_of(random, {0.0, 0.0, 0.02, 0.2})};
 }
 
 Scenario Scenario::draw_zoned(uint64_t seed) {
@@ -125,6 +154,7 @@ std::string Scenario::describe() const {
   if (cluster.largest_commit < kLargestCommit) names.emplace_back("staging");
   if (workload.history > 0s) names.emplace_back("history");
   if (zone_outages > 0) names.emplace_back("zone-outages");
+  if (archive) names.emplace_back("archive");
   if (zoning) names.emplace_back("zoning");
   if (succession) names.emplace_back("succession");
   if (cluster.accounts) names.emplace_back("approval");
@@ -157,6 +187,7 @@ Verdict play(const Scenario& scenario) {
 
   Scope scope;
   std::optional<Future<Result<Backup>>> backup;
+  std::optional<Future<Status>> archiving;
   std::optional<RollingUpgrade> upgrade;
 
   world.run_for(1s);  // As `varde cluster up` waits until every node serves.
@@ -165,6 +196,8 @@ Verdict play(const Scenario& scenario) {
     for (const auto& show : side_shows) show->start();
     if (scenario.backup_after)
       backup = start(cluster.clients(), scope, back_up_after(cluster, *scenario.backup_after));
+    if (scenario.archive)
+      archiving = start(cluster.clients(), scope, start_archive(cluster, *scenario.archive));
     if (upgrades) upgrade.emplace(cluster, scenario.seed, scenario.duration, /*planned=*/options.calm);
     aside = play_zone_outages(cluster, scenario.zone_outages);
     nemesis.rage(scenario.plan, scenario.duration);
@@ -189,6 +222,7 @@ Verdict play(const Scenario& scenario) {
     }
     if (!taken) history.complaints.push_back({"progress", "the backup failed: " + taken.error().detail});
   }
+  if (archiving) inspect_archive(scenario, cluster, *archiving, history);
   Verdict verdict{check::find_violations(history), std::move(history), world.trace_hash(), world.events(),
                   world.now()};
   verdict.violations.insert(verdict.violations.end(), cluster.complaints().begin(),

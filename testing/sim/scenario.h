@@ -2,7 +2,7 @@
 #pragma once
 
 #include "check/user.h"
-#include "sim/nemesis.h"
+#include "sim/archive.h"
 
 namespace varde::sim {
 
@@ -16,6 +16,7 @@ struct Scenario {
   Duration duration = 10s;
   std::optional<Duration> backup_after;  // It is restored to another cluster in the end.
   bool troubled_restore = false;         // That cluster meets the same faults meanwhile.
+  std::optional<ArchivePlan> archive;    // Likewise, to some of its moments.
   Duration lull{};           // The clients stop, and the faults of that moment stay for so much longer.
   bool destruction = false;  // Just after the healing, one node is lost for good.
   int zone_outages = 0;      // They come before the faults of the plan.
@@ -25,6 +26,7 @@ struct Scenario {
   static Scenario draw(uint64_t seed);
   // The same workload in three zones, with no other faults than those of zone_outages.h.
   static Scenario draw_zoned(uint64_t seed);
+  void add_archive();
   [[nodiscard]] bool survives_destruction() const;
   [[nodiscard]] std::string describe() const;
 };

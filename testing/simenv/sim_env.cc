@@ -79,6 +79,8 @@ Env::TimerId SimEnv::start_timer(Duration delay, Callback callback) {
 
 void SimEnv::cancel_timer(TimerId timer) { world_.agenda_.take(timer); }
 
+std::shared_ptr<ObjectStore> SimEnv::objects_at(const Destination& /*destination*/) { return world_.objects; }
+
 void SimEnv::offload(Work kind, Callback job, Callback done) {
   if (crashed_) return;
   worker(kind).jobs.push_back({std::move(job), std::move(done)});

@@ -37,6 +37,7 @@ class SimEnv final : public Env, Network {
   SimDisk& disk() override { return disk_; }
   std::span<char> note() override { return note_; }
   Network& network() override { return *this; }
+  std::shared_ptr<ObjectStore> objects_at(const Destination& destination) override;
 
   [[nodiscard]] HostId id() const { return id_; }
   [[nodiscard]] bool up() const { return !crashed_; }

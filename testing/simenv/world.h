@@ -9,6 +9,7 @@
 
 #include "base/env/async.h"
 #include "base/function_ref.h"
+#include "simenv/objects.h"
 #include "simenv/sim_env.h"
 
 namespace varde::sim {
@@ -53,6 +54,7 @@ class World {
   }
 
   NetworkFaults network;
+  std::shared_ptr<SimObjects> objects = std::make_shared<SimObjects>();
   std::optional<Duration> slice;  // Instead of the real one, so that small requests take several too.
   // A host whose turn takes more effort than this (base/effort.h) stops the world: some path lacks a Meter.
   static constexpr Duration kMostEffort = 25ms;

@@ -74,6 +74,18 @@ def test_roles(secured, role, expected):
     assert [reply.status_code for reply in replies] == expected
 
 
+def test_only_an_admin_makes_nodes_touch_files_or_undeletes(secured, tmp_path):
+    token = secured.account("not.an.admin", "editor")
+    for method, path in [
+        ("PUT", "/cluster/archive"),
+        ("DELETE", "/cluster/archive"),
+        ("POST", f"/cluster/restores/{1:016x}/parts"),
+        ("POST", "/cluster/deleted-collections/1/undelete"),
+        ("DELETE", "/cluster/deleted-collections/1"),
+    ]:
+        assert secured.ask(method, path, token, json={"destination": str(tmp_path)}).status_code == 403
+
+
 def test_a_token_is_also_a_password_until_it_is_replaced_or_revoked(secured):
     def statuses(token):
         return {secured.ask("GET", ITEMS, node=node, auth=("kari", token)).status_code for node in range(3)}

@@ -204,6 +204,7 @@ def test_the_space_comes_back_despite_pins_and_workspaces(make_cluster: Make) ->
     load(edit, roads, scatter(1000, size=2000))
     wait_until(lambda: bytes_in_shards(cluster) > 20e6)
     remove(live, roads)
+    varde("collection", "purge", "--url", cluster.url, roads, f"--confirm={roads}")
     wait_until(lambda: bytes_in_shards(cluster) < 1e6, timeout=60)
     assert live.ids(rivers) == sorted(kept)
     cluster.down()

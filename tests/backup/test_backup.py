@@ -7,6 +7,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import pytest
 import requests
@@ -16,14 +17,19 @@ from service import Service, delete, feature, insert, line, point, update
 
 @contextmanager
 def relay(cluster, before_page, forge=lambda body: body):
-    """The URL of a go-between that calls before_page(number) ahead of each page. A true result refuses it."""
+    """The URL of a go-between that calls before_page(number) ahead of each page. A true result refuses it.
+
+    The nodes behind it do not see the folder of a restore.
+    """
     pages = iter(range(10**9))
 
     class Relay(BaseHTTPRequestHandler):
         def forward(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             status, content = 400, b'{"detail": "the line is cut"}'
-            if not (self.path.endswith("/pages") and before_page(next(pages))):
+            if self.path.endswith("/parts"):
+                status = 404
+            elif not (self.path.endswith("/pages") and before_page(next(pages))):
                 reply = requests.request(self.command, cluster.url + self.path, data=forge(body), timeout=60)
                 status, content = reply.status_code, reply.content
             if self.path == "/cluster/routes":
@@ -281,8 +287,8 @@ def test_a_backup_whose_pins_are_gone_fails(cluster, small_backup, tmp_path):
 @pytest.mark.parametrize(
     ("name", "spoil", "cause"),
     [
-        ("part-0", lambda data: data[:-1], "cut short"),
-        ("part-0", lambda data: data[:999] + bytes([data[999] ^ 1]) + data[1000:], "damaged"),
+        ("parts", lambda data: data[:-1], "cut short"),
+        ("parts", lambda data: data[:999] + bytes([data[999] ^ 1]) + data[1000:], "damaged"),
         ("index", lambda data: data[:-1] + bytes([data[-1] ^ 1]), "damaged"),
         ("index", lambda data: data.replace(b"format ", b"format 9", 1), "Install a newer"),
         ("index", lambda data: data.replace(b"format ", b"format x", 1), "format"),
@@ -290,7 +296,8 @@ def test_a_backup_whose_pins_are_gone_fails(cluster, small_backup, tmp_path):
 )
 def test_damage_is_found_before_a_cluster_is_touched(cluster, small_backup, tmp_path, name, spoil, cause):
     folder = shutil.copytree(small_backup, tmp_path / "copy")
-    (folder / name).write_bytes(spoil((folder / name).read_bytes()))
+    file = max(filter(Path.is_file, (folder / name).rglob("*")), key=lambda path: path.stat().st_size)
+    file.write_bytes(spoil(file.read_bytes()))
     for command in (["backup", "verify"], ["restore", "--url", cluster.url]):
         done = varde(*command, folder, check=False)
-        assert done.returncode == 1 and cause in done.stderr and name in done.stderr
+        assert done.returncode == 1 and cause in done.stderr and str(file.relative_to(folder)) in done.stderr

@@ -70,9 +70,12 @@ def test_a_large_feature_over_many_shards_is_restored_in_little_memory(make_clus
 
 def test_bytes_after_the_index_are_damage(make_cluster, tmp_path):
     varde("backup", "--url", make_cluster(nodes=1).url, tmp_path / "backup")
-    with (tmp_path / "backup/index").open("ab") as index:
+    [path] = (tmp_path / "backup/index").iterdir()
+    with path.open("ab") as index:
         index.write(b"\0")
-    assert "index is damaged" in varde("backup", "verify", tmp_path / "backup", check=False).stderr
+    assert (
+        f"index/{path.name} is damaged" in varde("backup", "verify", tmp_path / "backup", check=False).stderr
+    )
 
 
 @pytest.mark.parametrize("fault", [Node.kill, Node.pause])
@@ -86,7 +89,7 @@ def test_a_backup_outlives_the_node_that_it_was_given(make_cluster, tmp_path, fa
     command = [VARDE, "backup", "--url", named.url, "--threads=1", tmp_path / "backup"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as backup:
         try:
-            wait_until((tmp_path / "backup/part-0").exists)
+            wait_until((tmp_path / "backup/parts").exists)
             fault(named)
             assert f"{roads}: 16000 features" in backup.communicate(timeout=120)[0]
         finally:

@@ -22,6 +22,8 @@ struct Options {
   std::optional<bool> enforce, no_overlap, approval;
   std::optional<std::vector<std::string>> crossers;
   std::optional<uint64_t> history_seconds;
+  std::string new_name;
+  std::optional<uint64_t> number;  // Of a deleted collection.
 
   [[nodiscard]] std::string path() const { return "/collections/" + api::percent_encode(name); }
 };
@@ -39,25 +41,87 @@ Status list(const Options& options) {
   return Done{};
 }
 
-Result<std::string> ask_for_confirmation(const Options& options) {
-  if (options.confirmation) return *options.confirmation;
-  const Json collection = TRY(options.remote.call("GET", options.path()));
-  const std::string warning = fmt::format("This deletes '{}' at {} for good, with {} and their history.",
-                                          options.name, options.remote.url, size_of(collection.root()));
-  if (isatty(STDIN_FILENO) == 0)
-    return fail(Errc::invalid, "nothing was deleted. {} To go ahead, add --confirm={}", warning,
-                options.name);
-  fmt::print(stderr, "{}\nType its name to go ahead: ", warning);
-  std::string typed;
-  std::getline(std::cin, typed);
-  return typed;
+Status confirm(const Options& options, FunctionRef<Result<std::string>()> warn) {
+  std::string typed = options.confirmation.value_or("");
+  if (!options.confirmation) {
+    const std::string warning = TRY(warn());
+    if (isatty(STDIN_FILENO) == 0)
+      return fail(Errc::invalid, "nothing was deleted. {} To go ahead, add --confirm={}", warning,
+                  options.name);
+    fmt::print(stderr, "{}\nType its name to go ahead: ", warning);
+    std::getline(std::cin, typed);
+  }
+  if (typed == options.name) return Done{};
+  return fail(Errc::invalid, "nothing was deleted: the confirmation must be '{}'", options.name);
 }
 
 Status remove(const Options& options) {
-  if (TRY(ask_for_confirmation(options)) != options.name)
-    return fail(Errc::invalid, "nothing was deleted: the confirmation must be '{}'", options.name);
+  TRY(confirm(options, [&]() -> Result<std::string> {
+    const Json collection = TRY(options.remote.call("GET", options.path()));
+    return fmt::format("This deletes '{}' at {}, with {} and their history.", options.name,
+                       options.remote.url, size_of(collection.root()));
+  }));
   TRY(options.remote.call("DELETE", options.path()));
-  fmt::print(stderr, "Deleted '{}'.\n", options.name);
+  fmt::print(stderr, "Deleted '{}'. `varde collection deleted` says for how long it can be brought back.\n",
+             options.name);
+  return Done{};
+}
+
+constexpr const char* kDeleted = "/cluster/deleted-collections";
+
+Status list_deleted(const Options& options) {
+  const Json all = TRY(options.remote.call("GET", kDeleted));
+  for (const simdjson::dom::element one : all["collections"]) {
+    fmt::print("{}  number {}, {} {}, kept for {:.1f} more hours\n", text_or_empty(one["id"]),
+               uint64_t(one["number"]), text_or_empty(one["state"]),
+               one["deletedTime"].is_string() ? text_or_empty(one["deletedTime"]) : "now",
+               double(one["secondsLeft"]) / (1h / 1s));
+  }
+  return Done{};
+}
+
+// The paths of those with the name and the number. Copies that are arriving count only for a purge.
+Result<std::vector<std::string>> find_deleted(const Options& options, bool with_copies) {
+  std::vector<std::string> paths;
+  const Json all = TRY(options.remote.call("GET", kDeleted));
+  for (const simdjson::dom::element one : all["collections"]) {
+    const uint64_t number = one["number"];
+    if (text_or_empty(one["id"]) == options.name && options.number.value_or(number) == number &&
+        (with_copies || text_or_empty(one["state"]) == "deleted"))
+      paths.push_back(fmt::format("{}/{}", kDeleted, number));
+  }
+  if (paths.empty())
+    return fail(Errc::not_found, "no deleted collection '{}' is kept; see `varde collection deleted`",
+                options.name);
+  return paths;
+}
+
+Status undelete(const Options& options) {
+  const std::vector<std::string> paths = TRY(find_deleted(options, false));
+  if (paths.size() > 1) {
+    return fail(Errc::invalid,
+                "{} deleted collections were called '{}': pass a --number from `varde collection deleted`",
+                paths.size(), options.name);
+  }
+  for (bool first = true;; first = false) {
+    HttpRequest request = json_request("POST", paths.front() + "/undelete",
+                                       fmt::format(R"({{"as":{}}})", json::quote(options.new_name)));
+    const HttpResponse reply = TRY(options.remote.send(request));
+    if (reply.status >= 400) return error_of(reply);
+    if (reply.status != 202) break;
+    if (first) fmt::print(stderr, "Copying the features. That goes on if you interrupt this.\n");
+  }
+  fmt::print(stderr, "'{}' is back as '{}'.\n", options.name, options.new_name);
+  return Done{};
+}
+
+Status purge(const Options& options) {
+  const std::vector<std::string> paths = TRY(find_deleted(options, true));
+  TRY(confirm(options, [&] {
+    return fmt::format("This removes the deleted '{}' at {} for good.", options.name, options.remote.url);
+  }));
+  for (const std::string& path : paths) TRY(options.remote.call("DELETE", path));
+  fmt::print(stderr, "Purged '{}'.\n", options.name);
   return Done{};
 }
 
@@ -187,8 +251,20 @@ void add_collection_command(CLI::App& app) {
       ->add_option("--keep", options->history_seconds,
                    "Such as 365d, or 0 for none. Less than before drops the rest for good")
       ->transform(as_seconds());
-  add_named("delete", "Delete a collection and all its features, for good", remove)
-      ->add_option("--confirm", options->confirmation, "Its name again, in place of being asked");
+  const auto confirmed = [&](CLI::App* one) {
+    one->add_option("--confirm", options->confirmation, "Its name again, in place of being asked");
+    return one;
+  };
+  const auto numbered = [&](CLI::App* one) {
+    one->add_option("--number", options->number, "Which of several that had the name");
+    return one;
+  };
+  confirmed(add_named("delete", "Delete a collection and all its features", remove));
+  group.add("deleted", "List the deleted collections that are still kept", list_deleted);
+  numbered(add_named("undelete", "Bring a deleted collection back", undelete))
+      ->add_option("--as", options->new_name, "Its name from now on, which may be the old one")
+      ->required();
+  numbered(confirmed(add_named("purge", "Remove a deleted collection at once, for good", purge)));
 }
 
 }  // namespace varde

@@ -11,7 +11,7 @@ struct Flag {
   void (*apply)(Settings&, uint64_t);
 };
 
-const std::array<Flag, 8> kFlags{{
+const std::array<Flag, 9> kFlags{{
     {"--replicas", "replicas", "Copies of each shard [3]",
      []() -> CLI::Validator { return CLI::IsMember({1, 3, 5}); },
      [](Settings& settings, uint64_t value) { settings.replicas = value; }},
@@ -28,6 +28,8 @@ const std::array<Flag, 8> kFlags{{
      [](Settings& settings, uint64_t value) { settings.retry_window = std::chrono::seconds(value); }},
     {"--undo-window", "undoSeconds", "How long a landed workspace can be reverted [30d]", as_seconds,
      [](Settings& settings, uint64_t value) { settings.undo_window = std::chrono::seconds(value); }},
+    {"--undelete-window", "undeleteSeconds", "How long a deleted collection is kept [1d]", as_seconds,
+     [](Settings& settings, uint64_t value) { settings.undelete_window = std::chrono::seconds(value); }},
     {"--repair-after", "repairSeconds", "Rebuild a silent node's replicas after this long [20s]", as_seconds,
      [](Settings& settings, uint64_t value) { settings.repair_after = std::chrono::seconds(value); }},
 }};

@@ -1,6 +1,7 @@
 // `varde status`: the cluster's state, then what is wrong with it and what to do.
 #include <fmt/format.h>
 
+#include "cli/archive.h"
 #include "cli/certificates.h"
 #include "cli/remote.h"
 
@@ -314,6 +315,9 @@ Status report(const Options& options) {
           asked.error().detail));
     }
   }
+  const bool is_archived = cluster["archive"].is_object();
+  if (const auto problem = is_archived ? problem_of_archive(cluster["archive"]) : std::nullopt)
+    problems.push_back(*problem);
   if (options.json) {
     fmt::print("{}\n", simdjson::minify(cluster.root()));
   } else {
@@ -324,6 +328,7 @@ Status report(const Options& options) {
       print_totals(cluster);
       print_history(cluster);
     }
+    if (is_archived) print_archive(cluster["archive"]);
     std::vector<std::string> lines = warnings_in(cluster);
     std::set<std::string> urls{options.remote.url};
     for (const Element node : cluster["nodes"]) {

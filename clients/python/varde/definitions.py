@@ -21,7 +21,7 @@ class Definitions:
     _transport: Transport
 
     def delete_collection(self, name: str) -> None:
-        """For good, with all its features and their history. With accounts it takes an admin."""
+        """With all its features. It can be undeleted for a day. With accounts it takes an admin."""
         self._transport.send("DELETE", _path_of(name)).checked()
 
     def require_approval(self, collection: str, required: bool = True) -> None:

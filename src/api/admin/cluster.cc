@@ -1,4 +1,5 @@
 // The cluster's state, and the operator's routes.
+#include "api/admin/archive.h"
 #include "api/collection/dataset.h"
 #include "api/http/json_object.h"
 #include "api/http/json_stream.h"
@@ -73,16 +74,17 @@ JsonText describe(const Settings& settings) {
                            {"recentSeconds", seconds(settings.recent_window)},
                            {"retrySeconds", seconds(settings.retry_window)},
                            {"undoSeconds", seconds(settings.undo_window)},
+                           {"undeleteSeconds", seconds(settings.undelete_window)},
                            {"repairSeconds", seconds(settings.repair_after)},
                            {"awaitsRestore", settings.awaits_restore ? JsonText(true) : JsonText()}});
 }
 
 Result<Settings> patched(Settings settings, BytesView patch) {
   JsonParser parser;
-  const JsonObject body =
-      TRY(JsonObject::parse(parser, patch,
-                            {"replicas", "shardFeatures", "shardBytes", "copyBytes", "recentSeconds",
-                             "retrySeconds", "undoSeconds", "repairSeconds", "awaitsRestore"}));
+  const JsonObject body = TRY(JsonObject::parse(
+      parser, patch,
+      {"replicas", "shardFeatures", "shardBytes", "copyBytes", "recentSeconds", "retrySeconds", "undoSeconds",
+       "undeleteSeconds", "repairSeconds", "awaitsRestore"}));
   const uint64_t replicas = TRY(body.find<uint64_t>("replicas")).value_or(settings.replicas);
   settings.replicas = static_cast<uint32_t>(std::min<uint64_t>(replicas, UINT32_MAX));
   settings.shard_features = TRY(body.find<uint64_t>("shardFeatures")).value_or(settings.shard_features);
@@ -91,6 +93,7 @@ Result<Settings> patched(Settings settings, BytesView patch) {
   settings.recent_window = TRY(body.find<Duration>("recentSeconds")).value_or(settings.recent_window);
   settings.retry_window = TRY(body.find<Duration>("retrySeconds")).value_or(settings.retry_window);
   settings.undo_window = TRY(body.find<Duration>("undoSeconds")).value_or(settings.undo_window);
+  settings.undelete_window = TRY(body.find<Duration>("undeleteSeconds")).value_or(settings.undelete_window);
   settings.repair_after = TRY(body.find<Duration>("repairSeconds")).value_or(settings.repair_after);
   settings.awaits_restore = TRY(body.find<bool>("awaitsRestore")).value_or(settings.awaits_restore);
   return settings;
@@ -183,6 +186,7 @@ Reply get_cluster(Call& call) {
        {"mending", status.mending},
        {"lostAreas", JsonText::array_of(lost, area)},
        {"settings", describe(view.settings)},
+       {"archive", describe_archive(call)},
        {"horizon", view.horizon},
        {"readableFrom", std::max(view.horizon, view.restore ? view.restore->resumed : kNever)}});
   co_return respond_with_each(std::move(rest), "pins", std::move(pins),
@@ -265,7 +269,8 @@ Reply patch_settings(Call& call) {
     const Settings settings = CO_TRY(patched(call.catalog.view().settings, call.request.body));
     if (settings.undo_window != Settings().undo_window)
       CO_TRY(co_await call.database.await_format(kHistoryFormat, deadline));
-    if (settings.awaits_restore) CO_TRY(co_await call.database.await_format(4, deadline));
+    if (settings.awaits_restore || settings.undelete_window != Settings().undelete_window)
+      CO_TRY(co_await call.database.await_format(4, deadline));
     const Status changed =
         co_await call.admin.change_settings(settings, call.errand(deadline, describe(settings).text()));
     if (changed.is(Errc::stale)) continue;

@@ -1,5 +1,5 @@
 // The cluster's figures in Prometheus's text format. The process adds its own behind them.
-#include "api/routes.h"
+#include "api/admin/archive.h"
 #include "catalog/admin.h"
 
 namespace varde::api {
@@ -25,6 +25,13 @@ Reply get_metrics(Call& call) {
   };
   add("cluster_format", call.catalog.view().format, "The format that the cluster uses.");
   add_info("build_info", {labels_of(call.catalog.release())}, "This node's version, and its newest format.");
+  if (const std::optional<ArchiveState>& archive = call.catalog.view().archive) {
+    add("archive_troubled", !archive->progress.trouble.empty(), "Whether writing the archive fails.");
+    add("archive_spans", archive->progress.restorable.size(),
+        "Stretches of restorable time. Gaps lie between.");
+    if (const std::optional<Duration> lag = lag_of_archive(call))
+      add("archive_lag_seconds", *lag / 1s, "How far the latest restorable time trails the present.");
+  }
 
   // Only a scrape that asks costs the catalogue anything, so that a thousand nodes can all be scraped.
   if (CO_TRY(call.flag("cluster", false))) {

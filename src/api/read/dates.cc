@@ -1,6 +1,13 @@
 #include "api/read/dates.h"
 
+#include <fmt/chrono.h>
+
 namespace varde::api {
+
+std::string format_date(Timestamp date) {
+  const auto time = std::chrono::ceil<std::chrono::microseconds>(Duration(raw(date)));
+  return fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(static_cast<time_t>(time / 1s)), (time % 1s).count());
+}
 
 bool depends_on_dates(const Call& call, const Route& route) {
   const auto is_a_date = [](const Call::Parameter& given) {

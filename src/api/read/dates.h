@@ -5,6 +5,8 @@
 
 namespace varde::api {
 
+std::string format_date(Timestamp date);  // RFC 3339, rounded up to a microsecond.
+
 bool depends_on_dates(const Call& call, const Route& route);
 
 // Runs a read once the eras fit the clocks.

@@ -5,6 +5,7 @@
 #include "api/http/json_object.h"
 #include "api/http/json_stream.h"
 #include "api/names.h"
+#include "api/read/dates.h"
 #include "api/routes.h"
 #include "coordinator/history/past.h"
 
@@ -16,9 +17,7 @@ constexpr size_t kCandidatesListed = 100;
 
 // RFC 3339, rounded up, so that a search at that date shows the commit.
 std::string date_of(const Call& call, Timestamp at) {
-  using namespace std::chrono;
-  const auto date = ceil<microseconds>(Duration(raw(call.catalog.view().history.date_of(at))));
-  return fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(static_cast<time_t>(date / 1s)), (date % 1s).count());
+  return format_date(call.catalog.view().history.date_of(at));
 }
 
 // Open-ended, for the feature to follow.

@@ -35,6 +35,7 @@ Bytes image_of(const CatalogState& state) {
 bool is_large(const CatalogState& state) {
   size_t bytes = kBytesPerItem * count_items(state);
   for (const auto& [name, collection] : state.view.collections) bytes += collection.description.size();
+  for (const auto& [id, shelved] : state.view.shelved) bytes += shelved.collection.description.size();
   return bytes > kLargeBytes;
 }
 
@@ -49,6 +50,7 @@ Pieces pieces_of(const CatalogState& state) {
 
   Pieces pieces{outline};
   for (const auto& [name, collection] : state.view.collections) pieces.push_back(collection.description);
+  for (const auto& [id, shelved] : state.view.shelved) pieces.push_back(shelved.collection.description);
   return pieces;
 }
 
@@ -70,9 +72,10 @@ Result<CatalogState> state_of(BytesView image) {
 Result<CatalogState> state_of(const Pieces& pieces) {
   if (pieces.empty()) return malformed();
   CatalogState state = TRY(state_of(pieces.front().view()));
-  if (pieces.size() != 1 + state.view.collections.size()) return malformed();
+  if (pieces.size() != 1 + state.view.collections.size() + state.view.shelved.size()) return malformed();
   auto piece = pieces.begin();
   for (auto& [name, collection] : state.view.collections) collection.description = *++piece;
+  for (auto& [id, shelved] : state.view.shelved) shelved.collection.description = *++piece;
   return state;
 }
 

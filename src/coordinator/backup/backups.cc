@@ -23,6 +23,8 @@ constexpr Duration kShortestLeap = 24h, kLongestLeap = 8 * 24h;
 
 // A page's features may each lie over thousands of shards, so it is sent in waves of about this size.
 constexpr size_t kWaveBytes = 8 << 20;
+// A shard applies its share in one turn, so a cluster that is in use gets smaller ones.
+constexpr size_t kEntryBytes = 1 << 20, kLeastRowBytes = 256, kGentlerInUse = 8;
 constexpr Duration kRelief = 200ms;
 
 // By this host's map: the versions that each cell in some ranges should hold.
@@ -74,13 +76,13 @@ class Shares {
 
 // The ranges that are left: what a shard turns out not to own, or has no room for yet.
 Task<Result<std::vector<KeyRange>>> send_shares(const Context& context, const Shares& shares,
-                                                const Restore& restore, Instant deadline) {
-  const uint64_t copy_bytes = context.catalog.view().settings.copy_bytes;
+                                                const RestoreRequest& blank, Instant deadline) {
   std::vector<Task<Result<RestoreRequest::Reply>>> calls;
   calls.reserve(shares.by_keys().size());
   for (const auto& [keys, share] : shares.by_keys()) {
-    calls.push_back(context.router.call(
-        RestoreRequest{keys.begin, encode(share), restore.at, restore.edition, copy_bytes}, deadline));
+    RestoreRequest request = blank;
+    std::tie(request.key, request.versions) = std::pair(keys.begin, encode(share));
+    calls.push_back(context.router.call(std::move(request), deadline));
   }
   const auto ends = co_await all(context.env, std::move(calls));
   std::vector<KeyRange> left;
@@ -102,7 +104,79 @@ Duration present_lead(const Context& context) {
   return std::max<Duration>(reading.agreed_lead.value_or(reading.own_lead), 0s);
 }
 
+std::vector<Pin> snapshots_by(const CatalogView& view, Timestamp time) {
+  std::vector<Pin> pins;
+  for (const auto& [at, pin] : view.pins) {
+    if (pin.kind == Pin::Kind::snapshot && at <= time) pins.push_back(pin);
+  }
+  return pins;
+}
+
 }  // namespace
+
+void add_catalogue_to(Manifest& manifest, const Context& context) {
+  const CatalogView& view = context.catalog.view();
+  manifest.pins = snapshots_by(view, manifest.at);
+  manifest.definitions = view.definitions;
+  manifest.edition = view.edition;
+  manifest.format = view.format;
+  manifest.history = view.history;
+  manifest.history.overrides.clear();
+  std::erase_if(manifest.history.eras, std::not_fn(is_possible));  // Only a wrong clock makes others.
+  if (view.format >= kLineageFormat) {
+    manifest.tombstones = view.tombstones;
+    manifest.requests = view.requests;
+    if (view.restore) {
+      manifest.gaps = view.restore->earlier;
+      manifest.gaps.push_back({view.restore->at, view.restore->resumed});
+    }
+  }
+  manifest.lead = present_lead(context);
+  for (const auto& [name, collection] : view.collections) manifest.collections.push_back(collection);
+  manifest.accounts.insert(view.accounts.begin(), view.accounts.end());
+}
+
+Task<Result<RestoreRequest>> way_into(const Context& context, uint64_t restore) {
+  const auto find = [&]() -> std::optional<RestoreRequest> {
+    const CatalogView& view = context.catalog.view();
+    const uint64_t copy_bytes = view.settings.copy_bytes;
+    if (view.restoring() && view.restore->backup == restore)
+      return RestoreRequest{0, {}, view.restore->at, view.restore->edition, copy_bytes};
+    if (const Shelved* copy = view.arrival_by(restore))
+      return RestoreRequest{0, {}, copy->at, view.edition, copy_bytes, copy->collection.id};
+    return std::nullopt;
+  };
+  if (!find()) CO_TRY(co_await context.catalog.refresh(context.deadline()));
+  if (const std::optional<RestoreRequest> blank = find()) co_return *blank;
+  co_return Error{Errc::conflict, "that backup is not being restored"};
+}
+
+Task<Status> spread(const Context& context, std::vector<LayerVersion> versions, RestoreRequest blank) {
+  if (blank.arriving != 0) {
+    std::erase_if(versions, [](const LayerVersion& one) {
+      return one.layer.space != kLiveMap || !one.layer.is_of_a_collection();
+    });
+    for (LayerVersion& version : versions) version.layer.collection = blank.arriving;
+  }
+  const size_t gentler = blank.arriving != 0 ? kGentlerInUse : 1;
+  for (auto next = versions.begin(); next != versions.end();) {
+    const auto first = next;
+    const Instant deadline = context.deadline();
+    Shares wave(context, {KeyRange{}});
+    for (size_t bytes = 0;
+         next != versions.end() && wave.bytes() < kWaveBytes && bytes * gentler < kEntryBytes; ++next) {
+      bytes += std::max(next->feature.size(), kLeastRowBytes);
+      wave.add(*next);
+    }
+    std::vector<KeyRange> left = CO_TRY(co_await send_shares(context, wave, blank, deadline));
+    while (!left.empty()) {
+      Shares again(context, std::move(left));
+      for (const LayerVersion& version : std::span(first, next)) again.add(version);
+      left = CO_TRY(co_await send_shares(context, again, blank, deadline));
+    }
+  }
+  co_return Done{};
+}
 
 Task<Result<Manifest>> Backups::begin() {
   const Instant deadline = context_.deadline();
@@ -154,9 +228,7 @@ Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline, Unpinn
   CO_TRY(co_await reader.for_each(everything, {ReadTime::exactly(manifest.at)}, add_base,
                                   Layer::Kind::workspaces));
   CO_TRY(co_await catalog.refresh(deadline));
-  for (const auto& [at, pin] : catalog.view().pins) {
-    if (pin.kind == Pin::Kind::snapshot && at <= manifest.at) manifest.pins.push_back(pin);
-  }
+  std::ranges::copy(snapshots_by(catalog.view(), manifest.at), std::back_inserter(manifest.pins));
 
   std::vector<Pin> own{{Pin::Kind::backup, id, manifest.at, std::nullopt, kPinLifetime}};
   for (const Pin& pin : manifest.pins) own.push_back({Pin::Kind::backup, id, pin.at, pin.area, kPinLifetime});
@@ -170,27 +242,14 @@ Task<Result<Manifest>> Backups::try_to_pin(uint64_t id, Instant deadline, Unpinn
   };
   if (view.definitions.revision != revision || std::ranges::any_of(view.requests, stored_since))
     co_return Error{Errc::history_gone};
-  manifest.definitions = view.definitions;
-  manifest.edition = view.edition;
-  manifest.format = view.format;
-  manifest.history = view.history;
-  manifest.history.overrides.clear();
-  std::erase_if(manifest.history.eras, std::not_fn(is_possible));  // Only a wrong clock makes others.
-  if (view.format >= kLineageFormat) {
-    manifest.tombstones = view.tombstones;
-    manifest.requests = view.requests;
-    if (view.restore) {
-      manifest.gaps = view.restore->earlier;
-      manifest.gaps.push_back({view.restore->at, view.restore->resumed});
-    }
-  }
-  manifest.lead = present_lead(context_);
-  for (const auto& [name, collection] : view.collections) manifest.collections.push_back(collection);
-  manifest.accounts.insert(view.accounts.begin(), view.accounts.end());
+  std::vector<Pin> pins = std::move(manifest.pins);  // Only these are pinned for the backup.
+  add_catalogue_to(manifest, context_);
+  manifest.pins = std::move(pins);
   co_return std::move(manifest);
 }
 
 Task<Result<ArchiveRequest::Reply>> Backups::read(ArchiveRequest request) {
+  if (request.since || request.ends) co_return Error{Errc::invalid, "a backup has only one moment"};
   // Shards need no more. The rest comes from the manifest, whose format this host may not have heard of.
   request.definitions = {.deleted = std::move(request.definitions.deleted)};
   co_return harmless(co_await context_.router.call(std::move(request), context_.deadline()));
@@ -224,27 +283,9 @@ Task<Status> Backups::begin_restore(Manifest manifest) {
 }
 
 Task<Status> Backups::restore(uint64_t backup, BytesView page) {
-  const auto under_way = [&] {
-    return context_.catalog.view().restoring() && context_.catalog.view().restore->backup == backup;
-  };
-  if (!under_way()) CO_TRY(co_await context_.catalog.refresh(context_.deadline()));
-  if (!under_way()) co_return Error{Errc::conflict, "that backup is not being restored"};
-  const Restore restore = *context_.catalog.view().restore;
-  const std::vector<LayerVersion> versions = CO_TRY(checked_versions(page, restore.at));
-
-  for (auto next = versions.begin(); next != versions.end();) {
-    const auto first = next;
-    const Instant deadline = context_.deadline();
-    Shares wave(context_, {KeyRange{}});
-    while (next != versions.end() && wave.bytes() < kWaveBytes) wave.add(*next++);
-    std::vector<KeyRange> left = CO_TRY(co_await send_shares(context_, wave, restore, deadline));
-    while (!left.empty()) {
-      Shares again(context_, std::move(left));
-      for (const LayerVersion& version : std::span(first, next)) again.add(version);
-      left = CO_TRY(co_await send_shares(context_, again, restore, deadline));
-    }
-  }
-  co_return Done{};
+  const RestoreRequest blank = CO_TRY(co_await way_into(context_, backup));
+  std::vector<LayerVersion> versions = CO_TRY(checked_versions(page, blank.at));
+  co_return co_await spread(context_, std::move(versions), blank);
 }
 
 Task<Status> Backups::restore_collections(uint64_t backup, std::vector<Collection> collections) {

@@ -1,11 +1,20 @@
 // Backup and restore. A backup is a read at one timestamp, so it stops nobody.
 #pragma once
 
+#include "coordinator/archive/archives.h"
 #include "coordinator/backup/manifest.h"
 #include "coordinator/context.h"
 #include "shard/protocol/archive.h"
 
 namespace varde {
+
+// Adds all but the workspaces, as this host's view has it.
+void add_catalogue_to(Manifest& manifest, const Context& context);
+
+// A request without versions, for the restore with that id: of the whole cluster, or of one collection.
+Task<Result<RestoreRequest>> way_into(const Context& context, uint64_t restore);
+// Sends checked versions to wherever they reside, in order.
+Task<Status> spread(const Context& context, std::vector<LayerVersion> versions, RestoreRequest blank);
 
 class Backups {
  public:
@@ -22,6 +31,8 @@ class Backups {
   Task<Status> restore_collections(uint64_t backup, std::vector<Collection> collections);
   Task<Status> finish_restore(Manifest manifest);
 
+  Archives& archives() { return archives_; }
+
  private:
   // Workspaces and their bases that the catalogue was seen not to hold, and when.
   using Unpinned = std::map<std::pair<uint64_t, Timestamp>, Timestamp>;
@@ -30,6 +41,7 @@ class Backups {
   Task<Result<Manifest>> try_to_pin(uint64_t id, Instant deadline, Unpinned& unpinned);
 
   const Context& context_;
+  Archives archives_{context_};
 };
 
 }  // namespace varde

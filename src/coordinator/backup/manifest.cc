@@ -7,6 +7,7 @@
 #include "catalog/state/state.h"
 #include "coordinator/commit/retries.h"
 #include "coordinator/workspace/draft.h"
+#include "shard/protocol/archive.h"
 #include "shard/protocol/changes.h"
 #include "shard/protocol/overlay.h"
 #include "shard/protocol/stamps.h"
@@ -201,20 +202,29 @@ Status check_times(const Manifest& manifest) {
   return Error{Errc::invalid, "the backup lists a pin that is malformed, or too many"};
 }
 
+Status check_version(const LayerVersion& version, Timestamp at) {
+  const auto& [layer, begin, end, bytes] = version;
+  if ((is_an_end(version) && (end == kForever || !is_note(bytes))) || begin >= end || begin > at ||
+      (end != kForever && end > at))
+    return Error{Errc::invalid, "a row of the backup has an impossible lifetime"};
+  if (is_an_end(version) || is_row(version)) return Done{};
+  return fail(Errc::invalid, "a row of the backup is malformed (kind {}, collection {}, workspace {:016x})",
+              static_cast<int>(layer.kind), layer.collection, layer.space);
+}
+
 Result<std::vector<LayerVersion>> checked_versions(BytesView page, Timestamp at) {
+  std::vector<LayerVersion> versions = TRY(framed_versions(page));
+  for (const LayerVersion& version : versions) TRY(check_version(version, at));
+  return versions;
+}
+
+Result<std::vector<LayerVersion>> framed_versions(BytesView page) {
   auto versions = decode<std::vector<LayerVersion>>(page);
-  if (!versions) return Error{Errc::invalid, "a page of the backup is malformed"};
-  for (const LayerVersion& version : *versions) {
-    const auto& [layer, begin, end, bytes] = version;
-    if (begin == kNever || begin >= end || begin > at || (end != kForever && end > at)) {
-      return Error{Errc::invalid, "a row of the backup has an impossible lifetime"};
-    }
-    if (!is_row(version)) {
-      return fail(Errc::invalid,
-                  "a row of the backup is malformed (kind {}, collection {}, workspace {:016x})",
-                  static_cast<int>(layer.kind), layer.collection, layer.space);
-    }
-  }
+  const auto is_cut = [](const LayerVersion& one) {
+    return one.feature.size() < sizeof(FeatureId) + sizeof(GridBox);
+  };
+  if (!versions || std::ranges::any_of(*versions, is_cut))
+    return Error{Errc::invalid, "a page of the backup is malformed"};
   return versions;
 }
 

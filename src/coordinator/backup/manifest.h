@@ -34,6 +34,13 @@ Status check_times(const Manifest& manifest);  // Its own and its pins'.
 bool is_possible(const Era& era);
 bool are_sound(const Violations& violations);
 bool are_sound(const KeyedRequests& requests);
+Status check_version(const LayerVersion& version, Timestamp at);
 Result<std::vector<LayerVersion>> checked_versions(BytesView page, Timestamp at);
+Result<std::vector<LayerVersion>> framed_versions(BytesView page);  // Only their ids and boxes may be read.
+
+inline bool is_live_feature(const LayerVersion& version) {
+  return version.layer.space == kLiveMap && version.layer.kind == Layer::Kind::features &&
+         version.end == kForever;
+}
 
 }  // namespace varde

@@ -3,6 +3,12 @@
 #include "shard/state/history.h"
 
 namespace varde {
+namespace {
+
+constexpr size_t kPageBytes = 1 << 20, kRowsToFetch = 512;
+constexpr Duration kPageTime = 500ms;
+
+}  // namespace
 
 Task<Result<ArchiveRequest::Reply>> Leader::serve(const ArchiveRequest& request) {
   if (catalog_.view().edition < request.edition) {
@@ -10,30 +16,53 @@ Task<Result<ArchiveRequest::Reply>> Leader::serve(const ArchiveRequest& request)
   }
   const auto pinned_times = [&]() -> Result<std::vector<Timestamp>> {
     std::vector<Timestamp> times;
+    if (request.since) return times;
     for (const auto& [at, pin] : catalog_.view().pins) {
       if (pin.kind == Pin::Kind::backup && pin.owner == request.backup) times.push_back(at);
     }
     if (!times.empty() && times.back() == request.at) return times;
     return Error{Errc::history_gone, "the backup's pins have expired or been released"};
   };
-  CO_TRY(pinned_times());  // Only a time that is pinned may move the clock.
+  // A time that comes from a client may move the clock only if it is pinned.
+  const std::vector<Timestamp> pinned = CO_TRY(pinned_times());
 
+  const uint64_t epoch = ledger().epoch;
   concurrency_.lock_all(request.at);
   const auto any = [](const Pending& /*pending*/) { return true; };
   CO_TRY(co_await admit(request.key, request.at, any, [&] { return state_.fold_some(); }));
-  const std::vector<Timestamp> pinned = CO_TRY(pinned_times());
-  CO_TRY(check_history(pinned.front(), std::nullopt));
-  co_return archive_page(state_.store(), ledger().keys, request, pinned,
-                         long_retention_for(catalog_.view(), state_.store()));
+  const LongRetention longer =
+      request.since ? LongRetention{} : long_retention_for(catalog_.view(), state_.store());
+
+  const Instant enough = env_.now() + kPageTime;
+  ArchiveRequest rest = request;
+  ArchiveRequest::Reply slice;
+  JoinedPages joined;
+  for (Judge judge(env_, kRowsToFetch);;) {
+    if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
+    const auto read = [&] { slice = archive_page(state_.store(), ledger().keys, rest, pinned, longer); };
+    if (judge.attempt(state_.store(), read)) {
+      joined.add(slice.versions);
+      if (!slice.next || joined.bytes() >= kPageBytes || env_.now() >= enough) break;
+      rest.from = *slice.next;
+    }
+    CO_TRY(co_await next_slice(request.key, judge));
+  }
+  CO_TRY(pinned_times());
+  if (!request.since) CO_TRY(check_history(pinned.front(), std::nullopt));
+  co_return ArchiveRequest::Reply{joined.page(), slice.next, slice.end};
 }
 
 Task<Result<RestoreRequest::Reply>> Leader::serve(const RestoreRequest& request) {
   // Every page has come, so this is a late try. Its versions may have been deleted and cleaned away since.
-  if (ledger().restoring == Restoring::ended) co_return RestoreRequest::Reply{ledger().keys.end};
+  if (request.arriving != 0 ? ledger().fence.changed_since(request.arriving, 0)
+                            : ledger().restoring == Restoring::ended)
+    co_return RestoreRequest::Reply{ledger().keys.end};
   const uint64_t epoch = ledger().epoch;
   concurrency_.lock_all(request.at);
-  const Restoring progress =
-      request.versions == encode(std::vector<LayerVersion>()) ? Restoring::ended : Restoring::under_way;
+  const bool is_last = request.versions == encode(std::vector<LayerVersion>());
+  const Restoring progress = request.arriving != 0 ? Restoring::never
+                             : is_last             ? Restoring::ended
+                                                   : Restoring::under_way;
   const command::Restore restore{request.key,
                                  request.versions,
                                  request.at,

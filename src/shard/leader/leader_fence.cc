@@ -55,10 +55,13 @@ void Leader::drop_deleted_collections() {
   // The catalogue may have lost a deletion to an operator's override, and its next fence then undoes it.
   const auto is_deleted = [&](Layer layer) { return view.definitions.is_deleted(layer.collection); };
   const std::vector<Layer> layers = state_.deleted_layers();
-  if (layers.empty() || !std::ranges::all_of(layers, is_deleted) ||
+  const auto is_shelved = [&](Layer layer) { return view.shelved.contains(layer.collection); };
+  if (std::ranges::all_of(layers, is_shelved) || !std::ranges::all_of(layers, is_deleted) ||
       std::ranges::any_of(view.pins, is_of_backup))
     return;
-  group_.propose(tenure_.entry_for(command::DropCollections{fence.revision}), /*urgent=*/true);
+  command::DropCollections drop{fence.revision};
+  for (const auto& [id, shelved] : view.shelved) drop.spared.insert(id);
+  group_.propose(tenure_.entry_for(drop), /*urgent=*/true);
 }
 
 bool Leader::is_outdated(const Part& part) const {

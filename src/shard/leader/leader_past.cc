@@ -3,6 +3,7 @@
 #include "shard/protocol/overlay.h"
 #include "shard/read/commit_scan.h"
 #include "shard/read/version_list.h"
+#include "shard/state/known_conversions.h"
 
 namespace varde {
 namespace {
@@ -48,7 +49,16 @@ Task<Result<CommitRequest::Reply>> Leader::serve(const CommitRequest& request) {
   CO_TRY(co_await admit(request.key, request.at, any, [&] { return state_.fold_some(); }));
 
   Judge judge(env_, SIZE_MAX);
-  CommitScan scan(state_.store(), request, ledger().keys);
+  if (catalog_.view().edition < ledger().restored_edition)
+    co_return co_await hear_of_collections(env_, catalog_);
+  // A copy has the timestamps of its original's commits, but they did not write to it.
+  const auto existed = [&](CollectionId id) {
+    const CatalogView& view = catalog_.view();
+    if (view.shelved.contains(id)) return false;
+    const Collection* collection = view.definitions.revised.contains(id) ? view.collection_with(id) : nullptr;
+    return collection == nullptr || !collection->succession || collection->succession->since < request.at;
+  };
+  CommitScan scan(state_.store(), request, ledger().keys, existed);
   while (true) {
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     if (scan.step(state_.store(), judge)) break;

@@ -33,10 +33,34 @@ struct ArchiveRequest {
   Timestamp at{};
   std::vector<WorkspaceId> workspaces;  // Those open at `at`, sorted.
   Definitions definitions;              // What had been deleted by then is left out.
-  static constexpr std::tuple kAdded{Added{2, &ArchiveRequest::definitions}};
+  // With this, it asks for all versions that began in (since, at], but for staged rows. The shard gives what
+  // it has, so the caller must see in the catalogue afterwards that they were still kept.
+  std::optional<Timestamp> since;
+  bool ends = false;             // Instead, for the ends in that time of versions that began before.
+  std::set<CollectionId> whole;  // For these, `since` is kNever.
+  CollectionId only = 0;         // Unless zero, it asks only for this collection of the live map.
+  static constexpr std::tuple kAdded{Added{2, &ArchiveRequest::definitions},
+                                     Added{4, &ArchiveRequest::since}};
 };
 
-// `pinned` has the times of the backup's pins, sorted.
+// Such an entry of a page only says when the live version of an id ended. It is a note over that one's box.
+inline bool is_an_end(const LayerVersion& version) { return version.begin == kNever; }
+// Whether anyone can ask a restored cluster for the layer's ended versions.
+bool has_a_past(const Layer& layer);
+
+// Makes one list of LayerVersion of several.
+class JoinedPages {
+ public:
+  void add(BytesView page);
+  [[nodiscard]] size_t bytes() const { return versions_.size(); }
+  [[nodiscard]] Bytes page() const { return encode(count_) + versions_; }
+
+ private:
+  size_t count_ = 0;
+  Bytes versions_;
+};
+
+// As much as takes one slice of the loop. `pinned` has the times of the backup's pins, sorted.
 ArchiveRequest::Reply archive_page(const Store& store, KeyRange keys, const ArchiveRequest& request,
                                    std::span<const Timestamp> pinned, const LongRetention& longer = {});
 
@@ -51,6 +75,8 @@ struct RestoreRequest {
   Timestamp at{};        // The backup's time.
   uint64_t edition = 0;  // Of the first catalogue with the pins that they need.
   uint64_t copy_bytes = 0;
+  CollectionId arriving = 0;  // Unless zero, the cluster is in use, and all are of this shelved collection.
+  static constexpr std::tuple kAdded{Added{4, &RestoreRequest::arriving}};
 };
 
 void restore_page(Store& store, KeyRange keys, BytesView page, uint64_t copy_bytes, bool replaces_retries);

@@ -11,7 +11,8 @@ constexpr size_t kMostCommits = 1000;  // Only a commit that has lost its stamps
 
 }  // namespace
 
-CommitScan::CommitScan(const Store& store, const CommitRequest& request, KeyRange keys)
+CommitScan::CommitScan(const Store& store, const CommitRequest& request, KeyRange keys,
+                       FunctionRef<bool(CollectionId)> existed)
     : reply{.end = std::min(request.end, keys.end)},
       at_(request.at),
       only_(request.only),
@@ -19,7 +20,7 @@ CommitScan::CommitScan(const Store& store, const CommitRequest& request, KeyRang
   const auto [first, position] = request.from;
   for (const auto& [layer, info] : store.layers()) {
     if (layer != live_layer(layer.collection)) break;
-    if (layer.collection >= first && info.newest >= at_)
+    if (layer.collection >= first && info.newest >= at_ && existed(layer.collection))
       walks_.emplace_back(layer.collection,
                           Walk(kEverywhere, layer.collection == first ? position : Position{}));
   }

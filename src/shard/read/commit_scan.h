@@ -9,7 +9,8 @@ namespace varde {
 class CommitScan {
  public:
   // Whatever has landed at that time must have been folded.
-  CommitScan(const Store& store, const CommitRequest& request, KeyRange keys);
+  CommitScan(const Store& store, const CommitRequest& request, KeyRange keys,
+             FunctionRef<bool(CollectionId)> existed);
   bool step(const Store& store, Judge& judge);  // True once the reply is complete.
 
   CommitRequest::Reply reply;

@@ -169,7 +169,9 @@ struct Fence {
 };
 // Removes every row of the collections that the fence says are deleted.
 struct DropCollections {
-  uint64_t revision = 0;  // Nothing happens if the fence has moved on.
+  uint64_t revision = 0;          // Nothing happens if the fence has moved on.
+  std::set<CollectionId> spared;  // Those that can still be brought back.
+  static constexpr std::tuple kAdded{Added{4, &DropCollections::spared}};
 };
 
 // Outranks successors that were lost with their disks, and takes on the keys up to `end`: see

@@ -326,7 +326,9 @@ void ShardState::apply(const command::Fence& fence) {
 // What has landed needs no folding first, since its rows go from either place.
 void ShardState::apply(const command::DropCollections& drop) {
   if (drop.revision != ledger_.fence.revision) return;
-  for (const Layer layer : deleted_layers()) store_->forget(layer);
+  for (const Layer layer : deleted_layers()) {
+    if (!drop.spared.contains(layer.collection)) store_->forget(layer);
+  }
 }
 
 void ShardState::apply(const command::Reclaim& reclaim) {

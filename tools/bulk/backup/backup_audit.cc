@@ -36,13 +36,7 @@ class Tally {
 
   [[nodiscard]] Result<std::string> summary() const {
     if (recorded_ != bases_) return unlisted("workspaces");
-    const std::time_t seconds = Duration(raw(manifest_.taken())) / 1s;
-    std::string text = fmt::format("A sound backup of snapshot {:016x} ({:%F %T} UTC)\n", raw(manifest_.at),
-                                   fmt::gmtime(seconds));
-    for (const Collection& collection : manifest_.collections)
-      text += fmt::format("  {}: {} features\n", collection.name, features_.at(collection.id));
-    return text + fmt::format("  open workspaces: {}, pinned snapshots: {}, accounts: {}\n", bases_.size(),
-                              manifest_.pins.size() - bases_.size(), manifest_.accounts.size());
+    return summary_of(manifest_, features_);
   }
 
  private:
@@ -51,12 +45,23 @@ class Tally {
   }
 
   const Manifest& manifest_;
-  std::map<CollectionId, uint64_t> features_;
+  std::map<CollectionId, int64_t> features_;
   std::map<WorkspaceId, Bytes> bases_,
       recorded_;  // Encoded pins: those listed, and those that records imply.
 };
 
 }  // namespace
+
+std::string summary_of(const Manifest& manifest, std::map<CollectionId, int64_t> features) {
+  const std::time_t seconds = Duration(raw(manifest.taken())) / 1s;
+  std::string text = fmt::format("A sound backup of snapshot {:016x} ({:%F %T} UTC)\n", raw(manifest.at),
+                                 fmt::gmtime(seconds));
+  for (const Collection& collection : manifest.collections)
+    text += fmt::format("  {}: {} features\n", collection.name, features[collection.id]);
+  const auto workspaces = std::ranges::count(manifest.pins, Pin::Kind::workspace, &Pin::kind);
+  return text + fmt::format("  open workspaces: {}, pinned snapshots: {}, accounts: {}\n", workspaces,
+                            std::ssize(manifest.pins) - workspaces, manifest.accounts.size());
+}
 
 Result<std::string> audit_backup(const std::filesystem::path& folder, const BackupIndex& index) {
   TRY(api::check_manifest(index.manifest));

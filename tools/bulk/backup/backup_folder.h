@@ -1,4 +1,4 @@
-// A backup on disk: parts that hold pages of versions, and an index, which is written last.
+// A backup from before format 4: parts that hold pages of versions, and an index, which is written last.
 //
 // Every file is a series of blocks (bulk/blocks.h). The index starts with a line that names the format, and
 // its blocks make one value.

@@ -1,0 +1,221 @@
+// The routes behind `varde archive`, the restores from one, and `varde collection undelete`.
+#include "api/admin/archive.h"
+
+#include "api/admin/manifest.h"
+#include "api/collection/fixed_conversions.h"
+#include "api/http/json_object.h"
+#include "api/names.h"
+#include "api/read/binary.h"
+#include "api/read/dates.h"
+#include "catalog/admin.h"
+#include "catalog/state/safekeeping_commands.h"
+#include "coordinator/backup/backups.h"
+
+namespace varde::api {
+namespace {
+
+constexpr Duration kShortestStep = 100ms, kLongestStep = 1h, kLongestTerm = 100 * 365 * 24h;
+constexpr size_t kLongestText = 4096;
+
+Result<Destination> checked(Destination to) {
+  for (const std::string* text :
+       {&to.location, &to.endpoint, &to.region, &to.key_id, &to.secret, &to.token}) {
+    if (text->size() > kLongestText || std::ranges::any_of(*text, [](unsigned char c) { return c < ' '; }))
+      return Error{Errc::invalid, "the destination has a control character, or a value of over 4096 bytes"};
+  }
+  for (std::string* text : {&to.location, &to.endpoint}) text->erase(text->find_last_not_of('/') + 1);
+  if (!to.is_bucket()) {
+    if (to.location.starts_with('/')) return Destination{std::move(to.location)};
+    return Error{Errc::invalid, "the destination must be an absolute path, or s3://BUCKET/PREFIX"};
+  }
+  if (!to.endpoint.starts_with("https://") && !to.endpoint.starts_with("http://"))
+    return Error{Errc::invalid, "a bucket needs an endpoint that starts with https:// or http://"};
+  if (to.key_id.empty() || to.secret.empty())
+    return Error{Errc::invalid, "a bucket needs an access key and its secret"};
+  if (to.region.empty()) to.region = Destination::kUsualRegion;
+  return to;
+}
+
+// What is left out stays as it is.
+Result<ArchiveTerms> parse_terms(BytesView text, ArchiveTerms terms) {
+  JsonParser parser;
+  const JsonObject body =
+      TRY(JsonObject::parse(parser, text,
+                            {"destination", "endpoint", "region", "accessKeyId", "secretAccessKey",
+                             "sessionToken", "stepSeconds", "retentionSeconds", "holdSeconds"}));
+  Destination to{std::string(TRY(body.require<std::string_view>("destination")))};
+  for (const auto& [name, value] : {std::pair("endpoint", &to.endpoint),
+                                    {"region", &to.region},
+                                    {"accessKeyId", &to.key_id},
+                                    {"secretAccessKey", &to.secret},
+                                    {"sessionToken", &to.token}})
+    *value = TRY(body.find<std::string_view>(name)).value_or("");
+  terms.destination = TRY(checked(std::move(to)));
+  terms.step = TRY(body.find<Duration>("stepSeconds")).value_or(terms.step);
+  terms.retention = TRY(body.find<Duration>("retentionSeconds")).value_or(terms.retention);
+  terms.hold = TRY(body.find<Duration>("holdSeconds")).value_or(terms.hold);
+  if (terms.step < kShortestStep || terms.step > kLongestStep)
+    return Error{Errc::unprocessable, "the step must be between a tenth of a second and an hour"};
+  if (std::min(terms.retention, terms.hold) < 1s || std::max(terms.retention, terms.hold) > kLongestTerm)
+    return Error{Errc::unprocessable,
+                 "the retention and the hold must be between a second and a hundred years"};
+  return terms;
+}
+
+std::optional<Duration> lag_of(const Call& call, const ArchiveState& archive) {
+  if (archive.reach() == kNever) return std::nullopt;
+  const LongHistory& history = call.catalog.view().history;
+  const Timestamp reach = history.date_of(archive.reach());
+  return Duration(raw(std::max(reach, history.date_of(call.admin.clock()))) - raw(reach));
+}
+
+JsonText describe(const Call& call, const ArchiveState& archive) {
+  const auto& [destination, step, retention, hold] = archive.terms;
+  const auto span = [&](TimeSpan one) {
+    const LongHistory& history = call.catalog.view().history;
+    return JsonText::object({{"from", one.since},
+                             {"fromTime", format_date(history.date_of(one.since))},
+                             {"to", one.until},
+                             {"toTime", format_date(history.date_of(one.until) - 999ns)}});
+  };
+  const std::optional<Duration> lag = lag_of(call, archive);
+  return JsonText::object({{"destination", destination.location},
+                           {"endpoint", unless_empty(destination.endpoint)},
+                           {"stepSeconds", seconds(step)},
+                           {"retentionSeconds", seconds(retention)},
+                           {"holdSeconds", seconds(hold)},
+                           {"restorable", JsonText::array_of(archive.progress.restorable, span)},
+                           {"lagSeconds", lag ? seconds(*lag) : JsonText()},
+                           {"writingBase", archive.progress.base.has_value()},
+                           {"trouble", unless_empty(archive.progress.trouble)}});
+}
+
+Error no_archive() { return {Errc::not_found, "the cluster is not being archived"}; }
+
+Result<uint64_t> named_restore(const Call& call) {
+  const std::optional<uint64_t> id = parse_hex(call.id);
+  if (id.value_or(0) == 0) return fail(Errc::invalid, "'{}' is not the id of a restore", call.id);
+  return *id;
+}
+
+Result<CollectionId> named_number(const Call& call) {
+  const auto id = parse_number<CollectionId>(call.id);
+  if (!id) return fail(Errc::not_found, "'{}' is not the number of a deleted collection", call.id);
+  return *id;
+}
+
+}  // namespace
+
+std::optional<Duration> lag_of_archive(const Call& call) {
+  return call.catalog.view().archive ? lag_of(call, *call.catalog.view().archive) : std::nullopt;
+}
+
+JsonText describe_archive(const Call& call) {
+  return call.catalog.view().archive ? describe(call, *call.catalog.view().archive) : JsonText();
+}
+
+Reply get_archive(Call& call) {
+  co_await refresh_if_possible(call);
+  if (!call.catalog.view().archive) co_return no_archive();
+  co_return respond(200, describe_archive(call));
+}
+
+Reply start_archive(Call& call) {
+  co_await refresh_if_possible(call);
+  ArchiveTerms terms =
+      CO_TRY(parse_terms(call.request.body, call.catalog.view().archive.value_or(ArchiveState{}).terms));
+  CO_TRY(co_await call.database.backups().archives().start(std::move(terms), call.deadline()));
+  co_return no_content();
+}
+
+Reply stop_archive(Call& call) {
+  const std::optional<ArchiveState> last =
+      CO_TRY(co_await call.database.backups().archives().stop(call.deadline()));
+  co_return respond(200, last ? describe(call, *last) : JsonText::object({}));
+}
+
+Reply restore_part(Call& call) {
+  auto order = CO_TRY(binary::read<archive::PartOrder>(call.request.body));
+  order.destination = CO_TRY(checked(std::move(order.destination)));
+  const uint64_t id = CO_TRY(named_restore(call));
+  co_return respond(
+      200, binary::kMediaType,
+      binary::write(CO_TRY(co_await call.database.backups().archives().take_part(id, std::move(order)))));
+}
+
+Reply get_restore(Call& call) {
+  CO_TRY(co_await call.catalog.refresh(call.deadline()));
+  const CatalogView& view = call.catalog.view();
+  if (!view.restoring()) co_return Error{Errc::not_found, "no restore is under way"};
+  co_return respond(
+      200, binary::kMediaType,
+      binary::write(archive::Resumption{view.restore->backup, view.restore->at, view.restored_to}));
+}
+
+Reply note_restore(Call& call) {
+  const catalog::command::NoteRestore note{CO_TRY(named_restore(call)),
+                                           CO_TRY(binary::read<RestoreMark>(call.request.body))};
+  CO_TRY(co_await call.catalog.safekeep({note}, call.deadline()));
+  co_return no_content();
+}
+
+Reply begin_arrival(Call& call) {
+  const uint64_t id = CO_TRY(named_restore(call));
+  Manifest manifest = CO_TRY(binary::read<Manifest>(call.request.body));
+  if (manifest.collections.size() != 1)
+    co_return Error{Errc::invalid, "the manifest must have one collection"};
+  const Collection& collection = manifest.collections.front();
+  CO_TRY(check_collection_name(collection.name));
+  CO_TRY(check_collection(collection));
+  CO_TRY(co_await fix_conversions(call.env, call.catalog, manifest.collections));
+  const Timestamp whole_from =
+      manifest.history.horizons.try_emplace(collection.id, manifest.at).first->second;
+  CO_TRY(co_await call.database.backups().archives().begin_arrival(
+      {.collection = collection, .at = manifest.at, .restore = id}, whole_from, call.deadline()));
+  co_return no_content();
+}
+
+Reply finish_arrival(Call& call) {
+  const uint64_t id = CO_TRY(named_restore(call));
+  CO_TRY(co_await call.database.backups().archives().finish_arrival(id, call.deadline()));
+  co_return no_content();
+}
+
+Reply list_deleted_collections(Call& call) {
+  CO_TRY(co_await call.catalog.refresh(call.deadline()));
+  const CatalogView& view = call.catalog.view();
+  const auto describe_one = [&](const Shelved& shelved) {
+    if (shelved.left <= 0s) return JsonText();
+    const bool has_a_date = !shelved.is_arriving() && shelved.at != kNever;
+    return JsonText::object(
+        {{"number", shelved.collection.id},
+         {"id", shelved.collection.name},
+         {"state", shelved.is_arriving() ? "arriving" : "deleted"},
+         {"deletedTime", has_a_date ? format_date(view.history.date_of(shelved.at)) : JsonText()},
+         {"secondsLeft", seconds(shelved.left)}});
+  };
+  co_return respond(
+      200, JsonText::object(
+               {{"collections", JsonText::array_of(std::views::values(view.shelved), describe_one)}}));
+}
+
+Reply undelete_collection(Call& call) {
+  JsonParser parser;
+  const JsonObject body = CO_TRY(JsonObject::parse(parser, call.request.body, {"as"}));
+  const std::string name(CO_TRY(body.require<std::string_view>("as")));
+  CO_TRY(check_collection_name(name));
+  const CollectionId id = CO_TRY(named_number(call));
+  const bool is_back =
+      CO_TRY(co_await call.database.backups().archives().undelete(id, name, call.deadline()));
+  call.database.catch_up(call.session);
+  const JsonText reply = JsonText::object({{"id", name}});
+  co_return is_back ? created(call.collection_url(name), reply) : respond(202, reply);
+}
+
+Reply purge_collection(Call& call) {
+  const catalog::command::Purge purge{CO_TRY(named_number(call))};
+  CO_TRY(co_await call.catalog.safekeep({purge}, call.deadline()));
+  co_return no_content();
+}
+
+}  // namespace varde::api

@@ -1,0 +1,340 @@
+#include "coordinator/archive/archiver.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/rules.h"
+#include "catalog/state/safekeeping_commands.h"
+#include "coordinator/archive/chain.h"
+#include "coordinator/archive/upkeep.h"
+#include "coordinator/backup/backups.h"
+
+namespace varde::archive {
+namespace {
+
+constexpr Duration kPoll = 100ms, kPause = 1s, kIndexTime = 30s, kUpkeepTime = 10min, kSaveEvery = 30s;
+constexpr int kStepsBetweenUpkeep = 16;
+constexpr uint64_t kLeastBytesForABase = 256 << 20;
+
+// A restore or an override changes the past, so no chain can go on over one.
+uint64_t lineage_of(const CatalogView& view) {
+  uint64_t lineage = view.restore ? view.restore->backup : 0;
+  for (const auto& [name, mended] : view.history.overrides) lineage = hash64(encode(name), lineage);
+  return lineage;
+}
+
+// Changes when a collection comes, goes or is redefined.
+auto outline_of(const CatalogView& view) {
+  return std::tuple(view.archive->asked, view.definitions.revision, view.collections.size());
+}
+
+// Leaves out what changes by itself. Older horizons are true as well, since the chain has all that came
+// after.
+uint64_t digest_of(CatalogueCopy copy) {
+  Manifest& manifest = copy.manifest;
+  manifest.at = Timestamp{raw(manifest.at) / Duration(1h).count()};
+  std::tie(manifest.edition, manifest.lead) = std::pair(0, 0s);
+  manifest.history = {.eras = std::move(manifest.history.eras)};
+  return hash64(encode(copy));
+}
+
+// One host's time in charge. It ends when the catalogue's record is no longer the one that it left.
+class Archiver {
+ public:
+  Archiver(const Context& context, Scribe& scribe, Outside& outside)
+      : context_(context), scribe_(scribe), outside_(outside), state_(*view().archive) {
+    tasks_.spawn(keep_linking());
+  }
+
+  [[nodiscard]] bool has_ended() const {
+    return ended_ || !view().archive || view().archive->id != state_.id ||
+           (view().archive->progress != progress() && view().archive->progress != noting_);
+  }
+
+ private:
+  [[nodiscard]] const CatalogView& view() const { return context_.catalog.view(); }
+  [[nodiscard]] const ArchiveProgress& progress() const { return state_.progress; }
+  [[nodiscard]] const ArchiveTerms& terms() const {
+    return has_ended() ? state_.terms : view().archive->terms;
+  }
+
+  template <class Job>
+  auto outside(Job job, Duration timeout = kIndexTime) {
+    using Outcome = std::invoke_result_t<Job&, ObjectStore&>;
+    return outside_.run(
+        terms().destination, timeout,
+        [job = std::move(job), identity = identity_of(view())](ObjectStore& objects) mutable -> Outcome {
+          TRY(check_identity(objects, identity));
+          return job(objects);
+        });
+  }
+
+  // On success, the shards have kept until now all that the record has them keep.
+  Task<Status> confirm() {
+    CO_TRY(co_await context_.catalog.refresh(context_.deadline()));
+    if (has_ended()) co_return Error{Errc::stale};
+    if (progress().until == kNever ||
+        (progress().lineage == lineage_of(view()) && view().horizon <= progress().until) ||
+        !enforced("archive-hold"))
+      co_return Done{};
+    std::ignore = co_await note(progress().broken());
+    ended_ = true;
+    co_return Error{Errc::stale};
+  }
+
+  Task<Status> note(ArchiveProgress wanted, std::set<CollectionId> taken = {}) {
+    noting_ = wanted;
+    catalog::command::NoteArchive command{state_.id, progress(), wanted, std::move(taken)};
+    const Status noted = co_await context_.catalog.safekeep({std::move(command)}, context_.deadline());
+    ended_ |= !noted;
+    if (noted) state_.progress = std::move(wanted);
+    co_return has_ended() ? Status(Error{Errc::stale}) : Done{};
+  }
+
+  Task<> keep_linking() {
+    for (int failures = 0; !has_ended();) {
+      const Instant began = context_.env.now();
+      const auto outline = outline_of(view());
+      const Status linked = co_await add_link();
+      if (has_ended()) break;
+      // The first may only have found that a host is dead.
+      failures = linked ? 0 : failures + 1;
+      if (failures > 1 && (progress().trouble.empty() || failures % 16 == 0)) {
+        spdlog::warn("the archive is stuck: {}", linked.error().detail);
+        ArchiveProgress troubled = progress();
+        troubled.trouble = linked.error().detail;
+        std::ignore = co_await note(std::move(troubled));
+      }
+      co_await sleep(context_.env, failures > 1 ? std::min(kPause, terms().step) : kPoll);
+      while (linked && !has_ended() && !has_finished_base() && context_.env.now() < began + terms().step &&
+             (outline == outline_of(view()) || context_.env.now() < began + kPause))
+        co_await sleep(context_.env, kPoll);
+    }
+  }
+
+  [[nodiscard]] bool has_finished_base() const {
+    return progress().base && links_->contains({kNever, progress().base->at});
+  }
+
+  // A restore then loads at most about twice the map, and the older base can expire.
+  [[nodiscard]] bool needs_a_base() const {
+    const ArchiveProgress& now = progress();
+    if (now.base) return false;
+    return now.until == kNever || is_damaged_ || now.restorable.empty() ||
+           now.restorable.back().until < now.until ||
+           now.link_bytes > std::max(now.base_bytes, kLeastBytesForABase) || has_expired(now.last_base);
+  }
+
+  [[nodiscard]] bool has_expired(Timestamp at) const {
+    return view().history.date_of(at) + terms().retention < view().history.date_of(progress().until);
+  }
+
+  Task<Status> add_link() {
+    if (!links_) {
+      links_ = CO_TRY(co_await outside(list_links));
+      if (progress().base && progress().base->at != kNever) tasks_.spawn(write_base(progress().base->at));
+      tasks_.spawn(keep_up());
+    }
+    if (!sketch_) CO_TRY(co_await begin_link());
+    while (!sketch_->left.empty()) CO_TRY(co_await scribe_.advance(*sketch_, terms().destination));
+    CO_TRY(co_await confirm());
+    const Link& link = sketch_->link;
+    CO_TRY(co_await outside([link](ObjectStore& objects) { return write_link(objects, link); }));
+    links_->insert(link.span);
+
+    ArchiveProgress next = progress();
+    next.until = link.span.until;
+    next.link_bytes += link.bytes();
+    if (link.precedes_a_base) {
+      next.base->at = next.until;
+      next.link_bytes = 0;
+    } else if (has_finished_base()) {
+      next.last_base = std::exchange(next.base, {})->at;
+      next.base_bytes =
+          CO_TRY(co_await outside([at = next.last_base](ObjectStore& objects) -> Result<uint64_t> {
+            return TRY(read_link(objects, {kNever, at})).bytes();
+          }));
+    }
+    next.restorable =
+        co_await offload(context_.env, Work::costly, [links = *links_] { return restorable_in(links); });
+    next.trouble = base_trouble_.empty() ? upkeep_trouble_ : base_trouble_;
+    CO_TRY(co_await note(std::move(next), link.whole));
+    if (link.precedes_a_base) tasks_.spawn(write_base(link.span.until));
+    sketch_.reset();
+    co_return Done{};
+  }
+
+  Task<Status> begin_link() {
+    CO_TRY(co_await confirm());
+    if (view().restoring() || !view().history.unmended().empty())
+      co_return Error{Errc::unavailable,
+                      "it waits for the end of a restore, or of the mending after an override"};
+    if (needs_a_base()) {
+      ArchiveProgress next = progress();
+      next.base = {context_.env.random().next()};
+      if (next.until == kNever) {
+        // Shards hold nothing back for an archive that cannot be written to.
+        CO_TRY(co_await outside(
+            [text = identity_of(view())](ObjectStore& objects) { return objects.put(kIdentity, text); }));
+        std::tie(next.until, next.lineage) = std::pair(context_.clock.now(), lineage_of(view()));
+      }
+      CO_TRY(co_await note(std::move(next)));
+      is_damaged_ = false;
+    }
+
+    context_.clock.observe(progress().until + 1ns);
+    const TimeSpan span{progress().until, context_.clock.now()};
+    Sketch sketch{.link = {span, progress().base && progress().base->at == kNever}, .left = {{.ends = true}}};
+    sketch.link.whole = view().archive->arrived;
+    CatalogueCopy copy{{.id = state_.id, .at = span.until}};
+    add_catalogue_to(copy.manifest, context_);
+    for (const auto& [id, shelved] : view().shelved) {
+      if (shelved.is_arriving()) {
+        sketch.skipped[id] = id;
+      } else if (shelved.at == kNever || shelved.at > span.since) {
+        copy.deleted.push_back(shelved);
+      }
+    }
+    std::optional<Sketch> base;
+    if (sketch.link.precedes_a_base) {
+      base = {.link = {{kNever, span.until}}, .skipped = sketch.skipped, .left = {Cursor{}}};
+      base->skipped.insert(view().definitions.deleted.begin(), view().definitions.deleted.end());
+      for (const auto& [end, cell] : context_.router.map().cells())
+        base->link.cuts.push_back(cell.keys.begin);
+    }
+
+    using Saved = std::pair<uint64_t, std::vector<Edition>>;
+    auto save = [span, base = std::move(base), copy = std::move(copy),
+                 known = digest_](ObjectStore& objects) mutable -> Result<Saved> {
+      if (base) {
+        base->link.editions = {{span, TRY(write_part(objects, base->link.span, encode(copy)))}};
+        TRY(write_sealed(objects, sketch_name(span.until), encode(*base)));
+      }
+      const uint64_t digest = digest_of(copy);
+      if (digest == known) return Saved{digest, {}};
+      return Saved{digest, {{span, TRY(write_part(objects, span, encode(copy)))}}};
+    };
+    std::tie(digest_, sketch.link.editions) = CO_TRY(co_await outside(std::move(save)));
+    sketch_ = std::move(sketch);
+    co_return Done{};
+  }
+
+  // It takes hours, so links go on meanwhile, and the next archiver can take it up.
+  Task<> write_base(Timestamp at) {
+    std::optional<Sketch> sketch;
+    Instant saved = context_.env.now();
+    const auto step = [&]() -> Task<Status> {
+      if (!sketch) {
+        const Result<Sketch> read = co_await outside([at](ObjectStore& objects) -> Result<Sketch> {
+          return decode<Sketch>(TRY(read_sealed(objects, sketch_name(at))));
+        });
+        if (read.is(Errc::not_found) || read.is(Errc::invalid)) co_await give_up_base();
+        sketch = CO_TRY(read);
+      }
+      CO_TRY(co_await scribe_.advance(*sketch, terms().destination));
+      if (!sketch->left.empty() && context_.env.now() < saved + kSaveEvery) co_return Done{};
+      CO_TRY(co_await confirm());
+      CO_TRY(co_await outside([at, sketch = *sketch](ObjectStore& objects) {
+        return sketch.left.empty() ? write_link(objects, sketch.link)
+                                   : write_sealed(objects, sketch_name(at), encode(sketch));
+      }));
+      saved = context_.env.now();
+      if (sketch->left.empty()) links_->insert(sketch->link.span);
+      co_return Done{};
+    };
+    for (int failures = 0; !has_ended() && !links_->contains({kNever, at});) {
+      const Status stepped = co_await step();
+      failures = stepped ? 0 : failures + 1;
+      base_trouble_ = failures > 1 ? "the new base is stuck: " + stepped.error().detail : "";
+      if (!stepped) co_await sleep(context_.env, kPause);
+    }
+  }
+
+  Task<> give_up_base() {
+    ArchiveProgress without = progress();
+    without.base.reset();
+    std::ignore = co_await note(std::move(without));
+    ended_ = true;
+  }
+
+  Task<> keep_up() {
+    for (auto upkeep = std::make_shared<Upkeep>();;) {
+      for (int steps = 0; steps < kStepsBetweenUpkeep; ++steps) co_await sleep(context_.env, terms().step);
+      if (progress().until == kNever) continue;
+      Upkeep::Orders orders{progress().until, progress().base.value_or(ArchiveProgress::Base{}).at, kNever,
+                            terms().step};
+      for (const TimeSpan link : *links_ | std::views::take_while(is_base)) {
+        if (has_expired(link.until)) orders.oldest = link.until;
+      }
+      Result<bool> busy = true;
+      while (busy && *busy)
+        busy = co_await outside(
+            [upkeep, orders](ObjectStore& objects) { return upkeep->step(objects, orders); }, kUpkeepTime);
+      // Once may be because another archiver was merging the same links.
+      const std::string earlier = std::exchange(upkeep_trouble_, busy ? "" : busy.error().detail);
+      if (!busy) {
+        if ((busy.is(Errc::invalid) || busy.is(Errc::not_found)) && earlier == upkeep_trouble_)
+          is_damaged_ |= std::exchange(damage_, earlier) != earlier;
+        upkeep = std::make_shared<Upkeep>();  // Its job may still be running.
+        continue;
+      }
+      std::set<TimeSpan> links = upkeep->links();
+      std::ranges::copy_if(*links_, std::inserter(links, links.end()), [&](TimeSpan link) {
+        return link.until > orders.head || link == TimeSpan{kNever, orders.base};
+      });
+      links_ = std::move(links);
+    }
+  }
+
+  const Context& context_;
+  Scribe& scribe_;
+  Outside& outside_;
+  ArchiveState state_;
+  std::optional<ArchiveProgress> noting_;
+  bool ended_ = false;
+  std::optional<std::set<TimeSpan>> links_;  // Those at the destination.
+  std::optional<Sketch> sketch_;
+  uint64_t digest_ = 0;  // Of the last copy of the catalogue in the chain.
+  std::string base_trouble_, upkeep_trouble_;
+  std::string damage_;       // The last that merging has met,
+  bool is_damaged_ = false;  // and whether no base has been begun since.
+  Scope tasks_;
+};
+
+// An archive that is stuck may take half of the room that a disk had when it began to hold versions back.
+class DiskWatch {
+ public:
+  Task<> look(const Context& context) {
+    const CatalogView& view = context.catalog.view();
+    const ArchiveProgress& progress = view.archive->progress;
+    const bool holds = view.horizon >= progress.until || (progress.base && !progress.trouble.empty());
+    if (!holds || progress.until == kNever) {
+      room_ = 0;
+      co_return;
+    }
+    const uint64_t free = context.env.disk().free_bytes();
+    room_ = std::max(room_, free);
+    if (free > room_ / 2) co_return;
+    spdlog::warn("the archive will have a gap, since this disk has no room for what it has yet to get");
+    catalog::command::NoteArchive give_up{view.archive->id, progress, progress.broken()};
+    std::ignore = co_await context.catalog.safekeep({std::move(give_up)}, context.deadline());
+  }
+
+ private:
+  uint64_t room_ = 0;
+};
+
+}  // namespace
+
+Task<> keep_archive(const Context& context, Scribe& scribe, Outside& outside) {
+  const Catalog& catalog = context.catalog;
+  std::optional<Archiver> archiver;
+  for (DiskWatch disk;;) {
+    co_await sleep(context.env, catalog.leading() ? kPause / 4 : 2 * kPause);
+    if (archiver && (archiver->has_ended() || !catalog.leading())) archiver.reset();
+    if (!catalog.view().archive) continue;
+    if (!archiver && catalog.leading()) archiver.emplace(context, scribe, outside);
+    co_await disk.look(context);
+  }
+}
+
+}  // namespace varde::archive

@@ -1,0 +1,133 @@
+#include "coordinator/archive/scribe.h"
+
+#include "base/env/fan_out.h"
+#include "catalog/admin.h"
+#include "coordinator/backup/backups.h"
+
+namespace varde::archive {
+namespace {
+
+constexpr Duration kReadingTime = 2s, kPageTime = 3s, kPartTime = 15s, kRoundTime = 10s, kShunnedFor = 30s;
+constexpr size_t kCopiedAtOnce = 1 << 20;
+
+Task<Result<Gathered>> gather_some(const Context& context, ArchiveRequest request,
+                                   std::vector<Cursor> cursors, size_t most) {
+  const Instant enough = context.env.now() + kReadingTime;
+  Meter meter(context.env);
+  const auto read = [&](const ArchiveRequest& page) -> Task<Result<ArchiveRequest::Reply>> {
+    charge(2us);
+    co_await meter.pace();
+    co_return harmless(co_await context.router.call(page, context.env.now() + kPageTime));
+  };
+  co_return co_await gather(std::move(request), std::move(cursors), read,
+                            [&](size_t bytes) { return bytes < most && context.env.now() < enough; });
+}
+
+}  // namespace
+
+Bytes identity_of(const CatalogView& view) {
+  return fmt::format("Varde archive of cluster {}\n", cluster_name(view.secret));
+}
+
+Status check_identity(ObjectStore& objects, const Bytes& identity) {
+  const Result<Bytes> found = objects.get(kIdentity);
+  if (found.is(Errc::not_found) || (found && *found != identity))
+    return Error{Errc::io,
+                 "it does not see this cluster's archive there. Is the folder shared, and mounted?"};
+  return found ? Status(Done{}) : found.error();
+}
+
+Scribe::Scribe(const Context& context, Outside& outside) : context_(context), outside_(outside) {
+  context.router.serve<WritePart>([this](const WritePart& request) {
+    const uint64_t* restore = std::get_if<uint64_t>(&request.sink);
+    return restore != nullptr ? copy(*restore, request.cursors) : write(request);
+  });
+}
+
+Task<Result<Haul>> Scribe::write(WritePart request) {
+  ArchiveRequest blank{.at = request.span.until,
+                       .definitions = {.deleted = std::move(request.skipped)},
+                       .since = request.span.since,
+                       .whole = std::move(request.whole)};
+  const auto gathered = std::make_shared<Gathered>(
+      CO_TRY(co_await gather_some(context_, std::move(blank), std::move(request.cursors), kPartBytes)));
+  if (!gathered->haul.part) co_return std::move(gathered->haul);
+  Bytes stored = co_await offload(context_.env, Work::costly, [gathered] { return gathered->pack(); });
+  auto put = [name = part_name(request.span, *gathered->haul.part), stored = std::move(stored),
+              identity = identity_of(context_.catalog.view())](ObjectStore& objects) -> Status {
+    TRY(check_identity(objects, identity));
+    return objects.put(name, stored);
+  };
+  CO_TRY(co_await outside_.run(std::get<Destination>(request.sink), kPartTime, std::move(put)));
+  co_return std::move(gathered->haul);
+}
+
+Task<Result<Haul>> Scribe::copy(uint64_t restore, std::vector<Cursor> cursors) {
+  const RestoreRequest blank = CO_TRY(co_await way_into(context_, restore));
+  const ArchiveRequest original{
+      .at = blank.at, .since = kNever, .only = context_.catalog.view().arrival_by(restore)->original};
+  Gathered gathered = CO_TRY(co_await gather_some(context_, original, std::move(cursors), kCopiedAtOnce));
+  const Bytes page = gathered.versions.page();
+  CO_TRY(co_await spread(context_, decode_trusted<std::vector<LayerVersion>>(page), blank));
+  co_return Haul{.left = std::move(gathered.haul.left)};
+}
+
+// By this host's map. If that is wrong, the rows only travel further.
+Task<std::map<HostId, std::vector<Cursor>>> Scribe::deal(std::vector<Cursor> cursors) {
+  std::erase_if(shunned_, [&](const auto& host) { return host.second <= context_.env.now(); });
+  const auto is_unfit = [&](HostId host) {
+    return host == kNoHost || shunned_.contains(host) || context_.router.suspects(host);
+  };
+  std::vector<HostId> others = context_.catalog.hosts();
+  if (std::ranges::all_of(others, is_unfit)) shunned_.clear();
+  std::erase_if(others, is_unfit);
+  if (others.empty()) others = context_.catalog.hosts();
+
+  std::map<HostId, std::vector<Cursor>> hands;
+  Meter meter(context_.env);
+  for (const Cursor& cursor : cursors) {
+    for (Key key = cursor.homes.begin; key < cursor.homes.end;) {
+      charge(300ns);
+      if (meter.spent()) co_await meter.refill();
+      const auto& cell = context_.router.map().at(key);
+      const HostId leader = cell.shard.leader;
+      const HostId host = is_unfit(leader) ? others[context_.env.random().below(others.size())] : leader;
+      const KeyRange homes{key, std::min(cell.keys.end, cursor.homes.end)};
+      hands[host].emplace_back(cursor).homes = homes;
+      key = homes.end;
+    }
+  }
+  co_return hands;
+}
+
+Task<Status> Scribe::keep_busy(HostId host, WritePart request, Sketch& sketch) {
+  Status outcome = Done{};
+  const Instant enough = context_.env.now() + kRoundTime;
+  for (bool first = true; !request.cursors.empty() && context_.env.now() < enough; first = false) {
+    Result<Haul> haul = co_await context_.router.call_at(host, request, context_.env.now() + kPartTime);
+    if (!haul) {
+      shunned_[host] = context_.env.now() + kShunnedFor;
+      if (first) outcome = fail(Errc::unavailable, "node {}: {}", node_of(host), haul.error().detail);
+      break;
+    }
+    add_to(sketch.link, *haul);
+    request.cursors = std::move(haul->left);
+  }
+  std::ranges::copy(request.cursors, std::back_inserter(sketch.left));
+  co_return outcome;
+}
+
+Task<Status> Scribe::advance(Sketch& sketch, Sink sink) {
+  auto hands = co_await deal(std::exchange(sketch.left, {}));
+  const std::vector<Status> outcomes = co_await fan_out(context_.env, hands.size(), [&](size_t /*index*/) {
+    auto hand = hands.extract(hands.begin());
+    return keep_busy(hand.key(),
+                     {sink, sketch.link.span, sketch.link.whole, sketch.skipped, std::move(hand.mapped())},
+                     sketch);
+  });
+  const auto failed = [](const Status& outcome) { return !outcome; };
+  if (!outcomes.empty() && std::ranges::all_of(outcomes, failed)) co_return outcomes.front();
+  co_return Done{};
+}
+
+}  // namespace varde::archive

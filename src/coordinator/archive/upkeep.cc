@@ -1,0 +1,126 @@
+#include "coordinator/archive/upkeep.h"
+
+#include <deque>
+
+#include "coordinator/archive/chain.h"
+#include "shard/protocol/archive.h"
+
+namespace varde::archive {
+namespace {
+
+constexpr uint64_t kLinksInAWindow = 32, kMostMergedBytes = 64 << 20;
+constexpr size_t kRemovedAtOnce = 256;
+
+// The ends of what began before the links, and then each id's versions in order.
+std::vector<LayerVersion> join(std::vector<LayerVersion> all) {
+  const auto row = [](const LayerVersion& version) {
+    return std::pair(version.layer, Feature(version.feature).id());
+  };
+  std::ranges::sort(all, {}, [&](const LayerVersion& version) {
+    return std::tuple(row(version), is_an_end(version) ? version.end : version.begin, !is_an_end(version));
+  });
+  std::vector<LayerVersion> joined;
+  for (const LayerVersion& version : all) {
+    if (is_an_end(version) && !joined.empty() && row(joined.back()) == row(version) &&
+        joined.back().end == kForever) {
+      joined.back().end = version.end;
+    } else {
+      joined.push_back(version);
+    }
+  }
+  std::ranges::stable_partition(joined, is_an_end);
+  return joined;
+}
+
+Status merge(ObjectStore& objects, std::span<const Link> links) {
+  Link merged{{links.front().span.since, links.back().span.until}, links.back().precedes_a_base};
+  std::deque<Bytes> contents;
+  std::vector<LayerVersion> all;
+  for (const Link& link : links) {
+    std::ranges::copy(link.workspaces, std::back_inserter(merged.workspaces));
+    for (const auto& [when, copy] : link.editions)
+      merged.editions.push_back(
+          {when, TRY(write_part(objects, merged.span, TRY(read_part(objects, link.span, copy))))});
+    for (const Part& part : link.parts) {
+      const Bytes& content = contents.emplace_back(TRY(read_part(objects, link.span, part)));
+      std::ranges::copy(TRY(framed_versions(content)), std::back_inserter(all));
+    }
+  }
+  const std::vector<LayerVersion> joined = join(std::move(all));
+  // Each part has its own stage, since a restore that resumes may have had some of the links already.
+  for (auto next = joined.begin(); next != joined.end();) {
+    std::vector<LayerVersion> some;
+    for (size_t bytes = 0; next != joined.end() && bytes < kPartBytes;)
+      bytes += some.emplace_back(*next++).feature.size();
+    Part& part = merged.parts.emplace_back(TRY(write_part(objects, merged.span, encode(some))));
+    part.stage = static_cast<uint32_t>(merged.parts.size());
+    part.home = Feature(some.front().feature).id().home;
+  }
+  return write_link(objects, std::move(merged));
+}
+
+}  // namespace
+
+// Windows are aligned powers of two, so two archivers never make links that overlap in part.
+Result<bool> Upkeep::merge_some(ObjectStore& objects, std::span<const TimeSpan> path, uint64_t window) {
+  const auto window_of = [&](TimeSpan link) { return raw(link.until) / window; };
+  for (auto first = path.begin(), last = first; first != path.end(); first = last) {
+    last = std::ranges::upper_bound(first, path.end(), window_of(*first), {}, window_of);
+    const TimeSpan stretch{first->since, std::prev(last)->until};
+    if (last == path.end() || last - first == 1 || settled_.contains(stretch)) continue;
+    std::vector<Link> run;
+    uint64_t bytes = 0;
+    for (const TimeSpan span : std::span(first, last)) {
+      const Link& link = run.emplace_back(TRY(read_link(objects, span)));
+      bytes += link.bytes();
+      if (bytes > kMostMergedBytes || !link.whole.empty()) break;
+      if (!link.precedes_a_base && span.until != stretch.until) continue;
+      if (run.size() > 1) {
+        TRY(merge(objects, run));
+        return true;
+      }
+      run.clear();
+      bytes = 0;
+    }
+    settled_.insert(stretch);
+  }
+  return false;
+}
+
+Result<bool> Upkeep::step(ObjectStore& objects, const Orders& orders) {
+  std::set<TimeSpan> found = TRY(list_folders(objects));
+  links_ = TRY(list_links(objects));
+  std::erase_if(emptied_, [&](TimeSpan span) { return found.erase(span) == 0; });
+  std::erase_if(settled_, [&](TimeSpan span) { return span.until < orders.oldest; });
+  found.insert(links_.begin(), links_.end());
+
+  const std::vector<TimeSpan> path = path_to(links_, orders.head);
+  std::set<Timestamp> joints{orders.head};
+  for (const TimeSpan link : path) joints.insert(link.since);
+  const auto is_needless = [&](TimeSpan span) {
+    if (span.until > orders.head) return false;
+    if (is_base(span)) return links_.contains(span) ? span.until < orders.oldest : span.until != orders.base;
+    // One from joint to joint is on the path, or is being merged.
+    const bool is_bypassed =
+        span.since >= *joints.begin() && !(joints.contains(span.since) && joints.contains(span.until));
+    return span.until <= orders.oldest || is_bypassed;
+  };
+  size_t removed = 0;
+  // Nothing expires on the word of a base that someone has removed.
+  if (orders.oldest != kNever && !links_.contains({kNever, orders.oldest})) return false;
+  for (const TimeSpan span : found | std::views::filter(is_needless)) {
+    TRY(objects.remove(index_name(span)));
+    for (const std::string& name : TRY(objects.list(folder_name(span)))) {
+      if (!is_own_name(name)) continue;
+      TRY(objects.remove(folder_name(span) + '/' + name));
+      if (++removed >= kRemovedAtOnce) return true;
+    }
+    emptied_.insert(span);
+    if (++removed >= kRemovedAtOnce) return true;
+  }
+  const uint64_t window = std::bit_ceil(kLinksInAWindow * static_cast<uint64_t>(orders.step.count()));
+  return removed > 0 || TRY(merge_some(objects, path, window)) ||
+         TRY(merge_some(objects, path, kLinksInAWindow * window));
+}
+
+}  // namespace varde::archive

@@ -1,0 +1,94 @@
+#include "sim/archive.h"
+
+#include "api/read/binary.h"
+#include "coordinator/archive/chain.h"
+#include "sim/backup.h"
+
+namespace varde::sim {
+namespace {
+
+using namespace archive;
+
+constexpr const char* kLocation = "/archive";
+
+Task<Status> restore(Cluster& cluster, RestorePlan plan) {
+  Random& random = cluster.world().random();
+  const std::string path = fmt::format("/cluster/restores/{:016x}", plan.manifest.id);
+  CO_TRY(co_await insist(cluster, {"PUT", path, {}, binary::write(plan.manifest)}));
+  CO_TRY(co_await insist(cluster, split_request({key_at({8, 8}), key_at({20, 4})})));
+  std::vector<HttpRequest> sent;
+  for (const RestorePlan::Batch& batch : plan.batches) {
+    std::vector<Task<Result<Bytes>>> calls;
+    // A try from long ago may turn up at any time.
+    if (!sent.empty() && random.chance(0.2))
+      calls.push_back(insist(cluster, sent[random.below(sent.size())]));
+    for (const archive::Part& part : batch.parts) {
+      const PartOrder order{{kLocation}, batch.mark.link, part, plan.selection_for(batch), /*loads=*/true};
+      sent.push_back({"POST", path + "/parts", {}, binary::write(order)});
+      calls.push_back(insist(cluster, sent.back()));
+    }
+    for (const Result<Bytes>& reply : co_await all(cluster.clients(), std::move(calls))) CO_TRY(reply);
+    co_await cluster.sleep(random.between(0ms, Duration(4s) / plan.batches.size()));
+  }
+  CO_TRY(co_await insist(cluster, {"POST", path + "/finish", {}, binary::write(plan.manifest)}));
+  co_return Done{};
+}
+
+}  // namespace
+
+Task<Status> start_archive(Cluster& cluster, ArchivePlan plan) {
+  co_await cluster.sleep(plan.after);
+  const Bytes body =
+      fmt::format(R"({{"destination":"{}","stepSeconds":{},"retentionSeconds":{},"holdSeconds":{}}})",
+                  kLocation, plan.step / 1.0s, plan.retention / 1s, plan.hold / 1s);
+  Result<Bytes> started = co_await insist(cluster, {"PUT", "/cluster/archive", {}, body});
+  // A node whose disk is stuck takes the destination for silent.
+  while (!started && started.error().detail.find("does not answer") != std::string::npos)
+    started = co_await insist(cluster, {"PUT", "/cluster/archive", {}, body});
+  CO_TRY(started);
+  cluster.world().objects->failures = plan.failures;
+  co_return Done{};
+}
+
+std::vector<TimeSpan> await_archive(Cluster& cluster, const check::History& history) {
+  SimObjects& objects = *cluster.world().objects;
+  objects.failures = 0;
+  Timestamp last = kNever;
+  for (const check::Transaction& transaction : history.transactions) last = std::max(last, transaction.at);
+  for (const Duration end = cluster.now() + 90s; cluster.now() < end; cluster.world().run_for(500ms)) {
+    const std::vector<TimeSpan> spans = restorable_in(*list_links(objects));
+    if (!spans.empty() && spans.back().until >= last) return spans;
+  }
+  return {};
+}
+
+Timestamp draw_moment(Random& random, const std::vector<TimeSpan>& restorable,
+                      const check::History& history) {
+  const TimeSpan span = restorable[random.below(restorable.size())];
+  std::vector<Timestamp> events;
+  events.reserve(history.transactions.size());
+  for (const check::Transaction& transaction : history.transactions) events.push_back(transaction.at);
+  if (random.chance(0.3)) events.clear();
+  for (const check::Edit& edit : history.edits) {
+    std::ranges::copy(edit.written_at, std::back_inserter(events));
+    if (edit.commit) events.push_back(*edit.commit);
+  }
+  std::erase_if(events, [&](Timestamp at) { return at <= span.since || span.until < at; });
+  if (events.empty() || random.chance(0.2))
+    return Timestamp{raw(span.since) + random.below(raw(span.until) - raw(span.since) + 1)};
+  return events[random.below(events.size())] - Duration(random.below(2));
+}
+
+void restore_and_inspect(const SimObjects& archive, Timestamp at, uint64_t seed,
+                         const ClusterOptions& options, check::History& history,
+                         const std::vector<Fault>& faults) {
+  const auto load = [&](Cluster& cluster) -> Task<Status> {
+    SimObjects& objects = *cluster.world().objects;
+    objects.contents = archive.contents;
+    RestorePlan plan = CO_TRY(plan_restore(objects, *list_links(objects), at));
+    co_return co_await restore(cluster, std::move(plan));
+  };
+  load_and_inspect(load, at, seed, options, history, faults);
+}
+
+}  // namespace varde::sim

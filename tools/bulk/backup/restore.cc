@@ -1,0 +1,161 @@
+#include <fmt/format.h>
+#include <simdjson.h>
+
+#include "api/read/binary.h"
+#include "bulk/backup/backup_audit.h"
+#include "bulk/backup/line.h"
+#include "bulk/backup/source.h"
+#include "bulk/loader.h"
+#include "catalog/state/conversions.h"
+
+namespace varde {
+namespace {
+
+constexpr size_t kCutsAtOnce = 512, kCollectionBytesAtOnce = 8 << 20, kPageBytes = 1 << 20;
+
+// So that the load spreads from the start. Shards that turn out too small merge again.
+Status split_like_the_source(BlockingLine& line, std::span<const Key> cuts) {
+  while (!cuts.empty()) {
+    const std::span<const Key> batch = cuts.first(std::min(cuts.size(), kCutsAtOnce));
+    TRY(line.call("POST", "/cluster/splits",
+                  fmt::format(R"({{"keys":["{:016x}"]}})", fmt::join(batch, R"(",")"))));
+    cuts = cuts.subspan(batch.size());
+  }
+  return Done{};
+}
+
+// Sends ahead the collections that would make the last request too large.
+Status finish_restore(BlockingLine& line, const std::string& path, Manifest manifest) {
+  std::vector<Collection> batch;
+  size_t bytes = 0;
+  for (Collection& collection : manifest.collections) {
+    if (bytes > kCollectionBytesAtOnce) {
+      TRY(line.call("POST", path + "/collections", binary::write(std::exchange(batch, {}))));
+      bytes = 0;
+    }
+    bytes += encode(collection).size();
+    batch.push_back(std::move(collection));
+  }
+  manifest.collections = std::move(batch);
+  TRY(line.call("POST", path + "/finish", binary::write(manifest)));
+  return Done{};
+}
+
+Result<Duration> retry_window_of(BlockingLine& line) {
+  simdjson::dom::parser parser;
+  double seconds = 0;
+  if (parser.parse(TRY(line.call("GET", "/cluster/settings")))["retrySeconds"].get(seconds) !=
+      simdjson::SUCCESS)
+    return Error{Errc::invalid, "the cluster's settings have no retrySeconds"};
+  return std::chrono::duration_cast<Duration>(seconds * 1s);
+}
+
+Result<std::unique_ptr<RestoreSource>> open_source(const BackupOptions& options,
+                                                   const archive::Resumption& under_way) {
+  const bool is_old =
+      !options.place.is_bucket() && std::filesystem::is_regular_file(options.place.location + "/index");
+  return is_old ? open_old_backup(options) : open_chain(options, under_way);
+}
+
+Status load(RestoreSource& source, const RestoreTarget& target, FunctionRef<Status()> finish) {
+  Progress progress("restored");
+  TRY(source.load(target, progress));
+  TRY(finish());
+  progress.finish();
+  return Done{};
+}
+
+Status restore_cluster(const BackupOptions& options, RestoreSource& source, const RestoreTarget& target,
+                       BlockingLine& first) {
+  const Manifest& manifest = source.manifest();
+  if (!options.accepts_repeats) {
+    const Timestamp now = kNever + std::chrono::system_clock::now().time_since_epoch();
+    TRY(check_keys_can_be_honoured(manifest, TRY(retry_window_of(first)), now));
+  }
+  TRY(first.call("PUT", target.path,
+                 binary::write(Manifest{.id = manifest.id,
+                                        .at = manifest.at,
+                                        .pins = manifest.pins,
+                                        .lead = Duration(raw(manifest.at) - raw(manifest.taken())),
+                                        .format = manifest.format})));
+  BlockingLine line(target.cluster);
+  TRY(split_like_the_source(line, source.cuts()));
+  return load(source, target, [&] { return finish_restore(line, target.path, manifest); });
+}
+
+Status restore_collection(const BackupOptions& options, RestoreSource& source, const RestoreTarget& target) {
+  const Manifest& whole = source.manifest();
+  Manifest one{
+      .at = whole.at, .collections = whole.collections, .history = {.horizons = whole.history.horizons}};
+  one.collections.front().name = options.name;
+  BlockingLine line(target.cluster);
+  TRY(line.call("PUT", target.path + "/arrival", binary::write(one)));
+  return load(source, target, [&]() -> Status {
+    TRY(line.call("POST", target.path + "/arrival"));
+    return Done{};
+  });
+}
+
+}  // namespace
+
+Status narrow_to(Manifest& manifest, const std::string& collection) {
+  if (collection.empty()) return Done{};
+  const auto found = std::ranges::find(manifest.collections, collection, &Collection::name);
+  if (found == manifest.collections.end())
+    return fail(Errc::invalid, "there was no collection '{}' at the time {:016x}", collection,
+                raw(manifest.at));
+  CatalogView view;
+  for (const Collection& other : manifest.collections) view.collections[other.name] = other;
+  manifest.collections = {catalog::with_its_recipe(view, *found)};
+  manifest.pins.clear();
+  manifest.accounts.clear();
+  return Done{};
+}
+
+Status send_versions(BlockingLine& line, const RestoreTarget& target,
+                     std::span<const LayerVersion> versions) {
+  for (auto next = versions.begin(); next != versions.end();) {
+    std::vector<LayerVersion> page;
+    for (size_t bytes = 0; next != versions.end() && bytes < kPageBytes;)
+      bytes += page.emplace_back(*next++).feature.size();
+    TRY(line.call("POST", target.path + "/pages", binary::write(encode(page)),
+                  Feature(page.front().feature).id().home));
+  }
+  return Done{};
+}
+
+Status verify_backup(const BackupOptions& options) {
+  while (true) {
+    const std::unique_ptr<RestoreSource> source = TRY(open_source(options, {}));
+    const Result<std::string> summary = source->check(nullptr);
+    if (!summary && source->is_outdated()) continue;
+    fmt::print("{}", TRY(summary));
+    return Done{};
+  }
+}
+
+Status restore_backup(const BackupOptions& options) {
+  BlockingLine first(options.cluster);
+  const ClusterMap map = TRY(first.map());
+  RestoreTarget target{for_bulk_work(with_every_node(options.cluster, map)), map.nodes.size()};
+  const auto restore = [&](RestoreSource& source) -> Status {
+    const uint64_t id = source.manifest().id;
+    target.path = fmt::format(
+        "/cluster/restores/{:016x}",
+        options.collection.empty() ? id : hash64(encode(std::pair(options.collection, options.name)), id));
+    fmt::print("{}", TRY(source.check(&target)));
+    std::ignore = std::fflush(stdout);
+    return options.collection.empty() ? restore_cluster(options, source, target, first)
+                                      : restore_collection(options, source, target);
+  };
+  while (true) {
+    const Result<Bytes> reply = first.call("GET", "/cluster/restores");
+    const auto under_way = reply.is(Errc::not_found) ? archive::Resumption{}
+                                                     : TRY(binary::read<archive::Resumption>(TRY(reply)));
+    const std::unique_ptr<RestoreSource> source = TRY(open_source(options, under_way));
+    const Status restored = restore(*source);
+    if (restored || !source->is_outdated()) return restored;
+  }
+}
+
+}  // namespace varde

@@ -1,0 +1,42 @@
+// One moment of an archive or a backup, of whichever format.
+#pragma once
+
+#include "bulk/backup/backup.h"
+#include "bulk/progress.h"
+#include "coordinator/archive/restore_plan.h"
+
+namespace varde {
+
+// A cluster that is to get versions.
+struct RestoreTarget {
+  ClientOptions cluster;
+  size_t nodes = 0;
+  std::string path;  // Of the restore.
+};
+
+class RestoreSource {
+ public:
+  virtual ~RestoreSource() = default;
+  // With only the chosen collection, if there is one.
+  [[nodiscard]] virtual const Manifest& manifest() const = 0;
+  [[nodiscard]] virtual const std::vector<Key>& cuts() const = 0;
+  // Reads and checks all that is left to load, and sums it up for the operator. Helpers do the work if they
+  // can.
+  virtual Result<std::string> check(const RestoreTarget* helpers) = 0;
+  virtual Status load(const RestoreTarget& target, Progress& progress) = 0;
+  // Whether the archive has merged or removed links since this was opened.
+  virtual bool is_outdated() { return false; }
+};
+
+// The time that the options name, or else that of the restore under way, or else the latest.
+Result<std::unique_ptr<RestoreSource>> open_chain(const BackupOptions& options,
+                                                  const archive::Resumption& under_way);
+Result<std::unique_ptr<RestoreSource>> open_old_backup(const BackupOptions& options);
+
+// Leaves only that collection, unless its name is empty.
+Status narrow_to(Manifest& manifest, const std::string& collection);
+
+class BlockingLine;
+Status send_versions(BlockingLine& line, const RestoreTarget& target, std::span<const LayerVersion> versions);
+
+}  // namespace varde
