@@ -51,6 +51,70 @@ struct Loop::Reactor {
   std::array<epoll_event, 1024> events{};
 };
 
+struct WatchState {
+  struct Side {
+    std::coroutine_handle<> waiter;
+    Instant deadline;
+    bool armed = false, ready = false;
+  };
+
+  WatchState(Loop& loop, int fd) : loop(loop), fd(fd) { control(EPOLL_CTL_ADD); }
+
+  void control(int operation) {
+    const uint32_t wanted = (sides[0].armed ? EPOLLIN : 0U) | (sides[1].armed ? EPOLLOUT : 0U);
+    // A hang-up is reported even unasked, and once is enough.
+    loop.reactor_->control(operation, fd, {wanted == 0 ? EPOLLONESHOT : wanted, {this}});
+  }
+
+  void wake(bool write, bool ready) {
+    Side& side = sides[write];
+    side.ready = ready;
+    if (const auto waiter = std::exchange(side.waiter, {})) waiter.resume();
+  }
+
+  void arm(bool write) {
+    if (!std::exchange(sides[write].armed, true)) control(EPOLL_CTL_MOD);
+  }
+
+  void wake_from(std::vector<Loop::Callback>& queue, bool write) {
+    queue.emplace_back([this, write] { wake(write, true); });
+  }
+
+  // A side stays armed between waits, until an event finds nobody waiting.
+  void report(uint32_t events) {
+    for (const bool write : {false, true}) {
+      Side& side = sides[write];
+      if (!side.armed || (events & ((write ? EPOLLOUT : EPOLLIN) | EPOLLERR | EPOLLHUP)) == 0) continue;
+      if (side.waiter) {
+        wake_from(loop.input_, write);
+      } else {
+        side.armed = false;
+        control(EPOLL_CTL_MOD);
+      }
+    }
+  }
+
+  void check_by(Instant deadline) {
+    if (deadline >= check_at) return;
+    loop.cancel_timer(timer);
+    check_at = deadline;
+    timer = loop.start_timer(deadline - Loop::now(), [this] {
+      check_at = Instant::max();
+      for (const bool write : {false, true}) {
+        const Side& side = sides[write];
+        if (!side.waiter) continue;
+        side.deadline <= Loop::now() ? wake(write, false) : check_by(side.deadline);
+      }
+    });
+  }
+
+  Loop& loop;
+  int fd;
+  std::array<Side, 2> sides;
+  Instant check_at = Instant::max();
+  Loop::TimerId timer = 0;
+};
+
 Loop::Loop() : reactor_(std::make_unique<Reactor>()) {}
 Loop::~Loop() {
   // Destroying one callback may cancel a timer or post another.
@@ -62,11 +126,10 @@ Loop::~Loop() {
 void Loop::run() {
   while (!stopped_) {
     wait_for_input();
-    if (!slices_.empty() && !has_work()) {
+    if (!slices_.empty() && !has_work(turn_began_)) {
       run_slice();
       continue;
     }
-    turn_began_ = now();
     run_all(input_);
     run_timers(turn_began_);
     const Duration took = finish_turn();
@@ -81,7 +144,9 @@ Duration Loop::finish_turn() {
   while (!posted_.empty() || !turn_end_.empty() || !flushes_.empty()) {
     run_all(!posted_.empty() ? posted_ : !turn_end_.empty() ? turn_end_ : flushes_);
   }
-  const Duration took = now() - turn_began_;
+  unwatched_.clear();
+  turn_ended_ = now();
+  const Duration took = turn_ended_ - turn_began_;
   if (observer_) observer_(took);
   return took;
 }
@@ -93,9 +158,9 @@ Duration Loop::run_slice() {
   return finish_turn();
 }
 
-bool Loop::has_work() const {
+bool Loop::has_work(Instant at) const {
   return !input_.empty() || !posted_.empty() || !turn_end_.empty() || !flushes_.empty() ||
-         (!timers_.empty() && due(timers_.begin()->first) <= now());
+         (!timers_.empty() && due(timers_.begin()->first) <= at);
 }
 
 void Loop::run_all(std::vector<Callback>& queue) {
@@ -129,73 +194,8 @@ void Loop::post_from_any_thread(Callback callback) {
   eventfd_write(reactor_->bell.get(), 1);
 }
 
-struct Watch::State : std::enable_shared_from_this<State> {
-  struct Side {
-    std::coroutine_handle<> waiter;
-    Instant deadline;
-    bool armed = false, ready = false;
-  };
-
-  State(Loop& loop, int fd) : loop(loop), fd(fd) { control(EPOLL_CTL_ADD); }
-
-  void control(int operation) {
-    const uint32_t wanted = (sides[0].armed ? EPOLLIN : 0U) | (sides[1].armed ? EPOLLOUT : 0U);
-    // A hang-up is reported even unasked, and once is enough.
-    loop.reactor_->control(operation, fd, {wanted == 0 ? EPOLLONESHOT : wanted, {this}});
-  }
-
-  void wake(bool write, bool ready) {
-    Side& side = sides[write];
-    side.ready = ready;
-    if (const auto waiter = std::exchange(side.waiter, {})) waiter.resume();
-  }
-
-  void arm(bool write) {
-    if (!std::exchange(sides[write].armed, true)) control(EPOLL_CTL_MOD);
-  }
-
-  void wake_from(std::vector<Loop::Callback>& queue, bool write) {
-    queue.emplace_back([self = shared_from_this(), write] { self->wake(write, true); });
-  }
-
-  // A side stays armed between waits, until an event finds nobody waiting.
-  void report(uint32_t events) {
-    for (const bool write : {false, true}) {
-      Side& side = sides[write];
-      if (!side.armed || (events & ((write ? EPOLLOUT : EPOLLIN) | EPOLLERR | EPOLLHUP)) == 0) continue;
-      if (side.waiter) {
-        wake_from(loop.input_, write);
-      } else {
-        side.armed = false;
-        control(EPOLL_CTL_MOD);
-      }
-    }
-  }
-
-  void check_by(Instant deadline) {
-    if (deadline >= check_at) return;
-    loop.cancel_timer(timer);
-    check_at = deadline;
-    timer = loop.start_timer(deadline - Loop::now(), [self = shared_from_this()] {
-      self->check_at = Instant::max();
-      for (const bool write : {false, true}) {
-        const Side& side = self->sides[write];
-        if (!side.waiter) continue;
-        side.deadline <= Loop::now() ? self->wake(write, false) : self->check_by(side.deadline);
-      }
-    });
-  }
-
-  Loop& loop;
-  int fd;
-  std::array<Side, 2> sides;
-  Instant check_at = Instant::max();
-  Loop::TimerId timer = 0;
-};
-
 void Loop::wait_for_input() {
-  const bool idle = slices_.empty() && !has_work();
-  const Instant from = now();
+  const bool idle = slices_.empty() && !has_work(turn_ended_);
   if (idle) reactor_->ring_at(timers_.empty() ? Instant::max() : due(timers_.begin()->first));
   for (const epoll_event& event : reactor_->poll(idle)) {
     if (event.data.ptr == &reactor_->alarm) {
@@ -205,17 +205,19 @@ void Loop::wait_for_input() {
       std::ranges::move(mailbox_, std::back_inserter(input_));
       mailbox_.clear();
     } else {
-      static_cast<Watch::State*>(event.data.ptr)->report(event.events);
+      static_cast<WatchState*>(event.data.ptr)->report(event.events);
     }
   }
-  if (idle) idle_time_ += now() - from;
+  turn_began_ = now();
+  if (idle) idle_time_ += turn_began_ - turn_ended_;
 }
 
-Watch::Watch(Loop& loop, int fd) : state_(std::make_shared<State>(loop, fd)) {}
+Watch::Watch(Loop& loop, int fd) : state_(std::make_unique<State>(loop, fd)) {}
 
 Watch::~Watch() {
   state_->loop.cancel_timer(state_->timer);
   state_->control(EPOLL_CTL_DEL);
+  state_->loop.unwatched_.push_back(std::move(state_));
 }
 
 Watch::Wait::~Wait() { state_.sides[write_].waiter = {}; }
@@ -223,7 +225,8 @@ Watch::Wait::~Wait() { state_.sides[write_].waiter = {}; }
 void Watch::Wait::await_suspend(std::coroutine_handle<> waiter) {
   state_.sides[write_].waiter = waiter;
   state_.sides[write_].deadline = deadline_;
-  if (deadline_ == kFlush) return state_.wake_from(state_.loop.flushes_, write_);
+  if (deadline_ == kThisTurn)
+    return state_.wake_from(write_ ? state_.loop.flushes_ : state_.loop.posted_, write_);
   state_.arm(write_);
   state_.check_by(deadline_);
 }

@@ -16,6 +16,8 @@
 
 namespace varde {
 
+struct WatchState;
+
 // Only the thread that runs it may call it, except where stated.
 class Loop {
  public:
@@ -47,10 +49,11 @@ class Loop {
 
  private:
   friend class Watch;
+  friend WatchState;
   struct Reactor;
 
   void wait_for_input();
-  [[nodiscard]] bool has_work() const;
+  [[nodiscard]] bool has_work(Instant at) const;
   Duration finish_turn();
   Duration run_slice();
   void run_timers(Instant until);
@@ -59,10 +62,11 @@ class Loop {
 
   std::unique_ptr<Reactor> reactor_;
   const Instant started_ = now();
-  Instant turn_began_ = started_;
+  Instant turn_began_ = started_, turn_ended_ = started_;
   Duration idle_time_{};
   bool stopped_ = false;
   std::vector<Callback> posted_, turn_end_, flushes_, input_, running_;
+  std::vector<std::unique_ptr<WatchState>> unwatched_;  // This turn's callbacks may still point to them.
   std::deque<Callback> slices_;
   Duration owed_to_slices_{};
   // An id is its deadline followed by a serial number, so the map is also the queue.
@@ -77,8 +81,7 @@ class Loop {
 // Lets one coroutine wait to read a descriptor, and another to write it. The descriptor outlives it, and
 // it outlives the waiting coroutines.
 class Watch {
-  friend class Loop;
-  struct State;
+  using State = WatchState;
 
  public:
   // Yields false if the deadline came first. A deadline costs nothing unless it is earlier than the last.
@@ -105,13 +108,15 @@ class Watch {
 
   Wait readable(Instant deadline = Instant::max()) { return {*state_, false, deadline}; }
   Wait writable(Instant deadline = Instant::max()) { return {*state_, true, deadline}; }
+  // The reader waits until all this turn's input has been read.
+  Wait rest_of_input() { return {*state_, false, kThisTurn}; }
   // The writer waits for this turn's flushes.
-  Wait flush() { return {*state_, true, kFlush}; }
+  Wait flush() { return {*state_, true, kThisTurn}; }
 
  private:
-  static constexpr Instant kFlush = Instant::min();
+  static constexpr Instant kThisTurn = Instant::min();
 
-  std::shared_ptr<State> state_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace varde

@@ -40,6 +40,14 @@ Fd catch_stop_signals() {
   std::_Exit(EXIT_SUCCESS);
 }
 
+Task<HttpResponse> at_once(HttpResponse response) { co_return response; }
+
+Task<HttpResponse> with_headers(Task<HttpResponse> answer, Headers more) {
+  HttpResponse response = co_await answer;
+  response.headers.insert(response.headers.end(), more.begin(), more.end());
+  co_return response;
+}
+
 class Node {
  public:
   explicit Node(NodeSetup setup) : setup_(std::move(setup)) {}
@@ -56,7 +64,8 @@ class Node {
   };
 
   void run_lane(Running& running, uint8_t index, std::promise<Status> opened);
-  Task<HttpResponse> answer(Running& running, HttpRequest request);
+  Task<HttpResponse> answer(Running& running, HttpRequest& request);
+  Task<HttpResponse> with_metrics(Lane& asker, Task<HttpResponse> of_host);
   Task<std::vector<Figure>> sum_figures(Lane& asker);
   void give_to_a_lane(Fd socket);
   Task<> stop_on_signal();
@@ -119,7 +128,7 @@ void Node::run_lane(Running& running, uint8_t index, std::promise<Status> opened
   running.service = *std::move(service);
   http_.servers[index] = &running.http.emplace(
       running.lane->loop(), running.lane->metrics(), running.lane->sidelined(), setup_.limits,
-      [this, &running](HttpRequest request) { return answer(running, std::move(request)); }, &http_);
+      [this, &running](HttpRequest& request) { return answer(running, request); }, &http_);
   opened.set_value(Done{});
   running.lane->loop().run();
 }
@@ -144,30 +153,35 @@ void Node::give_to_a_lane(Fd socket) {
       [&running, connection] { running.http->adopt(std::move(*connection)); });
 }
 
-Task<HttpResponse> Node::answer(Running& running, HttpRequest request) {
+Task<HttpResponse> Node::answer(Running& running, HttpRequest& request) {
   setup_.origins.restore_port(request);
-  if (const auto refusal = setup_.origins.check(request)) co_return refusal->response();
+  if (const auto refusal = setup_.origins.check(request)) return at_once(refusal->response());
   request.secure |= setup_.origins.names_a_tls_proxy(request);
   const Headers cors = setup_.origins.cors_headers(request);
   if (!cors.empty() && !find_header(request.headers, "access-control-request-method").empty()) {
-    co_return with_blank_session({.status = 204, .headers = cors});
+    return at_once(with_blank_session({.status = 204, .headers = cors}));
   }
-  const bool health = is_check_of("/health", request),
-             metrics = request.method == "GET" && has_path(request, "/metrics");
+  const bool health = is_check_of("/health", request);
   if (http_.stopping && (health || is_check_of("/ready", request)))
-    co_return HttpRefusal{503, "unavailable", "this node is stopping"}.response();
-  if (health) co_return all_is_well();
-  HttpResponse response = co_await running.service.handle(std::move(request));
+    return at_once(HttpRefusal{503, "unavailable", "this node is stopping"}.response());
+  if (health) return at_once(all_is_well());
+  Task<HttpResponse> answer = running.service.handle(request);
+  if (request.method == "GET" && has_path(request, "/metrics"))
+    answer = with_metrics(*running.lane, std::move(answer));
+  return cors.empty() ? std::move(answer) : with_headers(std::move(answer), cors);
+}
+
+Task<HttpResponse> Node::with_metrics(Lane& asker, Task<HttpResponse> of_host) {
+  HttpResponse response = co_await of_host;
   // The host checks the caller's right to see them, and gives its own figures.
-  if (metrics && response.status == 200) {
-    std::vector<Figure> figures = co_await sum_figures(*running.lane);
+  if (response.status == 200) {
+    std::vector<Figure> figures = co_await sum_figures(asker);
     if (const std::optional<Tls>& tls = setup_.peers.tls) {
       figures.push_back({"varde_certificate_expiry_seconds", static_cast<uint64_t>(tls->expiry()),
                          "When this node's certificate or its authority expires, in Unix time."});
     }
     response.tail += format_metrics(http_.metrics, figures);
   }
-  response.headers.insert(response.headers.end(), cors.begin(), cors.end());
   co_return response;
 }
 

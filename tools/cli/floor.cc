@@ -13,7 +13,7 @@ struct FloorOptions {
   std::string listen = "127.0.0.1:7402", folder, tls;
 };
 
-Task<HttpResponse> answer(HttpRequest request) {
+Task<HttpResponse> answer(const HttpRequest& request) {
   const std::optional<size_t> size = parse_number<size_t>(std::string_view(request.target).substr(1));
   if (!size || *size > kLargestReply) co_return HttpResponse{.status = 404};
   co_return HttpResponse{.headers = {{"Content-Type", "application/octet-stream"}},

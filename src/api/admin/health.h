@@ -6,6 +6,7 @@
 namespace varde {
 
 inline bool has_path(const HttpRequest& request, std::string_view wanted) {
+  if (!request.target.starts_with(wanted)) return false;
   std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
   if (path.ends_with('/')) path.remove_suffix(1);
   return path == wanted;

@@ -7,6 +7,8 @@
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/beast/http/status.hpp>
 
+#include "base/codec.h"
+
 namespace varde {
 
 namespace http = boost::beast::http;
@@ -28,30 +30,49 @@ void split_absolute_target(HttpRequest& request) {
   target.replace(0, path, target[path] == '/' ? "" : "/");
 }
 
-}  // namespace
+// Beast joins the lines of a value that goes on after a line break. Some proxies take them for two fields.
+bool is_folded(Text name, Text value) {
+  const char* first = name.end() + 1;
+  while (*first == ' ' || *first == '\t') ++first;
+  return first != value.data();
+}
 
-// Fills an HttpRequest directly, without Beast's own message in between.
-struct HttpParser::Beast final : http::basic_parser<true> {
-  HttpRequest request;
-  bool expects_continue = false, encoded = false, reads_chunks = false;
+// Fills an HttpRequest directly, without Beast's own message in between. It writes over the headers that the
+// request has, so that their memory serves again.
+struct Beast final : http::basic_parser<true> {
+  HttpRequest& request;
+  size_t fields = 0, hosts = 0, lengths = 0;
+  bool expects_continue = false, reads_chunks = false;
+
+  explicit Beast(HttpRequest& request) : request(request) {
+    header_limit(kMaxHeadBytes);
+    body_limit(kMaxBodyBytes);
+  }
 
   void on_request_impl(http::verb, Text method, Text target, int version, error_code&) override {
     reads_chunks = version >= 11;
     request.method.assign(method.data(), method.size());
     request.target.assign(target.data(), target.size());
-    request.headers.reserve(8);
   }
   void on_field_impl(http::field field, Text name, Text value, error_code& error) override {
+    if (is_folded(name, value)) error = http::error::bad_obs_fold;
     if (is_header_done()) return;  // Trailers may not pose as headers.
-    if (request.headers.size() == kMaxHeaderFields) error = http::error::header_limit;
+    if (fields == kMaxHeaderFields) error = http::error::header_limit;
+    if (field == http::field::host && ++hosts > 1) error = http::error::bad_field;
+    if (field == http::field::content_length && (++lengths > 1 || value.contains(',')))
+      error = http::error::multiple_content_length;
+    if (field == http::field::transfer_encoding && !(reads_chunks && boost::beast::iequals(value, "chunked")))
+      error = http::error::bad_transfer_encoding;
     expects_continue |= field == http::field::expect && boost::beast::iequals(value, "100-continue");
-    encoded |= field == http::field::transfer_encoding;
-    for (char& c : request.headers.emplace_back(name, value).first) {
+    if (fields == request.headers.size()) request.headers.emplace_back();
+    auto& [kept_name, kept_value] = request.headers[fields++];
+    for (char& c : kept_name.assign(name.data(), name.size())) {
       if (c >= 'A' && c <= 'Z') c += 'a' - 'A';
     }
+    kept_value.assign(value.data(), value.size());
   }
-  void on_header_impl(error_code& error) override {
-    if (encoded && !chunked()) error = http::error::bad_transfer_encoding;
+  void on_header_impl(error_code&) override {
+    request.headers.resize(fields);
     if (!request.target.starts_with('/')) split_absolute_target(request);
   }
   void on_body_init_impl(const boost::optional<uint64_t>& length, error_code&) override {
@@ -69,22 +90,40 @@ struct HttpParser::Beast final : http::basic_parser<true> {
   void on_finish_impl(error_code&) override {}
 };
 
-HttpParser::HttpParser() : beast_(std::make_unique<Beast>()) {
-  beast_->header_limit(kMaxHeadBytes);
-  beast_->body_limit(kMaxBodyBytes);
-}
+}  // namespace
 
+struct HttpParser::Parts {
+  HttpRequest request;
+  std::optional<Beast> beast{std::in_place, request};
+  size_t bytes = 0;  // That it has taken in.
+};
+
+HttpParser::HttpParser() : parts_(std::make_unique<Parts>()) {}
 HttpParser::HttpParser(HttpParser&& other) noexcept = default;
 HttpParser& HttpParser::operator=(HttpParser&& other) noexcept = default;
 HttpParser::~HttpParser() = default;
 
+void HttpParser::reset() {
+  constexpr size_t kSmallRequestBytes = 4 << 10;
+  if (std::exchange(parts_->bytes, 0) > kSmallRequestBytes) {
+    parts_ = std::make_unique<Parts>();
+    return;
+  }
+  parts_->request.method.clear();
+  parts_->request.body.clear();
+  parts_->beast.emplace(parts_->request);
+}
+
 std::optional<HttpRefusal> HttpParser::feed(BytesView& input) {
   const bool had_head = has_head();
   // Some clients end a body with a line break that its length leaves out (RFC 9112, section 2.2).
-  if (!beast_->got_some()) input.remove_prefix(std::min(input.find_first_not_of("\r\n"), input.size()));
+  if (!parts_->beast->got_some())
+    input.remove_prefix(std::min(input.find_first_not_of("\r\n"), input.size()));
   error_code error;
   while (!input.empty() && !done() && !error && has_head() == had_head) {
-    input.remove_prefix(beast_->put(boost::asio::const_buffer(input.data(), input.size()), error));
+    const size_t used = parts_->beast->put(boost::asio::const_buffer(input.data(), input.size()), error);
+    input.remove_prefix(used);
+    parts_->bytes += used;
   }
   if (error == http::error::need_more && input.size() > kMaxHeadBytes) error = http::error::header_limit;
   if (!error || error == http::error::need_more) return std::nullopt;
@@ -100,13 +139,13 @@ std::optional<HttpRefusal> HttpParser::feed(BytesView& input) {
   return HttpRefusal{400, "invalid", fmt::format("this is not an HTTP/1.1 request: {}", error.message())};
 }
 
-bool HttpParser::has_head() const { return beast_->is_header_done(); }
-bool HttpParser::done() const { return beast_->is_done(); }
-HttpRequest& HttpParser::request() { return beast_->request; }
-uint64_t HttpParser::declared_length() const { return beast_->content_length().value_or(0); }
-bool HttpParser::keep_alive() const { return beast_->keep_alive(); }
-bool HttpParser::expects_continue() const { return beast_->expects_continue; }
-bool HttpParser::reads_chunks() const { return beast_->reads_chunks; }
+bool HttpParser::has_head() const { return parts_->beast->is_header_done(); }
+bool HttpParser::done() const { return parts_->beast->is_done(); }
+HttpRequest& HttpParser::request() { return parts_->request; }
+uint64_t HttpParser::declared_length() const { return parts_->beast->content_length().value_or(0); }
+bool HttpParser::keep_alive() const { return parts_->beast->keep_alive(); }
+bool HttpParser::expects_continue() const { return parts_->beast->expects_continue; }
+bool HttpParser::reads_chunks() const { return parts_->beast->reads_chunks; }
 
 namespace {
 
@@ -115,11 +154,15 @@ std::string_view reason_for(int status) {
   return {reason.data(), reason.size()};
 }
 
-std::string_view present_date() {
-  thread_local std::time_t second = -1;
-  thread_local std::string text;
-  if (const std::time_t now = std::time(nullptr); now != std::exchange(second, now))
-    text = fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(now));
+// The status line, and the headers that every reply begins with.
+BytesView start_of_head(int status) {
+  thread_local std::pair<int, std::time_t> made_for;
+  thread_local Bytes text;
+  if (const std::pair wanted(status, std::time(nullptr)); wanted != std::exchange(made_for, wanted)) {
+    // A cache would show a client a map without its own commits, or show it to someone without a token.
+    text = fmt::format("HTTP/1.1 {} {}\r\nDate: {:%a, %d %b %Y %H:%M:%S} GMT\r\nCache-Control: no-store",
+                       status, reason_for(status), fmt::gmtime(wanted.second));
+  }
   return text;
 }
 
@@ -134,28 +177,29 @@ HttpResponse HttpRefusal::response() const {
 }
 
 Bytes format_head(const HttpResponse& response, bool keep_alive, bool chunked) {
-  Bytes head;
-  head.reserve(512);
-  head.append("HTTP/1.1 ").append(fmt::format_int(response.status).c_str());
-  head.append(" ").append(reason_for(response.status));
-  head.append("\r\nDate: ").append(present_date());
-  // A cache would show a client a map without its own commits, or show it to someone without a token.
-  head.append("\r\nCache-Control: no-store");
+  constexpr size_t kMostForTheRest = 96;
+  const BytesView start = start_of_head(response.status);
+  size_t room = start.size() + kMostForTheRest;
+  for (const auto& [name, value] : response.headers) room += name.size() + value.size() + 4;
+  Bytes head(room, '\0');
+  char* end = head.data();
+  const auto add = [&end](auto... texts) { ((end = write_bytes(end, texts)), ...); };
+  add(start);
   // A proxy that compresses a reply makes its ETag weak, and so useless for If-Match.
-  if (!find_header(response.headers, "ETag").empty()) head.append(", no-transform");
+  if (!find_header(response.headers, "ETag").empty()) add(", no-transform");
   for (const auto& [name, value] : response.headers) {
-    head.append("\r\n").append(name).append(": ").append(value);
+    add("\r\n", BytesView(name), ": ");
     // A value may repeat a client's text, which must not be able to start a header of its own.
-    std::replace_if(
-        head.end() - std::ssize(value), head.end(), [](char c) { return c == '\r' || c == '\n'; }, ' ');
+    end = std::ranges::transform(value, end, [](char c) { return c == '\r' || c == '\n' ? ' ' : c; }).out;
   }
   if (response.more) {
-    if (chunked) head.append("\r\nTransfer-Encoding: chunked");
+    if (chunked) add("\r\nTransfer-Encoding: chunked");
   } else if (response.status != 204 && response.status != 304) {
-    head.append("\r\nContent-Length: ");
-    head.append(fmt::format_int(response.body.size() + response.tail.size()).c_str());
+    const fmt::format_int length(response.body.size() + response.tail.size());
+    add("\r\nContent-Length: ", BytesView(length.data(), length.size()));
   }
-  head.append(keep_alive ? "\r\nConnection: keep-alive\r\n\r\n" : "\r\nConnection: close\r\n\r\n");
+  keep_alive ? add("\r\nConnection: keep-alive\r\n\r\n") : add("\r\nConnection: close\r\n\r\n");
+  head.resize(end - head.data());
   return head;
 }
 

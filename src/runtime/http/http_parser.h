@@ -20,7 +20,7 @@ struct HttpRefusal {
   [[nodiscard]] HttpResponse response() const;
 };
 
-// Reads one HTTP/1.x request.
+// Reads one HTTP/1.x request at a time. It refuses any whose end a proxy might place elsewhere.
 class HttpParser {
  public:
   HttpParser();
@@ -32,6 +32,9 @@ class HttpParser {
   // once after the head, so that the caller can refuse the body.
   std::optional<HttpRefusal> feed(BytesView& input);
 
+  // For another request, which will use the same memory if this one's was small.
+  void reset();
+
   [[nodiscard]] bool has_head() const;
   [[nodiscard]] bool done() const;
   HttpRequest& request();
@@ -42,8 +45,8 @@ class HttpParser {
   [[nodiscard]] bool reads_chunks() const;  // HTTP/1.0 has none.
 
  private:
-  struct Beast;
-  std::unique_ptr<Beast> beast_;
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
 };
 
 // The status line and headers, with those that every reply has: no cache may keep one. A reply in parts ends

@@ -91,16 +91,16 @@ Task<> HttpServer::converse(Stream& stream, Backlog backlog) {
     if (!backlog.request) {
       const Bytes pipelined = std::exchange(backlog.unread, {});
       Stream::Input input{Io::ok, pipelined};
-      if (pipelined.empty()) input = co_await stream.read(Loop::now() + limits_.idle, kLargeBodyBytes);
+      if (pipelined.empty()) input = co_await stream.read(loop_.turn_began() + limits_.idle, kLargeBodyBytes);
       if (input.status != Io::ok) co_return;
-      HttpParser& parser = backlog.request.emplace();
+      HttpParser& parser = backlog.request.emplace(take_parser());
       if (const auto refusal = co_await receive(stream, parser, input.bytes, backlog.unread)) {
         co_await reply(stream, refusal->response(), parser.request().method != "HEAD", false);
         break;
       }
       if (HttpServer* lane = lane_for(parser.request()); lane && hand_over(*lane, stream, backlog)) co_return;
     }
-    open = co_await exchange(stream, *backlog.request);
+    open = co_await exchange(stream, *std::move(backlog.request));
   }
   backlog = {};
   co_await stream.linger(Loop::now() + kLinger);
@@ -129,7 +129,19 @@ bool HttpServer::hand_over(HttpServer& lane, Stream& stream, Backlog& backlog) {
   return true;
 }
 
-Task<bool> HttpServer::exchange(Stream& stream, HttpParser& parser) {
+HttpParser HttpServer::take_parser() {
+  if (spare_parsers_.empty()) return {};
+  HttpParser parser = std::move(spare_parsers_.back());
+  spare_parsers_.pop_back();
+  return parser;
+}
+
+void HttpServer::give_back(HttpParser parser) {
+  constexpr size_t kMostSpare = 64;
+  if (spare_parsers_.size() < kMostSpare) spare_parsers_.emplace_back(std::move(parser)).reset();
+}
+
+Task<bool> HttpServer::exchange(Stream& stream, HttpParser parser) {
   HttpRequest& request = parser.request();
   request.secure = stream.secure();
   request.gone = [&stream] { return stream.hung_up(); };
@@ -137,16 +149,16 @@ Task<bool> HttpServer::exchange(Stream& stream, HttpParser& parser) {
   const bool with_body = request.method != "HEAD";
   if (!with_body) request.method = "GET";
   const Charge counted(metrics_.requests, 1);
-  HttpResponse response = co_await answer(std::move(request));
-  const bool keep_alive = parser.keep_alive() && !winding_down_;
-  if (!response.more) co_return co_await reply(stream, std::move(response), with_body, keep_alive);
-  const bool chunked = parser.reads_chunks();
+  HttpResponse response = co_await answer(request);
+  const bool keep_alive = parser.keep_alive() && !winding_down_, chunked = parser.reads_chunks();
+  give_back(std::move(parser));
+  if (!response.more) co_return co_await reply(stream, response, with_body, keep_alive);
   co_return co_await reply_in_parts(stream, std::move(response), with_body, keep_alive && chunked, chunked);
 }
 
 Task<std::optional<HttpRefusal>> HttpServer::receive(Stream& stream, HttpParser& parser, BytesView input,
                                                      Bytes& unread) {
-  const Instant began = Loop::now();
+  const Instant began = loop_.turn_began();
   Charge buffered(metrics_.buffered_bytes, 0);
   while (true) {
     const bool had_head = parser.has_head();
@@ -181,7 +193,7 @@ bool HttpServer::can_buffer(uint64_t bytes) const {
   return std::cmp_less_equal(metrics_.buffered_bytes.get() + bytes, limit);
 }
 
-Task<HttpResponse> HttpServer::answer(HttpRequest request) {
+Task<HttpResponse> HttpServer::answer(HttpRequest& request) {
   const Instant began = Loop::now();
   const bool read = request.method == "GET";
   const Charge buffered(metrics_.buffered_bytes, request.body.size() + request.target.size());
@@ -197,7 +209,7 @@ Task<HttpResponse> HttpServer::answer(HttpRequest request) {
   const Charge listing(listing_, lists ? 1 : 0);
   HttpResponse response;
   try {
-    response = co_await handler_(std::move(request));
+    response = co_await handler_(request);
   } catch (const std::exception& error) {
     spdlog::error("a request failed with an exception: {}", error.what());
     response = HttpRefusal{500, "internal", "the request failed inside the node; see its log"}.response();
@@ -211,7 +223,7 @@ Task<HttpResponse> HttpServer::answer(HttpRequest request) {
   co_return response;
 }
 
-Task<bool> HttpServer::reply(Stream& stream, HttpResponse response, bool with_body, bool keep_alive) {
+Task<bool> HttpServer::reply(Stream& stream, const HttpResponse& response, bool with_body, bool keep_alive) {
   const Bytes head = format_head(response, keep_alive);
   std::array<BytesView, 3> pieces{head, response.body, response.tail};
   const size_t size = response.body.size() + response.tail.size();

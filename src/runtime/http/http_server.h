@@ -33,7 +33,7 @@ struct HttpLanes {
 // writes the reply. Nothing watches the socket meanwhile, so a request outlives its client.
 class HttpServer {
  public:
-  using Handler = std::function<Task<HttpResponse>(HttpRequest)>;
+  using Handler = std::function<Task<HttpResponse>(HttpRequest&)>;  // The request outlives the task.
 
   HttpServer(Loop& loop, Metrics& metrics, Roll& sidelined, HttpLimits limits, Handler handler,
              HttpLanes* lanes = nullptr)
@@ -62,12 +62,14 @@ class HttpServer {
   // Takes both, unless the node is stopping.
   bool hand_over(HttpServer& lane, Stream& stream, Backlog& backlog);
   [[nodiscard]] int64_t connections_of_node() const;
-  Task<bool> exchange(Stream& stream, HttpParser& parser);  // False ends the connection.
+  HttpParser take_parser();
+  void give_back(HttpParser parser);
+  Task<bool> exchange(Stream& stream, HttpParser parser);  // False ends the connection.
   // `input` holds the request's first bytes. Leaves any that follow it in `unread`.
   Task<std::optional<HttpRefusal>> receive(Stream& stream, HttpParser& parser, BytesView input,
                                            Bytes& unread);
-  Task<HttpResponse> answer(HttpRequest request);
-  Task<bool> reply(Stream& stream, HttpResponse response, bool with_body, bool keep_alive);
+  Task<HttpResponse> answer(HttpRequest& request);
+  Task<bool> reply(Stream& stream, const HttpResponse& response, bool with_body, bool keep_alive);
   Task<bool> reply_in_parts(Stream& stream, HttpResponse response, bool with_body, bool keep_alive,
                             bool chunked);
   [[nodiscard]] bool can_buffer(uint64_t bytes) const;
@@ -81,6 +83,7 @@ class HttpServer {
   static constexpr int64_t kMostListings = 4;
   Counter listing_;  // Requests in progress that list the cluster.
   Throttle failures_;
+  std::vector<HttpParser> spare_parsers_;
   Intake<Loop> intake_;
   // These have no time to wait behind others, but each lists every shard.
   AdmissionQueue<Loop> listings_{loop_, kBurstAdmission, [this] { return listing_.get() >= kMostListings; }};

@@ -45,6 +45,16 @@ ssize_t send_some(int socket, std::span<BytesView> pieces) {
   return sendmsg(socket, &message, MSG_NOSIGNAL);
 }
 
+std::optional<Io> send_now(int socket, std::span<BytesView>& pieces) {
+  if (!pieces.empty()) take(pieces, 0);
+  while (!pieces.empty()) {
+    const ssize_t sent = send_some(socket, pieces);
+    if (sent < 0) return errno == EAGAIN || errno == EINTR ? std::nullopt : std::optional(socket_failure());
+    for (ssize_t left = sent; left > 0;) left -= std::ssize(take(pieces, left));
+  }
+  return Io::ok;
+}
+
 bool seal_some(TlsSession& tls, std::span<BytesView>& pieces) {
   size_t size = 0;
   for (const BytesView piece : pieces) size += piece.size();
@@ -88,7 +98,8 @@ Duration Stream::silence() const {
 Task<Io> Stream::handshake(Instant deadline) {
   while (secure()) {
     const TlsSession::Step step = connection_.tls->handshake();
-    if (const Io sent = co_await send_sealed(deadline - Loop::now()); sent != Io::ok) co_return sent;
+    if (const Io sent = co_await write(std::span<BytesView>(), deadline - Loop::now()); sent != Io::ok)
+      co_return sent;
     if (step != TlsSession::Step::needs_input) co_return tls_outcome(step);
     if (!co_await watch_->readable(deadline)) co_return Io::timed_out;
   }
@@ -124,34 +135,34 @@ Task<Io> Stream::read_exactly(Bytes& into, size_t size, Instant deadline) {
   co_return Io::ok;
 }
 
-Task<Io> Stream::write(std::span<BytesView> pieces, Duration patience) {
-  if (!secure()) co_return co_await send(pieces, patience);
-  while (!pieces.empty()) {
-    if (!seal_some(*connection_.tls, pieces)) co_return Io::failed;
-    if (const Io sent = co_await send_sealed(patience); sent != Io::ok) co_return sent;
-  }
-  co_return Io::ok;
+Soon<Io> Stream::write(std::span<BytesView> pieces, Duration patience) {
+  if (const std::optional<Io> sent = write_now(pieces)) return *sent;
+  return write_rest(pieces, patience);
 }
 
 Task<Io> Stream::write(BytesView bytes, Duration patience) {
   co_return co_await write(std::span(&bytes, 1), patience);
 }
 
-Task<Io> Stream::send_sealed(Duration patience) {
-  const Bytes sealed = connection_.tls->take_output();
-  BytesView piece = sealed;
-  co_return co_await send(std::span(&piece, 1), patience);
+std::optional<Io> Stream::write_now(std::span<BytesView>& pieces) {
+  if (!secure()) return send_now(connection_.socket.get(), pieces);
+  while (true) {
+    if (unsent_.empty()) {
+      if (!pieces.empty() && !seal_some(*connection_.tls, pieces)) return Io::failed;
+      unsent_ = sealed_ = connection_.tls->take_output();
+    }
+    std::span rest(&unsent_, 1);
+    if (const std::optional<Io> sent = send_now(connection_.socket.get(), rest); sent != Io::ok) return sent;
+    Bytes().swap(sealed_);
+    if (pieces.empty()) return Io::ok;
+  }
 }
 
-Task<Io> Stream::send(std::span<BytesView> pieces, Duration patience) {
-  if (!pieces.empty()) take(pieces, 0);
-  while (!pieces.empty()) {
-    const ssize_t sent = send_some(connection_.socket.get(), pieces);
-    if (sent < 0 && errno != EAGAIN && errno != EINTR) co_return socket_failure();
-    if (sent < 0 && !co_await watch_->writable(Loop::now() + patience)) co_return Io::timed_out;
-    for (ssize_t left = sent; left > 0;) left -= std::ssize(take(pieces, left));
+Task<Io> Stream::write_rest(std::span<BytesView> pieces, Duration patience) {
+  while (co_await watch_->writable(Loop::now() + patience)) {
+    if (const std::optional<Io> sent = write_now(pieces)) co_return *sent;
   }
-  co_return Io::ok;
+  co_return Io::timed_out;
 }
 
 Task<> Stream::linger(Instant deadline) {

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "base/task.h"
+#include "base/soon.h"
 #include "runtime/loop.h"
 #include "runtime/net/tls.h"
 #include "runtime/posix.h"
@@ -40,14 +40,16 @@ class Stream {
   [[nodiscard]] bool hung_up() const;      // The other end has closed at least its own direction.
   [[nodiscard]] Duration silence() const;  // Since the kernel last received data, whenever that was read.
   Task<Io> handshake(Instant deadline);    // Nothing to do without TLS.
+  Watch::Wait readable(Instant deadline) { return watch_->readable(deadline); }
   // Some bytes, at most `limit`. They lie in the thread's one read buffer: use them before suspending.
   // They come in a later turn, unless the reader is `eager` and they are there already.
   Task<Input> read(Instant deadline, size_t limit = SIZE_MAX, bool eager = false);
   Task<Io> read_exactly(Bytes& into, size_t size, Instant deadline);
   // All the pieces, in one system call if they fit. Consumes the views. Times out if the other end takes
   // nothing for `patience`.
-  Task<Io> write(std::span<BytesView> pieces, Duration patience);
+  Soon<Io> write(std::span<BytesView> pieces, Duration patience);
   Task<Io> write(BytesView bytes, Duration patience);
+  Watch::Wait rest_of_input() { return watch_->rest_of_input(); }
   // For the writer: waits until this turn of the loop has done its work, and sends what it has to send.
   Watch::Wait flush_time() { return watch_->flush(); }
   // Ends our side, and discards input until the other side ends too. Closing with input unread would
@@ -55,11 +57,14 @@ class Stream {
   Task<> linger(Instant deadline);
 
  private:
-  Task<Io> send(std::span<BytesView> pieces, Duration patience);
-  Task<Io> send_sealed(Duration patience);
+  // Sends what is sealed, and then the pieces. Nothing, if the socket has no room for the rest.
+  std::optional<Io> write_now(std::span<BytesView>& pieces);
+  Task<Io> write_rest(std::span<BytesView> pieces, Duration patience);
 
   Connection connection_;
   std::optional<Watch> watch_;
+  Bytes sealed_;
+  BytesView unsent_;  // Of that.
 };
 
 }  // namespace varde

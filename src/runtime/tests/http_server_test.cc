@@ -174,6 +174,27 @@ TEST_F(HttpServerTest, RefusesMalformedRequests) {
   EXPECT_EQ(answered_, 1);
 }
 
+TEST_F(HttpServerTest, RefusesWhatAProxyMightFrameOtherwise) {
+  for (const char* head :
+       {"1.1\r\nTransfer-Encoding: gzip, chunked", "1.1\r\nTransfer-Encoding: chunked x",
+        "1.1\r\nTransfer-Encoding: identity\r\nTransfer-Encoding: chunked",
+        "1.1\r\nTransfer-Encoding:\r\n chunked", "1.0\r\nTransfer-Encoding: chunked",
+        "1.1\r\nA: b\r\n Content-Length: 5", "1.1\r\nContent-Length: 5, 5",
+        "1.1\r\nContent-Length: 5\r\nContent-Length: 5", "1.1\r\nContent-Length : 5",
+        "1.1\r\nContent-Length: +5", "1.1\r\nA: b\nContent-Length: 5", "1.1\r\nHost: a\r\nHost: b"}) {
+    EXPECT_THAT(ask(Bytes("POST / HTTP/") + head + "\r\n\r\n0\r\n\r\n"),
+                AllOf(StartsWith("HTTP/1.1 400"), EndsWith("<end>")))
+        << head;
+  }
+  EXPECT_EQ(answered_, 0);
+}
+
+TEST_F(HttpServerTest, ARequestHasNothingOfTheOneBefore) {
+  ask("POST /long HTTP/1.1\r\nContent-Length: 6\r\nX-Name: secret\r\n\r\nsecret");
+  EXPECT_EQ(varying(ask("GET /a HTTP/1.1\r\nA:\r\n\r\n")),
+            "HTTP/1.1 200 OK\r\nSeen: \r\nContent-Length: 7\r\nConnection: keep-alive\r\n\r\nGET /a ");
+}
+
 TEST_F(HttpServerTest, SurvivesMutatedRequests) {
   Random random(1);
   for (int round = 0; round < 3000; ++round) {
