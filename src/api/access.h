@@ -10,6 +10,6 @@ inline constexpr std::array<std::string_view, 3> kRoles{"reader", "editor", "adm
 inline std::string_view name_of(Account::Role role) { return kRoles.at(static_cast<size_t>(role)); }
 
 // Checks the caller's token against the route, and puts the caller in the session. Requires Services::access.
-Task<Status> authorize(Call& call, const Route& route);
+Soon<Status> authorize(Call& call, const Route& route);
 
 }  // namespace varde::api

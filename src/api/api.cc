@@ -209,7 +209,7 @@ Reply dispatch(Call& call) {
     if (!captures) continue;
     if (call.access) CO_TRY(co_await authorize(call, route));
     call.collection = CO_TRY(percent_decode(captures->collection, false));
-    call.id = CO_TRY(percent_decode(captures->id, false));
+    if (!captures->id.empty()) call.id = CO_TRY(percent_decode(captures->id, false));
     CO_TRY(read_parameters(call, route, query));
     CO_TRY(check_nothing_unread(call, route));
     CO_TRY(check_preconditions(call, route));
@@ -255,17 +255,26 @@ void correct_route(const Call& call, HttpResponse& response) {
 
 }  // namespace
 
-Task<HttpResponse> Api::handle(HttpRequest request) {
-  Call call{services_, request, {.gone = std::move(request.gone)}};
+uint64_t Api::cluster() {
+  if (const CatalogView& view = services_.catalog.view(); cluster_ == 0 || view.secret != digested_secret_) {
+    digested_secret_ = view.secret;
+    cluster_ = cluster_digest(view);
+  }
+  return cluster_;
+}
+
+Task<HttpResponse> Api::handle(const HttpRequest& request) {
+  Call call{services_, request, {.gone = request.gone}};
   call.recent_steps = &recent_steps_;
-  const uint64_t cluster = cluster_digest(call.catalog.view());
+  const uint64_t cluster = this->cluster();
   if (const auto meant = call.header("varde-cluster"); meant && parse_hex(*meant) != cluster) {
     if (cluster == 0) co_return problem({Errc::unavailable, "this node has yet to hear from its cluster"});
     co_return problem(421, "other-cluster", "this node belongs to another cluster than the request names");
   }
   Result<HttpResponse> result = co_await dispatch(call);
   if (!call.profile->is_plain()) co_await call.profile->conclude(call, result);
-  HttpResponse response = result ? *std::move(result) : problem(result.error());
+  if (!result) result = problem(result.error());
+  HttpResponse& response = *result;
   // A refusal may rest on the newest commits, so no follower may show the client a map without them.
   if (response.status >= 400 && response.status < 429) services_.database.catch_up(call.session);
   response.headers.emplace_back("Varde-Session", session_in_reply(call));

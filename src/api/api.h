@@ -40,10 +40,15 @@ class Api {
   }
 
   // Answers any request, however malformed. Every reply carries Varde-Session.
-  Task<HttpResponse> handle(HttpRequest request);
+  // The request outlives the task.
+  Task<HttpResponse> handle(const HttpRequest& request);
 
  private:
+  uint64_t cluster();  // As cluster_digest().
+
   Services services_;
+  Bytes digested_secret_;
+  uint64_t cluster_ = 0;
   api::RecentSteps recent_steps_;
   Scope chores_;
 };

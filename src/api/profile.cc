@@ -29,8 +29,8 @@ Result<Crs> Profile::crs(const Call& /*call*/, const Dataset& dataset, std::opti
 
 std::string Profile::crs_name(const Call& /*call*/, Crs crs) const { return name_in_reply(crs); }
 
-Task<Result<Page>> Profile::search(Call& call, Search search) const {
-  return call.database.search(call.session, std::move(search));
+Task<Result<Page>> Profile::search(Call& call, const Search& search) const {
+  return call.database.search(call.session, search);
 }
 
 Task<Status> Profile::show(Call& /*call*/, const Dataset& /*dataset*/, Page& /*page*/) const {

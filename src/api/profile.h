@@ -44,7 +44,7 @@ class Profile {
                                         std::optional<std::string_view> named, bool binary) const;
   [[nodiscard]] virtual std::string crs_name(const Call& call, Crs crs) const;
 
-  virtual Task<Result<Page>> search(Call& call, Search search) const;
+  virtual Task<Result<Page>> search(Call& call, const Search& search) const;
   // Respells a page of plain rows, which have the fields and the CRS that were asked for.
   virtual Task<Status> show(Call& call, const Dataset& dataset, Page& page) const;
   [[nodiscard]] virtual std::unique_ptr<Save> save(Call& call) const;

@@ -244,7 +244,8 @@ class Database {
   [[nodiscard]] Status check_not_lost(std::string_view session) const;
 
   // With `near`, the nearest come first. With `ids_only`, the page has the whole count and no rows.
-  Task<Result<Page>> search(Session& session, Search search);
+  // The search outlives the task.
+  Task<Result<Page>> search(Session& session, const Search& search);
   // Visits those that exist, each with its place in `names` and its version. It sees every acknowledged
   // commit, but is not one snapshot, and adds no dependency to a workspace.
   Task<Status> look_up(Session& session, WorkspaceId workspace, std::span<const FeatureName> names,

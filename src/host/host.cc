@@ -115,7 +115,7 @@ Result<std::unique_ptr<Host>> Host::open(Env& env, HostConfig config) {
   return std::unique_ptr<Host>(new Host(std::move(parts)));
 }
 
-Task<HttpResponse> Host::handle(HttpRequest request) {
+Task<HttpResponse> Host::handle(const HttpRequest& request) {
   const Counted in_progress(parts_->requests);
   if (const std::string& divergence = parts_->member.replicas().divergence(); !divergence.empty())
     co_return with_blank_session(api::problem(Error{Errc::unavailable, divergence}));
@@ -136,7 +136,7 @@ Task<HttpResponse> Host::handle(HttpRequest request) {
     if (const Status current = co_await parts_->weigh_session(request); !current)
       co_return with_blank_session(api::problem(current.error()));
   }
-  co_return co_await parts_->api->handle(std::move(request));
+  co_return co_await parts_->api->handle(request);
 }
 
 Task<> Host::retire() {

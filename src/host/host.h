@@ -41,7 +41,7 @@ class Host {
   // As abrupt as a crash. Destroy the tasks that handle() returned first.
   ~Host();
 
-  Task<HttpResponse> handle(HttpRequest request);
+  Task<HttpResponse> handle(const HttpRequest& request);  // The request outlives the task.
   // For a planned stop: hands over what it leads, and lets requests in progress finish.
   Task<> retire();
   // Once all the node's hosts have retired, and just before the exit: as Replicas::seal().

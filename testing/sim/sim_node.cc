@@ -165,7 +165,7 @@ Task<HttpResponse> SimNode::admit_and_handle(Lane& lane, HttpRequest request) {
     co_return HttpResponse{.status = 429};
   const Roll::Entry started = door.start();
   lane.env.charge(&CpuCosts::request);
-  co_return co_await lane.host->handle(std::move(request));
+  co_return co_await lane.host->handle(request);
 }
 
 Task<> SimNode::answer(Lane& lane, HttpRequest request, uint64_t number) {

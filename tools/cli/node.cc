@@ -95,7 +95,7 @@ std::vector<Figure> figures_of(const Host& host) {
 
 Result<Service> open_host(Env& env, HostConfig config) {
   const std::shared_ptr<Host> host = TRY(Host::open(env, std::move(config)));
-  return Service{[host](HttpRequest& request) { return host->handle(std::move(request)); },
+  return Service{[host](const HttpRequest& request) { return host->handle(request); },
                  [host] { return host->retire(); }, [host] { return figures_of(*host); },
                  [host] { return host->seal(); }};
 }

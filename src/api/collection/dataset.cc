@@ -17,6 +17,17 @@ Result<const Collection*> cached(const Call& call, std::string_view name) {
   return &found->second;
 }
 
+bool may_be_newer_than_workspace(const Call& call, const Dataset& dataset) {
+  return dataset.succession && call.workspace != kLiveMap;
+}
+
+Task<Result<Dataset>> confirm_dataset(Call& call) {
+  const Dataset dataset = CO_TRY(co_await look_up(call, [&] { return find_dataset(call, call.collection); }));
+  if (may_be_newer_than_workspace(call, dataset))
+    CO_TRY(co_await check_workspace_knows(call, *dataset.succession));
+  co_return dataset;
+}
+
 }  // namespace
 
 bool Description::readable(const Collection& collection) {
@@ -175,13 +186,10 @@ Task<Status> confirm_descriptions(Call& call) {
   co_return fail(Errc::unavailable, "{}, and {}", refreshed.error().detail, current.error().detail);
 }
 
-Task<Result<Dataset>> dataset_of(Call& call) {
-  const auto find = [&call] { return find_dataset(call, call.collection); };
-  Result<Dataset> dataset = find();
-  if (!dataset) dataset = co_await look_up(call, find);
-  if (dataset && dataset->succession && call.workspace != kLiveMap)
-    CO_TRY(co_await check_workspace_knows(call, *dataset->succession));
-  co_return dataset;
+Soon<Result<Dataset>> dataset_of(Call& call) {
+  Result<Dataset> dataset = find_dataset(call, call.collection);
+  if (dataset && !may_be_newer_than_workspace(call, *dataset)) return dataset;
+  return confirm_dataset(call);
 }
 
 }  // namespace varde::api

@@ -76,6 +76,6 @@ Task<Status> check_workspace_knows(Call& call, Succession succession);
 Task<Status> confirm_descriptions(Call& call);
 
 // The one that the path names.
-Task<Result<Dataset>> dataset_of(Call& call);
+Soon<Result<Dataset>> dataset_of(Call& call);
 
 }  // namespace varde::api

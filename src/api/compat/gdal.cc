@@ -117,11 +117,11 @@ class Gdal final : public Profile {
   }
 
   // It takes an empty page for the end, and would show a part of the answer as all of it.
-  Task<Result<Page>> search(Call& call, Search search) const override {
+  Task<Result<Page>> search(Call& call, const Search& search) const override {
     if (call.parameter("datetime"))
       co_return Error{Errc::invalid,
                       "GDAL does not say which field a date is for; test the field with -where"};
-    co_return co_await first_rows(call, call.session, std::move(search));
+    co_return co_await first_rows(call, call.session, search);
   }
 
   Task<Status> show(Call& call, const Dataset& dataset, Page& page) const override {

@@ -97,7 +97,8 @@ class Qgis final : public Profile {
   }
 
   // It takes an empty page for the end, and would show a part of the answer as all of it.
-  Task<Result<Page>> search(Call& call, Search search) const override {
+  Task<Result<Page>> search(Call& call, const Search& asked) const override {
+    Search search = asked;
     CO_TRY(mend_filter_from_qgis(call, search.query));
     Page page = CO_TRY(co_await first_rows(call, call.session, search));
     // A save is taken to have seen every commit up to the opening, whose node's clock may be ahead of this

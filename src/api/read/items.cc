@@ -70,7 +70,7 @@ Result<Search> parse_search(const Call& call, const Dataset& dataset) {
                 .storage = dataset.storage.epsg};
 }
 
-HttpResponse binary_page(const Call& call, Page page) {
+HttpResponse binary_page(const Call& call, Page&& page) {
   const binary::PageHeader header{page.snapshot, page.count, page.receipt, page.next};
   const bool compact = call.wants_compact();
   HttpResponse response =
@@ -218,7 +218,7 @@ Reply search_items(Call& call) {
   Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   search.compact = call.wants_compact() && presentation.as_stored();
   search.compact_from_afar = !call.wants_binary() && presentation.as_stored() && call.profile->is_plain();
-  Page page = CO_TRY(co_await call.profile->search(call, std::move(search)));
+  Page page = CO_TRY(co_await call.profile->search(call, search));
   if (!call.wants_binary()) CO_TRY(co_await check_geometries(call.env, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
   if (call.wants_binary()) co_return binary_page(call, std::move(page));
@@ -234,7 +234,7 @@ Reply count_items(Call& call) {
   search.query.fields.reset();
   // Of all that `near` says, only that a match has a geometry bears on their number.
   if (std::exchange(search.query.near, std::nullopt) && !search.query.bbox) search.query.bbox = kWholePlane;
-  const Page page = CO_TRY(co_await call.profile->search(call, std::move(search)));
+  const Page page = CO_TRY(co_await call.profile->search(call, search));
   co_return respond(
       200, JsonText::object({{"count", page.count}, {"snapshot", page.snapshot}, {"receipt", page.receipt}}));
 }
@@ -244,7 +244,7 @@ Reply get_item(Call& call) {
   Search search = CO_TRY(parse_search(call, dataset));
   search.query.id = dataset.feature_id(call.id);
   Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
-  Page page = CO_TRY(co_await call.profile->search(call, std::move(search)));
+  Page page = CO_TRY(co_await call.profile->search(call, search));
   if (!call.wants_binary()) CO_TRY(co_await check_geometries(call.env, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
   if (!call.profile->is_plain()) CO_TRY(co_await call.profile->show(call, dataset, page));
@@ -255,7 +255,7 @@ Reply get_item(Call& call) {
   }
   for (const auto& [feature, version] : rows_of(page)) {
     if (call.wants_binary()) {
-      response = binary_page(call, page);
+      response = binary_page(call, Page(page));
     } else {
       response = in_crs(call, co_await linked_feature(call, feature, version), presentation.crs);
     }

@@ -19,7 +19,7 @@ PageRoom::PageRoom(const Context& context, Session& session, size_t copies)
       limit_(context.reply_memory->pressed() ? kFreeBytesWhenPressed : kFreeBytes),
       largest_row_(context.catalog.format() >= 2 ? kFreeBytes : 0) {}
 
-void PageRoom::start_wide_if_usual() {
+void PageRoom::begin() {
   if (context_->pages_to_start_wide == 0 || context_->reply_memory->pressed()) return;
   --context_->pages_to_start_wide;
   started_wide_ = reservation().try_grow(copies_ * kWideStartBytes);
@@ -61,6 +61,8 @@ bool PageRoom::settle(size_t bytes) {
     reservation().resize(copies_ * bytes);
   return true;
 }
+
+bool PageRoom::keep(size_t bytes) { return settle(bytes) || std::exchange(dropped_bytes_, bytes) > 0; }
 
 Task<Status> PageRoom::await_room(size_t bytes, Instant deadline) {
   if (co_await reservation().await_resize(bytes, deadline - 1s)) co_return Done{};

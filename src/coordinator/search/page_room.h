@@ -23,21 +23,25 @@ class PageRoom {
   // For a larger one that comes after `bytes` of rows. An empty page waits, and any other may get false.
   Task<Result<bool>> admit_row(size_t bytes, size_t row, Instant deadline);
 
-  // Runs `fill`, which sets `bytes` to the size of its page. A row that is read by id comes unannounced, so
-  // a page that a large one has taken past the room is dropped, and filled again when memory is free.
+  // Before a page is read. Each widening asks the shard again, so after a large page the next few reserve
+  // more from the start.
+  void begin();
+  // A row that is read by id comes unannounced, and a large one may take its page past the room. That page is
+  // to be dropped, and read again after widen().
+  bool keep(size_t bytes);
+  Task<Status> widen(Instant deadline) { return await_room(needed_for(dropped_bytes_), deadline); }
+  // Does all this around `fill`, which sets `bytes` to the size of its page.
   template <class Fill>
   std::invoke_result_t<Fill, size_t&> fill(Instant deadline, Fill fill) {
-    start_wide_if_usual();
-    for (bool waited = false;; waited = true) {
+    begin();
+    while (true) {
       size_t bytes = 0;
-      if (auto page = co_await fill(bytes); !page || settle(bytes) || waited) co_return std::move(page);
-      CO_TRY(co_await await_room(needed_for(bytes), deadline));
+      if (auto page = co_await fill(bytes); !page || keep(bytes)) co_return std::move(page);
+      CO_TRY(co_await widen(deadline));
     }
   }
 
  private:
-  // Each widening asks the shard again, so after a large page the next few reserve more from the start.
-  void start_wide_if_usual();
   Reservation& reservation();
   [[nodiscard]] size_t needed_for(size_t bytes) const;
   bool settle(size_t bytes);
@@ -48,6 +52,7 @@ class PageRoom {
   size_t copies_ = 1;
   size_t limit_ = 1 << 20;
   size_t largest_row_ = 0;
+  size_t dropped_bytes_ = 0;
   bool started_wide_ = false;
 };
 

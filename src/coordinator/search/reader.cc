@@ -1,5 +1,6 @@
 #include "coordinator/search/reader.h"
 
+#include <boost/container/small_vector.hpp>
 #include <numeric>
 
 #include "coordinator/search/cells.h"
@@ -16,6 +17,17 @@ constexpr size_t kFetchRows = 768;      // In one request.
 
 constexpr size_t kBatch = 256;
 constexpr size_t kBatchBytes = 1 << 20;  // Of features that are fetched together, but need not be.
+
+// Nearly every wave is of one shard.
+template <class T>
+using Wave = boost::container::small_vector<T, 1>;
+
+template <class T>
+Task<> await_all(Env& env, Wave<Task<T>>& calls, Wave<T>& replies) {
+  auto each =
+      co_await all(env, std::vector(std::move_iterator(calls.begin()), std::move_iterator(calls.end())));
+  std::ranges::move(each, std::back_inserter(replies));
+}
 
 bool is_bulky(const Answer& answer) {
   return answer.count >= kSearchRows || answer.rows.size() >= kSearchBytes / 2;
@@ -37,10 +49,14 @@ Status Lookup::check_known() const {
 
 Task<Result<Answer>> Reader::page(const Predicate& read, View view, Position from, uint32_t limit,
                                   PageRoom& room, Layer::Kind kind) {
-  if (read.query().id) co_return co_await page_by_id(read, view);
-  Task<Result<Answer>> first = gather(read, view, from, limit, room, kind);
-  Answer part = CO_TRY(co_await (read.is_plain() ? std::move(first) : while_wanted(std::move(first))));
-  if (!part.stubs) co_return part;
+  if (read.query().id) return page_by_id(read, view);
+  Task<Result<Answer>> gathered = gather(read, view, from, limit, room, kind, Stubs::replaced);
+  return read.is_plain() ? std::move(gathered) : while_wanted(std::move(gathered));
+}
+
+// Makes a page of whole features, given its first part with stubs.
+Task<Result<Answer>> Reader::replace_stubs(const Predicate& read, View view, Position from, uint32_t limit,
+                                           PageRoom& room, Layer::Kind kind, Answer part) {
   if (std::exchange(view.compact, false)) co_return co_await page(read, view, from, limit, room, kind);
 
   Answer answer{.at = part.at};
@@ -54,7 +70,7 @@ Task<Result<Answer>> Reader::page(const Predicate& read, View view, Position fro
     CO_TRY(co_await pause());
     // Where most stubs turn out not to match, a small page must not go through them a few at a time.
     const uint32_t wanted = std::max(limit - answer.count, std::min(examined - answer.count, kSearchRows));
-    part = CO_TRY(co_await while_wanted(gather(read, view, *answer.next, wanted, room, kind)));
+    part = CO_TRY(co_await while_wanted(gather(read, view, *answer.next, wanted, room, kind, Stubs::kept)));
   }
 }
 
@@ -142,13 +158,15 @@ Task<Result<Timestamp>> Reader::common_time(GridBox area, View view) {
 }
 
 Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position from, uint32_t limit,
-                                    PageRoom& room, Layer::Kind kind) {
+                                    PageRoom& room, Layer::Kind kind, Stubs stubs) {
   const GridBox area = kind == Layer::Kind::features ? read.area() : kOffMapBox;
   const Key end = std::min(last_key(area), read.query().before.value_or(Position{kEndKey}).key) + 1;
 
   // One shard can choose the time by itself. That saves a round, unless the map turns out to be wrong.
   bool one_shard = context_.router.cell_of(first_key(area)).end >= end;
   Answer answer{.at = view.time.at, .compact = view.compact};
+  const View first_view = view;
+  const Position first = from;
   Position last;
   size_t wave = kFirstWave;
   const size_t widest = widest_wave(read.query(), kWidestWave);
@@ -163,24 +181,31 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
     const auto bytes = static_cast<uint32_t>(std::min({left, kSearchBytes, kWaveBytes / wave}));
     const auto row_bytes =
         static_cast<uint32_t>(room.largest_row() == 0 ? 0 : std::max<size_t>(room.largest_row(), bytes));
-    std::vector<KeyRange> asked;
-    std::vector<Task<Result<SearchReply>>> calls;
+    Wave<KeyRange> asked;
+    Wave<Task<Result<SearchReply>>> calls;
     itinerary.for_each_cell({next, end}, [&](Key key, KeyRange cell) {
       asked.push_back({key, std::min(cell.end, end)});
       calls.push_back(context_.replica_reads.search(
           SearchRequest{key, key == from.key ? from.id : FeatureId{}, asked.back().end, kind, read.query(),
                         view.time, view.overlay, std::min(limit - answer.count, kSearchRows), bytes,
                         is_bulky(answer) || (!read.is_plain() && calls.size() >= kFirstWave), view.ordered,
-                        row_bytes, /*witness=*/{}, /*replica=*/0, view.compact},
+                        row_bytes, /*witness=*/{}, /*replica=*/0, view.compact, /*nearest=*/{},
+                        /*tally=*/false, &read},
           view.from, read.is_plain() && !is_bulky(answer), deadline_));
       return calls.size() < std::min(wave, widest);
     });
     if (calls.empty()) break;
-    std::vector<Result<SearchReply>> replies = co_await all(context_.env, std::move(calls));
+    Wave<Result<SearchReply>> replies;
+    if (calls.size() == 1) {
+      replies.push_back(co_await calls.front());
+    } else {
+      co_await await_all(context_.env, calls, replies);
+    }
 
     wave = std::min(2 * wave, kWidestWave);
     for (size_t i = 0; i < replies.size(); ++i) {
-      SearchReply reply = CO_TRY(harmless(std::move(replies[i])));
+      if (!replies[i]) co_return harmless(replies[i].error());
+      SearchReply& reply = *replies[i];
       if (view.time.mode != ReadTime::Mode::exact && reply.end < end) {
         one_shard = false;
         break;
@@ -196,7 +221,10 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
       answer.count += reply.count;
       answer.digest += reply.digest;
       answer.stubs |= reply.stubs;
-      if (answer.stubs && answer.compact) co_return answer;
+      if (answer.stubs && answer.compact) {
+        next = end;
+        break;
+      }
       last = std::max(last, reply.last);
       if (answer.roster.empty()) std::swap(answer.roster, reply.roster);
       std::ranges::move(reply.roster, std::back_inserter(answer.roster));
@@ -211,15 +239,13 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
           from = answer.compact ? after(last) : after_last(read, BytesView(answer.rows).substr(last_part));
         bool ends = answer.count == limit || room.is_full(answer.rows.size());
         if (!ends && reply.withheld != 0) {
+          const size_t withheld = reply.withheld;
           replies.clear();
-          ends = !CO_TRY(co_await room.admit_row(answer.rows.size(), reply.withheld, deadline_));
+          ends = !CO_TRY(co_await room.admit_row(answer.rows.size(), withheld, deadline_));
         }
-        if (ends) {
-          answer.next = from;
-          co_return answer;
-        }
+        if (ends) answer.next = from;
         view.time = ReadTime::exactly(answer.at);
-        next = from.key;
+        next = ends ? end : from.key;
         wave = 1;
         break;
       }
@@ -233,7 +259,8 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
     }
     if (next < end && (wave > 2 * kFirstWave || is_bulky(answer))) CO_TRY(co_await pause());
   }
-  co_return answer;
+  if (!answer.stubs || stubs == Stubs::kept) co_return answer;
+  co_return co_await replace_stubs(read, first_view, first, limit, room, kind, std::move(answer));
 }
 
 Task<Result<Answer>> Reader::page_by_id(const Predicate& read, View view) {
@@ -276,8 +303,8 @@ Task<Result<FetchRequest::Reply>> Reader::fetch(std::vector<FetchRequest::Wanted
   std::ranges::sort(missing, {}, [&](size_t index) { return std::pair(home_of(index), index); });
 
   for (size_t bytes = 0; !missing.empty();) {
-    std::vector<std::span<const size_t>> batches;
-    std::vector<Task<Result<FetchRequest::Reply>>> calls;
+    Wave<std::span<const size_t>> batches;
+    Wave<Task<Result<FetchRequest::Reply>>> calls;
     for (std::span<const size_t> rest = missing; !rest.empty(); rest = rest.subspan(batches.back().size())) {
       FetchRequest request{.key = home_of(rest.front()), .time = time, .for_mending = for_mending_};
       const KeyRange cell = context_.router.cell_of(request.key);
@@ -288,7 +315,12 @@ Task<Result<FetchRequest::Reply>> Reader::fetch(std::vector<FetchRequest::Wanted
       batches.push_back(rest.first(request.wanted.size()));
       calls.push_back(context_.router.call(std::move(request), deadline_));
     }
-    std::vector<Result<FetchRequest::Reply>> replies = co_await all(context_.env, std::move(calls));
+    Wave<Result<FetchRequest::Reply>> replies;
+    if (calls.size() == 1) {
+      replies.push_back(co_await calls.front());
+    } else {
+      co_await await_all(context_.env, calls, replies);
+    }
     std::vector<size_t> still_missing;
     for (size_t i = 0; i < replies.size(); ++i) {
       FetchRequest::Reply reply = CO_TRY(harmless(std::move(replies[i])));
@@ -351,10 +383,10 @@ void Reader::allow_time_for(std::span<const GridBox> areas) {
   page_ends_ = deadline_ += time_for_shards(context_, areas);
 }
 
-Task<Result<Predicate>> Reader::compile(Query query) {
-  const bool aside = is_too_long(env(), Predicate::cost_to_compile(query));
-  Task<Result<Predicate>> compiled = context_.compiler.compile(std::move(query));
-  return aside ? while_wanted(std::move(compiled)) : std::move(compiled);
+Soon<Result<Predicate>> Reader::compile(const Query& query) {
+  Soon<Result<Predicate>> compiled = context_.compiler.compile(query);
+  if (!compiled.await_ready()) compiled = while_wanted(std::move(compiled).as_task());
+  return compiled;
 }
 
 Task<Result<std::shared_ptr<const QuerySet>>> Reader::index(std::vector<Query> queries) {

@@ -79,7 +79,7 @@ class Reader {
   // For a page that is short of time, and cannot end where it is.
   void go_on() { page_ends_ = std::min(deadline_, env().now() + kRequestTime); }
   // These may wait for another thread, but no longer than the request has.
-  Task<Result<Predicate>> compile(Query query);
+  Soon<Result<Predicate>> compile(const Query& query);
   Task<Result<std::shared_ptr<const QuerySet>>> index(std::vector<Query> queries);
   Task<Status> settle(Judge& judge, FunctionRef<void()> step);  // Repeats it until it misses nothing.
 
@@ -136,8 +136,11 @@ class Reader {
   }
 
   Task<Result<Answer>> page_by_id(const Predicate& read, View view);
+  enum class Stubs : uint8_t { kept, replaced };
   Task<Result<Answer>> gather(const Predicate& read, View view, Position from, uint32_t limit, PageRoom& room,
-                              Layer::Kind kind);
+                              Layer::Kind kind, Stubs stubs);
+  Task<Result<Answer>> replace_stubs(const Predicate& read, View view, Position from, uint32_t limit,
+                                     PageRoom& room, Layer::Kind kind, Answer part);
   Task<Status> append_whole(const Predicate& read, View view, const Answer& part, uint32_t limit,
                             PageRoom& room, Answer& answer);
   Task<Status> fetch_whole(CollectionId collection, View view, std::span<const FoundRow> rows);

@@ -155,10 +155,31 @@ Task<Status> await_snapshot(const Context& context, Timestamp snapshot) {
   co_return Done{};
 }
 
-Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, Session& session,
-                               Search search, Instant& tried_at) {
+namespace {
+
+// For a first page that outlasts a short recent window. A shard may choose its time, so the pin has a span.
+Task<> keep_present_pinned(const Context& context) {
+  const Duration window = context.catalog.view().settings.recent_window;
+  const Timestamp began = context.clock.now();
+  Pin pin = cursor_pin(context, context.env.random().next(), began - window / 4, kEverywhere, {});
+  pin.until = began + kAnswerWithin;
+  while (true) {
+    co_await sleep(context.env, window / 3);
+    std::ignore = co_await add_cursor_pin(context, pin);
+  }
+}
+
+// It may start over, and `tried_at`, if there is one, is set to when it last did.
+Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Session& session,
+                             const Search& search, Instant* tried_at) {
+  Scope pinning;
+  if (search.cursor.empty() && !search.snapshot &&
+      context.catalog.view().settings.recent_window < kAnswerWithin + kMostTimeForShards)
+    pinning.spawn(keep_present_pinned(context));
   Reader reader(context, context.deadline(), &session);
-  const Predicate read = CO_TRY(co_await reader.compile(std::move(search.query)));
+  const Result<Predicate> compiled = co_await reader.compile(search.query);
+  if (!compiled) co_return compiled.error();
+  const Predicate& read = *compiled;
   const Instant last_for_room = reader.deadline();
   reader.allow_time_for(read);
   const Instant deadline = reader.deadline();
@@ -185,8 +206,10 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   bool unsure_of_time = may_start_over && !context.catalog.has_answered();
   bool unsure_of_clock = view.time.mode == ReadTime::Mode::current;
   Answer answer;
-  Query covered = read.query();
-  for (bool again = true; std::exchange(again, false); tried_at = context.env.now()) {
+  Receipt receipt{read.query()};
+  Query& covered = receipt.query;
+  for (bool again = true, first = true; std::exchange(again, false); first = false) {
+    if (tried_at != nullptr && !first) *tried_at = context.env.now();
     std::optional<Draft> draft;
     if (search.workspace != kLiveMap) {
       const ReadTime time = search.snapshot && search.cursor.empty() ? view.time : present_for(session);
@@ -204,16 +227,19 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     const bool afar = search.compact_from_afar && !context.router.is_led_on_this_node(first_key(read.area()));
     view.compact = (search.compact || afar) && context.catalog.format() >= 2;
     PageRoom room(context, session);
-    Result<Answer> found = co_await room.fill(last_for_room, [&](size_t& bytes) -> Task<Result<Answer>> {
-      Result<Answer> page = co_await read_page(reader, read, view, cursor.from, search.limit, room);
-      if (page) bytes = page->rows.size();
-      co_return std::move(page);
-    });
+    room.begin();
+    Result<Answer> found = co_await read_page(reader, read, view, cursor.from, search.limit, room);
+    while (found && !room.keep(found->rows.size())) {
+      found = Answer{};
+      CO_TRY(co_await room.widen(last_for_room));
+      found = co_await read_page(reader, read, view, cursor.from, search.limit, room);
+    }
     // This host took the present from a clock that was behind the horizon, and the refusal has set it right.
     // Or the workspace has just left its base.
     again = found.is(Errc::history_gone) && std::exchange(may_start_over, false);
     if (again) continue;
-    answer = CO_TRY(std::move(found));
+    if (!found) co_return found.error();
+    answer = *std::move(found);
     if (std::exchange(unsure_of_time, false)) again = co_await was_behind(context, answer, deadline);
     // If it was behind, the time that it chose for several shards may lie beneath commits that are long
     // acknowledged.
@@ -242,7 +268,9 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
   advance(session, answer.at);
   cursor.digest += answer.digest;
   const std::optional<Position> edge = covered.near ? covered.near->before : answer.next;
-  Receipt receipt{std::move(covered), answer.at, view.overlay, cursor.digest};
+  receipt.at = answer.at;
+  receipt.overlay = view.overlay;
+  receipt.digest = cursor.digest;
   if (cursor.began) {
     // The last page also says that nothing lies beyond it.
     const Receipt shown{answer.next ? receipt.query : read.query(), answer.at, {}, cursor.digest};
@@ -264,6 +292,31 @@ Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, S
     page.next = sign(context, cursor);
   }
   co_return page;
+}
+
+// What has gone may be only the workspace's state of the time when the search began.
+Task<Result<Page>> first_page_in_workspace(const Context& context, Workspaces& workspaces, Session& session,
+                                           const Search& search) {
+  Instant tried_at = context.env.now();
+  Result<Page> page = co_await find_page(context, workspaces, session, search, &tried_at);
+  if (!page.is(Errc::history_gone)) co_return std::move(page);
+  const Query& query = search.query;
+  const std::optional<Pin> pin = context.catalog.pin_of(Pin::Kind::workspace, search.workspace);
+  const bool may_have_a_pinned_base =
+      !pin || !pin->area || query.near || query.id || pin->area->contains(Predicate::area_of(query));
+  if (may_have_a_pinned_base &&
+      tried_at + context.catalog.view().settings.recent_window / 2 < context.env.now())
+    co_return Error{Errc::unavailable, "the search took too long"};
+  co_return std::move(page);
+}
+
+}  // namespace
+
+Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, Session& session,
+                               const Search& search) {
+  if (search.workspace != kLiveMap && search.cursor.empty())
+    return first_page_in_workspace(context, workspaces, session, search);
+  return find_page(context, workspaces, session, search, nullptr);
 }
 
 }  // namespace varde

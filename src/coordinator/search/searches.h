@@ -9,9 +9,8 @@ namespace varde {
 Task<Status> await_snapshot(const Context& context, Timestamp snapshot);
 
 // One page of a client's search, with its receipt and cursor. In a workspace, it records the dependency.
-// It may start over, and `tried_at` is set to when it last did.
 Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, Session& session,
-                               Search search, Instant& tried_at);
+                               const Search& search);
 
 // A cursor keeps its times for longer than the recent window by pins. `pinned` is when it last did, or else
 // the oldest of those times. The window may have outgrown the `lifetime` of those pins, if that is known.

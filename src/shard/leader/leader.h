@@ -100,9 +100,14 @@ class Leader {
   [[nodiscard]] const Ledger& ledger() const { return state_.ledger(); }
 
   // leader_reads.cc
-  Task<Result<Timestamp>> choose_time(Key key, ReadTime time, Blocks blocks,
-                                      std::optional<Witness> witness = {});
-  Task<Status> admit(Key key, Timestamp at, Blocks blocks, FunctionRef<bool()> fold);
+  Soon<Result<Timestamp>> choose_time(Key key, ReadTime time, const Blocks& blocks,
+                                      const std::optional<Witness>& witness = {});
+  Task<Result<Timestamp>> confirm_time(Key key, ReadTime time, Blocks blocks, std::optional<Witness> witness);
+  Timestamp take_time(ReadTime time);
+  Soon<Status> admit(Key key, Timestamp at, const Blocks& blocks, FunctionRef<bool()> fold);
+  struct Entrant;
+  std::optional<Task<Status>> hindrance(Entrant& read);
+  Task<Status> admit_after(Task<Status> wait, Entrant read);
   Task<Status> next_slice(Key key, Judge& judge);
   Status check_history(Timestamp at, std::optional<GridBox> area, std::optional<Layer> only = {});
   Status check_history_of(WorkspaceId space, Timestamp at);  // Wherever it has read or written.

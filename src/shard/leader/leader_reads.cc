@@ -20,12 +20,27 @@ Error history_gone() {
   return {Errc::history_gone, "the versions of that time are no longer kept for this area"};
 }
 
+Task<Status> give_up(std::string why) { co_return Error{Errc::outcome_unknown, std::move(why)}; }
+
 constexpr auto kNothingToFold = [] { return true; };
 
 }  // namespace
 
-Task<Result<Timestamp>> Leader::choose_time(Key key, ReadTime time, Blocks blocks,
-                                            std::optional<Witness> witness) {
+Soon<Result<Timestamp>> Leader::choose_time(Key key, ReadTime time, const Blocks& blocks,
+                                            const std::optional<Witness>& witness) {
+  if (time.mode == ReadTime::Mode::exact ||
+      (time.mode == ReadTime::Mode::current && tenure_.was_lately_confirmed()))
+    return take_time(time);
+  return confirm_time(key, time, blocks, witness);
+}
+
+Timestamp Leader::take_time(ReadTime time) {
+  clock_.observe(time.at);
+  return time.mode == ReadTime::Mode::exact ? time.at : clock_.now();
+}
+
+Task<Result<Timestamp>> Leader::confirm_time(Key key, ReadTime time, Blocks blocks,
+                                             std::optional<Witness> witness) {
   if (time.mode == ReadTime::Mode::fresh || time.mode == ReadTime::Mode::peek) {
     // A prepared part may have been acknowledged at any time in its window, so its outcome is needed.
     const uint64_t known = concurrency_.last_serial();
@@ -39,29 +54,43 @@ Task<Result<Timestamp>> Leader::choose_time(Key key, ReadTime time, Blocks block
     CO_TRY(co_await admit(key, kForever, Blocks(blocks.place, earlier), kNothingToFold));
     if (!fresh) co_return kLatest;
   }
-  if (time.mode == ReadTime::Mode::current && !tenure_.was_lately_confirmed())
-    CO_TRY(co_await tenure_.confirm());
-  clock_.observe(time.at);
-  co_return time.mode == ReadTime::Mode::exact ? time.at : clock_.now();
+  if (time.mode == ReadTime::Mode::current) CO_TRY(co_await tenure_.confirm());
+  co_return take_time(time);
 }
 
+// A read that asks to go ahead.
+struct Leader::Entrant {
+  Key key;
+  Timestamp at;
+  Blocks blocks;
+  FunctionRef<bool()> fold;
+  std::optional<Instant> deadline;  // From when it was first hindered.
+};
+
 // Waits until a read at `at` can go ahead. kForever waits for the blocking parts whatever their windows.
-Task<Status> Leader::admit(Key key, Timestamp at, Blocks blocks, FunctionRef<bool()> fold) {
-  CO_TRY(tenure_.owns(key));
-  const Instant deadline = env_.now() + kReadPatience;
-  while (true) {
-    const Pending* blocker = concurrency_.blocker(at, blocks);
-    const bool covered = at >= kLatest || tenure_.under_ceiling(at);
-    if (blocker == nullptr && covered) {
-      if (!state_.folding() || fold()) co_return Done{};
-      CO_TRY(co_await tenure_.pause(key));
-    } else if (env_.now() < deadline) {
-      CO_TRY(co_await tenure_.wait(key, covered ? outcome_of(*blocker) : kProgress, deadline));
-    } else {
-      co_return Error{Errc::outcome_unknown,
-                      covered ? describe(*blocker) : "a majority of its replicas does not answer"};
-    }
-  }
+Soon<Status> Leader::admit(Key key, Timestamp at, const Blocks& blocks, FunctionRef<bool()> fold) {
+  TRY(tenure_.owns(key));
+  Entrant read{key, at, blocks, fold};
+  if (std::optional<Task<Status>> wait = hindrance(read)) return admit_after(*std::move(wait), read);
+  return Done{};
+}
+
+Task<Status> Leader::admit_after(Task<Status> wait, Entrant read) {
+  for (std::optional next = std::move(wait); next; next = hindrance(read)) CO_TRY(co_await *next);
+  co_return Done{};
+}
+
+// What the read must wait for before it asks again, if anything.
+std::optional<Task<Status>> Leader::hindrance(Entrant& read) {
+  const Pending* blocker = concurrency_.blocker(read.at, read.blocks);
+  const bool covered = read.at >= kLatest || tenure_.under_ceiling(read.at);
+  const bool clear = blocker == nullptr && covered;
+  if (clear && (!state_.folding() || read.fold())) return std::nullopt;
+  if (!read.deadline) read.deadline = env_.now() + kReadPatience;
+  if (clear) return tenure_.pause(read.key);
+  if (env_.now() < read.deadline)
+    return tenure_.wait(read.key, covered ? outcome_of(*blocker) : kProgress, *read.deadline);
+  return give_up(covered ? describe(*blocker) : "a majority of its replicas does not answer");
 }
 
 Task<Status> Leader::next_slice(Key key, Judge& judge) {
@@ -96,7 +125,8 @@ Status Leader::check_open(WorkspaceId space) const {
 
 Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
   if (!knows_conversions(catalog_.view(), request)) co_return co_await hear_of_collections(env_, catalog_);
-  const Predicate read = CO_TRY(co_await compiler_.compile(request.query));
+  std::optional<Predicate> compiled;
+  const Predicate& read = *CO_TRY(co_await compiler_.predicate_of(request, compiled));
   if (request.bulky) co_await give_way(env_);
   CO_TRY(tenure_.owns(request.key));
   // A coordinator's exact time may be what it takes for the present.

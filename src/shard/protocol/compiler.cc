@@ -1,5 +1,7 @@
 #include "shard/protocol/compiler.h"
 
+#include "shard/protocol/messages.h"
+
 namespace varde {
 namespace {
 
@@ -7,8 +9,22 @@ constexpr size_t kMostKnown = 32, kMostBytes = 16 << 20;
 
 }  // namespace
 
-Task<Result<Predicate>> Compiler::compile(Query query) {
-  if (!is_too_long(env_, Predicate::cost_to_compile(query))) co_return Predicate::compile(std::move(query));
+Soon<Result<Predicate>> Compiler::compile(const Query& query) {
+  if (is_too_long(env_, Predicate::cost_to_compile(query))) return compile_aside(query);
+  return Predicate::compile(query);
+}
+
+Soon<Result<const Predicate*>> Compiler::predicate_of(const SearchRequest& request,
+                                                      std::optional<Predicate>& own) {
+  if (request.compiled.predicate != nullptr) return request.compiled.predicate;
+  return compile_into(request.query, own);
+}
+
+Task<Result<const Predicate*>> Compiler::compile_into(const Query& query, std::optional<Predicate>& own) {
+  co_return &own.emplace(CO_TRY(co_await compile(query)));
+}
+
+Task<Result<Predicate>> Compiler::compile_aside(Query query) {
   const Deferred<Result<Predicate>> text = find_or_begin(Predicate::text_of(query));
   while (!text.get()) co_await text.wait();
   trim();

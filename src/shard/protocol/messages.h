@@ -71,6 +71,13 @@ struct SearchRequest {
   };
   std::optional<Nearest> nearest;  // Of all the shard's rows, copies included. They are never compact.
   bool tally = false;              // Only their count, digest and roster.
+  // The query's, for a replica on the coordinator's own host. It outlives the call.
+  struct Compiled {
+    static constexpr bool kLeftOutOfEncoding = true;
+    Compiled(const Predicate* read = nullptr) : predicate(read) {}
+    const Predicate* predicate;
+  };
+  Compiled compiled;
   static constexpr std::tuple kAdded{Added{2, &SearchRequest::max_row_bytes}};
 
   [[nodiscard]] bool needs_witness() const { return time.mode == ReadTime::Mode::fresh; }

@@ -57,7 +57,8 @@ Task<Result<SearchReply>> Follower::serve(const SearchRequest& request) {
   if (request.overlay || request.kind != Layer::Kind::features ||
       !knows_conversions(catalog_.view(), request))
     co_return ask_the_leader();
-  const Predicate read = CO_TRY(co_await compiler_.compile(request.query));
+  std::optional<Predicate> compiled;
+  const Predicate& read = *CO_TRY(co_await compiler_.predicate_of(request, compiled));
   if (request.bulky) co_await give_way(env_);
   SearchReply reply{.at = CO_TRY(co_await await_time(request, read.area()))};
   reply.end = std::min({state_.ledger().keys.end, held_->keys.end, request.end});

@@ -1,0 +1,22 @@
+// Who made a commit, from its notes or else from history.
+#include "coordinator/commit/authors.h"
+#include "coordinator/history/revert.h"
+#include "coordinator/parts.h"
+#include "coordinator/search/searches.h"
+
+namespace varde {
+
+Task<Result<People>> Database::authors_of(Timestamp commit) {
+  const Context& context = parts_->context;
+  const Instant deadline = context.deadline();
+  CO_TRY(co_await await_snapshot(context, commit));
+  People people = CO_TRY(co_await find_authors(context, {kEverywhere}, {commit}, deadline))[commit];
+  const CatalogView& view = context.catalog.view();
+  if (view.format < kHistoryFormat || (!people.authors.empty() && commit > view.retries_horizon))
+    co_return people;
+  for (const auto& [id, trace] : CO_TRY(co_await trace_commits(context, commit, deadline)).commits)
+    people.add(trace.author, trace.approver);
+  co_return people;
+}
+
+}  // namespace varde
