@@ -4,6 +4,7 @@ A case prepares a cluster that has the mix's map and an empty collection `c`, an
 """
 
 import math
+import sys
 import time
 import uuid
 from collections.abc import Callable, Iterable
@@ -25,7 +26,7 @@ from neighbour import (
     side_by_side,
     updates,
 )
-from servers import run
+from servers import HERE, run
 
 Job = Callable[[], object]
 Case = Callable[[Neighbour], Job]
@@ -454,6 +455,14 @@ def many_connections(client: Neighbour) -> Job:
                 connection.send(b"GET /collections HTTP/1.1\r\n")
 
     return job
+
+
+@case
+def tablets_reconnect(client: Neighbour) -> Job:
+    """40,000 with TLS. Their own half of the handshakes must not slow the mix's generator."""
+    urls = [node["url"] for node in client.cluster.listing()]
+    some = ("chrt", "--idle", 0, sys.executable, HERE / "reconnecting.py", 5000, *urls)
+    return lambda: side_by_side(run, [client.cluster.setup.as_client(*some)] * 8)
 
 
 @case

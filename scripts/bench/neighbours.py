@@ -28,7 +28,7 @@ LONGEST_WAIT_MS = 100
 MEMORY_SLACK = 1.25
 WARM_UP = 2
 SHORTEST_SECONDS = 3  # A quicker job is repeated.
-WITH_TLS = {"most-accounts"}
+WITH_TLS = {"most-accounts", "tablets-reconnect"}
 HEADS = ("Case", "Its own result", "Search p99", "Fix p99", "Longest wait", "Longest turn", "Failed")
 
 

@@ -5,6 +5,7 @@
 #include "api/admin/health.h"
 #include "base/env/reply_memory.h"
 #include "base/numbers.h"
+#include "runtime/called_back.h"
 
 namespace varde {
 namespace {
@@ -16,27 +17,6 @@ constexpr Duration kLinger = 5s;
 HttpRefusal overloaded(std::string_view what) {
   return {429, "overloaded", fmt::format("this node has too many {}; try again, or try another node", what)};
 }
-
-// As give_way(), beneath an Env.
-class IdleTurn {
- public:
-  explicit IdleTurn(Loop& loop) : loop_(loop) {}
-  IdleTurn(const IdleTurn&) = delete;
-  IdleTurn& operator=(const IdleTurn&) = delete;
-  ~IdleTurn() { *waiter_ = {}; }
-  [[nodiscard]] static bool await_ready() { return false; }
-  void await_suspend(std::coroutine_handle<> waiter) {
-    *waiter_ = waiter;
-    loop_.when_idle([held = waiter_] {
-      if (const auto alive = *held) alive.resume();
-    });
-  }
-  void await_resume() const {}
-
- private:
-  Loop& loop_;
-  std::shared_ptr<std::coroutine_handle<>> waiter_ = std::make_shared<std::coroutine_handle<>>();
-};
 
 // What the limit on bodies has to count.
 size_t unreserved_bytes(const HttpResponse& response) {
@@ -73,8 +53,12 @@ void HttpServer::adopt(Connection connection) {
 Task<> HttpServer::greet(Connection connection) {
   const Charge counted(metrics_.connections, 1);
   const bool surplus = connections_of_node() > limits_.connections;
+  if (connection.tls) {
+    if (!handshakes_) handshakes_.emplace(loop_, limits_.patience);
+    connection = co_await handshakes_->secure(std::move(connection));
+    if (!connection.socket) co_return;
+  }
   Stream stream(loop_, std::move(connection));
-  if (co_await stream.handshake(Loop::now() + limits_.patience) != Io::ok) co_return;
   if (!surplus) co_return co_await converse(stream, {});
   co_await reply(stream, overloaded("connections").response(), true, false);
   co_await stream.linger(Loop::now() + kLinger);
@@ -252,7 +236,7 @@ Task<bool> HttpServer::reply_in_parts(Stream& stream, HttpResponse response, boo
                               limits_.patience) != Io::ok)
       co_return false;
     if (!more) break;
-    co_await IdleTurn(loop_);
+    co_await CalledBack([this](Loop::Callback resume) { loop_.when_idle(std::move(resume)); });
     part.clear();
     more = response.more(part);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/env/intake.h"
+#include "runtime/http/handshakes.h"
 #include "runtime/http/http_parser.h"
 #include "runtime/metrics.h"
 #include "runtime/net/stream.h"
@@ -87,6 +88,7 @@ class HttpServer {
   Intake<Loop> intake_;
   // These have no time to wait behind others, but each lists every shard.
   AdmissionQueue<Loop> listings_{loop_, kBurstAdmission, [this] { return listing_.get() >= kMostListings; }};
+  std::optional<Handshakes> handshakes_;
   Scope connections_;
 };
 

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "runtime/net/stream.h"
+#include "runtime/workers.h"
+
+namespace varde {
+
+// Does the TLS handshakes of one lane's clients on a thread that gives way to the lane. Each costs as much as
+// a hundred searches, and after an outage all clients come at once.
+//
+// The newest goes first, so that a balancer's check gets through, and no work goes to a client about to give
+// up.
+class Handshakes {
+ public:
+  // A client gets `patience` to begin, as much to wait for its turn, and as much to finish.
+  Handshakes(Loop& lane, Duration patience);
+  Handshakes(const Handshakes&) = delete;
+  Handshakes& operator=(const Handshakes&) = delete;
+  ~Handshakes();
+
+  // On the lane. The connection comes back without its socket if it failed.
+  Task<Connection> secure(Connection connection);
+
+ private:
+  struct Waiter {
+    Instant deadline;
+    Loop::Callback resume;
+  };
+
+  // The rest runs on the other thread.
+  Task<> shake_hands(std::shared_ptr<Connection> connection, Loop::Callback done);
+  Task<bool> await_turn();
+  void call_next();
+
+  Loop& lane_;
+  Duration patience_;
+  Loop loop_;
+  std::deque<Waiter> waiting_;
+  Scope tasks_;
+  Workers thread_{"handshakes", 1, Priority::background};
+};
+
+}  // namespace varde
