@@ -354,7 +354,7 @@ Task<Result<CatalogUpdate>> CatalogClient::relay(HostId from, uint64_t edition) 
 }
 
 Task<Status> CatalogClient::refresh(Instant deadline) {
-  if (courier_.has_relay() && co_await courier_.send(std::nullopt, deadline)) co_return Done{};
+  if (courier_.is_in_use() && co_await courier_.send(std::nullopt, deadline)) co_return Done{};
   co_return co_await refresh_directly(deadline);
 }
 
@@ -404,7 +404,7 @@ Task<Result<uint64_t>> CatalogClient::submit(Command command, Errand errand) {
   const Ticket ticket{rpc_.clock().now(), env_.random().next()};
   const bool of_pins = std::holds_alternative<command::AddPin>(command) ||
                        std::holds_alternative<command::ReleasePins>(command);
-  const bool by_courier = of_pins && !errand.request && !errand.unkeyed && courier_.has_relay();
+  const bool by_courier = of_pins && !errand.request && !errand.unkeyed && courier_.is_in_use();
   if (by_courier) {
     if (const Result<Verdict> verdict = co_await courier_.send(Order{ticket, command}, deadline))
       co_return result_of(*verdict);

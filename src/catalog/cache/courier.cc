@@ -5,8 +5,9 @@ namespace {
 
 constexpr Duration kRoundTime = 2s, kShunningTime = 10s;
 // After a burst of rounds, it waits so long between them.
-constexpr Duration kRoundGap = 25ms;
+constexpr Duration kRoundGap = 50ms;
 constexpr int kBurst = 8;
+constexpr size_t kFewNodes = 16;
 
 }  // namespace
 
@@ -14,6 +15,10 @@ Courier::Courier(Rpc& rpc, LeaderLink& link, const Editions& cache, Accept accep
     : rpc_(rpc), env_(rpc.env()), link_(link), cache_(cache), accept_(std::move(accept)) {
   rpc_.serve<PassParcel>(
       [this](HostId /*from*/, PassParcel request) { return serve(std::move(request.parcel)); });
+}
+
+bool Courier::is_in_use() const {
+  return has_relay() || (rpc_.cluster_format() >= 4 && cache_.state().nodes.size() > kFewNodes);
 }
 
 // Only upwards, so that no two leaders' advice can make a circle.

@@ -14,7 +14,7 @@ class Courier {
   Courier(Rpc& rpc, LeaderLink& link, const Editions& cache, Accept accept);
 
   void set_relay(HostId relay) { relay_ = relay; }
-  [[nodiscard]] bool has_relay() const;
+  [[nodiscard]] bool is_in_use() const;  // Not in a small cluster.
 
   // Without an order it is a refresh. On success the cache is as after a Submit or a Refresh. It fails in
   // time for the caller to ask the leader itself, and the order may then have been carried out.
@@ -27,6 +27,7 @@ class Courier {
     size_t orders = 0;
   };
 
+  [[nodiscard]] bool has_relay() const;
   Task<Result<Parcel::Reply>> serve(Parcel parcel);
   Future<Result<Verdicts>> join_next_round(Parcel parcel);
   Task<> run_rounds();

@@ -248,7 +248,12 @@ Task<Result<Submit::Reply>> CatalogServer::answer(HostId /*from*/, Submit submit
 }
 
 Task<Result<Parcel::Reply>> CatalogServer::answer(HostId /*from*/, DeliverParcel request) {
-  if (request.parcel.refreshes) CO_TRY(co_await confirm());
+  // An entry that commits from now on confirms the leader too.
+  const auto is_new = [&](const Order& order) {
+    return leader_ && !leader_->verdicts_.contains(order.ticket);
+  };
+  if (request.parcel.refreshes && std::ranges::none_of(request.parcel.orders, is_new))
+    CO_TRY(co_await confirm());
   std::vector<Task<Result<Verdict>>> deciding;
   deciding.reserve(request.parcel.orders.size());
   for (Order& order : request.parcel.orders)
