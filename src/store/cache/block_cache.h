@@ -55,6 +55,7 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   // Frees the block, if any, and all beneath it.
   void remove(storage::Block* block);
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
+  [[nodiscard]] uint64_t budget_bytes() const { return budget_bytes_; }
   // For a block on its way in.
   Bytes& scratch() { return scratch_; }
   Bytes& leaf_scratch() { return leaf_scratch_; }

@@ -111,6 +111,7 @@ Segment::~Segment() {
   for (const OpenTree& tree : trees_) {
     for (Block* root : tree.cached_root) cache_->remove(root);
     cache_->remove(tree.cached_id_root);
+    cache_->remove(tree.ids.block());
   }
 }
 
@@ -331,29 +332,33 @@ bool Segment::scan_ids(const IdChild& entry, Block*& slot, uint32_t height, IdKe
   return true;
 }
 
+void Segment::for_each_candidate(OpenTree& tree, FeatureId id, const Bitmap& dead,
+                                 FunctionRef<bool(RowNumber)> visit) const {
+  const IdKey key = IdKey::of(id);
+  const auto offer = [&](RowNumber row) { return dead.contains(row) || visit(row); };
+  if (!summary_.history && tree.ids.prepare(tree, *file_->file, *cache_))
+    return tree.ids.for_each_candidate(tree, key, offer);
+  scan_ids(tree.id_root, tree.cached_id_root, tree.id_height, key, [&](std::span<const IdEntry> entries) {
+    return std::ranges::all_of(entries,
+                               [&](const IdEntry& entry) { return entry.key() == key && offer(entry.row); });
+  });
+}
+
 // It stops where a block is missing, too.
 template <class Visit>
 void Segment::for_each_row(const Layer& layer, FeatureId id, const Lifetimes& lifetimes, const Bitmap& dead,
                            Visit visit) const {
   OpenTree* tree = tree_of(layer);
   if (tree == nullptr) return;
-  const IdKey key = IdKey::of(id);
   std::optional<Node> node;  // One feature's versions mostly share their nodes.
-  scan_ids(tree->id_root, tree->cached_id_root, tree->id_height, key, [&](std::span<const IdEntry> entries) {
-    for (const IdEntry& entry : entries) {
-      if (entry.key() != key) return false;
-      if (dead.contains(entry.row)) continue;
-      if (!node || entry.row >= node->rows.end) node = locate(*tree, entry.row, lifetimes);
-      if (!node) return false;
-      if (!node->entry->bounds.may_hold(lifetimes)) continue;
-      const std::optional<CachedLeaf> leaf = load_cheapest(*node);
-      if (!leaf) return false;
-      const Version version = leaf->version(entry.row - node->rows.begin);
-      if (version.feature.id() == id && lifetimes.admits(version.begin, version.end) &&
-          !visit(entry.row, version))
-        return false;
-    }
-    return true;
+  for_each_candidate(*tree, id, dead, [&](RowNumber row) {
+    if (!node || row < node->rows.begin || row >= node->rows.end) node = locate(*tree, row, lifetimes);
+    if (!node) return false;
+    if (!node->entry->bounds.may_hold(lifetimes)) return true;
+    const std::optional<CachedLeaf> leaf = load_cheapest(*node);
+    if (!leaf) return false;
+    const Version version = leaf->version(row - node->rows.begin);
+    return version.feature.id() != id || !lifetimes.admits(version.begin, version.end) || visit(row, version);
   });
 }
 
@@ -380,12 +385,8 @@ void Segment::suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
                       FunctionRef<void(RowNumber)> visit) const {
   OpenTree* tree = tree_of(layer);
   if (tree == nullptr) return;
-  const IdKey key = IdKey::of(id);
-  scan_ids(tree->id_root, tree->cached_id_root, tree->id_height, key, [&](std::span<const IdEntry> entries) {
-    for (const IdEntry& entry : entries) {
-      if (entry.key() != key) return false;
-      if (!dead.contains(entry.row)) visit(entry.row);
-    }
+  for_each_candidate(*tree, id, dead, [&](RowNumber row) {
+    visit(row);
     return true;
   });
 }

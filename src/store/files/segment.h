@@ -2,6 +2,7 @@
 
 #include "store/cache/block_cache.h"
 #include "store/files/coded_leaf.h"
+#include "store/files/id_table.h"
 
 namespace varde::storage {
 
@@ -40,6 +41,7 @@ class Segment final : public Run {
     bool coded = false;
     std::array<Block*, 2> cached_root{};
     Block* cached_id_root = nullptr;
+    IdTable ids;  // Not of history, where an id has many rows.
   };
   // A node of an R-tree, cached or not.
   struct Node {
@@ -79,6 +81,9 @@ class Segment final : public Run {
   // The leaf that holds the row, or the first node on the way to it that has nothing of `lifetimes`.
   [[nodiscard]] std::optional<Node> locate(OpenTree& tree, RowNumber row, const Lifetimes& lifetimes) const;
   [[nodiscard]] OpenTree& tree_with(RowNumber row) const;
+  // Visits the rows that may have this id, until `visit` returns false or a block is missing.
+  void for_each_candidate(OpenTree& tree, FeatureId id, const Bitmap& dead,
+                          FunctionRef<bool(RowNumber)> visit) const;
   template <class Visit>
   void for_each_row(const Layer& layer, FeatureId id, const Lifetimes& lifetimes, const Bitmap& dead,
                     Visit visit) const;

@@ -43,6 +43,35 @@ class StoreTest : public testing::Test, protected TestHost {
   Store store{context()};
 };
 
+TEST(IdTable, AnswersWhileItIsBuiltAndEvictedAndThenSparesTheIndex) {
+  constexpr uint64_t kBudget = 1200 << 10;  // Less than the leaves take.
+  TestHost host(1, kBudget);
+  Store store(host.context());
+  put_all(store, 1, {.collection = 0});  // So that the roads' rows do not start at zero.
+  put_all(store, 1);
+  ASSERT_TRUE(host.checkpoint(store));
+  const auto find_absent = [&](uint32_t row) { return store.find(kRoads, {id_of(row).home, kRows + row}); };
+
+  for (int i = 0; i < 400; ++i) ASSERT_FALSE(find_absent(0));
+  const uint64_t with_table = host.cache->bytes();
+  for (uint32_t row = 0; row < kRows; row += 50) ASSERT_FALSE(find_absent(row));
+  EXPECT_EQ(host.cache->bytes(), with_table);
+
+  for (int round = 0; round < 2; ++round) {
+    for (int pass = 0; pass < 4; ++pass) {
+      ASSERT_EQ(count(store, 1, 1), kRows);
+      host.world.run_for(1ms);
+      ASSERT_LE(host.cache->bytes(), kBudget);
+    }
+    for (uint32_t row = 0; row < kRows; ++row)
+      ASSERT_EQ(store.find(kRoads, id_of(row)).value().feature.bytes(), row_at(row, 1));
+  }
+  for (uint32_t row = 0; row < kRows; row += 2)
+    store.end(kRoads, {Feature(row_at(row, 1)), Timestamp{1}, kForever}, Timestamp{2});
+  for (uint32_t row = 0; row < kRows; ++row)
+    ASSERT_EQ(store.find(kRoads, id_of(row)).has_value(), row % 2 == 1);
+}
+
 TEST(PackingKey, FollowsAHilbertCurve) {
   for (const uint32_t step : {2U, 1U << 13, 1U << 26}) {
     std::map<uint64_t, GridPoint> curve;
