@@ -97,11 +97,25 @@ void for_each_vertex(const Run& run, Scales scales, const Visit& visit) {
   });
 }
 
+size_t count_varints(BytesView bytes) {
+  constexpr uint64_t kOnes = 0x0101'0101'0101'0101;
+  if (bytes.size() < sizeof kOnes)
+    return std::ranges::count_if(bytes, [](uint8_t byte) { return byte < 0x80; });
+  const auto ends_at = [&](size_t at) {
+    uint64_t word = 0;
+    std::memcpy(&word, &bytes[at], sizeof word);
+    return ~word >> 7 & kOnes;
+  };
+  const size_t last = bytes.size() - sizeof kOnes;
+  size_t count = 0, at = 0;
+#pragma clang loop vectorize(disable) unroll(disable)  // Most runs are a few words long.
+  for (; at < last; at += sizeof kOnes) count += ends_at(at) * kOnes >> 56;
+  return count + ((ends_at(last) >> 8 * (at - last)) * kOnes >> 56);
+}
+
 bool holds_its_numbers(const Run& run, Scales scales) {
   if (scales.xy <= kMaxDecimals && scales.z != kRaw) {
-    uint32_t ends = 0;
-    for (const char byte : run.numbers) ends += static_cast<uint8_t>(byte) < 0x80 ? 1 : 0;
-    return ends >= run.vertices * (scales.z <= kMaxDecimals ? 3 : 2);
+    return count_varints(run.numbers) >= run.vertices * (scales.z <= kMaxDecimals ? 3 : 2);
   }
   Decoder decoder(run.numbers);
   for (size_t i = 0; i < run.vertices; ++i) {

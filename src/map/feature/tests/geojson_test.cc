@@ -47,6 +47,35 @@ TEST(GeoJson, EveryKindOfGeometryComesBackAsWritten) {
   }
 }
 
+// Most steps are short, so that whole stretches share all but their decimals.
+TEST(GeoJson, PathsInDegreesComeBackAsWritten) {
+  Random random(1);
+  for (int round = 0; round < 3000; ++round) {
+    const auto decimals = static_cast<int>(4 + random.below(6));
+    const int64_t unit = packed::kPowersOfTen[decimals], longest = int64_t{1} << random.below(22);
+    const auto within = [&](int64_t reach) {
+      return static_cast<int64_t>(random.below(2 * reach + 1)) - reach;
+    };
+    const auto next = [&](int64_t& number) {
+      number += within(random.chance(0.02) ? 100 * unit : longest);
+      if (random.chance(0.05)) number -= number % packed::kPowersOfTen[random.below(decimals + 1)];
+      std::string text = fmt::format("{}{}.{:0{}}", number < 0 ? "-" : "", std::abs(number) / unit,
+                                     std::abs(number) % unit, decimals);
+      text.erase(text.find_last_not_of('0') + 1);
+      if (text.ends_with('.')) text.pop_back();
+      return text;
+    };
+    const int64_t reach = unit * packed::kPowersOfTen[random.below(6)];
+    int64_t x = within(reach), y = within(reach);
+    std::vector<std::string> positions(2 + random.below(round % 10 == 0 ? 400 : 30));
+    for (std::string& position : positions)
+      position = fmt::format("[{}]", fmt::join({next(x), next(y)}, ","));
+    const std::string text =
+        feature_text(fmt::format(R"({{"type":"LineString","coordinates":[{}]}})", fmt::join(positions, ",")));
+    ASSERT_EQ(round_trip(text), text);
+  }
+}
+
 TEST(GeoJson, CoordinatesComeBackBitForBit) {
   samples::Shapes shapes{Random(1)};
   Random& random = shapes.random;
