@@ -31,6 +31,12 @@ Numbers moved_up(Numbers numbers) {
 
 Numbers in_turn(uint32_t x, uint32_t y) { return Numbers(Quads{} + (x | uint64_t{y} << 32)); }
 
+// Beyond their end come bytes that end no varint.
+__m512i first_bytes(BytesView steps) {
+  const uint64_t present = _bzhi_u64(UINT64_MAX, std::min(steps.size(), sizeof(__m512i)));
+  return _mm512_mask_loadu_epi8(_mm512_set1_epi8(-1), present, steps.data());
+}
+
 struct Steps {
   Numbers values;
   uint32_t valid;  // A bit for each that took no more than four bytes.
@@ -71,20 +77,18 @@ __m512i decimals_of(__m256i fractions) {
 
 // Writes the first `count` of eight positions.
 char* write_texts(char* out, Numbers fractions, __m512i prefixes, size_t count) {
-  constexpr size_t kSlotBytes = 32;  // Of one position, before its zero bytes are squeezed out.
-  size_t done = 0;
+  uint32_t wanted = _bzhi_u32(UINT32_MAX, 4 * count);  // Each has two prefixes and two rows of decimals.
 #pragma unroll
   for (const __m256i half :
        {_mm512_castsi512_si256(__m512i(fractions)), _mm512_extracti64x4_epi64(__m512i(fractions), 1)}) {
     const __m512i decimals = decimals_of(half);
 #pragma unroll
     for (const Quads order : {Quads{8, 0, 9, 1, 8, 2, 9, 3}, Quads{8, 4, 9, 5, 8, 6, 9, 7}}) {
-      const __m512i text = _mm512_permutex2var_epi64(decimals, __m512i(order), prefixes);
-      const size_t positions = std::min<size_t>(count - done, 2);
-      const uint64_t kept = _bzhi_u64(_mm512_test_epi8_mask(text, text), positions * kSlotBytes);
+      const __m512i text = _mm512_maskz_permutex2var_epi64(wanted, decimals, __m512i(order), prefixes);
+      const uint64_t kept = _mm512_test_epi8_mask(text, text);
       _mm512_storeu_si512(out, _mm512_maskz_compress_epi8(kept, text));
       out += _mm_popcnt_u64(kept);
-      done += positions;
+      wanted >>= 8;
     }
   }
   return out;
@@ -95,22 +99,33 @@ char* write_all(char* out, Path& path) {
   const Numbers signs = in_turn(x.sign, y.sign), largest = in_turn(x.largest, y.largest);
   const Quads prefixes{x.prefix, y.prefix};
   Numbers last = in_turn(x.fraction, y.fraction);
-  for (size_t count = kAtOnce; count == kAtOnce && path.vertices > 0; path.vertices -= count) {
-    const uint64_t present = _bzhi_u64(UINT64_MAX, std::min(path.steps.size(), sizeof(__m512i)));
-    const __m512i bytes = _mm512_maskz_loadu_epi8(present, path.steps.data());
-    const uint64_t ends = ~_mm512_movepi8_mask(bytes) & present;
+  BytesView left = path.steps;
+  size_t vertices = path.vertices;
+  const uint32_t widen = path.widen;
+  __m512i bytes = first_bytes(left);
+  for (bool going = true; going && vertices > 0;) {
+    const uint64_t ends = ~_mm512_movepi8_mask(bytes);
     const Steps steps = read_steps(bytes, ends);
     Numbers fractions = (steps.values ^ signs) - signs;
     fractions += moved_up<2>(fractions);
     fractions += moved_up<4>(fractions);
     fractions += moved_up<8>(fractions) + last;
     const uint32_t fitting = steps.valid & _mm512_cmplt_epu32_mask(__m512i(fractions - 1), __m512i(largest));
-    count = std::min<size_t>(std::countr_one(fitting) / 2, path.vertices);
-    if (count == 0) break;
-    out = write_texts(out, fractions * path.widen, __m512i(prefixes), count);
+    size_t count = std::min(vertices, kAtOnce);
+    // A branch, so that the loop need not wait for the numbers to know how far it has come.
+    if (_bzhi_u32(~fitting, 2 * count) != 0) [[unlikely]] {
+      count = std::countr_one(fitting) / 2;
+      if (count == 0) break;
+      going = false;
+    }
+    vertices -= count;
+    left.remove_prefix(std::countr_zero(_pdep_u64(uint64_t{1} << (2 * count - 1), ends)) + 1);
+    bytes = first_bytes(left);
     last = Numbers(_mm512_permutexvar_epi64(__m512i(Quads{} + (count - 1)), __m512i(fractions)));
-    path.steps.remove_prefix(std::countr_zero(_pdep_u64(uint64_t{1} << (2 * count - 1), ends)) + 1);
+    out = write_texts(out, fractions * widen, __m512i(prefixes), count);
   }
+  path.steps = left;
+  path.vertices = vertices;
   x.fraction = last[0];
   y.fraction = last[1];
   return out;
