@@ -26,6 +26,8 @@ class PosixFile final : public File {
   [[nodiscard]] uint64_t size() const override { return size_; }
 
   Status read(uint64_t offset, char* into, size_t size) const override {
+    if (last_read_end_.exchange(offset + size, std::memory_order_relaxed) == offset)
+      advise(POSIX_FADV_NORMAL);
     for (size_t done = 0; done < size;) {
       const ssize_t got =
           TEMP_FAILURE_RETRY(pread(fd_.get(), into + done, size - done, off_t(offset + done)));
@@ -37,6 +39,7 @@ class PosixFile final : public File {
   }
 
   bool read_if_cached(uint64_t offset, char* into, size_t size) const override {
+    advise(POSIX_FADV_RANDOM);
     const iovec buffer{into, size};
     const ssize_t got = preadv2(fd_.get(), &buffer, 1, off_t(offset), RWF_NOWAIT);
     // Not every file system can tell.
@@ -88,12 +91,19 @@ class PosixFile final : public File {
   }
 
  private:
+  // The kernel's reading ahead serves merges, but would double what a search reads.
+  void advise(int advice) const {
+    if (advice_.exchange(advice, std::memory_order_relaxed) != advice) posix_fadvise(fd_.get(), 0, 0, advice);
+  }
+
   void grow_to(uint64_t end) {
     for (uint64_t known = size_; known < end && !size_.compare_exchange_weak(known, end);) {
     }
   }
 
   Fd fd_;
+  mutable std::atomic<int> advice_ = POSIX_FADV_NORMAL;
+  mutable std::atomic<uint64_t> last_read_end_ = 0;
   std::string path_;
   std::atomic<uint64_t> size_;
   std::unique_ptr<DirectWriter> direct_;
