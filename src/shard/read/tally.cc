@@ -137,10 +137,15 @@ bool Tally::step(const ShardState& state, Judge& judge, SearchReply& reply) {
     reply.unsure.clear();
     return false;
   }
+  if (missed_at_) spent_ += judge.env().now() - *missed_at_;
   const Duration before = effort.total;
+  const uint64_t passed_over = passed_over_;
   const bool walks = walk_ || !stack->flat() || failures_ >= kMostFailures;
   const bool ended = walks ? walk(store, *stack, judge, reply) : stride(store, *stack, judge, reply);
   spent_ += effort.total - before;
+  missed_at_ = judge.missed() ? std::optional(judge.env().now()) : std::nullopt;
+  if (missed_at_)
+    passed_over_ = passed_over;  // They will be met again, which says nothing about their width.
   return ended;
 }
 

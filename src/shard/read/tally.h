@@ -16,8 +16,8 @@ class Tally {
   Tally(const SearchRequest& request, const Predicate& read, const SearchReply& reply)
       : request_(request), read_(read), from_(request.key), stride_(reply.end - request.key) {}
 
-  // Does a slice of the work, and returns true once the reply is filled. After much work it lowers the
-  // reply's end instead of going on.
+  // Does a slice of the work, and returns true once the reply is filled. After much work or waiting it lowers
+  // the reply's end instead of going on.
   bool step(const ShardState& state, Judge& judge, SearchReply& reply);
   Task<> prepare(Env& env);  // Before any further step.
 
@@ -38,6 +38,8 @@ class Tally {
   Interior interior_{read_};
   Expander expander_;
   Duration spent_{};
+  std::optional<Instant>
+      missed_at_;  // When the last step ended, if it has to wait for the disk or another thread.
 };
 
 }  // namespace varde

@@ -7,14 +7,14 @@ namespace varde {
 namespace {
 
 constexpr int kMostFailures = 32;
-constexpr size_t kMostMisses = 128;
+constexpr size_t kMostMisses = 128, kMostBytes = 2 << 20;
 constexpr Duration kDiskPatience = 3s;
 
 }  // namespace
 
 bool PatientRead::attempt(const Store& store, FunctionRef<void()> read) {
   misses_.clear();
-  rows_missed_ = 0;
+  rows_missed_ = bytes_missed_ = 0;
   BlockCache& cache = *store.impl_->context.cache;
   cache.patient = failures_ < kMostFailures ? this : nullptr;
   const Finally leave([&] { cache.patient = nullptr; });
@@ -23,12 +23,15 @@ bool PatientRead::attempt(const Store& store, FunctionRef<void()> read) {
   return !missed();
 }
 
-void PatientRead::note_miss(FileHandle file, uint64_t last_byte, size_t rows) {
+void PatientRead::note_miss(FileHandle file, uint64_t first_byte, uint64_t last_byte, size_t rows) {
+  bytes_missed_ += last_byte - first_byte;
   misses_.push_back({std::move(file), last_byte});
   rows_missed_ += rows;
 }
 
-bool PatientRead::has_enough() const { return rows_missed_ > rows_wanted_ || misses_.size() >= kMostMisses; }
+bool PatientRead::has_enough() const {
+  return rows_missed_ > rows_wanted_ || bytes_missed_ > kMostBytes || misses_.size() >= kMostMisses;
+}
 
 // The attempt has set the disk going on all of them, so one thread can wait for the end of each in turn. A
 // read that fails here fails again, and is reported, when an attempt waits for it.

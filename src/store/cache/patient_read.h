@@ -8,7 +8,7 @@ namespace varde {
 // Repeat attempt() and fetch() until an attempt succeeds. Each round gets one level further down the trees.
 class PatientRead {
  public:
-  // An attempt stops looking for more to fetch once that would bring about `rows` rows.
+  // An attempt stops looking for more to fetch once that would bring about `rows` rows, or a few megabytes.
   PatientRead(Env& env, size_t rows) : env_(env), rows_wanted_(rows) {}
 
   // Runs `read`, in which the store's scan() and find() leave out whatever only the disk has. False if they
@@ -19,7 +19,7 @@ class PatientRead {
   Task<Status> fetch();
 
   // For the store.
-  void note_miss(FileHandle file, uint64_t last_byte, size_t rows);
+  void note_miss(FileHandle file, uint64_t first_byte, uint64_t last_byte, size_t rows);
   [[nodiscard]] bool has_enough() const;
 
  private:
@@ -31,7 +31,7 @@ class PatientRead {
   Env& env_;
   size_t rows_wanted_;
   std::vector<Miss> misses_;
-  size_t rows_missed_ = 0;
+  size_t rows_missed_ = 0, bytes_missed_ = 0;
   int failures_ = 0;
 };
 

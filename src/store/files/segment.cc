@@ -139,7 +139,7 @@ const Dictionary& Segment::dictionary_of(RowNumber row) const {
 std::optional<Stretch> Segment::fetch(Extent first, Extent last, size_t rows) const {
   if (cache_->patient == nullptr) return Stretch(*file_->file, first, last, cache_->scratch());
   std::optional<Stretch> stretch = Stretch::if_cached(*file_->file, first, last, cache_->scratch());
-  if (!stretch) cache_->patient->note_miss(file_, last.end() - 1, rows);
+  if (!stretch) cache_->patient->note_miss(file_, first.offset, last.end() - 1, rows);
   return stretch;
 }
 
@@ -172,6 +172,7 @@ Block* Segment::load_branch(const Node& node) const {
 }
 
 void Segment::cache_leaf(const Node& node, Form form, BytesView packed) const {
+  charge(per_kilobyte(300ns, packed.size()));
   const LeafShape shape = shape_of(node.rows);
   const auto add = [&](size_t bytes) { return cache_->add(node.slot(form), bytes, 0).data(); };
   if (!node.coded) return CachedLeaf::unpack(packed, shape, add(shape.added_bytes() + unpacked_size(packed)));
