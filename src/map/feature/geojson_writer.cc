@@ -6,7 +6,6 @@
 #include "map/feature/json.h"
 #include "map/feature/layout.h"
 #include "map/feature/packed_geometry.h"
-#include "map/feature/wide_positions.h"
 
 namespace varde {
 namespace {
@@ -65,18 +64,6 @@ class AxisWriter {
     return write_trimmed(next.write_prefix(write_trimmed(write_prefix(out), digits[0])), digits[1]);
   }
 
-  // For going on from this number with wide::write_positions(), and for taking over again.
-  [[nodiscard]] bool can_go_wide(int64_t number) const { return fits(number) && prefix_chars_ <= 6; }
-  [[nodiscard]] wide::Axis wide_axis(int64_t number) const {
-    uint64_t prefix = 0;
-    std::memcpy(&prefix, prefix_.data(), sizeof prefix);
-    return {prefix & ~(UINT64_MAX << 8 * prefix_chars_), static_cast<uint32_t>(sign_),
-            static_cast<uint32_t>(fractions_), static_cast<uint32_t>(fraction_of(number))};
-  }
-  [[nodiscard]] int64_t number_of(const wide::Axis& axis) const {
-    return static_cast<int64_t>((whole_ + axis.fraction) ^ sign_);
-  }
-
  private:
   [[nodiscard]] uint64_t fraction_of(int64_t number) const {
     return (static_cast<uint64_t>(number) ^ sign_) - whole_;
@@ -129,50 +116,6 @@ class AxisWriter {
 // They outlast a feature, since the next one is mostly its neighbour.
 constinit thread_local AxisWriter x_writer('['), y_writer(','), z_writer(',');
 
-char* end_position(char* out) { return write_bytes(out, "],"); }
-
-// Degrees, as a rule. With fewer decimals, neighbours seldom share their whole numbers.
-bool suits_wide(packed::Scales scales) {
-  static const bool available = wide::is_available();
-  return available && scales.z == packed::kAbsent && scales.xy >= 5 && scales.xy <= 8;
-}
-
-char* write_run_wide(char* out, const packed::Run& run, packed::Scale scale) {
-  wide::Path path{{}, static_cast<uint32_t>(kPowersOfTen[8 - scale]), run.numbers, run.vertices};
-  int64_t x = 0, y = 0;
-  for (bool repeated = run.continues, paying = true; path.vertices > 0;) {
-    const char* step = path.steps.data();
-    for (int64_t* number : {&x, &y}) *number = static_cast<int64_t>(*number + packed::read_step(step));
-    path.steps = {step, path.steps.end()};
-    const size_t left = --path.vertices;
-    if (std::exchange(repeated, false)) continue;
-    out = x_writer.write_with(y_writer, out, x, y);
-    if (paying && left > 0 && x_writer.can_go_wide(x) && y_writer.can_go_wide(y)) {
-      path.axes = {x_writer.wide_axis(x), y_writer.wide_axis(y)};
-      path.axes[0].prefix = path.axes[0].prefix << 16 | ',' << 8 | ']';
-      out = wide::write_positions(out, path);
-      x = x_writer.number_of(path.axes[0]);
-      y = y_writer.number_of(path.axes[1]);
-      paying = path.vertices < left;
-    }
-    out = end_position(out);
-  }
-  return out;
-}
-
-char* write_run(char* out, const packed::Run& run, packed::Scales scales) {
-  if (suits_wide(scales)) return write_run_wide(out, run, scales.xy);
-  bool repeated = run.continues;
-  packed::for_each_number(run, scales, [&](int64_t x, int64_t y, int64_t z) {
-    if (std::exchange(repeated, false)) return;
-    out = x_writer.write_with(y_writer, out, x, y);
-    if (scales.z != packed::kAbsent && !std::isnan(packed::to_double(z, scales.z)))
-      out = z_writer.write(out, z);
-    out = end_position(out);
-  });
-  return out;
-}
-
 // Gathers text on the stack, so that a small feature is one append and no write checks for room.
 class FeatureWriter {
  public:
@@ -200,7 +143,6 @@ class FeatureWriter {
   // Punctuation between two calls of make_room() fits in this.
   static constexpr size_t kSlack = 256;
   static constexpr size_t kMaxVertexChars = 3 * AxisWriter::kMaxChars;
-  static_assert(wide::kOverrun < kSlack);
 
   void put(std::string_view text) { at_ = std::copy(text.begin(), text.end(), at_); }
   void flush() { out_.append(buffer_.data(), std::exchange(at_, buffer_.data()) - buffer_.data()); }
@@ -261,7 +203,19 @@ class FeatureWriter {
     z_writer.set_scale(scales.z);
     reader_.path([&](const packed::Run& run) {
       make_room(run.vertices * kMaxVertexChars);
-      at_ = write_run(at_, run, scales);
+      // A local, since a store through a char pointer might alias any member.
+      char* at = at_;
+      bool repeated = run.continues;
+      packed::for_each_number(run, scales, [&](int64_t x, int64_t y, int64_t z) {
+        if (std::exchange(repeated, false)) return;
+        at = x_writer.write_with(y_writer, at, x, y);
+        if (scales.z != packed::kAbsent && !std::isnan(packed::to_double(z, scales.z))) {
+          at = z_writer.write(at, z);
+        }
+        *at++ = ']';
+        *at++ = ',';
+      });
+      at_ = at;
       return false;
     });
     --at_;  // The last comma.
