@@ -12,23 +12,19 @@ namespace {
 
 using packed::kPowersOfTen;
 
-using Quads = uint64_t __attribute__((vector_size(16)));
-using Pairs = uint32_t __attribute__((vector_size(16)));
-using Singles = uint16_t __attribute__((vector_size(16)));
+// Small enough to stay in the processor's cache, as a table of four digits does not.
+constexpr auto kThreeDigits = [] {
+  std::array<uint32_t, 1000> table{};
+  for (uint32_t number = 0; number < table.size(); ++number)
+    table[number] = number / 100 | number / 10 % 10 << 8 | number % 10 << 16;
+  return table;
+}();
 
-// The digits of two numbers below 10^8, one a byte, the first in the lowest. Each step halves all the groups
-// of digits at once. A table is as quick only while it is in the processor's cache, which in a server it is
-// not.
-Quads eight_digits(uint64_t first, uint64_t second) {
-  const auto halves = [](uint64_t number) {
-    const uint64_t high = static_cast<uint32_t>(number) / 10'000;
-    return (number << 32) - high * ((uint64_t{10'000} << 32) - 1);
-  };
-  const auto fours = std::bit_cast<Singles>(Quads{halves(first), halves(second)});
-  const Singles hundreds = fours / 100;
-  const auto twos = std::bit_cast<Singles>(std::bit_cast<Pairs>(fours - hundreds * 100) << 16) | hundreds;
-  const Singles tens = twos / 10;
-  return std::bit_cast<Quads>((twos - tens * 10) << 8 | tens);
+// The digits of a number below 10^8, one a byte, the first in the lowest.
+uint64_t eight_digits(uint32_t number) {
+  const uint32_t millions = number / 1'000'000, thousands = number / 1000;
+  return kThreeDigits[millions] >> 8 | uint64_t{kThreeDigits[thousands - 1000 * millions]} << 16 |
+         uint64_t{kThreeDigits[number - 1000 * thousands]} << 40;
 }
 
 // Writes eight bytes, and returns the end of those before any trailing zeros. Requires a digit above zero.
@@ -60,8 +56,9 @@ class AxisWriter {
   [[gnu::always_inline]] char* write_with(AxisWriter& next, char* out, int64_t own, int64_t other) {
     if (!fits(own) || !next.fits(other) || scale_ > 8) [[unlikely]]
       return next.write(write(out, own), other);
-    const Quads digits = eight_digits(fraction_of(own) * widen_, next.fraction_of(other) * widen_);
-    return write_trimmed(next.write_prefix(write_trimmed(write_prefix(out), digits[0])), digits[1]);
+    const uint64_t first = eight_digits(fraction_of(own) * widen_),
+                   second = eight_digits(next.fraction_of(other) * widen_);
+    return write_trimmed(next.write_prefix(write_trimmed(write_prefix(out), first)), second);
   }
 
  private:
@@ -97,7 +94,8 @@ class AxisWriter {
 
   char* write_fraction(char* out, uint64_t fraction) const {
     fraction *= widen_;
-    const Quads digits = eight_digits(fraction / kPowersOfTen[8], fraction % kPowersOfTen[8]);
+    const std::array digits{eight_digits(fraction / kPowersOfTen[8]),
+                            eight_digits(fraction % kPowersOfTen[8])};
     if (scale_ <= 8) return write_trimmed(out, digits[1]);
     if (digits[1] == 0) return write_trimmed(out, digits[0]);
     const uint64_t text = digits[0] | 0x3030303030303030;
