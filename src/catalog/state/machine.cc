@@ -35,6 +35,11 @@ bool describes(const Command& command) {
          std::holds_alternative<command::Resume>(command);
 }
 
+// Changes whenever a collection comes, is shelved or goes.
+auto roll_of(const CatalogState& state) {
+  return std::tuple(state.last_collection, state.view.collections.size(), state.view.shelved.size());
+}
+
 Checkpoint checkpoint_of(const CatalogState& state, const Verdicts& verdicts) {
   return {.state = encode(std::pair(image_of(state), verdicts))};
 }
@@ -68,11 +73,13 @@ class CatalogMachine final : public Machine {
     if (applied_bytes_ - bytes_at_checkpoint_ > kMostBytesToReplay) group_.request_checkpoint();
     if (ticket && (ticket->issued <= horizon || verdicts_.contains(*ticket))) return;
     const Status first = request ? check_recordable(editions_.state().view, *request) : Done{};
+    const auto roll = roll_of(editions_.state());
     const Result<uint64_t> made = first ? editions_.execute(command) : first.error();
     if (made && request) std::ignore = editions_.execute(command::Remember{*request});
     // Its host's cache may hear later, and by then this replica has sent what came with the format.
     server_.rpc_.learn_format(editions_.state().view.format);
-    if (made && describes(command)) described_in_ = editions_.edition();
+    if (made && (describes(command) || roll != roll_of(editions_.state())))
+      described_in_ = editions_.edition();
     if (ticket) verdicts_.emplace(*ticket, made ? Verdict(*made) : Verdict(made.error()));
     verdicts_.erase(verdicts_.begin(), verdicts_.upper_bound({horizon, UINT64_MAX}));
     if (steward_) steward_->applied(command);

@@ -374,6 +374,25 @@ TEST_F(LargeCatalog, CheckpointsSurviveRestartsAndRebuildAReplica) {
   expect_model_everywhere();
 }
 
+TEST_F(LargeCatalog, ACheckpointAfterADeletionSurvivesARestart) {
+  found(1);
+  describe_all_at_once(1);
+  const auto checkpoint = [&] {
+    nodes_.at(1)->member.replicas().find(kCatalogGroup)->request_checkpoint();
+    world_.run_for(2s);
+  };
+  checkpoint();
+  const CollectionId id = catalog(1).view().collections.at("0").id;
+  ASSERT_TRUE(run(1, catalog(1).delete_collection(id, 0, {}, soon(1))));
+  const Bytes description = model_.extract("0").mapped();
+  checkpoint();
+  crash(1);
+  std::ignore = world_.host(host_id(1, 0)).disk().remove("catalog.view");
+  start(1);
+  expect_model_everywhere();
+  EXPECT_TRUE(catalog(1).view().shelved.at(id).collection.description.view() == description);
+}
+
 TEST_F(TestCluster, ANodeOfAnotherClusterIsNotListed) {
   found(3);
   start(4, Founding{{7}, {}, "another secret"});
