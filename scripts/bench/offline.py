@@ -17,6 +17,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import replace
 from itertools import repeat
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 from osgeo import ogr
@@ -168,8 +169,11 @@ def crowd(cluster: Varde, given: argparse.Namespace) -> None:
     boxes, ids = zip(*districts(places, given.tablets // CREW), strict=True)
     if len(ids[0]) < CREW * UP + DOWN:
         sys.exit("the map is too small for so many tablets")
-    with ProcessPoolExecutor(2 * len(cores), None, os.sched_setaffinity, (0, cores)) as pool:
-        stems = [cluster.folder / f"tablet-{number}" for number in range(len(boxes))]
+    with (
+        TemporaryDirectory(dir=given.tablet_folder) as folder,
+        ProcessPoolExecutor(2 * len(cores), None, os.sched_setaffinity, (0, cores)) as pool,
+    ):
+        stems = [Path(folder, f"tablet-{number}") for number in range(len(boxes))]
         tablets = [one for crew in pool.map(prepare_crew, repeat(url), stems, boxes, ids) for one in crew]
         random.shuffle(tablets)
         paths, areas = zip(*tablets, strict=True)
@@ -212,6 +216,7 @@ def main() -> None:
     Setup.add_arguments(many, features="640k")
     many.add_argument("--tablets", type=int, default=1000, help="[%(default)s]")
     many.add_argument("--tablet-cpus", help="pin them to these")
+    many.add_argument("--tablet-folder", default="/dev/shm", help="for 4 GB of files [%(default)s]")
     many.add_argument("--seconds", type=int, default=58, help="within which all begin [%(default)s]")
     many.add_argument("--rate", type=int, default=6000, help="of the mix [%(default)s]")
     many.set_defaults(measure=crowd, file=None)
