@@ -22,6 +22,9 @@ function difference(before, after) {
   return Object.fromEntries(changed.map((key) => [key, difference(old.get(key), fresh.get(key))]));
 }
 
+// As the server makes one for a single write.
+const madeUpId = () => 2 ** 52 + Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 12n);
+
 function sketch(type, vertices) {
   if (type === "Point") return { type, coordinates: vertices.at(-1) };
   return { type, coordinates: type === "Polygon" ? [[...vertices, [...vertices[0]]]] : vertices };
@@ -115,6 +118,24 @@ export class Draft {
 
   async delete() {
     await this.#become(null);
+    return true;
+  }
+
+  // Gives the stored feature one geometry and a copy of it the other, in one commit. It names the version that
+  // was read, so no later try can split it again.
+  async split([kept, other], clientIds) {
+    const [{ id, etag, properties }, collection] = [this.#stored, this.collection];
+    const feature = { type: "Feature", id: clientIds ? madeUpId() : undefined, geometry: other, properties };
+    const writes = [
+      { op: "update", collection, id, ifMatch: etag, patch: { geometry: kept } },
+      { op: "insert", collection, feature },
+    ];
+    refuseRounded(writes);
+    await request("POST", `${this.#root}/transactions?track=false`, { body: { writes } }).catch(async (error) => {
+      if (error.status === 412) throw await this.#staleness();
+      if (!isPassing(error)) throw error;
+      throw new Error(`Not confirmed. Open the line again to see whether it was split. ${error.message}`);
+    });
     return true;
   }
 

@@ -3,10 +3,11 @@
 import { idText } from "./api.js";
 import { byId, onClick, reporting, reveal, say } from "./dom.js";
 import { Draft } from "./draft.js";
-import { rounded } from "./geometry.js";
+import { isLine, rounded } from "./geometry.js";
 import { Handles } from "./handles.js";
 
 const WAIT = "Wait until the workspace has opened.";
+const SAVE_FIRST = "Save or close this feature first.";
 
 export class Editor {
   // Called when a feature has been written.
@@ -19,18 +20,23 @@ export class Editor {
   #awaited = 0;
   #handles;
   #isReadOnly = false;
+  #isSplitting = false;
   // Counts what has made a selection that is still loading out of date.
   #turn = 0;
 
   constructor(map, layers, refusals) {
     Object.assign(this, { layers, refusals });
-    this.#handles = new Handles(map, (geometry) => {
+    const snap = ({ pixel, originalEvent }) =>
+      this.#draft && !this.#isReadOnly && !originalEvent.shiftKey ? layers.snap(pixel, this.#draft) : undefined;
+    const reshape = (geometry) => {
       this.#draft?.reshape(geometry);
       this.#show();
+    };
+    this.#handles = new Handles(map, reshape, snap);
+    const click = reporting((event) => {
+      if (this.#draft?.isSketch) return this.#addVertex(snap(event) ?? rounded(event.coordinate));
+      return this.#isSplitting ? this.#split(event.pixel) : this.#select(event.pixel);
     });
-    const click = reporting(({ coordinate, pixel }) =>
-      this.#draft?.isSketch ? this.#addVertex(coordinate) : this.#select(pixel),
-    );
     // A click with Alt removes a vertex.
     map.onClick((event) => void (event.originalEvent.altKey || click(event)));
     for (const button of document.querySelectorAll("[data-draw]"))
@@ -38,6 +44,10 @@ export class Editor {
     byId("target").onchange = () => this.#retarget();
     onClick("save", () => this.#write((draft) => draft.save(), "Saved.", "Not saved"));
     onClick("delete", () => this.#delete());
+    onClick("split", () => {
+      this.#isSplitting = !this.isUnsaved;
+      say(this.#isSplitting ? "Click the line where it is to be split." : SAVE_FIRST);
+    });
     onClick("show-history", () => this.onHistory(this.#draft.collection, this.#draft.id));
     byId("undo").onclick = () => {
       this.#draft.undo();
@@ -89,6 +99,7 @@ export class Editor {
 
   #open(draft, hint = "") {
     this.#turn++;
+    this.#isSplitting = false;
     if (this.#draft) this.refusals.forget(this.#draft);
     this.#draft = draft;
     byId("properties").value = draft?.text ?? "";
@@ -104,6 +115,7 @@ export class Editor {
     byId("feature-title").textContent =
       draft && `${draft.collection}: ${isNew ? "new feature" : idText(draft.id)}`;
     byId("delete").hidden = byId("show-history").hidden = isNew;
+    byId("split").hidden = isNew || draft.isSketch || !isLine(draft.geometry);
     byId("target").disabled = Boolean(draft?.isSketch && draft.isPlaced);
     this.#handles.show(draft?.geometry, this.#isReadOnly);
   }
@@ -122,13 +134,13 @@ export class Editor {
   }
 
   #addVertex(position) {
-    this.#draft.addVertex(rounded(position));
+    this.#draft.addVertex(position);
     this.#show();
   }
 
   async #select(pixel) {
     if (this.#awaited) return say(WAIT, true);
-    if (this.isUnsaved) return say("Save or close this feature first.");
+    if (this.isUnsaved) return say(SAVE_FIRST);
     this.#open(null);
     const [found, turn] = [this.layers.pick(pixel), this.#turn];
     if (!found) return;
@@ -137,9 +149,19 @@ export class Editor {
     if (turn === this.#turn) this.#open(draft, hint);
   }
 
+  async #split(pixel) {
+    if (this.isUnsaved) return say(SAVE_FIRST);
+    const halves = this.#handles.cutAt(pixel);
+    if (!halves) return say("Click on the line, between its ends.");
+    this.#isSplitting = false;
+    const { ids } = this.layers.collections.find(({ id }) => id === this.#draft.collection) ?? {};
+    await this.#write((draft) => draft.split(halves, ids === "client"), "Split in two.", "Not split");
+  }
+
   // On the live map, the history is the way back.
   async #delete() {
     const [{ collection, id }, root] = [this.#draft, this.layers.root];
+    if (!root && !confirm("Delete this feature from the live map, for everyone?")) return;
     await this.#write((draft) => draft.delete(), "Deleted.", "Not deleted");
     if (!root) await this.onHistory(collection, id);
   }

@@ -59,3 +59,19 @@ export const withoutVertex = (geometry, vertex) =>
     path.length = 0;
     for (const position of kept) path.push(position);
   });
+
+export const isLine = (geometry) => Boolean(geometry?.type.endsWith("LineString"));
+
+// The line up to one of its vertices, and the line from there. Undefined if one of them would be nothing.
+export function cutAt({ type, coordinates }, vertex) {
+  const paths = type === "LineString" ? [coordinates] : coordinates;
+  const isThere = (position) => coincide(position, vertex);
+  const part = paths.findIndex((path) => path.some(isThere));
+  const place = paths[part].findIndex(isThere);
+  const halves = [
+    [...paths.slice(0, part), paths[part].slice(0, place + 1)],
+    [paths[part].slice(place), ...paths.slice(part + 1)],
+  ].map((half) => half.filter((path) => path.length > 1));
+  if (halves.some((half) => half.length === 0)) return undefined;
+  return halves.map((half) => ({ type, coordinates: type === "LineString" ? half[0] : half }));
+}

@@ -1,6 +1,6 @@
 // A geometry with a handle on each vertex. Dragging an edge adds a vertex, and a click with Alt removes one.
 
-import { edges, positions, rounded, withMoved, withoutVertex, withVertex } from "./geometry.js";
+import { cutAt, edges, positions, rounded, withMoved, withoutVertex, withVertex } from "./geometry.js";
 import { styleOf } from "./map.js";
 import * as ol from "./ol.js";
 
@@ -21,14 +21,15 @@ export class Handles {
 
   // `onChange` gets the new geometry. OpenLayers' own Modify is not used: it removes the wrong vertex where
   // the parts of a collection meet, opens closed lines, and often misses an exactly level or upright edge.
-  constructor(map, onChange) {
+  // `snap` gives the place of another feature's vertex for a pointer's event, if there is one.
+  constructor(map, onChange, snap) {
     this.#map = map;
     [this.#paint, this.#paintGrip] = [map.overlay(), map.overlay()];
     const pointer = new ol.Pointer({
-      handleMoveEvent: ({ pixel }) => this.#showGrip(this.#gripAt(pixel)?.position),
+      handleMoveEvent: (event) => this.#showGrip(this.#gripAt(event.pixel)?.position ?? snap(event)),
       handleDownEvent: ({ pixel, originalEvent }) =>
         Boolean((this.#held = originalEvent.button === 0 && this.#gripAt(pixel))),
-      handleDragEvent: ({ coordinate }) => this.#held && this.#drag(rounded(coordinate)),
+      handleDragEvent: (event) => this.#held && this.#drag(snap(event) ?? rounded(event.coordinate)),
       handleUpEvent: ({ originalEvent }) => {
         const { vertex, dragged } = this.#held || {};
         this.#held = undefined;
@@ -46,6 +47,13 @@ export class Handles {
     this.#geometry = editable;
     this.#showGrip();
     this.#draw(geometry);
+  }
+
+  // The two lines on either side of the vertex or the point on an edge that is at the pixel, if any.
+  cutAt(pixel) {
+    const { vertex, edge, position } = this.#gripAt(pixel) ?? {};
+    if (!edge) return vertex && cutAt(this.#geometry, vertex);
+    return cutAt(withVertex(this.#geometry, edge, rounded(position)), rounded(position));
   }
 
   #draw(geometry) {
@@ -71,8 +79,7 @@ export class Handles {
   #gripAt(pixel) {
     if (!this.#geometry) return undefined;
     const map = this.#map;
-    const corners = [-REACH_PIXELS, REACH_PIXELS].map((step) => map.toPosition(pixel.map((at) => at + step)));
-    const around = ol.boundingExtent(corners);
+    const around = map.around(pixel, REACH_PIXELS);
     const nearest = (grips) =>
       grips
         .map((grip) => ({ ...grip, distance: Math.hypot(grip.at[0] - pixel[0], grip.at[1] - pixel[1]) }))

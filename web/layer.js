@@ -1,6 +1,8 @@
 // One collection on the map and in the list of layers.
 
+import { idText } from "./api.js";
 import { element, swatch } from "./dom.js";
+import { positions } from "./geometry.js";
 import { labelOf, readGeometry, styleOf } from "./map.js";
 import * as ol from "./ol.js";
 
@@ -16,6 +18,16 @@ function nameOf(feature, colour) {
     ? { placement: "line" }
     : { offsetY: type.endsWith("Point") ? -12 : 0 };
   return labelOf(name.slice(0, 60), colour, placing);
+}
+
+// OpenLayers keeps ids in a plain object, where "constructor" is taken.
+const keyOf = (id) => `/${idText(id)}`;
+
+function drawable({ id, geometry, properties }) {
+  const feature = new ol.Feature({ id, name: properties?.name, geometry: readGeometry(geometry) });
+  feature.set("stored", geometry);
+  feature.setId(keyOf(id));
+  return feature;
 }
 
 export class Layer {
@@ -47,27 +59,44 @@ export class Layer {
     return this.#box.checked;
   }
 
+  get count() {
+    return this.#source.getFeatures().length;
+  }
+
   show(features) {
     this.#source.clear(true);
-    this.#source.addFeatures(
-      features.map(
-        ({ id, geometry, properties }) =>
-          new ol.Feature({ id, name: properties?.name, geometry: readGeometry(geometry) }),
-      ),
-    );
+    this.#source.addFeatures(features.map(drawable));
+  }
+
+  // Without a `feature`, it removes the one with that id.
+  replace(id, feature) {
+    this.#source.removeFeature(this.#source.getFeatureById(keyOf(id)));
+    if (feature) this.#source.addFeature(drawable(feature));
+  }
+
+  geometryOf(id) {
+    return this.#source.getFeatureById(keyOf(id))?.get("stored");
+  }
+
+  // But for those of the feature with the id `except`.
+  verticesIn(extent, except) {
+    return this.#source
+      .getFeaturesInExtent(extent)
+      .filter((feature) => except === undefined || feature.getId() !== keyOf(except))
+      .flatMap((feature) => positions(feature.get("stored")))
+      .filter((vertex) => ol.containsCoordinate(extent, vertex));
   }
 
   // The features within `reach` pixels of a click, as {id, distance, area}. The inside of an area is at `reach`.
   near(map, pixel, reach) {
     const position = map.toPosition(pixel);
-    const corners = [-reach, reach].map((step) => map.toPosition(pixel.map((value) => value + step)));
     const distanceTo = (part) => {
       const [x, y] = map.toPixel(part.getClosestPoint(position));
       const distance = Math.hypot(x - pixel[0], y - pixel[1]);
       return isArea(part) && part.intersectsCoordinate(position) ? Math.min(distance, reach) : distance;
     };
     return this.#source
-      .getFeaturesInExtent(ol.boundingExtent(corners))
+      .getFeaturesInExtent(map.around(pixel, reach))
       .map((feature) => ({
         id: feature.get("id"),
         distance: Math.min(...partsOf(feature.getGeometry()).map(distanceTo)),

@@ -23,6 +23,9 @@ function colourFor(id, layers) {
 export class Layers {
   // As the server last described them.
   collections = [];
+  // Called with {root, collections, bbox, snapshot, isPartial} when features have been loaded, and with nothing
+  // when those are about to be replaced.
+  onView = () => {};
 
   #root = "";
   #layers = [];
@@ -73,7 +76,9 @@ export class Layers {
   }
 
   load = persistent("The map is not up to date", async (signal) => {
+    this.onView();
     if (this.#layers.length === 0) return;
+    const bbox = this.map.bbox;
     const read = async (layer) => ({
       layer,
       page: await searchFor(1, `${this.#search(layer.id)}&properties=name&track=false`, { signal }),
@@ -85,12 +90,35 @@ export class Layers {
     });
     signal.throwIfAborted();
     for (const { layer, page } of answers) layer.show(page.features);
-    const count = answers.reduce((sum, { page }) => sum + page.features.length, 0);
-    const partial = answers.some(({ page }) => hasMore(page));
-    byId("shown").textContent =
-      counted(count, "feature") + (partial ? " of more: zoom in to see them all" : "");
-    byId("shown").className = partial ? "partial" : "";
+    const isPartial = answers.some(({ page }) => hasMore(page));
+    this.#showCount(isPartial);
+    const [snapshot] = answers.map(({ page }) => page.snapshot).sort();
+    const collections = answers.map(({ layer }) => layer.id);
+    if (snapshot) this.onView({ root: this.root, collections, bbox, snapshot, isPartial });
   });
+
+  // Takes changes from the feed.
+  apply(changes) {
+    for (const { collection, id, feature } of changes) this.#named(collection)?.replace(id, feature);
+    this.#showCount(false);
+    if (this.shown.some((layer) => layer.count > LIMIT)) this.load();
+  }
+
+  geometryOf(collection, id) {
+    return this.#named(collection)?.geometryOf(id);
+  }
+
+  // The place of the nearest vertex within reach, if any. The stored version of a draft does not count.
+  snap(pixel, draft) {
+    const around = this.map.around(pixel, PICK_PIXELS);
+    const distance = (vertex) => Math.hypot(...this.map.toPixel(vertex).map((at, axis) => at - pixel[axis]));
+    return this.shown
+      .flatMap((layer) => layer.verticesIn(around, layer.id === draft?.collection ? draft.id : undefined))
+      .map((vertex) => ({ vertex, pixels: distance(vertex) }))
+      .filter(({ pixels }) => pixels <= PICK_PIXELS)
+      .sort((a, b) => a.pixels - b.pixels)[0]
+      ?.vertex.slice(0, 2);
+  }
 
   // Makes the view a dependency of the workspace. Its receipts do that whatever the workspace tracks.
   async watch() {
@@ -115,6 +143,17 @@ export class Layers {
         layer.near(this.map, pixel, PICK_PIXELS).map((one) => ({ ...one, collection: layer.id })),
       )
       .sort((a, b) => a.distance - b.distance || a.area - b.area)[0];
+  }
+
+  #named(collection) {
+    return this.#layers.find((layer) => layer.id === collection);
+  }
+
+  #showCount(isPartial) {
+    const count = this.shown.reduce((sum, layer) => sum + layer.count, 0);
+    byId("shown").textContent =
+      counted(count, "feature") + (isPartial ? " of more: zoom in to see them all" : "");
+    byId("shown").className = isPartial ? "partial" : "";
   }
 
   #search(collection) {

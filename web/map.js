@@ -80,6 +80,11 @@ export class MapView {
     return this.#map.getCoordinateFromPixel(pixel);
   }
 
+  // The box that reaches that many pixels from one.
+  around(pixel, reach) {
+    return ol.boundingExtent([-reach, reach].map((step) => this.toPosition(pixel.map((at) => at + step))));
+  }
+
   onClick(action) {
     this.#map.on("click", action);
   }

@@ -25,3 +25,22 @@ export function persistent(complaint, action) {
     }
   };
 }
+
+// For news that the page can do without. It runs `action` again and again while the page is visible, and less
+// often if that is slow. Returns a function that brings the next run forward.
+export function repeatedly(milliseconds, action) {
+  let [isDue, wake] = [false, () => {}];
+  (async () => {
+    for (;;) {
+      const began = performance.now();
+      isDue = false;
+      if (!document.hidden) await action().catch(() => {}); // The cluster's panel tells of trouble.
+      const pause = Math.max(milliseconds, Math.min(3 * (performance.now() - began), 10 * milliseconds));
+      if (!isDue) await new Promise((resolve) => setTimeout((wake = resolve), pause));
+    }
+  })();
+  return () => {
+    isDue = true;
+    wake();
+  };
+}

@@ -211,7 +211,9 @@ def test_history_and_undo(own_map, page):
 
     page.wait_for("#shown", "2 features")
     page.select(HERE)
-    page.click("#delete", then="Deleted")
+    page.click("#delete")
+    page.answer(True)
+    page.wait_for("#message", "Deleted")
     page.wait_for("#versions .card", "deleted")
     page.click("#close-history")
     page.visit(own_map.url, view="1,1,2,2")

@@ -23,7 +23,9 @@ def fail_to_delete(page, proxy, how):
     page.wait_for("#shown", "1 feature")
     page.select(HERE)
     proxy.fault = Fault("DELETE", "/items", how)
-    page.click("#delete", then="Not confirmed")
+    page.click("#delete")
+    page.answer(True)
+    page.wait_for("#message", "Not confirmed")
     proxy.fault = None
 
 
