@@ -285,11 +285,13 @@ def test_a_corrected_save_after_a_lost_reply_stores_one_feature(live, proxy, pag
     fail_to_save("PATCH", '{"name": "Gone"}')
     proxy.fault = Fault("DELETE", "/items", how)
     page.click("#delete")
-    page.answer(True)
+    if not in_workspace:
+        page.answer(True)
     page.wait_for("#message", "Not confirmed")
     proxy.fault = None
     page.click("#delete")
-    page.answer(True)
+    if not in_workspace:
+        page.answer(True)
     page.wait_for("#message", "Deleted")
     assert place.features("paths") == []
 
