@@ -40,6 +40,7 @@ Member::Member(Rpc& rpc, FilePool& files, Config config)
              [this](Key key, Instant deadline) { return shards_.split_at(key, deadline); }),
       mover_(rpc, *replicas_, catalog_) {
   known_.follow(catalog_.state());
+  files.format = [&rpc] { return rpc.cluster_format(); };
 }
 
 ReplicaOptions Member::completed(ReplicaOptions options) const {

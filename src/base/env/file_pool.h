@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/env/env.h"
+#include "base/format.h"
 
 namespace varde {
 
@@ -46,6 +47,9 @@ class FilePool {
   Status sweep();
   // Before the host shuts down: from now on, dropping a handle keeps the file.
   void keep_all() { *keep_ = true; }
+
+  // That new files may have, since they can be sent to any node.
+  std::function<Format()> format = [] { return kFirstFormat; };
 
  private:
   FileHandle adopt(uint64_t id, std::shared_ptr<File> file);

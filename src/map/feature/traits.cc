@@ -64,6 +64,14 @@ ValueKind kind_of_list(BytesView list) {
   return (kinds & ~bits_of(date, date_time, text)) == 0 ? text_list : other_list;
 }
 
+void visit_geometry(Feature feature, BytesView packed,
+                    FunctionRef<void(BytesView, uint8_t, uint32_t)> visit) {
+  if (!feature.has_geometry()) return;
+  packed::Reader geometry(packed);
+  visit(Traits::kGeometry, static_cast<uint8_t>(geometry.node().type), 0);
+  if (geometry.scales().z != packed::kAbsent) visit(Traits::kGeometry, Traits::kHeights, 0);
+}
+
 }  // namespace
 
 ValueKind kind_of(BytesView stored_json) {
@@ -103,14 +111,40 @@ Error too_many_fields() {
 void for_each_trait(Feature feature, FunctionRef<void(BytesView, uint8_t, uint32_t)> visit) {
   if (feature.is_stub()) return;
   const layout::Sections sections = layout::split(feature);
-  if (feature.has_geometry()) {
-    packed::Reader geometry(sections.shape.geometry);
-    visit(Traits::kGeometry, static_cast<uint8_t>(geometry.node().type), 0);
-    if (geometry.scales().z != packed::kAbsent) visit(Traits::kGeometry, Traits::kHeights, 0);
-  }
+  visit_geometry(feature, sections.shape.geometry, visit);
   uint32_t place = 0;
   for (json::Members walk(sections.properties); const std::optional<json::Member> member = walk.next();)
     visit(member->key, static_cast<uint8_t>(kind_of(member->value)), place++);
+}
+
+void CodedTraits::for_each(Feature coded, const Dictionary& dictionary, Visit visit) {
+  if (coded.is_stub() || (layout::flags(coded) & layout::kNote) != 0) return;
+  if (std::exchange(dictionary_, &dictionary) != &dictionary) entries_ = {};
+  const layout::Sections sections = layout::split(coded);
+  Decoder decoder(sections.properties);
+  const BytesView codes = sections.properties.empty() ? BytesView() : decoder.take(decoder.varint());
+  if (codes.find(Dictionary::kNoCode) != BytesView::npos) {
+    return for_each_trait(expander_.expand(coded, dictionary), [&](auto... trait) {
+      uint32_t memo = 0;
+      visit(trait..., memo);
+    });
+  }
+  visit_geometry(coded, sections.shape.geometry, [&](auto... trait) { visit(trait..., geometry_memo_); });
+  for (uint32_t place = 0; const Dictionary::Code code : codes) {
+    const BytesView text = dictionary[code];
+    Entry& entry = entries_[code];
+    if (text.back() == ':') {
+      const uint64_t head = decoder.varint();
+      const BytesView literal = decoder.take(head >> 1);
+      entry.key_size = text.size() - 1;
+      entry.kind = (head & 1) != 0 ? kind_of_string(literal) : kind_of(literal);
+    } else if (entry.key_size == 0) {
+      const Bytes object = '{' + Bytes(text) + '}';
+      const json::Member member = json::members(object).front();
+      entry = {static_cast<uint8_t>(member.key.size()), kind_of(member.value)};
+    }
+    visit(text.substr(0, entry.key_size), static_cast<uint8_t>(entry.kind), place++, entry.memo);
+  }
 }
 
 }  // namespace varde

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "map/feature/feature.h"
+#include "map/feature/dictionary.h"
 
 namespace varde {
 
@@ -56,5 +56,26 @@ constexpr uint32_t bits_of(Kinds... kinds) {
 
 // Calls visit(key, kind, place). A stub has no traits: its home has the whole feature.
 void for_each_trait(Feature feature, FunctionRef<void(BytesView, uint8_t, uint32_t)> visit);
+
+// The same for coded features. It parses each entry of a dictionary once, and only the rest for each feature.
+class CodedTraits {
+ public:
+  // The visitor also gets a memo of its own: zero, or what it has left there for the same key.
+  using Visit = FunctionRef<void(BytesView, uint8_t, uint32_t, uint32_t& memo)>;
+  void for_each(Feature coded, const Dictionary& dictionary,
+                Visit visit);  // The dictionary must outlive this.
+
+ private:
+  struct Entry {
+    uint8_t key_size = 0;  // Zero until it has been parsed.
+    ValueKind kind{};
+    uint32_t memo = 0;
+  };
+
+  const Dictionary* dictionary_ = nullptr;
+  std::array<Entry, Dictionary::kCodes> entries_{};
+  uint32_t geometry_memo_ = 0;
+  Expander expander_;
+};
 
 }  // namespace varde

@@ -12,7 +12,7 @@ uint32_t size_from_end(BytesView bytes, size_t place) {
 
 }  // namespace
 
-void CodedLeafPacker::add(const Version& version, size_t plain_bytes, Coder& coder) {
+Feature CodedLeafPacker::add(const Version& version, size_t plain_bytes, Coder& coder) {
   coded_.clear();
   const bool is_plain = version.dictionary == nullptr;
   is_plain ? coder.code(version.feature, coded_) : coder.recode(version.feature, *version.dictionary, coded_);
@@ -36,6 +36,7 @@ void CodedLeafPacker::add(const Version& version, size_t plain_bytes, Coder& cod
   at = write_fixed(at, version.feature.id().tag);
   at = write_fixed(at, is_plain && version.hash == 0 ? hash64(version.feature.bytes()) : version.hash);
   rows_.append(start.data(), at - start.data()).append(coded_, kIdAndBoxBytes);
+  return Feature(coded_);
 }
 
 void CodedLeafPacker::finish(Bytes& packed) {

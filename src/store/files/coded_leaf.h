@@ -18,7 +18,8 @@ struct RowStart {
 
 class CodedLeafPacker {
  public:
-  void add(const Version& version, size_t plain_bytes, Coder& coder);  // It may be coded already.
+  // It may be coded already. Returns it as `coder` has coded it, which is valid until the next call.
+  Feature add(const Version& version, size_t plain_bytes, Coder& coder);
   [[nodiscard]] size_t feature_bytes() const { return coded_bytes_; }
   void finish(Bytes& packed);  // And it is empty again.
 

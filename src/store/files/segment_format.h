@@ -1,7 +1,6 @@
 // The layout of a segment file: blocks back to back, each followed by its checksum. For each layer come
-// its leaves, its branches from the bottom up, and its id index likewise; last come the directory
-// and the footer.
-// Rows are numbered in file order. Integers are little-endian.
+// its leaves, its branches from the bottom up, its id index likewise, and perhaps its witnesses; last come
+// the directory and the footer. Rows are numbered in file order. Integers are little-endian.
 #pragma once
 
 #include "base/hash.h"
@@ -11,6 +10,8 @@ namespace varde::storage {
 
 // In format 2, the leaves of Kind::features are coded (coded_leaf.h). A file without any has format 1.
 inline constexpr uint32_t kPlainFormat = 1, kCodedFormat = 2;
+
+inline constexpr Format kWitnessesFormat = 4;  // Of the cluster.
 
 inline constexpr size_t kLeafBytes = 4096;  // Of features. One that is larger has a leaf to itself.
 inline constexpr size_t kLeafRows = 32;
@@ -128,7 +129,9 @@ struct Directory {
   std::vector<Tree> trees;  // By layer.
   std::vector<Outline> outlines;
   std::map<RowNumber, Dictionary::Entries> dictionaries;  // Each serves the leaves from that row on.
-  static constexpr std::tuple kAdded{Added{2, &Directory::dictionaries}};
+  std::map<Layer, Extent> witnesses;                      // See summary/witnesses.h.
+  static constexpr std::tuple kAdded{Added{2, &Directory::dictionaries},
+                                     Added{kWitnessesFormat, &Directory::witnesses}};
 };
 
 // The last block, at a fixed distance from the end.

@@ -7,6 +7,8 @@ namespace {
 
 // Each is synced by itself. Syncing 100 MB at once held up the log's syncs for 50 ms.
 constexpr size_t kBufferBytes = size_t{1} << 20;
+// A tree that is not this many times as large as its witnesses is cheap enough to read.
+constexpr size_t kLeastSaving = 32;
 
 template <class Array>
 BytesView bytes_of(const Array& array) {
@@ -34,14 +36,17 @@ void sort_ids(std::vector<IdEntry>& ids) {
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(File& file, bool history, uint64_t expected_rows)
-    : file_(file), summary_{.history = history}, outline_stride_(expected_rows / kOutlinesPerRun + 1) {}
+SegmentWriter::SegmentWriter(File& file, bool history, uint64_t expected_rows, Format format)
+    : file_(file),
+      summary_{.history = history},
+      outline_stride_(expected_rows / kOutlinesPerRun + 1),
+      format_(format) {}
 
 RowNumber SegmentWriter::add(const Layer& layer, const Version& version, uint32_t plain_bytes) {
   VARDE_CHECK(version.dictionary == nullptr || (plain_bytes > 0 && layer.kind == Layer::Kind::features));
   const size_t size = version.dictionary != nullptr ? plain_bytes : version.feature.bytes().size();
   if (tree_ && tree_->layer != layer) finish_tree();
-  if (!tree_) tree_ = Tree{.layer = layer, .first_row = summary_.rows};
+  if (!tree_) begin_tree(layer);
   const size_t held = coded_leaf_.feature_bytes() + features_.size();
   if (leaf_rows_ == kLeafRows || held + size > kLeafBytes) finish_leaf();
   layer.kind == Layer::Kind::features ? add_coded(version, size) : add_plain(version);
@@ -55,10 +60,22 @@ RowNumber SegmentWriter::add(const Layer& layer, const Version& version, uint32_
   return row;
 }
 
+void SegmentWriter::begin_tree(const Layer& layer) {
+  tree_ = Tree{.layer = layer, .first_row = summary_.rows};
+  tree_offset_ = written_ + buffer_.size();
+  if (layer.kind == Layer::Kind::features && format_ >= kWitnessesFormat) witnesses_.emplace();
+}
+
 void SegmentWriter::add_coded(const Version& version, size_t plain_bytes) {
   if (leaf_rows_ == 0) coder_.renew_if_crowded();
   dictionary_starts_.resize(coder_.dictionaries().size(), summary_.rows);
-  coded_leaf_.add(version, plain_bytes, coder_);
+  const Feature coded = coded_leaf_.add(version, plain_bytes, coder_);
+  if (witnesses_)
+    witnesses_->add_coded({summary_.rows,
+                           {.feature = coded,
+                            .begin = version.begin,
+                            .end = version.end,
+                            .dictionary = &coder_.dictionaries().back()}});
 }
 
 void SegmentWriter::add_plain(const Version& version) {
@@ -106,6 +123,13 @@ void SegmentWriter::finish_tree() {
   std::vector<IdChild> id_level = pack_level(std::exchange(ids_, {}), kIdsPerLeaf, write_ids);
   for (; id_level.size() > 1; ++tree.id_height) id_level = pack_level(id_level, kIdFanout, write_ids);
   tree.id_root = id_level.front();
+
+  if (const std::optional<Witnesses> witnesses = std::exchange(witnesses_, std::nullopt);
+      witnesses && !witnesses->overflowed()) {
+    const Bytes packed = witnesses->pack();
+    if (packed.size() * kLeastSaving <= written_ + buffer_.size() - tree_offset_)
+      directory_.witnesses[tree.layer] = write_block(packed);
+  }
 
   summary_.add(tree.layer, tree.root.bounds);
   directory_.trees.push_back(tree);

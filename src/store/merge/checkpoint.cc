@@ -54,7 +54,7 @@ struct Capture {
     }
     if (inputs.empty()) return Done{};
     FileHandle file = TRY(pool.create_for(purpose));
-    flushes.emplace_back(std::move(inputs), std::move(file), nullptr);
+    flushes.emplace_back(std::move(inputs), std::move(file), pool.format(), nullptr);
     return Done{};
   }
 

@@ -172,7 +172,8 @@ bool Store::Impl::start_rewrite(Tier& tier, const std::vector<std::weak_ptr<cons
     postpone_rewrites(file.error());
     return false;
   }
-  auto job = std::make_shared<Job>(Job{Rewrite(std::move(inputs), *std::move(file), sieve)});
+  auto job =
+      std::make_shared<Job>(Job{Rewrite(std::move(inputs), *std::move(file), context.files.format(), sieve)});
   context.env.offload(
       tier.parts.size() < kManyRuns ? Work::spare : Work::background, [job, &disk] { job->run(disk); },
       [job, sieve, &tier, weak = weak_from_this(), cache = context.cache] {

@@ -24,8 +24,8 @@ struct Head {
 
 }  // namespace
 
-Rewrite::Rewrite(std::vector<Part> inputs, FileHandle file, std::shared_ptr<const Sieve> sieve)
-    : inputs_(std::move(inputs)), file_(std::move(file)), sieve_(std::move(sieve)) {
+Rewrite::Rewrite(std::vector<Part> inputs, FileHandle file, Format format, std::shared_ptr<const Sieve> sieve)
+    : inputs_(std::move(inputs)), file_(std::move(file)), format_(format), sieve_(std::move(sieve)) {
   for (size_t input = 0; input < inputs_.size(); ++input) {
     for (const Run::LayerPart& part : inputs_[input].run->layers(inputs_[input].dead)) {
       layers_[part.layer].push_back(input);
@@ -39,7 +39,7 @@ Status Rewrite::write(Disk& disk) {
     rows += input.rows();
     new_rows_.emplace_back(input.run->summary().rows, kDropped);
   }
-  SegmentWriter writer(*file_->file, inputs_.front().run->summary().history, rows);
+  SegmentWriter writer(*file_->file, inputs_.front().run->summary().history, rows, format_);
   for (const auto& [layer, inputs] : layers_) merge_layer(layer, inputs, writer);
   summary_ = TRY(writer.finish());
   return disk.sync();

@@ -11,7 +11,7 @@ namespace varde::storage {
 class Rewrite {
  public:
   // The inputs are frozen, and there is at least one. With a sieve, only what it keeps is written.
-  Rewrite(std::vector<Part> inputs, FileHandle file, std::shared_ptr<const Sieve> sieve);
+  Rewrite(std::vector<Part> inputs, FileHandle file, Format format, std::shared_ptr<const Sieve> sieve);
 
   // The file is durable once this succeeds. May throw Damaged.
   Status write(Disk& disk);
@@ -33,6 +33,7 @@ class Rewrite {
   std::vector<Part> inputs_;
   std::map<Layer, std::vector<size_t>> layers_;  // The inputs that have rows of each.
   FileHandle file_;
+  Format format_;
   std::shared_ptr<const Sieve> sieve_;
 
   RunSummary summary_;

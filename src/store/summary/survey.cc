@@ -19,6 +19,20 @@ namespace {
 
 constexpr size_t kRowsPerSlice = 256;
 
+template <class Job>
+Task<> read_aside(Env& env, Job job) {
+  auto guarded = [job = std::move(job)]() -> std::optional<Damaged> {
+    try {
+      job();
+    } catch (const Damaged& damage) {
+      return damage;
+    }
+    return std::nullopt;
+  };
+  const std::optional<Damaged> damage = co_await offload(env, Work::background, std::move(guarded));
+  if (damage) throw Damaged(*damage);
+}
+
 // Of a memtable, it visits the slots from `next` on, and advances that. `visit` must own what it touches.
 Task<> walk(Env& env, const Extract& extract, size_t& next, std::function<void(const Row&)> visit) {
   if (const Memtable* table = extract.memtable()) {
@@ -29,20 +43,14 @@ Task<> walk(Env& env, const Extract& extract, size_t& next, std::function<void(c
     }
     co_return;
   }
-  auto job = [extract, visit = std::move(visit)]() -> std::optional<Damaged> {
-    try {
-      const auto cursor = extract.part.run->cursor(extract.layer, extract.part.dead);
-      for (size_t count = 1; const std::optional<Row> row = cursor->next(); ++count) {
-        visit(*row);
-        if (count % kRowsPerSlice == 0) std::this_thread::yield();
-      }
-    } catch (const Damaged& damage) {
-      return damage;
+  auto job = [extract, visit = std::move(visit)] {
+    const auto cursor = extract.part.run->cursor(extract.layer, extract.part.dead);
+    for (size_t count = 1; const std::optional<Row> row = cursor->next(); ++count) {
+      visit(*row);
+      if (count % kRowsPerSlice == 0) std::this_thread::yield();
     }
-    return std::nullopt;
   };
-  const std::optional<Damaged> damage = co_await offload(env, Work::background, std::move(job));
-  if (damage) throw Damaged(*damage);
+  co_await read_aside(env, std::move(job));
 }
 
 // What is known of one layer of one run. It leaves out rows that were dead, and those stay dead.
@@ -54,6 +62,23 @@ struct Record {
 Task<> extend(Env& env, const Extract& extract, const Sight& sight, Record& record) {
   auto add = [witnesses = record.witnesses, sight](const Row& row) { witnesses->add(row, sight); };
   co_await walk(env, extract, record.slots, std::move(add));
+}
+
+Task<> load_if_stored(Env& env, const Extract& extract, Record& record) {
+  const storage::Segment* segment = segment_of(extract.part);
+  if (segment == nullptr) co_return;
+  const auto loaded = std::make_shared<Record>();
+  auto job = [loaded, file = segment->file(), layer = extract.layer] {
+    const storage::Directory directory = storage::read_directory(*file->file);
+    if (!directory.witnesses.contains(layer)) return;
+    Bytes buffer;
+    Result<Witnesses> witnesses =
+        Witnesses::unpack(read_block(*file->file, directory.witnesses.at(layer), buffer));
+    if (!witnesses) throw Damaged("a data file has a malformed summary");
+    loaded->witnesses = std::make_shared<Witnesses>(*std::move(witnesses));
+  };
+  co_await read_aside(env, std::move(job));
+  record = *loaded;
 }
 
 // The record is replaced only when the new one is whole, since the task may be cancelled.
@@ -110,6 +135,7 @@ Task<Status> Surveyor::add_traits(const Source& source, Traits& traits) {
   std::vector<const Extract*> doubtful;
   for (const Extract& extract : source.extracts) {
     Record& record = memory_->of(extract);
+    if (!record.witnesses) co_await load_if_stored(env_, extract, record);
     const bool unread = !record.witnesses || record.witnesses->overflowed();
     if (unread) {
       co_await renew(env_, extract, source.sight, record);

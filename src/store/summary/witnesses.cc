@@ -5,12 +5,28 @@ namespace {
 
 constexpr size_t kMostWitnesses = 16;
 
+struct StoredTrait {
+  Bytes key;
+  uint8_t kind = 0;
+  uint32_t place = 0, stride = 1;
+  std::vector<uint32_t> spread;  // Places in the list of witnesses.
+};
+
+// Most traits have the same witnesses.
+struct StoredWitnesses {
+  std::vector<Witness> witnesses;
+  std::vector<StoredTrait> traits;
+};
+
+Witness witness_of(const Row& row) {
+  return {row.number, row.version.begin, row.version.end, row.version.feature.id()};
+}
+
 }  // namespace
 
-void Witnesses::Trait::add(const Witness& row, const Sight& sight) {
+void Witnesses::Trait::add(const Witness& row) {
   first_begin = std::min(first_begin, row.begin);
   last_end = std::max(last_end, row.end);
-  if (!seen && sight.sees(row)) seen = row;
   if ((rows++ & (stride - 1)) != 0) return;
   if (spread.size() == kMostWitnesses) {
     for (size_t i = 0; i < kMostWitnesses / 2; ++i) spread[i] = spread[2 * i];
@@ -20,38 +36,91 @@ void Witnesses::Trait::add(const Witness& row, const Sight& sight) {
   spread.push_back(row);
 }
 
-void Witnesses::add(const Row& row, const Sight& sight) {
-  const Version& version = row.version;
-  const Witness witness{row.number, version.begin, version.end, version.feature.id()};
-  for_each_trait(version.feature, [&](BytesView key, uint8_t kind, uint32_t place) {
-    auto field = fields_.find(key);
-    if (field == fields_.end()) {
+Witnesses::Trait* Witnesses::find_or_add(BytesView key, uint8_t kind, uint32_t place, uint32_t& memo) {
+  if (memo == 0 || traits_[memo - 1].kind != kind) {
+    auto field = by_key_.find(key);
+    if (field == by_key_.end()) {
       bytes_ += key.size() + Traits::kFieldOverhead;
-      if (overflowed()) return;
-      field = fields_.try_emplace(Bytes(key)).first;
+      if (overflowed()) return nullptr;
+      field = by_key_.try_emplace(Bytes(key)).first;
     }
-    auto& traits = field->second;
-    const auto known = std::ranges::find(traits, kind, &Trait::kind);
-    Trait& trait = known != traits.end() ? *known : traits.emplace_back(Trait{.kind = kind});
-    trait.place = std::max(trait.place, place);
-    trait.add(witness, sight);
+    auto& kinds = field->second;
+    auto known = std::ranges::find(kinds, kind, [&](uint32_t index) { return traits_[index].kind; });
+    if (known == kinds.end()) {
+      known = kinds.insert(known, traits_.size());
+      traits_.push_back({Bytes(key), kind});
+    }
+    memo = *known + 1;
+  }
+  Trait& trait = traits_[memo - 1];
+  trait.place = std::max(trait.place, place);
+  return &trait;
+}
+
+void Witnesses::add(const Row& row, const Sight& sight) {
+  const Witness witness = witness_of(row);
+  for_each_trait(row.version.feature, [&](BytesView key, uint8_t kind, uint32_t place) {
+    uint32_t memo = 0;
+    Trait* trait = find_or_add(key, kind, place, memo);
+    if (trait == nullptr) return;
+    trait->add(witness);
+    if (!trait->seen && sight.sees(witness)) trait->seen = witness;
+  });
+}
+
+void Witnesses::add_coded(const Row& row) {
+  if (!coded_) coded_ = std::make_unique<CodedTraits>();
+  if (overflowed()) return;
+  const Witness witness = witness_of(row);
+  coded_->for_each(row.version.feature, *row.version.dictionary, [&](auto&&... found) {
+    if (Trait* trait = find_or_add(found...)) trait->add(witness);
   });
 }
 
 bool Witnesses::testify(const Sight& sight, const Bitmap& dead, Traits& traits) const {
   const auto stands = [&](const Witness& row) { return !dead.contains(row.row) && sight.sees(row); };
   bool settled = true;
-  for (const auto& [key, kinds] : fields_) {
-    for (const Trait& trait : kinds) {
-      if ((trait.seen && stands(*trait.seen)) || std::ranges::any_of(trait.spread, stands)) {
-        traits.add(key, {bits_of(trait.kind), trait.place});
-      } else if (trait.stride > 1 && trait.first_begin <= sight.at && sight.at < trait.last_end) {
-        const auto known = traits.fields.find(key);
-        settled = settled && known != traits.fields.end() && (known->second.kinds & bits_of(trait.kind)) != 0;
-      }
+  for (const Trait& trait : traits_) {
+    if ((trait.seen && stands(*trait.seen)) || std::ranges::any_of(trait.spread, stands)) {
+      traits.add(trait.key, {bits_of(trait.kind), trait.place});
+    } else if (trait.stride > 1 && trait.first_begin <= sight.at && sight.at < trait.last_end) {
+      const auto known = traits.fields.find(trait.key);
+      settled = settled && known != traits.fields.end() && (known->second.kinds & bits_of(trait.kind)) != 0;
     }
   }
   return settled;
+}
+
+Bytes Witnesses::pack() const {
+  StoredWitnesses stored;
+  std::map<RowNumber, uint32_t> places;
+  for (const Trait& trait : traits_) {
+    stored.traits.push_back({trait.key, trait.kind, trait.place, trait.stride});
+    for (const Witness& witness : trait.spread) {
+      const auto [place, is_new] = places.try_emplace(witness.row, places.size());
+      if (is_new) stored.witnesses.push_back(witness);
+      stored.traits.back().spread.push_back(place->second);
+    }
+  }
+  return encode(stored);
+}
+
+Result<Witnesses> Witnesses::unpack(BytesView packed) {
+  const StoredWitnesses stored = TRY(decode<StoredWitnesses>(packed));
+  Witnesses all;
+  for (const auto& [key, kind, place, stride, spread] : stored.traits) {
+    Trait& trait = all.traits_.emplace_back(Trait{.key = key,
+                                                  .kind = kind,
+                                                  .place = place,
+                                                  .first_begin = kNever,
+                                                  .last_end = kForever,
+                                                  .stride = stride});
+    for (const uint32_t witness : spread) {
+      if (witness >= stored.witnesses.size()) return Error{Errc::invalid, "a trait has an unknown witness"};
+      trait.spread.push_back(stored.witnesses[witness]);
+    }
+  }
+  return all;
 }
 
 }  // namespace varde::storage

@@ -32,13 +32,18 @@ class Witnesses {
  public:
   // If all rows are added under one sight, they settle every trait for that sight.
   void add(const Row& row, const Sight& sight);
+  void add_coded(const Row& row);  // For a file, whose readers may have any sight.
   [[nodiscard]] bool overflowed() const { return bytes_ > Traits::kMostBytes; }
 
   // Adds the traits that a witness vouches for. False if other rows may have one that `traits` still lacks.
   bool testify(const Sight& sight, const Bitmap& dead, Traits& traits) const;
 
+  [[nodiscard]] Bytes pack() const;
+  static Result<Witnesses> unpack(BytesView packed);
+
  private:
   struct Trait {
+    Bytes key;
     uint8_t kind = 0;
     uint32_t place = 0;
     uint32_t rows = 0;
@@ -48,15 +53,21 @@ class Witnesses {
     std::vector<Witness> spread;
     std::optional<Witness> seen;
 
-    void add(const Witness& row, const Sight& sight);
+    void add(const Witness& row);
   };
+
   struct KeyHash {
     using is_transparent = void;
     size_t operator()(BytesView key) const { return boost::hash_range(key.begin(), key.end()); }
   };
 
-  boost::unordered_flat_map<Bytes, boost::container::small_vector<Trait, 1>, KeyHash, std::equal_to<>>
-      fields_;
+  // Null once it has overflowed. `memo` is zero, or one more than the index of a trait with that key.
+  Trait* find_or_add(BytesView key, uint8_t kind, uint32_t place, uint32_t& memo);
+
+  std::vector<Trait> traits_;
+  boost::unordered_flat_map<Bytes, boost::container::small_vector<uint32_t, 2>, KeyHash, std::equal_to<>>
+      by_key_;
+  std::unique_ptr<CodedTraits> coded_;
   size_t bytes_ = 0;
 };
 

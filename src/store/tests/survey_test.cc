@@ -112,5 +112,31 @@ TEST(Survey, FindsExactlyWhatAScanFinds) {
   }
 }
 
+// Reading a file through takes many reads.
+TEST(Survey, ReadsOnlyTheSummaryOfAFileThatHasOne) {
+  for (const Format format : {3, 4}) {
+    TestHost host;
+    host.files.format = [format] { return format; };
+    Store store(host.context());
+    for (uint64_t number = 0; number < 50'000; ++number) {
+      const Bytes properties = fmt::format(R"({{"{}":"{:0200}"}})", number == 777 ? "rare" : "name", number);
+      const Bytes point = *make_feature(Geometry::point({static_cast<double>(number) / 1000, 0}), properties);
+      store.insert(kMap, Feature(with_id(Feature(point), {Feature(point).birthplace(), number}, "")),
+                   Timestamp{1});
+    }
+    ASSERT_TRUE(host.checkpoint(store));
+    host.env.disk().faults.reads_before_failure = 6;
+    Surveyor surveyor(host.env);
+    const auto fields = [&]() -> Task<size_t> {
+      try {
+        co_return (co_await surveyor.survey(store, {{kMap, kLatest}}))->fields.size();
+      } catch (const Damaged&) {
+        co_return 0;
+      }
+    };
+    EXPECT_EQ(host.world.run(host.env, fields()), format == 4 ? 3 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace varde

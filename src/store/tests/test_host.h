@@ -11,7 +11,9 @@ namespace varde {
 
 struct TestHost {
   explicit TestHost(uint64_t seed = 1, uint64_t cache_bytes = 64 << 10)
-      : world(seed), env(world.host(host_id(1, 0))), files(env), cache(make_block_cache(env, cache_bytes)) {}
+      : world(seed), env(world.host(host_id(1, 0))), files(env), cache(make_block_cache(env, cache_bytes)) {
+    files.format = [] { return kFormat; };
+  }
   ~TestHost() { files.keep_all(); }
 
   StoreContext context() { return {env, files, cache}; }
