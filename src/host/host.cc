@@ -5,6 +5,7 @@
 #include "base/counted.h"
 #include "coordinator/database.h"
 #include "coordinator/tokens.h"
+#include "shard/overview/remnants.h"
 #include "shard/shards.h"
 
 namespace varde {
@@ -62,6 +63,7 @@ struct Host::Parts {
         .reports = [this] { return shards.reports(); },
         .split_at = [this](Key key, Instant deadline) { return shards.split_at(key, deadline); },
     }));
+    serve_remnants(env, member.router(), member.replicas());
     database.emplace(rpc, member.router(), member.catalog(), reply_bytes, largest_commit);
     api.emplace(Services{env, *database, member.catalog(), member.admin(), access ? &*access : nullptr});
     return Done{};

@@ -4,7 +4,6 @@
 #include "coordinator/search/cells.h"
 
 namespace varde {
-namespace {
 
 std::vector<KeyRange> joined(std::vector<KeyRange> ranges) {
   charge(50ns * ranges.size());
@@ -20,10 +19,10 @@ std::vector<KeyRange> joined(std::vector<KeyRange> ranges) {
   return all;
 }
 
-}  // namespace
-
 bool is_worth_a_canvass(const Context& context, const GridBox& area, Key from) {
-  if (context.catalog.format() < kCanvassFormat) return false;
+  if (context.catalog.format() < kCanvassFormat ||
+      context.router.cell_of(first_key(area)).contains(last_key(area)))
+    return false;
   size_t cells = 0;
   const size_t hosts = context.catalog.hosts().size();
   for_each_cell(context.router, area, {from, kEndKey},
@@ -37,7 +36,9 @@ Task<Canvassed> canvass(const Context& context, Question question) {
   Canvassed answer = (co_await tree.ask(question, context.catalog.hosts())).merged;
   if (!answer.coverage.is_whole() && enforced("canvass-coverage")) {
     question.lists = true;
-    answer = (co_await tree.ask(question, context.catalog.hosts())).merged;
+    Gathered<Canvassed> listed = co_await tree.ask(question, context.catalog.hosts());
+    answer = std::move(listed.merged);
+    answer.silent = std::move(listed.silent);
     Key next = 0;
     for (const KeyRange& led : joined(std::move(answer.led)))
       answer.rest.push_back({std::exchange(next, led.end), led.begin});

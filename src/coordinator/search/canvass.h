@@ -20,6 +20,8 @@ Task<Result<std::vector<ChangesRequest::Reply>>> sweep_changes(const Context& co
                                                                std::vector<GridBox> areas,
                                                                ChangesRequest request, Instant deadline);
 
+std::vector<KeyRange> joined(std::vector<KeyRange> ranges);  // The same keys, sorted and disjoint.
+
 // The first key of the area, from `from` on, that is in one of the sorted ranges.
 std::optional<Key> next_key_in(const GridBox& area, std::span<const KeyRange> ranges, Key from);
 

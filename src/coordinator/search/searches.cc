@@ -9,6 +9,7 @@
 #include "coordinator/search/counts.h"
 #include "coordinator/search/nearest.h"
 #include "coordinator/search/receipts.h"
+#include "coordinator/search/stranded.h"
 
 namespace varde {
 namespace {
@@ -199,8 +200,12 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
   }
 
   std::optional<Cursor::Beginning> began = cursor.began;
-  const bool is_fresh_by_distance =
-      read.query().near && view.time.mode == ReadTime::Mode::fresh && search.workspace == kLiveMap;
+  const bool is_fresh = view.time.mode == ReadTime::Mode::fresh && search.workspace == kLiveMap;
+  Key fresh_below = kEndKey;
+
+  const auto beginning = [&] {
+    return Cursor::Beginning{context.host_clocks.self(), context.env.wall_clock()};
+  };
 
   bool may_start_over = view.time.mode != ReadTime::Mode::exact;
   bool unsure_of_time = may_start_over && !context.catalog.has_answered();
@@ -216,11 +221,16 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
       draft = CO_TRY(co_await Draft::read_open(reader, session, search.workspace, time));
       if (search.cursor.empty() || cursor.overlay->edition == draft->record.edition) view = draft->view();
     }
-    if (is_fresh_by_distance && enforced("fresh-later-pages")) {
+    if (is_fresh && read.query().near && enforced("fresh-later-pages")) {
       const Result<Timestamp> at = co_await time_for_all_pages(reader, read.area());
       view.time = at ? ReadTime::exactly(*at) : ReadTime{ReadTime::Mode::fresh};
-      began = at ? std::nullopt
-                 : std::optional(Cursor::Beginning{context.host_clocks.self(), context.env.wall_clock()});
+      began = at ? std::nullopt : std::optional(beginning());
+    } else if (is_fresh && !read.query().near && read.area() == kEverywhere &&
+               is_worth_a_canvass(context, kEverywhere)) {
+      const PartlyFresh present = CO_TRY(co_await partly_fresh_time(context, deadline));
+      view.time = ReadTime::exactly(present.at);
+      fresh_below = present.fresh_below;
+      began = fresh_below == kEndKey ? std::nullopt : std::optional(beginning());
     }
     view.ordered = search.ordered;
     if (search.workspace == kLiveMap) view.from = search.from;
@@ -271,7 +281,7 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
   receipt.at = answer.at;
   receipt.overlay = view.overlay;
   receipt.digest = cursor.digest;
-  if (cursor.began) {
+  if (cursor.began || (fresh_below != kEndKey && (!answer.next || answer.next->key >= fresh_below))) {
     // The last page also says that nothing lies beyond it.
     const Receipt shown{answer.next ? receipt.query : read.query(), answer.at, {}, cursor.digest};
     CO_TRY(co_await check_lacks_no_commit(reader, shown));

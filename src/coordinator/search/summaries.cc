@@ -2,6 +2,7 @@
 
 #include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
+#include "coordinator/search/stranded.h"
 #include "coordinator/workspace/draft.h"
 
 namespace varde {
@@ -10,7 +11,8 @@ namespace {
 constexpr size_t kSweepsAtOnce = 64;
 
 Task<Result<Traits>> gather_traits(const Context& context, Question question, Instant deadline) {
-  Canvassed answer = question.at ? co_await canvass(context, question) : nobody_canvassed();
+  Canvassed answer = co_await canvass(context, question);
+  co_await add_remnants(context, question, co_await take_stranded(context, answer), answer, deadline);
   const auto replies =
       CO_TRY(co_await sweep(context, {kEverywhere}, question.survey_of(0), deadline, answer.rest));
   for (const SurveyRequest::Reply& reply : replies) answer.add(reply.traits);
@@ -57,8 +59,11 @@ Task<Result<Traits>> survey_collection(const Context& context, Session& session,
   Reader reader(context, context.deadline() + time_for_shards(context, kEverywhere));
   Question question{.topic = Question::Topic::traits, .collections = {collection}};
   if (workspace == kLiveMap) {
+    Result<Timestamp> fresh = Error{Errc::unavailable};
     if (is_worth_a_canvass(context, kEverywhere))
-      question.at = CO_TRY(co_await reader.fresh_time({kEverywhere}));
+      fresh = co_await context.host_clocks.fresh_time(reader.deadline());
+    question.confirm = !fresh;
+    question.at = context.clock.now();
     co_return co_await gather_traits(context, question, reader.deadline());
   }
   for (bool may_start_over = true;; may_start_over = false) {

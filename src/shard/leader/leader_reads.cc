@@ -4,6 +4,7 @@
 #include "base/rules.h"
 #include "shard/leader/leader.h"
 #include "shard/overview/holdings.h"
+#include "shard/overview/remnants.h"
 #include "shard/read/scans.h"
 #include "shard/state/history.h"
 #include "shard/state/known_conversions.h"
@@ -354,11 +355,8 @@ Task<Result<SurveyRequest::Reply>> Leader::serve(const SurveyRequest& request) {
   const CollectionId collection = request.collection;
   const Blocks writes_map(Region{live_layer(collection), kEverywhere});
   const WorkspaceId space = request.overlay ? request.overlay->space : kLiveMap;
-  Surveyor::View view{{live_layer(collection), kLatest}};
+  const Surveyor::View view = view_to_survey(collection, request.overlay, request.at);
   if (request.overlay) {
-    view = {{live_layer(collection), request.overlay->base},
-            Surveyor::Level{edit_layer(space, collection), request.at},
-            Surveyor::Level{image_layer(space, collection), request.at}};
     const Blocks writes_overlay(space);
     clock_.observe(std::max(view.base.at, request.at));
     CO_TRY(co_await admit(request.key, view.base.at, writes_map, kNothingToFold));

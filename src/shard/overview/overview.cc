@@ -195,20 +195,22 @@ Task<> Overview::work_off_surveys(Timestamp at) {
 
 // In an old workspace these may be all that others have edited since. Asking them from here takes no message.
 Task<> Overview::survey_the_rest(const Question& question, Canvassed& answer, Instant deadline) {
-  Meter meter(context_.env);
-  for (const KeyRange keys : std::exchange(answer.rest, {})) {
-    Result<SurveyRequest::Reply> reply = Error{Errc::unavailable};
-    if (context_.env.now() < deadline) {
+  std::vector<KeyRange> left = std::exchange(answer.rest, {});
+  const auto work = [&]() -> Task<Done> {
+    for (Meter meter(context_.env); !left.empty() && context_.env.now() < deadline; co_await meter.pace()) {
+      const KeyRange keys = left.back();
+      left.pop_back();
       charge(kSurvey);
-      co_await meter.pace();
-      reply = co_await context_.router.call_at(context_.rpc.self(), question.survey_of(keys.begin), deadline);
+      const auto reply =
+          co_await context_.router.call_at(context_.rpc.self(), question.survey_of(keys.begin), deadline);
+      reply && reply->end == keys.end ? answer.add(reply->traits) : answer.rest.push_back(keys);
     }
-    if (reply && reply->end == keys.end) {
-      answer.add(reply->traits);
-    } else {
-      answer.rest.push_back(keys);
-    }
-  }
+    co_return Done{};
+  };
+  std::vector<Task<Done>> workers;
+  while (workers.size() < std::min(kSurveysAtOnce, left.size())) workers.push_back(work());
+  co_await all(context_.env, std::move(workers));
+  answer.rest.insert(answer.rest.end(), left.begin(), left.end());
 }
 
 }  // namespace varde

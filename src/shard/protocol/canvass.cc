@@ -39,7 +39,7 @@ void Canvassed::add(const Traits& more) {
 }
 
 SurveyRequest Question::survey_of(Key key) const {
-  return {key, collections.front(), overlay, at.value_or(kNever)};
+  return {key, collections.front(), overlay, confirm ? kNever : at.value_or(kNever)};
 }
 
 }  // namespace varde

@@ -35,6 +35,7 @@ struct Canvassed {
   bool has_too_many_traits = false;
   Coverage coverage;
   std::vector<KeyRange> led;  // If they are to be listed.
+  std::set<HostId> silent;
 
   void merge(Canvassed other);
   void add(const Traits& more);
@@ -65,6 +66,17 @@ struct Question {
   bool lists = false;
 
   [[nodiscard]] SurveyRequest survey_of(Key key) const;  // The same question of traits, for one shard.
+};
+
+// Asks a host for the traits that its replicas of these shards have, though nobody leads them. They may lack
+// the last commits. The reply's `led` has their keys.
+struct RemnantsRequest {
+  static constexpr Verb kVerb = 86;
+  using Reply = Canvassed;
+  Key key = 0;
+  std::set<GroupId> shards;
+  CollectionId collection = 0;
+  std::optional<OverlayView> overlay;
 };
 
 }  // namespace varde

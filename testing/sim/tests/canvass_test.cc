@@ -125,5 +125,56 @@ TEST_F(NarrowCanvass, ADeposedHostVouchesForNothingAboveItsCeiling) {
       std::nullopt);
 }
 
+// Two of the last town's three nodes die, and that leaves the catalogue and the first shards a majority.
+TEST(StrandedShard, LetsALayerBeOpenedWithAllItsFields) {
+  Stage stage({.nodes = 9, .settings = {.repair_after = 1h}});
+  std::vector<Key> cuts;
+  for (int32_t x = 1; x < kValley.east; ++x) cuts.push_back(key_at({x, 0}));
+  ASSERT_EQ(stage.ask(1, split_request(cuts)).status, 204);
+  stage.world.run_for(10s);
+  const Survey survey = *stage.cluster.run(stage.cluster.survey(1, 10s)).value();
+  const auto spare_nodes_of = [&](const ShardState& shard) {
+    std::vector<NodeId> nodes = shard.replicas;
+    std::erase_if(nodes, [&](NodeId node) { return survey.catalogue.contains(node); });
+    return nodes;
+  };
+  int32_t far = kValley.east - 2;
+  std::vector<NodeId> victims;
+  for (; far > 8; --far) {
+    victims = spare_nodes_of(survey.shards[far]);
+    victims.resize(std::min<size_t>(victims.size(), 2));
+    const auto survives = [&](const ShardState& shard) {
+      return std::ranges::any_of(victims,
+                                 [&](NodeId node) { return std::ranges::count(shard.replicas, node) == 0; });
+    };
+    if (victims.size() == 2 && std::ranges::all_of(std::span(survey.shards).first(3), survives)) break;
+  }
+  ASSERT_GT(far, 8);
+  check::Write bare = house_in(town(0));
+  bare.item.fields = {};
+  ASSERT_EQ(stage.commit(1, {bare, bare, house_in({far, 0, far, 0})}).status, 200);
+  stage.world.run_for(2s);
+  for (const NodeId node : victims) stage.cluster.node(node).crash(Crash::power);
+  stage.world.run_for(3s);
+
+  const NodeId asked = *survey.catalogue.begin();
+  const std::string roads = "/collections/" + check::collection_name("roads");
+  ASSERT_EQ(stage.search(asked, {far, 0, far, 0}).status, 503);
+  EXPECT_NE(stage.ask(asked, check::get(roads + "/schema")).body.find(R"("a":)"), std::string::npos);
+  EXPECT_EQ(stage.ask(asked, check::get(roads + "/items")).status, 503);
+  const Answered first = stage.ask(asked, check::get(roads + "/items?limit=1"));
+  ASSERT_EQ(first.status, 200);
+
+  for (const NodeId node : victims) stage.cluster.node(node).start();
+  stage.world.run_for(5s);
+  size_t features = first.document.features.size();
+  for (std::string next = first.document.next; !next.empty();) {
+    const Answered page = stage.ask(asked, check::get(next));
+    features += page.document.features.size();
+    next = page.document.next;
+  }
+  EXPECT_EQ(features, 3);
+}
+
 }  // namespace
 }  // namespace varde::sim

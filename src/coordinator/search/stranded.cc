@@ -1,0 +1,68 @@
+#include "coordinator/search/stranded.h"
+
+#include "coordinator/search/cells.h"
+
+namespace varde {
+
+Task<std::vector<KeyRange>> take_stranded(const Context& context, Canvassed& answer) {
+  constexpr Duration kTimeToAnswer = 500ms;
+  std::vector<KeyRange> stranded, others;
+  if (answer.silent.empty()) co_return stranded;
+  const auto is_heard = [&](HostId host) { return !answer.silent.contains(host); };
+  for (const KeyRange& keys : answer.rest) {
+    for_each_cell(context.router, kEverywhere, keys, [&](Key key, KeyRange cell) {
+      charge(100ns);
+      const Membership members{.voters = context.router.map().at(key).shard.replicas};
+      const bool has_majority = members.voters.empty() || members.is_majority(is_heard);
+      (has_majority ? others : stranded).push_back({key, std::min(cell.end, keys.end)});
+      return true;
+    });
+  }
+  // The hosts may only have been slow.
+  if (stranded.empty() || co_await sweep(context, {kEverywhere}, StampRequest{.area = kEverywhere},
+                                         context.env.now() + kTimeToAnswer, stranded))
+    co_return std::vector<KeyRange>();
+  answer.rest = std::move(others);
+  co_return stranded;
+}
+
+Task<Result<PartlyFresh>> partly_fresh_time(const Context& context, Instant deadline) {
+  if (const Result<Timestamp> at = co_await context.host_clocks.fresh_time(deadline))
+    co_return PartlyFresh{*at};
+  Canvassed unsure = co_await canvass(context, {.confirm = true});
+  const std::vector<KeyRange> stranded = co_await take_stranded(context, unsure);
+  // Each reply moves the clock.
+  CO_TRY(co_await sweep(context, {kEverywhere}, StampRequest{.area = kEverywhere}, deadline, unsure.rest));
+  co_return PartlyFresh{context.clock.now(), stranded.empty() ? kEndKey : stranded.front().begin};
+}
+
+Task<> add_remnants(const Context& context, const Question& question, std::vector<KeyRange> stranded,
+                    Canvassed& answer, Instant deadline) {
+  std::map<HostId, std::set<GroupId>> held;
+  for (const KeyRange& keys : stranded) {
+    const ShardInfo& shard = context.router.map().at(keys.begin).shard;
+    for (const HostId host : shard.replicas) {
+      if (!answer.silent.contains(host)) held[host].insert(shard.id);
+    }
+  }
+  std::vector<Task<Result<Canvassed>>> calls;
+  calls.reserve(held.size());
+  for (auto& [host, shards] : held) {
+    calls.push_back(context.router.call_at(
+        host, RemnantsRequest{0, std::move(shards), question.collections.front(), question.overlay},
+        deadline));
+  }
+  Canvassed remnants;
+  for (Result<Canvassed>& reply : co_await all(context.env, std::move(calls))) {
+    remnants.has_too_many_traits |= reply.is(Errc::too_large);
+    if (reply) remnants.merge(*std::move(reply));
+  }
+  const std::vector<KeyRange> heard = joined(std::exchange(remnants.led, {}));
+  for (const KeyRange& keys : stranded) {
+    const auto around = std::ranges::lower_bound(heard, keys.end, {}, &KeyRange::end);
+    if (around == heard.end() || around->begin > keys.begin) remnants.rest.push_back(keys);
+  }
+  answer.merge(std::move(remnants));
+}
+
+}  // namespace varde
