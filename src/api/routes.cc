@@ -65,7 +65,7 @@ const std::vector<Route>& routes() {
       {"POST", "/workspaces", live, open_workspace, "Open a workspace",
        {"bbox-crs"}, "NewWorkspace", 201, "Workspace"},
       {"GET", "", workspace, get_workspace, "Describe a workspace; also its landing page", {}, "", 200, "Workspace"},
-      {"PATCH", "", workspace, share_workspace, "Choose who may look", {}, "Sharing", 200, "Workspace"},
+      {"PATCH", "", workspace, share_workspace, "Choose who may look or edit, or hand it over", {}, "Sharing", 200, "Workspace"},
       {"GET", "/changes", workspace, list_own_changes, "List how the workspace differs from its base",
        {"limit", "cursor", "crs"}, "", 200, "OwnChanges"},
       {"POST", "/approval", workspace, approve_workspace, "Approve the changes that a listing showed",
@@ -81,7 +81,7 @@ const std::vector<Route>& routes() {
       {"POST", "/rebase", workspace, rebase_workspace, "Move the base, answering the clashes", {"crs"}, "Rebase"},
       {"POST", "/hold", workspace, take_hold, "Make clashing writes wait for a few seconds"},
       {"DELETE", "/hold", workspace, release_hold, "Release the hold", {}, "", 204},
-      {"POST", "/commit", workspace, commit_workspace, "Commit the workspace", {"crs"}, "", 200, "Commit"},
+      {"POST", "/commit", workspace, commit_workspace, "Commit the workspace", {"crs"}, "Message", 200, "Commit"},
 
       {"GET", "/cluster", live, get_cluster, "Nodes, shards and pins"},
       {"GET", "/cluster/nodes", live, get_cluster_nodes, "Nodes, from this node's cache", {"confirm"}},

@@ -121,8 +121,8 @@ Task<Result<OwnChanges>> Database::own_changes(Session& session, WorkspaceId id,
   return list_own_changes(parts_->context, session, id, limit, std::move(cursor));
 }
 
-Task<Result<Workspace>> Database::share(Session& session, WorkspaceId id, std::set<std::string> reviewers) {
-  return parts_->workspaces.share(session, id, std::move(reviewers));
+Task<Result<Workspace>> Database::share(Session& session, WorkspaceId id, Sharing sharing) {
+  return parts_->workspaces.share(session, id, std::move(sharing));
 }
 
 Task<Result<Workspace>> Database::approve(Session& session, WorkspaceId id, std::string shown) {
@@ -158,8 +158,9 @@ Task<Status> Database::release_hold(Session& session, WorkspaceId id) {
   return parts_->with_lander(session, id, &Lander::release_hold);
 }
 
-Task<Result<Outcome>> Database::land(Session& session, WorkspaceId id, std::string retry_key) {
-  return parts_->with_lander(session, id, &Lander::land, std::move(retry_key));
+Task<Result<Outcome>> Database::land(Session& session, WorkspaceId id, std::string retry_key,
+                                     std::string message) {
+  return parts_->with_lander(session, id, &Lander::land, std::move(retry_key), std::move(message));
 }
 
 }  // namespace varde

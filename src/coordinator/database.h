@@ -9,6 +9,7 @@
 #include "map/feature/predicate.h"
 #include "map/feature/traits.h"
 #include "shard/protocol/changes.h"
+#include "shard/protocol/credits.h"
 
 namespace varde {
 
@@ -68,6 +69,8 @@ struct Conflict {
   Bytes client_id;  // As Feature::client_id().
   Change change{};
   std::optional<Bytes> base, mine, theirs;  // Features. Workspaces only.
+  std::vector<std::string> authors;  // Of `mine`, in a listing of a workspace's changes. The latest is last.
+  static constexpr std::tuple kAdded{Added{4, &Conflict::authors}};
 };
 
 struct Conflicts {
@@ -126,7 +129,18 @@ struct Workspace {
   std::string approver;             // Of its changes as they are now, if anyone has approved them.
   // The tracked area and its CRS, east first, if it was given in a projection other than Web Mercator.
   std::optional<std::pair<Box, uint32_t>> projected_area;
-  static constexpr std::tuple kAdded{Added{2, &Workspace::reviewers}, Added{3, &Workspace::projected_area}};
+  std::set<std::string> editors;  // The accounts that may work in it beside the owner.
+  std::set<std::string> authors;  // Those that have written in it.
+  static constexpr std::tuple kAdded{Added{2, &Workspace::reviewers}, Added{3, &Workspace::projected_area},
+                                     Added{4, &Workspace::editors}};
+};
+
+inline constexpr Format kEditorsFormat = 4;  // Also of messages.
+
+// What is absent stays as it is.
+struct Sharing {
+  std::optional<std::set<std::string>> reviewers, editors;
+  std::optional<std::string> owner;
 };
 
 struct Dependency {
@@ -178,8 +192,12 @@ struct FeedEntry {
 
 // Two commits may share a timestamp. Without accounts, a commit has no author.
 struct People {
-  std::set<std::string> authors, approvers;
+  std::set<std::string> authors, approvers, messages;
 
+  void add(const Credits& credits) {
+    authors.insert(credits.co_authors.begin(), credits.co_authors.end());
+    if (!credits.message.empty()) messages.insert(credits.message);
+  }
   void add(const std::string& author, const std::string& approver) {
     if (!author.empty()) authors.insert(author);
     if (!approver.empty()) approvers.insert(approver);
@@ -267,7 +285,7 @@ class Database {
                                       std::string retry_key, std::optional<KeyedRequest>& keyed,
                                       const std::optional<KeyedRequest>& earlier);
 
-  // Takes name, bbox, tracking and reviewers from `workspace`.
+  // Takes name, bbox, tracking, reviewers and editors from `workspace`.
   Task<Result<Workspace>> open_workspace(Session& session, Workspace workspace, PinScope scope,
                                          std::string retry_key);
   Task<Result<Workspace>> workspace(Session& session, WorkspaceId id);
@@ -277,7 +295,7 @@ class Database {
   Task<Status> drop_dependencies(Session& session, WorkspaceId id, std::optional<FeatureId> only);
   // Every page of a listing shows the same state of the workspace. One may end early, and even be empty.
   Task<Result<OwnChanges>> own_changes(Session& session, WorkspaceId id, uint32_t limit, std::string cursor);
-  Task<Result<Workspace>> share(Session& session, WorkspaceId id, std::set<std::string> reviewers);
+  Task<Result<Workspace>> share(Session& session, WorkspaceId id, Sharing sharing);
   Task<Result<Workspace>> approve(Session& session, WorkspaceId id, std::string shown);
   Task<Status> withdraw_approval(Session& session, WorkspaceId id);
   Task<Result<Conflicts>> conflicts(Session& session, WorkspaceId id, uint32_t limit, std::string cursor);
@@ -285,7 +303,7 @@ class Database {
   Task<Result<Duration>> hold(Session& session, WorkspaceId id);
   Task<Status> release_hold(Session& session, WorkspaceId id);
   // Once a try with `retry_key` has been refused, so is every other, even after a rebase.
-  Task<Result<Outcome>> land(Session& session, WorkspaceId id, std::string retry_key);
+  Task<Result<Outcome>> land(Session& session, WorkspaceId id, std::string retry_key, std::string message);
 
   [[nodiscard]] Backups& backups();
   [[nodiscard]] Keys& keys();

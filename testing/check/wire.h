@@ -54,6 +54,7 @@ inline constexpr std::string_view kMarks = "marks";
 inline constexpr Parts kMarkParts = kShape | 1;
 // Likewise outside the model. It requires approval.
 inline constexpr std::string_view kDeeds = "deeds";
+inline constexpr std::string_view kSketches = "sketches";  // Likewise, for team.h.
 
 // Moves the lattice's south-west corner, for the whole process. Call it before any work.
 void place_lattice(double longitude, double latitude);

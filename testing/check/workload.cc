@@ -3,6 +3,7 @@
 #include "check/approval.h"
 #include "check/archivist.h"
 #include "check/draw.h"
+#include "check/team.h"
 
 namespace varde::check {
 namespace {
@@ -83,6 +84,7 @@ void Workload::start() {
     User& user = add_user(random.chance(0.5));
     busy_.spawn(keep_busy(user, [&historian = historian_.emplace(user)] { return historian.step(); }));
   }
+  if (options.accounts) busy_.spawn(work_in_teams(add_user(true)));
 }
 
 // A feature that covers the map needs the vote of every shard on it, and a new parcel that of one off it.

@@ -20,9 +20,12 @@ struct Options {
 
 std::string people_of(element commit) {
   const std::string_view author = text_or_empty(commit["author"]),
-                         approver = text_or_empty(commit["approver"]);
-  return (author.empty() ? "" : fmt::format("  by {}", author)) +
-         (approver.empty() ? "" : fmt::format(", approved by {}", approver));
+                         approver = text_or_empty(commit["approver"]),
+                         message = text_or_empty(commit["message"]);
+  std::string text = author.empty() ? "" : fmt::format("  by {}", author);
+  for (const std::string_view name : texts_in(commit["coAuthors"])) text += fmt::format(" and {}", name);
+  if (!approver.empty()) text += fmt::format(", approved by {}", approver);
+  return message.empty() ? text : text + "  " + simdjson::minify(commit["message"]);
 }
 
 void print_version(element version, std::optional<element> earlier, bool first_ever) {

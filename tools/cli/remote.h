@@ -55,4 +55,12 @@ struct RemoteCommands {
   std::shared_ptr<Options> options = std::make_shared<Options>();
 };
 
+// None if the array is absent.
+inline std::vector<std::string_view> texts_in(simdjson::simdjson_result<simdjson::dom::element> array) {
+  std::vector<std::string_view> texts;
+  if (!array.is_array()) return texts;
+  for (const std::string_view text : array) texts.push_back(text);
+  return texts;
+}
+
 }  // namespace varde

@@ -13,9 +13,9 @@ constexpr int kMaxRebases = 10;
 
 struct Options {
   Remote remote;
-  std::string id, name, up_to, keep, shown;
+  std::string id, name, up_to, keep, shown, owner, message;
   std::vector<double> bbox, track_area;
-  std::vector<std::string> reviewers, track_collections, track_fields;
+  std::vector<std::string> reviewers, editors, track_collections, track_fields;
   std::vector<std::string> merge, mine, theirs;  // COLLECTION/ID
   bool json = false, track_no_fields = false;
 
@@ -103,6 +103,7 @@ Status open(const Options& options) {
   body.add({R"("track")", track.finish()});
   if (!options.bbox.empty()) body.add({R"("bbox")", box(options.bbox)});
   if (!options.reviewers.empty()) body.add({R"("reviewers")", quote_all(options.reviewers)});
+  if (!options.editors.empty()) body.add({R"("editors")", quote_all(options.editors)});
   const Json opened = TRY(options.remote.call("POST", "/workspaces", body.finish()));
   fmt::print("{}\n", text(opened["id"]));
   fmt::print(stderr, "Edit it at {0}/workspaces/{1} or {0}/map#workspace={1}\n", options.remote.url,
@@ -115,6 +116,8 @@ Status list(const Options& options) {
   for (const simdjson::dom::element one : all["workspaces"]) {
     std::string line = fmt::format("{}  {}", text(one["id"]), json::quote(text(one["name"])));
     if (one["owner"].is_string()) line += fmt::format("  {}", text(one["owner"]));
+    if (const auto editors = texts_in(one["editors"]); !editors.empty())
+      line += fmt::format(" with {}", fmt::join(editors, ", "));
     if (one["approvedBy"].is_string()) line += fmt::format(", approved by {}", text(one["approvedBy"]));
     fmt::print("{}\n", line);
   }
@@ -126,16 +129,31 @@ Status share(const Options& options) {
   return Done{};
 }
 
+Status choose_editors(const Options& options) {
+  TRY(options.call("PATCH", "", fmt::format(R"({{"editors":{}}})", quote_all(options.editors))));
+  return Done{};
+}
+
+Status hand_over(const Options& options) {
+  TRY(options.call("PATCH", "", fmt::format(R"({{"owner":{}}})", json::quote(options.owner))));
+  return Done{};
+}
+
 Status changes(const Options& options) {
+  const Json about = TRY(options.call("GET", ""));
+  const bool has_several_authors = texts_in(about["authors"]).size() > 1;
+  const auto by = [&](simdjson::dom::element change) {
+    const std::vector<std::string_view> authors = texts_in(change["authors"]);
+    return has_several_authors && !authors.empty() ? fmt::format(" by {}", fmt::join(authors, ", ")) : "";
+  };
   size_t count = 0;
   const Json last_page = TRY(for_each_listed(options, "changes", [&](simdjson::dom::element change) {
-    fmt::print("{}\n", options.json
-                           ? simdjson::minify(change)
-                           : describe(change) + ": " + describe_difference(change["base"], change["mine"]));
+    fmt::print("{}\n", options.json ? simdjson::minify(change)
+                                    : describe(change) + by(change) + ": " +
+                                          describe_difference(change["base"], change["mine"]));
     ++count;
   }));
   fmt::print(stderr, "Changes: {}.\n", count);
-  const Json about = TRY(options.call("GET", ""));
   const std::string_view owner = text_or_empty(about["owner"]), token = options.remote.http.token;
   if (!owner.empty() && owner != token.substr(0, token.rfind('.')))
     fmt::print(stderr, "Approve them with: varde workspace approve {} --shown={}\n", options.id,
@@ -174,8 +192,10 @@ Status rebase(const Options& options) {
 
 // The first round blocks nobody. Later ones take a hold, so that a busy area cannot outrun them.
 Status commit(const Options& options) {
+  const Bytes body =
+      options.message.empty() ? "" : fmt::format(R"({{"message":{}}})", json::quote(options.message));
   for (int rebases = 0;; ++rebases) {
-    const Result<Json> committed = options.call("POST", "/commit");
+    const Result<Json> committed = options.call("POST", "/commit", body);
     if (committed) {
       fmt::print("{}\n", text((*committed)["commit"]));
       return Done{};
@@ -255,6 +275,7 @@ void add_workspace_command(CLI::App& app) {
       ->add_option("--track-area", options->track_area, "West,south,east,north: depend only on reads there")
       ->delimiter(',')
       ->expected(4);
+  add_names("--editors", options->editors, "The accounts that may work in it too");
   add_names("--reviewers", options->reviewers, "The accounts that may look; '*' for all");
   group.add("list", "List the open workspaces", list);
   command = add_step("share", "Choose who may look", share);
@@ -262,6 +283,14 @@ void add_workspace_command(CLI::App& app) {
   whom->add_option("ACCOUNT", options->reviewers, "All that may; '*' for every account");
   whom->add_flag("--nobody")->description("Stop sharing");
   whom->require_option(1);
+  whom = add_step("editors", "Choose who may work in it beside its owner", choose_editors)
+             ->add_option_group("Who");
+  whom->add_option("ACCOUNT", options->editors, "All that may");
+  whom->add_flag("--nobody")->description("Only the owner");
+  whom->require_option(1);
+  add_step("hand-over", "Give it a new owner; the last one stays as an editor", hand_over)
+      ->add_option("ACCOUNT", options->owner, "The new owner")
+      ->required();
   add_step("changes", "List how it differs from its base", changes)
       ->add_flag("--json", options->json, "One a line, with base and mine");
   add_step("approve", "Approve the changes that were listed", approve)
@@ -277,8 +306,9 @@ void add_workspace_command(CLI::App& app) {
   command->add_option("--mine", options->mine, "COLLECTION/ID: the same, but my change wins a contest");
   command->add_option("--theirs", options->theirs, "COLLECTION/ID: drop my changes");
   command->add_option("--others", options->keep, "The answer for the rest")->check(side);
-  add_step("commit", "Commit, and print the timestamp", commit)
-      ->add_option("--keep", options->keep, "Answer every clash this way, unseen, until it lands")
+  command = add_step("commit", "Commit, and print the timestamp", commit);
+  command->add_option("-m,--message", options->message, "What it was for; history and the feed show this");
+  command->add_option("--keep", options->keep, "Answer every clash this way, unseen, until it lands")
       ->check(side);
   add_step("discard", "Throw a workspace and its edits away", discard);
 }

@@ -31,12 +31,22 @@ class Version:
     author: str | None
     approver: str | None
     pick: str | None = None  # For `revert`: it tells the commit from others with its timestamp.
+    co_authors: tuple[str, ...] = ()  # They wrote other fields of it in the same workspace.
+    message: str | None = None
 
     @staticmethod
     def parse(json: Json) -> Version:
         feature = Feature.written_by(json["commit"], json["feature"]) if json["feature"] else None
-        people = json.get("author"), json.get("approver")
-        return Version(json["commit"], _parse_time(json["time"]), feature, *people, json.get("pick"))
+        return Version(
+            json["commit"],
+            _parse_time(json["time"]),
+            feature,
+            json.get("author"),
+            json.get("approver"),
+            json.get("pick"),
+            tuple(json.get("coAuthors", ())),
+            json.get("message"),
+        )
 
 
 class Versions(list[Version]):

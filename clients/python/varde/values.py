@@ -193,6 +193,7 @@ class Change:
     id: FeatureId
     change: Literal["put", "deleted", "left", "removed"]
     feature: Feature | None  # For "put".
+    message: str | None = None  # Of its commit.
 
     @staticmethod
     def parse(commit: Json, json: Json, net: bool = False) -> Change:
@@ -204,7 +205,13 @@ class Change:
                 else Feature.written_by(commit["commit"], given)
             )
         return Change(
-            commit["commit"], commit["authors"], json["collection"], json["id"], json["change"], feature
+            commit["commit"],
+            commit["authors"],
+            json["collection"],
+            json["id"],
+            json["change"],
+            feature,
+            commit.get("message"),
         )
 
 

@@ -25,11 +25,14 @@ class Difference:
     change: Literal["inserted", "updated", "deleted"]
     base: Feature | None
     mine: Feature | None
+    authors: tuple[str, ...] = ()  # The latest is last.
 
     @staticmethod
     def parse(json: Json) -> "Difference":
         base, mine = (Feature.parse(json[name]) if json[name] else None for name in ("base", "mine"))
-        return Difference(json["collection"], json["id"], json["change"], base, mine)
+        return Difference(
+            json["collection"], json["id"], json["change"], base, mine, tuple(json.get("authors", ()))
+        )
 
 
 class Differences(list[Difference]):
@@ -59,6 +62,14 @@ class Workspace(Map):
     def share(self, *reviewers: str) -> None:
         """Lets just these accounts look, or with "*" every account. Their reads add no dependencies."""
         self._transport.send("PATCH", self._root, {"reviewers": list(reviewers)}).checked()
+
+    def set_editors(self, *editors: str) -> None:
+        """Lets just these accounts work in it beside the owner."""
+        self._transport.send("PATCH", self._root, {"editors": list(editors)}).checked()
+
+    def hand_over(self, owner: str) -> None:
+        """The last owner stays as an editor."""
+        self.owner = self._transport.send("PATCH", self._root, {"owner": owner}).checked()["owner"]
 
     def changes(self) -> Differences:
         """How it differs from its base."""
@@ -106,7 +117,7 @@ class Workspace(Map):
     def release(self) -> None:
         self._transport.send("DELETE", f"{self._root}/hold").checked()
 
-    def commit(self) -> str:
+    def commit(self, message: str = "") -> str:
         """Returns the commit's timestamp, also when repeated. Conflict leaves the workspace intact."""
         if (
             not self._commit.in_doubt
@@ -115,6 +126,7 @@ class Workspace(Map):
         reply = self._transport.send(
             "POST",
             f"{self._root}/commit",
+            {"message": message} if message else None,
             query={"crs": self._wire_crs},
             tries=self._commit,
             patience=_COMMIT_PATIENCE_SECONDS,
@@ -122,7 +134,7 @@ class Workspace(Map):
         self._landed |= reply.status == 200
         return str(reply.checked()["commit"])
 
-    def land(self, resolve: Resolver, *, rebases: int = 10) -> str:
+    def land(self, resolve: Resolver, *, rebases: int = 10, message: str = "") -> str:
         """Commits, answering clashes with `resolve` until none is left.
 
         The first round blocks nobody, so `resolve` may take its time over the backlog. Later rounds take
@@ -132,7 +144,7 @@ class Workspace(Map):
         try:
             for done in range(rebases):
                 with suppress(Conflict):
-                    return self.commit()
+                    return self.commit(message)
                 if done > 0:
                     with suppress(Unavailable, OutcomeUnknown, Conflict):
                         self.hold()
@@ -145,7 +157,7 @@ class Workspace(Map):
                         raise
                 except OutcomeUnknown:
                     pass
-            return self.commit()
+            return self.commit(message)
         except Exception:
             with suppress(VardeError):
                 self.release()

@@ -54,6 +54,10 @@ Result<Request> parse_request(const Call& call) {
   return request;
 }
 
+JsonText message_in(const People& people) {
+  return unless_empty(fmt::to_string(fmt::join(people.messages, "\n")));
+}
+
 JsonText approvers_in(const People& people) {
   return people.approvers.empty() ? JsonText() : JsonText::array_of(people.approvers, std::identity());
 }
@@ -80,7 +84,8 @@ void begin_change(FeedPage& page, const Request& request, size_t index, Bytes& t
     text += JsonText::object({{"commit", change.commit},
                               {"complete", change.commit <= page.up_to},
                               {"authors", JsonText::array_of(people.authors, std::identity())},
-                              {"approvers", approvers_in(people)}})
+                              {"approvers", approvers_in(people)},
+                              {"message", message_in(people)}})
                 .text();
     text.pop_back();
     text += R"(,"changes":[)";
@@ -132,11 +137,12 @@ Reply get_commit(Call& call) {
   const std::optional<Timestamp> commit = parse_timestamp(call.id);
   if (!commit) co_return fail(Errc::invalid, "'{}' is not a commit's timestamp", call.id);
   const People people = CO_TRY(co_await call.database.authors_of(*commit));
-  if (people.authors.empty())
+  if (people.authors.empty() && people.messages.empty())
     co_return Error{Errc::not_found, "no author is on record for a commit at that time"};
   co_return respond(200, JsonText::object({{"commit", *commit},
                                            {"authors", JsonText::array_of(people.authors, std::identity())},
-                                           {"approvers", approvers_in(people)}}));
+                                           {"approvers", approvers_in(people)},
+                                           {"message", message_in(people)}}));
 }
 
 }  // namespace varde::api

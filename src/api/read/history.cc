@@ -22,12 +22,17 @@ std::string date_of(const Call& call, Timestamp at) {
 
 // Open-ended, for the feature to follow.
 Bytes describe(const Call& call, const PastVersion& version) {
-  Bytes text = JsonText::object({{"commit", version.commit},
-                                 {"pick", version.pick ? JsonText(format_hex(*version.pick)) : JsonText()},
-                                 {"time", date_of(call, version.commit)},
-                                 {"author", unless_empty(version.author)},
-                                 {"approver", unless_empty(version.approver)}})
-                   .text();
+  Bytes text =
+      JsonText::object({{"commit", version.commit},
+                        {"pick", version.pick ? JsonText(format_hex(*version.pick)) : JsonText()},
+                        {"time", date_of(call, version.commit)},
+                        {"author", unless_empty(version.author)},
+                        {"coAuthors", version.credits.co_authors.empty()
+                                          ? JsonText()
+                                          : JsonText::array_of(version.credits.co_authors, std::identity())},
+                        {"approver", unless_empty(version.approver)},
+                        {"message", unless_empty(version.credits.message)}})
+          .text();
   text.back() = ',';
   return text + (version.feature ? R"("feature":)" : R"("feature":null)");
 }
@@ -40,6 +45,7 @@ JsonText describe(const Call& call, uint64_t commit, const CommitTrace& trace) {
   return JsonText::object({{"id", format_hex(commit)},
                            {"author", unless_empty(trace.author)},
                            {"approver", unless_empty(trace.approver)},
+                           {"message", unless_empty(trace.credits.message)},
                            {"changes", trace.changes},
                            {"collections", JsonText::array_of(trace.collections, name_of)},
                            {"example", JsonText::object({{"collection", name_of(trace.collection)},

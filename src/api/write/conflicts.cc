@@ -17,6 +17,7 @@ Result<JsonText> describe(const Conflict& conflict, const Collection& collection
   std::vector<JsonText::Member> members{{"collection", collection.name},
                                         {"id", id_json(conflict.id, conflict.client_id)},
                                         {"change", kChanges.at(static_cast<size_t>(conflict.change))}};
+  if (!conflict.authors.empty()) members.emplace_back("authors", conflict.authors);
   if (shown == Features::none) return JsonText::object(members);
   std::vector<std::pair<std::string_view, const std::optional<Bytes>*>> features{{"base", &conflict.base},
                                                                                  {"mine", &conflict.mine}};

@@ -9,7 +9,8 @@
 namespace varde::api {
 namespace {
 
-constexpr size_t kMostReviewers = 100;
+constexpr size_t kMostReviewers = 100, kMostEditors = 100;
+constexpr size_t kLongestMessage = 500;  // Each feature of the commit keeps a copy.
 constexpr uint32_t kDefaultConflictLimit = 1000;
 
 Status parse_tracking(const Call& call, JsonElement element, Workspace& workspace) {
@@ -54,16 +55,55 @@ Result<std::set<std::string>> parse_reviewers(const Call& call, const std::vecto
   return std::set(names.begin(), names.end());
 }
 
+Status check_can_write(const Call& call, const std::string& name) {
+  if (call.session.user.empty())
+    return Error{Errc::unprocessable,
+                 "editors and owners need accounts. Without --tls, everyone may use every workspace"};
+  if (name == kRootAccount) return Done{};
+  const auto account = call.catalog.view().accounts.find(name);
+  if (account == call.catalog.view().accounts.end())
+    return fail(Errc::not_found, "there is no account '{}'", name);
+  if (account->second.role == Account::Role::reader)
+    return fail(Errc::unprocessable, "'{}' is a reader, and so can only be a reviewer", name);
+  return Done{};
+}
+
+Result<Sharing> parse_sharing(const Call& call, const JsonObject& body) {
+  Sharing sharing;
+  if (const auto names = TRY(body.find<std::vector<std::string>>("reviewers")))
+    sharing.reviewers = TRY(parse_reviewers(call, *names));
+  if (const auto names = TRY(body.find<std::vector<std::string>>("editors"))) {
+    if (names->size() > kMostEditors)
+      return fail(Errc::invalid, "a workspace has {} editors at most", kMostEditors);
+    for (const std::string& name : *names) TRY(check_can_write(call, name));
+    sharing.editors.emplace(names->begin(), names->end());
+  }
+  if (const auto name = TRY(body.find<std::string_view>("owner")))
+    TRY(check_can_write(call, sharing.owner.emplace(*name)));
+  return sharing;
+}
+
+Result<std::string> parse_message(const Call& call) {
+  if (call.request.body.empty()) return std::string();
+  JsonParser parser;
+  const JsonObject body = TRY(JsonObject::parse(parser, call.request.body, {"message"}));
+  const std::string_view message = TRY(body.find<std::string_view>("message")).value_or("");
+  if (message.size() > kLongestMessage)
+    return fail(Errc::too_large, "a message may take {} bytes at most", kLongestMessage);
+  return std::string(message);
+}
+
 Result<Workspace> parse_workspace(const Call& call) {
   JsonParser parser;
   const JsonObject body =
-      TRY(JsonObject::parse(parser, call.request.body, {"name", "bbox", "track", "reviewers"}));
+      TRY(JsonObject::parse(parser, call.request.body, {"name", "bbox", "track", "reviewers", "editors"}));
   Workspace workspace{.name = std::string(TRY(body.require<std::string_view>("name"))),
                       .bbox = TRY(in_degrees(call, TRY(body.find<Box>("bbox")), "bbox"))};
   TRY(check_workspace_name(workspace.name));
   if (const auto track = TRY(body.find<JsonElement>("track"))) TRY(parse_tracking(call, *track, workspace));
-  if (const auto names = TRY(body.find<std::vector<std::string>>("reviewers")))
-    workspace.reviewers = TRY(parse_reviewers(call, *names));
+  Sharing sharing = TRY(parse_sharing(call, body));
+  if (sharing.reviewers) workspace.reviewers = *std::move(sharing.reviewers);
+  if (sharing.editors) workspace.editors = *std::move(sharing.editors);
   return workspace;
 }
 
@@ -93,6 +133,8 @@ Result<JsonText> describe(const Call& call, const Workspace& workspace, const Js
                            {"bbox", workspace.bbox},
                            {"track", track},
                            {"reviewers", JsonText::array_of(workspace.reviewers, std::identity())},
+                           {"editors", JsonText::array_of(workspace.editors, std::identity())},
+                           {"authors", JsonText::array_of(workspace.authors, std::identity())},
                            {"approvedBy", unless_empty(workspace.approver)},
                            {"links", links}});
 }
@@ -191,7 +233,7 @@ Reply open_workspace(Call& call) {
   Result<Workspace> parsed = parse_workspace(call);
   // The collections of this moment decide for good what it tracks, and where its history is kept.
   if (!parsed || parsed->bbox || parsed->tracking.collections || parsed->tracking.area ||
-      !parsed->reviewers.empty() || call.catalog.format() < kFormat) {
+      !parsed->reviewers.empty() || !parsed->editors.empty() || call.catalog.format() < kFormat) {
     const Status fresh = co_await call.catalog.refresh(call.env.now() + kRefreshPatience);
     parsed = parse_workspace(call);
     if (!fresh && (parsed ? parsed->bbox || parsed->tracking.collections : parsed.is(Errc::not_found)))
@@ -217,11 +259,13 @@ Reply get_workspace(Call& call) {
 
 Reply share_workspace(Call& call) {
   JsonParser parser;
-  const JsonObject body = CO_TRY(JsonObject::parse(parser, call.request.body, {"reviewers"}));
-  const auto names = CO_TRY(body.require<std::vector<std::string>>("reviewers"));
-  auto reviewers = CO_TRY(co_await look_up(call, [&] { return parse_reviewers(call, names); }));
+  const JsonObject body =
+      CO_TRY(JsonObject::parse(parser, call.request.body, {"reviewers", "editors", "owner"}));
+  Sharing sharing = CO_TRY(co_await look_up(call, [&] { return parse_sharing(call, body); }));
+  if (!sharing.reviewers && !sharing.editors && !sharing.owner)
+    co_return Error{Errc::invalid, R"(the body needs "reviewers", "editors" or "owner")"};
   co_return co_await respond_with(
-      call, CO_TRY(co_await call.database.share(call.session, call.workspace, std::move(reviewers))));
+      call, CO_TRY(co_await call.database.share(call.session, call.workspace, std::move(sharing))));
 }
 
 Reply approve_workspace(Call& call) {
@@ -322,7 +366,9 @@ Reply release_hold(Call& call) {
 Reply commit_workspace(Call& call) {
   CO_TRY(crs_of_conflicts(call));
   const std::string key = CO_TRY(call.retry_key());
-  const Outcome outcome = CO_TRY(co_await call.database.land(call.session, call.workspace, key));
+  std::string message = CO_TRY(parse_message(call));
+  const Outcome outcome =
+      CO_TRY(co_await call.database.land(call.session, call.workspace, key, std::move(message)));
   if (outcome.refused) co_return co_await refuse(call, *outcome.refused);
   co_return respond(200, JsonText::object({{"commit", outcome.at}}));
 }

@@ -58,8 +58,9 @@ bool is_feature(BytesView bytes) {
 bool sound(const Workspace& workspace) {
   const Tracking& tracking = workspace.tracking;
   return workspace.id != kLiveMap && sound(workspace.name) && sound(workspace.owner) &&
-         sound(workspace.reviewers) && sound(workspace.approver) && sound(workspace.bbox) &&
-         sound(tracking.fields) && sound(tracking.area) &&
+         sound(workspace.reviewers) && sound(workspace.editors) && sound(workspace.authors) &&
+         sound(workspace.approver) && sound(workspace.bbox) && sound(tracking.fields) &&
+         sound(tracking.area) &&
          std::ranges::all_of(tracking.areas, [](const auto& area) { return sound(area.second); });
 }
 
@@ -129,7 +130,8 @@ bool is_remembered(const LayerVersion& version) {
 
 bool is_stamp(Feature note) {
   const auto stamp = decode<Stamp>(note.payload());
-  return stamp && sound(stamp->author) && sound(stamp->approver);
+  return stamp && sound(stamp->author) && sound(stamp->approver) && sound(stamp->credits.co_authors) &&
+         sound(stamp->credits.message);
 }
 
 bool sound(const LongHistory& history, Timestamp at) {

@@ -1,6 +1,7 @@
 #include "coordinator/commit/authors.h"
 
 #include <ranges>
+#include <sstream>
 
 #include "coordinator/search/cells.h"
 #include "shard/protocol/changes.h"
@@ -9,13 +10,31 @@
 namespace varde {
 namespace {
 
-constexpr char kBeforeApprover = '\n';  // No account's name has one.
+// A note has the author, the approver, the co-authors and the message. No account's name has one of these.
+constexpr char kBetweenParts = '\n', kAfterCoAuthor = '\t';
+
+void add_note(People& people, const std::string& note) {
+  std::istringstream parts(note);
+  std::string author, approver, co_authors;
+  for (std::string* part : {&author, &approver, &co_authors}) std::getline(parts, *part, kBetweenParts);
+  people.add(author, approver);
+  Credits credits{.message = {std::istreambuf_iterator(parts), {}}};
+  std::istringstream names(co_authors);
+  for (std::string name; std::getline(names, name, kAfterCoAuthor);) credits.co_authors.insert(name);
+  people.add(credits);
+}
 
 }  // namespace
 
 AuthorNote::AuthorNote(const Plan& plan) : names_(plan.author) {
+  const bool has_credits = plan.credits != Credits{};
+  if (!plan.approver.empty() || has_credits) names_ += kBetweenParts + plan.approver;
+  if (has_credits) {
+    names_ += kBetweenParts;
+    for (const std::string& name : plan.credits.co_authors) names_ += name + kAfterCoAuthor;
+    names_ += kBetweenParts + plan.credits.message;
+  }
   if (names_.empty()) return;
-  if (!plan.approver.empty()) names_ += kBeforeApprover + plan.approver;
   const auto include = [this](const GridBox& box) { box_ = box_.value_or(box).merged(box); };
   for (const GridBox& area : plan.extent) include(area);
   for (const Change& change : plan.changes) {
@@ -48,7 +67,8 @@ std::shared_ptr<const Signature> signature_of(const Context& context, const Plan
   for (const Change& change : plan.changes | std::views::filter(is_feature))
     changed.insert(changed.end(), change.row.layer.collection);
   signature.collections.assign(changed.begin(), changed.end());
-  if (!plan.author.empty() && plan.landing) {
+  signature.credits = plan.credits;
+  if ((!plan.author.empty() || !plan.credits.message.empty()) && plan.landing) {
     std::ranges::copy(std::views::keys(histories), std::back_inserter(signature.lasting));
   } else if (!plan.author.empty()) {
     std::ranges::copy_if(changed, std::back_inserter(signature.lasting),
@@ -59,15 +79,15 @@ std::shared_ptr<const Signature> signature_of(const Context& context, const Plan
 }
 
 Task<Result<Authors>> find_authors(const Context& context, std::vector<GridBox> areas,
-                                   std::set<Timestamp> commits, Instant deadline) {
+                                   std::set<Timestamp> commits, Instant deadline,
+                                   std::span<const KeyRange> only) {
   Authors authors;
   if (commits.empty()) co_return authors;
   const AuthorsRequest request{0, areas, std::move(commits)};
   for (const AuthorsRequest::Reply& reply :
-       CO_TRY(co_await sweep(context, std::move(areas), request, deadline))) {
+       CO_TRY(co_await sweep(context, std::move(areas), request, deadline, only))) {
     for (const auto& [commit, names] : reply.authors) {
-      const size_t end = names.find(kBeforeApprover);
-      authors[commit].add(names.substr(0, end), end == std::string::npos ? "" : names.substr(end + 1));
+      add_note(authors[commit], names);
     }
   }
   co_return authors;

@@ -3,12 +3,13 @@
 #pragma once
 
 #include "coordinator/commit/plan.h"
+#include "coordinator/search/cells.h"
 
 namespace varde {
 
 class AuthorNote {
  public:
-  // Says nothing unless the plan has an author and changes the live map.
+  // Says nothing unless the plan has an author or a message, and changes the live map.
   explicit AuthorNote(const Plan& plan);
   void add_to(Part& part, Random& random) const;
 
@@ -22,6 +23,10 @@ std::shared_ptr<const Signature> signature_of(const Context& context, const Plan
 
 // Of those of the commits that changed something near the areas. None of them may be in the future.
 Task<Result<Authors>> find_authors(const Context& context, std::vector<GridBox> areas,
-                                   std::set<Timestamp> commits, Instant deadline);
+                                   std::set<Timestamp> commits, Instant deadline,
+                                   std::span<const KeyRange> only = kAllKeys);
+
+// Without accounts, only a workspace's commit can have a note. That reaches the homes of all its features.
+inline bool may_be_of_a_workspace(Timestamp commit) { return raw(commit) % 2 == residue_of(0, true) % 2; }
 
 }  // namespace varde

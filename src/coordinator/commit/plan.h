@@ -33,6 +33,7 @@ struct Plan {
   bool insists = false;               // It waits out an overload, since much work would be lost with it.
   std::string approver;               // Empty if there is none. It needs an author, and format 2.
   CollectionId first_collection = 0;  // Of those that its overlays write, if that is known.
+  Credits credits;
 };
 
 inline constexpr size_t kMostWrittenBytes = 256 << 20;

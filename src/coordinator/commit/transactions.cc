@@ -6,6 +6,7 @@
 #include "coordinator/commit/staged_writes.h"
 #include "coordinator/commit/writes.h"
 #include "coordinator/search/receipts.h"
+#include "coordinator/workspace/authorship.h"
 #include "shard/protocol/outline.h"
 #include "shard/protocol/overlay.h"
 
@@ -272,6 +273,24 @@ class ShortTransaction {
     co_return plan;
   }
 
+  // Whether a search that still stands has shown the whole feature as it is.
+  Task<Result<bool>> has_receipt_for(const Rewrite& feature) {
+    const std::optional<Row>& shown = feature.was.visible();
+    Judge judge(context_.env);
+    for (const Receipt& receipt : receipts_) {
+      const Query& query = receipt.query;
+      if (query.collection != feature.key.collection || query.fields || query.ids_only) continue;
+      bool found = query.id == feature.key.id;
+      if (!query.id && shown) {
+        const Predicate read = CO_TRY(co_await reader_.compile(query));
+        CO_TRY(co_await reader_.settle(judge,
+                                       [&] { found = judge.affects(read, std::nullopt, shown->feature()); }));
+      }
+      if (found) co_return true;
+    }
+    co_return false;
+  }
+
   // A workspace's changes are serial, so what holds in the draft's view holds at its commit.
   Task<Status> edit(Draft& draft) {
     // Even an admin, since what they have read was not recorded.
@@ -288,6 +307,8 @@ class ShortTransaction {
     for (const Receipt& receipt : receipts_) reads.push_back(receipt.query);
     CO_TRY(co_await draft.depend_on(reader_, std::move(reads)));
 
+    if (transaction_.size() > 0 && !session_.user.empty() && context_.catalog.format() >= kEditorsFormat)
+      draft.record.about.authors.insert(session_.user);
     if (staged_draft_ && staged_edition_ == draft.record.edition && !staged_draft_->staging()->lapsed()) {
       draft.resume(*staged_draft_);
       co_return Done{};
@@ -296,10 +317,14 @@ class ShortTransaction {
     staged_edition_ = draft.record.edition;
     const auto write = [&](std::vector<Rewrite> rewrites) -> Task<Status> {
       for (Rewrite& feature : rewrites) {
+        const Authorship authorship(context_, draft.record.about, session_.user, feature.was, feature.image);
+        if (const Status spares = authorship.check_spares_colleagues();
+            !spares && !feature.deliberate && !CO_TRY(co_await has_receipt_for(feature)))
+          co_return fail(Errc::stale, "write {}: {}", feature.write, spares.error().detail);
         // Then any change to the feature clashes, as after a replacement.
         if (feature.conditional && transaction_.conditions.tracked) feature.fields = {.all = true};
         draft.write(feature.key, feature.was, feature.was.base, std::move(feature.image), feature.fields,
-                    feature.new_id);
+                    feature.new_id, authorship.writers());
       }
       co_return co_await draft.unload(context_, committer_, deadline_);
     };

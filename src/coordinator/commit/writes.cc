@@ -70,6 +70,7 @@ Status apply(const Write& write, size_t index, const ShownVertices* shown, Rewri
     return apply(settled, index, shown, state);
   }
   TRY(check(write, state, index));
+  state.deliberate |= write.if_match.has_value();
   state.conditional |= write.if_match && !write.if_match->empty();
   if (write.op == Write::Op::update) {
     state.image = TRY(apply_patch(Feature(*state.image), write.patch));

@@ -28,6 +28,7 @@ struct Rewrite {
   FieldSet fields;           // That have been written. On the live map it is always all.
   uint32_t write = 0;        // The last one to it.
   bool conditional = false;  // One of them names the version that it rests on.
+  bool deliberate = false;   // Or says that any will do.
 };
 
 class Rewriter {

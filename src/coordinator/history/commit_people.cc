@@ -14,8 +14,10 @@ Task<Result<People>> Database::authors_of(Timestamp commit) {
   const CatalogView& view = context.catalog.view();
   if (view.format < kHistoryFormat || (!people.authors.empty() && commit > view.retries_horizon))
     co_return people;
-  for (const auto& [id, trace] : CO_TRY(co_await trace_commits(context, commit, deadline)).commits)
+  for (const auto& [id, trace] : CO_TRY(co_await trace_commits(context, commit, deadline)).commits) {
     people.add(trace.author, trace.approver);
+    people.add(trace.credits);
+  }
   co_return people;
 }
 

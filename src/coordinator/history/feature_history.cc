@@ -19,11 +19,13 @@ struct HistoryCursor {
 // For versions without a lasting stamp. A note does not tell its features, so it must be the only one there.
 // That of a deletion lies where the version before it was, which may be on the next page.
 Task<Status> add_noted_authors(const Context& context, std::vector<PastVersion>& versions,
-                               VersionsRequest request, Instant deadline) {
+                               VersionsRequest request, bool has_accounts, Instant deadline) {
   std::set<Timestamp> commits;
   std::vector<GridBox> areas;
   for (const PastVersion& version : versions) {
-    if (version.author.empty() && version.commit >= context.catalog.view().retries_horizon)
+    if (version.author.empty() && version.credits.message.empty() &&
+        (has_accounts || may_be_of_a_workspace(version.commit)) &&
+        version.commit >= context.catalog.view().retries_horizon)
       commits.insert(version.commit);
     if (version.feature) extend(areas, Feature(*version.feature).box());
   }
@@ -39,6 +41,7 @@ Task<Status> add_noted_authors(const Context& context, std::vector<PastVersion>&
   Authors noted = CO_TRY(co_await find_authors(context, std::move(areas), std::move(commits), deadline));
   for (PastVersion& version : versions) {
     const People& people = noted[version.commit];
+    if (people.messages.size() == 1) version.credits.message = *people.messages.begin();
     if (people.authors.size() != 1) continue;
     version.author = *people.authors.begin();
     if (people.approvers.size() == 1) version.approver = *people.approvers.begin();
@@ -64,16 +67,32 @@ Task<Result<HistoryPage>> read_history(const Context& context, Session& session,
   advance(session, reply.at);
   HistoryPage page{std::move(reply.versions), reply.since};
   if (reply.more) page.next = sign(context, HistoryCursor{collection, id, page.versions.back().commit});
-  if (!session.user.empty()) CO_TRY(co_await add_noted_authors(context, page.versions, request, deadline));
+  CO_TRY(co_await add_noted_authors(context, page.versions, request, !session.user.empty(), deadline));
   co_return std::move(page);
 }
 
-Task<Status> add_lasting_authors(const Context& context, FeedPage& page, Instant deadline) {
+Task<Status> add_authors(const Context& context, FeedPage& page, std::vector<GridBox> areas,
+                         bool has_accounts, Instant deadline) {
+  std::map<Timestamp, Key> homes;  // Of one feature of each commit.
+  for (const FeedEntry& change : page.changes) {
+    if (has_accounts || may_be_of_a_workspace(change.commit)) homes[change.commit] = change.id.home;
+  }
+  std::set<Timestamp> commits;
+  std::vector<KeyRange> keys;
+  for (const auto& [commit, home] : homes) {
+    commits.insert(commit);
+    keys.push_back({home, home + 1});
+  }
+  page.authors =
+      CO_TRY(co_await (has_accounts ? find_authors(context, std::move(areas), commits, deadline)
+                                    : find_authors(context, {kEverywhere}, commits, deadline, keys)));
+
+  // Those that are older than the notes are in the stamps of a collection with history.
   std::vector<FetchRequest::Wanted> wanted;
   for (const FeedEntry& change : page.changes) {
     const CatalogView& view = context.catalog.view();
     const bool noted = page.authors.contains(change.commit) && change.commit > view.retries_horizon;
-    if (!noted && view.history.horizons.contains(change.collection))
+    if (!noted && commits.contains(change.commit) && view.history.horizons.contains(change.collection))
       wanted.push_back({{stamp_layer(change.collection), change.id}, change.commit});
   }
   if (wanted.empty()) co_return Done{};
@@ -85,6 +104,7 @@ Task<Status> add_lasting_authors(const Context& context, FeedPage& page, Instant
     if (!row || row->version != wanted[i].at) continue;
     const auto stamp = decode_trusted<Stamp>(row->feature().payload());
     page.authors[row->version].add(stamp.author, stamp.approver);
+    page.authors[row->version].add(stamp.credits);
   }
   co_return Done{};
 }

@@ -10,6 +10,7 @@ Task<Result<HistoryPage>> read_history(const Context& context, Session& session,
                                        FeatureId id, uint32_t limit, std::string cursor);
 
 // Adds the people that are known from stamps to a page of the feed. Their notes expire sooner.
-Task<Status> add_lasting_authors(const Context& context, FeedPage& page, Instant deadline);
+Task<Status> add_authors(const Context& context, FeedPage& page, std::vector<GridBox> areas,
+                         bool has_accounts, Instant deadline);
 
 }  // namespace varde

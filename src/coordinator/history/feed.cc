@@ -229,12 +229,7 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
     return fetch_changes(reader, reads, first, cursor.until, room, bytes);
   };
   FeedPage page{.changes = CO_TRY(co_await room.fill(deadline, fill)), .up_to = cursor.until};
-  std::set<Timestamp> commits;
-  for (const FeedEntry& change : page.changes) commits.insert(change.commit);
-  if (!feed.net && !session.user.empty()) {
-    page.authors = CO_TRY(co_await find_authors(context, areas, std::move(commits), deadline));
-    CO_TRY(co_await add_lasting_authors(context, page, deadline));
-  }
+  if (!feed.net) CO_TRY(co_await add_authors(context, page, areas, !session.user.empty(), deadline));
   advance(session, cursor.until);
   if (page.changes.size() == marks.size()) co_return std::move(page);
 

@@ -52,6 +52,8 @@ void add(CommitTrace& sum, CommitTrace part) {
   sum.changes += part.changes;
   sum.collections.merge(part.collections);
   if (sum.approver.empty()) sum.approver = std::move(part.approver);
+  sum.credits.co_authors.merge(part.credits.co_authors);
+  if (!part.author.empty() && part.author != sum.author) sum.credits.co_authors.insert(part.author);
   sum.workspace |= part.workspace;
 }
 

@@ -38,7 +38,7 @@ Status approve(WorkspaceRecord& record, const Session& session, const Shown& sho
 Status withdraw_approval(WorkspaceRecord& record, const Session& session) {
   std::string& approver = record.about.approver;
   if (approver != session.user || approver.empty()) {
-    if (!is_reviewer(record.about, session)) TRY(check_in_charge(record.about, session));
+    if (!is_reviewer(record.about, session)) TRY(check_may_edit(record.about, session));
     if (!approver.empty() && !check_in_charge(record.about, session))
       return fail(Errc::forbidden, "the approval was given by {}", approver);
   }

@@ -70,16 +70,6 @@ Task<Status> require_review_format(const Context& context) {
                   "review needs format 2, for which every node must be upgraded; see `varde status`"};
 }
 
-bool is_reviewer(const Workspace& workspace, const Session& session) {
-  return !session.user.empty() && session.user != workspace.owner &&
-         (workspace.reviewers.contains(session.user) || workspace.reviewers.contains(kEveryAccount));
-}
-
-Status check_in_charge(const Workspace& workspace, const Session& session) {
-  if (session.admin || session.user == workspace.owner) return Done{};
-  return fail(Errc::forbidden, "the workspace belongs to {}", workspace.owner);
-}
-
 Task<Result<Draft>> Draft::read(Reader reader, const Session& session, WorkspaceId id, ReadTime time) {
   std::vector<FetchRequest::Wanted> wanted{{record_row(id)}, {committed_row(id)}};
   FetchRequest::Reply reply = CO_TRY(co_await reader.fetch(std::move(wanted), time));
@@ -96,7 +86,7 @@ Task<Result<Draft>> Draft::read(Reader reader, const Session& session, Workspace
   // Earlier releases took any list. To track every field instead is safe.
   if (Tracking& tracking = draft.record.about.tracking; tracking.has_too_many_fields())
     tracking.fields.reset();
-  if (!is_reviewer(draft.record.about, session)) CO_TRY(check_in_charge(draft.record.about, session));
+  if (!is_reviewer(draft.record.about, session)) CO_TRY(check_may_edit(draft.record.about, session));
   co_return draft;
 }
 
@@ -155,9 +145,12 @@ Task<Status> Draft::for_each_edit(const Context& context, Instant deadline,
 }
 
 void Draft::write(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
-                  std::optional<Bytes> image, const FieldSet& fields, bool new_id) {
+                  std::optional<Bytes> image, const FieldSet& fields, bool new_id,
+                  std::optional<std::vector<Edit::Writer>> writers) {
   Edit edit = next_edit(was, fields, image, format_);
   if (record.older_edits && was.edit) edit.older = decode_trusted<Edit>(was.edit->feature().payload()).older;
+  if (!writers && was.edit) writers = decode_trusted<Edit>(was.edit->feature().payload()).writers;
+  if (writers) edit.writers = *std::move(writers);
   put(key, was, base, std::move(image), std::move(edit), new_id);
 }
 

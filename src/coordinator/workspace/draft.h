@@ -7,6 +7,7 @@
 
 #include "coordinator/commit/staging.h"
 #include "coordinator/search/reader.h"
+#include "coordinator/workspace/sharing.h"
 #include "shard/protocol/edits.h"
 #include "shard/protocol/overlay.h"
 
@@ -21,7 +22,7 @@ struct WorkspaceRecord {
   uint64_t rows = 0;              // Ever written.
   Timestamp hold_taken{}, hold_until{};
   uint64_t idle_editions = 0;                   // Those of rebases that left its changes as they were.
-  std::set<std::string> co_authors;             // Admins who have altered its changes.
+  std::set<std::string> co_authors;             // Others than the owner who have altered its changes.
   CollectionId newest_collection = 0;           // Of those that it has written to since format 2.
   bool older_edits = false;                     // It is a revert, and some edits have Edit::older.
   uint64_t last_rebase = 0;                     // A digest of its listing and answers.
@@ -38,11 +39,6 @@ struct WorkspaceRecord {
 
 // Fails until the cluster has the format that review needs.
 Task<Status> require_review_format(const Context& context);
-
-// Whether the owner has let this account look. Without accounts, everyone is the owner.
-bool is_reviewer(const Workspace& workspace, const Session& session);
-// The owner may, and an admin.
-Status check_in_charge(const Workspace& workspace, const Session& session);
 
 RowKey record_row(WorkspaceId id);
 // What remains of a committed workspace, for as long as retry keys are remembered.
@@ -75,7 +71,8 @@ class Draft {
 
   // Makes `image` the workspace's version of a feature whose base is `base`; `was` is from this draft's view.
   void write(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
-             std::optional<Bytes> image, const FieldSet& fields, bool new_id = false);
+             std::optional<Bytes> image, const FieldSet& fields, bool new_id = false,
+             std::optional<std::vector<Edit::Writer>> writers = {});
   // A revert's write, which is the feature's first. It may be made from another version than its base.
   void write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
                   std::optional<Edit::Older> older, Format format);

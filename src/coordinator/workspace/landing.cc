@@ -101,6 +101,7 @@ Task<Result<Plan>> Lander::plan_landing() {
   denied_.reset();
   Draft draft = CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_)));
   if (draft.record.about.commit) co_return Plan{.after = *draft.record.about.commit};
+  CO_TRY(check_may_edit(draft.record.about, session_));
   CO_TRY(co_await heed_refusal());
   context_.clock.observe(draft.at());
   if (past_limit_) co_return plan_denial(std::move(draft), *past_limit_);
@@ -173,14 +174,18 @@ Task<Result<Plan>> Lander::plan_landing() {
   plan.approver = record.about.approver;
   // An admin may both approve and commit, and the record must still name two people.
   plan.author = plan.approver.empty() || record.about.owner.empty() ? session_.user : record.about.owner;
+  plan.credits = {record.about.authors, message_};
+  plan.credits.co_authors.erase(plan.author);
   co_return plan;
 }
 
-Task<Result<Outcome>> Lander::land(std::string retry_key) {
+Task<Result<Outcome>> Lander::land(std::string retry_key, std::string message) {
+  if (!message.empty()) CO_TRY(co_await await_format(context_, kEditorsFormat, deadline_));
+  message_ = std::move(message);
   retry_key_ = std::move(retry_key);
   const WorkspaceRecord record =
       CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_))).record;
-  CO_TRY(check_in_charge(record.about, session_));
+  CO_TRY(check_may_edit(record.about, session_));
   allow_time_for(record);
   const Committer::Planner planner = [this](auto refusal) {
     outrun_ = refusal == Vote::Kind::clashed || (refusal == Vote::Kind::mismatched && !to_merge_.empty());

@@ -28,7 +28,7 @@ class Lander {
   Task<Result<Outcome>> rebase(Rebase rebase);
   Task<Result<Duration>> hold();
   Task<Status> release_hold();
-  Task<Result<Outcome>> land(std::string retry_key);
+  Task<Result<Outcome>> land(std::string retry_key, std::string message);
 
  private:
   static constexpr uint32_t kConflictsInRefusal = 1000;
@@ -94,7 +94,7 @@ class Lander {
   bool has_more_time_ = false;
 
   // The progress of land().
-  std::string retry_key_;
+  std::string retry_key_, message_;
   Timestamp revision_{}, reviewed_{};         // That revision has no clashes up to that time,
   Findings to_merge_;                         // and these other findings.
   std::optional<Timestamp> merged_base_;      // The last plan was a rebase that merges, as before format 3.

@@ -96,6 +96,8 @@ class Lister {
       Conflict& change = page.list.emplace_back(mark.collection, mark.position.id);
       change.change = !lookup.base ? inserted : lookup.image ? updated : deleted;
       change.client_id = (lookup.base ? lookup.base : lookup.image)->feature().client_id();
+      for (Edit::Writer& writer : decode_trusted<Edit>(lookup.edit->feature().payload()).writers)
+        change.authors.push_back(std::move(writer.account));
       if (lookup.base) change.base = std::move(lookup.base->bytes);
       if (lookup.image) change.mine = std::move(lookup.image->bytes);
       bytes += (change.base ? change.base->size() : 0) + (change.mine ? change.mine->size() : 0);

@@ -57,6 +57,8 @@ Workspaces::Workspaces(const Context& context, Committer& committer)
 Task<Result<Workspace>> Workspaces::open(Session& session, Workspace workspace, PinScope scope,
                                          std::string retry_key, Instant deadline, Edit first) {
   if (!workspace.reviewers.empty()) CO_TRY(co_await require_review_format(context_));
+  if (!workspace.editors.empty()) CO_TRY(co_await await_format(context_, kEditorsFormat, deadline));
+  workspace.editors.erase(session.user);
   workspace.id = context_.env.random().next() | 1;
   workspace.owner = session.user;
   deadline += time_for_shards(context_, scope.box && !scope.projected ? to_grid(*scope.box) : kEverywhere);
@@ -146,7 +148,7 @@ Task<Result<std::vector<Workspace>>> Workspaces::list(Session& session) {
   std::vector<Workspace> open;
   const auto collect = [&](Feature note, Timestamp /*version*/) {
     Workspace about = decode_trusted<WorkspaceRecord>(note.payload()).about;
-    if (is_reviewer(about, session) || check_in_charge(about, session)) open.push_back(std::move(about));
+    if (is_reviewer(about, session) || check_may_edit(about, session)) open.push_back(std::move(about));
   };
   const Predicate everything = *Predicate::compile({});
   Reader reader(context_, context_.deadline());
@@ -155,11 +157,14 @@ Task<Result<std::vector<Workspace>>> Workspaces::list(Session& session) {
   co_return open;
 }
 
-Task<Result<Workspace>> Workspaces::share(Session& session, WorkspaceId id, std::set<std::string> reviewers) {
+Task<Result<Workspace>> Workspaces::share(Session& session, WorkspaceId id, Sharing sharing) {
   CO_TRY(co_await require_review_format(context_));
+  if (sharing.editors || sharing.owner)
+    CO_TRY(co_await await_format(context_, kEditorsFormat, context_.deadline()));
   co_return co_await revise_record(session, id, [&](WorkspaceRecord& record) {
-    record.about.reviewers = reviewers;
-    return check_in_charge(record.about, session);
+    // Whoever hands it over may have written, and so must not approve.
+    if (sharing.owner && record.content() > 0) record.co_authors.insert(record.about.owner);
+    return varde::share(record.about, session, sharing);
   });
 }
 
@@ -270,7 +275,7 @@ Task<Result<Timestamp>> Workspaces::amend(Session& session, WorkspaceId id, Inst
       session, id, deadline,
       [this, &session, edit = std::move(edit)](Draft& draft) -> Task<Status> {
         WorkspaceRecord& record = draft.record;
-        CO_TRY(check_in_charge(record.about, session));
+        CO_TRY(check_may_edit(record.about, session));
         const uint64_t content = record.content();
         CO_TRY(co_await edit(draft));
         if (record.content() != content && session.user != record.about.owner &&

@@ -25,7 +25,7 @@ class Workspaces {
                                          Instant deadline);
   Task<Result<Workspace>> describe(Session& session, WorkspaceId id);
   Task<Result<std::vector<Workspace>>> list(Session& session);
-  Task<Result<Workspace>> share(Session& session, WorkspaceId id, std::set<std::string> reviewers);
+  Task<Result<Workspace>> share(Session& session, WorkspaceId id, Sharing sharing);
   Task<Result<Workspace>> approve(Session& session, WorkspaceId id, std::string shown);
   Task<Status> withdraw_approval(Session& session, WorkspaceId id);
   Task<Status> discard(Session& session, WorkspaceId id);
@@ -33,7 +33,7 @@ class Workspaces {
   Task<Status> drop_dependencies(Session& session, WorkspaceId id, std::optional<FeatureId> only);
 
   // Commits what `edit` does to a draft, and starts again from a new draft if another change came first.
-  // `also` joins the commit. Only for those in charge of the workspace.
+  // `also` joins the commit. Only for those who may edit it.
   Task<Result<Timestamp>> amend(Session& session, WorkspaceId id, Instant deadline, Edit edit,
                                 std::vector<Change> also = {});
 

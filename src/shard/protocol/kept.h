@@ -6,6 +6,7 @@
 
 #include "map/feature/patch.h"
 #include "map/feature/predicate.h"
+#include "shard/protocol/credits.h"
 #include "store/coded_rows.h"
 #include "store/store.h"
 
@@ -68,6 +69,8 @@ struct Signature {
   std::string author, approver;
   std::vector<CollectionId> collections;  // All that it changes, in order. Of a landing, those it merges.
   std::vector<CollectionId> lasting;      // Those whose versions keep their author, in order.
+  Credits credits;
+  static constexpr std::tuple kAdded{Added{4, &Signature::credits}};
 };
 
 // Nothing is left of a commit that has expired, so a revert would take it for any other with its timestamp.

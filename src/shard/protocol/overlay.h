@@ -41,7 +41,14 @@ struct Edit {
   std::optional<GridBox> forgotten;
   bool restores = false;  // It is a revert's, so even another spelling of the same values is a change.
   bool is_void = false;   // It has deleted a feature that it made, so it may clash but changes nothing.
-  static constexpr std::tuple kAdded{Added{2, &Edit::older}, Added{3, &Edit::forgotten}};
+  // Who last changed each field, the latest last. A field that none names belongs to the one with `all`.
+  struct Writer {
+    std::string account;
+    FieldSet fields;
+  };
+  std::vector<Writer> writers;
+  static constexpr std::tuple kAdded{Added{2, &Edit::older}, Added{3, &Edit::forgotten},
+                                     Added{4, &Edit::writers}};
 };
 
 inline std::optional<Feature> feature_of(const std::optional<Version>& version) {

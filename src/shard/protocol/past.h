@@ -14,6 +14,7 @@ struct PastVersion {
   std::optional<Bytes> feature;  // Absent if it was deleted.
   std::string author, approver;
   std::optional<uint64_t> pick;  // With the timestamp, it names the commit.
+  Credits credits;
   static constexpr std::tuple kAdded{Added{4, &PastVersion::pick}};
 };
 
@@ -45,6 +46,8 @@ struct CommitTrace {
   CollectionId collection = 0;
   FeatureId id;
   Bytes client_id;
+  Credits credits;  // Its co-authors may include `author`.
+  static constexpr std::tuple kAdded{Added{4, &CommitTrace::credits}};
 };
 
 struct PastChange {

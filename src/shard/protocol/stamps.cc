@@ -13,9 +13,9 @@ bool is_lasting(const Signature& signature, CollectionId collection) {
 }
 
 Bytes note_of(const Signature& signature, FeatureId id, const GridBox& box, BytesView others = {}) {
-  return make_note(
-      id, box,
-      encode(Stamp{signature.commit, signature.author, signature.approver, signature.collections, others}));
+  return make_note(id, box,
+                   encode(Stamp{signature.commit, signature.author, signature.approver, signature.collections,
+                                others, signature.credits}));
 }
 
 bool has_lasting_stamps(const Store& store, CollectionId collection) {
@@ -74,6 +74,17 @@ bool changed_nothing(const Store& store, const RowKey& row, Timestamp at) {
   return after && after->feature.bytes() == was;
 }
 
+// The edit has ended with the landing.
+void credit_writers(const Store& store, const RowKey& row, Timestamp at, Signature& signature) {
+  const auto edit = store.find(edit_layer(signature.commit, row.layer.collection), row.id, at - 1ns);
+  if (!edit) return;
+  const std::vector<Edit::Writer> writers = decode_trusted<Edit>(edit->feature.payload()).writers;
+  if (writers.empty()) return;
+  signature.author = writers.back().account;
+  signature.credits.co_authors.clear();
+  for (size_t i = 0; i + 1 < writers.size(); ++i) signature.credits.co_authors.insert(writers[i].account);
+}
+
 bool names(BytesView others, FeatureId id) {
   charge(per_kilobyte(100ns, others.size()));
   for (; others.size() >= sizeof id.tag; others.remove_prefix(sizeof id.tag)) {
@@ -101,11 +112,12 @@ void stamp_feature(Store& store, const Signature* signature, const RowKey& row, 
   const CollectionId collection = row.layer.collection;
   if (has_lasting_stamps(store, collection)) store.erase(stamp_layer(collection), row.id, at);
   if (signature == nullptr) return;
-  Signature unapproved;  // An approver was not shown such a write.
-  if (!signature->approver.empty() && changed_nothing(store, row, at)) {
-    unapproved = *signature;
-    unapproved.approver.clear();
-    signature = &unapproved;
+  Signature own;
+  if (!signature->approver.empty() || !signature->credits.co_authors.empty()) {
+    own = *std::exchange(signature, &own);
+    // An approver was not shown such a write.
+    if (!own.approver.empty() && changed_nothing(store, row, at)) own.approver.clear();
+    if (!own.credits.co_authors.empty()) credit_writers(store, row, at, own);
   }
   store.insert_until(stamp_layer(collection), Feature(note_of(*signature, row.id, box_of(row.id.home))), at,
                      exists && is_lasting(*signature, collection) ? kForever : at + 1ns);

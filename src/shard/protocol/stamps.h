@@ -24,6 +24,8 @@ struct Stamp {
   std::string author, approver;
   std::vector<CollectionId> collections;
   BytesView others;  // The tags of further features, 8 bytes each. Their homes are in the note's box.
+  Credits credits;   // A feature's stamp names only those who wrote that feature.
+  static constexpr std::tuple kAdded{Added{4, &Stamp::credits}};
 };
 
 // When a part commits. Its landing's rows are not folded yet.

@@ -68,6 +68,11 @@ bool CommitScan::visit(const Store& store, const Judge& judge, CollectionId coll
     CommitTrace& trace = reply.commits[commit];
     trace.collections.insert(collection);
     if (stamp && !stamp->approver.empty()) trace.approver = stamp->approver;
+    if (stamp) {
+      trace.credits.message = stamp->credits.message;
+      trace.credits.co_authors.insert(stamp->credits.co_authors.begin(), stamp->credits.co_authors.end());
+      if (trace.changes > 0 && stamp->author != trace.author) trace.credits.co_authors.insert(stamp->author);
+    }
     if (trace.changes++ > 0) return true;
     std::tie(trace.collection, trace.id, trace.client_id) =
         std::tuple(collection, id, version.feature.client_id());

@@ -68,6 +68,7 @@ VersionList::Step VersionList::look(const Store& store, Timestamp horizon) const
     auto stamp = decode_trusted<Stamp>(version.feature.payload());
     entry->author = std::move(stamp.author);
     entry->approver = std::move(stamp.approver);
+    entry->credits = std::move(stamp.credits);
     return true;
   });
   for (PastVersion& entry : step.versions)

@@ -1,0 +1,24 @@
+// Who has changed which fields of a feature in a workspace, and what one more write does to that.
+#pragma once
+
+#include "coordinator/search/reader.h"
+#include "shard/protocol/overlay.h"
+
+namespace varde {
+
+class Authorship {
+ public:
+  // `image` is absent for a deletion.
+  Authorship(const Context& context, const Workspace& workspace, const std::string& account,
+             const Lookup& was, const std::optional<Bytes>& image);
+
+  // Errc::stale if the workspace has editors, and the write replaces what another of them wrote.
+  [[nodiscard]] Status check_spares_colleagues() const;
+  [[nodiscard]] const std::vector<Edit::Writer>& writers() const { return writers_; }  // After the write.
+
+ private:
+  std::vector<Edit::Writer> writers_;
+  std::string overwritten_;
+};
+
+}  // namespace varde
