@@ -96,7 +96,7 @@ std::vector<Key> cuts_for(std::span<const Key> sample, double features, double l
     pieces.pop_back();
     if (piece.size() < kFewestSamples) continue;
     // A cut may stray from the middle to land on a rounder key, which leaves squarer cells.
-    const Key low = piece[piece.size() * 2 / 5], high = piece[piece.size() * 3 / 5];
+    const Key low = piece[piece.size() * 3 / 10], high = piece[piece.size() * 7 / 10];
     if (low == high || !is_too_large(piece)) continue;
     const Key cut = cuts.emplace_back(roundest_key(low, high));
     const auto below = static_cast<size_t>(std::ranges::lower_bound(piece, cut) - piece.begin());
