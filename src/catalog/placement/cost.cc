@@ -6,14 +6,16 @@ namespace varde::catalog::placement {
 namespace {
 
 // The unit is the price of handing over an idle shard.
-constexpr double kCopy = 8;         // Of an empty shard.
-constexpr double kStrain = 8000;    // Of a core's worth of load, on a host that is fully used.
-constexpr double kLoadNoise = 0.1;  // Of that, so much must be gained.
-constexpr double kCrowding = 24;    // Of leading two shards that adjoin.
+constexpr double kCopy = 8;               // Of an empty shard.
+constexpr double kCopyToANewTeam = 10.5;  // Its hosts must often pass on something else.
+constexpr double kStrain = 8000;          // Of a core's worth of load, on a host that is fully used.
+constexpr double kLoadNoise = 0.1;        // Of that, so much must be gained.
+// Of having two shards that are next to each other on the curve: to lead both, one, or neither.
+constexpr double kLeadingBoth = 24, kLeadingOne = 4, kFollowingBoth = 1;
+constexpr double kLocalSide = 14;  // Gained where a leader can read across a whole side of its shard.
 constexpr double kSlowLeader = 200;
 
 constexpr double kFollowerShare = 0.1;  // Of a shard's load.
-constexpr double kReaderShare = 0.3;    // Of what a place may suddenly ask.
 constexpr double kBytesPerSize = 64 << 20;
 constexpr double kTolerance = 0.06;  // Of a host's share of replicas or leaders.
 
@@ -29,6 +31,14 @@ double unevenness(double count, double more, double mean) {
   const double band = mean * kTolerance;
   const auto at = [&](double value) { return square(std::max(0.0, std::abs(value - mean) - band)); };
   return (at(count + more) - at(count)) / std::max(1.0, band);
+}
+
+double company(const Seat& seat, bool leads) {
+  if (leads)
+    return kLeadingBoth * seat.led.nearness + kLeadingOne * seat.followed.nearness -
+           kLocalSide * seat.followed.border;
+  return kLeadingOne * seat.led.nearness + kFollowingBoth * seat.followed.nearness -
+         kLocalSide * seat.led.border;
 }
 
 // The load of the requests that a move sends astray. A larger cluster has more clients, and a fuller one
@@ -63,8 +73,7 @@ Cost::Cost(const Ring& ring)
 
 double Cost::of_replica(const Weight& shard, const Seat& seat, bool leads) const {
   const double any = kCopy * unevenness(seat.size, shard.size, mean_size_) +
-                     strain(seat.load, shard.load * (leads ? 1 : kFollowerShare)) +
-                     seat.crowding * (leads ? 1 : kReaderShare);
+                     strain(seat.load, shard.load * (leads ? 1 : kFollowerShare)) + company(seat, leads);
   if (!leads) return any;
   return any + unevenness(seat.leaders, 1, mean_leaders_) +
          (seat.slow ? kSlowLeader + kStrain * shard.load : 0);
@@ -78,9 +87,9 @@ double Cost::of_team(const Weight& shard, const Team& team, const Seat* leader) 
   return cost;
 }
 
-double Cost::of_ideal_team(const Weight& shard, size_t members) const {
+double Cost::of_ideal_team(const Weight& shard, size_t members, double borders) const {
   return of_replica(shard, ideal_, true) +
-         static_cast<double>(members - 1) * of_replica(shard, ideal_, false);
+         static_cast<double>(members - 1) * of_replica(shard, ideal_, false) - kLocalSide * borders;
 }
 
 // A copy is itself load, so it is dearer in a busy cluster, and a handover is preferred there. But even that
@@ -88,15 +97,11 @@ double Cost::of_ideal_team(const Weight& shard, size_t members) const {
 double Cost::of_move(const Weight& shard, const Seat& from, int copies) const {
   const double pressure = square(mean_load_) * mean_load_;
   const double megabytes = shard.bytes / (1 << 20);
-  return 1 + copies * kCopy * (shard.size + pressure * megabytes) +
+  return 1 + copies * (copies > 1 ? kCopyToANewTeam : kCopy) * (shard.size + pressure * megabytes) +
          kStrain * shard.load * (kLoadNoise + (copies > 0 ? pressure : 0)) +
          kStrain * square(from.load) * std::min(shard.load, detours_);
 }
 
 double Cost::of_a_stranger(const Weight& shard) { return kCopy * shard.size / 2; }
-
-double Cost::crowding(double nearness, bool leads) {
-  return kCrowding * nearness * (leads ? 1 : kReaderShare);
-}
 
 }  // namespace varde::catalog::placement

@@ -2,7 +2,8 @@
 // than their price, so the total falls with each, and a steady cluster comes to rest.
 //
 // A host adds four terms: for its load, for having more or less than its share of replicas, the same for
-// leaders, and for shards that lie near each other on the map and so will be busy together.
+// leaders, and for shards that lie near each other on the map and so will be busy together. It takes one away
+// for following a shard that adjoins one that it leads, since it can then answer searches of both.
 #pragma once
 
 #include "catalog/placement/ring.h"
@@ -28,14 +29,10 @@ class Cost {
   [[nodiscard]] double of_replica(const Weight& shard, const Seat& seat, bool leads) const;
   [[nodiscard]] double of_team(const Weight& shard, const Team& team, const Seat* leader) const;
   // About the least that any team of so many could cost.
-  [[nodiscard]] double of_ideal_team(const Weight& shard, size_t members) const;
+  [[nodiscard]] double of_ideal_team(const Weight& shard, size_t members, double borders) const;
   [[nodiscard]] double of_move(const Weight& shard, const Seat& from, int copies) const;
   // What must be gained to give a shard to a host that is no neighbour of its team, and so a new peer.
   static double of_a_stranger(const Weight& shard);
-
-  // What a replica adds to Seat::crowding, for a shard that is `nearness` from it: one for the next, and
-  // nothing for one beyond the breadth of a place.
-  static double crowding(double nearness, bool leads);
 
  private:
   double mean_load_, mean_size_, mean_leaders_, detours_;

@@ -101,7 +101,8 @@ std::vector<placement::Group> Dispatcher::survey_groups() const {
   for (const auto& [end, cell] : state_.shards.cells()) {
     const ShardInfo& shard = cell.shard;
     if (!cell.whole() || shard.epoch == 0) continue;
-    placement::Group& group = groups.emplace_back(placement::Group{shard.id, shard.replicas});
+    placement::Group& group =
+        groups.emplace_back(placement::Group{.id = shard.id, .replicas = shard.replicas, .keys = shard.keys});
     const Census::ShardRecord* record = census_.shard(shard.id);
     if (!record) continue;
     // The census is a log round ahead of the map.

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "catalog/placement/borders.h"
 #include "catalog/placement/cost.h"
 #include "catalog/placement/grain.h"
 #include "catalog/placement/pace.h"
@@ -12,6 +13,7 @@ namespace varde::catalog::placement {
 namespace {
 
 constexpr double kMostHiddenDemand = 5;
+constexpr float kNotableBorder = 0.4;
 
 // A move stalls its shard for a few log rounds, so moving little of a host's load at a time keeps moves out
 // of the slowest hundredth of requests.
@@ -61,7 +63,9 @@ class Planner {
     for (const Host& host : cluster.hosts) {
       if (!host.leaving) nodes.insert(node_of(host.id));
     }
-    breadth_ = grain::breadth(nodes.size());
+    span_ = std::clamp<size_t>(nodes.size(), 1, grain::breadth(nodes.size()) * 3 / 2);
+    // A small cluster has every shard on nearly every node.
+    borders_ = span_ > 1 ? borders_of(cluster.groups) : std::vector<Borders>(cluster.groups.size());
     shards_.reserve(cluster.groups.size());
     for (const Group& group : cluster.groups) {
       Shard& shard = shards_.emplace_back(
@@ -70,6 +74,7 @@ class Planner {
       shard.standbys = team_of(group.standbys);
       shard.waits = cluster.hosts_are_returning && !shard.standbys.empty();
       for (Seat* seat : shard.standbys) seat->reclaiming |= seat->up && shard.leader->up;
+      reclaiming_ |= std::ranges::any_of(shard.standbys, &Seat::reclaiming);
       account(shard, +1);
     }
     for (const Host& host : cluster.hosts) {
@@ -222,22 +227,28 @@ class Planner {
     return !std::ranges::all_of(shard.standbys, &Seat::awaited);
   }
 
-  // While `choose` runs, the seats' totals leave the shard out, and their crowding is as it would find it.
-  void weigh(Shard& shard, Option (Planner::*choose)(const Shard&) const) {
-    const size_t first = shard.index - std::min(shard.index, breadth_ - 1);
-    const std::span near(&shards_[first], std::min(shard.index + breadth_, shards_.size()) - first);
-    for (const Shard& other : near) {
-      if (&other == &shard || other.group.id == kCatalogGroup) continue;
-      const double nearness =
-          1 - static_cast<double>(std::abs(&other - &shard)) / static_cast<double>(breadth_);
-      for (Seat* seat : other.team) seat->crowding += Cost::crowding(nearness, seat == other.leader);
+  void for_each_neighbour(const Shard& shard, FunctionRef<void(Company& total, Company part)> visit) {
+    const auto visit_seats = [&](const Shard& other, Company part) {
+      for (Seat* seat : other.team) visit(seat == other.leader ? seat->led : seat->followed, part);
+    };
+    const size_t first = shard.index - std::min(shard.index, span_ - 1);
+    for (size_t index = first; index < std::min(shard.index + span_, shards_.size()); ++index) {
+      const Shard& other = shards_[index];
+      const double apart = static_cast<double>(&other - &shard) / static_cast<double>(span_);
+      if (apart != 0 && other.group.id != kCatalogGroup) visit_seats(other, {.nearness = 1 - apart * apart});
     }
+    for (const auto [with, length] : borders_[shard.index]) visit_seats(shards_[with], {.border = length});
+  }
+
+  // While `choose` runs, the seats' totals leave the shard out, and their company is as it would find it.
+  void weigh(Shard& shard, Option (Planner::*choose)(const Shard&) const) {
+    for_each_neighbour(shard, [](Company& total, Company part) {
+      total = {total.nearness + part.nearness, total.border + part.border};
+    });
     account(shard, -1);
     Option chosen = (this->*choose)(shard);
     account(shard, +1);
-    for (const Shard& other : near) {
-      for (Seat* seat : other.team) seat->crowding = 0;
-    }
+    for_each_neighbour(shard, [](Company& total, Company /*part*/) { total = {}; });
     if (chosen.leader == nullptr) return;
     Move move{.group = shard.group.id, .leader = chosen.leader->id};
     for (const Seat* seat : chosen.team) move.replicas.push_back(seat->id);
@@ -442,13 +453,17 @@ class Planner {
     return is_in_distress(*shard.leader) ? troubled <= 1 : troubled == 0 && shard.leader->can_be_disturbed();
   }
 
-  // A handover, one member swapped for a neighbour on the ring, or a whole new team anywhere on it.
+  // A handover, one member swapped for a neighbour on the ring, or a whole new team: around the leader of a
+  // shard that adjoins, or anywhere.
   [[nodiscard]] Option improve(const Shard& shard) const {
     Option best{.cost = cost_->of_team(shard.weight, shard.team, shard.leader)};
     consider(shard, shard.team, best);
-    const double ideal = cost_->of_ideal_team(shard.weight, replicas_);
+    double borders = 0;
+    for (const Border border : borders_[shard.index]) borders += border.length;
+    const double ideal = cost_->of_ideal_team(shard.weight, replicas_, borders);
     const auto may_pay = [&](int copies) {
-      return is_allowed(shard, copies) && !shard.waits && shard.leader->can_send() &&
+      return is_allowed(shard, copies) && !shard.waits && (!reclaiming_ || is_in_distress(*shard.leader)) &&
+             shard.leader->can_send() &&
              ideal + cost_->of_move(shard.weight, *shard.leader, copies) < best.cost;
     };
     const bool all_up = std::ranges::all_of(shard.team, &Seat::up);
@@ -460,17 +475,26 @@ class Planner {
       worst.strangers = 0;
       if (in && in != out && ring_.misfit(*in, rest) <= worst) consider(shard, with(rest, in), best);
     }
-    if (Team far; may_pay(2) && fill(shard, far) && !ring_.crowded(far) && !gives_up_a_zone(shard, far))
-      consider(shard, far, best);
+    const auto consider_anew = [&](Team team) {
+      if (fill(shard, team) && !ring_.crowded(team) && !gives_up_a_zone(shard, team))
+        consider(shard, team, best);
+    };
+    for (const auto [with, length] : borders_[shard.index]) {
+      Seat* beside = shards_[with].leader;
+      if (length >= kNotableBorder && beside->open && may_pay(1)) consider_anew({beside});
+    }
+    if (may_pay(2)) consider_anew({});
     return best;
   }
 
   uint32_t replicas_;
   Allowance allowance_;
   bool serving_ = false, improving_ = false, lopsided_ = false;
+  bool reclaiming_ = false;  // Some seat is, and until that is over the hosts only look uneven.
   double relieve_above_ = 0;
-  size_t breadth_ = 1;
+  size_t span_ = 1;  // Shards this far apart on the curve are seldom in one place.
   Ring ring_;
+  std::vector<Borders> borders_;
   std::optional<Cost> cost_;
   std::vector<Shard> shards_;
   std::map<NodeId, uint64_t> incoming_bytes_;  // By the moves under way and those planned so far.

@@ -35,6 +35,7 @@ struct Group {
   uint64_t dead_bytes = 0;  // What a copy would carry besides.
   std::optional<Move> moving;
   std::vector<HostId> standbys;  // Sorted.
+  KeyRange keys{0, 0};
 };
 
 // What the whole cluster may still spend on moves that can wait. Moves are load, and in a full cluster

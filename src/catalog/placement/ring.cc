@@ -25,7 +25,7 @@ std::vector<int> fewest_pairs(const std::vector<int>& nodes_in_zone, uint32_t la
 
 }  // namespace
 
-Ring::Ring(const Cluster& cluster) : reach_(3 + cluster.replicas) {
+Ring::Ring(const Cluster& cluster) : reach_(std::max(3U, cluster.replicas)) {
   struct Node {
     std::vector<Seat*> lanes;
     bool open = false, silent = false;
@@ -126,7 +126,7 @@ Seat* Ring::best_among(size_t first, size_t count, size_t step, const Team& team
 }
 
 Seat* Ring::further_than(Seat& near, const Team& team, Price price, double gain) const {
-  const size_t count = std::min<size_t>(8 * reach_ + 1, ring_.size());
+  const size_t count = std::min<size_t>(16 * reach_ + 1, ring_.size());
   Seat* far = best_among(team.front()->place + ring_.size() - count / 2, count, 1, team, price,
                          /*minds_strangers=*/false);
   const bool pays = far && far->slow <= near.slow &&

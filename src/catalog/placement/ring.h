@@ -1,5 +1,5 @@
 // The planner's picture of the hosts. They stand in a ring with the zones interleaved, and a group's replicas
-// are chosen from near each other on it. So a host has about a dozen peers however large the cluster is,
+// are chosen from near each other on it. So a host has four to six peers however large the cluster is,
 // and few sets of simultaneous failures hold all of any group.
 #pragma once
 
@@ -10,6 +10,12 @@
 #include "catalog/placement/placement.h"
 
 namespace varde::catalog::placement {
+
+// What some shards on a host are to the one that is being weighed.
+struct Company {
+  double nearness = 0;  // One for the next on the curve, and nothing for one beyond the breadth of a place.
+  double border = 0;    // As in borders.h.
+};
 
 // One host, with what it will hold when the moves under way and those planned so far are done.
 struct Seat {
@@ -23,7 +29,7 @@ struct Seat {
   bool reclaiming = false;  // It has, and some shard has yet to take it back.
   double size = 0, load = 0, leaders = 0;
   uint64_t free_bytes = 0;
-  double crowding = 0;  // By the neighbours of the shard that is being weighed.
+  Company led, followed;
   double measured = 0;  // How busy it said that it is, before any move.
   // Shares of its budgets. The move that exhausts a budget is allowed, however large it is.
   double sending = 0, receiving = 0, handing_over = 0, disturbed = 0;

@@ -155,6 +155,29 @@ TEST_F(PlacementTest, NeighboursOnTheMapAreLedAndHeldByDifferentHosts) {
   EXPECT_GT(all_holders, 3 * kShards * 9 / 10);
 }
 
+TEST_F(PlacementTest, ALeaderFollowsManyOfTheShardsThatAdjoinItsOwnAndKeepsFewPeers) {
+  constexpr uint32_t kSide = 64, kCellBits = 20;
+  add_nodes(60);
+  add_shards(size_t{kSide} * kSide);
+  for (Group& group : cluster_.groups) group.keys = {(group.id - 1) << kCellBits, group.id << kCellBits};
+  settle();
+  expect_apart(3);
+  size_t sides = 0, led = 0, held = 0;
+  for (const Group& group : cluster_.groups) {
+    const auto [x, y] = point_of(group.id - 1);
+    for (const GridPoint cell : {GridPoint{x + 1, y}, {x, y + 1}, {x - 1, y}, {x, y - 1}}) {
+      if (cell.x >= kSide || cell.y >= kSide) continue;
+      const Group& beside = cluster_.groups[key_of(cell)];
+      ++sides;
+      led += beside.leader == group.leader ? 1 : 0;
+      held += std::ranges::count(beside.replicas, group.leader);
+    }
+  }
+  EXPECT_GT(held, sides * 3 / 10);
+  EXPECT_LT(led, sides / 50);
+  EXPECT_LE(most_peers(), 6);
+}
+
 TEST_F(PlacementTest, ASlowHostHandsOverEverythingAtOnceAndMostlyWithoutCopying) {
   add_nodes(30);
   add_shards(900);
