@@ -104,8 +104,8 @@ def under_load(cluster: Varde, rate: int) -> Iterator[None]:
         yield
     report = json.loads(reports.read_text().splitlines()[-1])
     seconds = report["timeline"]
-    slow = len(outside_gates(seconds))
-    print(f"clients: {report['failed']} failed, {slow} of {len(seconds)} s outside the gates")
+    slow = outside_gates(seconds)
+    print(f"clients: {report['failed']} failed, {len(slow)} of {len(seconds)} s outside the gates: {slow}")
 
 
 def main() -> None:

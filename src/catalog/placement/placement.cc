@@ -77,6 +77,7 @@ class Planner {
       reclaiming_ |= std::ranges::any_of(shard.standbys, &Seat::reclaiming);
       account(shard, +1);
     }
+    has_clients_ = ring_.mean(&Seat::measured) > kNoticeable;
     for (const Host& host : cluster.hosts) {
       Seat& seat = ring_.seat(host.id);
       if (host.other_load) seat.load = seat.measured = std::max(0.0, seat.measured + *host.other_load);
@@ -154,8 +155,9 @@ class Planner {
 
   // A copy that repairs nothing may be what relieves a busy host.
   [[nodiscard]] Pace pace_of(const Seat& seat, const Shard& shard) const {
-    if (!may_need_repair(shard)) return serving_ ? Pace::serving : Pace::idle;
-    if (!serving_ && seat.measured <= kServing) return Pace::idle;
+    if (!may_need_repair(shard))
+      return serving_ || (has_clients_ && !is_in_distress(*shard.leader)) ? Pace::serving : Pace::idle;
+    if (!serving_ && !has_clients_ && seat.measured <= kServing) return Pace::idle;
     return pace_of_repair(seat.measured, margin_of(shard.team));
   }
 
@@ -227,13 +229,18 @@ class Planner {
     return !std::ranges::all_of(shard.standbys, &Seat::awaited);
   }
 
+  // It and those that are at most so far from it on the curve.
+  [[nodiscard]] std::span<const Shard> around(const Shard& shard, size_t reach) const {
+    return std::span(shards_)
+        .first(std::min(shard.index + reach + 1, shards_.size()))
+        .subspan(shard.index - std::min(shard.index, reach));
+  }
+
   void for_each_neighbour(const Shard& shard, FunctionRef<void(Company& total, Company part)> visit) {
     const auto visit_seats = [&](const Shard& other, Company part) {
       for (Seat* seat : other.team) visit(seat == other.leader ? seat->led : seat->followed, part);
     };
-    const size_t first = shard.index - std::min(shard.index, span_ - 1);
-    for (size_t index = first; index < std::min(shard.index + span_, shards_.size()); ++index) {
-      const Shard& other = shards_[index];
+    for (const Shard& other : around(shard, span_ - 1)) {
       const double apart = static_cast<double>(&other - &shard) / static_cast<double>(span_);
       if (apart != 0 && other.group.id != kCatalogGroup) visit_seats(other, {.nearness = 1 - apart * apart});
     }
@@ -438,6 +445,11 @@ class Planner {
 
   static bool is_in_distress(const Seat& leader) { return leader.measured > kSaturatedHost || leader.slow; }
 
+  // As the pieces of a town are when it has just been cut. They are of no use until they have spread.
+  [[nodiscard]] bool is_huddled(const Shard& shard) const {
+    return std::ranges::count(around(shard, span_ / 3), shard.leader, &Shard::leader) > 3;
+  }
+
   // The catalogue moves only for repair. So does a shard with a member in trouble, unless its leader cannot
   // wait out a silent one's grace period.
   [[nodiscard]] bool may_improve(const Shard& shard) const {
@@ -445,7 +457,8 @@ class Planner {
     if (has_news_of_a_standby(shard) || keeps_a_log(shard, shard.team)) return false;
     if (!is_allowed(shard, 0) && !is_allowed(shard, 1)) return false;
     if (can_wait(shard, 0) && relieve_above_ > 0 &&
-        (shard.leader->measured < relieve_above_ || shard.weight.load < kNoticeable))
+        (shard.leader->measured < relieve_above_ || shard.weight.load < kNoticeable) &&
+        !(relieve_above_ < kSaturatedHost && is_huddled(shard)))
       return false;
     const auto troubled =
         std::ranges::count_if(shard.team, [](const Seat* seat) { return !seat->up || seat->leaving; });
@@ -489,7 +502,7 @@ class Planner {
 
   uint32_t replicas_;
   Allowance allowance_;
-  bool serving_ = false, improving_ = false, lopsided_ = false;
+  bool has_clients_ = false, serving_ = false, improving_ = false, lopsided_ = false;
   bool reclaiming_ = false;  // Some seat is, and until that is over the hosts only look uneven.
   double relieve_above_ = 0;
   size_t span_ = 1;  // Shards this far apart on the curve are seldom in one place.

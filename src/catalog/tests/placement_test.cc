@@ -542,6 +542,31 @@ TEST_F(Repair, SlowsDownAsHostsHaveLessToSpareButNeverStops) {
   EXPECT_GT(faster, 0);
 }
 
+TEST_F(Repair, IsPacedAsSoonAsThereAreClients) {
+  spread_out(18, 720);
+  for (NodeId node = 3; node <= 18; node += 3) host(host_id(node, 0)).up = false;
+  round();
+  for (NodeId node = 3; node <= 18; node += 3) lose(node);
+  EXPECT_GT(plan(cluster_).moves.size(), 500);
+  for (Group& group : cluster_.groups) group.load = 0.002;
+  EXPECT_LE(plan(cluster_).moves.size(), 4 * 12);
+}
+
+TEST_F(PlacementTest, ThePiecesOfAQuietTownSpreadInABusyCluster) {
+  add_nodes(30);
+  add_shards(3000);
+  settle();
+  cluster_.groups.insert(cluster_.groups.begin(), 23, cluster_.groups.front());
+  for (GroupId id = 0; Group & group : cluster_.groups) {
+    group.id = ++id;
+    group.bytes = 1 << 20;
+  }
+  for (Host& each : cluster_.hosts) each.other_load = 0.4;
+  settle();
+  const std::span town = std::span(cluster_.groups).first(24);
+  for (const Group& piece : town) EXPECT_LE(std::ranges::count(town, piece.leader, &Group::leader), 4);
+}
+
 TEST_F(Repair, BeginsWithTheShardThatIsNearestToLosingItsMajority) {
   cluster_.replicas = 5;
   add_nodes(8, 1);
