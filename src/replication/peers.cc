@@ -2,12 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 namespace varde::replica {
 namespace {
 
 // Both outlast a stall of 700 ms. A leader at work pings twice a tick, so that a successor serves within a
 // second.
 constexpr Duration kSilence = 1s, kBriskSilence = 840ms;
+// With more followers it does so only while that adds little to its packets.
+constexpr uint64_t kFewFollowers = 2, kBatchesToAPing = 8;
 constexpr uint32_t kSilentTicks = 3;
 constexpr Duration kLongestUntoldRest = 400ms;
 
@@ -53,10 +57,14 @@ void Peers::tick() {
     if (disagrees && peer.disagreeing_ticks % 2 == 0) listener_.disagrees(host);
   }
   suspect_the_silent();
-  const bool at_work = env_.now() - durable_at_ < kSilence;
-  for (auto& [host, peer] : peers_) peer.brisk = at_work && peer.shared && peer.shared->led != 0;
+  const auto follows = [](const Peer& peer) { return peer.shared && peer.shared->led != 0; };
+  const uint64_t followers = std::ranges::count_if(std::views::values(peers_), follows);
+  const BatchNumber batches = durable_ - std::exchange(durable_at_tick_, durable_);
+  const bool brisk =
+      env_.now() - durable_at_ < kSilence && followers <= kFewFollowers + batches / kBatchesToAPing;
+  for (auto& [host, peer] : peers_) peer.brisk = brisk && follows(peer);
   ping_all();
-  if (at_work) half_tick_.start(kTick / 2, [this] { ping_briskly(); });
+  if (brisk) half_tick_.start(kTick / 2, [this] { ping_briskly(); });
 }
 
 void Peers::ping_briskly() {

@@ -76,7 +76,7 @@ class Peers {
   std::map<HostId, Peer> peers_;
   bool overruled_ = false, short_of_room_ = false;
   uint64_t silences_ = 0;
-  BatchNumber durable_ = 0;
+  BatchNumber durable_ = 0, durable_at_tick_ = 0;
   Fitness fitness_ = Fitness::fit;
   Instant durable_at_;
   Timer suspicion_{env_}, half_tick_{env_};
