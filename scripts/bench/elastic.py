@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures a cluster that grows and shrinks, follows a hot spot, or rests with many shards."""
+"""Measures a cluster that grows and shrinks, follows a hot spot, cuts its map, or rests with many shards."""
 
 import argparse
 import os
@@ -102,6 +102,18 @@ def hot_spot(given: argparse.Namespace) -> None:
     print(f"{report['failed']} operations failed")
 
 
+def recut(given: argparse.Namespace) -> None:
+    """Runs the mix while the cluster cuts a map that was loaded without cuts."""
+    with varde(Setup.of(given), nodes=given.nodes) as cluster, ThreadPoolExecutor() as pool:
+        cluster.load("--no-splits")
+        load = pool.submit(cluster.bench, "--rate", given.rate, "--seconds", given.seconds)
+        shapes = cluster.watch_shards(load.done)
+        [report] = load.result()
+
+    print_seconds(report, shapes, KINDS)
+    print(f"these seconds were outside the gates: {outside_gates(report['timeline'])}")
+
+
 def cpu_seconds(pid: int) -> float:
     return (
         sum(int(task.read_text().split()[0]) for task in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
@@ -160,6 +172,7 @@ def main() -> None:
 
     add(resize, nodes=6, rate=0, seconds=100, shard_features=50_000)
     add(hot_spot, nodes=12, rate=20_000, seconds=90)
+    add(recut, nodes=24, rate=13_680, seconds=300)
     add(idle, nodes=200, shards=25_000, seconds=20)
     given = parser.parse_args()
     given.experiment(given)

@@ -5,6 +5,7 @@
 #include <boost/mp11/algorithm.hpp>
 
 #include "base/rules.h"
+#include "shard/reshape/sampler.h"
 
 namespace varde {
 namespace {
@@ -96,6 +97,10 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quoru
     if (Shard* shard = replica_of(granted.grant.group)) shard->follower()->receive(std::move(granted.grant));
   });
   serve_host_fences(rpc, bulletin);
+  serve_the_cutter(rpc, router, [this](GroupId group) {
+    const Shard* shard = replica_of(group);
+    return shard != nullptr ? &shard->state() : nullptr;
+  });
   router.set_local_knowledge([this](Key key) { return known_of(key); });
   timer_.start(context_.env.random().between(0ns, kTick), [this] { tick(); });
 }

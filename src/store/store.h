@@ -166,6 +166,9 @@ class Store {
 
   // Up to `count` live rows, spread evenly over the store, for choosing where to split.
   void sample(size_t count, FunctionRef<void(Feature)> visit) const;
+  // The same in slices, for the boxes of one in `every` of the live map's features. Returns where to go on.
+  [[nodiscard]] std::optional<uint64_t> sample_the_map(uint64_t position, uint64_t every,
+                                                       FunctionRef<void(const GridBox&)> visit) const;
   // Keeps the versions that reside in `left`, and returns a store of those that reside in `right`. The two
   // share files, so this copies no data and takes milliseconds.
   std::unique_ptr<Store> split(KeyRange left, KeyRange right);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalog/leader/census.h"
+#include "catalog/placement/cutter.h"
 #include "catalog/placement/placement.h"
 #include "replication/group.h"
 
@@ -43,6 +44,7 @@ class Dispatcher {
   Instant returns_end_;  // Each awaited host that returns gives the others another grace period.
   std::map<GroupId, UnderWay> under_way_;
   placement::Allowance allowance_{0, 0, 0};
+  Cutter cutter_{rpc_, state_, census_};
 };
 
 }  // namespace varde::catalog

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMostShardsPerNode = 800, kMostShards = 100'000;
 constexpr size_t kBroadest = 32;
 constexpr double kOverShare = 1.5;  // Halving a shard of this many shares leaves it about right.
+constexpr double kFarOverShare = 2;
 constexpr size_t kFewestSamples = 5;
 constexpr size_t kSamplesToACell = 8;
 
@@ -68,42 +69,67 @@ std::vector<Place> places_of(std::span<const Key> sample) {
   return of_keys;
 }
 
-bool has_much_of_a_place(std::span<const Place> piece, double finest, size_t breadth) {
-  std::unordered_map<uint32_t, double> held;
-  return std::ranges::any_of(piece, [&](Place place) {
-    return ++held[place.id] > kOverShare * std::max(finest, place.keys / static_cast<double>(breadth));
-  });
-}
+class Chart {
+ public:
+  Chart(std::span<const Key> sample, double features, size_t nodes)
+      : sample_(sample),
+        each_(features / static_cast<double>(std::max<size_t>(sample.size(), 1))),
+        finest_(static_cast<double>(finest(static_cast<uint64_t>(features), nodes)) / each_),
+        breadth_(static_cast<double>(breadth(nodes))),
+        places_(breadth_ > 1 ? places_of(sample) : std::vector<Place>()) {}
+
+  [[nodiscard]] bool has_more_of_a_place(std::span<const Key> piece, double shares) const {
+    if (places_.empty()) return false;
+    std::unordered_map<uint32_t, double> held;
+    return std::ranges::any_of(
+        std::span(places_).subspan(piece.data() - sample_.data(), piece.size()),
+        [&](Place place) { return ++held[place.id] > shares * std::max(finest_, place.keys / breadth_); });
+  }
+
+  // Appends the cuts in order.
+  void cut(std::span<const Key> piece, double largest, std::vector<Key>& cuts) const {
+    if (piece.size() < kFewestSamples) return;
+    // A cut may stray from the middle to land on a rounder key, which leaves squarer cells.
+    const Key low = piece[piece.size() * 3 / 10], high = piece[piece.size() * 7 / 10];
+    const bool too_large = each_ * static_cast<double>(piece.size()) > kOverShare * largest;
+    if (low == high || !(too_large || has_more_of_a_place(piece, kOverShare))) return;
+    const Key at = roundest_key(low, high);
+    const auto below = static_cast<size_t>(std::ranges::lower_bound(piece, at) - piece.begin());
+    cut(piece.first(below), largest, cuts);
+    cuts.push_back(at);
+    cut(piece.subspan(below), largest, cuts);
+  }
+
+ private:
+  std::span<const Key> sample_;
+  double each_, finest_, breadth_;  // Features to a key, keys to the finest shard, and shards to a place.
+  std::vector<Place> places_;
+};
 
 }  // namespace
 
 size_t breadth(size_t nodes) { return std::clamp<size_t>(nodes, 4, 3 + kBroadest) - 3; }
 
+uint64_t finest(uint64_t features, size_t nodes) {
+  return std::max<uint64_t>(kFinest,
+                            features / std::clamp<size_t>(nodes * kMostShardsPerNode, 1, kMostShards));
+}
+
 std::vector<Key> cuts_for(std::span<const Key> sample, double features, double largest, size_t nodes) {
-  const double each = features / static_cast<double>(std::max<size_t>(sample.size(), 1));
-  const double finest = std::max<double>(
-      kFinest, features / static_cast<double>(std::min(nodes * kMostShardsPerNode, kMostShards)));
-  const std::vector<Place> places = breadth(nodes) > 1 ? places_of(sample) : std::vector<Place>();
-  const auto is_too_large = [&](std::span<const Key> piece) {
-    if (each * static_cast<double>(piece.size()) > kOverShare * largest) return true;
-    return !places.empty() &&
-           has_much_of_a_place(std::span(places).subspan(piece.data() - sample.data(), piece.size()),
-                               finest / each, breadth(nodes));
-  };
   std::vector<Key> cuts;
-  for (std::vector pieces{sample}; !pieces.empty();) {
-    const std::span<const Key> piece = pieces.back();
-    pieces.pop_back();
-    if (piece.size() < kFewestSamples) continue;
-    // A cut may stray from the middle to land on a rounder key, which leaves squarer cells.
-    const Key low = piece[piece.size() * 3 / 10], high = piece[piece.size() * 7 / 10];
-    if (low == high || !is_too_large(piece)) continue;
-    const Key cut = cuts.emplace_back(roundest_key(low, high));
-    const auto below = static_cast<size_t>(std::ranges::lower_bound(piece, cut) - piece.begin());
-    pieces.push_back(piece.first(below));
-    pieces.push_back(piece.subspan(below));
+  Chart(sample, features, nodes).cut(sample, largest, cuts);
+  return cuts;
+}
+
+std::vector<Key> further_cuts(std::span<const Key> sample, double features, std::span<const KeyRange> shards,
+                              size_t nodes) {
+  const Chart chart(sample, features, nodes);
+  std::vector<Key> cuts;
+  for (const KeyRange keys : shards) {
+    const std::span piece(std::ranges::lower_bound(sample, keys.begin),
+                          std::ranges::lower_bound(sample, keys.end));
+    if (chart.has_more_of_a_place(piece, kFarOverShare)) chart.cut(piece, HUGE_VAL, cuts);
   }
-  std::ranges::sort(cuts);
   return cuts;
 }
 

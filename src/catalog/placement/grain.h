@@ -19,9 +19,16 @@ inline constexpr uint64_t kFinest = 2000;
 // the map anyway.
 size_t breadth(size_t nodes);
 
+// In features: kFinest, unless that could make too many shards.
+uint64_t finest(uint64_t features, size_t nodes);
+
 // Where to cut for a load, in order, given an even sample of its keys, in order. No shard gets much more than
 // `largest` features.
 std::vector<Key> cuts_for(std::span<const Key> sample, double features, double largest, size_t nodes);
+
+// The same for these shards of a map that exists. One that a load might have made is left alone.
+std::vector<Key> further_cuts(std::span<const Key> sample, double features, std::span<const KeyRange> shards,
+                              size_t nodes);
 
 // The cuts in rounds, each of which multiplies the shards. If these spread after each round, no host has to
 // make, and send away, more than a few.

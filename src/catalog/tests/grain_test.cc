@@ -48,6 +48,22 @@ TEST_F(GrainTest, NoShardHoldsMuchOfAnyTownAndCitiesAreNotCutAsFinelyAsVillages)
   EXPECT_LT(made.size(), 60 * towns_.size());
 }
 
+TEST_F(GrainTest, AGrownClusterGetsMuchTheSameCutsAsALoadAndALoadGetsNoMore) {
+  const auto with_further = [&](std::vector<Key> made) {
+    std::vector<KeyRange> shards(1);
+    for (const Key cut : made) shards.push_back({shards.back().end = cut});
+    std::ranges::copy(
+        further_cuts(sample_, kFeaturesPerKey * static_cast<double>(sample_.size()), shards, 120),
+        std::back_inserter(made));
+    std::ranges::sort(made);
+    return made;
+  };
+  const std::vector<Key> loaded = cuts(120), grown = with_further(cuts(3));
+  EXPECT_EQ(with_further(loaded), loaded);
+  for (const std::vector<Key>& town : towns_)
+    EXPECT_LE(most_together(town, grown), most_together(town, loaded) * 1.4) << town.size();
+}
+
 TEST_F(GrainTest, ASmallClusterIsCutOnlyBySize) {
   const std::vector<Key> made = cuts(3);
   EXPECT_LE(most_together(sample_, made), 1.5 * kLargest);

@@ -1,0 +1,31 @@
+#include "store/store_impl.h"
+
+namespace varde {
+
+// Positions count through the rows of all live runs, the dead and those of other layers included.
+std::optional<uint64_t> Store::sample_the_map(uint64_t position, uint64_t every,
+                                              FunctionRef<void(const GridBox&)> visit) const {
+  constexpr int kMostReads = 4;
+  uint64_t first = 0;
+  for (const auto& [run, dead] : impl_->live.parts) {
+    const uint64_t end = first + run->summary().rows;
+    if (position >= end) {
+      first = end;
+      continue;
+    }
+    storage::Bitmap of_the_map;
+    for (const auto& [layer, info] : layers()) {
+      if (layer.space == kLiveMap && layer.kind == Layer::Kind::features) run->add_rows_of(layer, of_the_map);
+    }
+    for (int reads = 0; position < end && reads < kMostReads; position += every) {
+      const auto row = static_cast<storage::RowNumber>(position - first);
+      if (dead.contains(row) || !of_the_map.contains(row)) continue;
+      visit(run->read(row).feature.box());
+      reads += run->on_disk() ? 1 : 0;
+    }
+    return position;
+  }
+  return std::nullopt;
+}
+
+}  // namespace varde
