@@ -34,6 +34,7 @@ std::optional<Task<Status>> Shard::try_apply(BytesView command) {
 }
 
 void Shard::apply(const Command& command) {
+  shards_.wake(*this, Shards::kTicksAfterAChange);
   const std::tuple shape(ledger().epoch, ledger().frozen, ledger().keys);
   std::visit(
       [&]<class Kind>(const Kind& held) {
@@ -120,6 +121,13 @@ void Shard::tick(Timestamp long_ago) {
   } catch (const Damaged& damage) {
     group_.report_damage(damage.what());
   }
+}
+
+bool Shard::may_rest() const {
+  constexpr double kNoLoad = 2e-5;
+  if (group_.leader() == kNoHost || !group_.overrides().empty()) return false;
+  return !leader_ ||
+         (!leader_->superseded() && ledger().prepared.empty() && leader_->demand().estimate() < kNoLoad);
 }
 
 bool Shard::fold_some() {

@@ -37,6 +37,7 @@ class Shard : public Machine {
   [[nodiscard]] bool has_unreported_override() const;
 
   void tick(Timestamp long_ago);
+  [[nodiscard]] bool may_rest() const;  // Nothing that tick() would do is urgent.
   [[nodiscard]] bool folding() const { return state_.folding() && !damaged_; }
   bool fold_some();  // False if there was nothing to fold, or no memory for that.
   [[nodiscard]] const ShardState& state() const { return state_; }
@@ -47,6 +48,7 @@ class Shard : public Machine {
   [[nodiscard]] GroupId id() const { return id_; }
 
  private:
+  friend class Shards;
   [[nodiscard]] Command decode(BytesView entry) const {
     return decode_command(entry, context_.catalog.release().format);
   }
@@ -64,6 +66,7 @@ class Shard : public Machine {
   Seat seat_;                    // While it leads.
   Timestamp cleaned_horizon_{};  // At the last tick.
   bool damaged_ = false;
+  int ticks_awake_ = 0;  // Zero while it rests.
   Scope scope_, going_;
 };
 

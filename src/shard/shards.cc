@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kTick = 500ms, kWaitForRoom = 20ms;
 constexpr size_t kTicksToOutliveRequests = 24;
+constexpr size_t kMostTicksOfRest = 16, kFewestWoken = 32;
 
 template <class Request>
 bool reads_deleted(const Request& request, const Definitions& fence) {
@@ -129,11 +130,13 @@ void Shards::add(Shard& shard) {
   extents_.clear();
   replicas_.push_back(&shard);
   by_group_.emplace(shard.id(), &shard);
+  wake(shard, kTicksAfterAChange);
 }
 
 void Shards::remove(Shard& shard) {
   extents_.clear();
   std::erase(replicas_, &shard);
+  std::erase(awake_, &shard);
   const auto [first, last] = by_group_.equal_range(shard.id());
   by_group_.erase(std::find_if(first, last, [&](const auto& each) { return each.second == &shard; }));
 }
@@ -163,6 +166,7 @@ Task<Result<HoldingsRequest::Reply>> Shards::holdings(KeyRange keys) {
 }
 
 void Shards::changed(Shard& shard) {
+  wake(shard, kTicksAfterAChange);
   extents_.clear();
   spdlog::debug("shard {}: keys {:x} to {:x}, epoch {}{}", shard.info().id, shard.ledger().keys.begin,
                 shard.ledger().keys.end, shard.ledger().epoch, shard.ledger().frozen ? ", frozen" : "");
@@ -198,6 +202,7 @@ template <class Request>
 Task<Result<typename Request::Reply>> Shards::dispatch(const Request& request) {
   auto found = serving_.upper_bound(request.key);
   const bool led = found != serving_.begin() && (--found)->second->ledger().keys.contains(request.key);
+  if (led) wake_for(*found->second, request.key);
   const bool serves = led && (!found->second->leader()->superseded() || settles_a_commit(request));
   if (serves && found->second->awaits_mending() && !goes_before_mending(request, context_.catalog)) {
     const GroupId id = found->second->id();
@@ -230,28 +235,55 @@ Task<Result<typename Request::Reply>> Shards::serve(std::shared_ptr<Role> role, 
   }
 }
 
+void Shards::wake(Shard& shard, int ticks) {
+  if (shard.ticks_awake_ == 0) {
+    awake_.push_back(&shard);
+    // Or a rush would be averaged over the whole rest.
+    if (shard.leader()) shard.leader()->demand().tick(context_.env.now() - kTick);
+  }
+  shard.ticks_awake_ = std::max(shard.ticks_awake_, ticks);
+}
+
+void Shards::wake_for(Shard& shard, Key asked) {
+  // It may have been superseded while it rested.
+  if (shard.ticks_awake_ == 0 && context_.router.map().at(asked).shard.id != shard.id())
+    shard.tick(long_ago_);
+  wake(shard, kTicksAfterARequest);
+}
+
 void Shards::tick() {
   timer_.start(kTick, [this] { tick(); });
   ticks_.push_back(context_.clock.now());
-  Timestamp long_ago = kNever;
   if (ticks_.size() > kTicksToOutliveRequests) {
-    long_ago = ticks_.front();
+    long_ago_ = ticks_.front();
     ticks_.pop_front();
   }
+  const size_t woken =
+      std::min(replicas_.size(), std::max(kFewestWoken, replicas_.size() / kMostTicksOfRest));
+  for (size_t i = 0; i < woken; ++i)
+    wake(*replicas_[next_to_wake_ = (next_to_wake_ + 1) % replicas_.size()], 1);
   measure_load();
   // Raising them all shares a few packets and syncs, where each shard's first reader would wait for its own.
   if (context_.catalog.format() < kHostCeilingFormat && context_.catalog.breadth() > 1 &&
       vitals_.busy() > kIdleHost) {
     for (const auto& [key, shard] : serving_) shard->leader()->keep_ceiling_ahead();
   }
-  tick_shards(long_ago);
+  tick_shards();
 }
 
 // A round that the next tick overtakes goes on where it was, so that no shard is left out.
-void Shards::tick_shards(Timestamp long_ago) {
-  for (Meter meter(context_.env); next_to_tick_ < replicas_.size();) {
-    if (meter.spent()) return rest_of_round_.start(1ms, [this, long_ago] { tick_shards(long_ago); });
-    replicas_[next_to_tick_++]->tick(long_ago);
+void Shards::tick_shards() {
+  for (Meter meter(context_.env); next_to_tick_ < awake_.size();) {
+    if (meter.spent()) return rest_of_round_.start(1ms, [this] { tick_shards(); });
+    Shard& shard = *awake_[next_to_tick_];
+    shard.tick(long_ago_);
+    if (shard.ticks_awake_ > 1 || shard.may_rest()) --shard.ticks_awake_;
+    if (shard.ticks_awake_ > 0) {
+      ++next_to_tick_;
+    } else {
+      awake_[next_to_tick_] = awake_.back();
+      awake_.pop_back();
+    }
   }
   next_to_tick_ = 0;
   rest_of_round_.cancel();
@@ -260,7 +292,8 @@ void Shards::tick_shards(Timestamp long_ago) {
 void Shards::measure_load() {
   Duration work{};
   double estimate = 0;
-  for (const auto& [key, shard] : serving_) {
+  auto led = awake_ | std::views::filter([](const Shard* shard) { return shard->leader() != nullptr; });
+  for (const Shard* shard : led) {
     Demand& demand = shard->leader()->demand();
     work += demand.tick(context_.env.now());
     estimate += demand.estimate();
@@ -269,7 +302,7 @@ void Shards::measure_load() {
       shares_.follow(vitals_.busy(), work * 1.0 / kTick, estimate, kTick, context_.catalog.cluster_load());
   host.alone = !context_.catalog.has_other_hosts();
   context_.catalog.report(shares_.report(vitals_.lag()));
-  for (const auto& [key, shard] : serving_) shard->leader()->demand().calibrate(host);
+  for (const Shard* shard : led) shard->leader()->demand().calibrate(host);
 }
 
 }  // namespace varde

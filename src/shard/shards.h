@@ -34,6 +34,8 @@ class Shards {
 
  private:
   friend class Shard;
+  static constexpr int kTicksAfterAChange = 8, kTicksAfterARequest = 2;
+
   void add(Shard& shard);
   void remove(Shard& shard);
   [[nodiscard]] Shard* replica_of(GroupId group) const;
@@ -49,8 +51,10 @@ class Shards {
   Task<Result<SearchReply>> search(const SearchRequest& request);
   template <class Role, class Request>
   Task<Result<typename Request::Reply>> serve(std::shared_ptr<Role> role, const Request& request);
+  void wake(Shard& shard, int ticks);  // For at least so many.
+  void wake_for(Shard& shard, Key asked);
   void tick();
-  void tick_shards(Timestamp long_ago);
+  void tick_shards();
   void measure_load();
 
   Settler settler_;
@@ -70,7 +74,10 @@ class Shards {
   Vitals& vitals_;
   LoadShares shares_;
   Timer timer_, rest_of_round_;
-  size_t next_to_tick_ = 0;
+  // Only those that have lately been changed or asked are ticked. The others are woken in turn.
+  std::vector<Shard*> awake_;
+  size_t next_to_tick_ = 0, next_to_wake_ = 0;
+  Timestamp long_ago_{};  // As in Leader::tick.
   std::optional<Scope> folder_{std::in_place};
 };
 
