@@ -109,6 +109,8 @@ std::vector<placement::Group> Dispatcher::survey_groups() const {
     const ShardReport& report = record->last.report;
     if (std::tie(report.info.members_version, report.info.term) < std::tie(shard.members_version, shard.term))
       continue;
+    // A superseded shard finds the keys that were lost with its successor by the team that they shared.
+    if (report.info.epoch < shard.epoch) continue;
     group.replicas = report.info.replicas;
     group.leader = report.info.leader;
     group.has_learners = record->last.has_learners;
