@@ -13,6 +13,7 @@ namespace varde::catalog::placement {
 namespace {
 
 constexpr double kMostHiddenDemand = 5;
+constexpr size_t kFewShardsToANode = 8;
 constexpr float kNotableBorder = 0.4;
 
 // A move stalls its shard for a few log rounds, so moving little of a host's load at a time keeps moves out
@@ -64,8 +65,9 @@ class Planner {
       if (!host.leaving) nodes.insert(node_of(host.id));
     }
     span_ = std::clamp<size_t>(nodes.size(), 1, grain::breadth(nodes.size()) * 3 / 2);
-    // A small cluster has every shard on nearly every node.
-    borders_ = span_ > 1 ? borders_of(cluster.groups) : std::vector<Borders>(cluster.groups.size());
+    // A small cluster has every shard on nearly every node, and few searches cross the borders of few shards.
+    const bool is_finely_cut = span_ > 1 && cluster.groups.size() > kFewShardsToANode * nodes.size();
+    borders_ = is_finely_cut ? borders_of(cluster.groups) : std::vector<Borders>(cluster.groups.size());
     shards_.reserve(cluster.groups.size());
     for (const Group& group : cluster.groups) {
       Shard& shard = shards_.emplace_back(
