@@ -62,15 +62,22 @@ void Peers::tick() {
   const BatchNumber batches = durable_ - std::exchange(durable_at_tick_, durable_);
   const bool brisk =
       env_.now() - durable_at_ < kSilence && followers <= kFewFollowers + batches / kBatchesToAPing;
-  for (auto& [host, peer] : peers_) peer.brisk = brisk && follows(peer);
-  ping_all();
+  for (auto& [host, peer] : peers_) {
+    peer.brisk = brisk && follows(peer);
+    beat(host, peer);
+  }
   if (brisk) half_tick_.start(kTick / 2, [this] { ping_briskly(); });
 }
 
 void Peers::ping_briskly() {
   for (const auto& [host, peer] : peers_) {
-    if (peer.brisk) send_ping(host, peer);
+    if (peer.brisk) beat(host, peer);
   }
+}
+
+void Peers::beat(HostId to, const Peer& peer) {
+  send_ping(to, peer);
+  beat_(to);
 }
 
 void Peers::suspect_the_silent() {

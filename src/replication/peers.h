@@ -32,6 +32,7 @@ class Peers {
   void set_overruled();
   void ping(HostId peer);
   void ping_all();
+  void on_beat(std::function<void(HostId)> beat) { beat_ = std::move(beat); }  // As in Quorums.
 
   // False if `peer` shares a group with this host and has fallen silent or closed its connection.
   [[nodiscard]] bool alive(HostId peer) const;
@@ -62,6 +63,7 @@ class Peers {
   void receive(HostId from, const Ping& ping);
   void closed(HostId host);
   void send_ping(HostId to, const Peer& peer);
+  void beat(HostId to, const Peer& peer);
   [[nodiscard]] const Ping* last_ping(HostId peer) const;
   void ping_briskly();
   void suspect_the_silent();
@@ -73,6 +75,7 @@ class Peers {
   Ceilings& ceilings_;
   Vitals& vitals_;
   Listener listener_;
+  std::function<void(HostId)> beat_ = [](HostId /*peer*/) {};
   std::map<HostId, Peer> peers_;
   bool overruled_ = false, short_of_room_ = false;
   uint64_t silences_ = 0;

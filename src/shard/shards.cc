@@ -98,6 +98,7 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quoru
     if (Shard* shard = replica_of(granted.grant.group)) shard->follower()->receive(std::move(granted.grant));
   });
   serve_host_fences(rpc, bulletin);
+  quorums.on_beat([this](HostId peer) { standing_grants_.send_to(peer); });
   serve_the_cutter(rpc, router, [this](GroupId group) {
     const Shard* shard = replica_of(group);
     return shard != nullptr ? &shard->state() : nullptr;

@@ -5,6 +5,7 @@
 
 #include "replication/vitals.h"
 #include "shard/overview/overview.h"
+#include "shard/read/standing_grants.h"
 #include "shard/shard.h"
 #include "shard/state/history.h"
 
@@ -62,6 +63,8 @@ class Shards {
   HostFence fence_;
   ShardContext context_;
   Overview overview_;
+  StandingGrants standing_grants_{context_.rpc, context_.router,
+                                  [this](GroupId group) { return replica_of(group); }};
   StoreContext stores_;
   FollowerStats follower_stats_;
   std::vector<Shard*> replicas_;

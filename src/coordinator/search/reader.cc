@@ -145,16 +145,7 @@ Task<Result<Timestamp>> Reader::common_time(GridBox area, View view) {
   // A host that has just started knows only the wall clock, which cluster time may be far ahead of.
   if (view.time.mode == ReadTime::Mode::fresh || !context_.catalog.has_answered())
     co_return co_await fresh_time({area});
-  // If followers are to answer, their grants should cover it already.
-  constexpr Duration kGrantAge = 50ms;
-  bool spills = false;
-  size_t cells = 0;
-  for_each_cell(context_.router, area, {}, [&](Key key, KeyRange /*cell*/) {
-    spills = context_.replica_reads.may_spill(key, view.from);
-    return !spills && ++cells < kFirstWave;
-  });
-  const Timestamp now = context_.clock.now();
-  co_return spills ? std::max(view.time.at, now - kGrantAge) : now;
+  co_return co_await context_.replica_reads.common_time(area, view.time.at, view.from);
 }
 
 Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position from, uint32_t limit,

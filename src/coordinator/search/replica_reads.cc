@@ -2,11 +2,15 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "coordinator/search/cells.h"
+#include "shard/protocol/standing_grants.h"
+
 namespace varde {
 namespace {
 
 constexpr Duration kCostlyHedge = 1s;
 constexpr Duration kSuspectsDelay = 1s;
+constexpr Duration kGrantAge = 50ms;  // At a follower that is much searched.
 
 }  // namespace
 
@@ -30,18 +34,44 @@ Duration ReplicaReads::delay_of(HostId host) {
   return host == kNoHost || router_.suspects(host) ? kSuspectsDelay : hosts_[host].delay(env_.now());
 }
 
-bool ReplicaReads::may_spill(Key key, ReadFrom from) {
-  const ShardInfo& shard = router_.map().at(key).shard;
+bool ReplicaReads::may_spill(const ShardInfo& shard, ReadFrom from) {
   return has_choice(shard, from) &&
          ((router_.popularity().has(shard.id, env_.now()) && !choice_.is_prompt(delay_of(shard.leader))) ||
           (from == ReadFrom::here && std::ranges::count(shard.replicas, self_) > 0));
 }
 
+Task<Timestamp> ReplicaReads::common_time(GridBox area, Timestamp floor, ReadFrom from) {
+  boost::container::static_vector<Key, kFewShards> keys;
+  for_each_cell(router_, area, {}, [&](Key key, KeyRange /*cell*/) {
+    keys.push_back(key);
+    return keys.size() < kFewShards;
+  });
+  const Timestamp now = clock_.now();
+  Timestamp at = now;
+  Groups covered;
+  for (const Key key : keys) {
+    const ShardInfo& shard = router_.map().at(key).shard;
+    if (may_spill(shard, from)) at = std::min(at, std::max(floor, now - kGrantAge));
+    if (!has_choice(shard, from) || std::ranges::count(shard.replicas, self_) == 0 ||
+        keys.size() == kFewShards || catalog_.format() < kStandingGrantsFormat)
+      continue;
+    const CoverRequest request{key, shard.id, area};
+    const Result<Timestamp> until = co_await router_.call_at(self_, request, Instant::max());
+    if (!until || *until == kNever || *until < floor) continue;
+    at = std::min(at, *until);
+    covered.push_back(request.group);
+  }
+  covered_ = covered;
+  co_return covered_at_ = at;
+}
+
 Task<Result<SearchReply>> ReplicaReads::search(SearchRequest request, ReadFrom from, bool quick,
                                                Instant deadline) {
-  if (has_choice(router_.map().at(request.key).shard, from))
-    return race(std::move(request), from, quick, deadline);
-  return router_.call(std::move(request), deadline);
+  const ShardInfo& shard = router_.map().at(request.key).shard;
+  if (!has_choice(shard, from)) return router_.call(std::move(request), deadline);
+  const bool covered = request.time.mode == ReadTime::Mode::exact && request.time.at == covered_at_ &&
+                       std::ranges::count(covered_, shard.id) > 0;
+  return race(std::move(request), covered ? ReadFrom::here : from, quick, deadline);
 }
 
 Task<Result<SearchReply>> ReplicaReads::race(SearchRequest request, ReadFrom from, bool quick,

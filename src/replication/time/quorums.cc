@@ -60,6 +60,8 @@ std::vector<GroupId> Quorums::beyond_ceiling(Timestamp at) {
   return beyond;
 }
 
+void Quorums::on_beat(std::function<void(HostId)> beat) { hub_.peers.on_beat(std::move(beat)); }
+
 Task<> Quorums::await_ceilings(Timestamp at, Instant deadline) {
   while (!beyond_ceiling(at).empty() && hub_.env.now() < deadline)
     co_await within(hub_.env, deadline - hub_.env.now(), hub_.ceilings.next_change(), Done{});

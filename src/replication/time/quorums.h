@@ -24,6 +24,9 @@ class Quorums {
   std::vector<GroupId> beyond_ceiling(Timestamp at);
   Task<> await_ceilings(Timestamp at, Instant deadline);
 
+  // Called at each regular ping of a peer, which renews the ceilings. What it sends shares that packet.
+  void on_beat(std::function<void(HostId)> beat);
+
   // Asks each follower once. Ends early if that has confirmed every group.
   Task<Names> ask_followers(Duration patience);
   // The groups for which `names` do not show that a majority still followed after they were asked for.

@@ -55,6 +55,7 @@ class Leader {
   Task<Result<CommitRequest::Reply>> serve(const CommitRequest& request);
   // leader_grants.cc
   Task<Result<std::optional<Grant>>> serve(const GrantRequest& request);
+  std::optional<Grant> grant_to(HostId follower);  // Which is sent the log that the grant calls for.
   // leader_archive.cc
   Task<Result<ArchiveRequest::Reply>> serve(const ArchiveRequest& request);
   Task<Result<RestoreRequest::Reply>> serve(const RestoreRequest& request);

@@ -42,13 +42,16 @@ std::optional<Grant> Leader::grant() {
   return grant;
 }
 
+std::optional<Grant> Leader::grant_to(HostId follower) {
+  std::optional<Grant> given = grant();
+  if (given) group_.inform(follower);
+  return given;
+}
+
 Task<Result<std::optional<Grant>>> Leader::serve(const GrantRequest& request) {
   CO_TRY(co_await choose_time(request.key, {ReadTime::Mode::fresh}, Blocks::nothing(), request.witness));
   for (const Instant deadline = env_.now() + kGrantPatience; env_.now() < deadline;) {
-    if (std::optional<Grant> given = grant()) {
-      group_.inform(request.follower);
-      co_return given;
-    }
+    if (std::optional<Grant> given = grant_to(request.follower)) co_return given;
     CO_TRY(co_await tenure_.wait(request.key, kProgress, deadline));
   }
   co_return std::nullopt;

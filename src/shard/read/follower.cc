@@ -99,16 +99,21 @@ Task<Result<Timestamp>> Follower::await_time(const SearchRequest& request, const
   }
 }
 
-std::optional<Timestamp> Follower::time_for(const SearchRequest& request, const GridBox& area,
-                                            Timestamp floor) {
-  if (!held_ || !held_->keys.contains(request.key)) return std::nullopt;
-  const bool exact = request.time.mode == ReadTime::Mode::exact;
-  const Timestamp at = covered_by(*held_, area, exact ? request.time.at : held_->until);
-  if (at < floor || (at < request.time.at && (exact || enforced("grant-covers-session"))))
-    return std::nullopt;
+Timestamp Follower::covered(Key key, const GridBox& area) const {
+  if (!held_ || !held_->keys.contains(key)) return kNever;
+  const Timestamp at = covered_by(*held_, area, held_->until);
   // The answer's cursor and receipt must still have most of the recent window before them.
   const Duration stalest = std::min(kStalest, catalog_.view().settings.recent_window / 6);
-  if (!exact && at + stalest < clock_.now()) return std::nullopt;
+  return at + stalest < clock_.now() ? kNever : at;
+}
+
+std::optional<Timestamp> Follower::time_for(const SearchRequest& request, const GridBox& area,
+                                            Timestamp floor) const {
+  if (!held_ || !held_->keys.contains(request.key)) return std::nullopt;
+  const bool exact = request.time.mode == ReadTime::Mode::exact;
+  const Timestamp at = exact ? covered_by(*held_, area, request.time.at) : covered(request.key, area);
+  if (at == kNever || at < floor || (at < request.time.at && (exact || enforced("grant-covers-session"))))
+    return std::nullopt;
   return at;
 }
 

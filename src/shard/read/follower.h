@@ -29,6 +29,7 @@ class Follower {
 
   // Errc::moved if only the leader can answer.
   Task<Result<SearchReply>> serve(const SearchRequest& request);
+  [[nodiscard]] Timestamp covered(Key key, const GridBox& area) const;  // As CoverRequest.
   void receive(Grant grant);
   void caught_up();  // With more of the log.
   void report_damage(const Damaged& damage);
@@ -43,7 +44,7 @@ class Follower {
   [[nodiscard]] Status has(Key key) const;
   Task<Result<Timestamp>> await_time(const SearchRequest& request, const GridBox& area);
   [[nodiscard]] std::optional<Timestamp> time_for(const SearchRequest& request, const GridBox& area,
-                                                  Timestamp floor);
+                                                  Timestamp floor) const;
   [[nodiscard]] bool leader_is_silent() const;
   void ask_unless_asking();
   Task<> ask();

@@ -1,7 +1,7 @@
 // Searches at followers: when they answer, how old the answer may be, and what it costs when nobody asks.
 #include <gmock/gmock.h>
 
-#include "shard/protocol/messages.h"
+#include "shard/protocol/standing_grants.h"
 #include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
 
@@ -23,7 +23,8 @@ class Followers : public testing::Test {
     }
     stage_.world.watch = [this](HostId /*from*/, HostId to, BytesView message) {
       const Verb verb = Decoder(message).read<Verb>();
-      grant_messages_ += verb == GrantRequest::kVerb || verb == Granted::kVerb ? 1 : 0;
+      grant_messages_ +=
+          verb == GrantRequest::kVerb || verb == Granted::kVerb || verb == GrantExchange::kVerb ? 1 : 0;
       searches_at_leader_ += verb == SearchRequest::kVerb && node_of(to) == shard_.leader ? 1 : 0;
     };
     search(shard_.leader, token_);
@@ -170,6 +171,48 @@ TEST_F(Followers, AnswerOldSessionsWhenTheLeaderHasDiedOnlyWhileTheyAreFreshEnou
 
 TEST_F(Followers, AreAskedForInOneOfThreeWords) {
   EXPECT_EQ(search(follower_, token_, "nearest").status, 400);
+}
+
+// Each node follows the shards that it does not lead.
+class FollowersAcrossABorder : public Followers {
+ protected:
+  static constexpr check::Area kTwoTowns{0, 0, town(1).east, 6};
+
+  FollowersAcrossABorder() : Followers({.nodes = 3}) {
+    cross(60);
+    searches_at_leader_ = 0;
+  }
+  void cross(int times, const std::string& read = "any") {
+    for (int i = 0; i < times; ++i) {
+      std::string old = token_;
+      EXPECT_EQ(search(follower_, old, read, kTwoTowns).status, 200);
+      stage_.world.run_for(30ms);
+    }
+  }
+};
+
+TEST_F(FollowersAcrossABorder, AnswerWithoutAskingUntilSearchesCease) {
+  cross(100);
+  EXPECT_EQ(searches_at_leader_, 0);
+  cross(3, "leader");
+  EXPECT_EQ(searches_at_leader_, 3);
+  stage_.world.run_for(20s);
+  grant_messages_ = 0;
+  stage_.world.run_for(10s);
+  EXPECT_EQ(grant_messages_, 0);
+}
+
+TEST_F(FollowersAcrossABorder, ShowASessionItsCommitANewcomerEverythingAndAnyoneAllButAQuarterOfASecond) {
+  std::string old = token_, none;
+  ASSERT_EQ(build(token_), 200);
+  EXPECT_EQ(search(follower_, token_, "any", kTwoTowns).houses, 1);
+  build_as_another();
+  EXPECT_EQ(search(follower_, none, "any", kTwoTowns).houses, 2);
+  stage_.world.cut(shard_.leader, follower_);
+  build_as_another();
+  stage_.world.run_for(250ms);
+  stage_.world.after(100ms, [&] { stage_.world.heal(); });
+  EXPECT_EQ(search(follower_, old, "any", kTwoTowns).houses, 3);
 }
 
 class FollowersOfAShortWindow : public Followers {
