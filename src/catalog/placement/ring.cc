@@ -25,7 +25,8 @@ std::vector<int> fewest_pairs(const std::vector<int>& nodes_in_zone, uint32_t la
 
 }  // namespace
 
-Ring::Ring(const Cluster& cluster) : reach_(std::max(3U, cluster.replicas)) {
+// Up to nine hosts are all within reach of each other.
+Ring::Ring(const Cluster& cluster) : reach_(std::max(cluster.hosts.size() < 10 ? 4U : 3U, cluster.replicas)) {
   struct Node {
     std::vector<Seat*> lanes;
     bool open = false, silent = false;

@@ -93,17 +93,17 @@ class NarrowDisksOfSix : public NarrowDisks {
 // returns reaches only those two.
 TEST_F(NarrowDisksOfSix, FormerPartnersReturnWithImagesThatKnowNothingOfAShard) {
   constexpr check::Area kSuburb{8, 0, 12, 6};
-  const std::vector<NodeId> former = stage_.shard_of(0).replicas;
-  const NodeId absent = former[0];
   std::map<NodeId, SimDisk::Image> images;
-  for (const NodeId id : {former[1], former[2]}) images[id] = machine(id).disk().image();
+  for (NodeId id = 1; id <= 6; ++id) images[id] = machine(id).disk().image();
+  stage_.split_at(kSuburb.west, kSuburb.south);
+  world_.run_for(2s);
+  const std::vector<NodeId> former = stage_.cluster.shards(1).at(1).replicas;
+  const NodeId absent = former[0];
+  std::erase_if(images, [&](const auto& each) { return each.first != former[1] && each.first != former[2]; });
   std::vector<NodeId> others;
   for (NodeId id = 1; id <= 6; ++id) {
     if (std::ranges::count(former, id) == 0) others.push_back(id);
   }
-  stage_.split_at(kSuburb.west, kSuburb.south);
-  world_.run_for(2s);
-  ASSERT_TRUE(std::ranges::is_permutation(stage_.cluster.shards(absent).at(1).replicas, former));
   node(absent).crash(Crash::power);
   world_.run_for(3s);
   for (const NodeId id : former)
