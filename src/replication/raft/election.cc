@@ -105,7 +105,7 @@ void Core::answer_trial(HostId from, Term term, const RequestVote& request) {
     if (first_try ? outranks(from, request.last) : request.last < log_.last()) {
       granted = false;
       if (rival->trial) request_vote(from);  // It may have refused while it still had a leader.
-    } else if (first_try && granted && rival->trial) {
+    } else if (granted && rival->trial && !outranks(from, request.last)) {
       become_follower();
     }
   }
