@@ -85,7 +85,10 @@ Task<Result<Timestamp>> Follower::await_time(const SearchRequest& request, const
     const bool answered = asked_.serial >= own_ask;
     const Timestamp floor = !fresh ? kNever : answered ? asked_.until : kForever;
     if (const std::optional<Timestamp> at = time_for(request, area, floor)) {
-      if (held_->until + kRenewAfter < clock_.now()) ask_unless_asking();
+      // A search of several shards has chosen a time that is covered, so few of those need no newer grant.
+      const bool more_will_come =
+          request.time.mode != ReadTime::Mode::exact || router_.popularity().has(group_.id(), env_.now());
+      if (more_will_come && held_->until + kRenewAfter < clock_.now()) ask_unless_asking();
       ++stats_.searches;
       co_return *at;
     }
