@@ -100,8 +100,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, DatesUnderFaults, testing::Range<uint64_t>(1, 13
 
 // One wall clock leaps by an hour while some of nine nodes are down. A house is built after that.
 struct MissedLeap {
-  explicit MissedLeap(const Release& release = ClusterOptions().release)
-      : stage({.nodes = 9, .settings = {.repair_after = 1h}, .release = release}) {
+  explicit MissedLeap(const Release& release = ClusterOptions().release, uint64_t seed = 1)
+      : stage({.nodes = 9, .settings = {.repair_after = 1h}, .release = release}, seed) {
     HttpRequest request =
         check::post("/collections/" + check::collection_name("roads"), R"({"historySeconds":9999})");
     request.method = "PATCH";
@@ -132,6 +132,13 @@ struct MissedLeap {
   }
 
   std::string today() { return as_of(true_time(stage)); }
+
+  [[nodiscard]] bool has_a_town_on_each_side() const {
+    const auto is_beside = [&](const ShardState& shard) {
+      return shard.on_map && std::ranges::is_permutation(shard.replicas, survey.catalogue);
+    };
+    return place_apart() < kTowns && std::ranges::any_of(survey.shards, is_beside);
+  }
 
   // A shard that has its leader and its majority without the catalogue's nodes.
   [[nodiscard]] int32_t place_apart() const {
@@ -369,7 +376,9 @@ TEST(Dates, AreTrueRightAfterABurstOfLeaps) {
 }
 
 TEST(Dates, AreTrueAfterALeapOnOneSideOfAPartition) {
-  MissedLeap leap;
+  uint64_t seed = 1;
+  while (seed < 100 && !MissedLeap(ClusterOptions().release, seed).has_a_town_on_each_side()) ++seed;
+  MissedLeap leap(ClusterOptions().release, seed);
   const int32_t place = leap.place_apart();
   ASSERT_LT(place, kTowns);
   World& world = leap.stage.world;

@@ -114,20 +114,36 @@ TEST_F(NearestAcross, NorDoesTheBaseOfARebase) {
   EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
 }
 
+// The first whose placement puts a projected collection on other nodes than the first town and the last
+// shard.
+std::unique_ptr<Stage> stage_with_wells_apart() {
+  const Key place = key_of({to_grid(500'000.0), to_grid(6'650'000.0)});
+  for (uint64_t seed = 3; seed < 100; ++seed) {
+    auto stage = std::make_unique<Stage>(ClusterOptions{.nodes = 9}, seed);
+    EXPECT_EQ(
+        stage->ask(1, check::post("/collections", R"({"id":"wells","storageCrs":"EPSG:25832"})")).status,
+        201);
+    EXPECT_EQ(stage->ask(1, split_request({place - (1 << 20)})).status, 204);
+    stage->world.run_for(20s);
+    const std::vector<ShardState> shards = stage->cluster.shards(1);
+    const auto has_wells = [&](NodeId node) {
+      return std::ranges::count(shards.at(kTowns).replicas, node) > 0;
+    };
+    if (std::ranges::none_of(shards.back().replicas, has_wells) &&
+        std::ranges::none_of(shards[0].replicas, has_wells))
+      return stage;
+  }
+  return nullptr;
+}
+
 // The box is in degrees, and says nothing of where a collection in metres lies.
 TEST(RebaseWithABox, IsFreshForAProjectedCollection) {
-  Stage stage({.nodes = 9}, /*seed=*/3);
-  ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells","storageCrs":"EPSG:25832"})")).status,
-            201);
-  const Key place = key_of({to_grid(500'000.0), to_grid(6'650'000.0)});
-  ASSERT_EQ(stage.ask(1, split_request({place - (1 << 20)})).status, 204);
-  stage.world.run_for(20s);
+  const std::unique_ptr<Stage> found = stage_with_wells_apart();
+  ASSERT_TRUE(found) << "no placement keeps the wells apart";
+  Stage& stage = *found;
   const std::vector<ShardState> shards = stage.cluster.shards(1);
   const ShardState &wells = shards.at(kTowns), &record = shards.back();
   const auto has_wells = [&](NodeId node) { return std::ranges::count(wells.replicas, node) > 0; };
-  ASSERT_TRUE(std::ranges::none_of(record.replicas, has_wells) &&
-              std::ranges::none_of(shards[0].replicas, has_wells))
-      << "the placement does not keep the wells apart";
   const std::string opening =
       fmt::format(R"({{"name":"w","bbox":[{0},{1},{0},{1}]}})", check::longitude(2), check::latitude(2));
   const std::string root = "/workspaces/" + stage.ask(1, check::post("/workspaces", opening)).document.id;
