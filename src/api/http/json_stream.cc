@@ -18,7 +18,7 @@ struct Parts {
   [[nodiscard]] bool in_long_text() const { return !long_texts.empty() && long_texts.begin()->first < next; }
 
   bool append(Bytes& text, size_t most_bytes, size_t most_steps) {
-    for (const size_t end = std::min(steps, next + most_steps); text.size() < most_bytes;) {
+    for (const size_t end = std::min(steps, next + most_steps); next == 0 || text.size() < most_bytes;) {
       if (in_long_text()) {
         const BytesView whole = long_texts.begin()->second;
         text += whole.substr(sent_of_long_text, most_bytes);
@@ -53,7 +53,7 @@ Task<Status> check_geometries(Env& env, const Page& page) {
       continue;
     }
     const Result<std::optional<CompactRow>> next = compact->next();
-    if (!next || !*next) co_return Error{Errc::io, "a stored feature in this search is damaged"};
+    if (!next || !*next) co_return damaged_row();
     CO_TRY(check_geometry(**next));
   }
   co_return Done{};

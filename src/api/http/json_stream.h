@@ -12,6 +12,8 @@ using ListStep = std::function<void(size_t index, Bytes& text)>;
 // Texts that took too long to make in a step. Each follows the step with its index, and is sent in pieces.
 using LongTexts = std::map<size_t, Bytes>;
 
+inline Error damaged_row() { return {Errc::io, "a stored feature in this search is damaged"}; }
+
 // check_geometry() for each row.
 Task<Status> check_geometries(Env& env, const Page& page);
 
@@ -22,7 +24,8 @@ inline bool has_long_geojson(const Env& env, Feature feature) {
 }
 
 // The object `rest` with one more member: an array whose inside `steps` calls write, commas included.
-// A short one is made at once. The members of the object `after` follow the array.
+// The first step, and all of a short list, is made at once. The members of the object `after` follow the
+// array.
 HttpResponse respond_with_list(std::string_view type, JsonText rest, std::string_view name, size_t steps,
                                ListStep step, LongTexts long_texts = {}, JsonText after = {});
 

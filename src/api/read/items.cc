@@ -93,7 +93,7 @@ class RowsAsGeoJson {
   }
 
   [[nodiscard]] size_t likely_bytes() const {
-    return std::min(rows_.size() * (compact_ ? 5 : 3), kPresizedBytes);
+    return std::min(rows_.size() * (compact_ ? 8 : 4), kPresizedBytes);
   }
 
   // Has another thread write the rows that are too long for a slice. append_next() leaves those out.
@@ -129,19 +129,21 @@ class RowsAsGeoJson {
     co_return std::move(texts);
   }
 
-  void append_next(size_t index, Bytes& text) {
-    const auto append = [&](const auto& row, Timestamp version) {
-      if (written_.contains(index)) return;
-      append_geojson(text, row);
+  Status append_next(size_t index, Bytes& text) {
+    index == 0 ? text.reserve(text.size() + likely_bytes()) : text.push_back(',');
+    const auto append = [&](const auto& row, Timestamp version) -> Status {
+      if (written_.contains(index)) return Done{};
+      Status checked = append_and_check(text, row);
       annotate(index, version, text);
+      return checked;
     };
     if (!compact_) {
       const auto [feature, version] = take_row(plain_);
       return append(feature, version);
     }
     const Result<std::optional<CompactRow>> row = compact_->next();
-    VARDE_CHECK(row && *row);
-    append(**row, (*row)->version);
+    if (!row || !*row) return damaged_row();
+    return append(**row, (*row)->version);
   }
 
  private:
@@ -162,7 +164,9 @@ class RowsAsGeoJson {
   std::set<size_t> written_;
 };
 
-Reply feature_collection(Call& call, const Dataset& dataset, Page page, bool etags) {
+// A reply cannot fail once a part of it is sent. So unless it is written `at_once`, check_geometries() comes
+// first.
+Reply feature_collection(Call& call, const Dataset& dataset, Page page, bool etags, bool at_once) {
   const std::string_view cursor = call.parameter("cursor").value_or("");
   const bool whole = cursor.empty() && page.next.empty();
   const JsonText next = page.next.empty() ? JsonText() : link("next", kGeoJson, call.page_url(page.next));
@@ -178,14 +182,18 @@ Reply feature_collection(Call& call, const Dataset& dataset, Page page, bool eta
   const uint32_t count = page.count;
   const auto rows = std::make_shared<RowsAsGeoJson>(std::move(page), etags);
   LongTexts long_texts = co_await rows->write_long_rows(call.env, count);
-  const auto step = [rows](size_t index, Bytes& text) {
-    index == 0 ? text.reserve(text.size() + rows->likely_bytes()) : text.push_back(',');
-    rows->append_next(index, text);
+  Status checked = Done{};
+  const auto write_all = [&](size_t /*step*/, Bytes& text) {
+    for (size_t index = 0; index < count && checked; ++index) checked = rows->append_next(index, text);
   };
-  if (!features_first)
-    co_return respond_with_list(kGeoJson, std::move(rest), "features", count, step, std::move(long_texts));
-  co_return respond_with_list(kGeoJson, JsonText::object({{"type", "FeatureCollection"}}), "features", count,
-                              step, std::move(long_texts), std::move(rest));
+  const auto write_one = [rows](size_t index, Bytes& text) { std::ignore = rows->append_next(index, text); };
+  JsonText after;
+  if (features_first) after = std::exchange(rest, JsonText::object({{"type", "FeatureCollection"}}));
+  HttpResponse response =
+      respond_with_list(kGeoJson, std::move(rest), "features", at_once ? 1 : count,
+                        at_once ? ListStep(write_all) : write_one, std::move(long_texts), std::move(after));
+  CO_TRY(checked);
+  co_return std::move(response);
 }
 
 Task<HttpResponse> linked_feature(const Call& call, Feature feature, Timestamp version) {
@@ -219,10 +227,12 @@ Reply search_items(Call& call) {
   search.compact = call.wants_compact() && presentation.as_stored();
   search.compact_from_afar = !call.wants_binary() && presentation.as_stored() && call.profile->is_plain();
   Page page = CO_TRY(co_await call.profile->search(call, search));
-  if (!call.wants_binary()) CO_TRY(co_await check_geometries(call.env, page));
+  const bool at_once = presentation.as_stored() && call.profile->is_plain() &&
+                       cost_to_write(page.rows.size()) < call.env.slice();
+  if (!call.wants_binary() && !at_once) CO_TRY(co_await check_geometries(call.env, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));
   if (call.wants_binary()) co_return binary_page(call, std::move(page));
-  co_return in_crs(call, CO_TRY(co_await feature_collection(call, dataset, std::move(page), etags)),
+  co_return in_crs(call, CO_TRY(co_await feature_collection(call, dataset, std::move(page), etags, at_once)),
                    presentation.crs);
 }
 

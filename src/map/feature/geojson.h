@@ -48,6 +48,8 @@ Error damaged_geometry(FeatureId id, BytesView client_id);
 // `id` is the client id, or else format_id(). Coordinates parse back to the doubles that were stored.
 void append_geojson(Bytes& out, Feature feature);
 void append_geojson(Bytes& out, const CompactRow& row);
+Status append_and_check(Bytes& out, Feature feature);  // As cheap as appending alone.
+Status append_and_check(Bytes& out, const CompactRow& row);
 Bytes to_geojson(Feature feature);
 
 inline Duration cost_to_write(size_t bytes) { return 200ns + per_kilobyte(4us, bytes); }

@@ -117,8 +117,8 @@ constinit thread_local AxisWriter x_writer('['), y_writer(','), z_writer(',');
 // Gathers text on the stack, so that a small feature is one append and no write checks for room.
 class FeatureWriter {
  public:
-  FeatureWriter(Bytes& out, const layout::Sections& sections)
-      : out_(out), sections_(sections), reader_(packed::or_null(sections.shape.geometry)) {}
+  FeatureWriter(Bytes& out, const layout::Sections& sections, BytesView sound_geometry)
+      : out_(out), sections_(sections), reader_(sound_geometry) {}
 
   void write() {
     put(R"({"type":"Feature","id":)");
@@ -226,6 +226,13 @@ class FeatureWriter {
   char* at_ = buffer_.data();
 };
 
+Status append_sections(Bytes& out, const layout::Sections& sections) {
+  const BytesView geometry = packed::or_null(sections.shape.geometry);
+  FeatureWriter(out, sections, geometry).write();
+  if (geometry.data() == sections.shape.geometry.data()) return Done{};
+  return damaged_geometry(sections.id, sections.client_id);
+}
+
 }  // namespace
 
 Error damaged_geometry(FeatureId id, BytesView client_id) {
@@ -244,15 +251,18 @@ Status check_geometry(Feature feature) {
   return check_geometry(CompactRow{id, {}, client_id, properties, shape.geometry});
 }
 
-void append_geojson(Bytes& out, Feature feature) {
+Status append_and_check(Bytes& out, Feature feature) {
   charge(cost_to_write(feature));
-  FeatureWriter(out, layout::split(feature)).write();
+  return append_sections(out, layout::split(feature));
 }
 
-void append_geojson(Bytes& out, const CompactRow& row) {
+Status append_and_check(Bytes& out, const CompactRow& row) {
   charge(cost_to_write(row.properties.size() + row.geometry.size()));
-  FeatureWriter(out, {row.id, row.client_id, row.properties, {.geometry = row.geometry}}).write();
+  return append_sections(out, {row.id, row.client_id, row.properties, {.geometry = row.geometry}});
 }
+
+void append_geojson(Bytes& out, Feature feature) { std::ignore = append_and_check(out, feature); }
+void append_geojson(Bytes& out, const CompactRow& row) { std::ignore = append_and_check(out, row); }
 
 Bytes to_geojson(Feature feature) {
   Bytes out;
