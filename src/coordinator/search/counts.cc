@@ -67,7 +67,9 @@ class Counter {
         std::ranges::move(reply.roster, std::back_inserter(answer_.roster));
       for (const Position& stub : reply.unsure) unsure_.push_back({read_.query().collection, stub.id});
       key = next_key_in(read_.area(), reply.end);
-      if (key) CO_TRY(co_await reader_.pause());
+      if (!key) break;
+      reader_.allow_more_time();  // The shard is at work, and has much to test or to read from its disk.
+      CO_TRY(co_await reader_.pause());
     }
     co_return Done{};
   }

@@ -78,6 +78,8 @@ class Reader {
   void allow_time_for(std::span<const GridBox> areas);
   // For a page that is short of time, and cannot end where it is.
   void go_on() { page_ends_ = std::min(deadline_, env().now() + kRequestTime); }
+  // For a read that cannot end early, and has just got further.
+  void allow_more_time() { deadline_ = std::max(deadline_, env().now() + kRequestTime); }
   // These may wait for another thread, but no longer than the request has.
   Soon<Result<Predicate>> compile(const Query& query);
   Task<Result<std::shared_ptr<const QuerySet>>> index(std::vector<Query> queries);

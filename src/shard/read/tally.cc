@@ -143,7 +143,9 @@ bool Tally::step(const ShardState& state, Judge& judge, SearchReply& reply) {
   const bool walks = walk_ || !stack->flat() || failures_ >= kMostFailures;
   const bool ended = walks ? walk(store, *stack, judge, reply) : stride(store, *stack, judge, reply);
   spent_ += effort.total - before;
-  missed_at_ = judge.missed() ? std::optional(judge.env().now()) : std::nullopt;
+  // A filter that sends every row to another thread always waits, and loses much by starting again.
+  const bool waits = judge.missed() && !is_too_long(judge.env(), read_.cost());
+  missed_at_ = waits ? std::optional(judge.env().now()) : std::nullopt;
   if (missed_at_)
     passed_over_ = passed_over;  // They will be met again, which says nothing about their width.
   return ended;

@@ -1,0 +1,52 @@
+// Counts that take longer than a request's usual time.
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+
+#include "base/env/promises.h"
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+class SlowCount : public testing::Test {
+ protected:
+  void add_points(size_t commits, size_t each, size_t note_bytes) {
+    ASSERT_EQ(stage_.ask(1, check::post("/collections", R"({"id":"marks"})")).status, 201);
+    Random random(1);
+    while (commits-- > 0) {
+      std::vector<std::string> writes(each);
+      for (std::string& write : writes) {
+        const uint64_t place = random.below(1'000'000);
+        write = fmt::format(R"({{"op":"insert","collection":"marks","feature":{{"type":"Feature",)"
+                            R"("properties":{{"n":1,"note":"{}"}},)"
+                            R"("geometry":{{"type":"Point","coordinates":[6.{:03},58.{:03}]}}}}}})",
+                            std::string(note_bytes, 'x'), place / 1000, place % 1000);
+      }
+      const Bytes body = fmt::format(R"({{"writes":[{}]}})", fmt::join(writes, ","));
+      ASSERT_EQ(stage_.cluster.call(1, check::post("/transactions", body))->status, 200);
+      stage_.world.run_for(1s);
+    }
+  }
+
+  void expect_slow_count(Duration job_time, size_t count) {
+    stage_.for_each_env([&](SimEnv& env) { env.job_time = job_time; });
+    const Duration began = stage_.world.now();
+    Scope scope;
+    const Result<HttpResponse> reply =
+        *stage_.world.run(start(stage_.cluster.clients(), scope,
+                                stage_.cluster.send(0, check::get("/collections/marks/count"), 50s)));
+    ASSERT_TRUE(reply);
+    EXPECT_THAT(reply->body, testing::HasSubstr(fmt::format(R"("count":{},)", count)));
+    EXPECT_GT((stage_.world.now() - began) / 1s, kAnswerWithin / 1s);
+  }
+
+  Stage stage_{{.nodes = 1, .memory_bytes = 16 << 20}};
+};
+
+TEST_F(SlowCount, TakesTheTimeThatItsDiskNeeds) {
+  add_points(100, 50, 6000);
+  expect_slow_count(1s, 5000);
+}
+
+}  // namespace
+}  // namespace varde::sim
