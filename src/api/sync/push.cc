@@ -186,13 +186,13 @@ class Push {
       Call inner{static_cast<const Services&>(call_), request, call_.session};
       inner.workspace = call_.workspace;
       const auto add = [this](Edit& edit) { return add_writes(edit); };
-      Result<Edit> edit = co_await Edit::of(inner, add);
-      if (edit) {
-        transaction = std::move(edit->transaction);
-      } else if (is_final(edit.error()) && !edit.is(Errc::deleted)) {
-        refusal = as_recorded(edit.error());
+      Edit edit(inner);
+      if (const Status filled = co_await edit.fill(add)) {
+        transaction = std::move(edit.transaction);
+      } else if (is_final(filled.error()) && !filled.is(Errc::deleted)) {
+        refusal = as_recorded(filled.error());
       } else {
-        co_return edit.error();
+        co_return filled.error();
       }
     }
     const auto [place, tag] = batch_;

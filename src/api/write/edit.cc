@@ -98,12 +98,6 @@ Duration cost_to_check(const Target& target, const Stated& stated) {
 
 }  // namespace
 
-Task<Result<Edit>> Edit::of(Call& call, Read read) {
-  Edit edit(call);
-  CO_TRY(co_await edit.fill(read));
-  co_return std::move(edit);
-}
-
 Task<Status> Edit::fill(Read read) {
   // Smaller bodies are bounded by the limit on bodies in memory.
   constexpr size_t kSmallBody = 4 << 20, kMemoryPerByte = 6;

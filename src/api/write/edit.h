@@ -34,7 +34,6 @@ class Edit {
   // Comes first. Waits for memory if the body is large, and has `read` add the request's writes. It may do so
   // again with another Edit, if the request repeats one to a deleted collection that understood it otherwise.
   Task<Status> fill(Read read);
-  static Task<Result<Edit>> of(Call& call, Read read);
   // Whatever the collections are, this or add() must get the first write, as it was sent.
   Status place_by(const Stated& first);
   Task<Status> aim_at(std::string_view collection);

@@ -8,7 +8,8 @@ namespace {
 Task<Result<std::vector<JsonText>>> list_stale_writes(Call& call, Edit::Read read) {
   constexpr Duration kTimeToList = 1500ms;  // Beyond the request's own.
   const Instant deadline = call.env.now() + kTimeToList;
-  const Edit edit = CO_TRY(co_await Edit::of(call, read));
+  Edit edit(call);
+  CO_TRY(co_await edit.fill(read));
   const Transaction& transaction = edit.transaction;
   Meter meter(call.env);
   Write scratch;

@@ -66,7 +66,8 @@ Reply try_to_write(Call& call, Op op, Save& save) {
       stated.feature = co_await with_invented_id(call, std::move(stated.feature));
     co_return co_await save.add(edit, stated);
   };
-  Edit edit = CO_TRY(co_await Edit::of(call, read));
+  Edit edit(call);
+  CO_TRY(co_await edit.fill(read));
   const Outcome outcome = CO_TRY(co_await save.commit(edit));
   if (outcome.refused) co_return co_await refuse(call, *outcome.refused);
 
@@ -98,7 +99,8 @@ Reply delete_item(Call& call) { return write_item(call, Op::erase); }
 
 Reply commit_transaction(Call& call) {
   const auto read = [&](Edit& edit) { return read_transaction(call, edit); };
-  Edit edit = CO_TRY(co_await Edit::of(call, read));
+  Edit edit(call);
+  CO_TRY(co_await edit.fill(read));
   Result<Outcome> result = co_await edit.commit();
   if (result.is(Errc::stale))
     co_return co_await refuse_stale_writes(call, std::move(edit), read, result.error());
