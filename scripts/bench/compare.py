@@ -25,6 +25,7 @@ FIRST_SHARE, STEP = 0.6, 0.15
 TRIAL_WARM_UP = 15
 # Short trials find the limit roughly. Only a long one counts, and each failure lowers the rate this much.
 STEP_DOWN = 0.07
+LATE_MS = 2  # A generator whose own p99 is above this takes too much of the gates.
 PARTS = ("costs", "gates", "heavy")
 
 
@@ -35,6 +36,14 @@ def next_rate(peak: float, trials: Sequence[Report]) -> float:
     if passed is None:
         return FIRST_SHARE * peak if failed is None else float(max(failed - STEP * peak, failed / 2))
     return float(passed + STEP * peak if failed is None else (passed + failed) / 2)
+
+
+def describe_trial(run: Report) -> str:
+    notes = [gate for gate in run["missed"] if "p99" not in gate]
+    if run["lateP99"] > LATE_MS:
+        notes.append(f"the generator was {run['lateP99']:.1f} ms late")
+    figures = f"{run['offered']:.0f}: {run['search']['p99']:.1f}/{run['fix']['p99']:.1f}"
+    return figures + ("*" if run["passed"] else "") + "".join(f" ({note})" for note in notes)
 
 
 class Comparison:
@@ -113,7 +122,7 @@ class Comparison:
 
     def costs(self, ours: Database, theirs: Postgis) -> None:
         searches = (*self.saturate, "--fixes", 0)
-        for encoding, option, target in (("binary", (), 8), ("GeoJSON", ("--geojson",), 5)):
+        for encoding, option, target in (("binary", (), 15), ("GeoJSON", ("--geojson",), 7)):
             self.per_cpu(
                 f"Searches alone, {encoding}",
                 target,
@@ -127,7 +136,7 @@ class Comparison:
             "The mix, GeoJSON, any node, no token", 5, plain, self.run(theirs, *self.saturate, "--geojson")
         )
         fixes = (*self.saturate, "--searches", 0)
-        self.per_cpu("Fixes alone", 7, self.run(ours, *fixes), self.with_best_pool(theirs, *fixes))
+        self.per_cpu("Fixes alone", 5, self.run(ours, *fixes), self.with_best_pool(theirs, *fixes))
 
     def trial(self, database: Database, rate: float, seconds: int) -> Report:
         print(f"\n== {database.name}: {rate:.0f} a second for {seconds} s", flush=True)
@@ -144,12 +153,7 @@ class Comparison:
             long.append(self.trial(database, rate * (1 - STEP_DOWN) ** len(long), self.given.long_seconds))
         self.trials.append(f"{database.name}, peak {peak:.0f}. Search/fix p99 in ms, * if inside the gates")
         for name, runs in (("short", curve), ("long", long)):
-            figures = (
-                f"{run['offered']:.0f}: {run['search']['p99']:.1f}/{run['fix']['p99']:.1f}"
-                + "*" * run["passed"]
-                for run in runs
-            )
-            self.trials.append(f"  {name}: {'  '.join(figures)}")
+            self.trials.append(f"  {name}: {'  '.join(map(describe_trial, runs))}")
         return float(long[-1]["offered"] if long[-1]["passed"] else 0)
 
     def gates(self, ours: Varde, theirs: Postgis) -> None:
@@ -163,7 +167,7 @@ class Comparison:
         )
         if self.given.plot:
             self.given.plot.write_text(plot_latency(curves))
-        target = 7 if self.given.tls else 8
+        target = 8 if self.given.tls or self.given.node_threads > 1 else 10
         self.add("Highest rate of the mix inside the gates, a second", [first], [second], target)
 
     def heavy(self, ours: Database, theirs: Database) -> None:
@@ -194,6 +198,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     Setup.add_arguments(parser, features="3M")
     parser.add_argument("--seconds", type=int, default=20, help="of each run [%(default)s]")
+    parser.add_argument(
+        "--varde-threads",
+        type=int,
+        default=8,
+        help="of Varde's generator, which needs a core for each 8,000 operations a second [%(default)s]",
+    )
     parser.add_argument("--repeats", type=int, default=3, help="[%(default)s]")
     parser.add_argument("--plot", type=Path, help="write latency against throughput to this SVG file")
     parser.add_argument("--trials", type=int, default=5, help="short open loops of each [%(default)s]")
@@ -217,7 +227,8 @@ def main() -> None:
     setup, comparison = Setup.of(given), Comparison(given)
 
     if "costs" in given.only or "gates" in given.only:
-        with varde(setup) as ours, postgis(setup.beside()) as theirs:
+        faster = replace(setup, threads=given.varde_threads)
+        with varde(faster) as ours, postgis(setup.beside()) as theirs:
             comparison.load(ours, theirs)
             if "costs" in given.only:
                 comparison.costs(ours, theirs)

@@ -123,7 +123,8 @@ class Lane : Stopwatch {
     for (Instant due = schedule_.start; !over(due); due += traffic_.next_gap(record_.offered_rate)) {
       if (const Duration wait = due - now(); wait > 0ns) co_await sleep_for(wait);
       while (tasks_ > most_tasks && now() - due < kLongestDelay) co_await sleep_for(1ms);
-      if (now() - due < kLongestDelay) {
+      if (const Duration late = now() - due; late < kLongestDelay) {
+        if (due >= schedule_.measure_from) record_.lateness_microseconds.record(std::max(late, 0ns) / 1us);
         spawn(operate(due));
       } else {
         failed(due, {Errc::overloaded, "too many operations were under way to start another"});

@@ -43,6 +43,7 @@ void Record::add(Record other) {
   append(wrong, other.wrong);
   append(edits, other.edits);
   stale_answers += other.stale_answers;
+  lateness_microseconds.add(other.lateness_microseconds);
   staleness_microseconds.add(other.staleness_microseconds);
   reply_bytes.add(other.reply_bytes);
 }

@@ -95,7 +95,8 @@ struct Record {
   uint64_t stale_answers = 0;  // From a snapshot older than its session had already seen or written.
   // How long before a search was sent its thread had heard of a commit that the snapshot lacks, anywhere.
   Histogram staleness_microseconds;
-  Histogram reply_bytes;  // Of searches.
+  Histogram lateness_microseconds;  // From when an operation was due until the generator started it.
+  Histogram reply_bytes;            // Of searches.
 
   void add(Record other);  // Of load that ran at the same time.
   [[nodiscard]] Second total() const;

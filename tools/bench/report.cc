@@ -72,6 +72,14 @@ std::string json_members(const Second& second) {
   return text;
 }
 
+std::vector<std::string> missed_gates(const Record& record, const Verdict& verdict) {
+  std::vector<std::string> missed;
+  for (const Gate& gate : gates_of(record, verdict)) {
+    if (!gate.passed) missed.push_back(gate.demand);
+  }
+  return missed;
+}
+
 }  // namespace
 
 std::string text_report(const Record& record, const Verdict& verdict) {
@@ -102,12 +110,12 @@ std::string text_report(const Record& record, const Verdict& verdict) {
                  total.failed, record.fix_conflicts, record.retries);
   for (const auto& [cause, count] : record.failures) fmt::format_to(out, "  {} x {}\n", count, cause);
   text += edit_lines(record, verdict) + check_lines(record, verdict);
-  std::vector<std::string> missed;
-  for (const Gate& gate : gates_of(record, verdict)) {
-    if (!gate.passed) missed.push_back(gate.demand);
-  }
+  const std::vector<std::string> missed = missed_gates(record, verdict);
   text +=
       missed.empty() ? "no gate was missed\n" : fmt::format("gates missed: {}\n", fmt::join(missed, "; "));
+  if (const Histogram& late = record.lateness_microseconds; late.count > 0)
+    fmt::format_to(out, "99% of operations were started within {:.2f} ms of their time\n",
+                   milliseconds(late, 0.99));
   fmt::format_to(out, "the load generator used {:.2f} cores", record.own_cpu_seconds / record.seconds);
   if (record.server_cpu_seconds == 0) return text + "\n";
   return text + fmt::format(" and the servers {:.2f}\n{:.0f} ops per CPU-second\n",
@@ -118,20 +126,21 @@ std::string text_report(const Record& record, const Verdict& verdict) {
 std::string json_report(const Record& record, const Verdict& verdict) {
   const Second total = record.total();
   const EditFigures edits(record);
+  const std::vector<std::string> missed = missed_gates(record, verdict);
   std::vector<std::string> timeline;
   for (const auto& [time, second] : record.timeline)
     timeline.push_back(fmt::format(R"({{"time":{},{}}})", time, json_members(second)));
   return fmt::format(
       R"({{"offered":{},"rate":{},"seconds":{},"serverCpuSeconds":{},"perCpuSecond":{},"passed":{},"checked":{},"wrong":{},)"
-      R"("fixConflicts":{},"meanResult":{},"meanReplyBytes":{},"mostStale":{},)"
+      R"("fixConflicts":{},"meanResult":{},"meanReplyBytes":{},"mostStale":{},"lateP99":{},"missed":[{:?}],)"
       R"("edits":{{"landed":{},"writes":{},"withoutClash":{},"refusedNeedlessly":{},"withClash":{},)"
       R"("withinThreeRebases":{},"commitP50":{},"commitMax":{}}},{},"timeline":[{}]}})"
       "\n",
       record.offered_rate, per(record.completed, record.seconds), record.seconds, record.server_cpu_seconds,
-      per(record.completed, record.server_cpu_seconds),
-      std::ranges::all_of(gates_of(record, verdict), &Gate::passed),
+      per(record.completed, record.server_cpu_seconds), missed.empty(),
       verdict.unchecked.empty() ? record.samples.size() : 0, verdict.wrong.size(), record.fix_conflicts,
       record.result_sizes.mean(), record.reply_bytes.mean(), milliseconds(record.staleness_microseconds, 1),
+      milliseconds(record.lateness_microseconds, 0.99), fmt::join(missed, ","),
       edits.commit_microseconds.count, edits.writes, verdict.edits_without_clash, verdict.refused_needlessly,
       verdict.edits_with_clash, verdict.landed_within_three_rebases,
       milliseconds(edits.commit_microseconds, 0.5), milliseconds(edits.commit_microseconds, 1),
