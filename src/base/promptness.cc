@@ -9,7 +9,8 @@ constexpr Duration kHalfForgotten = 500ms;
 // A busy machine stalls for a few milliseconds now and then. That is over before anybody can act on it, and
 // followers have cold caches, so only slowness that lasts may count (journal/follower-reads.md).
 constexpr Duration kHiccup = 10ms, kLasting = 40ms;
-constexpr Duration kHarmlessDelay = 2ms;
+// A loop whose replies take twice this on average has a slowest hundredth of about 10 ms.
+constexpr Duration kHarmlessDelay = 1ms;
 constexpr Duration kLeastHedge = 35ms;
 constexpr double kClearlySlower = 1.5;
 

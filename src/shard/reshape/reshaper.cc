@@ -179,10 +179,13 @@ void Reshaper::consider() {
       features_in(stats) > settings.shard_features ? features_to_hold(state_.store()) : features_in(stats);
   const uint64_t rows = stats.rows * env_.thinning();
   const bool large = features > settings.shard_features || stats.live_bytes > settings.shard_bytes;
-  // Pieces make work of their own. So where places are spread already, a shard must be more than a host's
-  // share.
-  const bool stands_out = catalog_.breadth() == 1 || demand_.load() > catalog_.cluster_load().mean;
-  const bool hot = stands_out && demand_.pieces(rows) > 1 && rows > kSmallestHotShard;
+  // Pieces make work of their own, just when there is least time for it. So where places are spread already, or
+  // every host can search the shard, it must be more than a host's share.
+  const auto stands_out = [&] {
+    return demand_.load() > catalog_.cluster_load().mean ||
+           (catalog_.breadth() == 1 && catalog_.hosts().size() > group_.members().voters.size());
+  };
+  const bool hot = demand_.pieces(rows) > 1 && rows > kSmallestHotShard && stands_out();
   const bool small = features_in(stats) <= largest_merged(env_, catalog_) / 4 &&
                      stats.live_bytes + stats.history_bytes <= largest_merge(demand_) / env_.thinning() &&
                      demand_.load() < kColdLoad;
