@@ -22,7 +22,8 @@ LONG_EDITS = ("--edits", 880)
 # The first open-loop trial offers each database this share of its own closed-loop peak.
 FIRST_SHARE, STEP = 0.6, 0.15
 # Long enough for the long edits to open, which in real use they do over an hour.
-TRIAL_WARM_UP = 15
+# Their number grows with the rate, so above this rate the time does too.
+TRIAL_WARM_UP, WARM_UP_RATE = 15, 20_000
 # Short trials find the limit roughly. Only a long one counts, and each failure lowers the rate this much.
 STEP_DOWN = 0.07
 LATE_MS = 2  # A generator whose own p99 is above this takes too much of the gates.
@@ -140,7 +141,7 @@ class Comparison:
 
     def trial(self, database: Database, rate: float, seconds: int) -> Report:
         print(f"\n== {database.name}: {rate:.0f} a second for {seconds} s", flush=True)
-        timing = ("--seconds", seconds, "--warm-up", TRIAL_WARM_UP)
+        timing = ("--seconds", seconds, "--warm-up", round(TRIAL_WARM_UP * max(1, rate / WARM_UP_RATE)))
         return database.bench(*timing, "--rate", round(rate, -2))[0]
 
     def highest_rate(self, database: Database, peak: float, curve: list[Report]) -> float:
