@@ -16,8 +16,11 @@ import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import replace
 from itertools import repeat
+from multiprocessing import Manager
+from multiprocessing.managers import SyncManager
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from threading import Barrier, Lock
 from typing import Any
 
 from osgeo import ogr
@@ -27,6 +30,8 @@ from slow_link import slow_link
 sys.path.insert(0, str(HERE.parent.parent / "clients/python"))
 from varde import BBox, Client, Synced  # noqa: E402
 from varde.cells import positions  # noqa: E402
+from varde.offline import synchronise  # noqa: E402
+from varde.transport import Reply, Transport  # noqa: E402
 from varde.wkb import from_wkb  # noqa: E402
 
 COLLECTION = "survey"  # The mix's oracle allows no other writer in its own.
@@ -150,10 +155,55 @@ def prepare_crew(url: str, stem: Path, box: BBox, ids: list[str]) -> list[tuple[
     return [(path, box) for path in paths]
 
 
-def sync_at(url: str, path: Path, due: float) -> tuple[Synced, float]:
-    time.sleep(max(0, due - time.monotonic()))
-    with Client(url, route=False) as db:
-        return db.sync(path), time.monotonic() - due
+class Window:
+    """Real tablets do not share the servers' machine. So these read their files before the measured time,
+    and write them after it. Only the exchange, in which edits land and changes come, falls within it."""
+
+    def __init__(self, manager: SyncManager) -> None:
+        self.ready, self.waits = manager.Queue(), manager.Queue()
+        self.opened, self.closed, self.start = manager.Event(), manager.Event(), manager.Value("d", 0.0)
+
+    def sync_all(self, tablets: list[tuple[str, Path, float]]) -> list[tuple[Synced, int]]:
+        """Each has a node, a file and its time in the window. Gives results, with numbers of requests."""
+        times, waits = list[float](), list[float]()
+
+        def await_opening() -> None:
+            self.ready.put(None)
+            self.opened.wait()
+            times.append(self.start.value)
+
+        def await_closing() -> None:
+            self.waits.put((waits, time.monotonic()))
+            self.closed.wait()
+
+        opening, closing = (Barrier(len(tablets), action, 3600) for action in (await_opening, await_closing))
+        working = Lock()
+
+        def sync(url: str, path: Path, due: float) -> tuple[Synced, int]:
+            requests = 0
+
+            class Timed(Transport):
+                def send(self, *arguments: Any, **options: Any) -> Reply:
+                    nonlocal requests
+                    if (requests := requests + 1) > 1:
+                        return super().send(*arguments, **options)
+                    working.release()
+                    opening.wait()
+                    time.sleep(max(0, times[0] + due - time.monotonic()))
+                    try:
+                        return super().send(*arguments, **options)
+                    finally:
+                        waits.append(time.monotonic() - times[0] - due)
+                        closing.wait()
+                        working.acquire()
+
+            with working:
+                token = {"Authorization": f"Bearer {os.environ.get('VARDE_TOKEN')}"}
+                transport = Timed([url], token, os.environ.get("VARDE_CA"), 30, False)
+                return synchronise(transport, str(path), "merge", {}, []), requests
+
+        with ThreadPoolExecutor(len(tablets)) as threads:
+            return list(threads.map(sync, *zip(*tablets, strict=True)))
 
 
 def crowd(cluster: Varde, given: argparse.Namespace) -> None:
@@ -171,7 +221,8 @@ def crowd(cluster: Varde, given: argparse.Namespace) -> None:
         sys.exit("the map is too small for so many tablets")
     with (
         TemporaryDirectory(dir=given.tablet_folder) as folder,
-        ProcessPoolExecutor(2 * len(cores), None, os.sched_setaffinity, (0, cores)) as pool,
+        Manager() as manager,
+        ProcessPoolExecutor(len(cores), None, os.sched_setaffinity, (0, cores)) as pool,
     ):
         stems = [Path(folder, f"tablet-{number}") for number in range(len(boxes))]
         tablets = [one for crew in pool.map(prepare_crew, repeat(url), stems, boxes, ids) for one in crew]
@@ -182,22 +233,30 @@ def crowd(cluster: Varde, given: argparse.Namespace) -> None:
         spent = [cluster.cpu_seconds()]
         [alone] = cluster.bench(*mix)
         spent.append(cluster.cpu_seconds())
-        with ThreadPoolExecutor() as background:
-            load, began = background.submit(cluster.bench, *mix), time.monotonic() + 7
-            dues = sorted(began + random.uniform(0, given.seconds) for _ in tablets)
-            results, waits = zip(
-                *pool.map(sync_at, random.choices(urls, k=len(dues)), paths, dues), strict=True
-            )
-            took = time.monotonic() - began
-            [beside] = load.result()
-        extra = cluster.cpu_seconds() - 2 * spent[1] + spent[0]
+        window = Window(manager)
+        plans = [(random.choice(urls), path, random.uniform(0, given.seconds)) for path in paths]
+        size = -(-len(plans) // len(cores))
+        groups = [pool.submit(window.sync_all, plans[at : at + size]) for at in range(0, len(plans), size)]
+        for _ in groups:
+            window.ready.get()
+        window.start.value, extra = time.monotonic() + 7, spent[0] - spent[1] - cluster.cpu_seconds()
+        window.opened.set()
+        try:
+            [beside] = cluster.bench(*mix)
+            extra += cluster.cpu_seconds()
+            lists, ends = zip(*(window.waits.get() for _ in groups), strict=True)
+        finally:
+            window.closed.set()
+        waits, took = [wait for some in lists for wait in some], max(ends) - window.start.value
+        results, requests = zip(*(one for group in groups for one in group.result()), strict=True)
         list(pool.map(check, repeat(url), paths, areas, results, [path.stem for path in paths]))
     for name, report in (("alone", alone), ("beside the tablets", beside)):
         tails = ", ".join(f"{kind} p99 {report[kind]['p99']:.1f} ms" for kind in ("search", "fix"))
         print(f"The mix {name}: {tails}, {len(outside_gates(report['timeline']))} seconds outside the gates")
     down = statistics.mean(done.received for done in results)
     print(f"{len(tablets)} tablets in {took:.1f} s, each with {UP} up and on average {down:.0f} down")
-    print(f"Median {statistics.median(waits):.2f} s, longest {max(waits):.2f} s")
+    print(f"An exchange took {statistics.median(waits):.3f} s (median) to {max(waits):.3f} s")
+    print(f"{sum(requests) - len(requests)} further requests came after the measured time")
     print(f"{1000 * extra / len(tablets):.1f} ms of server CPU each")
     if not beside["passed"]:
         sys.exit("the mix was outside the gates")
