@@ -176,6 +176,24 @@ def test_a_dropped_or_retyped_field_is_no_edit(live, roads, tablet):
     assert [tablet.sync().sent, tablet.sync().sent] == [0, 0]
 
 
+def test_a_property_without_a_column_is_not_cleared_when_there_is_room(live, roads, tmp_path, monkeypatch):
+    monkeypatch.setattr(client.geopackage, "MOST_FIELDS", 1)
+    live.add(roads, *(point(1, 1, name=name, tag=1) for name in "ab"))
+    tablet = Tablet(client.Client(live.url), tmp_path / "wide.gpkg", roads).check_out()
+    monkeypatch.undo()
+    live.add(roads, point(1, 1, name="c", tag=1))
+    assert [tablet.sync().sent, tablet.sync().sent] == [0, 0]
+    with tablet.layer() as layer:
+        layer.CreateField(ogr.FieldDefn("tag", ogr.OFTInteger))
+    tablet.change("a", tag=2)
+    assert tablet.sync().sent == 1
+    assert {name: one["properties"]["tag"] for name, one in by_name(live, roads).items()} == {
+        "a": 2,
+        "b": 1,
+        "c": 1,
+    }
+
+
 def test_columns_widen_for_what_colleagues_write(live, roads, tablet):
     assert_valid(tablet.path)
     assert ogr.Open(str(tablet.path)).GetLayerCount() == 1

@@ -165,10 +165,13 @@ class Field(NamedTuple):
 class Table:
     """A layer as it is now, whatever other programs have made of it.
 
-    It keeps `known` up to date, which has each column's property, and whether it holds JSON.
+    It keeps two members of `about` up to date. "columns" has each one's property, and whether it holds JSON.
+    "hidden" has the properties for which there was no room.
     """
 
-    def __init__(self, db: sqlite3.Connection, name: str, epsg: int, known: dict[str, list[Any]]) -> None:
+    def __init__(self, db: sqlite3.Connection, about: Json) -> None:
+        name, epsg, known = about["table"], about["epsg"], about["columns"]
+        self._hidden: dict[str, bool] = about.setdefault("hidden", {})
         self._db, self.name, self._sql, self._known = db, name, quoted(name), known
         described = db.execute(
             "SELECT column_name, geometry_type_name, srs_id, organization_coordsys_id "
@@ -194,9 +197,13 @@ class Table:
             if not is_key and column not in (ID_FIELD, self._geom):
                 key, is_json = known.setdefault(column, [column, column in marked])
                 kind = _KINDS.get(declared.upper(), Kind.TEXT)
-                self.fields[key] = Field(column, Kind.JSON if is_json and kind is Kind.TEXT else kind)
+                self.fields.setdefault(
+                    key, Field(column, Kind.JSON if is_json and kind is Kind.TEXT else kind)
+                )
         present = {field.column for field in self.fields.values()}
-        self.dropped = [known.pop(column)[0] for column in list(known) if column not in present]
+        # The properties whose values the rows lack, although nobody has cleared them.
+        self.unshown = [known.pop(column)[0] for column in list(known) if column not in present]
+        self.unshown += [key for key in self.fields if self._hidden.pop(key, False)]
 
     def _columns(self) -> list[str]:
         return [
@@ -272,7 +279,9 @@ class Table:
             if field := self.fields.get(key):
                 if _kind_for(new, field.kind) is not field.kind:
                     self._widen(key, new)
-            elif len(self.fields) < MOST_FIELDS:
+            elif len(self.fields) >= MOST_FIELDS or key in self._hidden:
+                self._hidden[key] = True
+            else:
                 taken = {column[1:-1].replace('""', '"').lower() for column in self._columns()}
                 field = Field(
                     free_name(key.replace("\0", "") or "field", taken), _kind_for(new, offered.get(key))

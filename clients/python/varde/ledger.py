@@ -44,7 +44,7 @@ class Layer:
 
     def __init__(self, db: sqlite3.Connection, collection: str, about: Json) -> None:
         self._db, self._collection, self._about = db, collection, about
-        self.table = Table(db, about["table"], about["epsg"], about["columns"])
+        self.table = Table(db, about)
         self._fids: dict[str, int] = {}  # Of each feature that has a row.
         self.edits: dict[str, Edit] = {}  # As the transaction found them.
         self._bring_back_fields()
@@ -72,7 +72,7 @@ class Layer:
 
     def _bring_back_fields(self) -> None:
         """To drop a field from the file does not clear it on the map."""
-        for key in self.table.dropped:
+        for key in self.table.unshown:
             values = {
                 name: base["properties"][key]
                 for name, text in self._select("name, base")
@@ -82,7 +82,9 @@ class Layer:
                 [{"geometry": None, "properties": {key: value}} for value in values.values()]
             )
             if values and (field := self.table.fields.get(key)):
-                cells = [(to_cell(field.kind, values.get(str(row[1]))), row[0]) for row in self.table.rows()]
+                place = 3 + list(self.table.fields).index(key)
+                empty = [row[:2] for row in self.table.rows() if row[place] is None]
+                cells = [(to_cell(field.kind, values.get(str(name))), fid) for fid, name in empty]
                 self.table.set_cells(field.column, cells)
 
     def _find_edits(self) -> None:
