@@ -18,6 +18,7 @@ from dataclasses import replace
 from itertools import repeat
 from multiprocessing import Manager
 from multiprocessing.managers import SyncManager
+from operator import itemgetter
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from threading import Barrier, Lock
@@ -137,7 +138,7 @@ def districts(places: list[tuple[Any, ...]], count: int) -> list[tuple[BBox, lis
     if count == 1:
         return [((min(east), min(north), max(east), max(north)), random.sample(ids, len(ids)))]
     axis = int(max(east) - min(east) < max(north) - min(north))
-    places.sort(key=lambda place: place[axis])
+    places.sort(key=itemgetter(axis))
     cut = len(places) * (count // 2) // count
     return districts(places[:cut], count // 2) + districts(places[cut:], count - count // 2)
 
