@@ -34,15 +34,16 @@ def packets_sent(cluster: Varde) -> Counter[Flow]:
     return Counter({(int(source), int(target)): int(sent) for source, target, sent in found})
 
 
-def payloads(capture: IO[bytes]) -> Iterator[tuple[Flow, bytes]]:
-    """Of a pcap file of TCP over IPv4 over Ethernet."""
+def payloads(capture: IO[bytes]) -> Iterator[tuple[float, Flow, bytes]]:
+    """Of a pcap file of TCP over IPv4 over Ethernet, each with its time."""
     capture.read(24)
     while head := capture.read(16):
-        ip = capture.read(struct.unpack("=4I", head)[2])[14:]
+        second, microsecond, size, _ = struct.unpack("=4I", head)
+        ip = capture.read(size)[14:]
         tcp = ip[4 * (ip[0] & 15) :]
         if payload := tcp[4 * (tcp[12] >> 4) :]:
             source, target = struct.unpack_from("!HH", tcp)
-            yield (source, target), payload
+            yield second + microsecond / 1e6, (source, target), payload
 
 
 def varint(stream: BytesIO) -> int:
@@ -84,8 +85,11 @@ class Tally:
     packets: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     messages: Counter[str] = field(default_factory=Counter)
     size: Counter[str] = field(default_factory=Counter)
+    began: float = 0
+    ended: float = 0
 
-    def table(self, operations: float) -> str:
+    def table(self, rate: float) -> str:
+        operations = rate * (self.ended - self.began)
         rows = [f"{'for each operation':24}{'packets':>9}{'messages':>10}{'bytes':>8}"]
         for kind, packets in sorted(self.packets.items(), key=lambda each: -each[1]):
             if (share := packets / operations) >= 0.001:
@@ -114,7 +118,8 @@ def tally(cluster: Varde, seconds: int) -> Tally:
         tcpdump = ["tcpdump", "-i", "lo", "-B", "500000", "-w", "-", only]
         subprocess.run(["timeout", "--preserve-status", str(seconds), *tcpdump], stdout=capture, check=True)
         capture.seek(0)
-        for flow, payload in payloads(capture):
+        for time, flow, payload in payloads(capture):
+            counts.began, counts.ended = counts.began or time, time
             unread[flow] += payload
             messages = list(take_messages(unread[flow]))
             counts.packets["parts of long messages"] += not messages

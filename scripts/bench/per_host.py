@@ -38,7 +38,7 @@ def count(cluster: Nation, rate: int, seconds: int, kinds: bool) -> None:
         print(f"at rest a node has {sent.total() / took / cluster.nodes:.0f} packets a second, {each}")
         return
     if kinds:
-        print(peer_traffic.tally(cluster, CAPTURE_SECONDS).table(rate * CAPTURE_SECONDS))
+        print(peer_traffic.tally(cluster, CAPTURE_SECONDS).table(rate))
     print(
         f"{sent.total() / took / rate:.3f} packets and {1e6 * cpu / took / rate:.0f} microseconds "
         f"for each operation; a node has {each}"
