@@ -14,7 +14,7 @@ namespace {
 constexpr uint64_t kKeysToTheFinestShard = 16;
 constexpr size_t kSamplesAtOnce = 8;
 constexpr Duration kSamplingPause = 20ms, kPatience = 30s;
-constexpr Duration kPauseOfAHost = 400ms, kPauseOfTheCluster = 20ms;  // Between cuts.
+constexpr Duration kPauseOfAHost = 1500ms, kPauseOfTheCluster = 20ms;  // Between cuts.
 constexpr double kBusiestToCut = 0.7;
 
 bool differs_much(uint64_t before, uint64_t now) {
