@@ -95,14 +95,12 @@ int Ring::zone_pairs(const Team& team) {
 }
 
 Ring::Misfit Ring::misfit(const Seat& seat, const Team& team) const {
-  // The ring is cut into fixed teams, and the last takes the hosts that are left over.
-  const size_t replicas = least_zone_pairs_.size() - 1, teams = std::max<size_t>(ring_.size() / replicas, 1);
-  const auto team_of = [&](const Seat& placed) { return std::min(placed.place / replicas, teams - 1); };
   Misfit misfit;
   for (const Seat* member : team) {
+    const size_t apart = std::max(seat.place, member->place) - std::min(seat.place, member->place);
     misfit.same_node += node_of(member->id) == node_of(seat.id) ? 1 : 0;
     misfit.same_zone += member->zone == seat.zone ? 1 : 0;
-    misfit.strangers += team_of(seat) != team_of(*member) ? 1 : 0;
+    misfit.strangers += std::min(apart, ring_.size() - apart) > reach_ ? 1 : 0;
   }
   return misfit;
 }
