@@ -54,8 +54,9 @@ void inspect_archive(const Scenario& scenario, Cluster& cluster, const Future<St
     return history.complaints.push_back({"progress", "starting the archive: " + started.error().detail});
   const std::vector<TimeSpan> spans = await_archive(cluster, history);
   if (spans.empty()) return history.complaints.push_back({"progress", "the archive does not catch up"});
-  if (spans.size() > 1 && scenario.archive->hold > 1h)
-    history.complaints.push_back({"backup", "the archive has a gap"});
+  const bool may_give_up =
+      scenario.archive->hold < 1h || std::ranges::count(scenario.plan.faults, Fault::full_disk) > 0;
+  if (spans.size() > 1 && !may_give_up) history.complaints.push_back({"backup", "the archive has a gap"});
   Random random(scenario.seed);
   for (const bool troubled : {false, scenario.troubled_restore}) {
     const Timestamp at = draw_moment(random, spans, history);

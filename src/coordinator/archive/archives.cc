@@ -72,7 +72,7 @@ Task<Result<Counts>> Archives::take_part(uint64_t restore, PartOrder order) {
   Result<Selected> selected = co_await outside_.run(
       order.destination, kDestinationTime,
       [order](ObjectStore& objects) { return select(objects, order.span, order.part, order.selection); });
-  if (selected.is(Errc::io))
+  if (selected.is(Errc::io) || selected.is(Errc::unavailable))
     co_return Error{Errc::not_found, selected.error().detail};  // The client may see it.
   if (!selected) co_return selected.error();
   if (order.loads) {

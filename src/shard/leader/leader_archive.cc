@@ -7,6 +7,10 @@ namespace {
 
 constexpr size_t kPageBytes = 1 << 20, kRowsToFetch = 512;
 constexpr Duration kPageTime = 500ms;
+// While the host has clients, a reader of all the data rests this many times as long as it has used the loop
+// and the disk. That also paces whoever compresses and stores its pages.
+constexpr int kRests = 4;
+constexpr double kLoadOfAFewClients = 0.002;
 
 }  // namespace
 
@@ -37,15 +41,23 @@ Task<Result<ArchiveRequest::Reply>> Leader::serve(const ArchiveRequest& request)
   ArchiveRequest rest = request;
   ArchiveRequest::Reply slice;
   JoinedPages joined;
+  Duration used{};
   for (Judge judge(env_, kRowsToFetch);;) {
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     const auto read = [&] { slice = archive_page(state_.store(), ledger().keys, rest, pinned, longer); };
+    const Instant began = env_.now();
     if (judge.attempt(state_.store(), read)) {
       joined.add(slice.versions);
       if (!slice.next || joined.bytes() >= kPageBytes || env_.now() >= enough) break;
       rest.from = *slice.next;
     }
+    const bool waits_for_the_disk = judge.missed();
+    const Instant read_at = env_.now();
     CO_TRY(co_await next_slice(request.key, judge));
+    used += (waits_for_the_disk ? env_.now() : read_at) - began;
+    if (waits_for_the_disk || request.since > kNever || demand_.host_load() < kLoadOfAFewClients) continue;
+    co_await sleep(env_, std::min(kRests * std::exchange(used, 0s), kPageTime));
+    CO_TRY(tenure_.owns(request.key));
   }
   CO_TRY(pinned_times());
   if (!request.since) CO_TRY(check_history(pinned.front(), std::nullopt));

@@ -22,7 +22,7 @@ namespace {
 
 using namespace archive;
 
-constexpr size_t kPartsForANode = 4, kMostThreads = 512;
+constexpr size_t kMostThreads = 512;
 constexpr Duration kNoteEvery = 1s;
 
 // Hands out the parts of a plan, none before all of the earlier batches are done.
@@ -109,8 +109,7 @@ class ChainSource final : public RestoreSource {
     std::mutex mutex;
     Counts sum;
     int64_t features = 0, reported = 0;
-    const size_t threads =
-        target != nullptr ? std::min(kPartsForANode * target->nodes, kMostThreads) : own_threads_;
+    const size_t threads = target != nullptr ? std::min(target->at_once, kMostThreads) : own_threads_;
     TRY(run_in_threads(threads, [&](unsigned /*thread*/) -> Status {
       std::optional<BlockingLine> line;
       if (target != nullptr) line.emplace(target->cluster);
@@ -138,12 +137,11 @@ class ChainSource final : public RestoreSource {
 
   Result<Counts> take(const PartOrder& order, std::optional<BlockingLine>& line,
                       const RestoreTarget* target) {
-    if (line && nodes_see_it_) {
+    if (line) {
       // Any node can check a part, and a new cluster has few leaders.
       const Result<Bytes> reply = line->call("POST", target->path + "/parts", binary::write(order),
                                              order.loads ? std::optional(order.part.home) : std::nullopt);
       if (!reply.is(Errc::not_found)) return binary::read<Counts>(TRY(reply));
-      nodes_see_it_ = false;
     }
     own_turns_.wait();
     const Finally release([&] { own_turns_.post(); });
@@ -157,7 +155,6 @@ class ChainSource final : public RestoreSource {
   std::shared_ptr<ObjectStore> objects_ = open_objects(place_);
   RestorePlan plan_;
   bool is_resumed_;
-  std::atomic<bool> nodes_see_it_ = true;
   boost::interprocess::interprocess_semaphore own_turns_{own_threads_};  // Bounds the parts in memory here.
 };
 

@@ -12,6 +12,7 @@ namespace varde {
 namespace {
 
 constexpr size_t kCutsAtOnce = 512, kCollectionBytesAtOnce = 8 << 20, kPageBytes = 1 << 20;
+constexpr size_t kPartsForAnIdleNode = 4;
 
 // So that the load spreads from the start. Shards that turn out too small merge again.
 Status split_like_the_source(BlockingLine& line, std::span<const Key> cuts) {
@@ -137,7 +138,8 @@ Status verify_backup(const BackupOptions& options) {
 Status restore_backup(const BackupOptions& options) {
   BlockingLine first(options.cluster);
   const ClusterMap map = TRY(first.map());
-  RestoreTarget target{for_bulk_work(with_every_node(options.cluster, map)), map.nodes.size()};
+  RestoreTarget target{for_bulk_work(with_every_node(options.cluster, map)),
+                       map.nodes.size() * (options.collection.empty() ? kPartsForAnIdleNode : 1)};
   const auto restore = [&](RestoreSource& source) -> Status {
     const uint64_t id = source.manifest().id;
     target.path = fmt::format(

@@ -10,8 +10,8 @@ namespace varde {
 // A cluster that is to get versions.
 struct RestoreTarget {
   ClientOptions cluster;
-  size_t nodes = 0;
-  std::string path;  // Of the restore.
+  size_t at_once = 1;  // How many parts.
+  std::string path;    // Of the restore.
 };
 
 class RestoreSource {
