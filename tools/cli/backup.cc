@@ -24,6 +24,9 @@ void add_backup_commands(CLI::App& app) {
   CLI::App* verify = backup->add_subcommand("verify", "Read a whole backup, and say what it holds");
   const auto add_moment = [&](CLI::App& command) {
     add_destination(command, options->place)->required();
+    command.add_option("--threads", options->threads, "How many parts this machine reads at once")
+        ->capture_default_str()
+        ->check(CLI::Range(1U, kMostParts));
     command.add_option("--at", options->at, "A timestamp or a date in an archive, instead of its latest");
   };
   add_moment(*verify);

@@ -3,7 +3,6 @@
 
 #include <boost/interprocess/sync/interprocess_semaphore.hpp>
 #include <condition_variable>
-#include <thread>
 
 #include "api/admin/manifest.h"
 #include "api/read/binary.h"
@@ -76,8 +75,11 @@ class Dealer {
 
 class ChainSource final : public RestoreSource {
  public:
-  ChainSource(Destination place, RestorePlan plan, bool is_resumed)
-      : place_(std::move(place)), plan_(std::move(plan)), is_resumed_(is_resumed) {}
+  ChainSource(const BackupOptions& options, RestorePlan plan, bool is_resumed)
+      : own_threads_(options.threads),
+        place_(options.place),
+        plan_(std::move(plan)),
+        is_resumed_(is_resumed) {}
 
   [[nodiscard]] const Manifest& manifest() const override { return plan_.manifest; }
   [[nodiscard]] const std::vector<Key>& cuts() const override { return plan_.cuts; }
@@ -150,7 +152,7 @@ class ChainSource final : public RestoreSource {
     return std::move(selected.counts);
   }
 
-  unsigned own_threads_ = std::clamp(std::thread::hardware_concurrency(), 4U, 32U);
+  unsigned own_threads_;
   Destination place_;
   std::shared_ptr<ObjectStore> objects_ = open_objects(place_);
   RestorePlan plan_;
@@ -211,7 +213,7 @@ Result<std::unique_ptr<RestoreSource>> open_chain(const BackupOptions& options, 
     TRY(narrow_to(plan.manifest, options.collection));
     const bool is_resumed = plan.manifest.id == under_way.id && under_way.mark;
     if (is_resumed) plan.skip_to(*under_way.mark);
-    return std::make_unique<ChainSource>(options.place, std::move(plan), is_resumed);
+    return std::make_unique<ChainSource>(options, std::move(plan), is_resumed);
   };
   for (std::set<TimeSpan> links = TRY(list_links(*objects));;) {
     Result<std::unique_ptr<RestoreSource>> source = open(links);
