@@ -8,6 +8,7 @@
 #include "api/http/compression.h"
 #include "api/http/json_object.h"
 #include "api/http/preconditions.h"
+#include "api/names.h"
 #include "api/profile.h"
 #include "api/read/dates.h"
 #include "api/routes.h"
@@ -218,6 +219,12 @@ Reply dispatch(Call& call) {
       if (const char* why = why_closed(call.catalog)) co_return Error{Errc::unavailable, why};
     }
     if (method != "GET") CO_TRY(call.retry_key());
+    if (const auto batch = method != "GET" ? call.header("varde-batch") : std::nullopt) {
+      if (call.workspace != kLiveMap || route.handler != commit_transaction)
+        co_return Error{Errc::invalid, "Varde-Batch is for transactions on the live map"};
+      call.session.batch = CO_TRY(parse_batch(*batch));
+      CO_TRY(co_await call.database.await_format(kArchiveFormat, call.deadline()));
+    }
     // Not a write, which may be the repeat of a commit that the backup has.
     const bool may_tell = method == "GET" && concerns_the_map(call, route);
     if (may_tell) CO_TRY(tell_of_restore(call));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+
 namespace varde::api {
 namespace {
 
@@ -43,6 +45,13 @@ Status check_account_name(std::string_view name) {
   return fail(Errc::invalid,
               "an account's name has up to {} of A-Z, a-z, 0-9 and . _ - @, and starts with no dot",
               kMaxAccountBytes);
+}
+
+Result<uint64_t> parse_batch(std::string_view name) {
+  constexpr size_t kLongest = 200;
+  if (name.empty() || name.size() > kLongest)
+    return fail(Errc::invalid, "a batch's name must have 1 to {} bytes", kLongest);
+  return hash128(name)[0] | 1;
 }
 
 }  // namespace varde::api

@@ -40,7 +40,7 @@ const std::vector<Route>& routes() {
        "OfflineEdits", 200, "Synced"},
       {"GET", "/commits/{commitId}", live, get_commit, "Who made the commit with this timestamp or ETag"},
       {"POST", "/commits/{commitId}/revert", live, revert_commit, "Open a workspace that undoes a commit",
-       {"pick"}, "Revert", 201, "Workspace"},
+       {"pick", "batch"}, "Revert", 201, "Workspace"},
 
       {"GET", "", live, get_landing_page, "The landing page"},
       {"GET", "/conformance", both, get_conformance, "The OGC conformance classes"},

@@ -26,6 +26,7 @@ struct Session {
   std::optional<UnkeyedChange> unkeyed;
   std::function<bool()> has_projected;  // If set: PinScope::projected, for a request in a workspace.
   Duration spent{};                     // Of the request's time, on looking for an earlier try.
+  uint64_t batch = 0;                   // Of a transaction, as in Credits.
 };
 
 // Which replicas may answer a search of the live map. A follower's snapshot may be a little older.

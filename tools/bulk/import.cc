@@ -191,6 +191,9 @@ class Import {
       }
       return status;
     });
+    if (!batch().empty())
+      progress_.note(fmt::format("to undo this import: varde revert {:016x} --batch {}",
+                                 raw(logbook_->opened()), batch()));
     progress_.finish();
     tell_of_edits();
     if (passed_over_ > 0)
@@ -409,11 +412,12 @@ class Import {
       if (edits_ && reason.code == Errc::stale) clashed_ = true;
       return refuse(number, reason);
     };
-    Loader loader(
-        cluster_, options_.collection, on_refusal, [&](uint64_t count) { progress_.add(count, share_read); },
-        {workspace_, options_.upsert, logbook_->earlier_runs(),
-         options_.upsert && !options_.resume.empty() ? &late_ : nullptr,
-         options_.overwrite ? OnClash::overwrite : OnClash::refuse, &passed_over_, takes_given_ids_});
+    Loader loader(cluster_, options_.collection, on_refusal,
+                  [&](uint64_t count) { progress_.add(count, share_read); },
+                  {workspace_, options_.upsert, logbook_->earlier_runs(),
+                   options_.upsert && !options_.resume.empty() ? &late_ : nullptr,
+                   options_.overwrite ? OnClash::overwrite : OnClash::refuse, &passed_over_, takes_given_ids_,
+                   batch(), logbook_->session()});
     while (!stopped_) {
       const NumberedChunk taken = TRY(take_chunk());
       if (taken.chunk.records.empty()) break;
@@ -530,6 +534,11 @@ class Import {
     if (++refused_ <= options_.max_refused) return Done{};
     return fail(Errc::unprocessable, "stopped after more than {} records were refused (--max-refused)",
                 options_.max_refused);
+  }
+
+  // A workspace is reverted as the one commit that it makes.
+  [[nodiscard]] std::string batch() const {
+    return workspace_.empty() && takes_given_ids_ ? logbook_->name() : "";
   }
 
   [[nodiscard]] std::string how_to_resume() const {

@@ -80,6 +80,13 @@ HttpRequest transaction_request(const std::string& workspace, std::string retry_
           binary::write(transaction)};
 }
 
+HttpRequest Loader::request_for(std::string retry_key, const binary::Transaction& transaction) {
+  HttpRequest request = transaction_request(mode_.workspace, std::move(retry_key), transaction);
+  if (!mode_.batch.empty()) request.headers.emplace_back("varde-batch", mode_.batch);
+  if (session_.empty()) session_ = mode_.session;
+  return request;
+}
+
 ClientOptions telling_of_waits(ClientOptions options) {
   options.on_long_wait = [](const std::string& line) { print_note(line); };
   return options;
@@ -145,7 +152,7 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
   size_t run = 0;
   for (;; ++run) {
     const std::string key = run == 0 ? retry_key : fmt::format("{}r{}", retry_key, run);
-    reply = CO_TRY(co_await client_.send(transaction_request(mode_.workspace, key, transaction),
+    reply = CO_TRY(co_await client_.send(request_for(key, transaction),
                                          {.near = key_of_record(batch[half], mode_), .token = &session_}));
     const bool may_have_ended =
         reply.status == 403 ? was_let_in(reply) : half == 0 && blames_the_records(reply);
@@ -279,7 +286,7 @@ Async<Status> Loader::keep_last_on_top(const std::string& retry_key, std::span<c
     if (earlier == 0) continue;
     const std::string key = fmt::format("{}-{}-over-{}", retry_key, record.number, earlier);
     const binary::Transaction again{.writes = {write_of(record, collection_, mode_)}};
-    CO_TRY(co_await client_.fetch(transaction_request(mode_.workspace, key, again), {.token = &session_}));
+    CO_TRY(co_await client_.fetch(request_for(key, again), {.token = &session_}));
   }
   co_return Done{};
 }

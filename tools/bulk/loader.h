@@ -37,6 +37,8 @@ struct LoadMode {
   std::atomic<uint64_t>* passed_over =
       nullptr;                   // Counts the records with a `new_id` that others have stored.
   bool takes_given_ids = false;  // Whether the cluster does.
+  std::string batch;             // Unless empty, the transactions' Varde-Batch,
+  std::string session;           // and a token from its beginning.
 };
 
 // One per thread. Its calls block.
@@ -64,6 +66,7 @@ class Loader {
   Result<bool> has_any_of(BytesView rows);
 
  private:
+  [[nodiscard]] HttpRequest request_for(std::string retry_key, const binary::Transaction& transaction);
   Async<Status> send(std::string retry_key, std::span<const LoadRecord> batch, int merges = 0);
   Async<Status> send_or_merge(std::string retry_key, std::span<const LoadRecord> batch);
   Async<Status> merge_with_present(std::span<const LoadRecord> edits, int merges);

@@ -21,6 +21,11 @@ class Logbook {
   [[nodiscard]] bool has_content_ids() const { return content_ids_; }
   [[nodiscard]] std::string name() const;          // The same in every run.
   [[nodiscard]] std::string resume_value() const;  // Likewise.
+  [[nodiscard]] Timestamp opened() const { return opened_; }
+  [[nodiscard]] std::string session() {  // It has seen that time.
+    const std::scoped_lock lock(mutex_);
+    return session_;
+  }
   [[nodiscard]] size_t earlier_runs() const { return starts_.size() - 1; }
 
   // Fails if the collection of that name is no longer the one that any run first asked about.

@@ -73,14 +73,15 @@ Status stop(const Options& options) {
 }  // namespace
 
 CLI::Option* add_destination(CLI::App& command, Destination& destination) {
-  command.add_option("--endpoint", destination.endpoint, "The URL of a bucket's store")
-      ->envname("AWS_ENDPOINT_URL");
-  command.add_option("--region", destination.region, "A bucket's region, if not us-east-1")
-      ->envname("AWS_REGION");
+  command.add_option("--endpoint", destination.endpoint,
+                     "The URL of a bucket's store; AWS_ENDPOINT_URL sets the default");
+  command.add_option("--region", destination.region, "A bucket's region; AWS_REGION sets the default");
   return command.add_option("folder", destination.location, "A folder, or s3://BUCKET/PREFIX");
 }
 
 Result<Destination> completed(Destination destination) {
+  if (destination.endpoint.empty()) destination.endpoint = from_environment("AWS_ENDPOINT_URL");
+  if (destination.region.empty()) destination.region = from_environment("AWS_REGION");
   const bool is_bucket = destination.is_bucket();
   if (!is_bucket) {
     if (destination.location.empty() || destination.location.find("://") != std::string::npos)

@@ -13,6 +13,7 @@ using simdjson::dom::element;
 
 struct Options {
   Remote remote;
+  std::string batch;
   std::string collection, id, commit, pick, name;
   size_t limit = SIZE_MAX;
   bool json = false;
@@ -78,7 +79,9 @@ Error list_candidates(simdjson::dom::array commits) {
 Status revert(const Options& options) {
   const std::string target =
       fmt::format("/commits/{}/revert{}", api::percent_encode(options.commit),
-                  options.pick.empty() ? "" : "?pick=" + api::percent_encode(options.pick));
+                  !options.batch.empty() ? "?batch=" + api::percent_encode(options.batch)
+                  : options.pick.empty() ? ""
+                                         : "?pick=" + api::percent_encode(options.pick));
   const Bytes body = options.name.empty() ? "{}" : fmt::format(R"({{"name":{}}})", json::quote(options.name));
   HttpRequest request = json_request("POST", target, body);
   const HttpResponse reply = TRY(options.remote.send(request));
@@ -113,6 +116,7 @@ void add_history_commands(CLI::App& app) {
   command = add("revert", "Open a workspace that undoes a commit, and print its id", revert);
   command->add_option("COMMIT", options->commit, "Its timestamp")->required();
   command->add_option("--pick", options->pick, "Which, if several commits have that timestamp");
+  command->add_option("--batch", options->batch, "Undo a whole import, as it printed")->excludes("--pick");
   command->add_option("--name", options->name, "Of the workspace");
 }
 

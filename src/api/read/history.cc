@@ -62,12 +62,17 @@ Result<Revert> parse_revert(const Call& call) {
       return fail(Errc::invalid, "pick must come from a history or a 409, or be a workspace's id, not '{}'",
                   *pick);
   }
+  if (const auto batch = call.parameter("batch")) {
+    if (revert.pick) return Error{Errc::invalid, "a batch takes no pick"};
+    revert.batch = TRY(parse_batch(*batch));
+  }
   JsonParser parser;
   const JsonObject body = TRY(JsonObject::parse(parser, call.request.body, {"name"}));
   revert.name = TRY(body.find<std::string_view>("name")).value_or(revert.name);
   TRY(check_workspace_name(revert.name));
   if (const std::string key = TRY(call.retry_key_with_body()); !key.empty())
-    revert.retry_key = "revert " + encode(std::pair(revert.at, revert.pick)) + key;
+    revert.retry_key = (revert.batch != 0 ? "batch " + encode(revert.batch) : "revert ") +
+                       encode(std::pair(revert.at, revert.pick)) + key;
   return revert;
 }
 

@@ -135,6 +135,7 @@ Result<uint64_t> run(CatalogState& state, const Safekeep& safekeep) {
   return 0;
 }
 
+// A backup's pin without an end holds the horizon too.
 Timestamp advance_safekeeping(CatalogState& state, Duration elapsed) {
   CatalogView& view = state.view;
   if (view.archive && (view.archive->stuck += elapsed) > view.archive->terms.hold + view.archive->terms.step)
@@ -151,7 +152,13 @@ Timestamp advance_safekeeping(CatalogState& state, Duration elapsed) {
     return true;
   });
   for (auto& [id, shelved] : view.shelved) shelved.left -= std::min(shelved.left, elapsed);
-  return archived;
+
+  Timestamp held = archived;
+  for (auto lease = state.leases.lower_bound({Pin::Kind::backup, 0});
+       lease != state.leases.end() && lease->first.first == Pin::Kind::backup; ++lease) {
+    if (lease->second.pin.until == kForever) held = std::min(held, lease->second.pin.at);
+  }
+  return held;
 }
 
 }  // namespace varde::catalog

@@ -59,10 +59,14 @@ std::shared_ptr<const Signature> signature_of(const Context& context, const Plan
     return change.row.layer == live_layer(change.row.layer.collection);
   };
   const auto features = std::ranges::count_if(plan.changes, is_feature);
-  if (!plan.landing && features < (plan.author.empty() || histories.empty() ? 2 : 1)) return nullptr;
+  const uint64_t batch = plan.credits.batch;
+  if (!plan.landing && features < (batch == 0 && (plan.author.empty() || histories.empty()) ? 2 : 1))
+    return nullptr;
 
-  Signature signature{plan.landing ? plan.landing->space : context.env.random().next(), plan.author,
-                      plan.approver};
+  Signature signature{batch != 0     ? batch
+                      : plan.landing ? plan.landing->space
+                                     : context.env.random().next(),
+                      plan.author, plan.approver};
   std::set<CollectionId> changed;
   for (const Change& change : plan.changes | std::views::filter(is_feature))
     changed.insert(changed.end(), change.row.layer.collection);
@@ -74,7 +78,7 @@ std::shared_ptr<const Signature> signature_of(const Context& context, const Plan
     std::ranges::copy_if(changed, std::back_inserter(signature.lasting),
                          [&](CollectionId id) { return histories.contains(id); });
   }
-  if (!plan.landing && features == 1 && signature.lasting.empty()) return nullptr;
+  if (!plan.landing && batch == 0 && features == 1 && signature.lasting.empty()) return nullptr;
   return std::make_shared<const Signature>(std::move(signature));
 }
 

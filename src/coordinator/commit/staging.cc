@@ -32,7 +32,7 @@ Task<Status> Staging::add(std::vector<Change> changes) {
   for (Change& change : changes) {
     if (meter.spent()) co_await meter.refill();
     if (change.after && !revising_) written_bytes_ += change.after->size();
-    if (written_bytes_ > kMostWrittenBytes) co_return writes_too_much();
+    if (written_bytes_ > kMostWrittenBytes && !unlimited_) co_return writes_too_much();
     translate(std::move(change));
     if (batch_.size() * kBatchesPerCommit >= context_.largest_commit ||
         batch_bytes_ * kBatchesPerCommit >= kLargestCommitBytes)
@@ -81,8 +81,18 @@ Task<Status> Staging::send() {
         CO_TRY(co_await Reader(context_, deadline_).fetch(std::move(wanted), ReadTime::exactly(newest_)));
     for (size_t i = 0; i < plan.changes.size(); ++i) plan.changes[i].before = std::move(staged.found[i].row);
   }
-  sent_.push_back(committer_.commit_apart(std::move(plan), deadline_));
+  sent_.push_back(unlimited_ ? start(context_.env, insisting_, insist_on(std::move(plan)))
+                             : committer_.commit_apart(std::move(plan), deadline_));
   co_return Done{};
+}
+
+Task<Result<Timestamp>> Staging::insist_on(Plan plan) {
+  constexpr Duration kRelief = 200ms;
+  while (true) {
+    Result<Timestamp> at = co_await committer_.commit_apart(plan, deadline_);
+    if (!at.is(Errc::overloaded) || context_.env.now() + kRelief >= deadline_) co_return std::move(at);
+    co_await sleep(context_.env, kRelief);
+  }
 }
 
 Task<Status> Staging::await_all_but(size_t batches) {

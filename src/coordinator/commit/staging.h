@@ -23,6 +23,8 @@ class Staging {
   Task<Status> add(std::vector<Change> changes);
   // From now on, the changes that are added replace staged ones. Only for the live map.
   void revise() { revising_ = true; }
+  // For a caller that adds a little at a time. It may then write any amount, at the pace of the disks.
+  void lift_limit() { unlimited_ = true; }
   // Waits until all are stored, and makes the plan give effect to them.
   Task<Status> complete(Plan& plan);
 
@@ -33,6 +35,7 @@ class Staging {
   void translate(Change change);
   void put(Layer layer, FeatureId id, std::optional<Bytes> row);
   Task<Status> send();
+  Task<Result<Timestamp>> insist_on(Plan plan);
   Task<Status> await_all_but(size_t batches);
 
   const Context& context_;
@@ -42,10 +45,11 @@ class Staging {
   Timestamp newest_;  // Of its commits.
   std::vector<GridBox> extent_;
   CollectionId first_collection_ = 0;  // Of its changes to the live map.
-  bool revising_ = false;
+  bool revising_ = false, unlimited_ = false;
   std::vector<Change> batch_;
   size_t batch_bytes_ = 0, written_bytes_ = 0;
   std::deque<Future<Result<Timestamp>>> sent_;
+  Scope insisting_;
 };
 
 }  // namespace varde

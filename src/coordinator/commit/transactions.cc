@@ -249,7 +249,7 @@ class ShortTransaction {
     if (refusal == Vote::Kind::mismatched) CO_TRY(co_await find_earlier_try(deadline_));
     if (refusal == Vote::Kind::clashed) CO_TRY(co_await renew_receipts(present));
 
-    Plan plan{.author = session_.user};
+    Plan plan{.author = session_.user, .credits = {.batch = session_.batch}};
     Status added = co_await add_writes(plan);
     const bool has_neighbours = added && rewriter_.inspection().has_neighbours();
     if (has_neighbours) added = co_await rewriter_.inspection().check_neighbours(plan, deadline_);

@@ -15,6 +15,7 @@ struct HistoryPage {
 struct Revert {
   Timestamp at{};
   std::optional<uint64_t> pick;
+  uint64_t batch = 0;     // Unless zero, it undoes all of this, which began after `at`.
   std::string name;       // Of the workspace.
   std::string retry_key;  // Empty, or stands for the whole request.
 };

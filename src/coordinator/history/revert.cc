@@ -11,7 +11,8 @@ namespace varde {
 namespace {
 
 constexpr size_t kShardsAskedAtOnce = 512, kPagesAtOnce = 4;
-constexpr Duration kTimePerChange = 200us;  // What a large revert may take beyond other requests.
+// What a large revert may take beyond other requests.
+constexpr Duration kTimePerChange = 200us, kTimePerByte = 1us, kMostTimeToCount = 1h;
 
 // Gives `take` every reply for these homes. Each home is in one shard's replies only, however shards split
 // and merge.
@@ -108,16 +109,40 @@ constexpr std::string_view kAmbiguous = "several commits have that timestamp";
 
 bool is_final(const Error& error) { return error.code != Errc::outcome_unknown && !invites_a_retry(error); }
 
+// Shards drop staged rows that the horizon has passed, and a large revert outlasts the recent window.
+Task<> hold_the_horizon(const Context& context) {
+  const Duration pause = std::min<Duration>(context.catalog.view().settings.recent_window / 4, kAnswerWithin);
+  const Pin pin{Pin::Kind::backup, context.env.random().next(), context.clock.now(), {}, 3 * kAnswerWithin,
+                kForever};
+  while (true) {
+    co_await sleep(context.env, pause);
+    std::ignore = co_await context.catalog.add_pin(pin, context.deadline());
+  }
+}
+
 class Reverter {
  public:
-  Reverter(const Context& context, Committer& committer, Timestamp at)
-      : context_(context), committer_(committer), at_(at), deadline_(context.deadline()) {}
+  Reverter(const Context& context, Committer& committer, const Revert& revert)
+      : context_(context),
+        committer_(committer),
+        at_(revert.at),
+        until_(revert.at),
+        batch_(revert.batch),
+        deadline_(context.deadline()) {}
 
   // Gives the candidates if the client must choose.
   Task<Result<std::map<uint64_t, CommitTrace>>> choose(std::optional<uint64_t> pick) {
-    CO_TRY(co_await await_format(context_, kHistoryFormat, deadline_));
+    CO_TRY(co_await await_format(context_, batch_ != 0 ? kArchiveFormat : kHistoryFormat, deadline_));
     CO_TRY(co_await await_snapshot(context_, at_));
-    Traces traces = CO_TRY(co_await trace_commits(context_, at_, deadline_));
+    if (batch_ != 0) {
+      pick = batch_;
+      until_ = CO_TRY(harmless(co_await Reader(context_, deadline_).settled_time()));
+    }
+    // Nobody knows yet how much there is to count. A shard without a leader still ends it as soon as any
+    // request.
+    Traces traces = CO_TRY(co_await trace_commits(context_, until_, deadline_ + kMostTimeToCount, batch_));
+    for (const auto& [commit, trace] : traces.commits) deadline_ += kTimePerChange * trace.changes;
+    deadline_ += kTimePerByte * traces.replaced_bytes;
     CO_TRY(harmless(co_await context_.catalog.refresh(deadline_)));
     const CatalogView& view = context_.catalog.view();
     auto& commits = traces.commits;
@@ -135,7 +160,7 @@ class Reverter {
       co_return std::move(commits);
     std::tie(commit_, trace_) = *commits.begin();
     homes_ = std::move(traces.homes);
-    deadline_ += kTimePerChange * trace_.changes;
+    if (context_.catalog.format() >= kArchiveFormat) holding_.spawn(hold_the_horizon(context_));
     co_return std::map<uint64_t, CommitTrace>();
   }
 
@@ -145,7 +170,8 @@ class Reverter {
     const auto take = [&](KeyRange /*homes*/, CommitRequest::Reply reply) {
       return write_back(draft, std::move(reply.changes));
     };
-    CO_TRY(co_await ask_homes(context_, homes_, {.at = at_, .only = commit_}, kPagesAtOnce, deadline_, take));
+    CO_TRY(co_await ask_homes(context_, homes_, {.at = until_, .only = commit_, .batch = batch_},
+                              kPagesAtOnce, deadline_, take));
     for (const auto& [collection, homes] : revived_) {
       for (const GridBox& area : homes) draft.revive(collection, area);
     }
@@ -172,6 +198,7 @@ class Reverter {
         write_back(draft, std::move(batch[i]), present.found[i]);
       }
       CO_TRY(co_await draft.unload(context_, committer_, deadline_));
+      if (draft.staging()) draft.staging()->lift_limit();
       co_return true;
     };
     co_return co_await reader.in_batches(changes.size(), write);
@@ -192,28 +219,32 @@ class Reverter {
 
   const Context& context_;
   Committer& committer_;
-  Timestamp at_;
+  Timestamp at_, until_;
+  uint64_t batch_;
   Instant deadline_;
   uint64_t commit_ = 0;
   CommitTrace trace_;
   std::vector<KeyRange> homes_;
   std::map<CollectionId, std::vector<GridBox>>
       revived_;  // Around the homes of the features that it brings back.
+  Scope holding_;
 };
 
 }  // namespace
 
-Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant deadline) {
+Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant deadline, uint64_t batch) {
   Traces traces;
   if (at == kNever) co_return traces;
   const auto take = [&](KeyRange homes, CommitRequest::Reply reply) -> Task<Status> {
     if (std::ranges::any_of(reply.commits, [](const auto& commit) { return commit.second.changes > 0; }))
       traces.homes.push_back(homes);
+    traces.replaced_bytes += reply.replaced_bytes;
     for (auto& [commit, trace] : reply.commits) add(traces.commits[commit], std::move(trace));
     co_return Done{};
   };
   const std::vector<KeyRange> everywhere{KeyRange{}};
-  CO_TRY(co_await ask_homes(context, everywhere, {.at = at}, kShardsAskedAtOnce, deadline, take));
+  CO_TRY(co_await ask_homes(context, everywhere, {.at = at, .batch = batch}, kShardsAskedAtOnce, deadline,
+                            take));
   traces.bare_landings =
       std::erase_if(traces.commits, [](const auto& commit) { return commit.second.changes == 0; });
   co_return traces;
@@ -221,7 +252,7 @@ Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant
 
 Task<Result<Reverted>> revert_commit(const Context& context, Committer& committer, Workspaces& workspaces,
                                      Session& session, Revert revert) {
-  Reverter reverter(context, committer, revert.at);
+  Reverter reverter(context, committer, revert);
   const std::string& key = revert.retry_key;
   std::map<uint64_t, CommitTrace> candidates;
   const auto first_try = [&]() -> Task<Result<Workspace>> {

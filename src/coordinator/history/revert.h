@@ -8,12 +8,14 @@ namespace varde {
 
 struct Traces {
   std::map<uint64_t, CommitTrace> commits;
-  size_t bare_landings = 0;     // Further workspaces, of which only the note is left.
+  size_t bare_landings = 0;  // Further workspaces, of which only the note is left.
+  uint64_t replaced_bytes = 0;
   std::vector<KeyRange> homes;  // Of all their changes.
 };
 
 // What is left of the commits with this timestamp, which must not be in the future. It asks every shard.
-Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant deadline);
+Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant deadline,
+                                   uint64_t batch = 0);
 
 Task<Result<Reverted>> revert_commit(const Context& context, Committer& committer, Workspaces& workspaces,
                                      Session& session, Revert revert);

@@ -65,6 +65,7 @@ Task<Result<CommitRequest::Reply>> Leader::serve(const CommitRequest& request) {
     CO_TRY(co_await next_slice(request.key, judge));
   }
   if (scan.stubs) co_return no_longer_whole();
+  if (catalog_.format() < 4) scan.reply.replaced_bytes = 0;
   co_return std::move(scan.reply);
 }
 

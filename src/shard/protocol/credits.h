@@ -5,10 +5,11 @@
 
 namespace varde {
 
-// What the commit of a workspace has beyond one author.
+// What a commit has beyond one author.
 struct Credits {
   std::set<std::string> co_authors;
   std::string message;
+  uint64_t batch = 0;  // Unless zero, it names transactions that can be reverted together. It is odd.
   bool operator==(const Credits&) const = default;
 };
 

@@ -66,12 +66,16 @@ struct CommitRequest {
     std::map<uint64_t, CommitTrace> commits;  // Without `only`.
     std::vector<PastChange> changes;          // With it, a page of them,
     std::optional<Place> next;                // and where the rest begin.
-    Key end = 0;  // Homes from here on are another shard's, and were not looked at.
+    Key end = 0;                  // Homes from here on are another shard's, and were not looked at.
+    uint64_t replaced_bytes = 0;  // Of all the versions that it saw end.
+    static constexpr std::tuple kAdded{Added{4, &Reply::replaced_bytes}};
   };
   Key key = 0, end = kEndKey;
   Timestamp at{};
   std::optional<uint64_t> only;
   Place from;
+  uint64_t batch = 0;  // Unless zero, all its commits up to `at` count as one, and no others count.
+  static constexpr std::tuple kAdded{Added{4, &CommitRequest::batch}};
 };
 
 }  // namespace varde

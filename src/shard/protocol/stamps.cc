@@ -63,6 +63,9 @@ void note_landing(Store& store, const Part& part, Timestamp at) {
   if (written.empty()) return;
   signature.collections.assign(written.begin(), written.end());
   const FeatureId id{*next_key_in(kEverywhere, part.keys.begin), signature.commit};
+  // Two commits of a batch may share a timestamp.
+  if (const std::optional<Version> twin = store.find(kLandingsLayer, id, at); twin && twin->begin == at)
+    return;
   store.insert_until(kLandingsLayer, Feature(note_of(signature, id, bounds_of(part.keys))), at, at + 1ns);
 }
 
@@ -105,7 +108,7 @@ void stamp_part(Store& store, const Part& part, Timestamp at) {
     stamp_writes(store, part, writes, at);
     rest = rest.subspan(writes.size());
   }
-  if (part.landing && part.signature) note_landing(store, part, at);
+  if (part.signature && (part.landing || part.signature->credits.batch != 0)) note_landing(store, part, at);
 }
 
 void stamp_feature(Store& store, const Signature* signature, const RowKey& row, bool exists, Timestamp at) {

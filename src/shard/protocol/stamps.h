@@ -14,8 +14,8 @@
 namespace varde {
 
 inline Layer stamp_layer(CollectionId collection) { return {kLiveMap, Layer::Kind::stamps, collection}; }
-// Each shard that a landing writes to has one note, around all its keys. Its stamp names the collections that
-// it wrote there.
+// Each shard that a landing or a batch's commit writes to has one note, around all its keys. Its stamp names
+// the collections that it wrote there.
 inline constexpr Layer kLandingsLayer{kLiveMap, Layer::Kind::landings};
 
 // The payload of both. A landing's commit is its space.

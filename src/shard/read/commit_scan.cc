@@ -15,21 +15,58 @@ CommitScan::CommitScan(const Store& store, const CommitRequest& request, KeyRang
                        FunctionRef<bool(CollectionId)> existed)
     : reply{.end = std::min(request.end, keys.end)},
       at_(request.at),
+      batch_(request.batch),
       only_(request.only),
       homes_{request.key, reply.end} {
   const auto [first, position] = request.from;
   for (const auto& [layer, info] : store.layers()) {
     if (layer != live_layer(layer.collection)) break;
-    if (layer.collection >= first && info.newest >= at_ && existed(layer.collection))
+    if (layer.collection >= first && (info.newest >= at_ || batch_ != 0) && existed(layer.collection))
       walks_.emplace_back(layer.collection,
                           Walk(kEverywhere, layer.collection == first ? position : Position{}));
   }
   std::ranges::reverse(walks_);
 }
 
+bool CommitScan::find_times(const Store& store, Judge& judge) {
+  std::set<Timestamp> times;
+  const auto read_notes = [&] {
+    store.scan(kLandingsLayer, kEverywhere, {.begun_by = at_}, {}, [&](const Version& note) {
+      if (note.feature.id().tag == batch_) times.insert(note.begin);
+      return true;
+    });
+  };
+  if (batch_ == 0) {
+    times_ = std::set{at_};
+  } else if (judge.attempt(store, read_notes)) {
+    times_ = std::move(times);
+  }
+  return times_.has_value();
+}
+
+std::optional<CommitScan::Changed> CommitScan::changed_by_the_batch(const Store& store,
+                                                                    CollectionId collection,
+                                                                    FeatureId id) const {
+  std::set<Timestamp> times;
+  store.versions_of(live_layer(collection), id,
+                    {.begun_by = *times_->rbegin(), .ended_after = *times_->begin() - 1ns},
+                    [&](const Version& version) {
+                      times.insert({version.begin, version.end});
+                      return true;
+                    });
+  std::erase_if(times, [&](Timestamp at) {
+    return !times_->contains(at) || commit_of(stamp_of(store, collection, id, at), collection, id) != batch_;
+  });
+  if (times.empty()) return std::nullopt;
+  return Changed{*times.begin(), *times.rbegin()};
+}
+
 bool CommitScan::step(const Store& store, Judge& judge) {
-  const Lifetimes begun{.begun_after = at_ - 1ns, .begun_by = at_},
-      ended{.ended_after = at_ - 1ns, .ended_by = at_};
+  if (!times_ && !find_times(store, judge)) return false;
+  if (times_->empty()) return true;
+  const Timestamp before = *times_->begin() - 1ns, last = *times_->rbegin();
+  const Lifetimes begun{.begun_after = before, .begun_by = last},
+      ended{.begun_by = before, .ended_after = before, .ended_by = last};
   for (; !walks_.empty() && !reply.next; walks_.pop_back()) {
     const CollectionId collection = walks_.back().first;
     const auto each = [&](const Version& version) { return visit(store, judge, collection, version); };
@@ -37,7 +74,7 @@ bool CommitScan::step(const Store& store, Judge& judge) {
         !walks_.back().second.step(store, judge, live_layer(collection), {begun, ended}, 4 * kLookUp, each))
       return false;
   }
-  return only_ || trace_landings(store, judge);
+  return only_ || batch_ != 0 || trace_landings(store, judge);
 }
 
 // A feature counts at its new version, or at its old one if it was deleted.
@@ -45,24 +82,31 @@ bool CommitScan::visit(const Store& store, const Judge& judge, CollectionId coll
                        const Version& version) {
   const FeatureId id = version.feature.id();
   if (!homes_.contains(id.home)) return true;
-  if (reply.changes.size() == kPageChanges || bytes_ > kPageBytes) {
-    reply.next = {collection, walks_.back().second.position()};
-    return false;
-  }
-  const bool deleted = version.end == at_;
-  if (deleted && store.find(live_layer(collection), id, at_)) return true;
-  const std::optional<Stamp> stamp = stamp_of(store, collection, id, at_);
+  const Layer layer = live_layer(collection);
+  const std::optional<Changed> when =
+      batch_ == 0 ? Changed{at_, at_} : changed_by_the_batch(store, collection, id);
+  if (!when) return true;
+  const auto [first, last] = *when;
+  const bool deleted = version.end == first;
+  if (deleted) reply.replaced_bytes += version.feature.bytes().size();
+  if (deleted ? store.find(layer, id, first).has_value() : version.begin != first) return true;
+  const std::optional<Stamp> stamp = stamp_of(store, collection, id, first);
   const uint64_t commit = commit_of(stamp, collection, id);
-  const std::optional<Version> before = deleted           ? version
-                                        : only_ == commit ? store.find(live_layer(collection), id, at_ - 1ns)
-                                                          : std::nullopt;
+  std::optional<Version> before, after;
+  (deleted ? before : after) = version;
+  if (only_ == commit && !deleted) before = store.find(layer, id, first - 1ns);
+  if (only_ == commit && last != first) after = store.find(layer, id, last);
   if (judge.missed()) return true;
 
   if (only_ == commit) {
-    stubs |= version.feature.is_stub() || (before && before->feature.is_stub());
+    if (reply.changes.size() == kPageChanges || bytes_ > kPageBytes) {
+      reply.next = {collection, walks_.back().second.position()};
+      return false;
+    }
+    stubs |= (after && after->feature.is_stub()) || (before && before->feature.is_stub());
     PastChange& change = reply.changes.emplace_back(collection, id);
     if (before) bytes_ += change.before.emplace(before->feature.bytes()).size();
-    if (!deleted) bytes_ += change.after.emplace(version.feature.bytes()).size();
+    if (after) bytes_ += change.after.emplace(after->feature.bytes()).size();
     charge(per_kilobyte(1us, version.feature.bytes().size()));
   } else if (!only_ && (stamp || reply.commits.size() < kMostCommits)) {
     CommitTrace& trace = reply.commits[commit];
@@ -79,6 +123,7 @@ bool CommitScan::visit(const Store& store, const Judge& judge, CollectionId coll
     if (!stamp) return true;
     trace.collections.insert(stamp->collections.begin(), stamp->collections.end());
     trace.stamped = true;
+    trace.workspace = batch_ != 0;  // It is kept as long.
     trace.author = stamp->author;
   }
   return true;

@@ -1,4 +1,4 @@
-// Finds what the commits with one timestamp changed, a slice at a time.
+// Finds what the commits with one timestamp, or those of one batch, changed, a slice at a time.
 #pragma once
 
 #include "shard/protocol/past.h"
@@ -17,10 +17,19 @@ class CommitScan {
   bool stubs = false;  // A version is no longer whole, so the reply is void.
 
  private:
+  // When a commit changed a feature. A batch may have done so more than once.
+  struct Changed {
+    Timestamp first{}, last{};
+  };
+  [[nodiscard]] std::optional<Changed> changed_by_the_batch(const Store& store, CollectionId collection,
+                                                            FeatureId id) const;
+  bool find_times(const Store& store, Judge& judge);
   bool visit(const Store& store, const Judge& judge, CollectionId collection, const Version& version);
   bool trace_landings(const Store& store, Judge& judge);
 
   Timestamp at_;
+  uint64_t batch_;
+  std::optional<std::set<Timestamp>> times_;  // Of the commits.
   std::optional<uint64_t> only_;
   KeyRange homes_;
   std::vector<std::pair<CollectionId, Walk>> walks_;  // The next is last.

@@ -39,6 +39,29 @@ class LoneCommit : public testing::Test {
   Stage stage_;
 };
 
+TEST(LargeRevert, MayOutlastTheRecentWindow) {
+  Stage stage({.settings = {.recent_window = 2s}, .largest_commit = 8});
+  const std::string roads = "/collections/" + check::collection_name("roads") + "/items";
+  const Bytes road =
+      fmt::format(R"({{"type":"Feature","geometry":null,"properties":{{"text":"{}"}}}})", Bytes(20'000, 'x'));
+  std::vector<std::string> made;
+  while (made.size() < 6000) {
+    const std::string place(
+        find_header(stage.cluster.call(1, check::post(roads, road))->headers, "location"));
+    made.push_back(place.substr(place.find(roads)));
+  }
+  const std::string workspace = stage.open_workspace();
+  for (const std::string& path : made) ASSERT_EQ(stage.ask(1, {"DELETE", workspace + path}).status, 204);
+  const Timestamp landed = stage.ask(1, check::post(workspace + "/commit")).document.commit.value();
+
+  stage.world.network.latency = 40ms;
+  const Duration began = stage.world.now();
+  const HttpRequest revert = check::post("/commits/" + check::describe(landed) + "/revert");
+  const Result<HttpResponse> reply = stage.cluster.run(stage.cluster.send(0, revert, 5min)).value();
+  EXPECT_EQ(reply->status, 201) << reply->body;
+  EXPECT_GT(stage.world.now() - began, 15s);
+}
+
 TEST_F(LoneCommit, MustBePickedOnceACollectionWithItsResidueHasExpired) {
   make_collections(1, kApart - 1);
   const Timestamp older = commit();
