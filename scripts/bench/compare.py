@@ -141,7 +141,8 @@ class Comparison:
 
     def trial(self, database: Database, rate: float, seconds: int) -> Report:
         print(f"\n== {database.name}: {rate:.0f} a second for {seconds} s", flush=True)
-        timing = ("--seconds", seconds, "--warm-up", round(TRIAL_WARM_UP * max(1, rate / WARM_UP_RATE)))
+        warm_up = self.given.trial_warm_up or round(TRIAL_WARM_UP * max(1, rate / WARM_UP_RATE))
+        timing = ("--seconds", seconds, "--warm-up", warm_up)
         return database.bench(*timing, "--rate", round(rate, -2))[0]
 
     def highest_rate(self, database: Database, peak: float, curve: list[Report]) -> float:
@@ -209,6 +210,7 @@ def main() -> None:
     parser.add_argument("--plot", type=Path, help="write latency against throughput to this SVG file")
     parser.add_argument("--trials", type=int, default=5, help="short open loops of each [%(default)s]")
     parser.add_argument("--trial-seconds", type=int, default=15, help="of a short one [%(default)s]")
+    parser.add_argument("--trial-warm-up", type=int, help="in seconds [15 for each 20,000 a second]")
     parser.add_argument("--long-trials", type=int, default=5, help="of each, at most [%(default)s]")
     parser.add_argument("--long-seconds", type=int, default=120, help="of a long one [%(default)s]")
     parser.add_argument("--only", nargs="+", choices=PARTS, default=PARTS, help="just these parts")

@@ -166,8 +166,14 @@ TEST_F(Narrow, TheCoordinatorOfAWideCommitDiesAsItAnswers) {
   }
 }
 
+// Its shards forget each vote as soon as they may: see shard/vote/old_votes.h.
+class NarrowWithFewVotes : public Narrow {
+ protected:
+  NarrowWithFewVotes() : Narrow({.nodes = 6, .settings = {.recent_window = 5s}}) {}
+};
+
 // The eastern part stays prepared for longer than the west would otherwise remember the outcome.
-TEST_F(Narrow, AShardHearsOfAnOutcomeAMinuteLate) {
+TEST_F(NarrowWithFewVotes, AShardHearsOfAnOutcomeAMinuteLate) {
   const std::vector<ShardState> shards = stage_.cluster.shards(1);
   const ShardState& west = shards[0];
   const auto outside = [&](NodeId node) { return std::ranges::count(west.replicas, node) == 0; };
