@@ -179,8 +179,8 @@ void Reshaper::consider() {
       features_in(stats) > settings.shard_features ? features_to_hold(state_.store()) : features_in(stats);
   const uint64_t rows = stats.rows * env_.thinning();
   const bool large = features > settings.shard_features || stats.live_bytes > settings.shard_bytes;
-  // Pieces make work of their own, just when there is least time for it. So where places are spread already, or
-  // every host can search the shard, it must be more than a host's share.
+  // Pieces make work of their own, just when there is least time for it. So where places are spread already,
+  // or every host can search the shard, it must be more than a host's share.
   const auto stands_out = [&] {
     return demand_.load() > catalog_.cluster_load().mean ||
            (catalog_.breadth() == 1 && catalog_.hosts().size() > group_.members().voters.size());
