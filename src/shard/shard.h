@@ -42,6 +42,7 @@ class Shard : public Machine {
   bool fold_some();  // False if there was nothing to fold, or no memory for that.
   [[nodiscard]] const ShardState& state() const { return state_; }
   [[nodiscard]] const Ledger& ledger() const { return state_.ledger(); }
+  [[nodiscard]] const Membership& members() const { return group_.members(); }
   [[nodiscard]] ShardInfo info() const { return describe_shard(group_, ledger()); }
   [[nodiscard]] const std::shared_ptr<Leader>& leader() const { return leader_; }
   const std::shared_ptr<Follower>& follower();

@@ -97,7 +97,7 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quoru
   rpc.on<Granted>([this](HostId /*from*/, Granted granted) {
     if (Shard* shard = replica_of(granted.grant.group)) shard->follower()->receive(std::move(granted.grant));
   });
-  serve_host_fences(rpc, bulletin);
+  serve_host_fences(router.hosts(), bulletin);
   quorums.on_beat([this](HostId peer) { standing_grants_.send_to(peer); });
   serve_the_cutter(rpc, router, [this](GroupId group) {
     const Shard* shard = replica_of(group);

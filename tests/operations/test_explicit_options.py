@@ -44,6 +44,8 @@ ARGUMENTS = {
     "workspace commit": WORKSPACE,
     "workspace conflicts": WORKSPACE,
     "workspace discard": WORKSPACE,
+    "workspace editors": f"{WORKSPACE} ola",
+    "workspace hand-over": f"{WORKSPACE} ola",
     "workspace open": "edit",
     "workspace rebase": f"{WORKSPACE} --up-to 1",
     "workspace share": f"{WORKSPACE} ola",

@@ -1,6 +1,8 @@
 #include "coordinator/commit/ballot.h"
 
 #include "base/env/fan_out.h"
+#include "base/rules.h"
+#include "coordinator/search/changed_shards.h"
 #include "shard/protocol/outcome.h"
 
 namespace varde {
@@ -29,6 +31,7 @@ Task<Result<Vote>> Ballot::ask_all() {
   // One refusal decides, so the parts that accept need not stay in the way until the slowest has voted.
   std::vector<Key> prepared;
   const auto ask_one = [&](size_t index) -> Task<Result<Vote>> {
+    if (parts_[index]->vouches_until) co_return Vote{Vote::Kind::accepted};  // It decides nothing yet.
     Result<Vote> vote = co_await ask(index, patience);
     if (vote && vote->kind == Vote::Kind::accepted) prepared.push_back(parts_[index]->keys.begin);
     refused_ |= vote && is_refusal(*vote);
@@ -38,12 +41,49 @@ Task<Result<Vote>> Ballot::ask_all() {
     co_return vote;
   };
   votes_ = co_await fan_out(context_.env, parts_.size(), ask_one);
+  for (size_t i = 0; i < parts_.size(); ++i) {
+    if (parts_[i]->vouches_until) votes_[i] = co_await ask_voucher(*parts_[i], terms_.last_vote);
+  }
   for (const Result<Vote>& vote : votes_) {
     if (vote && vote->shard) context_.router.learn(*vote->shard);
   }
   Result<Vote> outcome = decide(votes_);
   announce_outcome(outcome);
   co_return outcome;
+}
+
+// The other votes have fixed the time of the commit. This one records that no other shard changed before it.
+Task<Result<Vote>> Ballot::ask_voucher(const Part& voucher, Instant until) {
+  Result<Vote> so_far = decide(votes_);
+  if (!so_far || so_far->kind != Vote::Kind::committed) co_return so_far;
+  const Timestamp at = so_far->window.earliest;
+  std::vector<Task<std::vector<KeyRange>>> canvasses;
+  canvasses.reserve(voucher.premises.size());
+  for (const Premise& premise : voucher.premises)
+    canvasses.push_back(keys_changed_under(context_, premise.query, premise.at, at));
+  const std::vector<std::vector<KeyRange>> changed = co_await all(context_.env, std::move(canvasses));
+
+  auto part = std::make_shared<Part>(voucher);
+  part->vouches_until = at;
+  for (size_t i = 0; i < changed.size() && enforced("canvass-after-votes"); ++i) {
+    const GridBox area = Predicate::area_of(voucher.premises[i].query);
+    if (!std::ranges::all_of(changed[i], [&](KeyRange keys) { return has_parts_for(area, keys); }))
+      part = nullptr;  // An inquiry, which makes it refuse.
+  }
+  co_return co_await context_.router.call(
+      VoteRequest{voucher.keys.begin, txn_, std::move(part), terms_.expiry}, until);
+}
+
+bool Ballot::has_parts_for(const GridBox& area, KeyRange keys) const {
+  for (auto key = next_key_in(area, keys.begin); key && *key < keys.end;) {
+    charge(100ns);
+    const auto part =
+        std::ranges::upper_bound(parts_, *key, {}, [](const auto& each) { return each->keys.end; });
+    if (part == parts_.end() || !(*part)->keys.contains(*key)) return false;
+    if ((*part)->keys.end == kEndKey) break;
+    key = next_key_in(area, (*part)->keys.end);
+  }
+  return true;
 }
 
 Task<Result<Vote>> Ballot::inquire(Error silence) {

@@ -26,6 +26,8 @@ class Ballot {
  private:
   [[nodiscard]] Task<Result<Vote>> ask(size_t index, Instant until) const;
   Task<Result<Vote>> ask_all();
+  Task<Result<Vote>> ask_voucher(const Part& voucher, Instant until);
+  [[nodiscard]] bool has_parts_for(const GridBox& area, KeyRange keys) const;
   void announce_outcome(const Result<Vote>& outcome);
 
   const Context& context_;

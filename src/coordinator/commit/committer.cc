@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kFirstBackoff = 250us, kLongestBackoff = 32ms, kLongestRelief = 500ms;
 // For a round of votes between distant nodes. An attempt that the deadline cuts short is left in doubt.
 constexpr Duration kTimeToSettle = 350ms;
+// A canvass fails if any shard without a part changes during the votes, which may be always.
+constexpr int kAbortsBeforeAskingAll = 3;
 constexpr Format kQueuesFormat = 4;
 constexpr Duration kLookAtClient = 1100ms;  // Just after the whole seconds at which clients give up.
 
@@ -107,6 +109,7 @@ Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote
     }
     after = plan->after;
     standing.insists = plan->insists;
+    plan->may_canvass = standing.aborts < kAbortsBeforeAskingAll;
     parts = CO_TRY(co_await divide(context_, *plan, standing.first_tried, revision));
   }
   if (parts.empty()) co_return Vote{committed, {after}};
@@ -133,6 +136,7 @@ Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote
   if (outcome) {
     VARDE_CHECK(outcome->kind != committed || outcome->window.earliest > after);
     if (outcome->kind == aborted && has_lapsed(terms.expiry, context_.clock)) standing.unkeyed->slow_down();
+    standing.aborts += outcome->kind == aborted ? 1 : 0;
     standing.crowded = outcome->kind == aborted ? hurried : !outcome->stuck;
   }
   co_return outcome;

@@ -39,6 +39,7 @@ class Committer {
     std::optional<RowKey> known_row;
     std::unique_ptr<RowLines::Ticket> ticket;  // For the last of its places.
     bool insists = false;                      // As its last plan.
+    int aborts = 0;
     std::optional<Error> excuse;
     Duration backoff{}, relief = 4ms;
 

@@ -5,6 +5,7 @@
 #include "base/env/meter.h"
 #include "coordinator/commit/authors.h"
 #include "coordinator/search/cells.h"
+#include "coordinator/search/changed_shards.h"
 #include "shard/protocol/outline.h"
 #include "shard/protocol/overlay.h"
 
@@ -13,7 +14,7 @@ namespace {
 
 // So few parts all name each other, and any of them can finish the commit. More have an anchor.
 constexpr size_t kMostPeers = 8;
-constexpr size_t kExtentBoxes = 16;
+constexpr size_t kExtentBoxes = 16, kMostCanvasses = 64;
 constexpr Duration kCell = 300ns;
 constexpr size_t kRemovalBytes = 256;  // What it counts as to end a copy: about as much as a stub.
 // Each shard gets a copy of every premise that touches it. Beyond this, wide ones are joined into outlines.
@@ -75,7 +76,16 @@ class Divider {
       plan.premises = co_await with_wide_ones_outlined(std::move(plan.premises));
     for (Premise& premise : plan.premises) {
       if (meter_.spent()) co_await meter_.refill();
-      const Cells cells = cells_under(premise);
+      const size_t most_narrow = most_shards_of_a_narrow_read(context_);
+      Cells cells = cells_under(premise, most_narrow + 1);
+      if (cells.size() > most_narrow) {
+        if (plan.may_canvass && wide_.size() < kMostCanvasses &&
+            is_wide(context_, Predicate::area_of(premise.query))) {
+          wide_.push_back(std::move(premise));
+          continue;
+        }
+        cells = cells_under(premise);
+      }
       if ((bytes_ += cells.size() * bytes_of(premise)) > kMostWrittenBytes) co_return reads_too_much();
       for (size_t i = 1; i < cells.size(); ++i) part_of(cells[i]).premises.push_back(premise);
       if (!cells.empty()) part_of(cells.front()).premises.push_back(std::move(premise));
@@ -87,6 +97,7 @@ class Divider {
       if (meter_.spent()) co_await meter_.refill();
       CO_TRY(add(change));
     }
+    if (!wide_.empty()) CO_TRY(co_await add_wide_premises());
     co_return link(author);
   }
 
@@ -157,6 +168,49 @@ class Divider {
       }
     }
     co_return kept;
+  }
+
+  // They get parts only where something has changed. One more part vouches for the other shards.
+  Task<Status> add_wide_premises() {
+    std::vector<Task<std::vector<KeyRange>>> canvasses;
+    for (const Premise& premise : wide_)
+      canvasses.push_back(keys_changed_under(context_, premise.query, premise.at,
+                                             std::max(premise.at, context_.clock.now())));
+    const std::vector<std::vector<KeyRange>> changed = co_await all(context_.env, std::move(canvasses));
+    for (size_t i = 0; i < wide_.size(); ++i) {
+      const GridBox area = Predicate::area_of(wide_[i].query);
+      for (const KeyRange keys : changed[i]) {
+        if (meter_.spent()) co_await meter_.refill();
+        cells_of(area, keys, [&](KeyRange cell) { part_of(cell); });
+      }
+      if (parts_.empty()) part_of(cell_of(first_key(area)));
+    }
+    std::optional<KeyRange> left_out;
+    for (const Premise& premise : wide_) {
+      if (meter_.spent()) co_await meter_.refill();
+      const GridBox area = Predicate::area_of(premise.query);
+      const Key end = end_of(premise.query);
+      for (const auto& [begin, part] : parts_) {
+        charge(kCell);
+        if (begin >= end || !touches(area, {begin, std::min(end, part->keys.end)})) continue;
+        if ((bytes_ += bytes_of(premise)) > kMostWrittenBytes) co_return reads_too_much();
+        part->premises.push_back(premise);
+      }
+      // Near the others if it can be, or every such commit would choose the same shard.
+      for (const Key from : {parts_.begin()->first, Key{0}}) {
+        for_each_cell(*this, area, {from, end}, [&](Key /*key*/, KeyRange cell) {
+          if (!left_out && !parts_.contains(cell.begin)) left_out = cell;
+          return !left_out;
+        });
+      }
+    }
+    if (!left_out) co_return Done{};
+    Part& voucher = part_of(*left_out);
+    voucher.landing.reset();
+    voucher.staged.reset();
+    voucher.premises = std::move(wide_);
+    voucher.vouches_until = kNever;
+    co_return Done{};
   }
 
   Part& part_of(KeyRange cell) {
@@ -269,6 +323,7 @@ class Divider {
   uint16_t residue_;
   Meter meter_{context_.env};
   std::map<Key, std::shared_ptr<Part>> parts_;
+  std::vector<Premise> wide_;
   size_t bytes_ = 0;
 };
 

@@ -34,6 +34,7 @@ struct Plan {
   std::string approver;               // Empty if there is none. It needs an author, and format 2.
   CollectionId first_collection = 0;  // Of those that its overlays write, if that is known.
   Credits credits;
+  bool may_canvass = false;  // For its wide premises, instead of giving all their shards a part.
 };
 
 inline constexpr size_t kMostWrittenBytes = 256 << 20;

@@ -1,7 +1,9 @@
 #include "coordinator/rules/fence.h"
 
+#include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/reader.h"
+#include "shard/protocol/fence.h"
 
 namespace varde {
 namespace {
@@ -23,10 +25,25 @@ std::vector<Key> keys_of_unlike_shards(const Context& context) {
   return keys;
 }
 
+// Gives the shards that must log the fence themselves.
+Task<Canvassed> tell_every_host(const Context& context, const Definitions& definitions) {
+  if (!is_worth_a_canvass(context, kEverywhere)) co_return nobody_canvassed();
+  std::vector<HostId> told = context.catalog.hosts();
+  const auto heard = co_await context.router.hosts().ask(HostFenceRequest{definitions}, told);
+  std::erase_if(told, [&](HostId host) { return heard.silent.contains(host); });
+  // A node that this host has yet to hear of joined after the change, and so knows it.
+  if (heard.silent.empty()) told.clear();
+  Question question;
+  question.fence = {definitions.revision, std::move(told)};
+  question.at = context.clock.now();  // No leader that began before the hosts were told is left out.
+  co_return co_await canvass(context, std::move(question));
+}
+
 Task<Status> tell_every_shard(const Context& context, Instant deadline) {
   const FenceRequest request{0, context.catalog.view().definitions};
   if (request.definitions.revision == 0) co_return Done{};
-  if (const auto fenced = co_await sweep(context, {kEverywhere}, request, deadline); !fenced) {
+  const Canvassed unsure = co_await tell_every_host(context, request.definitions);
+  if (const auto fenced = co_await sweep(context, {kEverywhere}, request, deadline, unsure.rest); !fenced) {
     co_return fail(Errc::outcome_unknown, "not every shard has the change yet, so repeat the request: {}",
                    fenced.error().detail);
   }

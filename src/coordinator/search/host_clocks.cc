@@ -7,11 +7,17 @@ namespace varde {
 
 // Like every message, the reply carries the clock.
 struct HostClockRequest {
-  static constexpr Verb kVerb = 127;
+  static constexpr Verb kVerbOfTree = 127;
   struct Reply {
-    bool is_whole = false;       // None of its replicas is in doubt or missing.
-    HostId last_host = kNoHost;  // Of the cluster, as far as it knows.
+    std::set<NodeId> unsure;     // They have replicas that are in doubt or missing.
+    HostId last_host = kNoHost;  // Of the cluster, as far as they know.
+
+    void merge(Reply other) {
+      unsure.merge(other.unsure);
+      last_host = std::max(last_host, other.last_host);
+    }
   };
+  bool checks_replicas = false;
 };
 
 // Only nodes of format 3 ask.
@@ -22,15 +28,16 @@ struct WallClockRequest {
 
 namespace {
 
-constexpr Duration kPatience = 500ms;
-
 Task<Result<Timestamp>> tell_wall_clock(Env& env) { co_return env.wall_clock(); }
 
-Task<Result<HostClockRequest::Reply>> tell_clock(Rpc& rpc, const Catalog& catalog) {
-  const auto replicas = CO_TRY(co_await rpc.call(rpc.self(), catalog::WhatWaits{}, kPatience));
+Task<HostClockRequest::Reply> tell_clock(Rpc& rpc, const Catalog& catalog, HostClockRequest request) {
   const std::vector<HostId> hosts = catalog.hosts();
-  co_return HostClockRequest::Reply{replicas.waiting.empty() && catalog.has_answered(),
-                                    hosts.empty() ? kNoHost : hosts.back()};
+  HostClockRequest::Reply reply{.last_host = hosts.empty() ? kNoHost : hosts.back()};
+  if (!request.checks_replicas) co_return reply;
+  const auto replicas = co_await rpc.call(rpc.self(), catalog::WhatWaits{}, HostTree::kTimeToAnswer);
+  if (!replicas || !replicas->waiting.empty() || !catalog.has_answered())
+    reply.unsure.insert(node_of(rpc.self()));
+  co_return reply;
 }
 
 // How many nodes are too few to be a majority of any shard.
@@ -48,10 +55,10 @@ size_t smallest_minority(const Router& router) {
 
 }  // namespace
 
-HostClocks::HostClocks(Rpc& rpc, const Router& router, const Catalog& catalog)
+HostClocks::HostClocks(Rpc& rpc, Router& router, const Catalog& catalog)
     : rpc_(rpc), router_(router), catalog_(catalog), round_(rpc.env()) {
-  rpc.serve<HostClockRequest>(
-      [&](HostId /*from*/, HostClockRequest /*request*/) { return tell_clock(rpc, catalog); });
+  router.hosts().serve<HostClockRequest>(
+      [&](const HostClockRequest& request) { return tell_clock(rpc, catalog, request); });
   // What its callers send and read is a part of format 3.
   codec::enrol<WallClockRequest>();
   codec::enrol<std::variant<WallClockRequest::Reply, Error>>();
@@ -67,21 +74,16 @@ Task<Result<Timestamp>> HostClocks::fresh_time(Instant deadline) {
 
 Task<Result<Timestamp>> HostClocks::ask_all() {
   const std::vector<HostId> hosts = catalog_.hosts();
-  std::vector<Task<Result<HostClockRequest::Reply>>> calls;
-  calls.reserve(hosts.size());
-  for (const HostId host : hosts) calls.push_back(rpc_.call(host, HostClockRequest{}, kPatience));
-  const auto replies = co_await all(rpc_.env(), std::move(calls));
-  std::set<NodeId> unsure;
-  bool all_answered = true;
-  for (size_t i = 0; i < hosts.size(); ++i) {
-    if (replies[i] && replies[i]->last_host > hosts.back())
-      co_return Error{Errc::unavailable, "a node has joined"};
-    if (!replies[i] || !replies[i]->is_whole) unsure.insert(node_of(hosts[i]));
-    all_answered &= static_cast<bool>(replies[i]);
-  }
+  auto heard = co_await router_.hosts().ask(HostClockRequest{}, hosts);
+  if (!heard.silent.empty())
+    heard = co_await router_.hosts().ask(HostClockRequest{.checks_replicas = true}, hosts);
+  if (hosts.empty() || heard.merged.last_host > hosts.back())
+    co_return Error{Errc::unavailable, "a node has joined"};
+  std::set<NodeId>& unsure = heard.merged.unsure;
+  for (const HostId host : heard.silent) unsure.insert(node_of(host));
   // A shard that is moving has more voters than any of its majorities is taken from.
-  if (!all_answered &&
-      unsure.size() > std::min<size_t>(smallest_minority(router_), catalog_.view().settings.replicas / 2))
+  if (!heard.silent.empty() &&
+      (unsure.size() > catalog_.view().settings.replicas / 2 || unsure.size() > smallest_minority(router_)))
     co_return Error{Errc::unavailable, "too many nodes are silent"};
   co_return rpc_.clock().now();
 }

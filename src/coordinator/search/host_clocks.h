@@ -13,7 +13,7 @@ namespace varde {
 
 class HostClocks {
  public:
-  HostClocks(Rpc& rpc, const Router& router, const Catalog& catalog);
+  HostClocks(Rpc& rpc, Router& router, const Catalog& catalog);
 
   [[nodiscard]] HostId self() const { return rpc_.self(); }
   // Fails if the nodes that are silent or in doubt could be a shard's majority, and before format 4.
@@ -23,7 +23,7 @@ class HostClocks {
   Task<Result<Timestamp>> ask_all();
 
   Rpc& rpc_;
-  const Router& router_;
+  Router& router_;
   const Catalog& catalog_;
   SharedRound round_;
 };

@@ -434,26 +434,4 @@ Task<Status> Reader::in_batches(size_t items, FunctionRef<Task<Result<bool>>(siz
   co_return Done{};
 }
 
-Task<Result<Timestamp>> Reader::fresh_time(std::vector<GridBox> areas) {
-  StampRequest request{.area = areas.empty() ? kEverywhere : areas.front()};
-  for (const GridBox& area : areas) request.area = request.area.merged(area);
-  const auto round = [&]() -> Task<Result<Timestamp>> {
-    const auto stamps = CO_TRY(co_await sweep(context_, areas, request, deadline_));
-    for (const StampRequest::Reply& stamp : stamps) context_.clock.observe(stamp.at);
-    co_return context_.clock.now();
-  };
-  const bool everywhere = std::ranges::count(areas, kEverywhere) > 0;
-  co_return co_await (everywhere ? context_.fresh_everywhere.join(deadline_, round) : round());
-}
-
-Task<Result<Timestamp>> Reader::settled_time(std::optional<GridBox> only) {
-  const GridBox area = only.value_or(kEverywhere);
-  const auto round = [&]() -> Task<Result<Timestamp>> {
-    const Timestamp at = CO_TRY(co_await fresh_time({area}));
-    CO_TRY(co_await sweep(context_, {area}, StampRequest{.area = area, .settle = at}, deadline_));
-    co_return at;
-  };
-  co_return co_await (area == kEverywhere ? context_.settled_everywhere.join(deadline_, round) : round());
-}
-
 }  // namespace varde

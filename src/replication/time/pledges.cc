@@ -37,8 +37,7 @@ Timestamp Pledges::floor() {
 void Pledges::add_to(RaftMessage& message, HostId to) {
   const raft::Message& inner = message.message;
   if (const BulletinRecord& bulletin = hub_.bulletin.newest();
-      bulletin.revision != 0 && (is_any_of<raft::Vote>(inner) || admits(inner)) &&
-      enforced("pass-on-bulletin"))
+      bulletin.revision != 0 && (is_any_of<raft::Vote>(inner) || admits(inner)))
     message.bulletin = bulletin;
   const Timestamp own_floor = floor();
   if (is_any_of<raft::Vote>(inner) || hands_over(inner)) {

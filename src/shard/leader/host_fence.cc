@@ -1,13 +1,14 @@
 #include "shard/leader/host_fence.h"
 
+#include "catalog/routing/host_tree.h"
 #include "shard/protocol/fence.h"
 
 namespace varde {
 namespace {
 
-Task<Result<HostFenceRequest::Reply>> post(replica::Bulletin& bulletin, Definitions definitions) {
+Task<HostFenceRequest::Reply> post(replica::Bulletin& bulletin, Definitions definitions) {
   bulletin.post({definitions.revision, encode(definitions)});
-  CO_TRY(co_await bulletin.durable());
+  co_await bulletin.durable();
   co_return HostFenceRequest::Reply{};
 }
 
@@ -23,10 +24,9 @@ void HostFence::raise(const Definitions& definitions) {
   if (newest_.revision < definitions.revision) newest_ = definitions;
 }
 
-void serve_host_fences(Rpc& rpc, replica::Bulletin& bulletin) {
-  rpc.serve<HostFenceRequest>([&bulletin](HostId /*from*/, HostFenceRequest request) {
-    return post(bulletin, std::move(request.definitions));
-  });
+void serve_host_fences(HostTree& hosts, replica::Bulletin& bulletin) {
+  hosts.serve<HostFenceRequest>(
+      [&bulletin](const HostFenceRequest& request) { return post(bulletin, request.definitions); });
 }
 
 }  // namespace varde

@@ -6,7 +6,7 @@
 
 namespace varde {
 
-class Rpc;
+class HostTree;
 
 class HostFence {
  public:
@@ -23,6 +23,6 @@ class HostFence {
   Definitions newest_;
 };
 
-void serve_host_fences(Rpc& rpc, replica::Bulletin& bulletin);
+void serve_host_fences(HostTree& hosts, replica::Bulletin& bulletin);
 
 }  // namespace varde

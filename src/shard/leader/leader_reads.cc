@@ -263,7 +263,8 @@ Task<Result<ReviewRequest::Reply>> Leader::serve(const ReviewRequest& request) {
   const auto any = [](const Pending& /*pending*/) { return true; };
   CO_TRY(co_await admit(request.key, newest, any, [&] { return state_.fold_some(); }));
 
-  if (!knows_conversions(catalog_.view(), state_.store(), request.space))
+  if (!knows_conversions(catalog_.view(), state_.store(), request.space) ||
+      (request.search && !knows_conversions(catalog_.view(), *request.search)))
     co_return co_await hear_of_collections(env_, catalog_);
   Judge judge(env_, SIZE_MAX);
   Review review(concurrency_.tools(judge), ledger().keys, request);

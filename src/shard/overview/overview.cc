@@ -108,6 +108,7 @@ Canvassed Overview::compose(const Question& question, const Quorums::Names& pled
   if (question.confirm && enforced("canvass-confirms")) name(quorums_.unconfirmed(pledges));
   if (question.at && enforced("canvass-ceiling")) name(quorums_.beyond_ceiling(*question.at));
   if (enforced("canvass-pending")) name_pending(question, named);
+  if (question.fence) name_unfenced(*question.fence, named);
   RegionLocks& locks = commons_.locks;
   if (question.at && question.settles) locks.raise_floor(*question.at);
   for (const CollectionId collection : question.collections) {
@@ -129,6 +130,21 @@ Canvassed Overview::compose(const Question& question, const Quorums::Names& pled
     if (const std::optional<KeyRange> keys = holdings_.keys_of(id)) answer.rest.push_back(*keys);
   }
   return answer;
+}
+
+void Overview::name_unfenced(const Question::Fence& fence, Named& named) const {
+  const auto is_older = [&](const Pending& pending) { return pending.part->revision < fence.revision; };
+  for (const GroupId id : with_pending_parts_) {
+    if (std::ranges::any_of(leaders_.at(id)->leader()->concurrency().pending(), is_older)) named.insert(id);
+  }
+  if (fence.told.empty()) return;
+  const auto was_told = [&](HostId host) { return std::ranges::binary_search(fence.told, host); };
+  charge(100ns * leaders_.size());
+  for (const auto& [id, shard] : leaders_) {
+    const Membership& members = shard->members();
+    if (!std::ranges::all_of(members.voters, was_told) || !std::ranges::all_of(members.learners, was_told))
+      named.insert(id);
+  }
 }
 
 void Overview::name_pending(const Question& question, Named& named) const {
@@ -157,6 +173,7 @@ Key Overview::name_holders(const Question& question, Layer layer, Named& named) 
   if (since && holdings_.newest(layer) <= *since) return looked_to;
   uint32_t count = 0;
   holdings_.for_each(layer, question.from, [&](GroupId id, KeyRange keys, const Store::LayerInfo& info) {
+    if (keys.begin >= question.until) return false;
     const bool matters = since ? info.newest > *since : info.rows > 0 || info.newest > at;
     if (!matters || !info.bounds.touches(question.area)) return true;
     named.insert(id);

@@ -26,6 +26,7 @@ class Overview {
   Task<> catch_up();
   void look_at(GroupId id);
   [[nodiscard]] bool can_answer(const Question& question) const;
+  void name_unfenced(const Question::Fence& fence, Named& named) const;
   void name_pending(const Question& question, Named& named) const;
   Key name_holders(const Question& question, Layer layer, Named& named) const;  // Returns how far it looked.
 

@@ -64,6 +64,13 @@ struct Question {
   Key from = 0;                // Earlier keys are of no interest.
   uint32_t most = UINT32_MAX;  // Shards for each host to name.
   bool lists = false;
+  Key until = kEndKey;  // Later keys are of no interest.
+  // Names the shards that have an older part pending, or a member that has not been told.
+  struct Fence {
+    uint64_t revision = 0;
+    std::vector<HostId> told;  // In order. Empty if every host was.
+  };
+  std::optional<Fence> fence;
 
   [[nodiscard]] SurveyRequest survey_of(Key key) const;  // The same question of traits, for one shard.
 };

@@ -9,7 +9,7 @@ inline constexpr Format kHostFenceFormat = 4;
 
 // Answered once the host has these definitions or newer ones on its disk, as the fence of all its shards.
 struct HostFenceRequest {
-  static constexpr Verb kVerb = 126;
+  static constexpr Verb kVerbOfTree = 140;
   struct Reply {
     void merge(const Reply& /*other*/) {}
   };

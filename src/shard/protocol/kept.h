@@ -101,7 +101,10 @@ struct Part {
   std::shared_ptr<const CodedRows> coded;      // See shard/state/coded_part.h. May be null.
   uint16_t residue = 0;                        // Of its timestamp, unless zero: see residue_of().
   std::map<RowKey, FieldSet> altered;          // What it changes of features that are only stubs here.
-  static constexpr std::tuple kAdded{Added{2, &Part::anchored}, Added{3, &Part::residue}};
+  // Of a part that votes last, for the shards that a canvass has found unchanged up to this time.
+  std::optional<Timestamp> vouches_until;
+  static constexpr std::tuple kAdded{Added{2, &Part::anchored}, Added{3, &Part::residue},
+                                     Added{4, &Part::vouches_until}};
 
   [[nodiscard]] Timestamp first_time_from(Timestamp least) const {
     return residue == 0 ? least : Timestamp{raw(least) + (residue - raw(least)) % kResidues};

@@ -245,8 +245,9 @@ struct ReviewRequest {
   Key key = 0;
   WorkspaceId space = kLiveMap;
   Timestamp overlay_at{}, since{}, up_to{};
-  bool older_edits = false;  // Edits that rest on something older than the base clash too.
-  static constexpr std::tuple kAdded{Added{2, &ReviewRequest::older_edits}};
+  bool older_edits = false;     // Edits that rest on something older than the base clash too.
+  std::optional<Query> search;  // Only what touches this dependency, which has no notes.
+  static constexpr std::tuple kAdded{Added{2, &ReviewRequest::older_edits}, Added{4, &ReviewRequest::search}};
 };
 
 struct DependenciesRequest {

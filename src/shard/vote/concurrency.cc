@@ -86,7 +86,7 @@ Vote Concurrency::evaluate(const Pending& mine, const Validation& validation) {
   const Part& part = *mine.part;
   const Store& store = state_.store();
   Timestamp above = part.after;
-  Timestamp latest = kForever;
+  Timestamp latest = part.vouches_until.value_or(kForever);
 
   for (size_t i = 0; i < part.writes.size(); ++i) {
     using enum RowWrite::Expect;
@@ -108,7 +108,7 @@ Vote Concurrency::evaluate(const Pending& mine, const Validation& validation) {
     above = std::max(above, premise.at);
   }
   const Timestamp first_change = validation.first_change();
-  if (first_change != kForever && enforced("newer-versions")) latest = first_change - 1ns;
+  if (first_change != kForever && enforced("newer-versions")) latest = std::min(latest, first_change - 1ns);
   pending_.first_rival(mine, [&](const Pending& theirs) {
     if (enforced("prepared-writes") && theirs.writes_what_is_read_by(mine)) {
       latest = std::min(latest, theirs.window.earliest - 1ns);

@@ -53,6 +53,12 @@ void Dependencies::expire(Instant now) {
   std::erase_if(latest_, [&](const auto& kept) { return kept.second.used + kIdleLifetime < now; });
 }
 
+void Effects::assume(const Query& search) {
+  searches_.emplace(search.collection,
+                    Deferred<QuerySet>(tools_.judge.env(), Predicate::cost_to_compile(search),
+                                       [search] { return QuerySet(std::vector{search}); }));
+}
+
 bool Effects::concerns(CollectionId collection, Feature image) {
   return Overlay(tools_.store, space_, at_).writes(collection, image.id()) ||
          alters(collection, std::nullopt, image);

@@ -48,6 +48,8 @@ class Effects {
  public:
   Effects(Tools tools, WorkspaceId space, Timestamp at = kLatest) : tools_(tools), space_(space), at_(at) {}
 
+  void assume(const Query& search);  // In place of those that have notes in its collection.
+
   // Cheap, and false for most changes that have no effect. `image` is the old one or the new one.
   bool concerns(CollectionId collection, Feature image);
   std::vector<Query> reads_of(CollectionId collection, Feature image);  // Those that it matches.

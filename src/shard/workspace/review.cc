@@ -10,6 +10,11 @@ Review::Review(Tools tools, KeyRange keys, const ReviewRequest& request)
       overlay_at_(request.overlay_at),
       effects_(tools, request.space, request.overlay_at),
       reply_{.end = keys.end} {
+  if (request.search) {
+    effects_.assume(*request.search);
+    walks_.emplace_back(request.search->collection, Predicate::area_of(*request.search));
+    return;
+  }
   const Overlay overlay(tools.store, request.space, request.overlay_at);
   for (const CollectionId collection : overlay.collections()) {
     if (const std::optional<GridBox> area = overlay.reach(collection)) walks_.emplace_back(collection, *area);

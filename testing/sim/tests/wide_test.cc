@@ -18,7 +18,7 @@ class WideCommit : public testing::Test {
       cuts.push_back(key_at({index % 20 * 4, 2 + index / 20 * 4}));
     EXPECT_LT(stage_.ask(1, split_request(cuts)).status, 300);
     stage_.world.run_for(10s);
-    const std::string everything = stage_.search(1, {0, 0, 80, 44}).document.receipt;
+    const std::string everything = receipt_of_everything();
     commit_ = check::post("/transactions", check::transaction_body({everything}, {house_in(town(0))}));
     stage_.world.watch = [this](HostId, HostId, BytesView message) {
       const auto verb = Decoder(message).read<Verb>();
@@ -27,14 +27,29 @@ class WideCommit : public testing::Test {
     };
   }
 
+  // Each shard then has a change that leaves the answer as it is, since a commit would skip one that has
+  // none.
+  std::string receipt_of_everything() {
+    constexpr check::Area kAll{0, 0, 80, 44};
+    if (stage_.cluster.options().release.format < 4) return stage_.search(1, kAll).document.receipt;
+    check::Write blanket = river();
+    blanket.item.shape->bounds = kAll;
+    blanket.ref.id = stage_.commit(1, {blanket}).document.ids.at(0);
+    const std::string receipt = stage_.search(1, kAll, "&properties=").document.receipt;
+    EXPECT_EQ(stage_.commit(1, {{check::Write::Op::update, blanket.ref, {.fields = {77}}, 1}}).status, 200);
+    stage_.world.run_for(30s);  // Until their votes are forgotten.
+    return receipt;
+  }
+
   std::map<Verb, size_t> sent_, bytes_;
   Stage stage_;
   HttpRequest commit_;
 };
 
+// It has no room for a feature in every shard, so it keeps to the format in which each has a part anyway.
 class WideCommitInLittleMemory : public WideCommit {
  protected:
-  WideCommitInLittleMemory() : WideCommit({.nodes = 3, .memory_bytes = 32 << 10}) {}
+  WideCommitInLittleMemory() : WideCommit({.nodes = 3, .memory_bytes = 32 << 10, .release = {"0.3.0", 3}}) {}
 };
 
 TEST_F(WideCommitInLittleMemory, IsNotRefusedForTheRoomThatItsOwnPartsTake) {
@@ -73,7 +88,7 @@ TEST_F(WideCommit, IsUndoneSoonThoughItsAnchorHasRefused) {
   constexpr check::Area kCorner{0, 0, 1, 1};
   const std::string root = stage_.open_workspace();
   ASSERT_EQ(stage_.ask(1, check::get(root + check::items_target({.area = kCorner}, 10))).status, 200);
-  const std::string everything = stage_.search(1, {0, 0, 80, 44}).document.receipt;
+  const std::string everything = receipt_of_everything();
   ASSERT_EQ(stage_.ask(1, check::post(root + "/hold")).status, 200);
   sent_.clear();
   Scope scope;
