@@ -3,6 +3,7 @@
 import { Changes } from "./changes.js";
 import { Clashes } from "./clashes.js";
 import { showCluster } from "./cluster.js";
+import { showColleagues } from "./colleagues.js";
 import { byId, onClick } from "./dom.js";
 import { Editor } from "./editor.js";
 import { Finder } from "./finder.js";
@@ -26,6 +27,7 @@ const clashes = new Clashes(map, layers);
 const refusals = new Refusals(map, layers);
 const editor = new Editor(map, layers, refusals);
 const workspaces = new Workspaces(layers, editor, clashes, refusals);
+const listColleagues = showColleagues(map, workspaces);
 const sharing = new Sharing(workspaces, changes);
 const past = new History(map, workspaces, changes);
 
@@ -78,6 +80,7 @@ workspaces.onEnter = remember;
 workspaces.onSwitch = () => [finder, changes, past, refusals].forEach((panel) => panel.clear());
 changes.onShow = () => sharing.show();
 workspaces.onDescribe = () => {
+  listColleagues();
   sharing.show();
   editor.isReadOnly = workspaces.isGuest;
   if (workspaces.isGuest && !changes.isOpen) changes.open();

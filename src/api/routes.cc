@@ -61,7 +61,7 @@ const std::vector<Route>& routes() {
       {"PATCH", "/snapshots/{snapshotId}", live, renew_snapshot, "Renew a pin", {}, "Renewal", 200, "Snapshot"},
       {"DELETE", "/snapshots/{snapshotId}", live, delete_snapshot, "Release a pin", {}, "", 204},
 
-      {"GET", "/workspaces", live, list_workspaces, "List the open workspaces"},
+      {"GET", "/workspaces", live, list_workspaces, "List your open workspaces, or everyone's in a box", {"bbox"}},
       {"POST", "/workspaces", live, open_workspace, "Open a workspace",
        {"bbox-crs"}, "NewWorkspace", 201, "Workspace"},
       {"GET", "", workspace, get_workspace, "Describe a workspace; also its landing page", {}, "", 200, "Workspace"},
@@ -78,6 +78,7 @@ const std::vector<Route>& routes() {
       {"DELETE", kDependency, workspace, drop_dependencies, "Drop a recorded read", {}, "", 204},
       {"GET", "/conflicts", workspace, list_conflicts, "List the clashes with the live map",
        {"limit", "cursor", "crs"}, "", 200, "Conflicts"},
+      {"GET", "/violations", workspace, list_violations, "List what the rules would refuse"},
       {"POST", "/rebase", workspace, rebase_workspace, "Move the base, answering the clashes", {"crs"}, "Rebase"},
       {"POST", "/hold", workspace, take_hold, "Make clashing writes wait for a few seconds"},
       {"DELETE", "/hold", workspace, release_hold, "Release the hold", {}, "", 204},

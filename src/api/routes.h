@@ -51,6 +51,9 @@ Reply patch_collection(Call& call);
 Reply get_schema(Call& call);
 Reply get_queryables(Call& call);
 
+// api/collection/rules.cc
+Reply list_violations(Call& call);
+
 // api/collection/deletion.cc
 Reply delete_collection(Call& call);
 

@@ -11,6 +11,7 @@
 #include "coordinator/workspace/landing.h"
 #include "coordinator/workspace/old_reads.h"
 #include "coordinator/workspace/own_changes.h"
+#include "coordinator/workspace/whereabouts.h"
 
 namespace varde {
 Database::Database(Rpc& rpc, Router& router, Catalog& catalog, size_t reply_bytes, size_t largest_commit)
@@ -139,6 +140,14 @@ Task<T> Database::Parts::with_lander(Session& session, WorkspaceId id, Task<T> (
   CO_TRY(co_await widen_old_reads(context, workspaces, session, id));
   Lander lander(context, committer, workspaces, session, id);
   co_return co_await (lander.*step)(std::move(args)...);
+}
+
+Task<Result<std::vector<Whereabouts>>> Database::workspaces_near(Box degrees, Instant deadline) {
+  return find_workspaces_near(parts_->context, degrees, deadline);
+}
+
+Task<Result<Violations>> Database::violations(Session& session, WorkspaceId id) {
+  return parts_->with_lander(session, id, &Lander::violations);
 }
 
 Task<Result<Conflicts>> Database::conflicts(Session& session, WorkspaceId id, uint32_t limit,

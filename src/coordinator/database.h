@@ -236,6 +236,7 @@ class Keys;
 struct HistoryPage;  // These are in coordinator/history/past.h.
 struct Revert;
 struct Reverted;
+struct Whereabouts;  // In coordinator/workspace/whereabouts.h.
 
 class Database {
  public:
@@ -291,6 +292,7 @@ class Database {
                                          std::string retry_key);
   Task<Result<Workspace>> workspace(Session& session, WorkspaceId id);
   Task<Result<std::vector<Workspace>>> workspaces(Session& session);  // The open ones.
+  Task<Result<std::vector<Whereabouts>>> workspaces_near(Box degrees, Instant deadline);
   Task<Status> discard(Session& session, WorkspaceId id);
   Task<Result<std::vector<Dependency>>> dependencies(Session& session, WorkspaceId id);
   Task<Status> drop_dependencies(Session& session, WorkspaceId id, std::optional<FeatureId> only);
@@ -300,6 +302,7 @@ class Database {
   Task<Result<Workspace>> approve(Session& session, WorkspaceId id, std::string shown);
   Task<Status> withdraw_approval(Session& session, WorkspaceId id);
   Task<Result<Conflicts>> conflicts(Session& session, WorkspaceId id, uint32_t limit, std::string cursor);
+  Task<Result<Violations>> violations(Session& session, WorkspaceId id);  // That a commit would list now.
   Task<Result<Outcome>> rebase(Session& session, WorkspaceId id, Rebase rebase);
   Task<Result<Duration>> hold(Session& session, WorkspaceId id);
   Task<Status> release_hold(Session& session, WorkspaceId id);

@@ -1,10 +1,11 @@
 """The map page beside other people."""
 
 import pytest
+from cluster import wait_until
 from service import delete, insert, move, point
 
 pytest.importorskip("selenium.webdriver")
-from browser import HERE, THERE, YONDER, id_of  # noqa: E402
+from browser import HERE, MARKUP, THERE, YONDER, id_of  # noqa: E402
 
 
 def test_commits_appear_without_a_reload(own_map, page):
@@ -42,3 +43,14 @@ def test_it_asks_before_it_deletes_on_the_live_map(own_map, page):
     page.answer(False)
     page.save('{"kept": true}')
     assert [one["properties"] for one in own_map.features("roads")] == [{"kept": True}]
+
+
+def test_it_shows_where_others_are_working(own_map, page):
+    mine = own_map.workspace(name="Mine", bbox=[*HERE, *THERE])
+    own_map.workspace(name="Far", bbox=[0, 0, 1, 1])
+    own_map.workspace(name=MARKUP).add("roads", point(*HERE), point(9.518, 47.138))
+    page.visit(own_map.url, id_of(mine))
+    page.wait_for("#colleagues", "last wrote")
+    assert page.texts("#colleagues button") == [MARKUP]
+    page.click("#colleagues button")
+    wait_until(lambda: page.shows(*HERE) and not page.shows(*THERE))

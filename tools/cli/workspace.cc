@@ -89,6 +89,13 @@ Result<Json> send_rebase(const Options& options, std::string_view up_to) {
       fmt::format(R"({{"upTo":{},"resolve":[{}]{}}})", json::quote(up_to), fmt::join(answers, ","), others));
 }
 
+std::string describe_whereabouts(simdjson::dom::element one) {
+  std::string line = fmt::format("{}  {}", text(one["id"]), json::quote(text(one["name"])));
+  if (one["owner"].is_string()) line += fmt::format("  {}", text(one["owner"]));
+  if (one["lastWrite"].is_string()) line += fmt::format(", last written {}", text(one["lastWrite"]));
+  return line;
+}
+
 Status open(const Options& options) {
   const auto box = [](const std::vector<double>& edges) {
     return fmt::format("[{}]", fmt::join(edges, ","));
@@ -108,14 +115,23 @@ Status open(const Options& options) {
   fmt::print("{}\n", text(opened["id"]));
   fmt::print(stderr, "Edit it at {0}/workspaces/{1} or {0}/map#workspace={1}\n", options.remote.url,
              text(opened["id"]));
+  if (!opened["overlaps"].is_array()) return Done{};
+  for (const simdjson::dom::element other : opened["overlaps"])
+    fmt::print(stderr, "Also at work there: {}\n", describe_whereabouts(other));
+  return Done{};
+}
+
+Status violations(const Options& options) {
+  const Json reply = TRY(options.call("GET", "/violations"));
+  for (const simdjson::dom::element one : reply["violations"]) fmt::print("{}\n", text(one["detail"]));
   return Done{};
 }
 
 Status list(const Options& options) {
-  const Json all = TRY(options.remote.call("GET", "/workspaces"));
+  const std::string query = options.bbox.empty() ? "" : fmt::format("?bbox={}", fmt::join(options.bbox, ","));
+  const Json all = TRY(options.remote.call("GET", "/workspaces" + query));
   for (const simdjson::dom::element one : all["workspaces"]) {
-    std::string line = fmt::format("{}  {}", text(one["id"]), json::quote(text(one["name"])));
-    if (one["owner"].is_string()) line += fmt::format("  {}", text(one["owner"]));
+    std::string line = describe_whereabouts(one);
     if (const auto editors = texts_in(one["editors"]); !editors.empty())
       line += fmt::format(" with {}", fmt::join(editors, ", "));
     if (one["approvedBy"].is_string()) line += fmt::format(", approved by {}", text(one["approvedBy"]));
@@ -277,7 +293,10 @@ void add_workspace_command(CLI::App& app) {
       ->expected(4);
   add_names("--editors", options->editors, "The accounts that may work in it too");
   add_names("--reviewers", options->reviewers, "The accounts that may look; '*' for all");
-  group.add("list", "List the open workspaces", list);
+  group.add("list", "List the open workspaces", list)
+      ->add_option("--bbox", options->bbox, "West,south,east,north: everyone's that are at work there")
+      ->delimiter(',')
+      ->expected(4);
   command = add_step("share", "Choose who may look", share);
   CLI::Option_group* whom = command->add_option_group("Who");
   whom->add_option("ACCOUNT", options->reviewers, "All that may; '*' for every account");
@@ -297,6 +316,7 @@ void add_workspace_command(CLI::App& app) {
       ->add_option("--shown", options->shown, "As `changes` printed it")
       ->required();
   add_step("withdraw", "Withdraw the approval", withdraw);
+  add_step("violations", "List what the rules would refuse", violations);
   add_step("conflicts", "List the clashes with the live map", conflicts)
       ->add_flag("--json", options->json, "One a line, with base, mine, theirs and merged");
   command = add_step("rebase", "Answer listed clashes, and print the new base", rebase);

@@ -206,6 +206,11 @@ class Client(Definitions, History, Map):
     def workspaces(self) -> list[Workspace]:
         return [Workspace(self._transport, one, self._crs) for one in self._get("/workspaces")["workspaces"]]
 
+    def working_in(self, bbox: BBox) -> list[Json]:
+        """Everyone's workspaces in a box of longitude and latitude, whatever the client's `crs`."""
+        query = {"bbox": self._area_query(bbox, None)["bbox"]}
+        return list(self._transport.send("GET", "/workspaces", query=query).checked()["workspaces"])
+
     def _get(self, path: str) -> Json:
         return self._transport.send("GET", path).checked()
 

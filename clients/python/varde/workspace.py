@@ -50,6 +50,7 @@ class Workspace(Map):
         self.id: str = description["id"]
         self.name: str = description["name"]
         self.owner: str | None = description.get("owner")
+        self.overlaps: list[Json] | None = description.get("overlaps")  # Others in its area, as it opened.
         self._commit = Tries()
         self._landed = False
         super().__init__(transport, f"/workspaces/{self.id}", crs)
@@ -87,6 +88,10 @@ class Workspace(Map):
         """Who has approved its changes as they are now."""
         approver: str | None = self._transport.send("GET", self._root).checked().get("approvedBy")
         return approver
+
+    def violations(self) -> list[Json]:
+        """What the rules would refuse, as in RuleBroken."""
+        return list(self._transport.send("GET", f"{self._root}/violations").checked()["violations"])
 
     def conflicts(self) -> Review:
         clashes, last_page = self._listing("conflicts", Clash.parse)

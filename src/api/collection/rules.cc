@@ -1,5 +1,6 @@
 #include "api/collection/rules.h"
 
+#include "api/routes.h"
 #include "coordinator/backup/manifest.h"
 #include "coordinator/rules/suspect.h"
 
@@ -119,6 +120,11 @@ std::vector<JsonText::Member> describe_rules(const CatalogView& view, const Coll
 
 HttpResponse refuse_violations(const Violations& violations) {
   return problem(422, "unprocessable", refusal_of(violations).detail, {{"violations", list_of(violations)}});
+}
+
+Reply list_violations(Call& call) {
+  const Violations violations = CO_TRY(co_await call.database.violations(call.session, call.workspace));
+  co_return respond(200, JsonText::object({{"violations", list_of(violations)}}));
 }
 
 Task<Status> add_rules(Call& call, const JsonObject& body, Collection& wanted) {

@@ -4,6 +4,7 @@
 #include "api/names.h"
 #include "api/routes.h"
 #include "api/write/conflicts.h"
+#include "api/write/overlaps.h"
 #include "map/feature/nearness.h"
 
 namespace varde::api {
@@ -224,6 +225,7 @@ Result<Rebase> parse_rebase(const Call& call) {
 }  // namespace
 
 Reply list_workspaces(Call& call) {
+  if (call.parameter("bbox")) co_return co_await list_workspaces_in_box(call);
   const std::vector<Workspace> open = CO_TRY(co_await call.database.workspaces(call.session));
   const std::vector<JsonText> list = CO_TRY(co_await describe_all(call, open, JsonText()));
   co_return respond(200, JsonText::object({{"workspaces", list}}));
@@ -244,7 +246,10 @@ Reply open_workspace(Call& call) {
   const PinScope scope = CO_TRY(co_await pin_scope(call, wanted.bbox));
   const Workspace workspace =
       CO_TRY(co_await call.database.open_workspace(call.session, std::move(wanted), scope, key));
-  co_return respond_with_new(call, workspace);
+  const Bytes overlaps = (co_await overlaps_of(call, workspace)).text();
+  HttpResponse response = CO_TRY(respond_with_new(call, workspace));
+  if (!overlaps.empty()) response.body.insert(response.body.size() - 1, R"(,"overlaps":)" + overlaps);
+  co_return std::move(response);
 }
 
 Result<HttpResponse> respond_with_new(Call& call, const Workspace& workspace) {

@@ -8,6 +8,7 @@
 namespace varde {
 namespace {
 
+constexpr Format kPlacesFormat = 4;
 constexpr size_t kMostEarlierStates = 32, kMostEarlierBytes = 256 << 10;
 
 Edit next_edit(const Lookup& was, const FieldSet& fields, const std::optional<Bytes>& image, Format format) {
@@ -172,6 +173,11 @@ void Draft::put(const FeatureKey& key, const Lookup& was, const std::optional<Ro
   edit.is_void = !base && !image;
   if (edit.is_void && !is_a_name) return unwrite(key, was);
   if (base) keep_history_of(key.id, base);
+  const auto note_place = [&](Feature feature) {
+    if (feature.has_geometry()) extend(record.places[key.collection], feature.box());
+  };
+  if (base) note_place(base->feature());
+  if (image) note_place(Feature(*image));
   const GridBox box = base ? base->feature().box() : box_of(key.id.home);
   change(
       {{edit_layer(id(), key.collection), key.id}, was.edit, make_note(key.id, box, encode(edit)), new_id});
@@ -287,6 +293,7 @@ void Draft::resume(const Draft& earlier) {
   staging_ = earlier.staging_;
   written_ = earlier.written_;
   record.edition = earlier.record.edition;
+  record.places = earlier.record.places;
   record.rows = std::max(record.rows, earlier.record.rows) + 1;
   for (const GridBox& box : earlier.record.extent) extend(record.extent, box);
   if (earlier.record.pinned) keep_history_in(*earlier.record.pinned);
@@ -306,6 +313,11 @@ Task<Result<Plan>> Draft::finish(const Context& context, Committer& committer, I
     CO_TRY(harmless(pinned));
   }
   if (record.content() != old.content()) record.about.approver.clear();
+  if (context.catalog.format() < kPlacesFormat) {
+    record.places.clear();
+  } else if (record.content() != old.content()) {
+    record.last_write = context.clock.now();
+  }
   for (const CollectionId id : written_) {
     if (context.catalog.format() >= 2) record.newest_collection = std::max(record.newest_collection, id);
     if (context.catalog.format() < 3 || record.written.contains(id)) continue;

@@ -30,8 +30,12 @@ struct WorkspaceRecord {
   bool written_is_whole = false;                // and whether it had no earlier writes.
   // Collections that were deleted with its edits, and whether a commit has been refused for that.
   std::map<std::string, bool> lost;
+  // Around the geometries that it has written or replaced since format 4, and when its changes last altered.
+  std::map<CollectionId, std::vector<GridBox>> places;
+  Timestamp last_write{};
   static constexpr std::tuple kAdded{Added{2, &WorkspaceRecord::idle_editions},
-                                     Added{3, &WorkspaceRecord::last_rebase}};
+                                     Added{3, &WorkspaceRecord::last_rebase},
+                                     Added{4, &WorkspaceRecord::places}};
 
   // While this stays the same, so does the listing of its changes.
   [[nodiscard]] uint64_t content() const { return edition - idle_editions; }

@@ -25,6 +25,7 @@ class Lander {
         deadline_(context.deadline() - session.spent) {}
 
   Task<Result<Conflicts>> conflicts(uint32_t limit, std::string cursor);
+  Task<Result<Violations>> violations();
   Task<Result<Outcome>> rebase(Rebase rebase);
   Task<Result<Duration>> hold();
   Task<Status> release_hold();
