@@ -5,7 +5,9 @@ import json
 import os
 import shutil
 import subprocess
+from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -15,7 +17,7 @@ CACHE = Path(__file__).parent.parent / ".cache"
 KEY, SECRET = "varde-test", "a/secret+of=the-test"
 
 
-def weed():
+def weed() -> str:
     found = shutil.which("weed") or CACHE / "seaweedfs/bin/weed"
     CACHE.mkdir(exist_ok=True)
     with open(CACHE / "seaweedfs.lock", "w") as lock:
@@ -23,13 +25,17 @@ def weed():
         if not Path(found).exists():
             if not shutil.which("micromamba"):
                 pytest.skip("install SeaweedFS, or micromamba to fetch it")
-            fetch = ["micromamba", "create", "-q", "-y", "-p", CACHE / "seaweedfs", "-c", "conda-forge"]
+            fetch = ["micromamba", "create", "-q", "-y", "-p", f"{CACHE}/seaweedfs", "-c", "conda-forge"]
             subprocess.run([*fetch, "seaweedfs"], check=True)
-    return found
+    return str(found)
+
+
+def succeeds(command: list[str]) -> bool:
+    return subprocess.run(command, check=False).returncode == 0
 
 
 @contextmanager
-def object_store(folder, bucket):
+def object_store(folder: Path, bucket: str) -> Iterator[dict[str, str]]:
     """Yields the environment in which `varde` reaches it."""
     first = free_ports(8)
     ports = {name: first + 2 * n for n, name in enumerate(("master", "volume", "filer", "s3"))}
@@ -55,7 +61,7 @@ def object_store(folder, bucket):
     ):
         try:
             for step in [[f"{url}/{bucket}"]] + 3 * [[f"{url}/{bucket}/ready", "-d", "x"]]:
-                wait_until(lambda step=step: subprocess.run(put + step, check=False).returncode == 0, 60)
+                wait_until(partial(succeeds, put + step), 60)
             yield os.environ | {
                 "AWS_ENDPOINT_URL": url,
                 "AWS_ACCESS_KEY_ID": KEY,
