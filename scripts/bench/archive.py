@@ -90,7 +90,8 @@ def measure_peak(cluster: Varde, folder: Path, seconds: int) -> None:
     archived = peak()
     lag = cluster.call("GET", "/cluster/archive")["lagSeconds"]
     print(
-        f"Peak: {without:,.0f} a second alone, {archived:,.0f} archived ({archived / without - 1:+.1%}), then {lag:.0f} s behind",
+        f"Peak: {without:,.0f} a second alone, {archived:,.0f} archived "
+        f"({archived / without - 1:+.1%}), then {lag:.0f} s behind",
         flush=True,
     )
 
@@ -110,7 +111,8 @@ def measure_restore(setup: Setup, folder: Path, nodes: int, size: float, count: 
             raise RuntimeError("the restore failed, or has other features")
         each = size * min(nodes, 3) / nodes / took
         print(
-            f"Restore to {nodes} nodes: {took:.1f} s, {checked:.1f} of them to check; each stored {each:.0f} MB/s; {cpu:.0f} CPU-s",
+            f"Restore to {nodes} nodes: {took:.1f} s, {checked:.1f} of them to check; "
+            f"each stored {each:.0f} MB/s; {cpu:.0f} CPU-s",
             flush=True,
         )
 
