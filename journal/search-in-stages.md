@@ -40,3 +40,8 @@ of over 1,024 rows and searches across a shard's edge take another third.
 
 - Huge pages: the store's share was 30.7%, against 30.6%.
 - Starting all queued leaves' misses together, instead of branch by branch, moved the share from 32.7% to 31.1% and the rate not at all. It stayed, since it is no more code.
+
+## The mix
+
+Three nodes, three seeds, at a load of 125 to 267, which made rates swing by a third. Before and after: 3,882 and 5,195; 3,075 and 3,305; 4,712 and 5,044 per CPU-second.
+The store's share is steadier: from 21.1 to 20.2%, 19.4 to 15.6% and 20.3 to 17.2%. So the mix gains about 5%, against a target of 28%. It has not been timed on a quiet machine.
