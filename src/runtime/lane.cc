@@ -16,7 +16,6 @@ Lane::Lane(std::unique_ptr<Disk> disk, Workers& background, const PeerContext& c
       background_(background) {
   loop_.observe_turns([this, lane](Duration took) {
     metrics_.turns.record(took);
-    metrics_.load.note_turn(loop_.turn_began() + took, took);
     metrics_.longest_turn.note_turn(loop_.turn_began() + took);
     // If the log's thread is waiting for this processor, it would otherwise wait until the kernel's next
     // tick.

@@ -225,8 +225,7 @@ Watch::Wait::~Wait() { state_.sides[write_].waiter = {}; }
 void Watch::Wait::await_suspend(std::coroutine_handle<> waiter) {
   state_.sides[write_].waiter = waiter;
   state_.sides[write_].deadline = deadline_;
-  if (deadline_ == kThisTurn)
-    return state_.wake_from(write_ ? state_.loop.flushes_ : state_.loop.posted_, write_);
+  if (deadline_ == kFlush) return state_.wake_from(state_.loop.flushes_, write_);
   state_.arm(write_);
   state_.check_by(deadline_);
 }

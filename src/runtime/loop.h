@@ -108,13 +108,11 @@ class Watch {
 
   Wait readable(Instant deadline = Instant::max()) { return {*state_, false, deadline}; }
   Wait writable(Instant deadline = Instant::max()) { return {*state_, true, deadline}; }
-  // The reader waits until all this turn's input has been read.
-  Wait rest_of_input() { return {*state_, false, kThisTurn}; }
   // The writer waits for this turn's flushes.
-  Wait flush() { return {*state_, true, kThisTurn}; }
+  Wait flush() { return {*state_, true, kFlush}; }
 
  private:
-  static constexpr Instant kThisTurn = Instant::min();
+  static constexpr Instant kFlush = Instant::min();
 
   std::unique_ptr<State> state_;
 };

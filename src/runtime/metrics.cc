@@ -66,16 +66,6 @@ Duration cpu_time(clockid_t clock) {
 
 }  // namespace
 
-void RecentLoad::note_turn(Instant now, Duration took) {
-  constexpr Duration kMemory = 100ms;
-  worked_ += took;
-  const Duration passed = now - period_began_;
-  if (passed < kPeriod) return;
-  period_began_ = now;
-  share_.store((get() * kMemory + std::exchange(worked_, {})) / (kMemory + passed),
-               std::memory_order_relaxed);
-}
-
 void LongestTurn::note_turn(Instant now) {
   if (now - sampled_ < 1ms) return;  // That clock takes a system call.
   sampled_ = now;

@@ -64,26 +64,11 @@ class LongestTurn {
   Counter period_, period_before_;
 };
 
-// The share of its time that a loop has worked in the last tenth of a second or so.
-class RecentLoad {
- public:
-  static constexpr Duration kPeriod = 20ms;  // It changes no more often.
-
-  void note_turn(Instant now, Duration took);  // On the loop's thread.
-  [[nodiscard]] double get() const { return share_.load(std::memory_order_relaxed); }
-
- private:
-  Instant period_began_;
-  Duration worked_{};
-  alignas(64) std::atomic<double> share_ = 0;  // In a cache line of its own, since other loops read it often.
-};
-
 // What one lane counts.
 struct Metrics {
   std::array<Counter, 600> replies;  // By HTTP status.
   Histogram reads, writes, turns, log_jobs;
   LongestTurn longest_turn;
-  RecentLoad load;
   Counter connections, moved_connections, requests, buffered_bytes, reply_bytes;
   Counter links, sent_bytes, received_bytes, dropped_messages;
 };

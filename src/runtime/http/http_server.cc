@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "api/admin/health.h"
 #include "base/env/reply_memory.h"
 #include "base/numbers.h"
@@ -86,24 +84,17 @@ Task<> HttpServer::converse(Stream& stream, Backlog backlog) {
       }
       if (HttpServer* lane = lane_for(parser.request()); lane && hand_over(*lane, stream, backlog)) co_return;
     }
-    co_await stream.rest_of_input();
     open = co_await exchange(stream, *std::move(backlog.request));
   }
   backlog = {};
   co_await stream.linger(Loop::now() + kLinger);
 }
 
-HttpServer* HttpServer::lane_for(const HttpRequest& request) {
+HttpServer* HttpServer::lane_for(const HttpRequest& request) const {
   if (lanes_ == nullptr || lanes_->servers.size() == 1) return nullptr;
   const auto index = parse_number<size_t>(find_header(request.headers, "varde-thread"));
-  const std::vector<HttpServer*>& servers = lanes_->servers;
-  if (!index || *index >= servers.size()) return nullptr;
-  if (!choice_) choice_.emplace(std::ranges::find(servers, this) - servers.begin(), servers.size());
-  const auto load = [this](size_t lane) { return lanes_->metrics[lane]->load.get(); };
-  // No other lane can ask that one's follower.
-  const bool bound = find_header(request.headers, "varde-read") == "here";
-  HttpServer* chosen = servers[bound ? *index : choice_->choose(*index, loop_.turn_began(), load)];
-  return chosen == this ? nullptr : chosen;
+  if (!index || *index >= lanes_->servers.size() || lanes_->servers[*index] == this) return nullptr;
+  return lanes_->servers[*index];
 }
 
 bool HttpServer::hand_over(HttpServer& lane, Stream& stream, Backlog& backlog) {

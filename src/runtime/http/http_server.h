@@ -3,7 +3,6 @@
 #include "base/env/intake.h"
 #include "runtime/http/handshakes.h"
 #include "runtime/http/http_parser.h"
-#include "runtime/http/lane_choice.h"
 #include "runtime/metrics.h"
 #include "runtime/net/stream.h"
 #include "runtime/throttle.h"
@@ -60,7 +59,7 @@ class HttpServer {
   Task<> greet(Connection connection);
   Task<> take_over(Connection connection, Backlog backlog);
   Task<> converse(Stream& stream, Backlog backlog);
-  [[nodiscard]] HttpServer* lane_for(const HttpRequest& request);  // Null to stay.
+  [[nodiscard]] HttpServer* lane_for(const HttpRequest& request) const;  // Null to stay.
   // Takes both, unless the node is stopping.
   bool hand_over(HttpServer& lane, Stream& stream, Backlog& backlog);
   [[nodiscard]] int64_t connections_of_node() const;
@@ -81,7 +80,6 @@ class HttpServer {
   HttpLimits limits_;
   Handler handler_;
   HttpLanes* lanes_;
-  std::optional<LaneChoice> choice_;
   bool winding_down_ = false;
   static constexpr int64_t kMostListings = 4;
   Counter listing_;  // Requests in progress that list the cluster.

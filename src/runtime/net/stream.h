@@ -49,7 +49,6 @@ class Stream {
   // nothing for `patience`.
   Soon<Io> write(std::span<BytesView> pieces, Duration patience);
   Task<Io> write(BytesView bytes, Duration patience);
-  Watch::Wait rest_of_input() { return watch_->rest_of_input(); }
   // For the writer: waits until this turn of the loop has done its work, and sends what it has to send.
   Watch::Wait flush_time() { return watch_->flush(); }
   // Ends our side, and discards input until the other side ends too. Closing with input unread would
