@@ -22,24 +22,28 @@ Task<Connection> Handshakes::secure(Connection connection) {
 
 Task<> Handshakes::shake_hands(std::shared_ptr<Connection> connection, Loop::Callback done) {
   Stream stream(loop_, std::move(*connection));
-  if (co_await stream.readable(Loop::now() + patience_) && co_await await_turn() && !stream.hung_up() &&
+  if (co_await stream.readable(Loop::now() + patience_) && co_await await_turn(stream) &&
       co_await stream.handshake(Loop::now() + patience_) == Io::ok)
     *connection = std::move(stream).release();
   lane_.post_from_any_thread(std::move(done));
 }
 
 // A turn comes only when those that have begun have nothing to do.
-Task<bool> Handshakes::await_turn() {
-  const Instant deadline = Loop::now() + patience_;
+Task<bool> Handshakes::await_turn(const Stream& stream) {
+  const auto is_lost = [&, deadline = Loop::now() + patience_] {
+    return Loop::now() >= deadline || stream.hung_up();
+  };
   loop_.when_idle([this] { call_next(); });
-  co_await CalledBack([&](Loop::Callback resume) { waiting_.push_back({deadline, std::move(resume)}); });
-  co_return Loop::now() < deadline;
+  co_await CalledBack([&](Loop::Callback resume) { waiting_.push_back({is_lost, std::move(resume)}); });
+  co_return !is_lost();
 }
 
 void Handshakes::call_next() {
-  const bool overdue = waiting_.front().deadline <= Loop::now();
-  const Waiter next = std::move(overdue ? waiting_.front() : waiting_.back());
-  overdue ? waiting_.pop_front() : waiting_.pop_back();
+  const bool lost = waiting_.front().is_lost();
+  if (lost) crowded_until_ = Loop::now() + 1s;
+  const bool oldest = lost || Loop::now() >= crowded_until_;
+  const Waiter next = std::move(oldest ? waiting_.front() : waiting_.back());
+  oldest ? waiting_.pop_front() : waiting_.pop_back();
   next.resume();
 }
 

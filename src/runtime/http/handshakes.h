@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/function_ref.h"
 #include "runtime/net/stream.h"
 #include "runtime/workers.h"
 
@@ -8,8 +9,8 @@ namespace varde {
 // Does the TLS handshakes of one lane's clients on a thread that gives way to the lane. Each costs as much as
 // a hundred searches, and after an outage all clients come at once.
 //
-// The newest goes first, so that a balancer's check gets through, and no work goes to a client about to give
-// up.
+// They are served in order, unless some have lately waited in vain. Then the newest goes first, since the
+// oldest would give up before its handshake was over.
 class Handshakes {
  public:
   // A client gets `patience` to begin, as much to wait for its turn, and as much to finish.
@@ -23,19 +24,20 @@ class Handshakes {
 
  private:
   struct Waiter {
-    Instant deadline;
+    FunctionRef<bool()> is_lost;
     Loop::Callback resume;
   };
 
   // The rest runs on the other thread.
   Task<> shake_hands(std::shared_ptr<Connection> connection, Loop::Callback done);
-  Task<bool> await_turn();
+  Task<bool> await_turn(const Stream& stream);
   void call_next();
 
   Loop& lane_;
   Duration patience_;
   Loop loop_;
   std::deque<Waiter> waiting_;
+  Instant crowded_until_;
   Scope tasks_;
   Workers thread_{"handshakes", 1, Priority::background};
 };
