@@ -158,6 +158,10 @@ Result<asio::ssl::context> tls_context(const Address& address, const HttpOptions
   return context;
 }
 
+Error no_connection(std::string_view url, error_code why) {
+  return fail(Errc::unavailable, "cannot connect to {}: {}", url, why.message());
+}
+
 Error withdrawal() { return {Errc::unavailable, "the request was withdrawn"}; }
 
 }  // namespace
@@ -288,6 +292,23 @@ struct HttpClient::Origin : std::enable_shared_from_this<Origin> {
   Async<Result<HttpResponse>> exchange_aside(const HttpRequest& request, Duration limit,
                                              std::optional<uint8_t> thread, Leash& leash);
 
+  using Opened = Result<std::shared_ptr<Connection>>;
+  // It is shown in `entry`, which is in `busy`, while it opens.
+  Async<Opened> open(Duration limit, Connection*& entry, const Leash* leash);
+  Async<Opened> await_connection(Duration limit, Leash* leash);
+  void open_for_waiters(Duration limit);
+  void release(std::shared_ptr<Connection> connection);
+
+  struct Waiter {
+    asio::steady_timer timer;
+    std::optional<Opened> given;
+  };
+  void give_to_first_waiter(Opened opened) {
+    waiters.front()->given = std::move(opened);
+    waiters.front()->timer.cancel();
+    waiters.pop_front();
+  }
+
   // A new connection costs more than moving one, so a thread that has none to spare takes another's.
   std::shared_ptr<Connection> take_idle(size_t min_connections, std::optional<uint8_t> thread) {
     constexpr size_t kKeptForAThread = 4;
@@ -310,6 +331,8 @@ struct HttpClient::Origin : std::enable_shared_from_this<Origin> {
   HttpOptions options;
   std::string url;
   std::list<Connection*> busy;
+  std::deque<std::shared_ptr<Waiter>> waiters;
+  size_t opening = 0;  // For them.
   Address address;
   std::optional<asio::ssl::context> tls;
   tcp::resolver::results_type endpoints;
@@ -369,10 +392,70 @@ Async<Result<HttpResponse>> HttpClient::Origin::exchange_aside(const HttpRequest
   co_return Error{Errc::outcome_unknown, withdrawal().detail};
 }
 
+Async<HttpClient::Origin::Opened> HttpClient::Origin::open(Duration limit, Connection*& entry,
+                                                           const Leash* leash) {
+  error_code error;
+  tcp::resolver::results_type found = endpoints;
+  if (found.empty()) {
+    tcp::resolver resolver(io);
+    std::tie(error, found) = co_await resolver.async_resolve(address.host, address.port, kAwait);
+  }
+  if (leash != nullptr && leash->pulled()) error = asio::error::operation_aborted;
+  const auto connection = std::make_shared<Connection>(io, options.awaits_slow_replies);
+  entry = connection.get();
+  const Finally hide([kept = shared_from_this(), &entry] { entry = nullptr; });
+  if (!error) error = co_await connection->open(found, std::min(limit, options.connect_timeout));
+  if (!error && tls) error = co_await connection->secure(*tls, address.host, limit);
+  if (error.category() == asio::error::get_ssl_category()) {
+    co_return fail(Errc::invalid, "TLS with {} failed: {}. Does VARDE_CA name the cluster's ca.crt?", url,
+                   error.message());
+  }
+  endpoints = error ? tcp::resolver::results_type() : found;
+  if (error) co_return no_connection(url, error);
+  co_return connection;
+}
+
+// A node with a crowd at its door may take seconds over a handshake, and still answer at once on the
+// connections that it has. So a request takes whichever comes first: a new one, or one that another request
+// is done with.
+Async<HttpClient::Origin::Opened> HttpClient::Origin::await_connection(Duration limit, Leash* leash) {
+  const auto waiter = std::make_shared<Waiter>(Waiter{asio::steady_timer(io, limit)});
+  waiters.push_back(waiter);
+  open_for_waiters(std::max(limit, options.timeout));
+  if (leash) leash->wait_ = &waiter->timer;
+  const auto [cancelled] = co_await waiter->timer.async_wait(kAwait);
+  if (leash) leash->wait_ = nullptr;
+  if (waiter->given) co_return *std::move(waiter->given);
+  std::erase(waiters, waiter);
+  co_return no_connection(url, cancelled ? cancelled : asio::error::timed_out);
+}
+
+void HttpClient::Origin::open_for_waiters(Duration limit) {
+  constexpr size_t kMostAtOnce = 8;
+  const auto open_one = [self = shared_from_this(), limit]() -> Async<> {
+    const auto entry = self->busy.emplace(self->busy.end());
+    const Opened opened = co_await self->open(limit, *entry, nullptr);
+    self->busy.erase(entry);
+    --self->opening;
+    if (opened) self->release(*opened);
+    while (!opened && !self->waiters.empty()) self->give_to_first_waiter(opened);
+    self->open_for_waiters(limit);
+  };
+  while (opening < std::min(waiters.size(), kMostAtOnce)) {
+    ++opening;
+    asio::co_spawn(io, open_one, asio::detached);
+  }
+}
+
+void HttpClient::Origin::release(std::shared_ptr<Connection> connection) {
+  if (!waiters.empty()) return give_to_first_waiter(std::move(connection));
+  Pool& pool = idle[connection->thread];
+  pool.push_back(std::move(connection));
+}
+
 Async<Result<HttpResponse>> HttpClient::Origin::exchange(const HttpRequest& request, Duration limit,
                                                          std::optional<uint8_t> thread, Leash* leash) {
-  const auto withdrawn = [&] { return leash != nullptr && leash->pulled(); };
-  if (withdrawn()) co_return withdrawal();
+  if (leash != nullptr && leash->pulled()) co_return withdrawal();
   const auto entry = busy.emplace(busy.end());
   if (leash) leash->connection_ = &*entry;
   const Finally done([kept = shared_from_this(), entry, leash] {
@@ -383,23 +466,11 @@ Async<Result<HttpResponse>> HttpClient::Origin::exchange(const HttpRequest& requ
   std::shared_ptr<Connection> connection = take_idle(options.min_connections, thread);
   *entry = connection.get();
   if (!connection) {
-    error_code error;
-    tcp::resolver::results_type found = endpoints;
-    if (found.empty()) {
-      tcp::resolver resolver(io);
-      std::tie(error, found) = co_await resolver.async_resolve(address.host, address.port, kAwait);
-    }
-    if (withdrawn()) error = asio::error::operation_aborted;
-    connection = std::make_shared<Connection>(io, options.awaits_slow_replies);
+    const bool may_share = tls && busy.size() > 1 && options.min_connections == 0;
+    Async<Opened> opened = may_share ? await_connection(limit, leash) : open(limit, *entry, leash);
+    connection = CO_TRY(co_await std::move(opened));
     *entry = connection.get();
-    if (!error) error = co_await connection->open(found, std::min(limit, options.connect_timeout));
-    if (!error && tls) error = co_await connection->secure(*tls, address.host, limit);
-    if (error.category() == asio::error::get_ssl_category()) {
-      co_return fail(Errc::invalid, "TLS with {} failed: {}. Does VARDE_CA name the cluster's ca.crt?", url,
-                     error.message());
-    }
-    endpoints = error ? tcp::resolver::results_type() : found;
-    if (error) co_return fail(Errc::unavailable, "cannot connect to {}: {}", url, error.message());
+    if (leash != nullptr && leash->pulled()) co_return withdrawal();
   }
 
   boost::beast::flat_buffer buffer;
@@ -421,7 +492,7 @@ Async<Result<HttpResponse>> HttpClient::Origin::exchange(const HttpRequest& requ
     co_return fail(Errc::outcome_unknown, "no reply from {}: {}{}", url, error.message(),
                    hung_up ? " (a node with TLS needs https://)" : "");
   }
-  if (connection->is_open()) idle[connection->thread].push_back(std::move(connection));
+  if (connection->is_open()) release(std::move(connection));
   HttpResponse& response = parser.response;
   if (!response.body.empty() && find_header(response.headers, "content-encoding") == "gzip")
     response.body = CO_TRY(gunzip(response.body));
@@ -439,6 +510,7 @@ void HttpClient::abandon(std::string_view origin_url) {
   if (known == origins_.end()) return;
   Origin& origin = *known->second;
   origin.idle.clear();
+  while (!origin.waiters.empty()) origin.give_to_first_waiter(withdrawal());
   for (Connection* connection : origin.busy) {
     if (connection) connection->close();
   }

@@ -49,6 +49,7 @@ class Withdrawal : public testing::Test {
 
   Async<> converse(tcp::socket socket) {
     asio::ssl::stream<tcp::socket> stream(std::move(socket), context_);
+    while (crowded_) co_await sleep_for(1ms);
     co_await stream.async_handshake(asio::ssl::stream_base::server, use_awaitable);
     while (true) {
       std::string head;
@@ -76,7 +77,7 @@ class Withdrawal : public testing::Test {
   std::string ca_file_ = testing::TempDir() + "varde-ca-" + port_;
   HttpClient client_{io_, {.ca_file = ca_file_}};
   int accepted_ = 0, ended_ = 0, replies_ = 0;
-  bool released_ = false;
+  bool released_ = false, crowded_ = false;
 };
 
 TEST_F(Withdrawal, KeepsTheConnectionAndDropsTheLateReply) {
@@ -96,6 +97,20 @@ TEST_F(Withdrawal, ClosesTheConnectionIfNoReplyComes) {
   while (ended_ == 0 && io_.run_one_for(30s) > 0) {
   }
   EXPECT_EQ(ended_, 1);
+}
+
+using CrowdedNode = Withdrawal;
+
+TEST_F(CrowdedNode, RequestsShareTheConnectionsThatThereAre) {
+  ASSERT_TRUE(get("/next"));
+  crowded_ = true;
+  int answered = 0;
+  const HttpRequest request{"GET", "/next"};
+  const auto ask = [&]() -> Async<> { answered += co_await client_.send(url_, request, 1h) ? 1 : 0; };
+  for (int i = 0; i < 30; ++i) asio::co_spawn(io_, ask, asio::detached);
+  while (answered < 30 && io_.run_one_for(30s) > 0 && accepted_ < 30) {
+  }
+  EXPECT_EQ(answered, 30);
 }
 
 }  // namespace
