@@ -69,9 +69,10 @@ class Rpc : Network::Receiver {
 
   // call() to another host. With a reference for `Request`, it borrows the request instead of copying it.
   // Calls with the same `errand`, unless it is zero, are repeats: one is ignored while another is being
-  // served.
+  // served. A `courier` takes the frame instead of the network, for the peer to deliver().
   template <class Request, class Reply = typename Request::Reply>
-  Task<Result<Reply>> call_remote(HostId to, Request request, Duration timeout, uint64_t errand = 0) {
+  Task<Result<Reply>> call_remote(HostId to, Request request, Duration timeout, uint64_t errand = 0,
+                                  std::optional<FunctionRef<void(Bytes)>> courier = {}) {
     const Future<Result<Reply>> reply(env_);
     const Pending pending(*this, to, [&](std::optional<BytesView> body) {
       auto decoded = decode<std::variant<Reply, Error>>(body.value_or(""));
@@ -81,7 +82,7 @@ class Rpc : Network::Receiver {
     Bytes frame = start_frame(std::remove_cvref_t<Request>::kVerb);
     encode_to(frame, Call{pending.id, errand});
     encode_to(frame, request);
-    env_.network().send(to, std::move(frame));
+    courier ? (*courier)(std::move(frame)) : env_.network().send(to, std::move(frame));
     Timer timer(env_);
     timer.start(timeout, [&] { pending.finish(std::nullopt); });
     co_return co_await reply;
@@ -105,6 +106,7 @@ class Rpc : Network::Receiver {
     };
   }
 
+  void deliver(HostId caller, BytesView frame) { receive(caller, frame); }
   // Asks the peer to stop serving an errand.
   void cancel(HostId peer, uint64_t errand) {
     if (scope_) send(peer, Cancel{errand});

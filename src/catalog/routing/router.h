@@ -9,6 +9,7 @@
 #include "base/finally.h"
 #include "base/function_ref.h"
 #include "base/rpc/rpc.h"
+#include "catalog/routing/detours.h"
 #include "catalog/routing/host_tree.h"
 #include "catalog/routing/popularity.h"
 #include "catalog/routing/shard_map.h"
@@ -44,7 +45,7 @@ class Router {
   void set_local_trouble(std::function<std::string(GroupId)> trouble) { trouble_ = std::move(trouble); }
 
   // The word of this host's replica of a shard, if it has one. A request with a `witness` takes it along to
-  // another host if it needs_witness().
+  // another host if it needs_witness(), or else picks one up on its way.
   void set_local_witness(std::function<std::optional<Witness>(GroupId)> witness) {
     witness_ = std::move(witness);
   }
@@ -99,6 +100,9 @@ class Router {
     const auto kept = std::make_shared<Server<Request>>(std::move(server));
     servers_[Request::kVerb] = kept;
     rpc_.serve<Routed<Request>>([this, kept](HostId /*from*/, Routed<Request> routed) {
+      if constexpr (requires { routed.request.witness; }) {
+        if (const std::optional<Witness> witness = detours_.take_witness()) routed.request.witness = witness;
+      }
       return answer(*kept, std::move(routed.request));
     });
   }
@@ -168,10 +172,12 @@ class Router {
     const uint64_t id = env_.random().next() | 1;
     bool answered = false;
     Scope tries;
+    std::optional<FunctionRef<void(Bytes)>> courier;  // Of the first try.
     const auto send = [&] {
       const Duration left = errand.deadline - env_.now();
-      tries.spawn(
-          detail::fulfil(rpc_.call_remote<const Request&, Answer>(errand.asked, request, left, id), first));
+      tries.spawn(detail::fulfil(rpc_.call_remote<const Request&, Answer>(errand.asked, request, left, id,
+                                                                          std::exchange(courier, {})),
+                                 first));
     };
     const auto abandon = [&] { first.set(Error{Errc::outcome_unknown, "its leader fell silent"}); };
     const Finally cancel([&] {
@@ -179,6 +185,14 @@ class Router {
         if (!answered) rpc_.cancel(errand.asked, id);
       }
     });
+    Timer hedge(env_);
+    const auto detour = [&](Bytes frame) {
+      detours_.send(map_.at(errand.key).shard, std::move(frame), hedge);
+    };
+    if constexpr (requires { request.witness; }) {
+      if (of_leader && errand.tries == 0 && request.needs_witness() && !request.witness)
+        courier.emplace(detour);
+    }
     send();
     if (of_leader) tries.spawn(watch(errand, send, abandon));
     Answer answer = CO_TRY(co_await first);
@@ -227,6 +241,7 @@ class Router {
   std::function<std::string(GroupId)> trouble_;
   std::function<std::optional<Witness>(GroupId)> witness_;
   std::set<HostId> suspects_;  // Until they answer a Locate.
+  Detours detours_{rpc_, witness_, suspects_};
   std::map<GroupId, Inquiry> inquiries_;
   std::map<HostId, Instant> next_inquiry_, last_heard_;
   std::map<HostId, Asker> askers_;
