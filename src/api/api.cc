@@ -218,17 +218,6 @@ Reply dispatch(Call& call) {
       co_await refresh_if_possible(call);
       if (const char* why = why_closed(call.catalog)) co_return Error{Errc::unavailable, why};
     }
-    static const bool kRedirects = getenv("VARDE_REDIRECT") != nullptr;
-    if (Box box; kRedirects && route.handler == search_items && call.parameter("bbox") &&
-                 !call.header("varde-redirected") &&
-                 sscanf(std::string(*call.parameter("bbox")).c_str(), "%lf,%lf,%lf,%lf", &box.min_x,
-                        &box.min_y, &box.max_x, &box.max_y) == 4) {
-      const Key centre = key_of({to_grid((box.min_x + box.max_x) / 2), to_grid((box.min_y + box.max_y) / 2)});
-      if (const std::optional<Lead> lead = call.admin.route_of(centre, false))
-        co_return HttpResponse{
-            .status = 307,
-            .headers = {{"Location", std::string(lead->leader.url) + std::string(call.request.target)}}};
-    }
     if (method != "GET") CO_TRY(call.retry_key());
     if (const auto batch = method != "GET" ? call.header("varde-batch") : std::nullopt) {
       if (call.workspace != kLiveMap || route.handler != commit_transaction)

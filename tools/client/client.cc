@@ -280,12 +280,6 @@ Async<Result<HttpResponse>> Client::exchange(Turn turn, const HttpRequest& reque
     pulse.emplace(io_, http_, options_.http, *trip.place.peer);
   Result<HttpResponse> reply = co_await http_.send(trip.place.peer->url, extended ? *extended : request,
                                                    options.timeout, trip.place.thread, leash);
-  if (reply && reply->status == 307) {
-    HttpRequest again = request;
-    again.headers.emplace_back("varde-redirected", "1");
-    const std::string location(find_header(reply->headers, "location"));
-    reply = co_await http_.send(location.substr(0, location.size() - request.target.size()), again);
-  }
   if (reply && is_a_proxys_failure(*reply))
     reply = fail(Errc::outcome_unknown, "a proxy at {} answered with status {}", trip.place.peer->url,
                  reply->status);
@@ -325,11 +319,6 @@ Async<Status> Client::refresh() {
     if (reply && reply->status == 200) {
       map_ = CO_TRY(ClusterMap::parse(reply->body));
       map_.cluster = options_.cluster;
-      // Trial: clients know only the nodes from this id on, which have been drained and so act as gateways.
-      if (const char* first = getenv("VARDE_FIRST_GATEWAY"))
-        std::erase_if(map_.nodes, [&](const ClusterMap::Node& node) {
-          return node.id < static_cast<NodeId>(atoi(first));
-        });
       std::map<NodeId, Routes::Peer*> peers;
       for (const ClusterMap::Node& node : map_.nodes) {
         if (!node.url.empty()) peers[node.id] = &routes_.peer_at(node.url);

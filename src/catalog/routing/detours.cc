@@ -42,8 +42,6 @@ Detours::Detours(Rpc& rpc, const Testify& testify, const std::set<HostId>& suspe
 }
 
 HostId Detours::follower_for(const ShardInfo& shard) {
-  static const bool kOff = getenv("VARDE_NO_DETOURS") != nullptr;
-  if (kOff) return kNoHost;
   const NodeId here = node_of(rpc_.self());
   if (rpc_.cluster_format() < kDetourFormat || shard.replicas.size() > kMostReplicas ||
       node_of(shard.leader) == here)

@@ -43,9 +43,6 @@ class Hub {
   void advance_later(Replica& replica);  // In a few milliseconds.
   void flush_soon(Replica& replica);
   void schedule_flush();
-  // Trial: all groups confirm together, at most once in VARDE_CONFIRM_GAP microseconds.
-  std::vector<GroupId> to_confirm;
-  Instant confirmed_at;
   // All groups ask the same follower first, so that one packet and one sync of its disk serve them all.
   void prefer(HostId follower);
   void survey_soon() {
@@ -80,7 +77,6 @@ class Hub {
   Budget budget;
   Pacer pacer;
   Snapshots snapshots;
-  Timer confirm_timer{env};
 
  private:
   struct Hedge {

@@ -165,19 +165,7 @@ Future<Status> Replica::confirm() {
     done.set(Done{});
   } else {
     tenure()->confirms.emplace_back(core_.confirm(), done);
-    static const Duration kGap = getenv("VARDE_CONFIRM_GAP") ? 1us * atoi(getenv("VARDE_CONFIRM_GAP")) : 0us;
-    const auto release = [&hub = hub_] {
-      hub.confirmed_at = hub.env.now();
-      for (const GroupId id : std::exchange(hub.to_confirm, {})) {
-        if (Replica* replica = hub.find(id)) hub.flush_soon(*replica);
-      }
-    };
-    hub_.to_confirm.push_back(id_);
-    if (const Duration wait = hub_.confirmed_at + kGap - hub_.env.now(); wait <= 0ns) {
-      release();
-    } else if (hub_.to_confirm.size() == 1) {
-      hub_.confirm_timer.start(wait, release);
-    }
+    hub_.flush_soon(*this);
   }
   return done;
 }
