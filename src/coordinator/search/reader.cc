@@ -33,6 +33,17 @@ bool is_bulky(const Answer& answer) {
   return answer.count >= kSearchRows || answer.rows.size() >= kSearchBytes / 2;
 }
 
+// A fresh search of a few shards need not ask them for the time first. This host's clock nearly always does.
+bool may_guess_the_time(const Context& context, const GridBox& area, const View& view, size_t most_shards) {
+  if (view.time.mode != ReadTime::Mode::fresh || view.overlay || view.from == ReadFrom::here ||
+      !context.catalog.has_answered() || context.catalog.format() < ReadTime::kGuessFormat)
+    return false;
+  size_t shards = 0;
+  for_each_cell(context.router, area, {},
+                [&](Key /*key*/, KeyRange /*cell*/) { return ++shards <= most_shards; });
+  return shards <= most_shards;
+}
+
 Position after_last(const Predicate& read, BytesView rows) {
   Position last;
   for_each_row(
@@ -162,9 +173,15 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
   size_t wave = kFirstWave;
   const size_t widest = widest_wave(read.query(), kWidestWave);
   Itinerary itinerary(context_, read.query().collection, area);
+  bool may_guess =
+      !one_shard && from == Position{} && may_guess_the_time(context_, area, view, std::min(wave, widest));
   for (Key next = from.key; next < end;) {
-    if (!one_shard && view.time.mode != ReadTime::Mode::exact)
+    if (std::exchange(may_guess, false)) {
+      view.time = {ReadTime::Mode::exact, std::max(view.time.at, context_.clock.now()), /*is_a_guess=*/true};
+      view.from = ReadFrom::leader;
+    } else if (!one_shard && view.time.mode != ReadTime::Mode::exact) {
       view.time = ReadTime::exactly(CO_TRY(co_await common_time(area, view)));
+    }
     const Instant began = context_.env.now();
     if (kind == Layer::Kind::features && itinerary.should_look_ahead(next))
       co_await itinerary.look_ahead(next, view.time.at, view.overlay);
@@ -193,6 +210,19 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
       co_await await_all(context_.env, calls, replies);
     }
 
+    // Later pages have the same time, so every shard must agree to it.
+    if (std::exchange(view.time.is_a_guess, false)) {
+      bool agreed = true;
+      for (size_t i = 0; i < replies.size(); ++i) {
+        if (!replies[i] && !replies[i].is(Errc::stale) && !replies[i].is(Errc::history_gone))
+          co_return harmless(replies[i].error());
+        agreed &= replies[i] && replies[i]->end == asked[i].end;
+      }
+      if (!agreed || context_.clock.last_leap().to > view.time.at) {
+        view = first_view;
+        continue;
+      }
+    }
     wave = std::min(2 * wave, kWidestWave);
     for (size_t i = 0; i < replies.size(); ++i) {
       if (!replies[i]) co_return harmless(replies[i].error());

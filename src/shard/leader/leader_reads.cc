@@ -148,6 +148,10 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_overlay, request.witness));
     CO_TRY(co_await admit(request.key, at, writes_overlay, [&] { return state_.deliver_some(space); }));
   } else {
+    if (request.time.is_a_guess) {
+      CO_TRY(co_await choose_time(request.key, {ReadTime::Mode::fresh}, writes_map, request.witness));
+      if (ledger().newest > request.time.at && enforced("fresh-guess")) co_return Error{Errc::stale};
+    }
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_map, request.witness));
     concurrency_.lock(map, at);
     CO_TRY(co_await admit(request.key, at, writes_map, kNothingToFold));

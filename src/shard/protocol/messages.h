@@ -20,6 +20,10 @@ struct ReadTime {
   };
   Mode mode{};
   Timestamp at{};
+  // An exact time that a coordinator hopes is fresh. If not, a leader answers a search with Errc::stale.
+  bool is_a_guess = false;
+  static constexpr Format kGuessFormat = 4;
+  static constexpr std::tuple kAdded{Added{kGuessFormat, &ReadTime::is_a_guess}};
 
   static ReadTime exactly(Timestamp at) { return {Mode::exact, at}; }
 };
@@ -80,7 +84,7 @@ struct SearchRequest {
   Compiled compiled;
   static constexpr std::tuple kAdded{Added{2, &SearchRequest::max_row_bytes}};
 
-  [[nodiscard]] bool needs_witness() const { return time.mode == ReadTime::Mode::fresh; }
+  [[nodiscard]] bool needs_witness() const { return time.mode == ReadTime::Mode::fresh || time.is_a_guess; }
 };
 
 inline constexpr Format kGrantsFormat = 2;

@@ -31,6 +31,11 @@ TEST_F(NarrowPlainRead, TakesThreeHops) {
   EXPECT_LT(time_to_search(town(0)), 7ms);
 }
 
+TEST_F(NarrowPlainRead, TakesNoMoreAcrossTwoShards) {
+  world_.network.latency = 2ms;
+  EXPECT_LT(time_to_search(kTwoTowns), 7ms);
+}
+
 TEST_F(NarrowPlainRead, SoonAvoidsFollowersThatPassNothingOn) {
   for (const NodeId follower : followers_) world_.cut(outsider_, follower);
   for (const Duration most : {10ms, 10ms, 1ms}) EXPECT_LT(time_to_search(town(0)), most);
