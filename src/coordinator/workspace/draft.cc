@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "coordinator/search/cells.h"
+#include "coordinator/search/changed_shards.h"
 #include "shard/protocol/overlay.h"
 #include "shard/protocol/pins.h"
 
@@ -10,6 +11,7 @@ namespace {
 
 constexpr Format kPlacesFormat = 4;
 constexpr size_t kMostEarlierStates = 32, kMostEarlierBytes = 256 << 10;
+constexpr size_t kMostWideReads = 64, kMostWideReadBytes = 16 << 10;  // Each change rewrites them all.
 
 Edit next_edit(const Lookup& was, const FieldSet& fields, const std::optional<Bytes>& image, Format format) {
   Edit edit{.fields = fields, .mergeable = !fields.all};
@@ -37,6 +39,15 @@ RowKey note_row(WorkspaceId space, Query search) {
   search.before.reset();
   return {dependency_layer(space, search),
           search.id.value_or(FeatureId{first_key(Predicate::area_of(search)), hash128(encode(search))[0]})};
+}
+
+GridBox box_of_note(const RowKey& row, const Query& read) {
+  const GridBox box = Predicate::area_of(read);
+  // Every match touches the second box too, so that may do.
+  const GridBox second = Predicate::area_of({.bbox = read.second_bbox});
+  if (read.second_bbox && box.contains(second)) return second;
+  if (!read.before) return box;
+  return box.clipped(bounds_of({row.id.home, std::max(row.id.home, read.before->key) + 1}));
 }
 
 // Widens a dependency to cover another with the same note.
@@ -108,7 +119,10 @@ Draft Draft::unopened(WorkspaceRecord record) {
 Task<Result<std::map<RowKey, Query>>> Draft::reads(const Context& context, Instant deadline) const {
   const auto replies =
       CO_TRY(co_await sweep(context, record.extent, DependenciesRequest{0, id(), at_}, deadline));
-  std::map<RowKey, Query> reads;
+  std::map<RowKey, Query> reads = record.wide_reads;
+  std::erase_if(reads, [&](const auto& read) {
+    return context.catalog.view().definitions.is_deleted(read.second.collection);
+  });
   Meter meter(context.env);
   for (const DependenciesRequest::Reply& reply : replies) {
     for (const auto& [layer, bytes] : reply.notes) {
@@ -214,29 +228,39 @@ Task<Status> Draft::depend_on(Reader& reader, std::vector<Query> queries) {
   auto found = reply.found.begin();
   for (auto& [row, query] : notes) {
     std::optional<Row> known = std::move(found++->row);
-    GridBox box = Predicate::area_of(query);
     if (query.id) {
       const std::optional<Row>& base = found++->row;
       // An edit keeps what history it needs, and one without a base needs none.
       if (!found++->row) keep_history_of(*query.id, base);
     }
-    if (known) {
-      const auto old = decode_trusted<Query>(known->feature().payload());
+    if (known || record.wide_reads.contains(row)) {
+      const Query old = known ? decode_trusted<Query>(known->feature().payload()) : record.wide_reads.at(row);
       const Query asked = std::exchange(query, old);
       widen(query, asked);
       if (query == old) continue;
     }
-    // Every match touches the second box too, so that may do.
-    const GridBox second = Predicate::area_of({.bbox = query.second_bbox});
-    if (query.second_bbox && box.contains(second)) {
-      box = second;
-    } else if (query.before) {
-      box = box.clipped(bounds_of({row.id.home, std::max(row.id.home, query.before->key) + 1}));
-    }
+    const GridBox box = box_of_note(row, query);
     if (!query.id) keep_history_in(box);
-    change({row, std::move(known), make_note(row.id, box, encode(query))});
+    if (known || !keep_as_wide(reader.context(), row, query))
+      change({row, std::move(known), make_note(row.id, box, encode(query))});
   }
   co_return Done{};
+}
+
+bool Draft::keep_as_wide(const Context& context, const RowKey& row, const Query& search) {
+  record.wide_reads.erase(row);
+  if (search.id || record.wide_reads.size() == kMostWideReads || record.hold_until > context.clock.now() ||
+      encoded_size(record.wide_reads) + encoded_size(search) > kMostWideReadBytes ||
+      !is_wide(context, box_of_note(row, search)))
+    return false;
+  record.wide_reads[row] = search;
+  ++record.rows;
+  return true;
+}
+
+void Draft::spread_wide_reads() {
+  for (const auto& [row, search] : std::exchange(record.wide_reads, {}))
+    change({row, std::nullopt, make_note(row.id, box_of_note(row, search), encode(search))});
 }
 
 void Draft::note_losses(const Catalog& catalog) {

@@ -33,6 +33,8 @@ struct WorkspaceRecord {
   // Around the geometries that it has written or replaced since format 4, and when its changes last altered.
   std::map<CollectionId, std::vector<GridBox>> places;
   Timestamp last_write{};
+  // Searches that have no notes, since those would lie in very many shards. See shard/README.md.
+  std::map<RowKey, Query> wide_reads;
   static constexpr std::tuple kAdded{Added{2, &WorkspaceRecord::idle_editions},
                                      Added{3, &WorkspaceRecord::last_rebase},
                                      Added{4, &WorkspaceRecord::places}};
@@ -85,6 +87,8 @@ class Draft {
   void revive(CollectionId collection, const GridBox& homes);
   // Records reads, unless they are known already.
   Task<Status> depend_on(Reader& reader, std::vector<Query> queries);
+  void spread_wide_reads();  // Gives them notes after all, which holds need.
+  void drop_wide_read(const RowKey& row) { record.rows += record.wide_reads.erase(row); }
   void erase(RowKey row, Row was) { change({row, std::move(was)}); }
   // Adds to the record's lost collections. The base must not pass a deletion without this.
   void note_losses(const Catalog& catalog);
@@ -110,6 +114,7 @@ class Draft {
   void put(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
            std::optional<Bytes> image, Edit edit, bool new_id);
   void change(Change change);
+  bool keep_as_wide(const Context& context, const RowKey& row, const Query& search);
   void keep_history_in(const GridBox& area);
 
   Row home_;

@@ -9,7 +9,25 @@ constexpr Duration kLease = 5s, kShortestRenewal = 1s;
 
 }  // namespace
 
+// It is no part of the request's own change, so a retry key must not record it.
+Task<Status> Lander::spread_wide_reads() {
+  const auto spread = [](Draft& draft) -> Task<Status> {
+    draft.spread_wide_reads();
+    co_return Done{};
+  };
+  Session own{.token = session_.token, .user = session_.user, .admin = session_.admin};
+  advance(session_, CO_TRY(harmless(co_await workspaces_.amend(own, id_, deadline_, spread))));
+  co_return Done{};
+}
+
 Task<Result<Duration>> Lander::hold() {
+  // By itself, so that it uses up none of the lease.
+  const Draft before =
+      CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_)));
+  if (!before.record.wide_reads.empty()) {
+    allow_time_for(before.record);
+    CO_TRY(co_await spread_wide_reads());
+  }
   WorkspaceRecord held;
   const auto take = [&](Draft& draft) -> Task<Status> {
     WorkspaceRecord& record = draft.record;
@@ -28,6 +46,7 @@ Task<Result<Duration>> Lander::hold() {
       co_return Error{Errc::overloaded,
                       "the hold has reached its limit of 7 seconds: let it lapse, and take a new one"};
     }
+    draft.spread_wide_reads();
     held = record;
     co_return Done{};
   };

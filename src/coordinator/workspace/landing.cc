@@ -1,5 +1,6 @@
 #include "coordinator/workspace/landing.h"
 
+#include "base/rules.h"
 #include "coordinator/commit/retries.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/workspace/merging.h"
@@ -113,6 +114,12 @@ Task<Result<Plan>> Lander::plan_landing() {
   if (!approved.is(Errc::forbidden)) CO_TRY(approved);
 
   if (!CO_TRY(co_await catch_up(draft))) co_return co_await plan_refusal(draft.record.about.base);
+  // A premise loses to every write that is pending in its area. A note waits for those, and can be held.
+  if (held_ && !draft.record.wide_reads.empty()) {
+    CO_TRY(co_await spread_wide_reads());
+    merges_ = kMergesWithoutHold - 1;
+    co_return co_await plan_landing();
+  }
   Result<std::vector<Merge>> merged = co_await work_out_merges(draft);
   if (merged.is(Errc::too_large)) co_return plan_denial(std::move(draft), merged.error());
   std::vector<Merge> merges = CO_TRY(std::move(merged));
@@ -163,6 +170,11 @@ Task<Result<Plan>> Lander::plan_landing() {
   }
   plan.landing = Landing{id_, reviewed_};
   plan.premises = std::move(ruled.premises);
+  for (const auto& [row, search] : record.wide_reads) {
+    if (!context_.catalog.view().definitions.is_deleted(search.collection) &&
+        enforced("wide-reads-at-landing"))
+      plan.premises.push_back({search, reviewed_});
+  }
   plan.holder = ruled.holder;
   plan.after = std::max(plan.after, staged.after);
   plan.staged = staged.staged;

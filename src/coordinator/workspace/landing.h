@@ -68,6 +68,7 @@ class Lander {
   Task<> release_old_bases(Timestamp base);
 
   // holds.cc
+  Task<Status> spread_wide_reads();
   Task<Status> hold_merges();
   Task<Status> spread_hold(const WorkspaceRecord& record, const Plan& plan);
 

@@ -4,6 +4,7 @@
 
 #include "base/rules.h"
 #include "coordinator/search/cells.h"
+#include "coordinator/search/changed_shards.h"
 #include "shard/protocol/overlay.h"
 
 namespace varde {
@@ -99,6 +100,30 @@ Task<Status> check_merges(const Context& context, Reader& reader, const Draft& d
   co_return co_await reader.in_batches(merges.size(), check);
 }
 
+using Replies = std::vector<ReviewRequest::Reply>;
+
+Task<Result<Replies>> review_wide_read(const Context& context, ReviewRequest request, Instant deadline) {
+  const Query& search = *request.search;
+  const std::vector<KeyRange> changed =
+      co_await keys_changed_under(context, search, request.since, request.up_to);
+  co_return co_await sweep(context, {Predicate::area_of(search)}, request, deadline, changed);
+}
+
+Task<Result<Replies>> ask_shards(const Context& context, const WorkspaceRecord& record, ReviewRequest request,
+                                 Instant deadline) {
+  std::vector<Task<Result<Replies>>> sweeps;
+  sweeps.push_back(sweep(context, record.extent, request, deadline));
+  for (const auto& [row, search] : record.wide_reads) {
+    request.search = search;
+    if (!context.catalog.view().definitions.is_deleted(search.collection))
+      sweeps.push_back(review_wide_read(context, request, deadline));
+  }
+  Replies replies;
+  for (Result<Replies>& swept : co_await all(context.env, std::move(sweeps)))
+    std::ranges::move(CO_TRY(std::move(swept)), std::back_inserter(replies));
+  co_return replies;
+}
+
 }  // namespace
 
 Task<Result<Findings>> review_changes(const Context& context, const Draft& draft, Timestamp since,
@@ -108,7 +133,7 @@ Task<Result<Findings>> review_changes(const Context& context, const Draft& draft
   Reader reader(context, deadline);
   // Its length depends on the workspace, and the router does not time a leader on this host.
   const auto replies =
-      CO_TRY(co_await reader.while_wanted(sweep(context, draft.record.extent, request, deadline)));
+      CO_TRY(co_await reader.while_wanted(ask_shards(context, draft.record, request, deadline)));
   Clashes clashes;
   Meter meter(context.env);
   for (const ReviewRequest::Reply& reply : replies) {

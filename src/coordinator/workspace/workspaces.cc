@@ -343,7 +343,9 @@ Task<Status> Workspaces::drop_dependencies(Session& session, WorkspaceId id, std
     const std::map<RowKey, Query> reads = CO_TRY(co_await draft.reads(context_, deadline));
     std::vector<FetchRequest::Wanted> wanted;
     for (const auto& [row, query] : reads) {
-      if (!only || dependency_id(row) == only) wanted.push_back({row});
+      if (only && dependency_id(row) != only) continue;
+      wanted.push_back({row});
+      draft.drop_wide_read(row);
     }
     if (only && wanted.empty()) co_return Error{Errc::not_found, "the workspace has no such dependency"};
     FetchRequest::Reply reply = CO_TRY(co_await Reader(context_, deadline).fetch(wanted, draft.view().time));

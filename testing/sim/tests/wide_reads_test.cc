@@ -57,6 +57,7 @@ TEST_F(NarrowWideReads, NoStepOfAnEditWithoutABoxVisitsEveryShard) {
   EXPECT_LT(visits_of(check::post("/workspaces", R"({"name":"w"})"), &reply), kFew);
   const std::string root = "/workspaces/" + reply.document.id;
   const Bytes insert = check::transaction_body({}, {house_in(town(2))});
+  EXPECT_LT(visits_of(check::get(root + kRoads + "/items")), kFew);
   EXPECT_LT(visits_of(check::post(root + "/transactions", insert)), kFew);
   EXPECT_LT(visits_of(check::get(root + "/conflicts"), &reply), kFew);
   EXPECT_LT(visits_of(check::post(root + "/rebase", check::rebase_body(reply.document.up_to, {}, ""))), kFew);
@@ -90,6 +91,26 @@ TEST_F(NarrowWideReads, OfTwoTransactionsKeepThemApart) {
   const int first =
       commit(1, {house_in(town(1))}, {empty}, [&] { second = commit(2, {house_in(town(4))}, {empty}); });
   EXPECT_EQ(std::set({first, second}), std::set({200, 409}));
+}
+
+TEST_F(NarrowWideReads, OfAWorkspaceClashWithACommitJustAfterItsLastReview) {
+  check::Edit edit = open_edit();
+  bool reviewing = false;
+  edit.commit_call.sent = world_.now();
+  int second = 0;
+  const Answered landed = stage_.ask(1, check::post("/workspaces/" + edit.id + "/commit"), [&] {
+    world_.watch = [&](HostId, HostId, BytesView message) {
+      reviewing |= Decoder(message).read<Verb>() == Question::kVerbOfTree;
+    };
+    ASSERT_TRUE(world_.run_until([&] { return reviewing; }, 1s));
+    world_.watch = {};
+    second = commit(2, {house_in(town(4))});
+  });
+  edit.commit_call.answered = world_.now();
+  edit.commit = landed.document.commit;
+  history_.edits.push_back(edit);
+  EXPECT_EQ(second, 200);
+  EXPECT_EQ(landed.status, 409);
 }
 
 }  // namespace
