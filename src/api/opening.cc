@@ -42,6 +42,7 @@ Task<Status> begin_opening(Call& call, std::string_view profile_root, Purpose pu
   const uint64_t number = call.env.random().next() << 4 | static_cast<uint64_t>(purpose);
   call.opening = {call.database.format_session(present) + format_timestamp(base) + format_hex(number),
                   *present.token, base};
+  if (purpose == Purpose::reading_in_an_outage) call.recent_steps->begin_giving(*call.opening);
   co_return Done{};
 }
 
@@ -54,6 +55,18 @@ void RecentSteps::record(std::string step, Status end) {
 std::optional<Status> RecentSteps::find(std::string_view step) const {
   const auto found = std::ranges::find_if(steps_, [&](const auto& one) { return one.first == step; });
   return found == steps_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void RecentSteps::begin_giving(const Opening& opening) {
+  constexpr size_t kMostOpenings = 256;
+  if (given_.size() == kMostOpenings) given_.pop_back();
+  given_.emplace_front(opening.token, std::make_shared<Given>());
+}
+
+std::shared_ptr<RecentSteps::Given> RecentSteps::given_to(const Opening& opening) const {
+  const auto found =
+      std::ranges::find_if(given_, [&](const auto& one) { return one.first == opening.token; });
+  return found == given_.end() ? nullptr : found->second;
 }
 
 }  // namespace varde::api

@@ -4,11 +4,13 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <optional>
 
 #include "api/http/http.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "map/feature/traits.h"
 #include "map/geo/grid.h"
 
 namespace varde::api {
@@ -17,12 +19,17 @@ struct Call;
 
 inline constexpr std::string_view kOpened = "/opened/";
 
+enum class Purpose : uint8_t { reading, editing, reading_in_an_outage };
+
 struct Opening {
   std::string token;
   Timestamp at{};    // Every read through it shows the commits up to here. kNever after a restore.
   Timestamp base{};  // Of its workspace at that time.
 
-  [[nodiscard]] bool only_reads() const { return token.ends_with('0'); }
+  [[nodiscard]] bool is_for(Purpose purpose) const { return token.back() - '0' == static_cast<int>(purpose); }
+  [[nodiscard]] bool only_reads() const {
+    return is_for(Purpose::reading) || is_for(Purpose::reading_in_an_outage);
+  }
   [[nodiscard]] Key home() const;  // Of the notes about it.
 };
 
@@ -30,7 +37,6 @@ struct Opening {
 Result<std::string_view> enter_opening(Call& call, std::string_view path);
 
 // Has the reply's links carry a new one, below the profile's root.
-enum class Purpose : uint8_t { reading, editing };
 Task<Status> begin_opening(Call& call, std::string_view profile_root, Purpose purpose);
 
 // How the last few thousand steps of openings have ended at one host, by their names.
@@ -39,7 +45,13 @@ class RecentSteps {
   void record(std::string step, Status end);
   [[nodiscard]] std::optional<Status> find(std::string_view step) const;
 
+  // See collection/outage.h. Null unless the opening is among the last such that began at this host.
+  using Given = std::map<CollectionId, Traits>;
+  [[nodiscard]] std::shared_ptr<Given> given_to(const Opening& opening) const;
+  void begin_giving(const Opening& opening);
+
  private:
+  std::deque<std::pair<std::string, std::shared_ptr<Given>>> given_;
   std::deque<std::pair<std::string, Status>> steps_;  // The newest comes first.
 };
 

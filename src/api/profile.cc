@@ -1,5 +1,6 @@
 #include "api/profile.h"
 
+#include "api/collection/outage.h"
 #include "api/routes.h"
 #include "api/write/edit.h"
 
@@ -52,6 +53,7 @@ std::vector<Route> routes_with(std::initializer_list<std::pair<Handler, Handler>
 }
 
 Task<Result<Page>> first_rows(Call& call, Session& session, Search search) {
+  search.despite_stranded_shards = is_in_an_outage(call);
   while (true) {
     Page page = CO_TRY(co_await call.database.search(session, search));
     if (page.count > 0 || page.next.empty()) co_return std::move(page);

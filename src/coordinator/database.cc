@@ -8,6 +8,7 @@
 #include "coordinator/parts.h"
 #include "coordinator/rules/fence.h"
 #include "coordinator/search/searches.h"
+#include "coordinator/search/stranded.h"
 #include "coordinator/workspace/landing.h"
 #include "coordinator/workspace/old_reads.h"
 #include "coordinator/workspace/own_changes.h"
@@ -54,9 +55,12 @@ Task<Result<std::vector<CollectionSummary>>> Database::summarise(std::vector<Col
   return parts_->summaries.of(std::move(collections));
 }
 
-Task<Result<Traits>> Database::survey(Session& session, WorkspaceId workspace, CollectionId collection) {
-  return survey_collection(parts_->context, session, workspace, collection);
+Task<Result<Traits>> Database::survey(Session& session, WorkspaceId workspace, CollectionId collection,
+                                      bool with_remnants) {
+  return survey_collection(parts_->context, session, workspace, collection, with_remnants);
 }
+
+Task<bool> Database::has_stranded_shards() { return varde::has_stranded_shards(parts_->context); }
 
 Task<Result<Page>> Database::search(Session& session, const Search& search) {
   return search_page(parts_->context, parts_->workspaces, session, search);

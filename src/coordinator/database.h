@@ -49,6 +49,8 @@ struct Search {
   bool compact_from_afar =
       false;  // Or only if they are to come from another node, since they take half the bytes.
   uint32_t storage = kWgs84;  // The collection's CRS.
+  // Without a box, the first page needs no shard beyond it. Later pages may then get Errc::history_gone.
+  bool despite_stranded_shards = false;
 };
 
 using FeatureName = std::pair<CollectionId, FeatureId>;
@@ -254,7 +256,9 @@ class Database {
 
   Task<Result<std::vector<CollectionSummary>>> summarise(std::vector<CollectionId> collections);
   // Of every feature, after every acknowledged write. It adds no dependency to a workspace.
-  Task<Result<Traits>> survey(Session& session, WorkspaceId workspace, CollectionId collection);
+  Task<Result<Traits>> survey(Session& session, WorkspaceId workspace, CollectionId collection,
+                              bool with_remnants = false);
+  Task<bool> has_stranded_shards();  // See search/stranded.h, also for remnants.
   // The Varde-Session header. Without a token it stands for the present.
   [[nodiscard]] std::string format_session(const Session& session);
   void catch_up(Session& session);  // Raises its token to the present.

@@ -4,6 +4,7 @@
 
 #include "api/collection/dataset.h"
 #include "api/collection/field_types.h"
+#include "api/collection/outage.h"
 #include "api/routes.h"
 #include "map/feature/json.h"
 
@@ -42,7 +43,7 @@ Bytes geometry_key(const Schema& schema) {
 Task<Result<Schema>> schema_of(Call& call, Collection& collection) {
   collection = CO_TRY(co_await look_up(call, [&call] { return find_collection(call, call.collection); }));
   const BytesView declared = Description::of(collection).properties;
-  Result<Traits> traits = co_await call.database.survey(call.session, call.workspace, collection.id);
+  Result<Traits> traits = co_await traits_of(call, collection.id);
   if (traits.is(Errc::too_large) && !declared.empty()) traits = Traits{};
   co_return combine(declared, CO_TRY(std::move(traits)));
 }
@@ -52,13 +53,18 @@ HttpResponse schema_document(const Call& call, std::string_view path, const Json
   const BytesView others = json::find(enforced, R"("additionalProperties")");
   return respond(
       200, kSchemaJson,
-      JsonText::object({{"$schema", "https://json-schema.org/draft/2020-12/schema"},
-                        {"$id", call.collection_url(call.collection).append(path)},
-                        {"title", call.collection},
-                        {"type", "object"},
-                        {"properties", properties},
-                        {"required", JsonText::raw(Bytes(json::find(enforced, R"("required")")))},
-                        {"additionalProperties", JsonText::raw(Bytes(others.empty() ? "true" : others))}})
+      JsonText::object(
+          {{"$schema", "https://json-schema.org/draft/2020-12/schema"},
+           {"$id", call.collection_url(call.collection).append(path)},
+           {"$comment",
+            is_in_an_outage(call)
+                ? JsonText("partial: a shard has no majority, so fields of its last commits may be missing")
+                : JsonText()},
+           {"title", call.collection},
+           {"type", "object"},
+           {"properties", properties},
+           {"required", JsonText::raw(Bytes(json::find(enforced, R"("required")")))},
+           {"additionalProperties", JsonText::raw(Bytes(others.empty() ? "true" : others))}})
           .text());
 }
 

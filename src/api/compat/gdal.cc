@@ -1,5 +1,6 @@
 #include "api/compat/gdal.h"
 
+#include "api/collection/outage.h"
 #include "api/collection/schema.h"
 #include "api/compat/choice.h"
 #include "api/compat/gdal_pages.h"
@@ -87,9 +88,11 @@ class Gdal final : public Profile {
       co_return Error{Errc::forbidden,
                       "these URLs respell values for GDAL, so they only read; write at the plain ones"};
     // It takes a collection's links.
-    if (!call.opening && (route.handler == list_collections || route.handler == get_collection))
+    if (!call.opening && (route.handler == list_collections || route.handler == get_collection)) {
+      const bool outage = co_await call.database.has_stranded_shards();
       co_return co_await begin_opening(call, name_of_client(call).empty() ? call.profile_root : kGdalRoot,
-                                       Purpose::reading);
+                                       outage ? Purpose::reading_in_an_outage : Purpose::reading);
+    }
     if (!call.opening || (route.handler != search_items && route.handler != get_item) ||
         call.parameter("cursor"))
       co_return Done{};
@@ -125,6 +128,7 @@ class Gdal final : public Profile {
   }
 
   Task<Status> show(Call& call, const Dataset& dataset, Page& page) const override {
+    CO_TRY(co_await check_fields_were_given(call, dataset.id, page));
     const bool has_schema = call.opening && CO_TRY(co_await end_of_step(call, kSchema));
     // A client without a name shows that it is GDAL by fetching the schema that only GDAL reads.
     if (!has_schema && call.profile_root.empty() && name_of_client(call).empty() &&

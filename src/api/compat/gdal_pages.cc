@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <ranges>
 
+#include "api/collection/outage.h"
 #include "api/collection/schema.h"
 #include "api/compat/page_values.h"
 #include "api/profile.h"
@@ -155,7 +156,7 @@ bool is_sample_for_gdal(const Call& call) {
 
 Task<Status> widen_sample_for_gdal(Call& call, CollectionId collection, Page& page) {
   if (page.count == 0) co_return Done{};
-  const Result<Traits> surveyed = co_await call.database.survey(call.session, call.workspace, collection);
+  const Result<Traits> surveyed = co_await traits_of(call, collection);
   if (surveyed.is(Errc::too_large)) co_return Done{};  // Then only declared fields are promised.
   const Traits traits = CO_TRY(surveyed);
   std::vector<Feature> features;

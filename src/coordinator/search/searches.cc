@@ -225,8 +225,8 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
       const Result<Timestamp> at = co_await time_for_all_pages(reader, read.area());
       view.time = at ? ReadTime::exactly(*at) : ReadTime{ReadTime::Mode::fresh};
       began = at ? std::nullopt : std::optional(beginning());
-    } else if (is_fresh && !read.query().near && read.area() == kEverywhere &&
-               is_worth_a_canvass(context, kEverywhere)) {
+    } else if (is_fresh && search.despite_stranded_shards && !read.query().near &&
+               read.area() == kEverywhere && is_worth_a_canvass(context, kEverywhere)) {
       const PartlyFresh present = CO_TRY(co_await partly_fresh_time(context, deadline));
       view.time = ReadTime::exactly(present.at);
       fresh_below = present.fresh_below;

@@ -36,6 +36,12 @@ Task<Result<PartlyFresh>> partly_fresh_time(const Context& context, Instant dead
   co_return PartlyFresh{context.clock.now(), stranded.empty() ? kEndKey : stranded.front().begin};
 }
 
+Task<bool> has_stranded_shards(const Context& context) {
+  if (!is_worth_a_canvass(context, kEverywhere)) co_return false;
+  const Result<PartlyFresh> present = co_await partly_fresh_time(context, context.env.now() + 3s);
+  co_return present && present->fresh_below != kEndKey;
+}
+
 Task<> add_remnants(const Context& context, const Question& question, std::vector<KeyRange> stranded,
                     Canvassed& answer, Instant deadline) {
   std::map<HostId, std::set<GroupId>> held;

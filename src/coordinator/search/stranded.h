@@ -20,4 +20,6 @@ struct PartlyFresh {
 };
 Task<Result<PartlyFresh>> partly_fresh_time(const Context& context, Instant deadline);
 
+Task<bool> has_stranded_shards(const Context& context);  // False if that takes long to tell.
+
 }  // namespace varde

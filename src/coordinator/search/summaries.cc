@@ -10,9 +10,11 @@ namespace {
 
 constexpr size_t kSweepsAtOnce = 64;
 
-Task<Result<Traits>> gather_traits(const Context& context, Question question, Instant deadline) {
+Task<Result<Traits>> gather_traits(const Context& context, Question question, bool with_remnants,
+                                   Instant deadline) {
   Canvassed answer = co_await canvass(context, question);
-  co_await add_remnants(context, question, co_await take_stranded(context, answer), answer, deadline);
+  if (with_remnants)
+    co_await add_remnants(context, question, co_await take_stranded(context, answer), answer, deadline);
   const auto replies =
       CO_TRY(co_await sweep(context, {kEverywhere}, question.survey_of(0), deadline, answer.rest));
   for (const SurveyRequest::Reply& reply : replies) answer.add(reply.traits);
@@ -55,7 +57,7 @@ Task<Result<std::vector<CollectionSummary>>> Summaries::of(std::vector<Collectio
 }
 
 Task<Result<Traits>> survey_collection(const Context& context, Session& session, WorkspaceId workspace,
-                                       CollectionId collection) {
+                                       CollectionId collection, bool with_remnants) {
   Reader reader(context, context.deadline() + time_for_shards(context, kEverywhere));
   Question question{.topic = Question::Topic::traits, .collections = {collection}};
   if (workspace == kLiveMap) {
@@ -64,14 +66,14 @@ Task<Result<Traits>> survey_collection(const Context& context, Session& session,
       fresh = co_await context.host_clocks.fresh_time(reader.deadline());
     question.confirm = !fresh;
     question.at = context.clock.now();
-    co_return co_await gather_traits(context, question, reader.deadline());
+    co_return co_await gather_traits(context, question, with_remnants, reader.deadline());
   }
   for (bool may_start_over = true;; may_start_over = false) {
     const Draft draft =
         CO_TRY(co_await Draft::read_open(reader, session, workspace, {ReadTime::Mode::fresh}));
     question.at = draft.at();
     question.overlay = draft.view().overlay;
-    Result<Traits> traits = co_await gather_traits(context, question, reader.deadline());
+    Result<Traits> traits = co_await gather_traits(context, question, with_remnants, reader.deadline());
     // It may just have left its base.
     if (!traits.is(Errc::history_gone) || !may_start_over) co_return std::move(traits);
   }

@@ -17,6 +17,6 @@ class Summaries {
 };
 
 Task<Result<Traits>> survey_collection(const Context& context, Session& session, WorkspaceId workspace,
-                                       CollectionId collection);
+                                       CollectionId collection, bool with_remnants);
 
 }  // namespace varde

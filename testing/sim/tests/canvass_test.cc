@@ -1,5 +1,7 @@
 // Requests that ask hosts instead of shards: what they cost, and that a shard which they skip stays as they
 // took it to be.
+#include <gmock/gmock.h>
+
 #include "shard/protocol/changes.h"
 #include "shard/protocol/messages.h"
 #include "sim/leaps.h"
@@ -126,7 +128,7 @@ TEST_F(NarrowCanvass, ADeposedHostVouchesForNothingAboveItsCeiling) {
 }
 
 // Two of the last town's three nodes die, and that leaves the catalogue and the first shards a majority.
-TEST(StrandedShard, LetsALayerBeOpenedWithAllItsFields) {
+TEST(StrandedShard, LetsGdalOpenALayerButLoseNoField) {
   Stage stage({.nodes = 9, .settings = {.repair_after = 1h}});
   std::vector<Key> cuts;
   for (int32_t x = 1; x < kValley.east; ++x) cuts.push_back(key_at({x, 0}));
@@ -154,26 +156,35 @@ TEST(StrandedShard, LetsALayerBeOpenedWithAllItsFields) {
   bare.item.fields = {};
   ASSERT_EQ(stage.commit(1, {bare, bare, house_in({far, 0, far, 0})}).status, 200);
   stage.world.run_for(2s);
+  // The survivor misses the only feature with this field.
+  for (const NodeId node : survey.shards[far].replicas) {
+    if (std::ranges::count(victims, node) == 0) stage.world.isolate(node);
+  }
+  stage.world.run_for(3s);
+  std::string late = check::transaction_body({}, {house_in({far, 0, far, 0})});
+  late.replace(late.find(R"("a":)"), 3, R"("late")");
+  ASSERT_EQ(stage.ask(victims[0], check::post("/transactions", late)).status, 200);
   for (const NodeId node : victims) stage.cluster.node(node).crash(Crash::power);
+  stage.world.run_for(1s);
+  stage.world.heal();
   stage.world.run_for(3s);
 
   const NodeId asked = *survey.catalogue.begin();
   const std::string roads = "/collections/" + check::collection_name("roads");
   ASSERT_EQ(stage.search(asked, {far, 0, far, 0}).status, 503);
-  EXPECT_NE(stage.ask(asked, check::get(roads + "/schema")).body.find(R"("a":)"), std::string::npos);
-  EXPECT_EQ(stage.ask(asked, check::get(roads + "/items")).status, 503);
-  const Answered first = stage.ask(asked, check::get(roads + "/items?limit=1"));
-  ASSERT_EQ(first.status, 200);
+  EXPECT_EQ(stage.ask(asked, check::get(roads + "/schema")).status, 503);
+  const std::string described = stage.ask(asked, check::get("/gdal" + roads)).body;
+  const size_t link = described.find("/gdal/opened/");
+  const std::string opened = described.substr(link, described.find('"', link) - link);
+  const std::string schema = stage.ask(asked, check::get(opened + "/schema?profile=geojson")).body;
+  EXPECT_THAT(schema, testing::AllOf(testing::HasSubstr(R"("a":)"), testing::HasSubstr("partial")));
+  EXPECT_EQ(stage.ask(asked, check::get(opened + "/items?limit=1")).status, 200);
+  EXPECT_EQ(stage.ask(asked, check::get(roads + "/items?limit=1")).status, 503);
 
   for (const NodeId node : victims) stage.cluster.node(node).start();
   stage.world.run_for(5s);
-  size_t features = first.document.features.size();
-  for (std::string next = first.document.next; !next.empty();) {
-    const Answered page = stage.ask(asked, check::get(next));
-    features += page.document.features.size();
-    next = page.document.next;
-  }
-  EXPECT_EQ(features, 3);
+  EXPECT_THAT(stage.ask(asked, check::get(opened + "/items?limit=10")).body,
+              testing::HasSubstr("open it again"));
 }
 
 }  // namespace
