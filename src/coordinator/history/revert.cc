@@ -12,12 +12,14 @@ namespace {
 
 constexpr size_t kShardsAskedAtOnce = 512, kPagesAtOnce = 4;
 // What a large revert may take beyond other requests.
-constexpr Duration kTimePerChange = 200us, kTimePerByte = 1us, kMostTimeToCount = 1h;
+constexpr Duration kTimePerChange = 200us, kTimePerByte = 1us;
+
+bool is_final(const Error& error) { return error.code != Errc::outcome_unknown && !invites_a_retry(error); }
 
 // Gives `take` every reply for these homes. Each home is in one shard's replies only, however shards split
-// and merge.
+// and merge. `take` may put off the deadline, and shards that had missed it are then asked again.
 Task<Status> ask_homes(const Context& context, const std::vector<KeyRange>& homes, const CommitRequest& blank,
-                       size_t at_once, Instant deadline,
+                       size_t at_once, const Instant& deadline,
                        FunctionRef<Task<Status>(KeyRange, CommitRequest::Reply)> take) {
   std::deque<CommitRequest> left;
   const auto plan = [&](KeyRange keys, CommitRequest request) {
@@ -32,10 +34,17 @@ Task<Status> ask_homes(const Context& context, const std::vector<KeyRange>& home
     std::vector<Task<Result<CommitRequest::Reply>>> calls;
     while (calls.size() < std::min(at_once, left.size()))
       calls.push_back(context.router.call(left[calls.size()], deadline));
+    const Instant given = deadline;
+    std::optional<Error> failure;
     for (Result<CommitRequest::Reply>& answer : co_await all(context.env, std::move(calls))) {
       CommitRequest request = left.front();
       left.pop_front();
-      CommitRequest::Reply reply = CO_TRY(harmless(std::move(answer)));
+      if (!answer) {
+        failure = failure.value_or(answer.error());
+        left.push_back(request);
+        continue;
+      }
+      CommitRequest::Reply reply = *std::move(answer);
       const KeyRange answered{request.key, reply.end};
       plan({reply.end, request.end}, request);
       if (reply.next) {
@@ -44,6 +53,7 @@ Task<Status> ask_homes(const Context& context, const std::vector<KeyRange>& home
       }
       CO_TRY(co_await take(answered, std::move(reply)));
     }
+    if (failure && (deadline == given || is_final(*failure))) co_return harmless(*failure);
   }
   co_return Done{};
 }
@@ -107,8 +117,6 @@ Error gone() {
 // The recorded refusal of a client that must choose.
 constexpr std::string_view kAmbiguous = "several commits have that timestamp";
 
-bool is_final(const Error& error) { return error.code != Errc::outcome_unknown && !invites_a_retry(error); }
-
 // Shards drop staged rows that the horizon has passed, and a large revert outlasts the recent window.
 Task<> hold_the_horizon(const Context& context) {
   const Duration pause = std::min<Duration>(context.catalog.view().settings.recent_window / 4, kAnswerWithin);
@@ -138,11 +146,8 @@ class Reverter {
       pick = batch_;
       until_ = CO_TRY(harmless(co_await Reader(context_, deadline_).settled_time()));
     }
-    // Nobody knows yet how much there is to count. A shard without a leader still ends it as soon as any
-    // request.
-    Traces traces = CO_TRY(co_await trace_commits(context_, until_, deadline_ + kMostTimeToCount, batch_));
-    for (const auto& [commit, trace] : traces.commits) deadline_ += kTimePerChange * trace.changes;
-    deadline_ += kTimePerByte * traces.replaced_bytes;
+    Traces traces = CO_TRY(co_await trace_commits(context_, until_, deadline_, batch_));
+    deadline_ = traces.deadline;
     CO_TRY(harmless(co_await context_.catalog.refresh(deadline_)));
     const CatalogView& view = context_.catalog.view();
     auto& commits = traces.commits;
@@ -233,18 +238,21 @@ class Reverter {
 }  // namespace
 
 Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant deadline, uint64_t batch) {
-  Traces traces;
+  Traces traces{.deadline = deadline};
   if (at == kNever) co_return traces;
   const auto take = [&](KeyRange homes, CommitRequest::Reply reply) -> Task<Status> {
     if (std::ranges::any_of(reply.commits, [](const auto& commit) { return commit.second.changes > 0; }))
       traces.homes.push_back(homes);
-    traces.replaced_bytes += reply.replaced_bytes;
-    for (auto& [commit, trace] : reply.commits) add(traces.commits[commit], std::move(trace));
+    traces.deadline += kTimePerByte * reply.replaced_bytes;
+    for (auto& [commit, trace] : reply.commits) {
+      traces.deadline += kTimePerChange * trace.changes;
+      add(traces.commits[commit], std::move(trace));
+    }
     co_return Done{};
   };
   const std::vector<KeyRange> everywhere{KeyRange{}};
-  CO_TRY(co_await ask_homes(context, everywhere, {.at = at, .batch = batch}, kShardsAskedAtOnce, deadline,
-                            take));
+  CO_TRY(co_await ask_homes(context, everywhere, {.at = at, .batch = batch}, kShardsAskedAtOnce,
+                            traces.deadline, take));
   traces.bare_landings =
       std::erase_if(traces.commits, [](const auto& commit) { return commit.second.changes == 0; });
   co_return traces;

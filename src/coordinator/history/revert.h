@@ -8,8 +8,8 @@ namespace varde {
 
 struct Traces {
   std::map<uint64_t, CommitTrace> commits;
-  size_t bare_landings = 0;  // Further workspaces, of which only the note is left.
-  uint64_t replaced_bytes = 0;
+  size_t bare_landings = 0;     // Further workspaces, of which only the note is left.
+  Instant deadline;             // The request's, put off by what there is to undo.
   std::vector<KeyRange> homes;  // Of all their changes.
 };
 
