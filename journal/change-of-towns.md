@@ -1,0 +1,34 @@
+# When other towns become the busy ones
+
+## The problem
+
+A prototype that cost half as much passed the gates at no higher rate, mostly because of the seconds after a change of towns. I traced three nodes second by second, at 19,000 operations a second with a change every 15 s.
+
+- One node gets 46 to 54% of the searches. Leaders move after 2 to 7 s, so only followers can help in time. At 90% busy, the leader had passed them 3% of its searches, or less.
+- **The new town's shard was split for its load at once.** Three of the four seconds with a split had a search p99 of 27 to 152 ms. On three nodes a split brings no other core to bear, since all can search the shard
+  already. It brings an election, checkpoints and handovers, and more searches cross shards ever after. The split's own CPU was under 10 ms a replica.
+- **The generator was the next limit.** It takes 70 to 120 µs an operation, as much as the servers, and `make compare` gave it three threads. When it is saturated, requests queue inside it, and that looks like
+  a slow cluster: p99 was 600 ms with the servers 60% busy. Reports now say how late it was, and Varde's side has eight threads.
+- A trial opens its long edits in the warm-up, and their number grows with the rate. With 750 in 8 s, the first timed second had a backlog of 1 to 3 s; cold caches may have added to that. So the warm-up now grows too.
+  **That changes the method,** and `--trial-warm-up 15` restores it.
+
+## What was tried
+
+Four clusters side by side with one seed, data in memory, 72% of their peak, 42 s with three changes. The machine was meant to be quiet, but its processors waited for their host for up to 844 s in a run of 89.
+Every trial failed the gates, and only the order within a column means anything. The switches were in a throwaway commit, "Knobs for a trial of the change of towns".
+
+| | Search p99, ms | Servers' cores | Shards |
+| --- | --- | --- | --- |
+| As it was | 1,245; 11,534; 705 | 2.53; 2.08; 2.12 | 47; 42; 35 |
+| Searches spill from 0.7 ms instead of 2 | 1,311; 8,389; 184 | 2.58; 2.04; 2.14 | 47; 50; 37 |
+| No split for load | 524; 8,323; 93 | 2.47; 1.96; 2.02 | 24 |
+| Both | 97; 6,881; 44 | 2.50; 2.04; 2.04 | 24 |
+
+| Three other runs | Search p99, ms | Servers' cores | Shards |
+| --- | --- | --- | --- |
+| As it was | 4,850; 4,260; 191 | 2.88; 2.03; 1.76 | 35; 36; 38 |
+| Towns cut in advance, as for nine nodes | 12,845; 3,932; 209 | 2.85; 2.25; 1.79 | 506 |
+| Rounds 7 ms apart instead of 12 | 8,520; 2,884; 131 | 2.86; 2.10; 1.63 | 46; 44; 34 |
+
+I kept a milder form of "both", **which was not timed by itself**. Where every host has a replica, a shard splits for load only above a host's share, as it does in a large cluster; its commits still need that.
+Searches spill from 1 ms. On separate machines, twice the quickest reply is usually more than that, and still decides.
