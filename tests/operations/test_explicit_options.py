@@ -23,6 +23,7 @@ ARGUMENTS = {
     "backup": "new-backup",
     "bench": "--features 10000",
     "check": "--seconds 1",
+    "checkout": "--collection roads new.gpkg",
     "collection delete": "roads --confirm roads",
     "collection history": "roads",
     "collection purge": "roads --confirm roads",
@@ -39,6 +40,7 @@ ARGUMENTS = {
     "revert": WORKSPACE,
     "snapshot release": "1",
     "snapshot renew": "1",
+    "sync": "roads.gpkg",
     "workspace approve": f"{WORKSPACE} --shown x",
     "workspace changes": WORKSPACE,
     "workspace commit": WORKSPACE,
@@ -49,6 +51,7 @@ ARGUMENTS = {
     "workspace open": "edit",
     "workspace rebase": f"{WORKSPACE} --up-to 1",
     "workspace share": f"{WORKSPACE} ola",
+    "workspace violations": WORKSPACE,
     "workspace withdraw": WORKSPACE,
 }
 IGNORE_THE_VARIABLE = {"generate", "check"}
@@ -88,7 +91,10 @@ def listener():
 @pytest.fixture
 def folder(tmp_path, make_cluster):
     (tmp_path / "roads.geojson").write_text('{"type": "Feature", "geometry": null, "properties": {}}')
-    varde("backup", tmp_path / "backup", "--url", make_cluster(nodes=1).url)
+    url = make_cluster(nodes=1).url
+    varde("backup", tmp_path / "backup", "--url", url)
+    for command, name in (("import", "roads.geojson"), ("checkout", "roads.gpkg")):
+        varde(command, "--collection", "roads", tmp_path / name, "--url", url)
     return tmp_path
 
 
