@@ -38,6 +38,20 @@ Better compression was not worth a library: of 80 KB, zlib saved 4 and xz 11.
 
 The generated map misses the target, at 3.2 to 5.9 s. A few of its features are huge, and in the slow rounds 173 KB went up or 236 KB down. A changed geometry is sent whole.
 
+## A thousand tablets
+
+`scripts/bench/offline.py crowd`, one run a row. Every file and edit was checked. The tablets have a collection of their own in the mix's towns, since its oracle allows no other writer.
+
+| Set-up | Mix a second | Search and fix p99 alone, ms | Beside the tablets | CPU a sync, ms |
+| --- | --: | --- | --- | --: |
+| Whole syncs in the measured minute, on 20 other cores of an otherwise quiet machine; both rows at once | 2,000 | 1.9, 3.4 | **16.6, 46.1** | 34 |
+| | 6,000 | 1.9, 5.1 | **31.0, 63.5** | 43 |
+| Only the exchanges in that minute; nodes and generator on three cores of a busy machine; later builds | 2,000 | 5.4, 9.1 | 6.5, 11.4 | 17 |
+| | 6,000 | **12.0, 26.6** | **12.5, 28.2** | 17 |
+
+Bold is outside the gates. The benchmark was changed after the first misses, because real tablets read and write their files on their own processors. That their work caused those misses is a guess:
+the machine and the build changed too, and the new form has not run on a quiet machine. A profile of the nodes was flat, with no function of Varde's above 2%.
+
 ## Exactly once
 
 - A merge that loses a race must be made again, but a retry record is final. So each round has its own record, and a try passes one only if that says "overtaken". The commit path did not have to change.

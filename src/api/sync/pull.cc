@@ -88,12 +88,12 @@ class Pull {
     Bytes news;
     size_t changed = 0;
     do {
-      Search search{.query = holding.query,
-                    .limit = kRowsAtOnce,
-                    .snapshot = at_,
-                    .cursor = cursor,
-                    .storage = holding.dataset.storage.epsg};
-      Page page = CO_TRY(co_await call_.database.search(call_.session, std::move(search)));
+      const Search search{.query = holding.query,
+                          .limit = kRowsAtOnce,
+                          .snapshot = at_,
+                          .cursor = cursor,
+                          .storage = holding.dataset.storage.epsg};
+      Page page = CO_TRY(co_await call_.database.search(call_.session, search));
       for (BytesView rows = page.rows; !rows.empty();) {
         if (meter_.spent()) co_await meter_.refill();
         const auto [feature, version] = take_row(rows);
