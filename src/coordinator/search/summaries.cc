@@ -13,6 +13,7 @@ constexpr size_t kSweepsAtOnce = 64;
 Task<Result<Traits>> gather_traits(const Context& context, Question question, bool with_remnants,
                                    Instant deadline) {
   Canvassed answer = co_await canvass(context, question);
+  while (answer.is_surveying && context.env.now() < deadline) answer = co_await canvass(context, question);
   if (with_remnants)
     co_await add_remnants(context, question, co_await take_stranded(context, answer), answer, deadline);
   const auto replies =

@@ -43,6 +43,9 @@ Task<Canvassed> Overview::answer(const Question& question) {
   if (question.topic == Topic::traits) co_await survey(question, deadline);
   co_await catch_up();
   if (!can_answer(question)) co_return Canvassed{};
+  if (question.topic == Topic::traits && !to_survey_.empty())
+    co_return Canvassed{
+        .rest = std::vector(1, KeyRange{}), .is_surveying = true, .coverage = holdings_.coverage()};
   Canvassed answer = compose(question, pledges);
   if (question.topic == Topic::traits) co_await survey_the_rest(question, answer, deadline);
   co_return answer;

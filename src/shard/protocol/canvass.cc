@@ -27,6 +27,7 @@ void Canvassed::merge(Canvassed other) {
   looked_to = std::min(looked_to, other.looked_to);
   for (const auto& [collection, more] : other.totals) totals[collection].merge(more);
   has_too_many_traits |= other.has_too_many_traits;
+  is_surveying |= other.is_surveying;
   add(other.traits);
   coverage.merge(other.coverage);
   led.insert(led.end(), other.led.begin(), other.led.end());

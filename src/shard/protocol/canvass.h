@@ -33,6 +33,7 @@ struct Canvassed {
   std::map<CollectionId, Totals> totals;
   Traits traits;
   bool has_too_many_traits = false;
+  bool is_surveying = false;  // A host needs more time for its shards' traits, so ask again.
   Coverage coverage;
   std::vector<KeyRange> led;  // If they are to be listed.
   std::set<HostId> silent;

@@ -66,7 +66,8 @@ Task<> extend(Env& env, const Extract& extract, const Sight& sight, Record& reco
 
 Task<> load_if_stored(Env& env, const Extract& extract, Record& record) {
   const storage::Segment* segment = segment_of(extract.part);
-  if (segment == nullptr) co_return;
+  constexpr uint64_t kQuickToRead = 32 << 10;
+  if (segment == nullptr || segment->summary().bytes < kQuickToRead) co_return;
   const auto loaded = std::make_shared<Record>();
   auto job = [loaded, file = segment->file(), layer = extract.layer] {
     const storage::Directory directory = storage::read_directory(*file->file);
