@@ -189,6 +189,7 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
   Cursor cursor;
   View view{present_for(session)};
   if (!search.cursor.empty()) {
+    CO_TRY(check_follows_no_sample(search.cursor));
     cursor = CO_TRY(verify<Cursor>(context, search.cursor));
     if (cursor.query_hash != query_hash())
       co_return Error{Errc::invalid, "the cursor belongs to another search"};
@@ -201,7 +202,10 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
 
   std::optional<Cursor::Beginning> began = cursor.began;
   const bool is_fresh = view.time.mode == ReadTime::Mode::fresh && search.workspace == kLiveMap;
-  Key fresh_below = kEndKey;
+  if (search.despite_stranded_shards && is_fresh && !read.query().near && read.area() == kEverywhere) {
+    if (std::optional<Page> sample = CO_TRY(co_await sample_beside_stranded(reader, read.query(), search)))
+      co_return *std::move(sample);
+  }
 
   const auto beginning = [&] {
     return Cursor::Beginning{context.host_clocks.self(), context.env.wall_clock()};
@@ -225,12 +229,6 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
       const Result<Timestamp> at = co_await time_for_all_pages(reader, read.area());
       view.time = at ? ReadTime::exactly(*at) : ReadTime{ReadTime::Mode::fresh};
       began = at ? std::nullopt : std::optional(beginning());
-    } else if (is_fresh && search.despite_stranded_shards && !read.query().near &&
-               read.area() == kEverywhere && is_worth_a_canvass(context, kEverywhere)) {
-      const PartlyFresh present = CO_TRY(co_await partly_fresh_time(context, deadline));
-      view.time = ReadTime::exactly(present.at);
-      fresh_below = present.fresh_below;
-      began = fresh_below == kEndKey ? std::nullopt : std::optional(beginning());
     }
     view.ordered = search.ordered;
     if (search.workspace == kLiveMap) view.from = search.from;
@@ -281,7 +279,7 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
   receipt.at = answer.at;
   receipt.overlay = view.overlay;
   receipt.digest = cursor.digest;
-  if (cursor.began || (fresh_below != kEndKey && (!answer.next || answer.next->key >= fresh_below))) {
+  if (cursor.began) {
     // The last page also says that nothing lies beyond it.
     const Receipt shown{answer.next ? receipt.query : read.query(), answer.at, {}, cursor.digest};
     CO_TRY(co_await check_lacks_no_commit(reader, shown));

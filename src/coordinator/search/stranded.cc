@@ -3,6 +3,11 @@
 #include "coordinator/search/cells.h"
 
 namespace varde {
+namespace {
+
+constexpr std::string_view kAfterASample = "outage";
+
+}  // namespace
 
 Task<std::vector<KeyRange>> take_stranded(const Context& context, Canvassed& answer) {
   constexpr Duration kTimeToAnswer = 500ms;
@@ -26,20 +31,41 @@ Task<std::vector<KeyRange>> take_stranded(const Context& context, Canvassed& ans
   co_return stranded;
 }
 
-Task<Result<PartlyFresh>> partly_fresh_time(const Context& context, Instant deadline) {
-  if (const Result<Timestamp> at = co_await context.host_clocks.fresh_time(deadline))
-    co_return PartlyFresh{*at};
-  Canvassed unsure = co_await canvass(context, {.confirm = true});
-  const std::vector<KeyRange> stranded = co_await take_stranded(context, unsure);
-  // Each reply moves the clock.
-  CO_TRY(co_await sweep(context, {kEverywhere}, StampRequest{.area = kEverywhere}, deadline, unsure.rest));
-  co_return PartlyFresh{context.clock.now(), stranded.empty() ? kEndKey : stranded.front().begin};
+Task<bool> has_stranded_shards(const Context& context) {
+  Canvassed answer = co_await canvass(context, {});
+  co_return !(co_await take_stranded(context, answer)).empty();
 }
 
-Task<bool> has_stranded_shards(const Context& context) {
-  if (!is_worth_a_canvass(context, kEverywhere)) co_return false;
-  const Result<PartlyFresh> present = co_await partly_fresh_time(context, context.env.now() + 3s);
-  co_return present && present->fresh_below != kEndKey;
+Task<Result<std::optional<Page>>> sample_beside_stranded(Reader& reader, Query query, const Search& search) {
+  const Context& context = reader.context();
+  Canvassed answer = co_await canvass(context, {.confirm = true});
+  std::vector<KeyRange> stranded = joined(co_await take_stranded(context, answer));
+  if (stranded.empty()) co_return std::nullopt;
+  // Each reply moves the clock.
+  CO_TRY(co_await sweep(context, {kEverywhere}, StampRequest{.area = kEverywhere}, reader.deadline(),
+                        answer.rest));
+  stranded.push_back({kEndKey, kEndKey});
+  const View view{.time = ReadTime::exactly(context.clock.now()), .ordered = search.ordered};
+  for (Key next = 0; const KeyRange& gap : stranded) {
+    const Key from = std::exchange(next, gap.end);
+    if (from == gap.begin) continue;
+    query.before = Position{gap.begin - 1};
+    const Predicate read = CO_TRY(co_await reader.compile(query));
+    PageRoom room;
+    Answer found = CO_TRY(co_await reader.page(read, view, {from}, search.limit, room));
+    if (found.count > 0)
+      co_return Page{.rows = std::move(found.rows),
+                     .count = found.count,
+                     .snapshot = found.at,
+                     .next = std::string(kAfterASample)};
+  }
+  co_return std::nullopt;
+}
+
+Status check_follows_no_sample(std::string_view cursor) {
+  if (cursor != kAfterASample) return Done{};
+  return Error{Errc::unavailable,
+               "this read began while a shard had no majority: give a box, or begin again"};
 }
 
 Task<> add_remnants(const Context& context, const Question& question, std::vector<KeyRange> stranded,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/search/canvass.h"
+#include "coordinator/search/reader.h"
 
 namespace varde {
 
@@ -12,13 +13,10 @@ Task<std::vector<KeyRange>> take_stranded(const Context& context, Canvassed& ans
 Task<> add_remnants(const Context& context, const Question& question, std::vector<KeyRange> stranded,
                     Canvassed& answer, Instant deadline);
 
-// A time above every acknowledged commit to the keys below `fresh_below`, where the first stranded shard
-// begins.
-struct PartlyFresh {
-  Timestamp at{};
-  Key fresh_below = kEndKey;
-};
-Task<Result<PartlyFresh>> partly_fresh_time(const Context& context, Instant deadline);
+// If any are stranded: some features of the others, as a first page that has no receipt and cannot be
+// followed.
+Task<Result<std::optional<Page>>> sample_beside_stranded(Reader& reader, Query query, const Search& search);
+Status check_follows_no_sample(std::string_view cursor);
 
 Task<bool> has_stranded_shards(const Context& context);  // False if that takes long to tell.
 

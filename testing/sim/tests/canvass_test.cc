@@ -178,7 +178,9 @@ TEST(StrandedShard, LetsGdalOpenALayerButLoseNoField) {
   const std::string opened = described.substr(link, described.find('"', link) - link);
   const std::string schema = stage.ask(asked, check::get(opened + "/schema?profile=geojson")).body;
   EXPECT_THAT(schema, testing::AllOf(testing::HasSubstr(R"("a":)"), testing::HasSubstr("partial")));
-  EXPECT_EQ(stage.ask(asked, check::get(opened + "/items?limit=1")).status, 200);
+  const Answered sample = stage.ask(asked, check::get(opened + "/items?limit=10"));
+  ASSERT_EQ(sample.document.features.size(), 2);
+  EXPECT_EQ(stage.ask(asked, check::get(sample.document.next)).status, 503);
   EXPECT_EQ(stage.ask(asked, check::get(roads + "/items?limit=1")).status, 503);
 
   for (const NodeId node : victims) stage.cluster.node(node).start();
