@@ -10,6 +10,7 @@ namespace {
 using namespace archive;
 
 constexpr const char* kLocation = "/archive";
+constexpr Duration kLookEvery = 50ms;
 
 Task<Status> restore(Cluster& cluster, RestorePlan plan) {
   Random& random = cluster.world().random();
@@ -35,6 +36,38 @@ Task<Status> restore(Cluster& cluster, RestorePlan plan) {
 }
 
 }  // namespace
+
+void LinkWatch::look(World& world, const std::weak_ptr<Arrivals>& wanted) {
+  const std::shared_ptr<Arrivals> arrivals = wanted.lock();
+  if (!arrivals) return;
+  SimObjects names;  // Listing the destination itself would change its luck.
+  for (const auto& [name, content] : world.objects->contents) {
+    if (name.starts_with("index/")) names.contents.try_emplace(name);
+  }
+  const std::set<TimeSpan> links = *list_links(names);
+  for (const TimeSpan link : links) arrivals->try_emplace(link.until, Arrival{link.since, world.now()});
+  world.after(kLookEvery, [&world, wanted] { look(world, wanted); });
+}
+
+std::vector<check::Violation> LinkWatch::needless_gaps(const std::vector<TimeSpan>& restorable,
+                                                       const ArchivePlan& plan,
+                                                       const std::vector<Period>& emergencies) const {
+  const auto arrival = [&](Timestamp until, Duration otherwise) {
+    return arrivals_->contains(until) ? arrivals_->at(until) : Arrival{kNever, otherwise};
+  };
+  std::vector<check::Violation> gaps;
+  for (size_t next = 1; next < restorable.size(); ++next) {
+    // The catalogue may not have heard of the last link before the gap, but it has of the one before that.
+    const Timestamp noted = arrival(restorable[next - 1].until, 0s).since;
+    const Period gap{arrival(noted, 0s).seen - kLookEvery,
+                     arrival(restorable[next].since, world_.now()).seen};
+    const auto overlaps = [&](Period other) { return other.from <= gap.to && gap.from <= other.to; };
+    if (gap.to - gap.from > plan.step + plan.hold || std::ranges::any_of(emergencies, overlaps)) continue;
+    gaps.push_back({"backup", fmt::format("the archive has a gap, with no cause between {:.2f} and {:.2f} s",
+                                          gap.from / 1.0s, gap.to / 1.0s)});
+  }
+  return gaps;
+}
 
 Task<Status> start_archive(Cluster& cluster, ArchivePlan plan) {
   co_await cluster.sleep(plan.after);

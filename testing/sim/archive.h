@@ -12,6 +12,29 @@ struct ArchivePlan {
   double failures = 0;  // As in SimObjects.
 };
 
+// Notes when each link reaches the destination, without disturbing the world.
+class LinkWatch {
+ public:
+  explicit LinkWatch(World& world) : world_(world) { look(world, arrivals_); }
+
+  // A gap needs a cause at its own time: a wait for longer than the hold, or one of Nemesis::emergencies().
+  [[nodiscard]] std::vector<check::Violation> needless_gaps(const std::vector<TimeSpan>& restorable,
+                                                            const ArchivePlan& plan,
+                                                            const std::vector<Period>& emergencies) const;
+
+ private:
+  struct Arrival {
+    Timestamp since{};
+    Duration seen{};
+  };
+  using Arrivals = std::map<Timestamp, Arrival>;  // By the link's end.
+
+  static void look(World& world, const std::weak_ptr<Arrivals>& wanted);
+
+  World& world_;
+  std::shared_ptr<Arrivals> arrivals_ = std::make_shared<Arrivals>();
+};
+
 Task<Status> start_archive(Cluster& cluster, ArchivePlan plan);
 // Mends the destination, and waits until the archive has all that has been committed. Nothing if it never
 // does.

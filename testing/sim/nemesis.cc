@@ -90,6 +90,7 @@ Task<> Nemesis::trust_the_survivors() {
     co_await cluster_.sleep(2s);
     for (NodeId id = 1; id <= cluster_.nodes(); ++id) {
       if (!cluster_.node(id).doubts_its_disk()) continue;
+      emergencies_.push_back({world_.now(), world_.now() + 5s});
       std::ignore = co_await cluster_.send(
           id - 1, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"), 5s);
     }
@@ -220,8 +221,11 @@ Nemesis::Undo Nemesis::strike_disk(Fault fault, SimNode& node) {
       env.disk().faults.capacity = env.disk().used_bytes() + random_.below(20'000);
     if (fault == Fault::failing_sync) env.disk().faults.sync_failure = random_.unit();
   });
-  return [&node] {
+  const size_t emergency = emergencies_.size();
+  if (fault == Fault::full_disk) emergencies_.push_back({world_.now()});
+  return [this, &node, fault, emergency] {
     spdlog::info("the disk of node {} heals", node.id());
+    if (fault == Fault::full_disk) emergencies_[emergency].to = world_.now();
     node.for_each_env([](SimEnv& env) {
       env.job_time = 1ms;
       env.stick_disk(false);

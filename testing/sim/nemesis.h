@@ -56,6 +56,10 @@ struct FaultPlan {
   [[nodiscard]] bool loses_data() const;
 };
 
+struct Period {
+  Duration from{}, to = Duration::max();  // By the world's clock.
+};
+
 class Nemesis {
  public:
   Nemesis(Cluster& cluster, uint64_t seed);
@@ -67,6 +71,8 @@ class Nemesis {
   void heal();
   // One node vanishes for good, while the others are still recovering. Requires that none has lost data.
   void destroy_a_node();
+  // When a disk was full, or an operator's override was on its way to the catalogue.
+  [[nodiscard]] const std::vector<Period>& emergencies() const { return emergencies_; }
 
  private:
   using Undo = std::function<void()>;
@@ -120,6 +126,7 @@ class Nemesis {
   bool founder_trusts_strangers_ = false;  // With the last image that it got from its days alone.
   std::optional<Duration> healed_at_;
   std::set<NodeId> drained_;
+  std::vector<Period> emergencies_;
   Scope requests_;
 };
 

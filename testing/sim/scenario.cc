@@ -45,18 +45,27 @@ Task<Result<Backup>> back_up_after(Cluster& cluster, Duration delay) {
   co_return co_await take_backup(cluster);
 }
 
+bool has_the_old_format(Cluster& cluster) {
+  for (NodeId id = 1; id <= cluster.nodes(); ++id) {
+    const std::optional<Versions> versions = *cluster.run(ask_versions(cluster, id));
+    if (versions && versions->cluster > kOldRelease.format) return false;
+  }
+  return cluster.options().release == kOldRelease;
+}
+
 void inspect_archive(const Scenario& scenario, Cluster& cluster, const Future<Status>& starting,
-                     check::History& history) {
+                     const LinkWatch& links, const Nemesis& nemesis, check::History& history) {
   const Status started = cluster.world().run(starting).value_or(Error{Errc::unavailable, "it hangs"});
   // An upgrade may not have reached every node, and has a verdict of its own.
-  if (!started && scenario.cluster.release == kOldRelease && !starting.ready()) return;
+  if (!starting.ready() && has_the_old_format(cluster)) return;
   if (!started)
     return history.complaints.push_back({"progress", "starting the archive: " + started.error().detail});
   const std::vector<TimeSpan> spans = await_archive(cluster, history);
   if (spans.empty()) return history.complaints.push_back({"progress", "the archive does not catch up"});
-  const bool may_give_up =
-      scenario.archive->hold < 1h || std::ranges::count(scenario.plan.faults, Fault::full_disk) > 0;
-  if (spans.size() > 1 && !may_give_up) history.complaints.push_back({"backup", "the archive has a gap"});
+  // The catalogue counts the hold in whole ticks, so a very short one may end early.
+  if (scenario.archive->hold >= 1h)
+    std::ranges::move(links.needless_gaps(spans, *scenario.archive, nemesis.emergencies()),
+                      std::back_inserter(history.complaints));
   Random random(scenario.seed);
   for (const bool troubled : {false, scenario.troubled_restore}) {
     const Timestamp at = draw_moment(random, spans, history);
@@ -189,6 +198,8 @@ Verdict play(const Scenario& scenario) {
   Scope scope;
   std::optional<Future<Result<Backup>>> backup;
   std::optional<Future<Status>> archiving;
+  std::optional<LinkWatch> links;
+  if (scenario.archive) links.emplace(world);
   std::optional<RollingUpgrade> upgrade;
 
   world.run_for(1s);  // As `varde cluster up` waits until every node serves.
@@ -223,7 +234,7 @@ Verdict play(const Scenario& scenario) {
     }
     if (!taken) history.complaints.push_back({"progress", "the backup failed: " + taken.error().detail});
   }
-  if (archiving) inspect_archive(scenario, cluster, *archiving, history);
+  if (archiving) inspect_archive(scenario, cluster, *archiving, *links, nemesis, history);
   Verdict verdict{check::find_violations(history), std::move(history), world.trace_hash(), world.events(),
                   world.now()};
   verdict.violations.insert(verdict.violations.end(), cluster.complaints().begin(),

@@ -314,13 +314,26 @@ class DiskWatch {
     const uint64_t free = context.env.disk().free_bytes();
     room_ = std::max(room_, free);
     if (free > room_ / 2) co_return;
+    // One whose step is longer than the recent window holds versions too, and only needs to be asked.
+    if (progress.trouble.empty() && std::exchange(hurried_from_, progress.until) != progress.until) {
+      hurried_at_ = context.env.now();
+      const Status asked =
+          co_await context.catalog.safekeep({catalog::command::HurryArchive{}}, context.deadline());
+      if (!asked) hurried_from_ = kNever;
+      co_return;
+    }
+    if (progress.trouble.empty() && context.env.now() < hurried_at_ + kTimeToHurry) co_return;
     spdlog::warn("the archive will have a gap, since this disk has no room for what it has yet to get");
     catalog::command::NoteArchive give_up{view.archive->id, progress, progress.broken()};
     std::ignore = co_await context.catalog.safekeep({std::move(give_up)}, context.deadline());
   }
 
  private:
+  static constexpr Duration kTimeToHurry = 5s;
+
   uint64_t room_ = 0;
+  Timestamp hurried_from_ = kNever;
+  Instant hurried_at_{};
 };
 
 }  // namespace

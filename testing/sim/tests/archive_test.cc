@@ -56,6 +56,33 @@ TEST_F(NarrowArchive, LeavesAGapRatherThanFillADisk) {
   for (const TimeSpan span : spans) restore_and_inspect(objects_, span.until, 1, {}, history_);
 }
 
+// Its step is longer than the recent window, so it holds versions back without being stuck.
+TEST_F(NarrowArchive, LeavesNoGapForADiskWhileItCanWrite) {
+  start({.step = 1min});
+  stage_.world.run_for(2s);
+  const Timestamp standing = build_and_raze();
+  stage_.world.run_for(20s);
+  stage_.cluster.node(2).for_each_env([](SimEnv& env) { env.disk().faults.capacity /= 3; });
+  stage_.world.run_for(20s);
+  ASSERT_THAT(await_archive(stage_.cluster, history_), testing::SizeIs(1));
+  restore_and_inspect(objects_, standing, 1, {}, history_);
+}
+
+TEST_F(NarrowArchive, AGapIsExcusedOnlyByACauseAtItsOwnTime) {
+  const LinkWatch links(stage_.world);
+  start({.hold = 5s});
+  stage_.world.run_for(10s);
+  const Duration down = stage_.world.now();
+  objects_.failures = 1;
+  stage_.world.run_for(20s);
+  build_and_raze();
+  const std::vector<TimeSpan> spans = await_archive(stage_.cluster, history_);
+  EXPECT_THAT(links.needless_gaps(spans, {.hold = 5s}, {}), testing::IsEmpty());
+  EXPECT_THAT(links.needless_gaps(spans, {.hold = 30s}, {}), testing::SizeIs(1));
+  EXPECT_THAT(links.needless_gaps(spans, {}, {{down + 5s, down + 6s}}), testing::IsEmpty());
+  EXPECT_THAT(links.needless_gaps(spans, {}, {{0s, down - 5s}, {down + 30s}}), testing::SizeIs(1));
+}
+
 TEST_F(NarrowArchive, AnIdleMapAddsNoPartsAndItsLinksMerge) {
   build_and_raze();
   start({.step = 100ms});
