@@ -44,6 +44,13 @@ The catalogue's leader used 2.2% against 1.8%. With 600 replicas, on 120 nodes, 
 Hosts under a fifth busy counted as idle, and each rebuilt 256 shards at once. That may explain the slow seconds [at the end of the grace](cost-of-0.4.0.md). Repair is now paced as soon as there are clients.
 It has not been timed on a quiet machine. The return still moves every shard once, since each must take back its replica in that zone.
 
+`repair.py` on 18 nodes at 3,000 operations a second, once each, side by side. The machine was too busy for either to hold the gates, with or without a fault.
+
+| | Zone rebuilt: seconds, moves at once | Zone back: moves, copies | One node rebuilt and back: copies |
+| --- | --- | --- | --- |
+| Before | 7, 415 | 786, 49 | 139, 14 |
+| Paced, and with borders weighed | 8, 49 | 841, 91 | 167, 27 |
+
 ## What other placements brought out
 
 - The planner moved a shard that an override had left superseded. It then no longer named the lost shards beside it, and the mending never ended. `RecoveryOfSeven` shows that only if borders are weighed in small clusters too.
