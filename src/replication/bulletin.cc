@@ -11,8 +11,8 @@ void Bulletin::post(const BulletinRecord& record) {
   write_record();
 }
 
-Future<Status> Bulletin::durable() {
-  Future<Status> done(env_);
+Future<Done> Bulletin::durable() {
+  Future<Done> done(env_);
   before_logging_();
   wal_.when_durable([done] { done.set(Done{}); });
   wal_.hurry();

@@ -24,7 +24,7 @@ class Bulletin {
 
   [[nodiscard]] const BulletinRecord& newest() const { return newest_; }
   void post(const BulletinRecord& record);  // Unless it is old. Needs format 4.
-  Future<Status> durable();                 // Set once newest() is.
+  Future<Done> durable();                   // Set once newest() is.
 
   void recover(BulletinRecord record) { newest_ = std::move(record); }
   void write_record();

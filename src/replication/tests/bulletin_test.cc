@@ -15,7 +15,7 @@ class PostedBulletin : public testing::Test {
     for (const NodeId node : {1, 2, 3}) {
       images_.push_back(cluster_.disk(node).image());
       cluster_.replicas(node).bulletin().post(posted_);
-      ASSERT_TRUE(cluster_.finish(cluster_.replicas(node).bulletin().durable()));
+      ASSERT_TRUE(cluster_.world.run(cluster_.replicas(node).bulletin().durable()));
     }
   }
   bool has_it(NodeId node) { return cluster_.replicas(node).bulletin().newest() == posted_; }
