@@ -7,7 +7,8 @@ constexpr Duration kRoundTime = 2s, kShunningTime = 10s;
 // After a burst of rounds, it waits so long between them.
 constexpr Duration kRoundGap = 50ms;
 constexpr int kBurst = 8;
-constexpr size_t kFewNodes = 16;
+// With no more, the leader can answer them all, and rounds only add delay: see journal/courier.md.
+constexpr size_t kFewNodes = 128;
 
 }  // namespace
 

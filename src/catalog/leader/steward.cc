@@ -92,7 +92,7 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
   if (heartbeat.clocks) reply.clocks = rpc_.clock().reading();
   if (census_.hosts().size() > kMostDirectHosts && state_.view.format >= 2 && from != rpc_.self())
     reply.deputy = census_.relay_for(from);
-  if (state_.view.format >= 4 && from != rpc_.self()) reply.relay = census_.relay_for(from);
+  if (state_.view.format >= 4) reply.relay = reply.deputy;
   return reply;
 }
 

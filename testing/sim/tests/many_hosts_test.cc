@@ -8,7 +8,7 @@
 namespace varde::sim {
 namespace {
 
-constexpr uint32_t kNodes = 60;
+constexpr uint32_t kNodes = 140;
 
 class ManyHosts : public testing::Test {
  protected:
