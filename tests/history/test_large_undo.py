@@ -52,3 +52,17 @@ def test_an_import_is_reverted_as_a_whole(make_cluster, tmp_path):
     settings(live, undoSeconds=1)
     outlast_window(live)
     live.post(f"/commits/{command[1]}/revert?batch={command[3]}", {}, 410)
+
+
+def test_a_batch_is_reverted_only_where_it_wrote(own_map, tmp_path):
+    live, batch = own_map, {"Varde-Batch": "wrong"}
+    before = live.commit(insert("roads", point(1, 1)))
+    copied = live.commit(insert("roads", point(2, 2)), headers=batch)["ids"]
+    varde("backup", "--url", live.url, tmp_path / "backup")
+    varde("restore", "--url", live.url, tmp_path / "backup", "--collection", "roads", "--as", "copy")
+    expected = live.features("copy")
+    live.commit(update("copy", copied[0], lanes=2), insert("copy", point(3, 3)), headers=batch)
+
+    undo = live.post(f"/commits/{before['commit']}/revert?batch=wrong", {}, 201)["id"]
+    live.post(f"/workspaces/{undo}/commit")
+    assert live.ids("roads") == before["ids"] and live.features("copy") == expected

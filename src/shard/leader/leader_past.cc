@@ -52,13 +52,13 @@ Task<Result<CommitRequest::Reply>> Leader::serve(const CommitRequest& request) {
   if (catalog_.view().edition < ledger().restored_edition)
     co_return co_await hear_of_collections(env_, catalog_);
   // A copy has the timestamps of its original's commits, but they did not write to it.
-  const auto existed = [&](CollectionId id) {
+  const auto arrival = [&](CollectionId id) {
     const CatalogView& view = catalog_.view();
-    if (view.shelved.contains(id)) return false;
+    if (view.shelved.contains(id)) return kForever;
     const Collection* collection = view.definitions.revised.contains(id) ? view.collection_with(id) : nullptr;
-    return collection == nullptr || !collection->succession || collection->succession->since < request.at;
+    return collection != nullptr && collection->succession ? collection->succession->since : kNever;
   };
-  CommitScan scan(state_.store(), request, ledger().keys, existed);
+  CommitScan scan(state_.store(), request, ledger().keys, arrival);
   while (true) {
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     if (scan.step(state_.store(), judge)) break;

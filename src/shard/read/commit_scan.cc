@@ -12,7 +12,7 @@ constexpr size_t kMostCommits = 1000;  // Only a commit that has lost its stamps
 }  // namespace
 
 CommitScan::CommitScan(const Store& store, const CommitRequest& request, KeyRange keys,
-                       FunctionRef<bool(CollectionId)> existed)
+                       FunctionRef<Timestamp(CollectionId)> arrival)
     : reply{.end = std::min(request.end, keys.end)},
       at_(request.at),
       batch_(request.batch),
@@ -21,7 +21,9 @@ CommitScan::CommitScan(const Store& store, const CommitRequest& request, KeyRang
   const auto [first, position] = request.from;
   for (const auto& [layer, info] : store.layers()) {
     if (layer != live_layer(layer.collection)) break;
-    if (layer.collection >= first && (info.newest >= at_ || batch_ != 0) && existed(layer.collection))
+    if (layer.collection < first || (info.newest < at_ && batch_ == 0)) continue;
+    const Timestamp arrived = arrivals_[layer.collection] = arrival(layer.collection);
+    if (arrived < at_)
       walks_.emplace_back(layer.collection,
                           Walk(kEverywhere, layer.collection == first ? position : Position{}));
   }
@@ -55,7 +57,8 @@ std::optional<CommitScan::Changed> CommitScan::changed_by_the_batch(const Store&
                       return true;
                     });
   std::erase_if(times, [&](Timestamp at) {
-    return !times_->contains(at) || commit_of(stamp_of(store, collection, id, at), collection, id) != batch_;
+    return !times_->contains(at) || at <= arrivals_.at(collection) ||
+           commit_of(stamp_of(store, collection, id, at), collection, id) != batch_;
   });
   if (times.empty()) return std::nullopt;
   return Changed{*times.begin(), *times.rbegin()};

@@ -8,9 +8,10 @@ namespace varde {
 
 class CommitScan {
  public:
-  // Whatever has landed at that time must have been folded.
+  // Whatever has landed at that time must have been folded. Only the commits after `arrival` wrote to a
+  // collection.
   CommitScan(const Store& store, const CommitRequest& request, KeyRange keys,
-             FunctionRef<bool(CollectionId)> existed);
+             FunctionRef<Timestamp(CollectionId)> arrival);
   bool step(const Store& store, Judge& judge);  // True once the reply is complete.
 
   CommitRequest::Reply reply;
@@ -33,6 +34,7 @@ class CommitScan {
   std::optional<uint64_t> only_;
   KeyRange homes_;
   std::vector<std::pair<CollectionId, Walk>> walks_;  // The next is last.
+  std::map<CollectionId, Timestamp> arrivals_;
   size_t bytes_ = 0;
 };
 
