@@ -1,5 +1,7 @@
 """A deleted collection is kept for a day, unless it is purged."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from backup.test_archive import refusal
 from backup.test_backup import outlast_window
 from cluster import varde, wait_until
@@ -64,6 +66,26 @@ def test_a_number_chooses_among_namesakes_and_a_repeat_makes_no_second(live):
     varde(*command, "--number", number)
     live.post(f"/cluster/deleted-collections/{number}/undelete", {"as": wells}, 201)
     assert Service(live.url).features(wells) == expected
+
+
+def test_of_several_undeletions_at_once_none_gives_a_part(live):
+    roads = live.collection()
+    for n in range(20):
+        live.add(roads, point(n, n, text="x" * 1_000_000))
+    remove(live, roads)
+
+    def undelete(name):
+        return varde("collection", "undelete", "--url", live.url, roads, "--as", name, check=False)
+
+    with ThreadPoolExecutor() as pool:
+        outcomes = dict(zip("abc", pool.map(undelete, "abc"), strict=True))
+    assert any(done.returncode == 0 for done in outcomes.values())
+    for name, done in outcomes.items():
+        if done.returncode == 0:
+            assert live.get(f"/collections/{name}/count")["count"] == 20
+        else:
+            assert "kept" in done.stderr
+            live.get(f"/collections/{name}", 404)
 
 
 def test_it_goes_when_its_time_is_up(make_cluster):

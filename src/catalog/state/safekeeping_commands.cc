@@ -101,6 +101,14 @@ Status take(CatalogState& state, const BeginArrival& begin) {
   return Done{};
 }
 
+// A copy never outlives its original.
+Status take(CatalogState& state, const Purge& purge) {
+  for (auto& [id, shelved] : state.view.shelved) {
+    if (id == purge.id || (shelved.original == purge.id && purge.id != 0)) shelved.left = 0s;
+  }
+  return Done{};
+}
+
 Status take(CatalogState& state, const FinishArrival& finish) {
   CatalogView& view = state.view;
   const Shelved* found = view.arrival_by(finish.restore);
@@ -115,16 +123,7 @@ Status take(CatalogState& state, const FinishArrival& finish) {
   view.shelved.erase(collection.id);
   follow_history_of(state, collection, view.history.horizons.extract(collection.id).mapped());
   if (view.archive) view.archive->arrived.insert(collection.id);
-  if (view.shelved.contains(original)) view.shelved.at(original).left = 0s;
-  return Done{};
-}
-
-// A copy never outlives its original.
-Status take(CatalogState& state, const Purge& purge) {
-  for (auto& [id, shelved] : state.view.shelved) {
-    if (id == purge.id || (shelved.original == purge.id && purge.id != 0)) shelved.left = 0s;
-  }
-  return Done{};
+  return take(state, Purge{original});
 }
 
 }  // namespace
