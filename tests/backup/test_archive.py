@@ -143,6 +143,18 @@ def test_an_outage_stops_no_commit_and_a_long_one_leaves_a_named_gap(make_cluste
     assert "then: 1 features" in varde("backup", "verify", folder).stdout
 
 
+def test_a_bare_mount_point_does_not_pass_for_the_archive(own_map, tmp_path):
+    folder = tmp_path / "archive"
+    start(own_map, folder)
+    folder.rename(tmp_path / "unmounted")
+    folder.mkdir(exist_ok=True)
+    assert "mounted" in refusal("archive", "start", "--url", own_map.url, folder, "--hold", "12h")
+    shutil.rmtree(folder)
+    (tmp_path / "unmounted").rename(folder)
+    archived(own_map, own_map.commit(insert("roads", point(1, 1)))["commit"])
+    assert "roads: 1 features" in varde("backup", "verify", folder).stdout
+
+
 def test_links_are_merged_and_then_expire(own_map, tmp_path):
     roads, folder = own_map.collection(), tmp_path / "archive"
     start(own_map, folder)

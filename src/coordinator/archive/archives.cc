@@ -40,9 +40,12 @@ Task<Status> Archives::start(ArchiveTerms terms, Instant deadline) {
   const CatalogView& view = context_.catalog.view();
   // Otherwise the catalogue refuses it.
   if (!view.archive || view.archive->terms.destination.location == terms.destination.location) {
+    // An empty folder in its place, such as a bare mount point, must not pass for the archive.
+    const bool goes_on = view.archive.has_value();
     const Status claimed = co_await outside_.run(
-        terms.destination, kDestinationTime,
-        [identity = identity_of(view)](ObjectStore& objects) { return claim(objects, identity); });
+        terms.destination, kDestinationTime, [goes_on, identity = identity_of(view)](ObjectStore& objects) {
+          return goes_on ? check_identity(objects, identity) : claim(objects, identity);
+        });
     if (!claimed)
       co_return fail(Errc::unprocessable, "cannot archive to {}: {}", terms.destination.location,
                      claimed.error().detail);
