@@ -38,7 +38,8 @@ Task<Canvassed> Overview::answer(const Question& question) {
   const Instant deadline = context_.env.now() + HostTree::kTimeToAnswer;
   context_.clock.observe(question.at.value_or(kNever));
   Quorums::Names pledges;
-  if (question.confirm) pledges = co_await quorums_.ask_followers(HostTree::kTimeToAnswer);
+  if (question.confirm && enforced("canvass-confirms"))
+    pledges = co_await quorums_.ask_followers(HostTree::kTimeToAnswer);
   if (question.at) co_await quorums_.await_ceilings(*question.at, deadline);
   if (question.topic == Topic::traits) co_await survey(question, deadline);
   co_await catch_up();

@@ -32,6 +32,7 @@ class NarrowCanvass : public Narrow {
 
   // A count of none says as much as an empty page.
   std::optional<uint64_t> count(NodeId node, const check::Area& area, Headers headers = {}) {
+    world_.run_for(1us);
     check::Read read{.call = {.sent = world_.now()}, .query = {.area = area}};
     HttpRequest request = check::get(check::items_target({.area = area, .counted = true}, 1));
     request.headers = std::move(headers);
@@ -111,21 +112,32 @@ TEST_F(NarrowCanvass, TheKeysOfASilentHostAreAskedOneByOne) {
   EXPECT_EQ(count(leader % 3 + 1, kWide), 1);
 }
 
-// The pieces of a shard that has just been cut all have its leader.
-TEST_F(NarrowCanvass, ADeposedHostVouchesForNothingAboveItsCeiling) {
-  const NodeId leader = stage_.shard_of(0).leader;
-  const HttpResponse first =
-      *stage_.cluster.call(leader, check::get(check::items_target({.area = town(0)}, 1)));
-  cut_between(town(0).west, town(0).east);
-  world_.isolate(leader);
-  world_.reset_connections(host_id(leader, 0));
-  world_.run_for(20ms);
-  ASSERT_EQ(commit(leader % 3 + 1, {house_in(town(0))}), 200);
-  set_both_clocks(world_.host(host_id(leader, 0)), 1500ms);
-  EXPECT_EQ(
-      count(leader, town(0), {{"varde-session", std::string(find_header(first.headers, "varde-session"))}}),
-      std::nullopt);
+// One node leads every shard of the first town, and does not know that the others have gone on without it.
+class NarrowDeposedHost : public NarrowCanvass {
+ protected:
+  NarrowDeposedHost() {
+    std::vector<Key> cuts;
+    for (int32_t x = town(0).west + 1; x < town(0).east; ++x) cuts.push_back(key_at({x, 0}));
+    EXPECT_EQ(stage_.ask(leader_, split_request(cuts)).status, 204);
+    const HttpResponse first =
+        *stage_.cluster.call(leader_, check::get(check::items_target({.area = town(0)}, 1)));
+    token_ = find_header(first.headers, "varde-session");
+    world_.isolate(leader_);
+    world_.reset_connections(host_id(leader_, 0));
+    world_.run_for(20ms);
+    EXPECT_EQ(commit(leader_ % 3 + 1, {house_in(town(0))}), 200);
+  }
+
+  NodeId leader_ = stage_.shard_of(0).leader;
+  std::string token_;
+};
+
+TEST_F(NarrowDeposedHost, VouchesForNothingAboveItsCeiling) {
+  set_both_clocks(world_.host(host_id(leader_, 0)), 1500ms);
+  EXPECT_EQ(count(leader_, town(0), {{"varde-session", token_}}), std::nullopt);
 }
+
+TEST_F(NarrowDeposedHost, FindsNoFreshTime) { EXPECT_EQ(count(leader_, town(0)), std::nullopt); }
 
 // Two of the last town's three nodes die, and that leaves the catalogue and the first shards a majority.
 TEST(StrandedShard, LetsGdalOpenALayerButLoseNoField) {

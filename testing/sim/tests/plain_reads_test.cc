@@ -57,7 +57,7 @@ TEST_F(NarrowPlainRead, IsNotAnsweredByADeposedLeader) {
 
 TEST_F(NarrowPlainRead, SeesACommitAboveItsNodesClock) {
   world_.isolate(outsider_);
-  set_both_clocks(world_.host(host_id(shard_.leader, 0)), 300ms);
+  set_both_clocks(world_.host(host_id(shard_.leader, 0)), 50ms);  // Too little for a leap.
   ASSERT_EQ(commit(shard_.leader, {house_in(town(0))}), 200);
   world_.heal();
   EXPECT_EQ(search(outsider_, kTwoTowns).read.answer.size(), 1);
