@@ -102,3 +102,23 @@ Now a geometry stays packed until it is asked for, and NumPy turns a whole answe
 | 10,000 | 224, 112 | 537, 163 | 347, 503 |
 
 The last column is the price: Python reads varints more slowly than C reads JSON. Frames are now [level with PostGIS](../docs/performance.md#from-python). To pass it, the server would have to send Arrow.
+
+## Packets in a large cluster
+
+The target was 2.5 packets between nodes for each operation, and **it was not met**. Passing a search to its leader takes two by itself.
+
+These are from 12 nodes at 285 operations a second each, on three saturated cores of a busy machine, for 15 s. Queues let messages share packets, so all counts are low and uneven, and nearly every run missed the latency gates.
+The losers are in the commit "Try shared confirmations, redirects and gateways for plain clients".
+
+| Design | Packets | µs of CPU | |
+| --- | --- | --- | --- |
+| Before | 5.43, 5.17, 4.53 | 569, 637, 583 | |
+| **By way of a follower,** which adds its witness | 4.69, 4.06, 4.58 | 562, 571, 572 | Three hops instead of four |
+| **... and guessing the time** of a search that crosses shards | 4.06, 4.10, 3.98 | 503, 522, 520 | A later build, with other work too |
+| Instead: a host confirms all its groups together, every 4 ms | 4.99 | 624 | The median search went from 2.6 to 5.8 ms |
+| Redirects to the leader, with the way by a follower | 3.20 | 560 | A second round trip for the client, and no way through a proxy |
+| Redirects and shared confirmations | 3.02 | 547 | |
+| Two drained nodes as gateways, with the way by a follower | 4.90 | 546 | They used 0.76 of the 1.87 cores |
+
+On 21 nodes at 100 a second each, the way by a follower gave 5.87 against 6.78, in one run each of builds a quarter of an hour apart.
+No `varde gateway` was written. A drained node does its work, and moves the cost without lowering it.

@@ -56,3 +56,15 @@ dates is now listed as such. Where other text is mixed in, no schema helps.
 
 **The first request** reads the collection, and that is the price of the design: the sample took 5 ms and was wrong.
 Just after loading 3 million features even a repeated request took 109 ms, against 1.7 later, probably because merges were replacing the files.
+
+## Witnesses in the files
+
+A file now stores its first witnesses, if it is 32 times their size. After a restart, one small box made the nodes read 2 MB of a 246 MB map.
+The writer takes traits from the coded rows. Loading 2 million features on three nodes took 11.5, 10.7 and 13.4 CPU-seconds with the first version, against 9.5, 11.3 and 10.3, in turn on a busy machine.
+It then stopped comparing keys for each row, which was not timed again.
+
+## A shard without a majority
+
+The first answer, "Open a layer while some shards have no majority", let surviving replicas speak for such a shard's fields, for every client. That was wrong. A tester (a model) split a cluster, and got a schema
+without an acknowledged field, and a 410 for an ordinary page. Now only GDAL gets it, under a link that was made in the outage. That host remembers the fields that it gave, and refuses a page with any other.
+We had also assumed that the first page would seldom lie in the dead shard. It did in two runs of four, so GDAL's sample now skips it, and cannot be followed.

@@ -1,0 +1,43 @@
+# Asking hosts instead of shards
+
+## The problem
+
+Describing a collection, its schema and a page without a box each asked every shard: 0.2 to 1.8 s at 28,000 shards.
+[The shard's README](../src/shard/README.md) has the design.
+
+## Choices
+
+| Question | Chosen | Not built |
+| --- | --- | --- |
+| What a host returns | The shards that matter, which are then asked as before. So a canvass cannot fail, and callers have one path | Running each kind of request at the host |
+| Proof that all keys are covered | A sum of hashes in which neighbouring ranges cancel, and lists if it is wrong | Always lists: about 400 KB a request |
+| The lock | One list of region locks for the host | A floor, which would abort commits to other collections |
+| Ceilings and confirmation | Once for each team of groups with the same voters and pledges | A loop over the groups |
+
+## Measured
+
+`wide_requests.py`: a million features on 15 nodes that shared three cores of a busy machine. Milliseconds. Before is the median of 3 requests, and each run of 200.
+The two sides also differ by other work of that day.
+
+| Request | Before: 329 shards | 28,584 | First run: 345 | 28,569 (longest) | Second run: 350 | 28,480 (longest) |
+| --- | --: | --: | --: | --: | --: | --: |
+| List the collections | 17 | 1,003 | 1.8 | 2.0 (154) | 1.2 | 16.9 (1,909) |
+| Schema | 11 | 1,215 | 2.9 | 2.7 (7,158) | 2.2 | 14.5 (5,052) |
+| First page | 7.9 | 604 | 3.0 | 2.6 (168) | 2.6 | 3.3 (226) |
+| ... of an empty collection | 24 | 1,648 | 1.8 | 2.0 (59) | 2.6 | 3.8 (189) |
+| Count a tiny one | 62 | 1,848 | 1.7 | 2.5 (149) | 2.7 | 3.4 (109) |
+| Open a workspace | 12 | 1,387 | 2.3 | 5.3 (136) | 2.8 | 6.8 (246) |
+| The feed | 11 | 1,661 | 5.6 | 9.3 (544) | 8.5 | 9.9 (380) |
+
+In the first run, processor time at 28,569 shards was within twice that at 345 except for queryables (2.1 times), a new title (2.2) and the schema (12, with its first request).
+The second run shared its cores with a compiler, and its nodes used more while "at rest" than later, so its processor times are void.
+
+With 2,229 shards on 9 nodes, 2,000 operations a second and `--office 3`, the office's slowest request took 82 ms. Search p99 was 11.7 ms with it, 6.4 without, and 16.3 with `--own-connections`,
+which also cost the servers 24% more. Each is one run of 12 s.
+
+## What is not solved
+
+- **The first schema is slower than before:** 5 to 7 s against 1.9. These shards have 40 features, too few for stored witnesses, and each is surveyed once. On a cluster that was still moving shards it took 18 s:
+  slow hosts were taken for silent, and their followers were surveyed too. Plain requests no longer do that, and the coordinator now waits for hosts that are still surveying.
+- The longest of 200 requests is mostly over 100 ms. We put that down to 5,700 replicas on a fifth of a core, and did not check.
+- A count of a large collection, a filter that matches nothing, and the feed of a busy map still visit each shard that has rows or changes.
