@@ -14,7 +14,7 @@ def test_a_commit_with_a_body_does_not_land(live, roads):
     edit = live.workspace()
     edit.add(roads, point(1, 1))
     for body in ('{"dryRun": true}', "dryRun=true", "[]", "false"):
-        assert "no body" in edit.call("POST", "/commit", 400, data=body).text
+        assert edit.call("POST", "/commit", 400, data=body).json()["code"] == "invalid"
     assert not live.ids(roads)
     for body in ("{}", " { }\n", "null", ""):
         edit.call("POST", "/commit", 200, data=body)

@@ -85,7 +85,7 @@ Result<Sharing> parse_sharing(const Call& call, const JsonObject& body) {
 }
 
 Result<std::string> parse_message(const Call& call) {
-  if (call.request.body.empty()) return std::string();
+  if (call.request.body.empty() || call.request.body == "null") return std::string();
   JsonParser parser;
   const JsonObject body = TRY(JsonObject::parse(parser, call.request.body, {"message"}));
   const std::string_view message = TRY(body.find<std::string_view>("message")).value_or("");
