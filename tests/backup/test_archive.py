@@ -51,9 +51,9 @@ def test_any_moment_is_restored_though_nodes_die(make_cluster, tmp_path):
         commit = live.commit(*writes, *(insert(roads, one) for one in scatter(200, n + 2)))["commit"]
         moments[archived(live, commit)] = live.features(roads)
         node.start()
-    time.sleep(0.1)
+    time.sleep(1)  # Dates are right to a second, either way.
     before_the_mistake = datetime.now(UTC).isoformat()
-    time.sleep(1)  # Dates are right to a second.
+    time.sleep(1)
     live.call("DELETE", f"/collections/{wells}", 204)
     edit.post("/commit")
     assert "restorable from" in varde("status", "--url", source.url, check=False).stdout
