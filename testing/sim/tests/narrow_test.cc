@@ -166,15 +166,10 @@ TEST_F(Narrow, TheCoordinatorOfAWideCommitDiesAsItAnswers) {
   }
 }
 
-// Its shards forget each vote as soon as they may: see shard/vote/old_votes.h.
-class NarrowWithFewVotes : public Narrow {
- protected:
-  NarrowWithFewVotes() : Narrow({.nodes = 6, .settings = {.recent_window = 5s}}) {}
-};
-
 // The eastern part stays prepared for longer than the west would otherwise remember the outcome.
-TEST_F(NarrowWithFewVotes, AShardHearsOfAnOutcomeAMinuteLate) {
+TEST_F(Narrow, AShardHearsOfAnOutcomeAMinuteLate) {
   const std::vector<ShardState> shards = stage_.cluster.shards(1);
+  ASSERT_GT(shards.size(), kTowns) << "the towns have merged";
   const ShardState& west = shards[0];
   const auto outside = [&](NodeId node) { return std::ranges::count(west.replicas, node) == 0; };
   int32_t east = 1;
@@ -182,6 +177,10 @@ TEST_F(NarrowWithFewVotes, AShardHearsOfAnOutcomeAMinuteLate) {
          !(outside(shards[east].leader) && std::ranges::count_if(shards[east].replicas, outside) >= 2))
     ++east;
   ASSERT_LT(east, kTowns) << "the placement has no two shards with separate majorities";
+  // The west forgets votes only when it has many: see shard/vote/old_votes.h.
+  constexpr size_t kMore = 130;
+  for (size_t more = 0; more < kMore; ++more)
+    ASSERT_EQ(commit(west.leader, {house_in(town(0)), house_in(town(east))}), 200);
   search(west.leader, kValley);
 
   World& world = stage_.world;
@@ -197,7 +196,7 @@ TEST_F(NarrowWithFewVotes, AShardHearsOfAnOutcomeAMinuteLate) {
   world.run_for(1min);
   world.heal();
   world.run_for(10s);
-  EXPECT_EQ(search(1, kValley).read.answer.size(), 2);
+  EXPECT_EQ(search(1, kValley).read.answer.size(), 2 + 2 * kMore);
 }
 
 class NarrowAndStaged : public Narrow {

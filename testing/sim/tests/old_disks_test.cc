@@ -121,7 +121,12 @@ TEST_F(NarrowDisksOfSix, FormerPartnersReturnWithImagesThatKnowNothingOfAShard) 
     world_.cut(id, absent);
   }
   node(absent).start();
-  world_.run_for(10s);
+  const auto has_a_leader = [&] {
+    bool led = false;
+    node(absent).for_each_group([&](const Group& group) { led |= group.leader() != kNoHost; });
+    return led;
+  };
+  EXPECT_FALSE(world_.run_until(has_a_leader, 10s)) << "a shard that has left these nodes was revived";
   try_search(absent, kSuburb);
   world_.heal();
   world_.run_for(10s);

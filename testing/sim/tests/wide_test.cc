@@ -12,13 +12,14 @@ constexpr size_t kShards = 200, kNodes = 5;
 
 class WideCommit : public testing::Test {
  protected:
-  explicit WideCommit(ClusterOptions options = {.nodes = kNodes}) : stage_(options) {
+  explicit WideCommit(ClusterOptions options = {.nodes = kNodes}, bool with_changes = true)
+      : stage_(options) {
     std::vector<Key> cuts;
     for (int32_t index = 0; index < static_cast<int32_t>(kShards); ++index)
       cuts.push_back(key_at({index % 20 * 4, 2 + index / 20 * 4}));
     EXPECT_LT(stage_.ask(1, split_request(cuts)).status, 300);
     stage_.world.run_for(10s);
-    const std::string everything = receipt_of_everything();
+    const std::string everything = receipt_of_everything(with_changes);
     commit_ = check::post("/transactions", check::transaction_body({everything}, {house_in(town(0))}));
     stage_.world.watch = [this](HostId, HostId, BytesView message) {
       const auto verb = Decoder(message).read<Verb>();
@@ -29,9 +30,9 @@ class WideCommit : public testing::Test {
 
   // Each shard then has a change that leaves the answer as it is, since a commit would skip one that has
   // none.
-  std::string receipt_of_everything() {
+  std::string receipt_of_everything(bool with_changes = true) {
     constexpr check::Area kAll{0, 0, 80, 44};
-    if (stage_.cluster.options().release.format < 4) return stage_.search(1, kAll).document.receipt;
+    if (!with_changes) return stage_.search(1, kAll).document.receipt;
     check::Write blanket = river();
     blanket.item.shape->bounds = kAll;
     blanket.ref.id = stage_.commit(1, {blanket}).document.ids.at(0);
@@ -49,10 +50,21 @@ class WideCommit : public testing::Test {
 // It has no room for a feature in every shard, so it keeps to the format in which each has a part anyway.
 class WideCommitInLittleMemory : public WideCommit {
  protected:
-  WideCommitInLittleMemory() : WideCommit({.nodes = 3, .memory_bytes = 32 << 10, .release = {"0.3.0", 3}}) {}
+  WideCommitInLittleMemory()
+      : WideCommit({.nodes = 3, .memory_bytes = 32 << 10, .release = {"0.3.0", 3}}, /*with_changes=*/false) {}
 };
 
 TEST_F(WideCommitInLittleMemory, IsNotRefusedForTheRoomThatItsOwnPartsTake) {
+  const Answered reply = stage_.ask(1, commit_);
+  EXPECT_EQ(reply.status, 200) << reply.body;
+}
+
+class WideReadInLittleMemory : public WideCommit {
+ protected:
+  WideReadInLittleMemory() : WideCommit({.nodes = 3, .memory_bytes = 32 << 10}, /*with_changes=*/false) {}
+};
+
+TEST_F(WideReadInLittleMemory, IsNotRefusedInTheNewestFormatEither) {
   const Answered reply = stage_.ask(1, commit_);
   EXPECT_EQ(reply.status, 200) << reply.body;
 }
