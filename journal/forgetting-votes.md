@@ -33,4 +33,4 @@ Nine nodes with shards of 2,000 features, at 1,500 a second, synced 10 to 22% le
 - The first reader of what a commit across shards wrote may pay for a round, for up to about 0.75 s after it. A busy shard has a round sooner anyway.
 - If the leader dies within that time, its successor must collect the votes, which it does after a second.
 - With the default window, a short test forgets nothing. The number of votes kept therefore follows the recent window, which most seeds set to 2 or 5 s.
-  The script that guards `remember-outcomes` now takes 5 s too. It had gone on passing without testing anything.
+  The script that guards `remember-outcomes` had gone on passing without testing anything. A window of 5 s did not mend it, since its shards then merged. It now piles up votes first.
