@@ -11,6 +11,7 @@
 #include "api/names.h"
 #include "api/profile.h"
 #include "api/read/dates.h"
+#include "api/request_kind.h"
 #include "api/routes.h"
 #include "api/write/keys.h"
 #include "catalog/admin.h"
@@ -208,6 +209,7 @@ Reply dispatch(Call& call) {
     if (route.method != method || !route.serves(call.workspace)) continue;
     const std::optional<Captures> captures = match(route.path, path);
     if (!captures) continue;
+    call.session.trace = {route.path, kind_of(route, call.workspace)};
     if (call.access) CO_TRY(co_await authorize(call, route));
     call.collection = CO_TRY(percent_decode(captures->collection, false));
     if (!captures->id.empty()) call.id = CO_TRY(percent_decode(captures->id, false));
@@ -288,6 +290,7 @@ Task<HttpResponse> Api::handle(const HttpRequest& request) {
   if (cluster != 0) response.headers.emplace_back("Varde-Cluster", format_hex(cluster));
   correct_route(call, response);
   response.reserved = std::move(call.session.reserved);
+  response.trace = call.session.trace;
   compress_if_asked(request, response);
   co_return std::move(response);
 }

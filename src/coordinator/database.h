@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/env/reply_memory.h"
+#include "base/env/trace.h"
 #include "catalog/catalog.h"
 #include "catalog/routing/router.h"
 #include "coordinator/commit/transaction.h"
@@ -27,6 +28,7 @@ struct Session {
   std::function<bool()> has_projected;  // If set: PinScope::projected, for a request in a workspace.
   Duration spent{};                     // Of the request's time, on looking for an earlier try.
   uint64_t batch = 0;                   // Of a transaction, as in Credits.
+  mutable RequestTrace trace;
 };
 
 // Which replicas may answer a search of the live map. A follower's snapshot may be a little older.

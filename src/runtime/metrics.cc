@@ -37,15 +37,23 @@ class Exposition {
 
   void histogram(std::string_view name, Histogram Metrics::* which, std::string_view help) {
     family(name, "histogram", help);
+    buckets(name, "", which);
+  }
+
+  template <class Pick>
+  void buckets(std::string_view name, const std::string& label, Pick pick) {
     int64_t count = 0;
     for (size_t i = 0; i <= Histogram::kBounds.size(); ++i) {
-      count += sum([&](const Metrics& lane) -> auto& { return (lane.*which).buckets[i]; });
+      count += sum([&](const Metrics& lane) -> auto& { return std::invoke(pick, lane).buckets[i]; });
       const auto bound =
           i < Histogram::kBounds.size() ? fmt::to_string(seconds(Histogram::kBounds[i])) : "+Inf";
-      text += fmt::format("{}_bucket{{le=\"{}\"}} {}\n", name, bound, count);
+      text +=
+          fmt::format("{}_bucket{{{}le=\"{}\"}} {}\n", name, label.empty() ? "" : label + ",", bound, count);
     }
-    const Duration total{sum([&](const Metrics& lane) -> auto& { return (lane.*which).nanoseconds; })};
-    text += fmt::format("{0}_sum {1}\n{0}_count {2}\n", name, seconds(total), count);
+    const Duration total{
+        sum([&](const Metrics& lane) -> auto& { return std::invoke(pick, lane).nanoseconds; })};
+    text += fmt::format("{0}_sum{1} {2}\n{0}_count{1} {3}\n", name, label.empty() ? "" : "{" + label + "}",
+                        seconds(total), count);
   }
 
  private:
@@ -88,6 +96,14 @@ std::string format_metrics(std::span<const Metrics* const> lanes, std::span<cons
   }
   out.histogram("varde_http_read_seconds", &Metrics::reads, "Time to answer a GET.");
   out.histogram("varde_http_write_seconds", &Metrics::writes, "Time to answer any other request.");
+  out.family("varde_request_seconds", "histogram", "Time to answer, by kind of request.");
+  for (size_t kind = 0; kind < kRequestKinds.size(); ++kind) {
+    out.buckets("varde_request_seconds", fmt::format("kind=\"{}\"", kRequestKinds[kind]),
+                [&](const Metrics& lane) -> auto& { return lane.by_kind[kind]; });
+  }
+  out.value("varde_slow_requests_total", out.sum(&Metrics::slow_requests),
+            "Requests that took over --slow-request-ms.");
+  out.value("varde_conflicts_total", out.sum(&Metrics::conflicts), "Writes and commits that got 409 or 412.");
   out.histogram("varde_loop_turn_seconds", &Metrics::turns, "Time that one turn of an event loop took.");
   Duration longest_turn{};
   for (const Metrics* lane : lanes) longest_turn = std::max(longest_turn, lane->longest_turn.get());
@@ -108,6 +124,9 @@ std::string format_metrics(std::span<const Metrics* const> lanes, std::span<cons
             "Dropped at a full queue.");
   for (const Figure& figure : figures) out.value(figure.name, figure.value, figure.help);
   out.value("varde_lanes", lanes.size(), "Event loops.");
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  out.value("varde_disk_read_bytes_total", usage.ru_inblock * 512, "Read from disks, for whatever purpose.");
   out.value("process_cpu_seconds_total", seconds(cpu_time(CLOCK_PROCESS_CPUTIME_ID)),
             "User and system CPU time.");
   out.value("process_resident_memory_bytes", resident_bytes(), "Resident memory.");

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <span>
 
+#include "api/request_kind.h"
 #include "base/types.h"
 
 namespace varde {
@@ -68,6 +69,8 @@ class LongestTurn {
 struct Metrics {
   std::array<Counter, 600> replies;  // By HTTP status.
   Histogram reads, writes, turns, log_jobs;
+  std::array<Histogram, kRequestKinds.size()> by_kind;
+  Counter slow_requests, conflicts;
   LongestTurn longest_turn;
   Counter connections, moved_connections, requests, buffered_bytes, reply_bytes;
   Counter links, sent_bytes, received_bytes, dropped_messages;

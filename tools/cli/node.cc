@@ -9,6 +9,7 @@
 #include <regex>
 
 #include "base/hash.h"
+#include "base/thread_stats.h"
 #include "cli/certificates.h"
 #include "cli/commands.h"
 #include "cli/growth_mark.h"
@@ -71,13 +72,28 @@ HttpLimits lane_limits(const NodeOptions& options, const HostConfig& config) {
   HttpLimits limits;
   limits.connections = std::max<int64_t>(1, std::min(options.connections, room));
   limits.buffered_bytes = std::max<int64_t>(2 * kMaxBodyBytes, config.memory_bytes / 4);
+  limits.slow_request = options.slow_request_ms * 1ms;
   return limits;
 }
 
+// On the host's thread.
 std::vector<Figure> figures_of(const Host& host) {
   const ReplicaStats stats = host.stats();
   const FollowerStats followers = host.follower_stats();
   return {
+      {"varde_cache_lookups_total", thread_stats.cache_lookups, "Blocks that reads have used."},
+      {"varde_cache_misses_total", thread_stats.cache_misses,
+       "Blocks that were read from files into the cache."},
+      {"varde_cache_bytes", thread_stats.cache_bytes, "Blocks in the cache."},
+      {"varde_disk_reads_total", thread_stats.disk_reads,
+       "Reads for requests that missed the kernel's cache too."},
+      {"varde_merges_total", thread_stats.merges, "Merges and clean-ups of data files."},
+      {"varde_merge_backlog", thread_stats.merge_backlog,
+       "Replicas whose merge is running or waits for its turn."},
+      {"varde_commit_attempts_total", thread_stats.commit_attempts,
+       "Rounds of votes that this node has asked for."},
+      {"varde_commit_refusals_total", thread_stats.commit_refusals,
+       "Those that did not commit. Most are tried again."},
       {"varde_follower_searches_total", followers.searches, "Searches that followers here answered."},
       {"varde_follower_misses_total", followers.passed_on, "Searches that they left to their leaders."},
       {"varde_grants_asked_total", followers.grants_asked, "Grants that they asked for."},
@@ -202,6 +218,9 @@ void add_node_command(CLI::App& app) {
   node.add_option("--log-level", options->log_level)
       ->capture_default_str()
       ->check(CLI::IsMember({"debug", "info", "warn", "error"}));
+  node.add_option("--slow-request-ms", options->slow_request_ms, "Log requests that take longer")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 3'600'000));
   options->settings.add_options(node);
 
   node.add_option("--id", options->id)->group("");

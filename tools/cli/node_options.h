@@ -17,6 +17,7 @@ struct NodeOptions {
   unsigned threads = 0;
   uint64_t memory = 0;
   int64_t connections = HttpLimits{}.connections;
+  int64_t slow_request_ms = HttpLimits{}.slow_request / 1ms;
   SettingsFlags settings;
 
   // From `varde cluster`, which lists its nodes in advance.

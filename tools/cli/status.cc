@@ -11,7 +11,8 @@ namespace {
 using Element = simdjson::dom::element;
 using Array = simdjson::dom::array;
 
-constexpr size_t kListed = 10;
+constexpr size_t kListed = 10, kHottest = 5;
+constexpr double kNotableLoad = 0.01;
 constexpr uint64_t kLowDiskBytes = 1ULL << 30;
 
 constexpr std::string_view kWhyNoLeader =
@@ -83,14 +84,28 @@ void print_upgrade(const Json& cluster) {
       format, some_of(behind));
 }
 
-void print_shards(Array shards) {
-  constexpr auto kRow = "{:>16} {:>6}  {:14} {:>9} {:>12} {:>10}  {}\n";
-  fmt::print(kRow, "shard", "leader", "replicas", "features", "old versions", "size", "bbox");
+void print_shards(const auto& shards) {
+  constexpr auto kRow = "{:>16} {:>6}  {:14} {:>9} {:>12} {:>10} {:>5}  {}\n";
+  fmt::print(kRow, "shard", "leader", "replicas", "features", "old versions", "size", "load", "bbox");
   for (const Element shard : shards) {
     fmt::print(kRow, uint64_t(shard["id"]), simdjson::minify(shard["leader"]),
                some_of(ids_in(shard["replicas"])), uint64_t(shard["features"]),
-               uint64_t(shard["oldVersions"]), format_bytes(shard["bytes"]), simdjson::minify(shard["bbox"]));
+               uint64_t(shard["oldVersions"]), format_bytes(shard["bytes"]),
+               fmt::format("{:.2f}", double(shard["load"])), simdjson::minify(shard["bbox"]));
   }
+}
+
+void print_hottest(Array shards) {
+  const auto load = [](Element shard) { return double(shard["load"]); };
+  std::vector<Element> hot;
+  for (const Element shard : shards) {
+    if (load(shard) >= kNotableLoad) hot.push_back(shard);
+  }
+  if (hot.empty()) return;
+  std::ranges::stable_sort(hot, std::greater(), load);
+  hot.resize(std::min(hot.size(), kHottest));
+  fmt::print("\nThe hottest shards, by their share of a core:\n");
+  print_shards(hot);
 }
 
 void print_totals(const Json& cluster) {
@@ -327,6 +342,7 @@ Status report(const Options& options) {
     if (catalogue_trouble(cluster).empty()) {
       print_totals(cluster);
       print_history(cluster);
+      print_hottest(cluster["shards"]);
     }
     if (is_archived) print_archive(cluster["archive"]);
     std::vector<std::string> lines = warnings_in(cluster);

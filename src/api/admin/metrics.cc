@@ -9,6 +9,24 @@ std::string labels_of(const Release& release) {
   return fmt::format(R"(version={},format="{}")", JsonText(release.version).text(), release.format);
 }
 
+// For each shard, how many replicas it lacks on nodes that are up.
+std::vector<size_t> missing_replicas(const ClusterStatus& status) {
+  std::set<NodeId> up;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.up) up.insert(node.info.id);
+  }
+  std::vector<size_t> missing;
+  missing.reserve(status.shards.size());
+  for (const ShardReport& shard : status.shards) {
+    std::set<NodeId> holders;
+    for (const HostId host : shard.info.replicas) {
+      if (up.contains(node_of(host))) holders.insert(node_of(host));
+    }
+    missing.push_back(status.replicas_due - std::min<size_t>(holders.size(), status.replicas_due));
+  }
+  return missing;
+}
+
 }  // namespace
 
 Reply get_metrics(Call& call) {
@@ -17,6 +35,7 @@ Reply get_metrics(Call& call) {
     text += fmt::format("# HELP varde_{0} {1}\n# TYPE varde_{0} gauge\nvarde_{0} {2}\n", name, help, value);
   };
   add("pins", call.catalog.view().pins.size(), "Pinned timestamps.");
+  add("disk_free_bytes", call.env.disk().free_bytes(), "Room on the data folder's disk.");
   add("catalogue_edition", call.catalog.view().edition, "The newest edition that this node has.");
   const auto add_info = [&](std::string_view name, const std::vector<std::string>& labels,
                             std::string_view help) {
@@ -52,6 +71,10 @@ Reply get_metrics(Call& call) {
     add_info("node_info", releases, "Each member's version, and its newest format.");
     add("shards", status.shards.size(), "Shards.");
     add("shards_leaderless", sum(status.shards, leaderless), "Shards without a leader.");
+    const std::vector<size_t> missing = missing_replicas(status);
+    add("replicas_missing", sum(missing, std::identity()), "Replicas that are down or have yet to be made.");
+    add("shards_underreplicated", missing.size() - std::ranges::count(missing, 0U),
+        "Shards that lack a replica.");
     add("replica_moves", status.moves, "Replicas being moved or rebuilt.");
     add("features", sum(status.shards, &ShardReport::features),
         "Features, once for each shard that has them.");

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/env/trace.h"
 #include "base/types.h"
 
 namespace varde {
@@ -40,6 +41,7 @@ struct HttpResponse {
   // If set, the reply goes on. Each call appends a part that is not empty, and returns false with the last.
   std::function<bool(Bytes& part)> more;
   std::shared_ptr<Reservation> reserved;  // Memory, which is given back when the reply has left.
+  RequestTrace trace;
 };
 
 // For a reply that no route made. This token is older than every other, and counts as none.

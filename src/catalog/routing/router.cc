@@ -1,5 +1,7 @@
 #include "catalog/routing/router.h"
 
+#include "base/thread_stats.h"
+
 namespace varde {
 namespace {
 
@@ -124,6 +126,7 @@ Task<> Router::watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<voi
   for (std::optional<Instant> inquired;; co_await pause(errand, period())) {
     locate_here(errand.key);
     if (map_.at(errand.key).shard.leader != errand.asked) break;
+    thread_stats.slow_call = {env_.now(), map_.at(errand.key).shard.id, errand.asked};
     if (env_.now() > errand.gives_up && env_.now() > last_heard_[errand.asked] + kLongSilence) {
       errand.deadline = env_.now();
       break;
@@ -174,6 +177,7 @@ Task<bool> Router::find_leader(Errand& errand) {
     locate(errand.key, std::min(backoff, kLongestPause) / 2);
     if (!errand.sidelined && env_.now() > errand.began + kLongestPause)
       errand.sidelined.emplace(env_.sidelined(), env_.now());
+    if (errand.sidelined) thread_stats.slow_call = {env_.now(), map_.at(errand.key).shard.id, next};
     co_await pause(errand, std::min({backoff, longest_pause(kLongestPause), errand.deadline - env_.now()}));
   }
   // A leader that was at work for so long has not been missed.

@@ -1,5 +1,6 @@
 #include "coordinator/commit/committer.h"
 
+#include "base/thread_stats.h"
 #include "coordinator/commit/ballot.h"
 
 namespace varde {
@@ -14,6 +15,12 @@ constexpr Format kQueuesFormat = 4;
 constexpr Duration kLookAtClient = 1100ms;  // Just after the whole seconds at which clients give up.
 
 Error too_many_writers() { return {Errc::overloaded, "too many commits are waiting for the same feature"}; }
+
+// A commit that no request waits for has a trace that nobody reads.
+RequestTrace& trace_of(const Session* session) {
+  constinit thread_local RequestTrace unread;
+  return session ? session->trace : unread;
+}
 
 // Whether the leaders all say yes before `until`.
 template <class Request>
@@ -67,9 +74,11 @@ Error Committer::Standing::give_up() const {
 
 Task<Result<Timestamp>> Committer::keep_trying(Planner planner, Standing standing) {
   standing.first_tried = context_.clock.now();
+  RequestTrace& trace = trace_of(standing.session);
   Status going = Done{};
   if (standing.known_row && lines_.is_crowded(*standing.known_row)) {
     standing.crowded = true;
+    const StageTimer timer(context_.env, trace.contending);
     going = co_await await_turn(standing, *standing.known_row);
   }
   for (std::optional<Vote::Kind> refusal; going;) {
@@ -83,6 +92,8 @@ Task<Result<Timestamp>> Committer::keep_trying(Planner planner, Standing standin
       co_return outcome->window.earliest;
     } else {
       refusal = outcome->kind;
+      ++thread_stats.commit_refusals;
+      const StageTimer timer(context_.env, trace.contending);
       going = co_await recover_from(*outcome, parts, standing);
     }
   }
@@ -99,8 +110,11 @@ Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote
   const bool hurried = standing.crowded && env.now() + kRequestTime / 2 > deadline;
   const uint64_t revision = context_.catalog.view().definitions.revision;
   const uint64_t outages = context_.router.outages();
+  RequestTrace& trace = trace_of(standing.session);
+  ++trace.attempts;
   Timestamp after{};
   {
+    const StageTimer timer(env, trace.planning);
     Result<Plan> plan = co_await planner(refusal);
     if (!plan) {
       const bool only_late = hurried || (standing.crowded && context_.router.outages() == outages);
@@ -126,6 +140,8 @@ Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote
     if (!allowance) co_return standing.crowded ? standing.give_up() : allowance.error();
     if (context_.catalog.format() >= kLapsingFormat) terms.expiry = context_.clock.now() + *allowance;
   }
+  ++thread_stats.commit_attempts;
+  const StageTimer timer(env, trace.voting);
   Ballot ballot(context_, announcements_, parts, terms);
   Result<Vote> outcome = co_await ballot.collect();
   if (outcome.is(Errc::outcome_unknown)) outcome = co_await ballot.inquire(outcome.error());

@@ -53,6 +53,7 @@ Task<Status> add_noted_authors(const Context& context, std::vector<PastVersion>&
 
 Task<Result<HistoryPage>> read_history(const Context& context, Session& session, CollectionId collection,
                                        FeatureId id, uint32_t limit, std::string cursor) {
+  const StageTimer timer(context.env, session.trace.reading);
   const Instant deadline = context.deadline();
   CO_TRY(co_await await_format(context, kHistoryFormat, deadline));
   VersionsRequest request{id.home, collection, id, present_for(session), kForever, limit};

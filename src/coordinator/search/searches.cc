@@ -173,6 +173,7 @@ Task<> keep_present_pinned(const Context& context) {
 // It may start over, and `tried_at`, if there is one, is set to when it last did.
 Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Session& session,
                              const Search& search, Instant* tried_at) {
+  const StageTimer timer(context.env, session.trace.reading);
   Scope pinning;
   if (search.cursor.empty() && !search.snapshot &&
       context.catalog.view().settings.recent_window < kAnswerWithin + kMostTimeForShards)

@@ -189,6 +189,7 @@ Task<HttpResponse> HttpServer::answer(HttpRequest& request) {
   if ((lists || !watches_the_node(request)) && !co_await queue.wait()) {
     co_return overloaded("requests waiting").response();
   }
+  const Instant admitted = std::max(began, loop_.turn_began());
   const Roll::Entry started = door.start();
   const Charge listing(listing_, lists ? 1 : 0);
   HttpResponse response;
@@ -198,13 +199,25 @@ Task<HttpResponse> HttpServer::answer(HttpRequest& request) {
     spdlog::error("a request failed with an exception: {}", error.what());
     response = HttpRefusal{500, "internal", "the request failed inside the node; see its log"}.response();
   }
-  (read ? metrics_.reads : metrics_.writes).record(Loop::now() - began);
+  record(request, response, began, admitted);
   if (response.status >= 500 && failures_.allow())
     spdlog::warn("answered {}: {}", response.status, response.body);
   if (read && !can_buffer(std::min<uint64_t>(unreserved_bytes(response), kMaxBodyBytes))) {
     co_return overloaded("large replies in progress").response();
   }
   co_return response;
+}
+
+void HttpServer::record(const HttpRequest& request, const HttpResponse& response, Instant began,
+                        Instant admitted) {
+  const Duration took = Loop::now() - began;
+  const RequestKind kind = response.trace.kind;
+  (std::string_view(request.method) == "GET" ? metrics_.reads : metrics_.writes).record(took);
+  metrics_.by_kind[static_cast<size_t>(kind)].record(took);
+  if (commits_features(kind) && (response.status == 409 || response.status == 412)) metrics_.conflicts.add(1);
+  if (took <= limits_.slow_request) return;
+  metrics_.slow_requests.add(1);
+  slow_log_.note(request, response, began, admitted);
 }
 
 Task<bool> HttpServer::reply(Stream& stream, const HttpResponse& response, bool with_body, bool keep_alive) {

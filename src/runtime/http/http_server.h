@@ -3,6 +3,7 @@
 #include "base/env/intake.h"
 #include "runtime/http/handshakes.h"
 #include "runtime/http/http_parser.h"
+#include "runtime/http/slow_log.h"
 #include "runtime/metrics.h"
 #include "runtime/net/stream.h"
 #include "runtime/throttle.h"
@@ -16,6 +17,7 @@ struct HttpLimits {
   Duration idle = 10min;               // Between requests.
   Duration patience = 20s;             // For a whole head, and for any progress on a body.
   int64_t slowest_bytes_per_second = 16 << 10;
+  Duration slow_request = 500ms;  // One that takes longer is logged.
 };
 
 class HttpServer;
@@ -70,6 +72,7 @@ class HttpServer {
   Task<std::optional<HttpRefusal>> receive(Stream& stream, HttpParser& parser, BytesView input,
                                            Bytes& unread);
   Task<HttpResponse> answer(HttpRequest& request);
+  void record(const HttpRequest& request, const HttpResponse& response, Instant began, Instant admitted);
   Task<bool> reply(Stream& stream, const HttpResponse& response, bool with_body, bool keep_alive);
   Task<bool> reply_in_parts(Stream& stream, HttpResponse response, bool with_body, bool keep_alive,
                             bool chunked);
@@ -84,6 +87,7 @@ class HttpServer {
   static constexpr int64_t kMostListings = 4;
   Counter listing_;  // Requests in progress that list the cluster.
   Throttle failures_;
+  SlowLog slow_log_;
   std::vector<HttpParser> spare_parsers_;
   Intake<Loop> intake_;
   // These have no time to wait behind others, but each lists every shard.

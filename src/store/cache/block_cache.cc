@@ -1,5 +1,6 @@
 #include "store/cache/block_cache.h"
 
+#include "base/thread_stats.h"
 #include "store/store.h"
 
 namespace varde {
@@ -31,6 +32,7 @@ Block& BlockCache::add(Block*& slot, uint32_t size, uint32_t child_count) {
   std::ranges::fill(slot->children(), nullptr);
   clock_.push_back(slot);
   bytes_ += cost(*slot);
+  thread_stats.cache_bytes = bytes_;
   if (bytes_ > budget_bytes_) trim_soon();
   return *slot;
 }
@@ -58,6 +60,7 @@ void BlockCache::remove(Block* block) {
   clock_[block->place] = clock_.back();
   clock_.pop_back();
   bytes_ -= cost(*block);
+  thread_stats.cache_bytes = bytes_;
   operator delete(block);
 }
 
@@ -78,6 +81,7 @@ void storage::MergeQueue::push(std::function<bool()> start) {
 
 void storage::MergeQueue::finished() {
   busy_ = false;
+  ++thread_stats.merges;
   advance();
 }
 
@@ -87,6 +91,7 @@ void storage::MergeQueue::advance() {
     waiting_.pop_front();
     busy_ = start();
   }
+  thread_stats.merge_backlog = waiting_.size() + (busy_ ? 1 : 0);
 }
 
 }  // namespace varde

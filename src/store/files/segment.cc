@@ -2,6 +2,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "base/thread_stats.h"
 #include "store/cache/patient_read.h"
 #include "store/search.h"
 
@@ -139,7 +140,10 @@ const Dictionary& Segment::dictionary_of(RowNumber row) const {
 std::optional<Stretch> Segment::fetch(Extent first, Extent last, size_t rows) const {
   if (cache_->patient == nullptr) return Stretch(*file_->file, first, last, cache_->scratch());
   std::optional<Stretch> stretch = Stretch::if_cached(*file_->file, first, last, cache_->scratch());
-  if (!stretch) cache_->patient->note_miss(file_, first.offset, last.end() - 1, rows);
+  if (!stretch) {
+    ++thread_stats.disk_reads;
+    cache_->patient->note_miss(file_, first.offset, last.end() - 1, rows);
+  }
   return stretch;
 }
 
@@ -149,7 +153,9 @@ Block* Segment::load_ids(Block*& slot, Extent extent, uint32_t child_count) cons
     if (!stretch) return nullptr;
     const BytesView block = stretch->block(extent);
     block.copy(cache_->add(slot, extent.size, child_count).data(), block.size());
+    ++thread_stats.cache_misses;
   }
+  ++thread_stats.cache_lookups;
   slot->used = true;
   return slot;
 }
@@ -166,13 +172,16 @@ Block* Segment::load_branch(const Node& node) const {
                                      ->add(slot, CachedBranch::head_bytes(children) + branch.size(),
                                            children * node.slots_per_child())
                                      .data());
+    ++thread_stats.cache_misses;
   }
+  ++thread_stats.cache_lookups;
   slot->used = true;
   return slot;
 }
 
 void Segment::cache_leaf(const Node& node, Form form, BytesView packed) const {
   charge(per_kilobyte(300ns, packed.size()));
+  ++thread_stats.cache_misses;
   const LeafShape shape = shape_of(node.rows);
   const auto add = [&](size_t bytes) { return cache_->add(node.slot(form), bytes, 0).data(); };
   if (!node.coded) return CachedLeaf::unpack(packed, shape, add(shape.added_bytes() + unpacked_size(packed)));
@@ -226,6 +235,7 @@ std::optional<CachedLeaf> Segment::load_leaf(const Node& node, Form form) const 
     Block& coded = *node.slot(Form::coded);
     cache_expanded(node, {coded.data(), coded.size});
   }
+  ++thread_stats.cache_lookups;
   slot->used = true;
   const bool coded = node.coded && form == Form::coded;
   return CachedLeaf(slot->data(), shape_of(node.rows), coded ? &dictionary_of(node.rows.begin) : nullptr);
@@ -298,7 +308,11 @@ bool Segment::scan(const Node& node, const Bounds& around, Search& search, const
 }
 
 bool Segment::scan_leaf(const Node& node, const Bounds& around, Search& search, const Bitmap& dead) const {
-  if (node.slot(search.form) == nullptr && !load_leaf(node, search.form)) return true;
+  if (node.slot(search.form) != nullptr) {
+    ++thread_stats.cache_lookups;
+  } else if (!load_leaf(node, search.form)) {
+    return true;
+  }
   const bool coded = node.coded && search.form == Form::coded;
   return search.add({this, node.slot(search.form), coded ? &dictionary_of(node.rows.begin) : nullptr, &around,
                      &dead, node.rows.begin, node.rows.size()});
