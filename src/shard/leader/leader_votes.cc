@@ -212,8 +212,11 @@ Task<Status> Leader::serve(const FinishRequest& request) {
   const bool torn = request.commit && !pending->window.contains(*request.commit);
   if (torn) report_torn_commit();
   const command::Finish finish{request.txn, torn ? std::nullopt : request.commit};
+  const auto has_a_queue = [&](const RowWrite& write) {
+    return concurrency_.turns().is_behind(write.row, kForever);
+  };
   if (!finish.commit || !is_small(*pending->part) || pending->recovering || !tenure_.serving() ||
-      tenure_.waiters().waits_for_log())
+      tenure_.waiters().waits_for_log() || std::ranges::any_of(pending->part->writes, has_a_queue))
     co_return co_await tenure_.replicate(finish);
   const Future<Status> applied = group_.propose_lazily(tenure_.entry_for(finish));
   if (applied.ready()) co_return co_await applied;
