@@ -32,3 +32,12 @@ Every trial failed the gates, and only the order within a column means anything.
 
 I kept a milder form of "both", **which was not timed by itself**. Where every host has a replica, a shard splits for load only above a host's share, as it does in a large cluster; its commits still need that.
 Searches spill from 1 ms. On separate machines, twice the quickest reply is usually more than that, and still decides.
+
+## The result
+
+With all of 0.4.0's changes, data on disk and a plain build, 19,000 a second passed and 21,200 failed. That is [5.6 times PostGIS](../docs/performance.md), and the target of 10 is missed.
+Both passing trials had the old warm-up of 15 s. The towns changed at seconds 45 and 105, and of the 16 seconds outside the gates in those two trials, only one was within 8 s of a change.
+The failed trial was already behind in its first 35 s, before any change; its generator was 2.1 ms late, and I do not know the cause.
+
+The fix gate binds first: 20 of 25 ms, where searches used 4.2 of 10. In 11 of those 16 seconds, search p99 was 10 ms or less. The pacer's gap is still 12 ms, since the trials of 7 ms decided nothing.
+A shorter one is the next thing to try on a quiet machine.
