@@ -106,6 +106,33 @@ One file for each key decision: the problem, the options with their figures, and
 - [The map page's library](map-library.md)
 - [Listening on the machine's own name](listening-on-a-name.md)
 
+## Paying by the host, and by the operation
+
+- [Asking hosts instead of shards](canvass.md)
+- [Commits that rest on the whole map](wide-reads.md)
+- [One fence for each host](host-fence.md)
+- [Pins reach the catalogue through a tree](courier.md)
+- [What an operation costs in a large cluster](upkeep-by-the-host.md)
+- [Fewer searches that cross machines](borders.md)
+- [Fine cuts for any map](cutter.md)
+- [Outcomes and forgetting without rounds of their own](forgetting-votes.md)
+- [Searching a store in stages](search-in-stages.md)
+- [A hash table of a file's ids](id-tables.md)
+- [Writing GeoJSON from rows](writing-geojson.md)
+- [Searches and counts of cold data](cold-reads.md)
+- [From the socket to the shard and back](request-path.md)
+- [When all tablets reconnect](handshakes.md)
+- [Using a whole machine](threads.md)
+- [A commit to one shard, in one step](one-step-commit.md)
+- [When other towns become the busy ones](change-of-towns.md)
+- [Beside PostGIS, by version](beside-postgis.md)
+
+## Offline work, teams and archives
+
+- [Offline sync in one request, without history](offline-sync.md)
+- [Several editors in one workspace](shared-workspaces.md)
+- [An archive is a chain of versions](archive.md)
+
 ## Testing
 
 - [Simulation and the history checker](simulation.md)

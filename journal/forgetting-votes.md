@@ -34,3 +34,9 @@ Nine nodes with shards of 2,000 features, at 1,500 a second, synced 10 to 22% le
 - If the leader dies within that time, its successor must collect the votes, which it does after a second.
 - With the default window, a short test forgets nothing. The number of votes kept therefore follows the recent window, which most seeds set to 2 or 5 s.
   The script that guards `remember-outcomes` had gone on passing without testing anything. A window of 5 s did not mend it, since its shards then merged. It now piles up votes first.
+
+## Rows with a queue
+
+`ContendedMap.KeepsItsPromisesThoughNodesAreFarApart` failed once other changes had moved its schedule: a landing that had to merge a hot feature waited over 4.5 s, most of it in that row's queue, which an earlier hold had filled.
+A first guess, the canvass's extra rounds, changed nothing. The outcome is now logged at once where a row has a queue, and the test passes, as it does with no lazy outcomes at all.
+That was not shown to be the cause rather than another schedule. A landing still queues behind older fixes, and the README says so.
