@@ -1,0 +1,10 @@
+# The day through its failures, on separate machines
+
+## The question for 120 machines
+
+0.3.0 collapsed on 120 one-core machines under the day, the hot city, a pin and `varde check`, from the first second and before any fault.
+Since then wide requests ask hosts instead of shards, and an operation takes fewer packets. One machine cannot say whether that is enough: the load needs about 80 cores
+where a packet costs what it does on those machines, and a canvass of 120 hosts costs nothing like one of nine.
+
+**With 200 million features on 120 machines, is the day with the office inside the gates with the median machine under half busy? Does it hold through the three failures
+and the loss of a zone? If not, what do the busiest machines spend their time on?** 120 is the brief's own size, so no smaller cluster answers it.
