@@ -7,6 +7,7 @@ import urllib.request
 from collections.abc import Callable
 
 PORT = 7500
+LONGEST_SILENCE = 60
 
 
 class Board:
@@ -15,7 +16,7 @@ class Board:
     def __init__(self, address: str, pages: Callable[[str], bytes | None]) -> None:
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_GET(self) -> None:
-                page = pages(self.path[1:])
+                page = pages(self.path[1:]) if self.path != "/" else b""
                 self.send_response(404 if page is None else 200)
                 self.end_headers()
                 self.wfile.write(page or b"")
@@ -41,9 +42,14 @@ def read(machine: str, page: str, timeout: float = 10) -> bytes | None:
 
 
 def wait_for(machine: str, page: str, limit: float) -> bytes:
-    give_up = time.monotonic() + limit
+    """Gives up sooner on a machine that does not answer at all."""
+    heard = began = time.monotonic()
     while (found := read(machine, page)) is None:
-        if time.monotonic() > give_up:
+        if read(machine, "") is not None:
+            heard = time.monotonic()
+        if time.monotonic() - heard > LONGEST_SILENCE:
+            raise TimeoutError(f"{machine} has not answered for {LONGEST_SILENCE} s")
+        if time.monotonic() - began > limit:
             raise TimeoutError(f"{machine} has not shown {page} for {limit:.0f} s")
         time.sleep(0.25)
     return found

@@ -3,19 +3,22 @@
 
 A server runs a node and a floor, and samples them until it is stopped. The generators go through the steps
 together, and the first of them prints each verdict. They can be run again with further steps.
-A step is `load`, or KIND:SECONDS[:TIMES], which offers TIMES the --rate. The kinds:
+A step is `load`, or KINDS:SECONDS[:TIMES], which offers TIMES the --rate. Join kinds with +:
 
   floor     the day, to servers that do no work; it sets the gates of later steps
-  day       the Nordkart mix
+  day       the Nordkart mix, and the office
   fixed     the day, with the same towns busy throughout
   plain     the day from plain clients: GeoJSON, any node, no token
   crowd     the day from many connections that do not retry
-  hot       the hot city alone, begun cold
-  failures  the day and the hot city, over an old snapshot and beside `varde check`
-  checked   the day beside `varde check`
+  hot       the hot city; alone, it begins cold
+  pin       an old snapshot, which must not change
+  check     `varde check`
+  rivers    wide commits, which the --victims coordinate
+  failures  day+hot+pin+check+rivers
 """
 
 import argparse
+import itertools
 import json
 import os
 import random
@@ -24,30 +27,36 @@ import subprocess
 import sys
 import time
 from collections import Counter, deque
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
 import board
 import samples
 from national import NATIONAL_RATE, ZONES, history_check, hot_city, old_snapshot
+from rivers import wide_commits
 from servers import GATES, Report, Setup, Varde, p99, run
 
 NODE_PORT, FLOOR_PORT = 7400, 7402
 TABLETS = 40_000  # At the national rate.
 QUIET_FLOOR = 5  # Above this p99, in milliseconds, the floor sets the gates.
 PATIENCE = 900
-KINDS: dict[str, list[object]] = {
+LONGEST_ENDING = 120  # Seconds that a load generator gets after its last operation.
+DAYS: dict[str, list[object]] = {
     "floor": [],
     "day": [],
     "fixed": ["--shift-seconds", 1e7],
     "plain": ["--geojson", "--any-node", "--no-token"],
     "crowd": ["--no-retry", "--most-connections", 4096],
-    "hot": [],
-    "failures": [],
-    "checked": [],
 }
+FAILURES = {"day", "hot", "pin", "check", "rivers"}
+
+
+def kinds_of(step: str) -> set[str]:
+    kinds = step.partition(":")[0]
+    return FAILURES if kinds == "failures" else set(kinds.split("+"))
 
 
 def serve(given: argparse.Namespace) -> None:
@@ -110,6 +119,12 @@ class Cluster(Varde):
         print(f"formed after {time.monotonic() - began:.0f} s: {census}")
 
 
+def spells(seconds: list[int]) -> str:
+    """Such as 3-5, 9."""
+    runs = ([s for _, s in same] for _, same in itertools.groupby(enumerate(seconds), lambda x: x[1] - x[0]))
+    return ", ".join(f"{one[0]}-{one[-1]}" if len(one) > 1 else str(one[0]) for one in runs) or "none"
+
+
 class Generator:
     def __init__(self, given: argparse.Namespace) -> None:
         self.given = given
@@ -121,21 +136,34 @@ class Generator:
         self.results.mkdir(parents=True, exist_ok=True)
         self.pages: dict[str, bytes] = {}
         self.meetings = 0
+        self.present: list[str] = given.generators
+        self.sound = True
         board.Board(given.bind, self.page)
 
     def page(self, name: str) -> bytes | None:
         record = self.records / Path(name).name
         return record.read_bytes() if record.suffix == ".run" and record.exists() else self.pages.get(name)
 
+    @contextmanager
+    def carrying_on(self) -> Iterator[None]:
+        """A failure in the block fails the run, but costs none of its other figures."""
+        try:
+            yield
+        except (OSError, AssertionError, subprocess.SubprocessError) as failure:
+            print(f"FAILED on {self.given.name}: {failure}")
+            self.sound = False
+
     def meet(self, mine: object = None) -> Report:
-        """Waits for all. Gives what each brought, a seed, and a time to begin."""
+        """Waits for all that still answer. Gives what each brought, a seed, and a time to begin."""
         self.meetings += 1
         here, go = f"here-{self.meetings}", f"go-{self.meetings}"
         self.pages[here] = json.dumps(mine).encode()
         if self.first:
-            brought = {
-                name: json.loads(board.wait_for(name, here, PATIENCE)) for name in self.given.generators
-            }
+            brought = {}
+            for name in self.present:
+                with self.carrying_on():
+                    brought[name] = json.loads(board.wait_for(name, here, PATIENCE))
+            self.present = list(brought)
             terms = {"brought": brought, "seed": random.getrandbits(40), "start": int(time.time()) + 3}
             self.pages[go] = json.dumps(terms).encode()
         return dict(json.loads(board.wait_for(self.given.generators[0], go, PATIENCE)))
@@ -153,44 +181,65 @@ class Generator:
             print(*samples.summary(self.sampled("load", began, ended), ended - began, 0), sep="\n")
         return not failed
 
-    def loads(self, kind: str, rate: int) -> list[list[object]]:
+    def load_of(self, kind: str, rate: int) -> list[object]:
+        if kind == "hot":
+            return hot_city(rate)
         given = self.given
         lanes = len(given.generators) * given.threads
         connections = -(-TABLETS * given.rate // (NATIONAL_RATE * lanes * len(given.servers)))
-        day = ["--rate", rate, "--connections", connections, *KINDS[kind], *given.bench_options.split()]
+        day = ["--rate", rate, "--connections", connections, *DAYS[kind]]
+        day += ["--office", given.office, *given.bench_options.split()]
         if kind == "floor":
             floors = ",".join(f"http://{name}:{FLOOR_PORT}" for name in given.servers)
             day += ["--floor", floors, "--reply-bytes", given.reply_bytes]
-        city = hot_city(rate)
-        return {"hot": [city], "failures": [day, city]}.get(kind, [day])
+        return day
 
-    def offer(self, step: str) -> bool:
-        kind, seconds, times = (*step.split(":"), "1")[:3]
-        warm_up = 0 if kind == "hot" else self.given.warm_up
+    def companions(self, kinds: set[str]) -> Iterator[AbstractContextManager[None]]:
+        """What the first generator does throughout a step."""
+        if "pin" in kinds:
+            yield old_snapshot(self.cluster)
+        if "check" in kinds:
+            yield history_check(self.cluster)
+        if "rivers" in kinds and self.given.victims:
+            yield wide_commits(self.cluster, [f"http://{name}:{NODE_PORT}" for name in self.given.victims])
+
+    def offer(self, step: str) -> None:
+        kinds, (seconds, times) = kinds_of(step), (*step.split(":"), "1")[1:3]
+        warm_up = 0 if kinds == {"hot"} else self.given.warm_up
         earlier = set(self.records.glob("*.run"))
         with ExitStack() as beside:
-            if self.first and kind == "failures":
-                beside.enter_context(old_snapshot(self.cluster))
-            if self.first and kind in ("failures", "checked"):
-                beside.enter_context(history_check(self.cluster))
+            for companion in self.companions(kinds) if self.first else ():
+                beside.enter_context(self.carrying_on())
+                with self.carrying_on():
+                    beside.enter_context(companion)
             terms = self.meet()
+            if self.first:
+                print(f"\n== {step} is measured from {terms['start'] + warm_up}")
             common = ["--records", self.records, "--seconds", seconds, "--warm-up", warm_up, *self.part]
             common += ["--start-at", terms["start"], "--seed", terms["seed"], "--threads", self.given.threads]
             common += ["--samples", 10, "--audit", 300]
+            rate = round(self.given.rate * float(times))
             generators = [
                 subprocess.Popen(self.cluster.command("bench", *common, *load), stdout=subprocess.DEVNULL)
-                for load in self.loads(kind, round(self.given.rate * float(times)))
+                for load in (self.load_of(kind, rate) for kind in kinds & {*DAYS, "hot"})
             ]
             if self.first and self.given.meanwhile:
                 time.sleep(max(terms["start"] + warm_up - time.time(), 0))
-                run([self.given.meanwhile, step])
+                with self.carrying_on():
+                    run([self.given.meanwhile, step])
             for generator in generators:
-                generator.wait()
+                with self.carrying_on():
+                    generator.wait(terms["start"] + warm_up + float(seconds) + LONGEST_ENDING - time.time())
+                generator.kill()
             mine = [record.name for record in set(self.records.glob("*.run")) - earlier]
             records = self.meet(mine)["brought"]
-        if len(mine) != len(generators):
-            raise AssertionError("a load generator left no record")
-        return not self.first or self.judge(step, records)
+        found, wanted = sum(map(len, records.values())), len(generators) * len(self.given.generators)
+        if found < wanted:
+            print(f"FAILED: only {found} of {wanted} load generators left a record of {step}")
+            self.sound = False
+        if self.first and found:
+            with self.carrying_on():
+                self.sound &= self.judge(step, records)
 
     def sampled(self, step: str, first: float, last: float) -> dict[str, list[samples.Sample]]:
         with ThreadPoolExecutor(32) as pool:
@@ -215,7 +264,6 @@ class Generator:
                 paths.append(self.records / name)
                 if generator != self.given.name:
                     paths[-1].write_bytes(board.wait_for(generator, name, 60))
-        print(f"\n== {step}")
         reports = self.results / "reports.jsonl"
         right = subprocess.call(
             [Varde.program, "bench", "--json", reports, "--threads", "4", "--report", *paths]
@@ -235,6 +283,9 @@ class Generator:
             f"{'inside' if passed else 'OUTSIDE'} the gates of {gates['search']:.0f} and {gates['fix']:.0f} "
             f"ms; {len(outside)} of {len(timeline)} seconds were outside; {self.cluster.census()}"
         )
+        for times in (1, 2):
+            slow = [s["time"] - began for s in outside if any(p99(s, k) > times * gates[k] for k in gates)]
+            print(f"  seconds after {began} with a p99 above {times} times a gate: {spells(slow)}")
         for second in sorted(outside, key=lambda second: -max(p99(second, kind) for kind in gates))[:8]:
             figures = ", ".join(f"{kind} {p99(second, kind):.0f}" for kind in gates if kind in second)
             full = saturated.get(second["time"], [])
@@ -242,21 +293,21 @@ class Generator:
         return right == 0
 
     def go_through(self, steps: list[str]) -> bool:
-        """Whether the map was loaded and no answer was wrong."""
-        sound = True
+        """Whether the map was loaded and no answer was wrong, by the records of all."""
         for step in steps:
             if step != "load":
-                sound &= self.offer(step)
+                self.offer(step)
             elif not self.load():
                 return False
         self.meet()
         time.sleep(1 if self.first else 0)  # The others have yet to read of that meeting.
-        return sound
+        return self.sound
 
 
 def step_of(text: str) -> str:
-    kind, *numbers = text.split(":")
-    if text != "load" and not (kind in KINDS and len(numbers) in (1, 2) and all(map(float, numbers))):
+    kinds, numbers = kinds_of(text), text.split(":")[1:]
+    known = kinds <= {*DAYS, *FAILURES} and kinds & {*DAYS, "hot"}
+    if text != "load" and not (known and len(numbers) in (1, 2) and all(map(float, numbers))):
         raise ValueError
     return text
 
@@ -273,6 +324,8 @@ def main() -> None:
     default_steps = ["load", "floor:60", "day:600", "failures:180"]
     parser.add_argument("--steps", nargs="+", type=step_of, default=default_steps, help="[%(default)s]")
     parser.add_argument("--meanwhile", help="a program that causes faults; it gets each step as it begins")
+    parser.add_argument("--victims", nargs="+", help="servers that will fail; they coordinate wide commits")
+    parser.add_argument("--office", type=float, default=1, help="its users a second [%(default)s]")
     parser.add_argument("--features", default="200M", help="[%(default)s]")
     parser.add_argument("--rate", type=int, default=NATIONAL_RATE, help="[%(default)s]")
     parser.add_argument("--reply-bytes", type=int, default=14_000, help="the floor's mean [%(default)s]")

@@ -56,7 +56,7 @@ class Nation(Varde):
 def day(cluster: Nation, rate: int, connections: int) -> list[list[object]]:
     parts = max(2, -(-connections // CONNECTIONS_PER_PROCESS))
     each = -(-connections // (parts * cluster.setup.threads * cluster.nodes))
-    options = ["--rate", rate, "--seed", random.getrandbits(40), "--connections", each]
+    options = ["--rate", rate, "--seed", random.getrandbits(40), "--connections", each, "--office", 1]
     return [[*options, "--part", f"{part + 1}/{parts}"] for part in range(parts)]
 
 
@@ -68,15 +68,15 @@ def hot_city(rate: int) -> list[object]:
 
 @contextmanager
 def old_snapshot(cluster: Varde) -> Iterator[None]:
-    cluster.call("POST", "/snapshots", {})
-    [snapshot] = [pin["snapshot"] for pin in cluster.status()["pins"] if pin["kind"] == "snapshot"]
-    probe = cluster.command("probe", "search", "--searches", 2000, "--snapshot", snapshot)
+    pin = cluster.call("POST", "/snapshots", {})
+    probe = cluster.command("probe", "search", "--searches", 2000, "--snapshot", pin["snapshot"])
     before = json.loads(subprocess.check_output(probe))["versions"]
     yield
     if json.loads(subprocess.check_output(probe))["versions"] != before:
         raise AssertionError("the pinned snapshot changed")
     versions = sum(shard["oldVersions"] for shard in cluster.status()["shards"])
     print(f"the snapshot is unchanged, under {versions} old versions")
+    cluster.call("DELETE", f"/snapshots/{pin['id']}")
 
 
 def history_check(cluster: Varde) -> AbstractContextManager[None]:

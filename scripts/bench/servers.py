@@ -132,6 +132,10 @@ def in_background(command: Sequence[str]) -> Iterator[None]:
             yield
         finally:
             process.send_signal(signal.SIGINT)
+            try:
+                process.wait(timeout=300)
+            finally:
+                process.kill()
     if process.returncode != 0:
         raise subprocess.CalledProcessError(process.returncode, command)
 

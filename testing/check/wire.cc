@@ -14,7 +14,7 @@ namespace {
 
 using Json = simdjson::dom::element;
 
-constexpr std::string_view kPrefix = "check-";
+std::string run_name;
 constexpr double kStep = kLatticeStep;
 double origin_x = 9.75, origin_y = 59.75;
 
@@ -249,10 +249,12 @@ void place_lattice(double longitude, double latitude) {
   origin_y = std::floor(latitude / kStep) * kStep;
 }
 
+void name_collections(std::string_view run) { run_name = fmt::format("{}-", run); }
+
 double longitude(int32_t x) { return origin_x + x * kStep; }
 double latitude(int32_t y) { return origin_y + y * kStep; }
 
-std::string collection_name(std::string_view layer) { return fmt::format("{}{}", kPrefix, layer); }
+std::string collection_name(std::string_view layer) { return fmt::format("check-{}{}", run_name, layer); }
 
 std::string collection_name(Layer layer) { return collection_name(kLayerNames[static_cast<size_t>(layer)]); }
 

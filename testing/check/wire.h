@@ -58,6 +58,8 @@ inline constexpr std::string_view kSketches = "sketches";  // Likewise, for team
 
 // Moves the lattice's south-west corner, for the whole process. Call it before any work.
 void place_lattice(double longitude, double latitude);
+// Likewise gives the collections other names than check-LAYER.
+void name_collections(std::string_view run);
 double longitude(int32_t x);
 double latitude(int32_t y);
 std::string collection_name(std::string_view layer);

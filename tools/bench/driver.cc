@@ -16,6 +16,7 @@ constexpr double kClosedLoopRate = 20'000;  // What is assumed in counting its t
 constexpr uint32_t kLargeResult = 1000;
 constexpr size_t kMostUnderWay = 8192;   // In the process. Further operations wait, and their delay counts.
 constexpr Duration kLongestDelay = 10s;  // An operation that cannot start by then has failed.
+constexpr Duration kTimeToLand = 20s;    // After the end. An edit that takes longer has failed.
 constexpr size_t kMostFailureCauses = 20;
 constexpr size_t kAuditors = 8;
 
@@ -85,6 +86,7 @@ class Lane : Stopwatch {
             lane_.edit_traffic_.random().between(100ms, 100ms + 2ms * lane_.record_.open_edits));
       co_return reached;
     }
+    [[nodiscard]] Duration time_left() const override { return lane_.schedule_.end + kTimeToLand - now(); }
     void timed(Operation operation, Instant start) override { lane_.succeeded(operation, start); }
 
    private:

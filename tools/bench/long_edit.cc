@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t kMostRebases = 10;
 constexpr size_t kWritesPerRequest = 2000;
-constexpr Duration kLargeCommitTimeout = 2min;
+constexpr Duration kLargeCommitTimeout = 2min, kDiscardTimeout = 20s;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -26,9 +26,11 @@ class LongEdit {
     HttpRequest request = json_request(std::move(method), service_ + std::string(path), std::move(body));
     if (request.method == "POST" && (path.empty() || path == "/commit"))
       request.headers.emplace_back("idempotency-key", tablet_.client().new_retry_key());
-    return tablet_.client().fetch(
-        std::move(request),
-        {.near = centre_key(plan_.area()), .repeatable = true, .timeout = kLargeCommitTimeout});
+    const Duration timeout =
+        request.method == "DELETE" ? kDiscardTimeout : std::min(kLargeCommitTimeout, host_.time_left());
+    if (timeout <= 0s) co_return Error{Errc::unavailable, "it was still landing long after the run's end"};
+    co_return co_await tablet_.client().fetch(
+        std::move(request), {.near = centre_key(plan_.area()), .repeatable = true, .timeout = timeout});
   }
 
   Async<Status> open() {

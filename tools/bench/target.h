@@ -19,6 +19,8 @@ class EditHost : public Stopwatch {
  public:
   // Waits until that share of the edit's lifetime has passed. False if the run ends first.
   virtual Async<bool> reach(double share) = 0;
+  // Until the run gives up on edits that are still landing.
+  [[nodiscard]] virtual Duration time_left() const = 0;
 };
 
 enum class OfficeJob : uint8_t { open_layer, edit_street };

@@ -23,7 +23,7 @@ constexpr size_t kViolationsShown = 20;
 
 struct CheckOptions {
   std::vector<std::string> urls, files;
-  std::string out;
+  std::string out, name;
   std::vector<std::pair<std::string, std::string>> restored;  // URLs and snapshots.
   double seconds = 60, think_ms = 20;
   check::WorkloadOptions workload{
@@ -103,6 +103,11 @@ Result<check::History> inspect(const std::string& url, const std::string& snapsh
 }
 
 Status run_check(const CheckOptions& options) {
+  if (!options.name.empty()) {
+    check::name_collections(options.name);
+  } else if (options.out.empty() && options.files.empty()) {
+    check::name_collections(fmt::format("{:08x}", std::random_device()()));
+  }
   check::History history{.settled = true};
   for (const std::string& path : options.files) history.merge(TRY(load(path)));
   if (!options.urls.empty()) history.merge(TRY(record(options)));
@@ -129,15 +134,16 @@ void add_check_command(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("check", "Edit a small map while you break things, then check every answer");
   command->footer(
-      "It works in collections named check-*. The verdict needs the history of every run that has touched "
-      "them:\n"
-      "save each with --out, on as many machines as you like, and then name all the files.");
+      "It makes collections named check-*, and leaves them. A run that checks itself makes its own.\n"
+      "Runs with --out share those of their --name, on as many machines as you like. The verdict then\n"
+      "needs the files of all runs that have had that name.");
   CLI::App* sources = command->add_option_group("Sources")->require_option();
   sources->add_option("--url", options->urls, "The nodes to ask, separated by commas")
       ->delimiter(',')
       ->allow_extra_args(false);
   sources->add_option("histories", options->files, "Saved histories to check")->check(CLI::ExistingFile);
   command->add_option("--out", options->out, "Save the history here instead of checking it");
+  command->add_option("--name", options->name, "Work in the collections check-NAME-*");
   command
       ->add_option("--restored", options->restored,
                    "Also check a cluster that was restored from a backup of this run")
