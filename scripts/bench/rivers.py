@@ -30,7 +30,7 @@ def rename(url: str, river: str, timeout: float) -> bool:
 
 
 def keep_writing(coordinator: str, others: list[str], river: str, done: threading.Event) -> list[float]:
-    """For each write that was cut off, the seconds from its start until another node had written the river."""
+    """For each write that was cut off, the seconds until another node had written the river."""
     waits, was_up = [], True
     while not done.wait(0.005 if was_up else 0.5):
         began = time.monotonic()

@@ -85,6 +85,11 @@ Key off_map_key(uint64_t hash) { return kOffMap | hash >> 2; }
 std::optional<Key> next_key_in(const GridBox& box, Key from) {
   Key low = first_key(box);
   Key high = last_key(box);
+  // A walk through the shards of a large box nearly always asks from inside it.
+  const auto is_between = [&](Key axis) {
+    return (low & axis) <= (from & axis) && (from & axis) <= (high & axis);
+  };
+  if (is_between(kXBits) && is_between(~kXBits)) return from;
   std::optional<Key> upper_half;
   while (true) {
     if (from <= low) return low;
