@@ -14,9 +14,20 @@ bool Bitmap::for_each_word(RowRange rows, Visit visit) {
   return true;
 }
 
+// After a split, a search meets the other shard's half of a file, which has thousands of words.
 bool Bitmap::contains_each(RowRange rows) const {
-  return count_ >= rows.size() &&
-         for_each_word(rows, [&](size_t index, uint64_t bits) { return (word(index) & bits) == bits; });
+  constexpr size_t kAtOnce = 16;
+  if (count_ < rows.size() || !contains(rows.end - 1)) return false;
+  const auto has_bits = [&](size_t index, uint64_t bits) { return (word(index) & bits) == bits; };
+  size_t next = rows.begin / kWordBits + 1;
+  if (next + kAtOnce > rows.end / kWordBits) return for_each_word(rows, has_bits);
+  if (!for_each_word({rows.begin, static_cast<RowNumber>(next * kWordBits)}, has_bits)) return false;
+  for (; next + kAtOnce <= rows.end / kWordBits; next += kAtOnce) {
+    uint64_t common = UINT64_MAX;
+    for (size_t index = 0; index < kAtOnce; ++index) common &= words_[next + index];
+    if (common != UINT64_MAX) return false;
+  }
+  return for_each_word({static_cast<RowNumber>(next * kWordBits), rows.end}, has_bits);
 }
 
 uint32_t Bitmap::count(RowRange rows) const {

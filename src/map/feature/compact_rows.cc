@@ -51,16 +51,36 @@ char* CompactWriter::room_for(size_t bytes) {
 void CompactWriter::define(Dictionary::Code code, const Dictionary& dictionary) {
   const Dictionary* before = std::exchange(defined_[code], &dictionary);
   const BytesView text = dictionary[code];
-  if (code == Dictionary::kNoCode || (before != nullptr && (*before)[code] == text)) return;
-  char* at = write_varint(room_for(kLongestHead + text.size()), text.size() << kSizeShift | kIsEntry);
-  size_ = write_bytes(write_fixed(at, code), text) - out_.data();
+  if (before == &dictionary || (before != nullptr && (*before)[code] == text)) return;
+  char* at = room_for(kLongestHead + text.size() + Dictionary::kPadding);
+  at = write_fixed(write_varint(at, text.size() << kSizeShift | kIsEntry), code);
+  for (size_t done = 0; done < text.size(); done += Dictionary::kPadding)
+    std::memcpy(at + done, text.data() + done, Dictionary::kPadding);
+  size_ = at + text.size() - out_.data();
 }
 
+// Rows repeat their codes, and no branch could guess which is the first use. So all are marked first.
 void CompactWriter::define(BytesView codes, const Dictionary& dictionary) {
-#pragma unroll 4
-  for (const Dictionary::Code code : codes) {
-    if (defined_[code] != &dictionary) [[unlikely]]
-      define(code, dictionary);
+  constexpr size_t kFewCodes = 64;
+  if (codes.size() < kFewCodes) {
+    for (const Dictionary::Code code : codes) {
+      if (defined_[code] != &dictionary && code != Dictionary::kNoCode) define(code, dictionary);
+    }
+    return;
+  }
+  std::array<uint8_t, Dictionary::kCodes> marks{};
+#pragma unroll 8
+  for (const Dictionary::Code code : codes) marks[code] = 1;
+  marks[Dictionary::kNoCode] = 0;
+  for (size_t first = 0; first < marks.size(); first += 64) {
+    uint64_t used = 0;
+    for (size_t word = 0; word < 8; ++word) {
+      uint64_t eight = 0;
+      std::memcpy(&eight, &marks[first + 8 * word], sizeof eight);
+      used |= eight * 0x0102'0408'1020'4080 >> 56 << 8 * word;
+    }
+    for (; used != 0; used &= used - 1)
+      define(static_cast<Dictionary::Code>(first + std::countr_zero(used)), dictionary);
   }
 }
 
@@ -85,7 +105,7 @@ size_t CompactWriter::add(std::span<const Version> rows, size_t full_at) {
 // What varies from row to row is handled by copying a fixed size and moving on by the true one, since a
 // branch would often be guessed wrong.
 size_t CompactWriter::add_coded(std::span<const Version> rows, size_t full_at) {
-  constexpr size_t kMostRows = 64, kUsualCodes = 16;
+  constexpr size_t kMostRows = 256, kUsualCodes = 16;
   const Dictionary& dictionary = *rows.front().dictionary;
   std::array<char, kMostRows * kUsualCodes> codes;  // NOLINT(*-member-init): filled as far as it is read.
   size_t count = 0, bytes = 0, code_count = 0;

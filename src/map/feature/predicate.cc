@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "base/effort.h"
 #include "base/hash.h"
@@ -194,13 +195,13 @@ void Predicate::add_matches(const VersionBatch& found, std::vector<Version>& mat
     return;
   }
   charge(kUntestedRow * (versions.size() - found.on_edge.size()));
-  auto from = versions.begin();
-  for (const uint8_t place : found.on_edge) {
+  const size_t earlier = matching.size();
+  matching.insert(matching.end(), versions.begin(), versions.end());
+  for (const uint8_t place : std::views::reverse(found.on_edge)) {
     if (matches(versions[place].feature)) continue;
-    matching.insert(matching.end(), from, versions.begin() + place);
-    from = versions.begin() + place + 1;
+    matching[earlier + place] = matching.back();
+    matching.pop_back();
   }
-  matching.insert(matching.end(), from, versions.end());
 }
 
 // A feature read by id need not touch its home.
