@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 
 #include "base/effort.h"
 #include "base/hash.h"
@@ -195,13 +194,13 @@ void Predicate::add_matches(const VersionBatch& found, std::vector<Version>& mat
     return;
   }
   charge(kUntestedRow * (versions.size() - found.on_edge.size()));
-  const size_t earlier = matching.size();
-  matching.insert(matching.end(), versions.begin(), versions.end());
-  for (const uint8_t place : std::views::reverse(found.on_edge)) {
+  auto from = versions.begin();
+  for (const uint8_t place : found.on_edge) {
     if (matches(versions[place].feature)) continue;
-    matching[earlier + place] = matching.back();
-    matching.pop_back();
+    matching.insert(matching.end(), from, versions.begin() + place);
+    from = versions.begin() + place + 1;
   }
+  matching.insert(matching.end(), from, versions.end());
 }
 
 // A feature read by id need not touch its home.
