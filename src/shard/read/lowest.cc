@@ -1,42 +1,11 @@
 #include "shard/read/lowest.h"
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
-#include <numeric>
 
 namespace varde {
 namespace {
 
 size_t bytes_of(const Version& row) { return kRowHeaderBytes + row.feature.bytes().size(); }
-
-// Sorts all but the order within groups of a few. For a page this takes half as long as comparing does, and
-// Boost's spreadsort compares below 1,000 items.
-template <class Place, class Before>
-void spread_by_key(std::span<Place> places, std::span<Place> spare, Before before) {
-  constexpr size_t kFew = 12, kMostBits = 10;
-  if (places.size() <= kFew) return;
-  Key low = kEndKey, high = 0;
-  for (const Place& place : places) {
-    low = std::min(low, place.key);
-    high = std::max(high, place.key);
-  }
-  if (low == high) return boost::sort::pdqsort(places.begin(), places.end(), before);
-  const size_t bits = std::min<size_t>(std::bit_width(places.size()) + 1, kMostBits);
-  const size_t shift = std::max<size_t>(std::bit_width(high - low), bits) - bits;
-  const auto group_of = [&](const Place& place) { return (place.key - low) >> shift; };
-
-  std::array<uint32_t, 1 << kMostBits> room;  // NOLINT(*-member-init): filled as far as it is read.
-  const std::span starts = std::span(room).first(((high - low) >> shift) + 1);
-  std::ranges::fill(starts, 0);
-  for (const Place& place : places) ++starts[group_of(place)];
-  const bool all_are_few = std::ranges::max(starts) <= kFew;
-  std::inclusive_scan(starts.begin(), starts.end(), starts.begin());
-  for (const Place& place : places) spare[--starts[group_of(place)]] = place;
-  std::ranges::copy(spare.first(places.size()), places.begin());
-  for (size_t group = all_are_few ? 0 : starts.size(), end = places.size(); group-- > 0; end = starts[group]) {
-    if (end - starts[group] > kFew)
-      spread_by_key(places.subspan(starts[group], end - starts[group]), spare, before);
-  }
-}
 
 }  // namespace
 
@@ -95,16 +64,7 @@ void Lowest::place_new_rows() {
 
 void Lowest::sort_places() {
   place_new_rows();
-  std::vector<Place> spare(places_.size());
-  spread_by_key<Place>(places_, spare, by_position());
-  // Each is now among its few neighbours.
-  const auto before = by_position();
-  for (size_t next = 1; next < places_.size(); ++next) {
-    const Place place = places_[next];
-    size_t at = next;
-    for (; at > 0 && before(place, places_[at - 1]); --at) places_[at] = places_[at - 1];
-    places_[at] = place;
-  }
+  boost::sort::pdqsort_branchless(places_.begin(), places_.end(), by_position());
 }
 
 void Lowest::keep_first(size_t count) {
