@@ -12,67 +12,62 @@ namespace {
 
 using packed::kPowersOfTen;
 
-// Small enough to stay in the processor's cache, as a table of four digits does not.
+// The characters of three digits, and in the top byte how many come before any trailing zeros. It stays in
+// the processor's cache, as a table of four digits does not.
 constexpr auto kThreeDigits = [] {
   std::array<uint32_t, 1000> table{};
-  for (uint32_t number = 0; number < table.size(); ++number)
-    table[number] = number / 100 | number / 10 % 10 << 8 | number % 10 << 16;
+  for (uint32_t number = 0; number < table.size(); ++number) {
+    const uint32_t kept = number % 10 != 0 ? 3 : number % 100 != 0 ? 2 : number != 0 ? 1 : 0;
+    table[number] = 0x303030 | number / 100 | number / 10 % 10 << 8 | number % 10 << 16 | kept << 24;
+  }
   return table;
 }();
 
-// The digits of a number below 10^8, one a byte, the first in the lowest.
-uint64_t eight_digits(uint32_t number) {
-  const uint32_t millions = number / 1'000'000, thousands = number / 1000;
-  return kThreeDigits[millions] >> 8 | uint64_t{kThreeDigits[thousands - 1000 * millions]} << 16 |
-         uint64_t{kThreeDigits[number - 1000 * thousands]} << 40;
+// Of a number below a million. Writes seven bytes, and returns the end of the digits before any trailing
+// zeros.
+[[gnu::always_inline]] inline char* write_six_digits(char* out, uint32_t number) {
+  const uint32_t high = kThreeDigits[number / 1000], low = kThreeDigits[number % 1000];
+  std::memcpy(out, &high, sizeof high);
+  std::memcpy(out + 3, &low, sizeof low);
+  return out + (low >> 24 != 0 ? 3 + (low >> 24) : high >> 24);
 }
 
-// Writes eight bytes, and returns the end of those before any trailing zeros. Requires a digit above zero.
-char* write_trimmed(char* out, uint64_t digits) {
-  const uint64_t text = digits | 0x3030303030303030;
-  std::memcpy(out, &text, sizeof text);
-  return out + sizeof text - std::countl_zero(digits) / 8;
-}
-
-// Writes one axis of a geometry, each number after the same punctuation. Neighbouring vertices mostly share
-// all that comes before the decimals, so that is kept as text.
+// Writes one axis of a geometry, each number after the same punctuation. Neighbouring vertices mostly differ
+// only in a tail of their decimals, so all that comes before it is kept as text.
 class AxisWriter {
  public:
-  static constexpr size_t kMaxChars = 40;  // Including what is written past the returned end.
+  static constexpr size_t kMaxChars = 48;  // Including what is written past the returned end.
 
   constexpr explicit AxisWriter(char lead) : prefix_{lead} {}
 
   void set_scale(packed::Scale scale) {
     if (std::exchange(scale_, scale) == scale) return;
-    widen_ = scale > packed::kMaxDecimals ? 0 : kPowersOfTen[(scale > 8 ? 16 : 8) - scale];
-    fractions_ = 0;
+    tails_ = short_tails_ = 0;
+    if (scale > packed::kMaxDecimals) return;
+    // Six digits of eight decimals span a kilometre, and those of nine would seldom span a feature.
+    tail_digits_ = scale > 8 ? scale : std::min<int>(scale, 6);
+    widen_ = kPowersOfTen[(6 - tail_digits_ % 6) % 6];
   }
 
-  [[gnu::noinline]] char* write(char* out, int64_t number) {
-    return fits(number) ? write_fraction(write_prefix(out), fraction_of(number)) : write_afresh(out, number);
-  }
-
-  // Then `next`, which has the same scale, writes its own number.
-  [[gnu::always_inline]] char* write_with(AxisWriter& next, char* out, int64_t own, int64_t other) {
-    if (!fits(own) || !next.fits(other) || scale_ > 8) [[unlikely]]
-      return next.write(write(out, own), other);
-    const uint64_t first = eight_digits(fraction_of(own) * widen_),
-                   second = eight_digits(next.fraction_of(other) * widen_);
-    return write_trimmed(next.write_prefix(write_trimmed(write_prefix(out), first)), second);
+  [[gnu::always_inline]] char* write(char* out, int64_t number) {
+    const uint64_t tail = tail_of(number);
+    if (tail - 1 >= short_tails_) [[unlikely]]
+      return write_slowly(out, number);
+    return write_six_digits(write_prefix(out), tail * widen_);
   }
 
  private:
-  [[nodiscard]] uint64_t fraction_of(int64_t number) const {
-    return (static_cast<uint64_t>(number) ^ sign_) - whole_;
+  [[nodiscard]] uint64_t tail_of(int64_t number) const {
+    return (static_cast<uint64_t>(number) ^ sign_) - head_;
   }
-  [[nodiscard]] bool fits(int64_t number) const { return fraction_of(number) - 1 < fractions_; }
 
   char* write_prefix(char* out) const {
     std::memcpy(out, prefix_.data(), prefix_.size());
     return out + prefix_chars_;
   }
 
-  char* write_afresh(char* out, int64_t number) {
+  [[gnu::noinline]] char* write_slowly(char* out, int64_t number) {
+    if (const uint64_t tail = tail_of(number); tail - 1 < tails_) return write_tail(write_prefix(out), tail);
     char* const start = out;
     *out++ = prefix_[0];
     if (scale_ == packed::kRaw) return json::write_double(out, std::bit_cast<double>(number));
@@ -82,37 +77,63 @@ class AxisWriter {
     out = std::to_chars(out, out + 16, magnitude / unit).ptr;
     if (fraction == 0) return out;
     *out++ = '.';
+    uint64_t tail = fraction;
+    if (const int shared = scale_ - tail_digits_; shared > 0) {
+      tail = fraction % 1'000'000;
+      char* const end = write_six_digits(out, fraction / 1'000'000 * kPowersOfTen[6 - shared]);
+      if (tail == 0) return end;
+      out += shared;
+    }
     if (std::cmp_less_equal(out - start, prefix_.size())) {
       prefix_chars_ = out - start;
       std::memcpy(prefix_.data(), start, prefix_.size());
       sign_ = number < 0 ? UINT64_MAX : 0;
-      whole_ = magnitude - fraction + sign_;
-      fractions_ = unit - 1;
+      head_ = magnitude - tail + sign_;
+      tails_ = kPowersOfTen[tail_digits_] - 1;
+      short_tails_ = tail_digits_ <= 6 ? tails_ : 0;
     }
-    return write_fraction(out, fraction);
+    return write_tail(out, tail);
   }
 
-  char* write_fraction(char* out, uint64_t fraction) const {
-    fraction *= widen_;
-    const std::array digits{eight_digits(fraction / kPowersOfTen[8]),
-                            eight_digits(fraction % kPowersOfTen[8])};
-    if (scale_ <= 8) return write_trimmed(out, digits[1]);
-    if (digits[1] == 0) return write_trimmed(out, digits[0]);
-    const uint64_t text = digits[0] | 0x3030303030303030;
-    std::memcpy(out, &text, sizeof text);
-    return write_trimmed(out + sizeof text, digits[1]);
+  // It is above zero.
+  char* write_tail(char* out, uint64_t tail) const {
+    constexpr uint64_t kMillion = 1'000'000;
+    tail *= widen_;
+    const std::array groups{tail / kMillion / kMillion, tail / kMillion % kMillion, tail % kMillion};
+    char* end = out;
+    for (const uint64_t group : std::span(groups).last((tail_digits_ + 5) / 6)) {
+      char* const own_end = write_six_digits(std::exchange(out, out + 6), group);
+      end = group != 0 ? own_end : end;
+    }
+    return end;
   }
 
   packed::Scale scale_ = packed::kAbsent;
-  uint64_t widen_ = 0;  // To eight decimals, or sixteen.
-  // Of the numbers that the prefix fits, whose fractions are from 1 to fractions_.
-  uint64_t sign_ = 0, whole_ = 0, fractions_ = 0;
+  int tail_digits_ = 0;
+  uint64_t widen_ = 0;  // To a multiple of six digits.
+  // Of the numbers that the prefix fits, whose tails are from 1 to tails_.
+  uint64_t sign_ = 0, head_ = 0, tails_ = 0;
+  uint64_t short_tails_ = 0;  // The same, or zero if they have over six digits.
   std::array<char, 16> prefix_;
   size_t prefix_chars_ = 0;
 };
 
 // They outlast a feature, since the next one is mostly its neighbour.
 constinit thread_local AxisWriter x_writer('['), y_writer(','), z_writer(',');
+
+// Each position is followed by a comma.
+[[gnu::always_inline]] inline char* write_run(char* out, const packed::Run& run, packed::Scales scales) {
+  bool repeated = run.continues;
+  const auto write = [&](int64_t x, int64_t y, int64_t z) __attribute__((always_inline)) {
+    if (std::exchange(repeated, false)) return;
+    out = y_writer.write(x_writer.write(out, x), y);
+    if (scales.z != packed::kAbsent && !std::isnan(packed::to_double(z, scales.z)))
+      out = z_writer.write(out, z);
+    out = write_bytes(out, "],");
+  };
+  [[clang::always_inline]] packed::for_each_number(run, scales, write);
+  return out;
+}
 
 // Gathers text on the stack, so that a small feature is one append and no write checks for room.
 class FeatureWriter {
@@ -201,19 +222,9 @@ class FeatureWriter {
     z_writer.set_scale(scales.z);
     reader_.path([&](const packed::Run& run) {
       make_room(run.vertices * kMaxVertexChars);
-      // A local, since a store through a char pointer might alias any member.
-      char* at = at_;
-      bool repeated = run.continues;
-      packed::for_each_number(run, scales, [&](int64_t x, int64_t y, int64_t z) {
-        if (std::exchange(repeated, false)) return;
-        at = x_writer.write_with(y_writer, at, x, y);
-        if (scales.z != packed::kAbsent && !std::isnan(packed::to_double(z, scales.z))) {
-          at = z_writer.write(at, z);
-        }
-        *at++ = ']';
-        *at++ = ',';
-      });
-      at_ = at;
+      // Given constants, the compiler makes a loop for the usual kind alone.
+      const bool usual = scales.xy != packed::kRaw && scales.z == packed::kAbsent;
+      at_ = usual ? write_run(at_, run, {}) : write_run(at_, run, scales);
       return false;
     });
     --at_;  // The last comma.
