@@ -1,9 +1,10 @@
 #include "api/access.h"
 
 #include <openssl/evp.h>
+#include <spdlog/spdlog.h>
 
-#include "api/names.h"
-#include "base/hash.h"
+#include "api/auth/callers.h"
+#include "api/collection/dataset.h"
 
 namespace varde::api {
 namespace {
@@ -26,20 +27,80 @@ std::string_view token_in(std::string_view header, std::vector<unsigned char>& d
   return pair;
 }
 
-Result<Role> role_of(const Call& call, std::string_view name, std::string_view token) {
-  const auto digest = hash128(token);
-  if (name == kRootAccount && digest == call.access->root_digest) return Role::admin;
-  const auto& accounts = call.catalog.view().accounts;
-  const auto account = accounts.find(name);
-  if (account != accounts.end() && account->second.digest == digest) return account->second.role;
-  return Error{Errc::not_found, "the token is wrong, or has been revoked"};
+bool is_one_of(std::string_view path, std::initializer_list<std::string_view> paths) {
+  return std::ranges::count(paths, path) > 0;
+}
+
+std::string_view first_segment(const Route& route) { return route.path.substr(0, route.path.find('/', 1)); }
+
+bool manages_access(const Route& route) {
+  return is_one_of(first_segment(route), {"/accounts", "/groups", "/issuer"});
+}
+
+bool defines_a_collection(const Route& route) {
+  return route.method != "GET" && is_one_of(route.path, {"/collections", "/collections/{collectionId}"});
 }
 
 Role role_needed(const Route& route) {
-  if (route.path.starts_with("/accounts") || route.handler == delete_collection) return Role::admin;
-  if (route.method == "GET" && !route.decides_a_save) return Role::reader;
+  if (manages_access(route) || route.handler == delete_collection) return Role::admin;
+  if ((route.method == "GET" && !route.decides_a_save) || first_segment(route) == "/snapshots")
+    return Role::reader;
   // An import splits ahead of its data.
   return route.path.starts_with("/cluster") && route.handler != split_shards ? Role::admin : Role::editor;
+}
+
+// These name no collection in their paths, and heed grants themselves or show nothing of any collection.
+// Every other such route, and so any new one, needs its role on everything.
+bool heeds_grants(const Route& route) {
+  if (role_needed(route) == Role::admin) return false;
+  return is_one_of(first_segment(route),
+                   {"/transactions", "/sync", "/changes", "/commits", "/snapshots", "/workspaces",
+                    "/approval", "/dependencies", "/conflicts", "/violations", "/rebase", "/hold", "/commit",
+                    "/map", "/tileMatrixSets"}) ||
+         is_one_of(route.path, {"", "/conformance", "/api", "/collections", "/cluster/nodes",
+                                "/cluster/routes", "/cluster/settings", "/cluster/splits"});
+}
+
+// Nothing that names people or nodes, and not the map page, which must make a browser ask for a token.
+bool is_for_guests(const Call& call, const Route& route) {
+  return call.workspace == kLiveMap && role_needed(route) == Role::reader && route.handler != get_history &&
+         is_one_of(first_segment(route), {"/collections", "", "/conformance", "/api", "/tileMatrixSets"});
+}
+
+Error no_token() {
+  return {Errc::unauthenticated,
+          "send a token: as a Bearer token, as the password for Basic, or for `varde` in VARDE_TOKEN"};
+}
+
+Status check_grants(Call& call, const Route& route) {
+  const Role needed = role_needed(route);
+  Session& session = call.session;
+  if (!session.rights) return require_role(session, needed);
+  if (call.collection.empty()) {
+    if (!heeds_grants(route)) return require_role(session, needed);
+    if (session.role >= needed) return Done{};
+    return fail(Errc::forbidden, "this needs the role {}, which {} has on no collection", name_of(needed),
+                session.user);
+  }
+  if (!session.may_read(call.collection))
+    return session.user.empty() ? no_token() : no_such_collection(call.collection);
+  if (needed == Role::reader) return Done{};
+  // The coordinator checks each feature.
+  if ((route.writes_features() || route.decides_a_save) && session.role >= needed) return Done{};
+  if (defines_a_collection(route)) session.admin = has_role(session, Role::admin, call.collection);
+  return require_role(session, needed, call.collection);
+}
+
+Status admit(Call& call, const Route& route, const Caller& caller) {
+  if (caller.expires != kForever && caller.expires <= call.env.wall_clock())
+    return Error{Errc::unauthenticated, "the token has expired"};
+  Session& session = call.session;
+  session.user = caller.name;
+  session.role = caller.role;
+  session.rights = caller.rights;
+  session.admin = caller.role == Role::admin && has_role(session, Role::admin);
+  if (!caller.is_guest || is_for_guests(call, route)) return check_grants(call, route);
+  return session.user.empty() ? no_token() : fail(Errc::forbidden, "{} has no grants", session.user);
 }
 
 Task<Status> authorize_node(Call& call, const Route& route, CertificateId certificate) {
@@ -50,35 +111,57 @@ Task<Status> authorize_node(Call& call, const Route& route, CertificateId certif
   co_return Error{Errc::forbidden, "this node's certificate has been revoked; `varde certs` makes a new one"};
 }
 
-// Errc::not_found if the cached catalogue has no account with the request's token.
-Status check_account(Call& call, const Route& route, std::string_view token) {
-  call.session.user = token.substr(0, token.rfind('.'));
-  const Role role = TRY(role_of(call, call.session.user, token));
-  call.session.admin = role == Role::admin;
-  if (role >= role_needed(route)) return Done{};
-  return fail(Errc::forbidden, "this needs the role {}, and {} has the role {}", name_of(role_needed(route)),
-              call.session.user, name_of(role));
+Task<Status> authorize_afresh(Call& call, const Route& route, std::string token) {
+  const Status learnt = co_await call.callers->inquire(token);
+  if (learnt.is(Errc::not_found)) co_return Error{Errc::unauthenticated, learnt.error().detail};
+  CO_TRY(learnt);
+  if (const Caller* caller = call.callers->find(token)) co_return admit(call, route, *caller);
+  co_return Error{Errc::unauthenticated, "the token is wrong, or has been revoked"};
 }
 
-Task<Status> check_account_afresh(Call& call, const Route& route, std::string token) {
-  const Status checked = co_await look_up(call, [&] { return check_account(call, route, token); });
-  if (checked.is(Errc::not_found)) co_return Error{Errc::unauthenticated, checked.error().detail};
-  co_return checked;
+bool is_administration(const Call& call, const Route& route) {
+  if (route.method == "GET" || route.writes_features() || call.session.user.empty()) return false;
+  // A backup or a restore has thousands of these between its beginning and its end.
+  if (route.handler == renew_backup || route.path.ends_with("/pages") || route.path.ends_with("/parts") ||
+      route.path.ends_with("/mark"))
+    return false;
+  if (role_needed(route) == Role::admin || defines_a_collection(route)) return true;
+  return call.session.admin && (call.workspace != kLiveMap || first_segment(route) == "/snapshots");
 }
 
 }  // namespace
 
+Status require_role(const Session& session, Role role, std::optional<std::string_view> collection) {
+  if (has_role(session, role, collection)) return Done{};
+  if (!session.rights)
+    return fail(Errc::forbidden, "this needs the role {}, and {} has the role {}", name_of(role),
+                session.user, name_of(session.role));
+  return fail(Errc::forbidden, "this needs the role {} on {}, which {} lacks", name_of(role),
+              collection ? fmt::format("all of '{}'", *collection) : "everything", session.user);
+}
+
 Soon<Status> authorize(Call& call, const Route& route) {
   std::vector<unsigned char> decoded;
   const std::string_view token = token_in(find_header(call.request.headers, "authorization"), decoded);
-  if (token.empty()) {
-    return Error{Errc::unauthenticated,
-                 "send a token: as a Bearer token, as the password for Basic, or for `varde` in VARDE_TOKEN"};
-  }
+  if (const Caller* caller = call.callers->find(token)) return admit(call, route, *caller);
+  if (token.empty()) return no_token();
   if (const auto certificate = call.access->certificate_behind(token))
     return authorize_node(call, route, *certificate);
-  if (Status checked = check_account(call, route, token); !checked.is(Errc::not_found)) return checked;
-  return check_account_afresh(call, route, std::string(token));
+  return authorize_afresh(call, route, std::string(token));
 }
+
+void log_if_administration(Call& call, const Route& route) {
+  if (!is_administration(call, route)) return;
+  constexpr size_t kLongestBody = 4096;
+  // Other bodies may hold an archive's secret, or features.
+  const bool shows_body = manages_access(route) || defines_a_collection(route) ||
+                          route.handler == patch_settings || route.handler == share_workspace;
+  const std::string_view body = shows_body ? std::string_view(call.request.body).substr(0, kLongestBody) : "";
+  call.logged =
+      fmt::format("{} {} {}", json::quote(call.session.user), route.method, json::quote(call.request.target));
+  spdlog::info("audit: {} asked{}", call.logged, body.empty() ? "" : " with " + json::quote(body));
+}
+
+void log_outcome(const Call& call, int status) { spdlog::info("audit: {} answered {}", call.logged, status); }
 
 }  // namespace varde::api

@@ -3,6 +3,7 @@
 #include <simdjson.h>
 
 #include "api/access.h"
+#include "api/auth/callers.h"
 #include "api/collection/dataset.h"
 #include "api/collection/session_editions.h"
 #include "api/http/compression.h"
@@ -123,8 +124,9 @@ bool is_text(const HttpRequest& request) {
 
 bool concerns_the_map(const Call& call, const Route& route) {
   if (route.handler == get_map_page) return false;  // It says why the map is closed, and waits for it.
-  const bool for_operators =
-      route.path.starts_with("/cluster") || route.path.starts_with("/accounts") || route.path == "/metrics";
+  const bool for_operators = route.path.starts_with("/cluster") || route.path.starts_with("/accounts") ||
+                             route.path.starts_with("/groups") || route.path == "/issuer" ||
+                             route.path == "/metrics";
   return call.workspace != kLiveMap || !for_operators || route.handler == begin_backup;
 }
 
@@ -210,8 +212,12 @@ Reply dispatch(Call& call) {
     const std::optional<Captures> captures = match(route.path, path);
     if (!captures) continue;
     call.session.trace = {route.path, kind_of(route, call.workspace)};
-    if (call.access) CO_TRY(co_await authorize(call, route));
     call.collection = CO_TRY(percent_decode(captures->collection, false));
+    if (call.access) {
+      const Status allowed = co_await authorize(call, route);
+      log_if_administration(call, route);
+      CO_TRY(allowed);
+    }
     if (!captures->id.empty()) call.id = CO_TRY(percent_decode(captures->id, false));
     CO_TRY(read_parameters(call, route, query));
     CO_TRY(check_nothing_unread(call, route));
@@ -264,6 +270,14 @@ void correct_route(const Call& call, HttpResponse& response) {
 
 }  // namespace
 
+Api::Api(Services services) : services_(services) {
+  if (services.access != nullptr) callers_ = std::make_unique<Callers>(services);
+  chores_.spawn(fix_older_conversions(services.env, services.catalog));
+  chores_.spawn(log_conversion_trouble(services.env));
+}
+
+Api::~Api() = default;
+
 uint64_t Api::cluster() {
   if (const CatalogView& view = services_.catalog.view(); cluster_ == 0 || view.secret != digested_secret_) {
     digested_secret_ = view.secret;
@@ -275,6 +289,7 @@ uint64_t Api::cluster() {
 Task<HttpResponse> Api::handle(const HttpRequest& request) {
   Call call{services_, request, {.gone = request.gone}};
   call.recent_steps = &recent_steps_;
+  call.callers = callers_.get();
   const uint64_t cluster = this->cluster();
   if (const auto meant = call.header("varde-cluster"); meant && parse_hex(*meant) != cluster) {
     if (cluster == 0) co_return problem({Errc::unavailable, "this node has yet to hear from its cluster"});
@@ -284,6 +299,7 @@ Task<HttpResponse> Api::handle(const HttpRequest& request) {
   if (!call.profile->is_plain()) co_await call.profile->conclude(call, result);
   if (!result) result = problem(result.error());
   HttpResponse& response = *result;
+  if (!call.logged.empty()) log_outcome(call, response.status);
   // A refusal may rest on the newest commits, so no follower may show the client a map without them.
   if (response.status >= 400 && response.status < 429) services_.database.catch_up(call.session);
   response.headers.emplace_back("Varde-Session", session_in_reply(call));

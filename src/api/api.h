@@ -14,6 +14,9 @@ namespace varde {
 
 class Admin;
 class Database;
+namespace api {
+class Callers;
+}
 
 // What checks the tokens that belong to no account.
 struct Access {
@@ -21,6 +24,8 @@ struct Access {
   // For the token with which a node of this cluster's authority asks to join.
   std::function<std::optional<CertificateId>(std::string_view token)> certificate_behind;
   std::string entropy;  // Known to this process alone. It makes new tokens unguessable.
+  // GETs an HTTPS URL, trusting these certificates if any are given. It blocks, and any thread may call it.
+  Result<Bytes> (*download)(const std::string& url, const std::string& authority) = nullptr;
 };
 
 // What the routes work with. All of it outlives the Api.
@@ -34,10 +39,8 @@ struct Services {
 
 class Api {
  public:
-  explicit Api(Services services) : services_(services) {
-    chores_.spawn(api::fix_older_conversions(services.env, services.catalog));
-    chores_.spawn(api::log_conversion_trouble(services.env));
-  }
+  explicit Api(Services services);
+  ~Api();
 
   // Answers any request, however malformed. Every reply carries Varde-Session.
   // The request outlives the task.
@@ -50,6 +53,7 @@ class Api {
   Bytes digested_secret_;
   uint64_t cluster_ = 0;
   api::RecentSteps recent_steps_;
+  std::unique_ptr<api::Callers> callers_;  // With Services::access.
   Scope chores_;
 };
 

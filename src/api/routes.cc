@@ -127,8 +127,14 @@ const std::vector<Route>& routes() {
       {"GET", "/metrics", live, get_metrics, "Figures for Prometheus", {"cluster"}},
 
       {"GET", "/accounts", live, list_accounts, "List the accounts"},
-      {"PUT", "/accounts/{accountName}", live, issue_token, "Give an account a role and a new token", {}, "Account"},
+      {"PUT", "/accounts/{accountName}", live, issue_token, "Give an account its grants and a new token", {}, "Account"},
       {"DELETE", "/accounts/{accountName}", live, revoke_account, "Revoke an account", {}, "", 204},
+      {"GET", "/groups", live, list_groups, "List the groups"},
+      {"PUT", "/groups/{groupName}", live, set_group, "Give a group its grants", {}, "Group", 204},
+      {"DELETE", "/groups/{groupName}", live, remove_group, "Remove a group", {}, "", 204},
+      {"GET", "/issuer", live, get_issuer, "The OpenID Connect provider", {}, "", 200, "Issuer"},
+      {"PUT", "/issuer", live, set_issuer, "Accept a provider's tokens", {}, "Issuer", 204},
+      {"DELETE", "/issuer", live, remove_issuer, "Stop accepting them", {}, "", 204},
   };
   // clang-format on
   return table;

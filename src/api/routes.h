@@ -110,6 +110,12 @@ Reply commit_workspace(Call& call);
 Reply list_accounts(Call& call);
 Reply issue_token(Call& call);
 Reply revoke_account(Call& call);
+Reply list_groups(Call& call);
+Reply set_group(Call& call);
+Reply remove_group(Call& call);
+Reply get_issuer(Call& call);
+Reply set_issuer(Call& call);
+Reply remove_issuer(Call& call);
 
 // api/admin/backups.cc
 Reply begin_backup(Call& call);

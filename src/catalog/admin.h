@@ -70,6 +70,20 @@ struct Admission {
   std::vector<NodeAddress> seeds;
 };
 
+struct AccessChange {
+  struct SetGroup {
+    std::string name;
+    std::optional<AccountGrants> grants;  // Without them, it is removed.
+  };
+  struct SetIssuer {
+    std::optional<Issuer> issuer;
+  };
+  struct SetKeys {
+    std::string url, keys;  // Errc::stale unless that is still the issuer's URL.
+  };
+  std::variant<SetGroup, SetIssuer, SetKeys> change;
+};
+
 class Admin {
  public:
   virtual ~Admin() = default;
@@ -101,6 +115,7 @@ class Admin {
   virtual Task<Status> accept_loss(KeyRange keys, Instant deadline) = 0;
   // Creates or replaces an account. Without one, removes it.
   virtual Task<Status> set_account(std::string name, std::optional<Account> account, Errand errand) = 0;
+  virtual Task<Status> change_access(AccessChange change, Errand errand) = 0;  // Requires kRightsFormat.
   // Brings every node's cache up to the catalogue's present state. Returns the nodes that it did not reach.
   virtual Task<Result<std::vector<NodeId>>> announce(Instant deadline) = 0;
   // Makes `key` the first of a shard, so that an import can spread before its data arrives.

@@ -255,7 +255,11 @@ Task<Result<uint64_t>> ClusterAdmin::trust_disk(NodeId node, Instant deadline) {
 }
 
 Task<Status> ClusterAdmin::set_account(std::string name, std::optional<Account> account, Errand errand) {
-  return catalog_.change(command::SetAccount{std::move(name), account}, std::move(errand));
+  return catalog_.change(command::SetAccount{std::move(name), std::move(account)}, std::move(errand));
+}
+
+Task<Status> ClusterAdmin::change_access(AccessChange change, Errand errand) {
+  return catalog_.change(std::move(change), std::move(errand));
 }
 
 Task<Status> ClusterAdmin::change_settings(Settings settings, Errand errand) {

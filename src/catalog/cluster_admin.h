@@ -18,6 +18,7 @@ class ClusterAdmin final : public Admin {
   Task<Status> drain_node(NodeId node, bool drain, Errand errand) override;
   Task<Status> remove_node(NodeId node, Errand errand) override;
   Task<Status> change_settings(Settings settings, Errand errand) override;
+  Task<Status> change_access(AccessChange change, Errand errand) override;
   Task<Status> set_account(std::string name, std::optional<Account> account, Errand errand) override;
   Task<Result<uint64_t>> trust_disk(NodeId node, Instant deadline) override;
   Task<std::vector<KeyRange>> lost_areas() override { return ask_for_lost_areas(std::nullopt); }

@@ -14,6 +14,8 @@
 
 namespace varde {
 
+class Rights;
+
 // One request's caller. `token` comes in as the client's session token, if any, and leaves raised to
 // whatever the request saw or wrote. Without one, reads see every acknowledged commit.
 struct Session {
@@ -29,6 +31,12 @@ struct Session {
   Duration spent{};                     // Of the request's time, on looking for an earlier try.
   uint64_t batch = 0;                   // Of a transaction, as in Credits.
   mutable RequestTrace trace;
+  Account::Role role = Account::Role::admin;  // The highest that it has on anything.
+  std::shared_ptr<const Rights> rights;       // Null if it has that role on everything.
+
+  [[nodiscard]] bool may_read(std::string_view collection) const;
+  // Of a collection that the view lacks, only if it may read them all.
+  [[nodiscard]] bool may_read(const CatalogView& view, CollectionId collection) const;
 };
 
 // Which replicas may answer a search of the live map. A follower's snapshot may be a little older.
@@ -282,7 +290,7 @@ class Database {
   Task<Result<FeedPage>> changes(Session& session, Feed feed);
   // Remembered as long as retry keys are, or with the history of a collection that it changed. It asks every
   // shard.
-  Task<Result<People>> authors_of(Timestamp commit);
+  Task<Result<People>> authors_of(const Session& session, Timestamp commit);
   Task<Result<HistoryPage>> history(Session& session, CollectionId collection, FeatureId id, uint32_t limit,
                                     std::string cursor);
   Task<Result<Reverted>> revert(Session& session, Revert revert);  // A large one may take longer.

@@ -12,6 +12,9 @@ Task<Result<Snapshot>> Database::pin_snapshot(Session& session, PinScope scope, 
   const Context& context = parts_->context;
   const Instant deadline = context.deadline() - session.spent + time_for_shards(context, scope);
   Pin pin{.kind = Pin::Kind::snapshot, .owner = context.env.random().next(), .lifetime = lifetime};
+  pin.rationed = session.role == Account::Role::reader;
+  if (pin.rationed) CO_TRY(co_await await_format(kRightsFormat, deadline));
+  if (context.catalog.format() >= kRightsFormat) pin.holder = session.user;
   if (!retry_key.empty()) {
     pin.owner = hash128(retry_key + session.user)[0];
     CO_TRY(co_await context.catalog.refresh(deadline));

@@ -1,8 +1,7 @@
-// `varde admin` and `varde account`: steering a running cluster.
+// `varde admin`: steering a running cluster.
 #include <thread>
 
 #include "api/http/url.h"
-#include "api/names.h"
 #include "cli/remote.h"
 #include "cli/settings.h"
 #include "map/feature/json.h"
@@ -15,10 +14,9 @@ struct Options {
   NodeId node = 0;
   bool cancel = false, accept_loss = false;
   SettingsFlags settings;
-  std::string account, role, area;
+  std::string area;
 
   [[nodiscard]] std::string node_path() const { return fmt::format("/cluster/nodes/{}", node); }
-  [[nodiscard]] std::string account_path() const { return "/accounts/" + api::percent_encode(account); }
 };
 
 Result<uint64_t> replicas_left(const Options& options) {
@@ -86,42 +84,6 @@ Status settings(const Options& options) {
              : options.remote.show("PATCH", "/cluster/settings", options.settings.json());
 }
 
-// The change has been made whatever this finds, so it only warns.
-void warn_of_uninformed_nodes(const Options& options) {
-  const Result<Json> reply = options.remote.call("GET", "/cluster/nodes?confirm=true");
-  if (!reply)
-    return fmt::print(stderr, "It is not known which nodes have heard: {}.\n", reply.error().detail);
-  for (const auto node : (*reply)["unconfirmed"]) {
-    fmt::print(
-        stderr,
-        "Node {} has not confirmed. If it runs, it accepts the old token until it reaches another node.\n",
-        uint64_t(node));
-  }
-}
-
-Status add_account(const Options& options) {
-  TRY(api::check_account_name(options.account));
-  const Bytes body = fmt::format(R"({{"role":{}}})", json::quote(options.role));
-  fmt::print("{}\n",
-             std::string_view(TRY(options.remote.call("PUT", options.account_path(), body))["token"]));
-  warn_of_uninformed_nodes(options);
-  return Done{};
-}
-
-Status revoke_account(const Options& options) {
-  TRY(options.remote.call("DELETE", options.account_path()));
-  warn_of_uninformed_nodes(options);
-  return Done{};
-}
-
-Status list_accounts(const Options& options) {
-  const Json reply = TRY(options.remote.call("GET", "/accounts"));
-  for (const auto account : reply["accounts"]) {
-    fmt::print("{:7} {}\n", std::string_view(account["role"]), std::string_view(account["name"]));
-  }
-  return Done{};
-}
-
 }  // namespace
 
 void add_admin_command(CLI::App& app) {
@@ -141,17 +103,6 @@ void add_admin_command(CLI::App& app) {
       ->add_option("area", options.area, "Its id, as `varde status` shows it")
       ->required();
   options.settings.add_options(*admin.add("settings", "Show or change the cluster's settings", settings));
-}
-
-void add_account_command(CLI::App& app) {
-  const RemoteCommands<Options> account(app, "account", "Manage the accounts of a cluster that uses TLS");
-  Options& options = *account.options;
-  CLI::App* add =
-      account.add("add", "Print a new token for an account; its old one stops working", add_account);
-  add->add_option("name", options.account)->required();
-  add->add_option("--role", options.role)->required()->check(CLI::IsMember({"reader", "editor", "admin"}));
-  account.add("revoke", "Remove an account", revoke_account)->add_option("name", options.account)->required();
-  account.add("list", "List the accounts", list_accounts);
 }
 
 }  // namespace varde

@@ -19,6 +19,7 @@
 #include "cli/resources.h"
 #include "map/geo/projection.h"
 #include "runtime/disk/posix_disk.h"
+#include "runtime/http/download.h"
 #include "runtime/net/socket.h"
 
 namespace varde {
@@ -130,7 +131,8 @@ Status run(const NodeOptions& options) {
     const Tls& tls = setup.peers.tls.emplace(TRY(Tls::load(options.tls)));
     config.certificate = tls.certificate();
     config.access = {TRY(read_root_digest(options.tls)),
-                     [tls](std::string_view token) { return tls.certificate_behind(token); }, new_secret()};
+                     [tls](std::string_view token) { return tls.certificate_behind(token); }, new_secret(),
+                     download};
   }
   const DataFolder folder = TRY(DataFolder::lock(options.data));
   TRY(claim_addresses(options, setup, config));

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "api/auth/grants.h"
 #include "api/collection/dataset.h"
 #include "api/collection/rules.h"
 #include "api/names.h"
@@ -114,8 +115,13 @@ Status check_manifest(const Manifest& manifest, std::vector<const Collection*> a
   if (!are_sound(manifest.definitions, ids) || !are_sound(manifest.tombstones, manifest.definitions))
     return Error{Errc::invalid, "the backup's list of changed and deleted collections is malformed"};
   for (const auto& [name, account] : manifest.accounts) {
-    if (!check_account_name(name) || account.role > Account::Role::admin)
+    if (!check_account_name(name) || account.role > Account::Role::admin ||
+        (account.holdings && !check_sound(account.holdings->grants)))
       return Error{Errc::invalid, "an account of the backup is malformed"};
+  }
+  for (const auto& [name, grants] : manifest.access.groups) {
+    if (!simdjson::validate_utf8(name) || !check_sound(grants))
+      return Error{Errc::invalid, "a group of the backup is malformed"};
   }
   if (!are_sound(manifest.requests)) return Error{Errc::invalid, "a retry key of the backup is malformed"};
   return check_times(manifest);

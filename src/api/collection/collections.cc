@@ -1,6 +1,7 @@
 // Creating and describing collections.
 #include <ranges>
 
+#include "api/access.h"
 #include "api/collection/approval.h"
 #include "api/collection/dataset.h"
 #include "api/collection/fixed_conversions.h"
@@ -104,7 +105,7 @@ struct Summarised {
     return {collection,
             call.collection_url(collection.name),
             summary,
-            describe_rules(call.catalog.view(), ruled),
+            describe_rules(call, ruled),
             call.profile->listed_id(collection.name),
             call.profile->offered_crs(call, Dataset::of(collection))};
   }
@@ -257,7 +258,8 @@ Task<Result<Collection>> make(Call& call, const JsonObject& body, Collection& wa
 
 Reply list_collections(Call& call) {
   CO_TRY(co_await prepare(call));
-  const auto known = std::views::values(call.catalog.view().collections);
+  auto known = std::views::values(call.catalog.view().collections) |
+               std::views::filter([&](const Collection& one) { return call.session.may_read(one.name); });
   std::vector<Summarised> summarised =
       co_await summarise_all(call, std::vector(known.begin(), known.end()), kCatalogPatience);
   const JsonText links = JsonText::array({link("self", kJson, call.service_url() + "/collections")});
@@ -273,6 +275,7 @@ Reply create_collection(Call& call) {
                                 "noOverlap", "notCrossedBy", "historySeconds", "requireApproval"}));
   if (call.catalog.format() < kFenceFormat) co_await refresh_if_possible(call);
   Collection wanted = CO_TRY(parse_collection(call, body));
+  CO_TRY(require_role(call.session, Account::Role::editor, wanted.name));
   if (const std::string key = CO_TRY(call.retry_key_with_body()); !key.empty())
     wanted.request = hash128(key + call.session.user)[0];
   const Instant deadline = call.deadline();
@@ -313,7 +316,7 @@ Reply patch_collection(Call& call) {
     if (asked.is(Errc::stale)) continue;
     const Result<Violations> against = co_await await_verdict(call, was.id, CO_TRY(asked), deadline);
     if (against.is(Errc::stale)) continue;
-    if (!CO_TRY(against).empty()) co_return refuse_violations(*against);
+    if (!CO_TRY(against).empty()) co_return refuse_violations(call, *against);
 
     Collection collection = CO_TRY(find_collection(call, was.id));
     const bool waits = is_being_checked(collection) && collection.proposal->id == asked->proposal;

@@ -13,7 +13,7 @@ constexpr Crs kLatitudeFirst{kWgs84, true, true}, kTiles{kWebMercator, false, fa
 Result<const Collection*> cached(const Call& call, std::string_view name) {
   const auto& collections = call.catalog.view().collections;
   const auto found = collections.find(name);
-  if (found == collections.end()) return fail(Errc::not_found, "there is no collection '{}'", name);
+  if (found == collections.end() || !call.session.may_read(name)) return no_such_collection(name);
   return &found->second;
 }
 
@@ -145,14 +145,25 @@ Result<Box> Dataset::cover(const Box& degrees) const {
   return TRY(Area::of(degrees, {.storage = storage.epsg})).cover();
 }
 
+Error no_such_collection(std::string_view name) {
+  return fail(Errc::not_found, "there is no collection '{}'", name);
+}
+
 Result<Collection> find_collection(const Call& call, CollectionId id) {
-  if (const Collection* collection = call.catalog.view().collection_with(id)) return *collection;
+  const Collection* collection = call.catalog.view().collection_with(id);
+  if (collection != nullptr && call.session.may_read(collection->name)) return *collection;
   if (call.catalog.view().definitions.is_deleted(id)) return collection_deleted();
   return fail(Errc::not_found, "there is no collection number {}", id);
 }
 
 Result<Collection> find_collection(const Call& call, std::string_view name) {
   return *TRY(cached(call, name));
+}
+
+bool is_hidden(const Call& call, CollectionId id) {
+  if (!call.session.rights) return false;
+  const Collection* collection = call.catalog.view().collection_with(id);
+  return collection != nullptr && !call.session.may_read(collection->name);
 }
 
 Result<Dataset> find_dataset(const Call& call, std::string_view name) {

@@ -62,9 +62,13 @@ struct Dataset {
   [[nodiscard]] Result<Box> cover(const Box& degrees) const;
 };
 
-// These read the cached catalogue: see look_up().
+Error no_such_collection(std::string_view name);
+
+// These read the cached catalogue: see look_up(). They do not find what the caller may not read.
 Result<Collection> find_collection(const Call& call, CollectionId id);
 Result<Collection> find_collection(const Call& call, std::string_view name);
+// Whether a list must leave it out. One that this host has yet to hear of is for find_collection() to report.
+bool is_hidden(const Call& call, CollectionId id);
 // Errc::deleted if the request names a time at which the name was another collection's.
 Result<Dataset> find_dataset(const Call& call, std::string_view name);
 

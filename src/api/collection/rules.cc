@@ -14,8 +14,22 @@ std::vector<JsonText::Member> members_of(const Violation::Culprit& culprit) {
   return {{"collection", culprit.collection}, {"id", JsonText::raw(culprit.id)}, {"write", culprit.write}};
 }
 
-JsonText list_of(const Violations& violations) {
-  return JsonText::array_of(violations, [](const Violation& violation) {
+// A writer must learn that something is in the way, but not what.
+Violations as_shown_to(const Session& session, Violations violations) {
+  for (Violation& violation : violations) {
+    if (!violation.other) continue;
+    if (!session.may_read(violation.feature.collection)) std::swap(violation.feature, *violation.other);
+    if (session.may_read(violation.other->collection)) continue;
+    violation.other.reset();
+    violation.detail =
+        varde::describe(violation.feature) + ": its geometry meets a feature that you may not read";
+  }
+  std::erase_if(violations, [&](const Violation& one) { return !session.may_read(one.feature.collection); });
+  return violations;
+}
+
+JsonText list_of(const Call& call, const Violations& violations) {
+  return JsonText::array_of(as_shown_to(call.session, violations), [](const Violation& violation) {
     constexpr std::array<std::string_view, 5> kRules{"schema", "geometryType", "validity", "noOverlap",
                                                      "notCrossedBy"};
     std::vector<JsonText::Member> members = members_of(violation.feature);
@@ -28,10 +42,10 @@ JsonText list_of(const Violations& violations) {
   });
 }
 
-std::vector<JsonText::Member> describe(const CatalogView& view, const Rules& rules) {
+std::vector<JsonText::Member> describe(const Call& call, const Rules& rules) {
   const auto name_of = [&](CollectionId id) {
-    const Collection* lines = view.collection_with(id);
-    return lines != nullptr ? JsonText(lines->name) : JsonText();
+    const Collection* lines = call.catalog.view().collection_with(id);
+    return lines != nullptr && call.session.may_read(lines->name) ? JsonText(lines->name) : JsonText();
   };
   return {{"enforce", true},
           {"noOverlap", rules.no_overlap},
@@ -106,25 +120,29 @@ Task<> withdraw(Call& call, Collection collection, Instant deadline) {
 
 }  // namespace
 
-std::vector<JsonText::Member> describe_rules(const CatalogView& view, const Collection& collection) {
+std::vector<JsonText::Member> describe_rules(const Call& call, const Collection& collection) {
   std::vector<JsonText::Member> members;
-  if (collection.rules) members = describe(view, *collection.rules);
+  if (collection.rules) members = describe(call, *collection.rules);
   if (const std::optional<Proposal>& proposal = collection.proposal) {
-    std::vector<JsonText::Member> proposed = describe(view, proposal->rules);
+    std::vector<JsonText::Member> proposed = describe(call, proposal->rules);
     proposed.emplace_back("state", proposal->pending() ? "checking" : "refused");
-    if (!proposal->pending()) proposed.emplace_back("violations", list_of(proposal->violations));
+    if (!proposal->pending()) proposed.emplace_back("violations", list_of(call, proposal->violations));
     members.emplace_back("proposedRules", JsonText::object(proposed));
   }
   return members;
 }
 
-HttpResponse refuse_violations(const Violations& violations) {
-  return problem(422, "unprocessable", refusal_of(violations).detail, {{"violations", list_of(violations)}});
+HttpResponse refuse_violations(const Call& call, const Violations& violations) {
+  const Violations shown = as_shown_to(call.session, violations);
+  return problem(
+      422, "unprocessable",
+      shown.empty() ? "it breaks a rule of a collection that you may not read" : refusal_of(shown).detail,
+      {{"violations", list_of(call, shown)}});
 }
 
 Reply list_violations(Call& call) {
   const Violations violations = CO_TRY(co_await call.database.violations(call.session, call.workspace));
-  co_return respond(200, JsonText::object({{"violations", list_of(violations)}}));
+  co_return respond(200, JsonText::object({{"violations", list_of(call, violations)}}));
 }
 
 Task<Status> add_rules(Call& call, const JsonObject& body, Collection& wanted) {
@@ -190,13 +208,13 @@ Task<Result<Violations>> await_verdict(Call& call, CollectionId id, Asked asked,
   co_return record->violations;
 }
 
-Result<HttpResponse> refusal_in(const CatalogView& view, const KeyedRequest& record) {
+Result<HttpResponse> refusal_in(const Call& call, const KeyedRequest& record) {
   if (record.violations.empty()) return *record.refusal;
-  for (const auto& [name, collection] : view.collections) {
+  for (const auto& [name, collection] : call.catalog.view().collections) {
     if (collection.proposal && collection.proposal->id == record.proposal)
-      return refuse_violations(collection.proposal->violations);
+      return refuse_violations(call, collection.proposal->violations);
   }
-  return refuse_violations(record.violations);
+  return refuse_violations(call, record.violations);
 }
 
 bool has_sound_rules(const Collection& collection) {

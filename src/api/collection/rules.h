@@ -7,9 +7,9 @@
 namespace varde::api {
 
 // The members of a collection's description that tell its rules.
-std::vector<JsonText::Member> describe_rules(const CatalogView& view, const Collection& collection);
+std::vector<JsonText::Member> describe_rules(const Call& call, const Collection& collection);
 
-HttpResponse refuse_violations(const Violations& violations);  // 422.
+HttpResponse refuse_violations(const Call& call, const Violations& violations);  // 422.
 
 // Gives a collection that is about to be made the rules of the body.
 Task<Status> add_rules(Call& call, const JsonObject& body, Collection& wanted);
@@ -31,7 +31,7 @@ Task<Result<Asked>> change_rules(Call& call, const JsonObject& body, Collection&
 // stand or are still being checked. Errc::stale if there is no telling what became of them.
 Task<Result<Violations>> await_verdict(Call& call, CollectionId id, Asked asked, Instant deadline);
 // The answer to a repeat of a request that was refused, at once or by the check of its rules.
-Result<HttpResponse> refusal_in(const CatalogView& view, const KeyedRequest& record);
+Result<HttpResponse> refusal_in(const Call& call, const KeyedRequest& record);
 
 inline bool is_being_checked(const Collection& collection) {
   return collection.proposal && collection.proposal->pending();

@@ -41,6 +41,8 @@ struct Call : Services {
   Session session;
   const Profile* profile = &plain_profile();
   RecentSteps* recent_steps = nullptr;  // This host's.
+  Callers* callers = nullptr;           // Likewise, with `access`.
+  std::string logged;                   // How the log of administrators' actions names it, if at all.
 
   // From the path, decoded.
   WorkspaceId workspace = kLiveMap;

@@ -136,7 +136,7 @@ Reply list_changes(Call& call) {
 Reply get_commit(Call& call) {
   const std::optional<Timestamp> commit = parse_timestamp(call.id);
   if (!commit) co_return fail(Errc::invalid, "'{}' is not a commit's timestamp", call.id);
-  const People people = CO_TRY(co_await call.database.authors_of(*commit));
+  const People people = CO_TRY(co_await call.database.authors_of(call.session, *commit));
   if (people.authors.empty() && people.messages.empty())
     co_return Error{Errc::not_found, "no author is on record for a commit at that time"};
   co_return respond(200, JsonText::object({{"commit", *commit},

@@ -42,14 +42,17 @@ JsonText describe(const Call& call, uint64_t commit, const CommitTrace& trace) {
     const Result<Collection> collection = find_collection(call, id);
     return collection ? JsonText(collection->name) : JsonText();
   };
-  return JsonText::object({{"id", format_hex(commit)},
-                           {"author", unless_empty(trace.author)},
-                           {"approver", unless_empty(trace.approver)},
-                           {"message", unless_empty(trace.credits.message)},
-                           {"changes", trace.changes},
-                           {"collections", JsonText::array_of(trace.collections, name_of)},
-                           {"example", JsonText::object({{"collection", name_of(trace.collection)},
-                                                         {"id", id_json(trace.id, trace.client_id)}})}});
+  return JsonText::object(
+      {{"id", format_hex(commit)},
+       {"author", unless_empty(trace.author)},
+       {"approver", unless_empty(trace.approver)},
+       {"message", unless_empty(trace.credits.message)},
+       {"changes", trace.changes},
+       {"collections", JsonText::array_of(trace.collections, name_of)},
+       {"example", !call.session.may_read(call.catalog.view(), trace.collection)
+                       ? JsonText()
+                       : JsonText::object({{"collection", name_of(trace.collection)},
+                                           {"id", id_json(trace.id, trace.client_id)}})}});
 }
 
 Result<Revert> parse_revert(const Call& call) {

@@ -23,9 +23,7 @@ std::string_view media_type(std::string_view name) {
 
 Reply get_map_page(Call& call) {
   if (call.id == "account.json") {
-    const auto& accounts = call.catalog.view().accounts;
-    const auto account = accounts.find(call.session.user);
-    const bool reader = account != accounts.end() && account->second.role == Account::Role::reader;
+    const bool reader = call.session.role == Account::Role::reader;
     co_return respond(200, JsonText::object({{"name", unless_empty(call.session.user)},
                                              {"admin", call.session.admin},
                                              {"reader", reader}}));

@@ -201,9 +201,18 @@ class Push {
     co_return co_await call_.database.commit(call_.session, std::move(transaction), deadline_);
   }
 
+  // Rather than other rights.
+  [[nodiscard]] bool needs_approval() const {
+    const auto& collections = call_.catalog.view().collections;
+    return !call_.session.rights || std::ranges::any_of(steps_, [&](const Step& step) {
+      const auto found = collections.find(step.edit.collection);
+      return found != collections.end() && found->second.needs_approval;
+    });
+  }
+
   Task<Result<Pushed>> conclude(Result<Outcome> outcome) {
     if (outcome.is(Errc::conflict)) co_return refused(co_await list_clashes());
-    if (outcome.is(Errc::forbidden) && call_.workspace == kLiveMap)
+    if (outcome.is(Errc::forbidden) && call_.workspace == kLiveMap && needs_approval())
       co_return refused(problem(403, "forbidden", outcome.error().detail, {{"needsApproval", true}}));
     if (!outcome) {
       if (!is_final(outcome.error()) || outcome.is(Errc::deleted)) co_return outcome.error();
@@ -214,7 +223,7 @@ class Push {
         violation.feature.write.reset();
         if (violation.other) violation.other->write.reset();
       }
-      co_return refused(refuse_violations(outcome->refused->violations));
+      co_return refused(refuse_violations(call_, outcome->refused->violations));
     }
     Pushed pushed{outcome->at};
     for (size_t index = 0; index < steps_.size(); ++index) {

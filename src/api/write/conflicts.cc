@@ -39,10 +39,12 @@ Result<JsonText> describe(const Conflict& conflict, const Collection& collection
 Task<Result<std::vector<JsonText>>> describe(Call& call, std::span<const Conflict> conflicts,
                                              Features shown) {
   std::map<CollectionId, Collection> collections;
+  std::set<CollectionId> seen;
   for (const Conflict& conflict : conflicts) {
-    if (collections.contains(conflict.collection)) continue;
+    if (!seen.insert(conflict.collection).second || is_hidden(call, conflict.collection)) continue;
     const auto find = [&] { return find_collection(call, conflict.collection); };
-    collections[conflict.collection] = CO_TRY(co_await look_up(call, find));
+    Result<Collection> found = co_await look_up(call, find);
+    if (!is_hidden(call, conflict.collection)) collections[conflict.collection] = CO_TRY(std::move(found));
   }
   const Crs crs = CO_TRY(crs_of_conflicts(call));
   std::vector<JsonText> list;
@@ -50,6 +52,7 @@ Task<Result<std::vector<JsonText>>> describe(Call& call, std::span<const Conflic
   Meter meter(call.env);
   for (const Conflict& conflict : conflicts) {
     co_await meter.pace();
+    if (!collections.contains(conflict.collection)) continue;
     const Collection& collection = collections.at(conflict.collection);
     size_t bytes = 0;
     for (const auto* image : {&conflict.base, &conflict.mine, &conflict.theirs})
@@ -106,7 +109,7 @@ Reply respond_with_changes(Call& call, const OwnChanges& changes) {
 }
 
 Reply refuse(Call& call, const Conflicts& conflicts, std::string detail) {
-  if (!conflicts.violations.empty()) co_return refuse_violations(conflicts.violations);
+  if (!conflicts.violations.empty()) co_return refuse_violations(call, conflicts.violations);
   const size_t count = conflicts.list.size();
   std::vector<JsonText::Member> members = surroundings(call, conflicts);
   members.emplace_back("conflicts",

@@ -33,7 +33,8 @@ bool answers_its_repeats(const Route& route) {
 
 bool changes_the_catalogue(const Route& route) {
   return answers_its_repeats(route) || is_about_a_pin(route) ||
-         is_one_of(route, {revoke_account, patch_settings, drain_node, remove_node});
+         is_one_of(route, {revoke_account, set_group, remove_group, set_issuer, remove_issuer, patch_settings,
+                           drain_node, remove_node});
 }
 
 bool changes_a_workspace(const Route& route) {
@@ -67,7 +68,7 @@ Reply run_without_key(Call& call, const Route& route) {
 }
 
 Reply replay(Call& call, const Route& route, KeyedRequest record) {
-  if (record.refusal) co_return refusal_in(call.catalog.view(), record);
+  if (record.refusal) co_return refusal_in(call, record);
   if (answers_its_repeats(route)) {
     call.earlier = std::move(record);
     co_return co_await route.handler(call);

@@ -47,10 +47,14 @@ class AreaSurvey {
  private:
   [[nodiscard]] std::optional<Dataset> dataset_with(CollectionId id) const {
     const Collection* collection = call_.catalog.view().collection_with(id);
-    return collection == nullptr ? std::nullopt : std::optional(Dataset::of(*collection));
+    return collection == nullptr || !call_.session.may_read(collection->name)
+               ? std::nullopt
+               : std::optional(Dataset::of(*collection));
   }
 
   Result<bool> is_here(const Whereabouts& one) {
+    const auto is_unreadable = [&](const auto& written) { return is_hidden(call_, written.first); };
+    if (!one.places.empty() && std::ranges::all_of(one.places, is_unreadable)) return false;
     if (const std::optional<Box> area = declared_area(one.about); area && meet(*area, degrees_)) return true;
     for (const auto& [collection, places] : one.places) {
       const std::optional<Dataset> dataset = dataset_with(collection);
@@ -95,9 +99,7 @@ Reply list_workspaces_in_box(Call& call) {
   const Instant deadline = call.deadline();
   const Box degrees = *CO_TRY(parse_query(call, Dataset{})).bbox;
   CO_TRY(co_await call.catalog.refresh(call.env.now() + kCatalogPatience));
-  const auto& accounts = call.catalog.view().accounts;
-  if (const auto own = accounts.find(call.session.user);
-      own != accounts.end() && own->second.role == Account::Role::reader)
+  if (call.session.role == Account::Role::reader)
     co_return Error{Errc::forbidden, "only editors may see where others are working"};
   AreaSurvey survey(call, degrees);
   JsonText listed = CO_TRY(co_await survey.list(kLiveMap, kMostListed, deadline));

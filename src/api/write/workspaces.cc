@@ -1,4 +1,5 @@
 // The routes that only workspaces have.
+#include "api/auth/callers.h"
 #include "api/collection/dataset.h"
 #include "api/http/json_object.h"
 #include "api/names.h"
@@ -45,12 +46,19 @@ Status parse_tracking(const Call& call, JsonElement element, Workspace& workspac
   return Done{};
 }
 
+// Only the issuer knows who they are, and their rights are checked when they come.
+bool is_signed_on(const Call& call, std::string_view name) {
+  return call.catalog.view().access.issuer && name.starts_with(kSignOnPrefix) &&
+         name.size() <= kSignOnPrefix.size() + kLongestUser;
+}
+
 Result<std::set<std::string>> parse_reviewers(const Call& call, const std::vector<std::string>& names) {
   if (names.size() > kMostReviewers)
     return fail(Errc::invalid, R"(a workspace has {} reviewers at most; "*" stands for every account)",
                 kMostReviewers);
   for (const std::string& name : names) {
-    if (name != kEveryAccount && name != kRootAccount && !call.catalog.view().accounts.contains(name))
+    if (name != kEveryAccount && name != kRootAccount && !is_signed_on(call, name) &&
+        !call.catalog.view().accounts.contains(name))
       return fail(Errc::not_found, "there is no account '{}'", name);
   }
   return std::set(names.begin(), names.end());
@@ -60,11 +68,11 @@ Status check_can_write(const Call& call, const std::string& name) {
   if (call.session.user.empty())
     return Error{Errc::unprocessable,
                  "editors and owners need accounts. Without --tls, everyone may use every workspace"};
-  if (name == kRootAccount) return Done{};
+  if (name == kRootAccount || is_signed_on(call, name)) return Done{};
   const auto account = call.catalog.view().accounts.find(name);
   if (account == call.catalog.view().accounts.end())
     return fail(Errc::not_found, "there is no account '{}'", name);
-  if (account->second.role == Account::Role::reader)
+  if (call.callers->of(name, account->second).role == Account::Role::reader)
     return fail(Errc::unprocessable, "'{}' is a reader, and so can only be a reviewer", name);
   return Done{};
 }
@@ -114,11 +122,12 @@ Result<JsonText> describe(const Call& call, const Workspace& workspace, const Js
   if (tracking.collections) {
     collections.emplace();
     for (const CollectionId id : *tracking.collections) {
-      if (!call.catalog.view().definitions.is_deleted(id))
+      if (!call.catalog.view().definitions.is_deleted(id) && !is_hidden(call, id))
         collections->push_back(TRY(find_collection(call, id)).name);
     }
     for (const std::string& name : tracking.names) {
-      if (call.catalog.view().collections.contains(name) && std::ranges::count(*collections, name) == 0)
+      if (call.catalog.view().collections.contains(name) && call.session.may_read(name) &&
+          std::ranges::count(*collections, name) == 0)
         collections->push_back(name);
     }
   }
@@ -180,6 +189,12 @@ Task<Result<std::vector<JsonText>>> describe_all(Call& call, const std::vector<T
     for (const T& item : items) described.push_back(TRY(describe(call, item, more...)));
     return described;
   });
+}
+
+Task<Result<std::vector<Dependency>>> readable_dependencies(Call& call) {
+  auto all = CO_TRY(co_await call.database.dependencies(call.session, call.workspace));
+  std::erase_if(all, [&](const Dependency& one) { return is_hidden(call, one.query.collection); });
+  co_return all;
 }
 
 Reply respond_with(Call& call, Workspace workspace) {
@@ -292,13 +307,13 @@ Reply discard_workspace(Call& call) {
 }
 
 Reply list_dependencies(Call& call) {
-  const auto dependencies = CO_TRY(co_await call.database.dependencies(call.session, call.workspace));
+  const auto dependencies = CO_TRY(co_await readable_dependencies(call));
   const std::vector<JsonText> list = CO_TRY(co_await describe_all(call, dependencies));
   co_return respond(200, JsonText::object({{"dependencies", list}}));
 }
 
 Reply get_dependency(Call& call) {
-  const auto dependencies = CO_TRY(co_await call.database.dependencies(call.session, call.workspace));
+  const auto dependencies = CO_TRY(co_await readable_dependencies(call));
   const auto found =
       std::ranges::find_if(dependencies, [&](const Dependency& one) { return one.id == parse_id(call.id); });
   if (found == dependencies.end()) co_return no_such_dependency(call);

@@ -12,6 +12,7 @@
 #include "base/hash.h"
 #include "base/shared_bytes.h"
 #include "base/types.h"
+#include "catalog/state/accounts.h"
 #include "catalog/state/definitions.h"
 #include "catalog/state/long_history.h"
 #include "catalog/state/requests.h"
@@ -105,7 +106,9 @@ struct Pin {
   Timestamp until{};            // If this is later than `at`, it keeps every moment up to it.
   // Unless this is empty, it vouches only for these, whose own history reached back to `at`.
   std::set<CollectionId> collections;
-  static constexpr std::tuple kAdded{Added{3, &Pin::until}};
+  std::string holder;     // The account that made a snapshot.
+  bool rationed = false;  // It counts towards a reader's quota.
+  static constexpr std::tuple kAdded{Added{3, &Pin::until}, Added{4, &Pin::holder}};
 
   [[nodiscard]] Timestamp last() const { return std::max(at, until); }
   [[nodiscard]] bool vouches_for(std::optional<CollectionId> collection) const {
@@ -141,12 +144,6 @@ struct Settings {
   static constexpr std::tuple kAdded{Added{2, &Settings::undo_window}, Added{4, &Settings::awaits_restore}};
 
   bool operator==(const Settings&) const = default;
-};
-
-struct Account {
-  enum class Role : uint8_t { reader, editor, admin };  // Each may do all that those before it may.
-  Role role{};
-  std::array<uint64_t, 2> digest{};  // Of its token.
 };
 
 // The times strictly between these belong to a history that a restore has left behind.
@@ -196,6 +193,8 @@ struct CatalogView {
   std::optional<ArchiveState> archive;
   std::map<CollectionId, Shelved> shelved;
   std::optional<RestoreMark> restored_to;
+  AccessPolicy access;
+  uint64_t rights_edition = 0;  // From kRightsFormat on: the last that may have changed what a token allows.
   static constexpr std::tuple kAdded{Added{2, &CatalogView::forming}, Added{3, &CatalogView::requests},
                                      Added{4, &CatalogView::archive}};
 

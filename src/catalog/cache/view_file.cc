@@ -113,6 +113,7 @@ bool ViewFile::would_strand() const {
 }
 
 bool ViewFile::would_revive_a_token() const {
+  if (state_.view.rights_edition > durable_edition_) return true;
   return std::ranges::any_of(tokens_, [&](const auto& saved) {
     const auto account = state_.view.accounts.find(saved.first);
     return account == state_.view.accounts.end() || account->second.digest != saved.second;
@@ -126,7 +127,9 @@ Task<> ViewFile::keep() {
     Duration rest = kLeastRest;
     const uint64_t edition = state_.view.edition;
     Tokens tokens;
-    for (const auto& [name, account] : state_.view.accounts) tokens.emplace(name, account.digest);
+    if (state_.view.format < kRightsFormat) {
+      for (const auto& [name, account] : state_.view.accounts) tokens.emplace(name, account.digest);
+    }
     tokens_.insert(tokens.begin(), tokens.end());
     if (co_await save(rest)) {
       durable_edition_ = edition;

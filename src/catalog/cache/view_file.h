@@ -42,7 +42,7 @@ class ViewFile {
   Barred barred_;
   uint64_t durable_edition_ = 0;  // Of the last save that succeeded.
   Barred durable_barred_;         // Likewise.
-  Tokens tokens_;                 // Of that save and of all that have begun since.
+  Tokens tokens_;                 // Of that save and of all that have begun since, before kRightsFormat.
   std::optional<Instant> due_;
   Signal wanted_, written_;
   Scope scope_;

@@ -60,10 +60,26 @@ Error too_many_pins(size_t limit) {
   return fail(Errc::too_large, "the cluster holds its limit of {} pinned snapshots; release some", limit);
 }
 
+Status check_ration(const CatalogState& state, const std::string& holder) {
+  size_t own = 0, all = 0;
+  for (const auto& [at, pin] : state.view.pins) {
+    all += pin.rationed ? 1 : 0;
+    own += pin.rationed && pin.holder == holder ? 1 : 0;
+  }
+  if (own >= kPinsPerReader)
+    return fail(Errc::forbidden, "a reader may hold {} pins at most; release one", kPinsPerReader);
+  return all < kMaxPins / 4 ? Status(Done{}) : too_many_pins(kMaxPins / 4);
+}
+
+void note_changed_rights(CatalogView& view) {
+  if (view.format >= kRightsFormat) view.rights_edition = view.edition + 1;
+}
+
 Made run(CatalogState& state, const AddPin& add) {
   const Pin& pin = add.pin;
   if (add.only_first && state.leases.contains({pin.kind, pin.owner})) return 0;
   TRY(check_kept(state.view, pin));
+  if (pin.rationed) TRY(check_ration(state, pin.holder));
   const size_t limit = pin.kind == Pin::Kind::snapshot ? kMaxPins / 2 : kMaxPins;
   if (!has_pin(state.view, pin) && state.view.pins.size() >= limit) return too_many_pins(limit);
   drop_pins(state, pin.kind, pin.owner, [&](const Pin& held) {
@@ -134,6 +150,9 @@ Made run(CatalogState& state, const FinishRestore& finish) {
     if (is_new || kept->second.refusal) (kept->second = request).edition = 0;
   }
   view.accounts.insert(finish.accounts.begin(), finish.accounts.end());
+  view.access.groups.insert(finish.access.groups.begin(), finish.access.groups.end());
+  if (!view.access.issuer) view.access.issuer = finish.access.issuer;
+  note_changed_rights(view);
   view.definitions = finish.definitions;
   for (const auto& [first, last] : finish.definitions.deleted)
     state.last_collection = std::max(state.last_collection, last);
@@ -171,12 +190,41 @@ Made run(CatalogState& state, const SetAccount& set) {
   auto& accounts = state.view.accounts;
   if (!set.account) {
     if (accounts.erase(set.name) == 0) return fail(Errc::not_found, "there is no account '{}'", set.name);
+    note_changed_rights(state.view);
     return 0;
   }
   if (accounts.size() >= kMaxAccounts && !accounts.contains(set.name)) {
     return fail(Errc::too_large, "a cluster may have {} accounts at most", kMaxAccounts);
   }
-  accounts[set.name] = *set.account;
+  if (!accounts.insert_or_assign(set.name, *set.account).second) note_changed_rights(state.view);
+  return 0;
+}
+
+Status change(AccessPolicy& policy, const AccessChange::SetGroup& set) {
+  if (!set.grants) {
+    if (policy.groups.erase(set.name) == 0) return fail(Errc::not_found, "there is no group '{}'", set.name);
+    return Done{};
+  }
+  if (policy.groups.size() >= kMaxGroups && !policy.groups.contains(set.name))
+    return fail(Errc::too_large, "a cluster may have {} groups at most", kMaxGroups);
+  policy.groups[set.name] = *set.grants;
+  return Done{};
+}
+
+Status change(AccessPolicy& policy, const AccessChange::SetIssuer& set) {
+  policy.issuer = set.issuer;
+  return Done{};
+}
+
+Status change(AccessPolicy& policy, const AccessChange::SetKeys& set) {
+  if (!policy.issuer || policy.issuer->url != set.url) return Error{Errc::stale};
+  policy.issuer->keys = set.keys;
+  return Done{};
+}
+
+Made run(CatalogState& state, const AccessChange& access) {
+  TRY(std::visit([&](const auto& set) { return change(state.view.access, set); }, access.change));
+  note_changed_rights(state.view);
   return 0;
 }
 

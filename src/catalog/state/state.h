@@ -13,6 +13,8 @@ inline constexpr size_t kMaxTombstones = 65'536;  // Beyond kMaxCollections, tho
 inline constexpr size_t kMaxDescriptionBytes = 64 << 10;
 inline constexpr size_t kMaxPins = 100'000;  // Users' snapshots may fill half, so they never shut out work.
 inline constexpr size_t kMaxAccounts = 100'000;
+inline constexpr size_t kMaxGroups = 10'000;
+inline constexpr size_t kPinsPerReader = 10;
 inline constexpr NodeId kMaxNodeId = (1 << 24) - 1;
 
 namespace command {
@@ -94,8 +96,9 @@ struct FinishRestore {
   std::vector<Gap> gaps;
   KeyedRequests requests;
   bool more = false;  // It only adds the collections, and another command follows.
+  AccessPolicy access;
   static constexpr std::tuple kAdded{Added{2, &FinishRestore::definitions},
-                                     Added{3, &FinishRestore::tombstones}};
+                                     Added{3, &FinishRestore::tombstones}, Added{4, &FinishRestore::access}};
 };
 struct RedefineCollection {
   Collection was, wanted;  // With the same id and name.
@@ -143,7 +146,7 @@ using Command =
                  command::RenewPins, command::BeginRestore, command::FinishRestore,
                  command::RedefineCollection, command::DeleteCollection, command::ConfirmFence,
                  command::Remember, command::Resume, command::DropStoredRequests, command::InsertEra,
-                 command::ConfirmMended, command::RememberUnlessRevised, command::Safekeep>;
+                 command::ConfirmMended, command::RememberUnlessRevised, command::Safekeep, AccessChange>;
 
 // Names one submission, however often it is sent.
 struct Ticket {

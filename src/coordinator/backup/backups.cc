@@ -134,6 +134,7 @@ void add_catalogue_to(Manifest& manifest, const Context& context) {
   manifest.lead = present_lead(context);
   for (const auto& [name, collection] : view.collections) manifest.collections.push_back(collection);
   manifest.accounts.insert(view.accounts.begin(), view.accounts.end());
+  manifest.access = view.access;
 }
 
 Task<Result<RestoreRequest>> way_into(const Context& context, uint64_t restore) {
@@ -320,6 +321,7 @@ Task<Status> Backups::finish_restore(Manifest manifest) {
                                          std::move(manifest.tombstones),
                                          std::move(manifest.gaps),
                                          std::move(manifest.requests)};
+  finish.access = std::move(manifest.access);
   co_return co_await context_.catalog.finish_restore(std::move(finish), deadline);
 }
 

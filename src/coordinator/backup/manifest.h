@@ -22,7 +22,9 @@ struct Manifest {
   std::vector<Tombstone> tombstones;
   std::vector<Gap> gaps;
   KeyedRequests requests;
-  static constexpr std::tuple kAdded{Added{2, &Manifest::lead}, Added{3, &Manifest::tombstones}};
+  AccessPolicy access;
+  static constexpr std::tuple kAdded{Added{2, &Manifest::lead}, Added{3, &Manifest::tombstones},
+                                     Added{4, &Manifest::access}};
 
   // Before 0.3.0, `lead` counted only the leaps of restores.
   [[nodiscard]] Timestamp taken() const { return std::min(at - lead, history.date_of(at)); }

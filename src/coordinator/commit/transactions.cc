@@ -26,7 +26,7 @@ class ShortTransaction {
         transaction_(transaction),
         deadline_(deadline),
         reader_(context, deadline_),
-        rewriter_(context, transaction_, deadline_) {}
+        rewriter_(context, session, transaction_, deadline_) {}
 
   Task<Result<Outcome>> run(Workspaces& workspaces) {
     const uint64_t seed = context_.env.random().next();
@@ -55,7 +55,10 @@ class ShortTransaction {
     Result<Timestamp> at = co_await commit();
     while (at.is(Errc::unprocessable) && !inspection.violations().empty()) {
       const Result<bool> outdated = co_await inspection.is_outdated(deadline_);
-      if (!outdated) at = outdated.error();
+      // Its detail may name a neighbour that the caller may not read.
+      if (!outdated)
+        at = session_.rights ? Error{Errc::unavailable, "it breaks a rule, unless that has ended"}
+                             : outdated.error();
       if (outdated && !*outdated) outcome_.refused = Conflicts{.violations = inspection.violations()};
       if (!outdated || !*outdated) break;
       staged_.reset();
@@ -98,7 +101,8 @@ class ShortTransaction {
   Task<Result<std::vector<FeatureId>>> ids_in(BytesView result, Instant deadline) {
     Result<ConvertedIds> made = decode<ConvertedIds>(result);
     if (!made) made = ConvertedIds{CO_TRY(decode<uint64_t>(result))};
-    std::vector<FeatureId> ids = co_await Rewriter(context_, transaction_, deadline).identify(made->seed);
+    std::vector<FeatureId> ids =
+        co_await Rewriter(context_, session_, transaction_, deadline).identify(made->seed);
     const std::vector<uint32_t>& converted = rewriter_.converted_inserts();
     for (size_t i = 0; i < std::min(made->homes.size(), converted.size()); ++i)
       ids[converted[i]].home = made->homes[i];

@@ -3,6 +3,7 @@
 #include "base/env/sort.h"
 #include "base/hash.h"
 #include "coordinator/commit/plan.h"
+#include "coordinator/rights.h"
 #include "shard/protocol/overlay.h"
 
 namespace varde {
@@ -255,6 +256,16 @@ bool Rewriter::is_outdated() const {
   return false;
 }
 
+Task<Status> Rewriter::check_rights(const Rewrite& one) {
+  const auto before = one.was.visible() ? std::optional(one.was.visible()->feature()) : std::nullopt;
+  const auto after = one.image ? std::optional(Feature(*one.image)) : std::nullopt;
+  const Status allowed = co_await check_write(context_.env, context_.catalog, session_, one.key.collection,
+                                              before, after, one.new_id);
+  if (!allowed.is(Errc::forbidden)) co_return allowed;
+  failure_ = {one.write, fail(Errc::forbidden, "write {}: {}", one.write, allowed.error().detail)};
+  co_return Done{};
+}
+
 Task<Status> Rewriter::inspect(std::span<const Rewrite> done) {
   std::vector<Inspection::Item> items;
   items.reserve(done.size());
@@ -340,6 +351,7 @@ Task<Status> Rewriter::rewrite(Steps batch, std::vector<Lookup> found, Take take
       }
       if (!applied) failure_ = {index, applied.error()};
     }
+    if (session_.rights && (!failure_ || state.write < failure_->first)) CO_TRY(co_await check_rights(state));
     if (failure_) {
       done.clear();
       continue;

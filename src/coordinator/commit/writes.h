@@ -35,8 +35,9 @@ class Rewriter {
  public:
   using Take = FunctionRef<Task<Status>(std::vector<Rewrite>)>;
 
-  Rewriter(const Context& context, const Transaction& transaction, Instant deadline)
+  Rewriter(const Context& context, const Session& session, const Transaction& transaction, Instant deadline)
       : context_(context),
+        session_(session),
         transaction_(transaction),
         deadline_(deadline),
         meter_(context.env),
@@ -83,12 +84,14 @@ class Rewriter {
   Task<> note_vertices(Steps batch, std::span<const Lookup> found);
   Task<Status> rewrite(Steps batch, std::vector<Lookup> found, Take take);
   Task<Status> apply_elsewhere(Write write, size_t index, Rewrite& state);
+  Task<Status> check_rights(const Rewrite& one);
   Task<Status> inspect(std::span<const Rewrite> done);
   [[nodiscard]] std::shared_ptr<const ShownVertices> shown_in(CollectionId collection) const;
   [[nodiscard]] Status check_time() const;
   Task<Status> pace();
 
   const Context& context_;
+  const Session& session_;
   const Transaction& transaction_;
   Instant deadline_;
   Meter meter_;

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "coordinator/commit/retries.h"
+#include "coordinator/rights.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/searches.h"
 #include "shard/protocol/overlay.h"
@@ -130,9 +131,10 @@ Task<> hold_the_horizon(const Context& context) {
 
 class Reverter {
  public:
-  Reverter(const Context& context, Committer& committer, const Revert& revert)
+  Reverter(const Context& context, Committer& committer, const Session& session, const Revert& revert)
       : context_(context),
         committer_(committer),
+        session_(session),
         at_(revert.at),
         until_(revert.at),
         batch_(revert.batch),
@@ -152,6 +154,9 @@ class Reverter {
     const CatalogView& view = context_.catalog.view();
     auto& commits = traces.commits;
     if (pick) std::erase_if(commits, [&](const auto& commit) { return commit.first != pick; });
+    std::erase_if(commits, [&](const auto& commit) {
+      return !may_read_any(session_, view, commit.second.collections);
+    });
     const size_t lost =
         std::erase_if(commits, [&](const auto& commit) { return !is_whole(view, commit.second, at_); });
     if (commits.empty() && at_ <= view.horizon) co_return gone();
@@ -200,6 +205,7 @@ class Reverter {
           CO_TRY(co_await reader.look_up(keys, {ReadTime::exactly(draft.record.about.base)}));
       for (size_t i = 0; i < count; ++i) {
         if (meter.spent()) co_await meter.refill();
+        if (session_.rights) CO_TRY(co_await check_rights(batch[i]));
         write_back(draft, std::move(batch[i]), present.found[i]);
       }
       CO_TRY(co_await draft.unload(context_, committer_, deadline_));
@@ -207,6 +213,12 @@ class Reverter {
       co_return true;
     };
     co_return co_await reader.in_batches(changes.size(), write);
+  }
+
+  // The landing checks it again, against the map as it is then.
+  Task<Status> check_rights(const PastChange& change) {
+    return check_write(context_.env, context_.catalog, session_, change.collection,
+                       std::optional<Feature>(change.after), std::optional<Feature>(change.before));
   }
 
   void write_back(Draft& draft, PastChange change, const Lookup& present) {
@@ -224,6 +236,7 @@ class Reverter {
 
   const Context& context_;
   Committer& committer_;
+  const Session& session_;
   Timestamp at_, until_;
   uint64_t batch_;
   Instant deadline_;
@@ -260,7 +273,7 @@ Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant
 
 Task<Result<Reverted>> revert_commit(const Context& context, Committer& committer, Workspaces& workspaces,
                                      Session& session, Revert revert) {
-  Reverter reverter(context, committer, revert);
+  Reverter reverter(context, committer, session, revert);
   const std::string& key = revert.retry_key;
   std::map<uint64_t, CommitTrace> candidates;
   const auto first_try = [&]() -> Task<Result<Workspace>> {

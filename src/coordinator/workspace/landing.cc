@@ -3,6 +3,7 @@
 #include "base/rules.h"
 #include "coordinator/commit/retries.h"
 #include "coordinator/search/cells.h"
+#include "coordinator/workspace/edit_rights.h"
 #include "coordinator/workspace/merging.h"
 
 namespace varde {
@@ -56,6 +57,19 @@ Task<Result<std::vector<Lander::Merge>>> Lander::work_out_merges(const Draft& dr
   };
   CO_TRY(co_await compare(draft, reviewed_, to_merge_, add));
   co_return merges;
+}
+
+Task<Status> Lander::check_rights(const Draft& draft, std::span<const Merge> merges) {
+  if (permitted_ != draft.revision())
+    CO_TRY(co_await check_rights_to_edits(context_, session_, draft, deadline_));
+  permitted_ = draft.revision();
+  Meter meter(context_.env);
+  for (const Merge& merge : merges) {
+    co_await meter.pace();
+    CO_TRY(co_await check_write(context_.env, context_.catalog, session_, merge.key.collection,
+                                merge.theirs.feature(), Feature(merge.image)));
+  }
+  co_return Done{};
 }
 
 Task<Status> Lander::inspect(const Draft& draft, std::span<const Merge> merges, Plan& plan) {
@@ -123,6 +137,12 @@ Task<Result<Plan>> Lander::plan_landing() {
   Result<std::vector<Merge>> merged = co_await work_out_merges(draft);
   if (merged.is(Errc::too_large)) co_return plan_denial(std::move(draft), merged.error());
   std::vector<Merge> merges = CO_TRY(std::move(merged));
+
+  if (session_.rights) {
+    const Status allowed = co_await check_rights(draft, merges);
+    if (allowed.is(Errc::forbidden)) co_return plan_denial(std::move(draft), allowed.error());
+    CO_TRY(allowed);
+  }
 
   Plan ruled{.landing = Landing{id_}};
   if (inspection_.is_needed()) {

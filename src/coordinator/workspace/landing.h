@@ -83,6 +83,7 @@ class Lander {
   // landing.cc
   Task<Result<bool>> catch_up(const Draft& draft);  // False if something clashes.
   Task<Result<std::vector<Merge>>> work_out_merges(const Draft& draft);
+  Task<Status> check_rights(const Draft& draft, std::span<const Merge> merges);
   Task<Status> inspect(const Draft& draft, std::span<const Merge> merges, Plan& plan);
   Task<Status> stage(std::vector<Merge> merges, Plan& plan);
   Task<Result<Plan>> plan_landing();
@@ -93,6 +94,7 @@ class Lander {
   Session& session_;
   WorkspaceId id_;
   Instant deadline_;
+  Timestamp permitted_{};  // The revision whose edits the session has been found to have the rights to.
   bool has_more_time_ = false;
 
   // The progress of land().

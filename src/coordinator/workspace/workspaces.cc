@@ -3,6 +3,7 @@
 #include "coordinator/commit/retries.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/tokens.h"
+#include "coordinator/workspace/edit_rights.h"
 #include "map/feature/filter.h"
 
 namespace varde {
@@ -170,6 +171,12 @@ Task<Result<Workspace>> Workspaces::share(Session& session, WorkspaceId id, Shar
 
 Task<Result<Workspace>> Workspaces::approve(Session& session, WorkspaceId id, std::string shown) {
   const Shown token = CO_TRY(verify<Shown>(context_, shown));
+  if (session.rights) {  // If the changes are altered after this, the token no longer fits.
+    const Instant deadline = context_.deadline() - session.spent;
+    const Draft draft =
+        CO_TRY(co_await Draft::read_open({context_, deadline}, session, id, {ReadTime::Mode::fresh}));
+    CO_TRY(co_await check_rights_to_edits(context_, session, draft, deadline));
+  }
   co_return co_await revise_record(
       session, id, [&](WorkspaceRecord& record) { return varde::approve(record, session, token); });
 }

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "base/finally.h"
+#include "runtime/http/download.h"
 #include "runtime/objects/object_stores.h"
 
 namespace varde {
@@ -17,16 +18,6 @@ namespace {
 using Xml = boost::property_tree::ptree;
 
 constexpr long kSecondsToConnect = 3, kSecondsOfSilence = 6;
-
-// One for each thread, so that its connection is used again.
-CURL* fresh_handle() {
-  static const bool ready = curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK;
-  thread_local const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle(curl_easy_init(),
-                                                                                curl_easy_cleanup);
-  VARDE_CHECK(ready && handle);
-  curl_easy_reset(handle.get());
-  return handle.get();
-}
 
 std::string escaped(const std::string& text) {
   const std::unique_ptr<char, decltype(&curl_free)> coded(curl_easy_escape(nullptr, text.c_str(), 0),
@@ -43,11 +34,6 @@ Xml parse_xml(const Bytes& text) {
   } catch (const boost::property_tree::xml_parser_error&) {
     return {};
   }
-}
-
-size_t append_to(char* data, size_t /*one*/, size_t size, void* bytes) {
-  static_cast<Bytes*>(bytes)->append(data, size);
-  return size;
 }
 
 class Bucket final : public ObjectStore {
@@ -110,23 +96,19 @@ class Bucket final : public ObjectStore {
     if (body) add("Content-Type: application/octet-stream");
     if (!to_.token.empty()) add("x-amz-security-token: " + to_.token);
 
-    CURL* curl = fresh_handle();
+    CURL* curl = fresh_curl_handle(reply);
     Bytes reply;
     curl_easy_setopt(curl, CURLOPT_URL,
                      fmt::format("{}/{}{}", to_.endpoint, escaped(bucket_), target).c_str());
     curl_easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "http,https");
-    curl_easy_setopt(curl, CURLOPT_PROXY, "");
     curl_easy_setopt(curl, CURLOPT_CUSTOMREQUEST, method);
     curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers);
     curl_easy_setopt(curl, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", to_.region).c_str());
     curl_easy_setopt(curl, CURLOPT_USERNAME, to_.key_id.c_str());
     curl_easy_setopt(curl, CURLOPT_PASSWORD, to_.secret.c_str());
-    curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
     curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT, kSecondsToConnect);
     curl_easy_setopt(curl, CURLOPT_LOW_SPEED_LIMIT, 1L);
     curl_easy_setopt(curl, CURLOPT_LOW_SPEED_TIME, kSecondsOfSilence);
-    curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, append_to);
-    curl_easy_setopt(curl, CURLOPT_WRITEDATA, &reply);
     if (body) {
       curl_easy_setopt(curl, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(content.size()));
       curl_easy_setopt(curl, CURLOPT_POSTFIELDS,

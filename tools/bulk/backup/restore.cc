@@ -110,6 +110,7 @@ Status narrow_to(Manifest& manifest, const std::string& collection) {
   manifest.collections = {catalog::with_its_recipe(view, *found)};
   manifest.pins.clear();
   manifest.accounts.clear();
+  manifest.access = {};
   return Done{};
 }
 

@@ -1,0 +1,120 @@
+#include "api/auth/sign_on.h"
+
+#include <spdlog/spdlog.h>
+
+#include "api/http/call.h"
+#include "api/http/json_object.h"
+#include "catalog/admin.h"
+
+namespace varde::api {
+namespace {
+
+constexpr Duration kKeysInterval = 60s, kRestAfterFetch = 5s, kFetchPatience = 2s;
+constexpr size_t kMostVerifying = 1024;
+
+Error no_issuer() { return {Errc::not_found, "the token is no account's, and the cluster has no issuer"}; }
+
+}  // namespace
+
+Task<Result<std::string>> fetch_keys(Env& env, const Access& access, Issuer issuer) {
+  if (!access.download) co_return Error{Errc::unprocessable, "this node cannot reach other servers"};
+  auto fetch = [download = access.download, issuer = std::move(issuer)]() -> Result<std::string> {
+    const std::string url =
+        issuer.url + (issuer.url.ends_with('/') ? "" : "/") + ".well-known/openid-configuration";
+    const Bytes text = TRY(download(url, issuer.authority));
+    JsonParser parser;
+    const auto discovery = parser.parse(text);
+    std::string_view named, keys_url;
+    if (discovery["issuer"].get(named) != simdjson::SUCCESS ||
+        discovery["jwks_uri"].get(keys_url) != simdjson::SUCCESS)
+      return fail(Errc::unprocessable, "{} is no OpenID Connect discovery document", url);
+    if (named != issuer.url) return fail(Errc::unprocessable, "that issuer calls itself '{}'", named);
+    Bytes keys = TRY(download(std::string(keys_url), issuer.authority));
+    if (signing_keys_in(keys).empty())
+      return fail(Errc::unprocessable, "{} has no public keys for signatures", keys_url);
+    return keys;
+  };
+  co_return co_await offload(env, Work::read, std::move(fetch));
+}
+
+SignOn::SignOn(const Services& services) : services_(services) { chores_.spawn(keep_keys()); }
+
+void SignOn::follow_catalogue() {
+  const CatalogView& view = services_.catalog.view();
+  if (std::exchange(edition_, view.rights_edition) == view.rights_edition) return;
+  const std::optional<Issuer>& issuer = view.access.issuer;
+  if (issuer_ && *issuer_ == issuer) return;
+  const auto terms = [](const Issuer& of) {
+    return std::tie(of.url, of.audience, of.user_claim, of.groups_claim);
+  };
+  std::set<uint64_t> standing;
+  if (issuer && issuer_ && terms(*issuer) == terms(*issuer_)) {
+    for (const SigningKey& key : signing_keys_in(issuer->keys)) standing.insert(hash64(key.jwk));
+  }
+  erase_if(verified_, [&](const auto& token) { return !standing.contains(token.second.key); });
+  issuer_ = issuer ? std::make_shared<const Issuer>(*issuer) : nullptr;
+}
+
+const Claims* SignOn::known(const TokenDigest& digest) {
+  follow_catalogue();
+  const auto found = verified_.find(digest);
+  return found == verified_.end() ? nullptr : &found->second;
+}
+
+Task<Status> SignOn::verify_by_cached_keys(const std::string& token) {
+  for (follow_catalogue(); issuer_;) {
+    const std::shared_ptr<const Issuer> issuer = issuer_;
+    auto check = [token, issuer, now = services_.env.wall_clock()] {
+      return verify_jwt(token, *issuer, now);
+    };
+    Result<Claims> claims = co_await offload(services_.env, Work::costly, std::move(check));
+    follow_catalogue();
+    if (issuer != issuer_) continue;
+    CO_TRY(claims);
+    if (verified_.size() >= kMostCachedTokens) verified_.clear();
+    verified_[hash128(token)] = *std::move(claims);
+    co_return Done{};
+  }
+  co_return no_issuer();
+}
+
+Task<Status> SignOn::verify(std::string token) {
+  if (verifying_ == kMostVerifying)
+    co_return Error{Errc::overloaded, "too many new tokens are being checked"};
+  ++verifying_;
+  const Finally done([this] { --verifying_; });
+  Env& env = services_.env;
+  Status verified = co_await verify_by_cached_keys(token);
+  if (!verified.is(Errc::not_found)) co_return verified;
+  const Roll::Entry sidelined(env.sidelined(), env.now());
+  std::ignore = co_await services_.catalog.refresh(env.now() + kRefreshPatience);
+  verified = co_await verify_by_cached_keys(token);
+  if (!verified.is(Errc::not_found) || !issuer_ || resting_) co_return verified;
+  wanted_.notify();
+  co_await fetched_.wait_until(env.now() + kFetchPatience);
+  co_return co_await verify_by_cached_keys(token);
+}
+
+Task<> SignOn::keep_keys() {
+  Env& env = services_.env;
+  while (true) {
+    const bool is_wanted = co_await wanted_.wait_until(env.now() + kKeysInterval);
+    erase_if(verified_, [now = env.wall_clock()](const auto& token) { return token.second.expires <= now; });
+    follow_catalogue();
+    const std::shared_ptr<const Issuer> issuer = issuer_;
+    if (!issuer || (!is_wanted && !services_.catalog.leading())) continue;
+    const Result<std::string> keys = co_await fetch_keys(env, *services_.access, *issuer);
+    if (!keys) {
+      spdlog::warn("the issuer's keys stay as they were: {}", keys.error().detail);
+    } else if (*keys != issuer->keys) {
+      AccessChange change{AccessChange::SetKeys{issuer->url, *keys}};
+      std::ignore = co_await services_.admin.change_access(std::move(change), env.now() + kCatalogPatience);
+    }
+    resting_ = true;
+    fetched_.notify();
+    co_await sleep(env, kRestAfterFetch);
+    resting_ = false;
+  }
+}
+
+}  // namespace varde::api
