@@ -50,3 +50,15 @@ class Staff:
             )
             for place, (name, role) in enumerate(roles.items(), 1)
         )
+
+    def hire(self, name: str, node: int = -1, **rights: Json) -> Person:
+        """A new account, with the body of PUT /accounts/{name}."""
+        token = self.root.call("PUT", f"/accounts/{name}", 200, json=rights).json()["token"]
+        return self.bearer(token, node)
+
+    def bearer(self, token: str, node: int = -1) -> Person:
+        """With an empty token, it sends none."""
+        person = Person(self.cluster.nodes[node].url, token, self.root.authority)
+        if not token:
+            del person.http.headers["Authorization"]
+        return person

@@ -1,4 +1,4 @@
-varde_library(api varde_coordinator varde_catalog varde_map rhonabwy)
+varde_library(api varde_coordinator varde_catalog varde_map cjose)
 file(GLOB profiles CONFIGURE_DEPENDS compat/*.cc)
 target_sources(varde_api PRIVATE ${profiles})
 target_link_libraries(api_test varde_simenv)

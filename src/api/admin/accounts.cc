@@ -75,6 +75,7 @@ Result<Issuer> parse_issuer(BytesView text) {
   issuer.groups_claim = TRY(body.find<std::string_view>("groupsClaim")).value_or("groups");
   issuer.authority = TRY(body.find<std::string_view>("ca")).value_or("");
   if (!issuer.url.starts_with("https://")) return Error{Errc::invalid, R"("url" must start with https://)"};
+  if (issuer.audience.empty()) return Error{Errc::invalid, R"("audience" must not be empty)"};
   return issuer;
 }
 

@@ -1,8 +1,10 @@
 #include "api/auth/jwt.h"
 
-#include <rhonabwy.h>
+#include <cjose/cjose.h>
+#include <openssl/err.h>
 
 #include "api/http/json_object.h"
+#include "base/finally.h"
 #include "base/hash.h"
 
 namespace varde::api {
@@ -12,9 +14,7 @@ constexpr Duration kClockSkew = 60s;  // A provider's clock may be this far ahea
 constexpr double kLastSecond = 9e9;   // Of those that a Timestamp holds.
 
 // Never HMAC, for which a published key would be the secret.
-constexpr std::array kAlgorithms{R_JWA_ALG_RS256, R_JWA_ALG_RS384, R_JWA_ALG_RS512, R_JWA_ALG_PS256,
-                                 R_JWA_ALG_PS384, R_JWA_ALG_PS512, R_JWA_ALG_ES256, R_JWA_ALG_ES384,
-                                 R_JWA_ALG_ES512, R_JWA_ALG_EDDSA};
+constexpr std::array<std::string_view, 9> kAlgorithms{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512"};
 
 Error refused(std::string_view why) { return fail(Errc::unauthenticated, "the token {}", why); }
 
@@ -40,18 +40,22 @@ std::optional<Timestamp> date_of(simdjson::simdjson_result<JsonElement> member) 
   return Timestamp{static_cast<uint64_t>(std::clamp(seconds, 0.0, kLastSecond) * 1e9)};
 }
 
-// Returns Claims::key.
-Result<uint64_t> check_signature(jwt_t* jwt, const Issuer& issuer) {
-  if (r_jwt_get_type(jwt) != R_JWT_TYPE_SIGN || std::ranges::count(kAlgorithms, r_jwt_get_sign_alg(jwt)) == 0)
-    return refused("must be signed with RSA, ECDSA or EdDSA");
-  const char* id = r_jwt_get_header_str_value(jwt, "kid");
+// Returns Claims::key. It neither trusts nor fetches a key that the token itself names.
+Result<uint64_t> check_signature(cjose_jws_t* jws, const Issuer& issuer) {
+  cjose_header_t* header = cjose_jws_get_protected(jws);
+  const char* algorithm = cjose_header_get(header, CJOSE_HDR_ALG, nullptr);
+  if (algorithm == nullptr || std::ranges::count(kAlgorithms, algorithm) == 0)
+    return refused("must be signed with RSA or ECDSA");
+  const cjose_jwk_kty_t type = algorithm[0] == 'E' ? CJOSE_JWK_KTY_EC : CJOSE_JWK_KTY_RSA;
+  const char* id = cjose_header_get(header, CJOSE_HDR_KID, nullptr);
   bool is_known = false;
   for (const SigningKey& key : signing_keys_in(issuer.keys)) {
     if (id != nullptr && key.id != id) continue;
     is_known = id != nullptr;
-    const std::unique_ptr<jwk_t, decltype(&r_jwk_free)> jwk(
-        r_jwk_quick_import(R_IMPORT_JSON_STR, key.jwk.c_str()), r_jwk_free);
-    if (jwk && r_jwt_verify_signature(jwt, jwk.get(), R_FLAG_IGNORE_REMOTE) == RHN_OK) return hash64(key.jwk);
+    const std::unique_ptr<cjose_jwk_t, decltype(&cjose_jwk_release)> jwk(
+        cjose_jwk_import(key.jwk.data(), key.jwk.size(), nullptr), cjose_jwk_release);
+    if (jwk && cjose_jwk_get_kty(jwk.get(), nullptr) == type && cjose_jws_verify(jws, jwk.get(), nullptr))
+      return hash64(key.jwk);
   }
   if (is_known) return refused("has a wrong signature");
   return Error{Errc::not_found, "the token is signed with none of the issuer's keys"};
@@ -83,20 +87,22 @@ std::vector<SigningKey> signing_keys_in(std::string_view key_set) {
   if (parser.parse(key_set.data(), key_set.size())["keys"].get(all) != simdjson::SUCCESS) return keys;
   for (const JsonElement key : all) {
     const std::string_view type = text_of(key["kty"]);
-    if ((type == "RSA" || type == "EC" || type == "OKP") && text_of(key["use"]) != "enc")
+    if ((type == "RSA" || type == "EC") && text_of(key["use"]) != "enc")
       keys.push_back({std::string(text_of(key["kid"])), simdjson::minify(key)});
   }
   return keys;
 }
 
 Result<Claims> verify_jwt(const std::string& token, const Issuer& issuer, Timestamp now) {
-  // With these flags it neither trusts nor fetches a key that the token itself names.
-  const std::unique_ptr<jwt_t, decltype(&r_jwt_free)> jwt(
-      r_jwt_quick_parse(token.c_str(), R_PARSE_NONE, R_FLAG_IGNORE_REMOTE), r_jwt_free);
-  if (!jwt) return refused("is neither an account's nor a signed JWT");
-  const uint64_t key = TRY(check_signature(jwt.get(), issuer));
-  const std::unique_ptr<char, decltype(&r_free)> text(r_jwt_get_full_claims_str(jwt.get()), r_free);
-  Claims claims = TRY(read_claims(text ? text.get() : "", issuer, now));
+  const Finally forget_errors([] { ERR_clear_error(); });  // Or TLS on this thread would take them for its own.
+  const std::unique_ptr<cjose_jws_t, decltype(&cjose_jws_release)> jws(
+      cjose_jws_import(token.data(), token.size(), nullptr), cjose_jws_release);
+  uint8_t* text = nullptr;
+  size_t size = 0;
+  if (!jws || !cjose_jws_get_plaintext(jws.get(), &text, &size, nullptr))
+    return refused("is neither an account's nor a signed JWT");
+  const uint64_t key = TRY(check_signature(jws.get(), issuer));
+  Claims claims = TRY(read_claims(std::string(text, text + size), issuer, now));
   claims.key = key;
   return claims;
 }

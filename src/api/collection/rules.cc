@@ -1,5 +1,6 @@
 #include "api/collection/rules.h"
 
+#include "api/access.h"
 #include "api/routes.h"
 #include "coordinator/backup/manifest.h"
 #include "coordinator/rules/suspect.h"
@@ -61,11 +62,14 @@ Result<std::set<CollectionId>> find_crossers(const Call& call, const std::vector
                                              const Collection& polygons) {
   if (names.size() > kMostCrossers)
     return fail(Errc::too_large, R"("notCrossedBy" may name {} collections at most)", kMostCrossers);
+  const std::set<CollectionId> known = latest_rules(polygons).value_or(Rules{}).not_crossed_by;
   std::set<CollectionId> ids;
   for (const std::string& name : names) {
     if (name == polygons.name)
       return Error{Errc::unprocessable, R"("notCrossedBy" must name other collections)"};
     const Dataset lines = TRY(find_dataset(call, name));
+    // The rule binds the writers of the lines too.
+    if (!known.contains(lines.id)) TRY(require_role(call.session, Account::Role::editor, name));
     if (lines.storage.epsg != Dataset::of(polygons).storage.epsg)
       return fail(Errc::unprocessable, R"("notCrossedBy" needs '{}' to have the same storageCrs)", name);
     ids.insert(lines.id);

@@ -55,10 +55,7 @@ class ShortTransaction {
     Result<Timestamp> at = co_await commit();
     while (at.is(Errc::unprocessable) && !inspection.violations().empty()) {
       const Result<bool> outdated = co_await inspection.is_outdated(deadline_);
-      // Its detail may name a neighbour that the caller may not read.
-      if (!outdated)
-        at = session_.rights ? Error{Errc::unavailable, "it breaks a rule, unless that has ended"}
-                             : outdated.error();
+      if (!outdated) at = outdated.error();
       if (outdated && !*outdated) outcome_.refused = Conflicts{.violations = inspection.violations()};
       if (!outdated || !*outdated) break;
       staged_.reset();

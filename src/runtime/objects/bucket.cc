@@ -96,8 +96,8 @@ class Bucket final : public ObjectStore {
     if (body) add("Content-Type: application/octet-stream");
     if (!to_.token.empty()) add("x-amz-security-token: " + to_.token);
 
-    CURL* curl = fresh_curl_handle(reply);
     Bytes reply;
+    CURL* curl = fresh_curl_handle(reply);
     curl_easy_setopt(curl, CURLOPT_URL,
                      fmt::format("{}/{}{}", to_.endpoint, escaped(bucket_), target).c_str());
     curl_easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "http,https");
