@@ -44,6 +44,8 @@ def test_claims_can_be_chosen(staff, provider):
     assert statuses(staff, token) == {403}
     set_issuer(staff, provider, "--user-claim=email", "--groups-claim=/realm/roles")
     assert staff.bearer(token).workspace().get("")["owner"] == "oidc:kari@example.org"
+    set_issuer(staff, provider, "--groups-claim=scope")
+    assert statuses(staff, provider.token("kari", scope="openid editors email")) == {200}
     staff.root.run("issuer", "remove")
     assert statuses(staff, token) == {401}
 

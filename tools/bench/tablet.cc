@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <random>
 
 #include "api/read/binary.h"
 #include "bench/registry.h"
@@ -87,7 +88,13 @@ Bytes patch_for(const Change& change) {
 }  // namespace
 
 Tablet::Tablet(boost::asio::io_context& io, const Map& map, const ClientOptions& cluster, bool geojson)
-    : map_(map), client_(io, cluster), geojson_(geojson) {}
+    : map_(map), client_(io, cluster), geojson_(geojson), crowd_(cluster.crowd) {}
+
+void Tablet::sign(HttpRequest& request) {
+  if (!crowd_ || request.target.starts_with("/workspaces/")) return;
+  thread_local Random random(std::random_device{}());
+  request.headers.emplace_back("authorization", "Bearer " + (*crowd_)[random.below(crowd_->size())]);
+}
 
 Async<Result<Answer>> Tablet::search(Search search) {
   const Box& box = search.box;
@@ -100,6 +107,7 @@ Async<Result<Answer>> Tablet::search(Search search) {
                     kCollection, box.min_x, box.min_y, box.max_x, box.max_y, search.parameters)};
     if (!cursor.empty()) request.target += "&cursor=" + cursor;
     if (!geojson_) request.headers.emplace_back("accept", binary::kCompactMediaType);
+    sign(request);
     const Result<Bytes> body = co_await client_.fetch(
         std::move(request), {.near = centre_key(box), .token = search.token, .answerer = search.answerer});
     if (!body) co_return body.error();
@@ -117,6 +125,7 @@ Async<Result<Timestamp>> Tablet::commit(std::string_view service, std::string re
       fmt::format("{}/transactions", service),
       {{"content-type", media_type}, {"accept", media_type}, {"idempotency-key", client_.new_retry_key()}},
       geojson_ ? json_transaction(receipt, writes) : binary_transaction(receipt, writes)};
+  sign(request);
   const Key near = centre_key(map_.block(map_.block_of(writes.front().change.number)).box());
   const Result<Bytes> body = co_await client_.fetch(std::move(request), {.near = near, .token = token});
   if (!body) co_return body.error();

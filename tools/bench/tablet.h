@@ -51,9 +51,12 @@ class Tablet {
   [[nodiscard]] Bytes binary_transaction(BytesView receipt, const std::vector<Write>& writes) const;
   [[nodiscard]] Bytes json_transaction(BytesView receipt, const std::vector<Write>& writes) const;
 
+  void sign(HttpRequest& request);
+
   const Map& map_;
   Client client_;
   bool geojson_;
+  std::shared_ptr<const std::vector<std::string>> crowd_;
 };
 
 Result<Answer> parse_geojson_page(BytesView body);  // With digests.

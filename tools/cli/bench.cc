@@ -1,4 +1,6 @@
 // varde generate, varde bench and varde probe.
+#include <fstream>
+
 #include "bench/options.h"
 #include "bench/probe.h"
 #include "cli/remote.h"
@@ -31,6 +33,14 @@ void add_client_options(CLI::App& command, bench::ClusterUnderLoad& target) {
   clients.add_flag_callback(
       "--any-node", [&] { target.cluster.route = false; }, "Send to random nodes instead of leaders");
   clients.add_flag_callback("--no-token", [&] { target.cluster.session = false; }, "Send no session tokens");
+  const auto read_tokens = [&](const std::string& path) {
+    std::ifstream file(path);
+    std::vector<std::string> tokens(std::istream_iterator<std::string>(file), {});
+    if (tokens.empty()) throw CLI::ValidationError("--accounts", "the file has no tokens");
+    target.cluster.crowd = std::make_shared<const std::vector<std::string>>(std::move(tokens));
+  };
+  clients.add_option_function<std::string>("--accounts", read_tokens,
+                                           "A file of tokens: each search and fix has one of them at random");
   clients.add_flag("--own-connections", target.own_connections,
                    "Give each tablet its own connections and routes, and keep it within a town");
   clients.add_option("--connections", target.cluster.http.min_connections,

@@ -23,6 +23,8 @@ struct ClientOptions {
   // As replies name it, and the first does if this is empty. A learnt address may lead to another, as when
   // the user's goes through a tunnel, so every request names it too.
   std::string cluster;
+  // For load tests: each request to the live map has one of these accounts' tokens, in place of http.token.
+  std::shared_ptr<const std::vector<std::string>> crowd;
 };
 
 // As GET /cluster/routes gives it.

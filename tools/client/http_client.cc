@@ -118,8 +118,11 @@ std::string request_head(const HttpRequest& request, const Address& address, con
   };
   head.append(request.method).append(" ").append(request.target).append(" HTTP/1.1\r\n");
   add("host", address.authority);
-  if (address.secure && !options.token.empty()) add("authorization", "Bearer " + options.token);
-  for (const auto& [name, value] : request.headers) add(name, value);
+  if (address.secure && !options.token.empty() && find_header(request.headers, "authorization").empty())
+    add("authorization", "Bearer " + options.token);
+  for (const auto& [name, value] : request.headers) {
+    if (address.secure || name != "authorization") add(name, value);
+  }
   if (options.gzip) add("accept-encoding", "gzip");
   if (thread) add("varde-thread", std::to_string(*thread));
   if (request.method != "GET") add("content-length", std::to_string(request.body.size()));

@@ -4,6 +4,7 @@
 #include <openssl/err.h>
 
 #include "api/http/json_object.h"
+#include "api/http/url.h"
 #include "base/finally.h"
 #include "base/hash.h"
 
@@ -73,9 +74,13 @@ Result<Claims> read_claims(const std::string& text, const Issuer& issuer, Timest
   const std::string_view user = text_of(claims[issuer.user_claim]);
   if (user.empty() || user.size() > kLongestUser)
     return refused(fmt::format("names no user in '{}'", issuer.user_claim));
-  const std::string& groups = issuer.groups_claim;
-  return Claims{fmt::format("{}{}", kSignOnPrefix, user),
-                texts_of(groups.starts_with('/') ? claims.at_pointer(groups) : claims[groups]), *expires};
+  const std::string& name = issuer.groups_claim;
+  std::vector<std::string> groups = texts_of(name.starts_with('/') ? claims.at_pointer(name) : claims[name]);
+  if (name == "scope") {  // RFC 8693 makes it one string, with spaces between its parts.
+    groups.clear();
+    for (std::string_view rest = text_of(claims[name]); !rest.empty();) groups.emplace_back(take_until(rest, ' '));
+  }
+  return Claims{fmt::format("{}{}", kSignOnPrefix, user), std::move(groups), *expires};
 }
 
 }  // namespace
