@@ -13,7 +13,11 @@ Task<Result<Snapshot>> Database::pin_snapshot(Session& session, PinScope scope, 
   const Instant deadline = context.deadline() - session.spent + time_for_shards(context, scope);
   Pin pin{.kind = Pin::Kind::snapshot, .owner = context.env.random().next(), .lifetime = lifetime};
   pin.rationed = session.role == Account::Role::reader;
-  if (pin.rationed) CO_TRY(co_await await_format(kRightsFormat, deadline));
+  if (pin.rationed && context.catalog.format() < kRightsFormat) {
+    CO_TRY(co_await context.catalog.refresh(deadline));
+    if (context.catalog.format() < kRightsFormat)
+      co_return Error{Errc::forbidden, "readers may pin once every node has been upgraded"};
+  }
   if (context.catalog.format() >= kRightsFormat) pin.holder = session.user;
   if (!retry_key.empty()) {
     pin.owner = hash128(retry_key + session.user)[0];

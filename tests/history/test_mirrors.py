@@ -52,7 +52,9 @@ def test_an_account_that_may_not_pin_keeps_a_mirror(make_cluster):
     staff.kari.commit(road("bridge"))
     token = staff.root.call("PUT", "/accounts/tablet", 200, json={"role": "reader"}).json()["token"]
     with varde.Client(staff.root.url, token=token, ca_file=str(staff.cluster.dir / "tls/ca.crt")) as db:
+        quota = [db.pin() for _ in range(10)]
         mirror = db.mirror("roads", TOWN)
+        assert len(db.pins()) == len(quota)
         staff.kari.commit(road("ford"))
         mirror.sync()
         assert contents(mirror) == {"bridge": {}, "ford": {}}

@@ -15,6 +15,7 @@ from cluster import ROOT, varde, wait_until
 from failures.test_overrides import TEARABLE, searches_agree_with_reads, tear_and_overrule
 from faults import WINDOW, checked
 from service import Service, insert, point
+from staff import Staff
 
 from upgrade.test_versions import FORMAT
 
@@ -174,3 +175,35 @@ def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cl
         elsewhere = Service(edit.url.replace(live.url, cluster.nodes[1 + number % 2].url))
         elsewhere.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"]})
         edit.post("/commit", status=410)
+
+
+def test_accounts_keep_their_rights_and_get_no_limits_that_an_old_node_would_ignore(make_cluster, monkeypatch):
+    with monkeypatch.context() as released:
+        released.setattr(harness, "VARDE", RELEASE)
+        staff = Staff(make_cluster(nodes=3, tls=True))
+    root, roads = staff.root, staff.root.collection()
+    old_pin = staff.kari.post("/snapshots", {}, 201)["id"]
+    limited = {"role": "editor", "collections": [roads], "area": [0, 0, 2, 2]}
+    for number, node in enumerate(staff.cluster.nodes):
+        for path, body in [
+            ("/accounts/local", limited),
+            ("/accounts/local", {"role": "admin", "seconds": 1}),
+            ("/groups/town", limited),
+        ] * bool(number):
+            assert "upgrade" in root.call("PUT", path, None, json=body).json()["detail"]
+        staff.bearer(staff.guest.secret, 0).post("/snapshots", {}, 403)
+        passing = staff.hire("passing", role="reader").secret
+        for person in [staff.bearer(passing, place) for place in range(3)]:
+            person.get("/cluster")
+        root.run("account", "revoke", "passing")
+        for place in range(3):
+            staff.bearer(passing, place).get("/cluster", 401)
+        node.stop()
+        node.start()
+        wait_until(lambda: root.run("status", check=False).returncode == 0, PATIENCE)
+        staff.bearer(staff.ola.secret, number).add(roads, point(50, 50))
+    wait_until(lambda: root.get("/cluster")["format"] == FORMAT, PATIENCE)
+    staff.hire("local", **limited).commit(insert(roads, point(50, 50)), status=403)
+    staff.guest.post("/snapshots", {}, 201)
+    staff.guest.call("DELETE", f"/snapshots/{old_pin}", 403)
+    staff.ola.call("DELETE", f"/snapshots/{old_pin}", 204)

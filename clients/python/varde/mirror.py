@@ -113,7 +113,7 @@ class Mirror:
         self._pin, self._pinned_at, self._at_pin = pin, time.time(), {}
 
     def _new_pin(self) -> Pin | None:
-        """None for an account that may only read."""
+        """None for a reader who has no pins left."""
         crosses_antimeridian = self._bbox is not None and self._bbox[0] > self._bbox[2]
         try:
             self._pins.append(self._db.pin(None if crosses_antimeridian else self._bbox))

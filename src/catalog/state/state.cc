@@ -63,12 +63,14 @@ Error too_many_pins(size_t limit) {
 Status check_ration(const CatalogState& state, const std::string& holder) {
   size_t own = 0, all = 0;
   for (const auto& [at, pin] : state.view.pins) {
-    all += pin.rationed ? 1 : 0;
-    own += pin.rationed && pin.holder == holder ? 1 : 0;
+    if (!pin.rationed || pin.kind != Pin::Kind::snapshot) continue;  // An archive holds copies.
+    ++all;
+    if (pin.holder == holder) ++own;
   }
   if (own >= kPinsPerReader)
     return fail(Errc::forbidden, "a reader may hold {} pins at most; release one", kPinsPerReader);
-  return all < kMaxPins / 4 ? Status(Done{}) : too_many_pins(kMaxPins / 4);
+  if (all >= kMaxPins / 4) return fail(Errc::forbidden, "readers together hold their limit of {} pins", all);
+  return Done{};
 }
 
 void note_changed_rights(CatalogView& view) {
