@@ -15,7 +15,8 @@ constexpr Duration kClockSkew = 60s;  // A provider's clock may be this far ahea
 constexpr double kLastSecond = 9e9;   // Of those that a Timestamp holds.
 
 // Never HMAC, for which a published key would be the secret.
-constexpr std::array<std::string_view, 9> kAlgorithms{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512"};
+constexpr std::array<std::string_view, 9> kAlgorithms{"RS256", "RS384", "RS512", "PS256", "PS384",
+                                                      "PS512", "ES256", "ES384", "ES512"};
 
 Error refused(std::string_view why) { return fail(Errc::unauthenticated, "the token {}", why); }
 
@@ -78,7 +79,8 @@ Result<Claims> read_claims(const std::string& text, const Issuer& issuer, Timest
   std::vector<std::string> groups = texts_of(name.starts_with('/') ? claims.at_pointer(name) : claims[name]);
   if (name == "scope") {  // RFC 8693 makes it one string, with spaces between its parts.
     groups.clear();
-    for (std::string_view rest = text_of(claims[name]); !rest.empty();) groups.emplace_back(take_until(rest, ' '));
+    for (std::string_view rest = text_of(claims[name]); !rest.empty();)
+      groups.emplace_back(take_until(rest, ' '));
   }
   return Claims{fmt::format("{}{}", kSignOnPrefix, user), std::move(groups), *expires};
 }
@@ -99,7 +101,8 @@ std::vector<SigningKey> signing_keys_in(std::string_view key_set) {
 }
 
 Result<Claims> verify_jwt(const std::string& token, const Issuer& issuer, Timestamp now) {
-  const Finally forget_errors([] { ERR_clear_error(); });  // Or TLS on this thread would take them for its own.
+  const Finally forget_errors(
+      [] { ERR_clear_error(); });  // Or TLS on this thread would take them for its own.
   const std::unique_ptr<cjose_jws_t, decltype(&cjose_jws_release)> jws(
       cjose_jws_import(token.data(), token.size(), nullptr), cjose_jws_release);
   uint8_t* text = nullptr;
