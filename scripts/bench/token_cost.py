@@ -64,7 +64,9 @@ def main() -> None:
         registrar = Registrar(cluster)
         for number in range(GROUPS):
             area = [*ALL_OF_IT[:3], 89 - number / 1000]
-            registrar.put(f"/groups/town{number}", {"role": "editor", "collections": ["nordkart"], "area": area})
+            registrar.put(
+                f"/groups/town{number}", {"role": "editor", "collections": ["nordkart"], "area": area}
+            )
         accounts, signed_on = registrar.accounts(given.tokens), registrar.signed_on(given.tokens)
         crowds = {
             "one plain editor": [os.environ["VARDE_TOKEN"]],
@@ -91,9 +93,15 @@ def main() -> None:
     print("ops per CPU-second while each node first sees each JWT:", *(f"{figure:.0f}" for figure in first))
     for name in crowds:
         print(f"{name:18}", *(f"{one[name]:7.0f}" for one in rounds))
-    for name, base in (("one account", "one plain editor"), ("many accounts", "one account"), ("many JWTs", "one JWT")):
+    for name, base in (
+        ("one account", "one plain editor"),
+        ("many accounts", "one account"),
+        ("many JWTs", "one JWT"),
+    ):
         costs = sorted(1 - one[name] / one[base] for one in rounds)
-        print(f"{name} against {base}: {statistics.median(costs):.1%}, from {costs[0]:.1%} to {costs[-1]:.1%}")
+        print(
+            f"{name} against {base}: {statistics.median(costs):.1%}, from {costs[0]:.1%} to {costs[-1]:.1%}"
+        )
 
 
 if __name__ == "__main__":

@@ -13,7 +13,9 @@ def test_the_commands(staff):
     root, roads = staff.root, staff.root.collection()
     root.run("group", "set", "Map readers/all", "--role=reader")
     options = ["--role=editor", "--collections", f"{roads},later", "--area=-11,60,-10,61", "--days=2"]
-    west = staff.bearer(root.run("account", "add", "west", *options, "--groups=Map readers/all").stdout.strip())
+    west = staff.bearer(
+        root.run("account", "add", "west", *options, "--groups=Map readers/all").stdout.strip()
+    )
     west.add(roads, point(-10.5, 60.5))
     west.commit(insert(roads, point(10.5, 60.5)), status=403)
     west.get("/cluster")
@@ -84,7 +86,9 @@ def test_administrators_actions_are_logged_with_their_authors(staff):
 
     def logged():
         lines = staff.cluster.nodes[0].log.read_text().splitlines()
-        return [line.partition("audit: ")[2] for line in lines if 'audit: "boss"' in line or '"clerk"' in line]
+        return [
+            line.partition("audit: ")[2] for line in lines if 'audit: "boss"' in line or '"clerk"' in line
+        ]
 
     wait_until(lambda: len(logged()) >= 6)
     assert logged() == [
@@ -102,7 +106,9 @@ def test_administrators_actions_are_logged_with_their_authors(staff):
 def test_rights_survive(make_cluster, tmp_path, way):
     old = Staff(make_cluster(nodes=1, tls=True))
     roads, other = old.root.collection(), old.root.collection()
-    old.root.call("PUT", "/groups/town", 204, json={"role": "editor", "collections": [roads], "area": [0, 0, 2, 2]})
+    old.root.call(
+        "PUT", "/groups/town", 204, json={"role": "editor", "collections": [roads], "area": [0, 0, 2, 2]}
+    )
     with running_provider(tmp_path / "provider") as provider:
         old.root.call("PUT", "/issuer", 204, json=provider.settings)
         tokens = [provider.token("kari", "town"), old.hire("member", groups=["town"], seconds=3600).secret]

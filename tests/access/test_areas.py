@@ -17,7 +17,9 @@ HERE, THERE = (10.5, 60.5), (20.5, 60.5)
 def roads(staff):
     """With a feature in the town, and one far from it."""
     name = staff.root.collection(ids="client")
-    staff.root.add(name, point(*HERE, name="near") | {"id": "near"}, point(*THERE, name="far") | {"id": "far"})
+    staff.root.add(
+        name, point(*HERE, name="near") | {"id": "near"}, point(*THERE, name="far") | {"id": "far"}
+    )
     return name
 
 
@@ -50,7 +52,9 @@ def test_transactions(staff, roads, local, in_workspace):
     for write, name, where in trespasses(roads):
         key = {"Idempotency-Key": uuid.uuid4().hex}
         for _ in range(2):
-            refusal = place.commit(insert(roads, point(*HERE) | {"id": "fine"}), write, status=403, headers=key)
+            refusal = place.commit(
+                insert(roads, point(*HERE) | {"id": "fine"}), write, status=403, headers=key
+            )
             lack = f"local-{roads} lacks the role editor {where}"
             assert refusal["detail"] == f"write 1: feature {name} of '{roads}': {lack}"
     place.commit(move(roads, "far", *HERE), delete(roads, "far"), status=403)
@@ -64,10 +68,9 @@ def test_transactions(staff, roads, local, in_workspace):
 @pytest.mark.parametrize("agent", ["curl", "Mozilla/5.0 QGIS/34400/Debian", "GDAL/3.6.2"])
 def test_single_features_in_every_profile(staff, roads, local, agent):
     before, items = contents(staff, roads), f"/collections/{roads}/items"
-    local.http.headers["User-Agent"] = agent
-    local.call("POST", items, 403, json=point(*THERE) | {"id": "new"})
+    local.http.headers.update({"User-Agent": agent, "If-Match": "*"})
+    local.call("POST", items, 403, json=point(*THERE) | {"id": "new"}, headers={"If-Match": None})
     for name, body in (("far", point(*HERE)), ("near", point(*THERE))):
-        local.get(f"{items}/{name}")
         local.call("PUT", f"{items}/{name}", 403, json=body)
         local.call("PATCH", f"{items}/{name}", 403, json=body)
     local.call("DELETE", f"{items}/far", 403)
@@ -85,11 +88,12 @@ def test_a_staged_transaction_and_a_large_feature(staff, roads, local):
     local.commit(update(roads, "longer", a=1))
 
 
-def test_an_area_in_degrees_bounds_a_projected_collection_and_may_cross_180(staff):
+def test_an_area_in_degrees_bounds_a_projected_collection_and_several_add_up(staff):
     projected, plain = staff.root.collection(storageCrs="EPSG:25833"), staff.root.collection()
     grants = [
         {"role": "editor", "collections": [projected], "area": TOWN},
-        {"role": "editor", "collections": [plain], "area": [179, 0, -179, 1]},
+        {"role": "editor", "collections": [plain], "area": [179, 0, 180, 1]},
+        {"role": "editor", "collections": [plain], "area": [-180, 0, -179, 1]},
     ]
     person = staff.hire("two-areas", grants=grants)
     for name, inside, outside in [
@@ -114,7 +118,9 @@ def test_an_import(staff, roads, local, tmp_path):
 
 
 def test_a_sync(staff, roads, local, tmp_path, monkeypatch):
-    monkeypatch.setattr(os, "environ", {**os.environ, "VARDE_CA": local.authority, "VARDE_TOKEN": local.secret})
+    monkeypatch.setattr(
+        os, "environ", {**os.environ, "VARDE_CA": local.authority, "VARDE_TOKEN": local.secret}
+    )
     tablet = Tablet(client.Client(local.url), tmp_path / "copy.gpkg", roads).check_out((0, 50, 30, 70))
     before = contents(staff, roads)
     tablet.change("near", "POINT (10.6 60.6)")
@@ -159,7 +165,8 @@ def test_a_landing_has_the_rights_of_its_own_time(staff, roads):
     staff.root.run("group", "set", "crew", "--role=editor", "--collections", roads, "--area=10,60,11,61")
     edit.post("/commit", status=403)
     staff.root.run("group", "remove", "crew")
-    assert "has no grants" in member.get(f"/collections/{roads}/items", 403)["detail"]
+    member.search(roads, 404)
+    assert "has no grants" in member.get("/workspaces", 403)["detail"]
 
 
 def test_a_revert(staff, roads, local):

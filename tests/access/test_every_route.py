@@ -147,7 +147,13 @@ class Kind:
     def may(self, need, collection, in_workspace):
         if GRANTEE not in self.beyond and (in_workspace or need not in (GUEST, LOOK)):
             return False
-        named = {LOOK: self.reads, READ: self.reads, WRITE: self.writes, DEFINE: self.defines, DROP: self.drops}
+        named = {
+            LOOK: self.reads,
+            READ: self.reads,
+            WRITE: self.writes,
+            DEFINE: self.defines,
+            DROP: self.drops,
+        }
         return collection in named[need].split() if need in named else need in (GUEST, *self.beyond)
 
 
@@ -187,7 +193,9 @@ def filled(template, values):
 
 def rule_of(method, path):
     below = path.removeprefix(WORKSPACE)
-    rule = (WORKSPACE_ROUTES if below != path else {}).get(f"{method} {below}") or ROUTES.get(f"{method} {below}")
+    rule = (WORKSPACE_ROUTES if below != path else {}).get(f"{method} {below}") or ROUTES.get(
+        f"{method} {below}"
+    )
     assert rule, f"say in ROUTES what {method} {path} needs"
     return (*rule, "", None)[:3] if len(rule) == 1 else (*rule, None)[:3]
 
@@ -207,7 +215,9 @@ class Trial:
             for collection in COLLECTIONS
             if collection == "roads" or rule_of(method.upper(), path)[0] in (LOOK, READ, WRITE, DEFINE, DROP)
         ]
-        self.statuses = {route: self.send(self.root, "root", True, *route).status_code for route in self.routes}
+        self.statuses = {
+            route: self.send(self.root, "root", True, *route).status_code for route in self.routes
+        }
 
     def person(self, name):
         rights = KINDS[name].rights
@@ -278,6 +288,8 @@ def test_every_route(trial, name):
             right = {403} if collection in kind.reads else {403, 404}
         # A refusal may repeat the name that the request gave.
         told = "bunkers" not in reply.request.url + str(reply.request.body) and "bunkers" in reply.text
-        if reply.status_code not in right or ("bunkers" not in kind.reads and (told or "concrete" in reply.text)):
+        if reply.status_code not in right or (
+            "bunkers" not in kind.reads and (told or "concrete" in reply.text)
+        ):
             wrong.append(f"{method} {path} on {collection}: {reply.status_code}, {right}: {reply.text[:300]}")
     assert not wrong, "\n".join(wrong)

@@ -13,7 +13,7 @@ SQUARE = feature({"type": "Polygon", "coordinates": [[[0, 0], [2, 0], [2, 2], [0
 class Secret:
     def __init__(self, staff):
         self.root = staff.root
-        self.roads = staff.root.collection()
+        self.roads = staff.root.collection(ids="client")
         self.name = staff.root.collection(id=f"bunkers-{self.roads}", ids="client")
         self.outsider = staff.hire(f"outsider-{self.roads}", role="editor", collections=[self.roads])
 
@@ -47,7 +47,10 @@ def test_a_rule_says_only_that_something_is_in_the_way(secret, hidden_side):
     polygons, lines = sides[hidden_side == "lines"]
     shapes = {polygons: SQUARE, lines: line((-1, 1), (3, 1))}
     secret.root.add(secret.name, shapes[secret.name] | {"id": "bunker-1"})
-    secret.root.call("PATCH", f"/collections/{polygons}", 200, json={"enforce": True, "notCrossedBy": [lines]})
+    secret.root.call(
+        "PATCH", f"/collections/{polygons}", 200, json={"enforce": True, "notCrossedBy": [lines]}
+    )
+    shapes[secret.roads] = shapes[secret.roads] | {"id": "new"}
     outsider, write = secret.outsider, insert(secret.roads, shapes[secret.roads])
     secret.absent_from(outsider.get(f"/collections/{secret.roads}"))
     edit = outsider.workspace()
@@ -76,9 +79,13 @@ def test_a_rule_cannot_be_put_on_lines_that_one_only_reads(staff, secret):
 
 def test_a_commit_to_both_shows_one(secret):
     since = secret.outsider.search(secret.roads)["snapshot"]
-    both = secret.root.commit(insert(secret.roads, point(1, 1)), insert(secret.name, point(1, 1) | {"id": "bunker"}))
+    both = secret.root.commit(
+        insert(secret.roads, point(1, 1) | {"id": "a"}), insert(secret.name, point(1, 1) | {"id": "bunker"})
+    )
     alone = secret.root.commit(update(secret.name, "bunker", a=1))
-    feed = wait_until(lambda: secret.outsider.get("/changes", collections=secret.roads, since=since)["commits"])
+    feed = wait_until(
+        lambda: secret.outsider.get("/changes", collections=secret.roads, since=since)["commits"]
+    )
     assert len(secret.absent_from(feed)[0]["changes"]) == 1
     assert secret.outsider.get(f"/commits/{both['commit']}")["authors"] == ["root"]
     secret.outsider.get(f"/commits/{alone['commit']}", 404)
@@ -99,12 +106,14 @@ def test_a_workspace_that_is_handed_over_keeps_its_secrets(secret):
     for path in ("", "/changes", "/conflicts", "/dependencies", "/collections"):
         secret.absent_from(theirs.get(path))
     secret.absent_from(theirs.post("/commit", status=409))
-    secret.absent_from(theirs.call("POST", "/rebase", None, json={"upTo": theirs.get("/conflicts")["upTo"]}).json())
+    secret.absent_from(
+        theirs.call("POST", "/rebase", None, json={"upTo": theirs.get("/conflicts")["upTo"]}).json()
+    )
 
 
 def test_anonymous_reading_begins_and_ends(staff, secret):
     items, nobody = f"/collections/{secret.roads}/items", staff.bearer("")
-    secret.root.add(secret.roads, point(1, 1, name="public"))
+    secret.root.add(secret.roads, point(1, 1) | {"id": "public"})
     nobody.get(items, 401)
     assert "can only" in secret.root.run("group", "set", "anonymous", "--role=reader", check=False).stderr
     secret.root.run("group", "set", "anonymous", "--role=reader", "--collections", secret.roads)

@@ -43,7 +43,9 @@ class Glewlwyd:
             **{f"{name}_path": f"/usr/lib/glewlwyd/{part}" for name, part in MODULES.items()},
         }
         lines = [f"{name} = {json.dumps(value)}" for name, value in settings.items()]
-        (folder / "conf").write_text("\n".join([*lines, f'database = {{type = "sqlite3"; path = "{folder}/db"}}']))
+        (folder / "conf").write_text(
+            "\n".join([*lines, f'database = {{type = "sqlite3"; path = "{folder}/db"}}'])
+        )
         self.process = subprocess.Popen(["glewlwyd", f"--config-file={folder}/conf"])
         self.http = requests.Session()
         self.http.trust_env, self.http.verify = False, str(self.authority)
@@ -74,7 +76,12 @@ class Glewlwyd:
         return {"module": "oidc", "name": "oidc", "display_name": "oidc", "parameters": parameters}
 
     def token(self):
-        asked = {"grant_type": "password", "username": "kari", "password": "her password", "scope": "surveyors"}
+        asked = {
+            "grant_type": "password",
+            "username": "kari",
+            "password": "her password",
+            "scope": "surveyors",
+        }
         return self.call("POST", "oidc/token", data=asked).json()["access_token"]
 
 

@@ -18,11 +18,13 @@ def provider(staff, tmp_path):
 
 
 def set_issuer(staff, provider, *options):
-    staff.root.run("issuer", "set", provider.url, "--audience", AUDIENCE, "--issuer-ca", provider.authority, *options)
+    staff.root.run(
+        "issuer", "set", provider.url, "--audience", AUDIENCE, "--issuer-ca", provider.authority, *options
+    )
 
 
 def statuses(staff, token):
-    return {staff.bearer(token, node).call("GET", "/collections", None).status_code for node in range(3)}
+    return {staff.bearer(token, node).call("GET", "/workspaces", None).status_code for node in range(3)}
 
 
 def test_a_user_works_under_a_name_that_no_account_can_have(staff, provider):
@@ -40,7 +42,9 @@ def test_a_user_works_under_a_name_that_no_account_can_have(staff, provider):
 
 
 def test_claims_can_be_chosen(staff, provider):
-    token = provider.token("1234", email="kari@example.org", realm={"roles": ["editors"]}, aud=["a", AUDIENCE])
+    token = provider.token(
+        "1234", email="kari@example.org", realm={"roles": ["editors"]}, aud=["a", AUDIENCE]
+    )
     assert statuses(staff, token) == {403}
     set_issuer(staff, provider, "--user-claim=email", "--groups-claim=/realm/roles")
     assert staff.bearer(token).workspace().get("")["owner"] == "oidc:kari@example.org"
@@ -66,6 +70,7 @@ def test_bad_tokens_are_refused_with_their_reasons(staff, provider):
         (provider.token("kari", aud=None), "another audience"),
         (provider.token("kari", iss=provider.url + "/"), "another issuer"),
         (provider.token(""), "names no user"),
+        (provider.token("kari\nroot"), "names no user"),
         (provider.token("k" * 256), "names no user"),
         (provider.token("kari", key="unpublished"), "none of the issuer's keys"),
         (jwt.encode(claims, stranger, "RS256", {"kid": "first"}), "wrong signature"),
@@ -108,7 +113,11 @@ def test_an_issuer_in_trouble_stops_nobody_and_is_not_flooded(staff, provider, t
     provider.failing = trouble == "failing"
     if trouble == "silent":
         provider.awake.clear()
-    began, before, user = time.monotonic(), provider.requests, staff.bearer(provider.token("a", key="unknown"))
+    began, before, user = (
+        time.monotonic(),
+        provider.requests,
+        staff.bearer(provider.token("a", key="unknown")),
+    )
     wait_until(lambda: user.get("/collections", 401) and provider.requests > before)
     for number in range(3 if trouble == "silent" else 30):
         user.get("/collections", 401)

@@ -177,7 +177,9 @@ def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cl
         edit.post("/commit", status=410)
 
 
-def test_accounts_keep_their_rights_and_get_no_limits_that_an_old_node_would_ignore(make_cluster, monkeypatch):
+def test_accounts_keep_their_rights_and_get_no_limits_that_an_old_node_would_ignore(
+    make_cluster, monkeypatch
+):
     with monkeypatch.context() as released:
         released.setattr(harness, "VARDE", RELEASE)
         staff = Staff(make_cluster(nodes=3, tls=True))

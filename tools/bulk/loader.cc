@@ -102,7 +102,10 @@ ClientOptions for_bulk_work(ClientOptions options) {
 Result<ClientOptions> reach_cluster(const ClientOptions& given) {
   boost::asio::io_context io(1);
   Client client(io, telling_of_waits(given));
-  TRY(block_on(io, client.refresh()));
+  const Status known = block_on(io, client.refresh());
+  // An anonymous reader is not told of the other nodes.
+  if (known.is(Errc::unauthenticated) && given.http.token.empty()) return for_bulk_work(given);
+  TRY(known);
   return for_bulk_work(with_every_node(given, client.map()));
 }
 

@@ -73,7 +73,9 @@ Result<Claims> read_claims(const std::string& text, const Issuer& issuer, Timest
   if (!expires) return refused("has no expiry");
   if (date_of(claims["nbf"]).value_or(kNever) > now + kClockSkew) return refused("is not valid yet");
   const std::string_view user = text_of(claims[issuer.user_claim]);
-  if (user.empty() || user.size() > kLongestUser)
+  // Records of authors have control characters between the names.
+  if (user.empty() || user.size() > kLongestUser ||
+      std::ranges::any_of(user, [](uint8_t c) { return c < ' '; }))
     return refused(fmt::format("names no user in '{}'", issuer.user_claim));
   const std::string& name = issuer.groups_claim;
   std::vector<std::string> groups = texts_of(name.starts_with('/') ? claims.at_pointer(name) : claims[name]);

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kKeysInterval = 60s, kRestAfterFetch = 5s, kFetchPatience = 2s;
 constexpr size_t kMostVerifying = 1024;
 
-Error no_issuer() { return {Errc::not_found, "the token is no account's, and the cluster has no issuer"}; }
+Error no_issuer() { return {Errc::not_found, "the token is wrong, and the cluster has no issuer"}; }
 
 }  // namespace
 
