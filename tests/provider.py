@@ -68,7 +68,8 @@ class Provider(ThreadingHTTPServer):
             public = {"kty": "EC", "crv": "P-256", "x": x, "y": y}
         else:
             self.keys[name] = rsa.generate_private_key(65537, 2048)
-            public = json.loads(RSAAlgorithm.to_jwk(self.keys[name].public_key()))
+            text = RSAAlgorithm.to_jwk(self.keys[name].public_key())  # type: ignore[no-untyped-call]
+            public = json.loads(text)
         self.published[name] = {**public, "kid": name, "use": "sig"}
 
     def token(self, user: str, *groups: str, key: str = "first", alg: str = "RS256", **claims: Json) -> str:
