@@ -51,3 +51,10 @@ forgotten after ten seconds without a message, and the list of forks is lost whe
 Trust is given once, because a blank replica's votes were not recovered, and a second trust after a restart could vote twice in a term.
 
 Both of those were later closed, each with a script that fails without it: a host remembers which idle blank replicas were sound, and the list of forks is stored with the checkpoint.
+
+## A tombstone that told of no forks
+
+Two seeds that end by destroying a node left a shard without a leader. In both, a node had missed a split, and the parent had then moved away from it and from a second node. The first asked, and the second
+answered from its tombstone, which kept forks only if the parent was dissolved. So the parent's replica was deleted without hearing of the child, whose blank replica stayed in doubt. Every tombstone now keeps its forks.
+
+Seed 502027 of `--destroy`, which began this, had moved and passed. We found these two by playing its scenario with other seeds for the schedule, so it is not known to have had the same cause.

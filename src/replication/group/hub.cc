@@ -432,8 +432,8 @@ void Hub::remove(Replica& replica, Membership tombstone) {
   spdlog::debug("shard {}: deleted by members v{}", id, tombstone.version);
   TombstoneRecord& kept = tombstones_.try_emplace(id, id).first->second;
   if (tombstone.version > kept.members.version) kept.members = std::move(tombstone);
-  // No replica will be left to tell a member that has missed them.
-  if (kept.members.version == kDissolved) kept.forks.insert(replica.forks().begin(), replica.forks().end());
+  // A member that has missed them may hear of its own removal from this host, and then asks nobody else.
+  kept.forks.insert(replica.forks().begin(), replica.forks().end());
   blank_ballots_.erase(id);
   wal.append(kept);
   wal.when_durable([files = replica.base().checkpoint] {});

@@ -96,7 +96,7 @@ struct BaseRecord {
 struct TombstoneRecord {
   GroupId group = 0;
   Membership members;
-  std::map<raft::Index, GroupId> forks;  // As in BaseRecord, if the group is dissolved.
+  std::map<raft::Index, GroupId> forks;  // As in BaseRecord.
   static constexpr std::tuple kAdded{Added{3, &TombstoneRecord::forks}};
 };
 

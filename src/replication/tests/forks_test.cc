@@ -198,6 +198,22 @@ TEST(Forks, ThatANodeMissedGoOnThoughTheParentHasLeftIt) {
   EXPECT_TRUE(cluster.write(kChild)) << cluster.describe(kChild);
 }
 
+TEST(Forks, ThatANodeMissedGoOnThoughTheParentHasLeftItsTellerToo) {
+  Cluster cluster(3, 5);
+  leave_node_3_far_behind(cluster);
+  ASSERT_TRUE(cluster.write(kGroup, 0, kChild));
+  cluster.world.run_for(1s);
+  for (int tries = 0; tries < 5 && cluster.replicas(2).find(kGroup) != nullptr; ++tries) {
+    cluster.replicas(cluster.await_leader()).find(kGroup)->reconfigure({host(1), host(4), host(5)});
+    cluster.world.run_for(2s);
+  }
+  ASSERT_EQ(cluster.replicas(2).find(kGroup), nullptr);
+  cluster.crash(1);
+  cluster.world.heal();
+  cluster.world.run_for(10s);
+  EXPECT_TRUE(cluster.write(kChild)) << cluster.describe(kChild);
+}
+
 TEST(Forks, ThatANodeReachesAfterItHasCopiedTheChildGoOn) {
   Cluster cluster(3, 3, 1, {});
   ASSERT_TRUE(cluster.write());
