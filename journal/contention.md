@@ -82,9 +82,14 @@ most of its 8 s, it began another round, and the deadline cut a call short, whic
 The margins are constants. Measuring them from earlier attempts was not tried, since an attempt that waited for a hold says nothing of the network.
 A fault that begins late in a contended commit can so be answered with 429 once. A vote says when the commit in its way is stuck, and that stays 503.
 
+## Landings
+
+A landing that merged a busy feature wrote it, and so queued for it. Its turn came after seconds, and by then its review was out of date. It now takes no turn at such a feature. It loses to the queue once or twice, and then its own
+hold stops the queue while it lands. In the simulator, with 5 to 10 ms a message, one beside 30 writers of a river took 593 ms instead of 2,402, and one beside 80 writers of a house 123 instead of 2,339.
+
 ## What remains
 
-A feature takes one commit at a time, so a river's rate is about one in four round trips. Landings take no turns, since the writers ahead of them may be waiting for their hold.
+A feature takes one commit at a time, so a river's rate is about one in four round trips.
 
 Where some clients change both a small feature and a wide one, the median change to the small one alone took 0.42 s in the first of those runs, and 2.5 s in the second.
 Only the second had commits keep their places at several rows, but it also had slower machines, and I did not separate the two.

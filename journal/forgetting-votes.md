@@ -39,4 +39,4 @@ Nine nodes with shards of 2,000 features, at 1,500 a second, synced 10 to 22% le
 
 `ContendedMap.KeepsItsPromisesThoughNodesAreFarApart` failed once other changes had moved its schedule: a landing that had to merge a hot feature waited over 4.5 s, most of it in that row's queue, which an earlier hold had filled.
 A first guess, the canvass's extra rounds, changed nothing. The outcome is now logged at once where a row has a queue, and the test passes, as it does with no lazy outcomes at all.
-That was not shown to be the cause rather than another schedule. A landing still queues behind older fixes, and the README says so.
+That was not shown to be the cause rather than another schedule. [Landings](contention.md#landings) have since left that queue.

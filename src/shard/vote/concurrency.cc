@@ -99,7 +99,8 @@ Vote Concurrency::evaluate(const Pending& mine, const Validation& validation) {
     if (!part.keys.contains(write.row.id.home)) continue;
     if (enforced("expected-version") && mine.touches[i].version != write.version)
       return {.kind = mismatched,
-              .contended = write.expect == version ? std::optional(write.row) : std::nullopt};
+              .contended = write.expect == version && takes_turns(part, write.row) ? std::optional(write.row)
+                                                                                   : std::nullopt};
   }
 
   for (const Premise& premise : part.premises) {

@@ -132,7 +132,7 @@ Concurrency::Obstacle Concurrency::hold_for(const Part& part, Duration time_held
 
 std::optional<Concurrency::Obstacle> Concurrency::find_obstacle(const Pending& mine, Judge& judge) {
   for (const RowWrite& write : mine.part->writes) {
-    if (turns_.is_behind(write.row, mine.part->first_tried))
+    if (takes_turns(*mine.part, write.row) && turns_.is_behind(write.row, mine.part->first_tried))
       return Obstacle{0ns, "older commits are waiting for the same feature"};
   }
   const Pending* theirs = pending_.first_rival(
@@ -144,6 +144,7 @@ std::optional<Concurrency::Obstacle> Concurrency::find_obstacle(const Pending& m
 
 std::optional<RowKey> Concurrency::contended_row(const Part& part) const {
   for (const RowWrite& write : part.writes) {
+    if (!takes_turns(part, write.row)) continue;
     if (turns_.is_behind(write.row, part.first_tried) || pending_.first(Blocks(Region::of(write.row))))
       return write.row;
   }

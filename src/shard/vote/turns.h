@@ -7,6 +7,11 @@
 
 namespace varde {
 
+// A landing merges what others have changed under a hold instead, which stops the whole queue for a moment.
+inline bool takes_turns(const Part& part, const RowKey& row) {
+  return !part.landing || row.layer.space != kLiveMap || row.layer.kind != Layer::Kind::features;
+}
+
 class Turns {
  public:
   explicit Turns(WaitQueue& waiters) : waiters_(waiters) {}

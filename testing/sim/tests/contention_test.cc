@@ -127,6 +127,29 @@ TEST_F(Contention, WaitingForARiverHoldsUpNoHouse) {
   }
 }
 
+TEST_F(Contention, ALandingThatMergesABusyFeatureDoesNotWaitOutItsQueue) {
+  std::vector<std::pair<Write, int>> crowds{{update_of(river()), 30}, {update_of(house_in(town(2))), 80}};
+  stage_.world.network = {5ms, 5ms};
+  for (auto& [theirs, clients] : crowds) {
+    const std::string root = stage_.open_workspace();
+    const Write mine{Write::Op::update, theirs.ref, {.fields = {0, 7}}, /*parts=*/2};
+    ASSERT_EQ(stage_.ask(1, check::single_write(root, mine)).status, 204);
+    for (int client = 0; client < clients; ++client) {
+      theirs.item.fields[0] = 10 + client;
+      start_client(client % kNodes + 1, check::single_write("", theirs), 8s);
+    }
+    stage_.world.run_for(3s);
+    const Duration began = stage_.world.now();
+    EXPECT_EQ(stage_.ask(1, check::post(root + "/commit")).status, 200);
+    fmt::print("beside {} writers it took {} ms\n", clients, (stage_.world.now() - began) / 1ms);
+    EXPECT_LT(stage_.world.now() - began, 1s);
+    stage_.world.run_for(15s);
+    const auto found = stage_.search(1, kValley).document.features;
+    EXPECT_EQ(std::map(found.begin(), found.end()).at(theirs.ref.id).fields[1], 7);
+  }
+  EXPECT_THAT(statuses_, testing::Each(Pair(testing::AnyOf(204, 429), _)));
+}
+
 TEST_F(Contention, AQueueOutlastsTheLongestHold) {
   Write write = update_of(house_in(town(0)));
   const std::string root = stage_.open_workspace();
