@@ -189,3 +189,20 @@ def test_status_lists_the_hottest_shards(cluster, live, roads):
     assert rows == sorted(rows, key=lambda row: row[0], reverse=True)
     boxes = [json.loads(box) for _, box in rows]
     assert any(west <= 20.1 and east >= 20 and south <= 60 <= north for west, south, east, north in boxes)
+
+
+def test_moves_are_logged_with_their_reasons(make_cluster):
+    cluster = make_cluster(nodes=4, repair_after="2s")
+    [leaver, *_] = cluster.status()["shards"][0]["replicas"]
+
+    def logged(reason):
+        text = "".join(node.log.read_text() for node in cluster.nodes)
+        return re.findall(rf"moving shard \d+ \(.*\) from nodes (.*) to (.*): {reason}", text)
+
+    varde("admin", "drain", leaver, "--url", cluster.url, timeout=60)
+    before, after = logged("a node is being drained")[0]
+    assert str(leaver) in before and str(leaver) not in after and after.count("*") == 1
+    varde("admin", "drain", leaver, "--cancel", "--url", cluster.url)
+    assert not logged("a node is dead")
+    cluster.node(leaver % 4 + 1).kill()
+    wait_until(lambda: logged("a node is dead"))

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/leader/departures.h"
+#include "catalog/placement/move_log.h"
 
 namespace varde::catalog {
 namespace {
@@ -13,6 +14,11 @@ constexpr Duration kHandoverTime = 5s, kLeastCopyTime = 30s;
 constexpr Duration kLongestStandby = 1h;  // Logs are kept for it meanwhile, as far as memory allows.
 constexpr size_t kMostGroupsInATurn = 300;
 constexpr uint64_t kSlowestCopyBytesPerSecond = 1 << 20;
+
+bool is_done(const Move& move, const placement::Group& group) {
+  return group.replicas == move.replicas && !group.has_learners && group.leader == move.leader &&
+         std::ranges::includes(move.standbys, group.standbys);
+}
 
 }  // namespace
 
@@ -33,9 +39,14 @@ Task<> Dispatcher::run(bool changed) {
   note_returns(cluster->hosts);
   cluster->hosts_are_returning = now < returns_end_;
   std::map<GroupId, UnderWay> going_on;
+  MoveLog log;
   for (placement::Group& group : cluster->groups) {
     auto entry = under_way_.extract(group.id);
-    if (!entry || is_over(entry.mapped(), group)) continue;
+    if (!entry || is_done(entry.mapped().move, group)) continue;
+    if (const std::string_view objection = objection_to(entry.mapped(), group); !objection.empty()) {
+      log.given_up(group, objection);
+      continue;
+    }
     send(entry.mapped(), group.leader);
     group.moving = going_on.insert(std::move(entry)).position->second.move;
   }
@@ -50,10 +61,11 @@ Task<> Dispatcher::run(bool changed) {
     planned = co_await offload(rpc_.env(), Work::costly, plan);
   }
   allowance_ = planned.left;
-  for (auto& [index, move] : planned.moves) {
+  for (auto& [index, move, reason] : planned.moves) {
     const placement::Group& group = cluster->groups[index];
     if (adds_a_leaver(state_, move, group.replicas)) continue;  // Drained while the plan was made.
     if (state_.view.format < kJointFormat) move.standbys.clear();
+    log.begun(group, move, reason);
     const Duration time =
         move.replicas == group.replicas
             ? kHandoverTime
@@ -141,18 +153,17 @@ bool Dispatcher::is_up(HostId host) const {
   return found != census_.hosts().end() && found->second.up;
 }
 
-bool Dispatcher::is_over(const UnderWay& under_way, const placement::Group& group) const {
+std::string_view Dispatcher::objection_to(const UnderWay& under_way, const placement::Group& group) const {
   const Move& move = under_way.move;
-  const bool done = group.replicas == move.replicas && !group.has_learners && group.leader == move.leader &&
-                    std::ranges::includes(move.standbys, group.standbys);
-  const bool hopeless = std::ranges::any_of(move.replicas, [&](HostId host) {
+  const auto is_missed = [&](HostId host) {
     return !is_up(host) && (host == move.leader || !std::ranges::binary_search(group.replicas, host));
-  });
+  };
+  if (std::ranges::any_of(move.replicas, is_missed)) return "a node that it was going to is down";
+  if (rpc_.env().now() >= under_way.give_up_at) return "it has taken too long";
   // The catalogue's own move is seen through, since nothing else would show that it has begun.
-  const bool unwanted = move.group != kCatalogGroup && adds_a_leaver(state_, move, group.replicas);
-  const bool needless = move.group != kCatalogGroup &&
-                        std::ranges::any_of(move.standbys, [&](HostId host) { return is_up(host); });
-  return done || hopeless || unwanted || needless || rpc_.env().now() >= under_way.give_up_at;
+  if (move.group == kCatalogGroup) return "";
+  if (adds_a_leaver(state_, move, group.replicas)) return "a node that it was going to is being drained";
+  return std::ranges::any_of(move.standbys, [&](HostId host) { return is_up(host); }) ? "a node is back" : "";
 }
 
 void Dispatcher::send(UnderWay& under_way, HostId leader) {

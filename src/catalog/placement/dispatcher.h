@@ -32,7 +32,8 @@ class Dispatcher {
   [[nodiscard]] std::vector<placement::Group> survey_groups() const;
   void note_returns(const std::vector<placement::Host>& hosts);
   [[nodiscard]] bool is_up(HostId host) const;
-  [[nodiscard]] bool is_over(const UnderWay& under_way, const placement::Group& group) const;
+  // Why the move should be given up; empty if it should go on.
+  [[nodiscard]] std::string_view objection_to(const UnderWay& under_way, const placement::Group& group) const;
   void send(UnderWay& under_way, HostId leader);
 
   Rpc& rpc_;

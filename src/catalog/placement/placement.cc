@@ -265,7 +265,7 @@ class Planner {
     move.standbys = standbys_beside(shard, chosen.team);
     if (const int copies = copies_for(shard, chosen.team); can_wait(shard, copies))
       allowance_.spend(copies, shard.weight.bytes);
-    moves_.emplace_back(shard.index, std::move(move));
+    moves_.push_back({shard.index, std::move(move), improving_ ? gain_for(shard) : fault_of(shard)});
     reassign(shard, std::move(chosen.team), chosen.leader);
   }
 
@@ -359,11 +359,29 @@ class Planner {
     return best && suits(*best) ? best : nullptr;
   }
 
-  [[nodiscard]] bool may_need_repair(const Shard& shard) const {
-    return shard.group.has_learners || has_news_of_a_standby(shard) || shard.team.size() != replicas_ ||
-           shares_a_node(shard.team) || is_stuck(shard.team) || is_stranded(shard.team) ||
-           must_yield(shard.leader, shard.team) || ring_.crowded(shard.team) || lacks_a_member(shard.team) ||
-           is_mostly_slow(shard.team);
+  // Empty if it needs no repair.
+  [[nodiscard]] std::string_view fault_of(const Shard& shard) const {
+    const Team& team = shard.team;
+    if (std::ranges::any_of(team, [](const Seat* seat) { return seat->leaving && !seat->up; }))
+      return "a node is dead";
+    if (lacks_a_member(team)) return "a node is being drained";
+    if (has_news_of_a_standby(shard))
+      return std::ranges::any_of(shard.standbys, &Seat::up) ? "a node is back" : "a node has been given up";
+    if (team.size() != replicas_) return "it has too few or too many replicas";
+    if (shares_a_node(team)) return "two replicas are on one node";
+    if (is_stuck(team) || is_stranded(team) || must_yield(shard.leader, team))
+      return "a node is stopping, or its disk is full or failing";
+    if (ring_.crowded(team)) return "its replicas could be in more zones";
+    if (is_mostly_slow(team)) return "most of its nodes are slow";
+    return shard.group.has_learners ? "an earlier move was left unfinished" : "";
+  }
+
+  [[nodiscard]] bool may_need_repair(const Shard& shard) const { return !fault_of(shard).empty(); }
+
+  static std::string_view gain_for(const Shard& shard) {
+    if (shard.leader->slow) return "its leader is slow";
+    if (is_in_distress(*shard.leader)) return "its leader is saturated";
+    return shard.weight.load < kNoticeable ? "to spread shards evenly" : "to spread load evenly";
   }
 
   static bool gives_up_a_zone(const Shard& shard, const Team& team) {
@@ -513,7 +531,7 @@ class Planner {
   std::optional<Cost> cost_;
   std::vector<Shard> shards_;
   std::map<NodeId, uint64_t> incoming_bytes_;  // By the moves under way and those planned so far.
-  std::vector<std::pair<size_t, Move>> moves_;
+  std::vector<Planned> moves_;
 };
 
 }  // namespace

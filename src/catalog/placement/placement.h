@@ -59,8 +59,14 @@ struct Cluster {
   bool hosts_are_returning = false;
 };
 
+struct Planned {
+  size_t index = 0;  // Of its group.
+  Move move;
+  std::string_view reason;  // For a person. One of a few constants.
+};
+
 struct Plan {
-  std::vector<std::pair<size_t, Move>> moves;  // To start now, each with the index of its group.
+  std::vector<Planned> moves;  // To start now.
   Allowance left;
 };
 

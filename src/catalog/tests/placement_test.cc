@@ -36,7 +36,7 @@ class PlacementTest : public testing::Test {
       }
     }
     const auto moves = plan(cluster_).moves;
-    for (const auto& [index, move] : moves) {
+    for (const auto& [index, move, reason] : moves) {
       Group& group = cluster_.groups[index];
       EXPECT_EQ(std::ranges::count(move.replicas, move.leader), 1);
       for (const HostId id : move.replicas)
@@ -419,7 +419,7 @@ TEST_F(PlacementTest, LargeShardsAreCopiedFewAtATimeAndNeverToAFullDisk) {
   host(host_id(4, 0)).fit = false;
   const auto moves = plan(cluster_).moves;
   ASSERT_EQ(moves.size(), 2);
-  for (const auto& [index, move] : moves) {
+  for (const auto& [index, move, reason] : moves) {
     EXPECT_EQ(move.replicas, (std::vector{host_id(1, 0), host_id(2, 0), host_id(5, 0)}));
     cluster_.groups[index].moving = move;
   }
@@ -577,7 +577,7 @@ TEST_F(Repair, BeginsWithTheShardThatIsNearestToLosingItsMajority) {
   lose(6);
   const auto moves = plan(cluster_).moves;
   ASSERT_EQ(moves.size(), 1);
-  EXPECT_EQ(moves[0].first, 40);
+  EXPECT_EQ(moves[0].index, 40);
 }
 
 TEST_F(Repair, TakesEveryShardOffTwoSlowHostsInABusyCluster) {
