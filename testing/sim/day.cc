@@ -1,6 +1,7 @@
 #include "sim/day.h"
 
 #include <numeric>
+#include <ranges>
 
 #include "api/read/binary.h"
 #include "bench/registry.h"
@@ -16,6 +17,7 @@ namespace {
 constexpr size_t kGenerators = 42;
 constexpr double kTabletsPerOperation = 40'000.0 / 68'000;
 constexpr double kSaturated = 0.95;
+constexpr double kSearchGate = 10, kFixGate = 25;  // Of p99, in milliseconds.
 
 double milliseconds(const bench::Histogram& micros, double share) {
   return static_cast<double>(micros.quantile(share)) / 1000;
@@ -32,7 +34,8 @@ class Day {
         tokens_(1 + static_cast<size_t>(options.rate * kTabletsPerOperation)),
         seconds_(options.seconds) {
     world_.thinning = options.thinning;
-    const Settings settings{.shard_features = options.shard_features / options.thinning};
+    const Settings settings{.shard_features = options.shard_features / options.thinning,
+                            .repair_after = options.repair_after * 1s};
     cluster_.emplace(world_, ClusterOptions{.nodes = options.nodes, .zones = 3, .settings = settings});
   }
 
@@ -51,13 +54,16 @@ class Day {
       peers_[node_of(from) - 1].insert(node_of(to));
       if (options_.messages) tally_.count(node_of(from), node_of(to), message);
     };
+    for (NodeId node = 1; node <= options_.nodes; ++node)
+      copies_.push_back(cluster_->node(node).copies_taken());
     began_ = world_.now();
     world_.after(options_.trouble_at * 1s, [this] { make_trouble(); });
+    if (options_.back_at) world_.after(*options_.back_at * 1s, [this] { end_trouble(); });
     arrive();
 
-    say_(fmt::format("{:>6}{:>9}{:>18}{:>18}{:>24}{:>10}{:>8}{:>7}{:>14}", "second", "done",
+    say_(fmt::format("{:>6}{:>9}{:>18}{:>18}{:>24}{:>10}{:>8}{:>7}{:>14}{:>8}", "second", "done",
                      "search p50, p99", "fix p50, p99", "busy median, most (id)", "saturated", "shards",
-                     "moves", "peers"));
+                     "moves", "peers", "copies"));
     for (uint32_t second = 0; second < options_.seconds; ++second) {
       world_.run_for(began_ + (second + 1) * 1s - world_.now());
       measure(seconds_[second]);
@@ -72,11 +78,15 @@ class Day {
                     milliseconds(whole_.searches, 0.5), milliseconds(whole_.searches, 0.99),
                     milliseconds(whole_.fixes, 0.5), milliseconds(whole_.fixes, 0.99),
                     whole_.failed + under_way_, 100 * busy, 1e6 * busy * options_.nodes / options_.rate));
-    if (options_.trouble != Trouble::none)
-      say_(
-          fmt::format("the slowest operation after the trouble began took {} ms", slowest_in_trouble_ / 1ms));
+    const auto outside = static_cast<uint32_t>(
+        std::ranges::count_if(seconds_ | std::views::drop(options_.trouble_at), [](const Second& second) {
+          return milliseconds(second.latencies.searches, 0.99) > kSearchGate ||
+                 milliseconds(second.latencies.fixes, 0.99) > kFixGate;
+        }));
+    say_(fmt::format("from second {}: {} s outside the gates; the slowest operation took {} ms",
+                     options_.trouble_at, outside, slowest_in_trouble_ / 1ms));
     if (options_.messages) say_(tally_.table(world_.now() - began_));
-    return DayResult{whole_, slowest_in_trouble_, busy, world_.trace_hash()};
+    return DayResult{whole_, slowest_in_trouble_, outside, busy, world_.trace_hash()};
   }
 
  private:
@@ -96,12 +106,21 @@ class Day {
     for (const NodeId id : options_.troubled) {
       SimNode& node = cluster_->node(id);
       if (options_.trouble == Trouble::kill) node.crash(Crash::process);
-      if (options_.trouble == Trouble::freeze) node.crash(Crash::power);
+      if (options_.trouble == Trouble::freeze) node.pause(true);
+      if (options_.trouble == Trouble::cut) world_.isolate(id);
       node.for_each_env([&](SimEnv& env) {
         if (options_.trouble == Trouble::network) env.send_delay = 60ms;
         if (options_.trouble == Trouble::disk) env.job_time = 400ms;
         if (options_.trouble == Trouble::processor) env.processor.speed *= 0.4;
       });
+    }
+  }
+
+  void end_trouble() {
+    world_.heal();
+    for (const NodeId id : options_.troubled) {
+      cluster_->node(id).pause(false);
+      cluster_->node(id).start();
     }
   }
 
@@ -197,12 +216,19 @@ class Day {
     std::vector<size_t> peers;
     for (std::set<NodeId>& each : peers_) peers.push_back(std::exchange(each, {}).size());
     std::ranges::sort(peers);
+    uint64_t copies = 0;
+    for (NodeId node = 1; node <= options_.nodes; ++node) {
+      const uint64_t taken = cluster_->node(node).copies_taken();
+      copies += taken - std::min(taken, std::exchange(copies_[node - 1], taken));
+    }
     second.machines =
-        fmt::format("{:11.0f}%{:5.0f}% {:>5}{:10}{:8}{:7}{:8}{:6}", 100 * shares[shares.size() / 2].first,
+        fmt::format("{:11.0f}%{:5.0f}% {:>5}{:10}{:8}{:7}{:8}{:6}{:8}", 100 * shares[shares.size() / 2].first,
                     100 * shares.back().first, fmt::format("({})", shares.back().second),
                     std::ranges::count_if(shares, [](const auto& share) { return share.first > kSaturated; }),
-                    survey_.shards.size(), survey_.moves, peers[peers.size() / 2], peers.back());
-    if (surveys_.size() == 0) surveys_.spawn(survey(shares[shares.size() / 2].second));
+                    survey_.shards.size(), survey_.moves, peers[peers.size() / 2], peers.back(), copies);
+    std::erase_if(shares,
+                  [&](const auto& share) { return std::ranges::count(options_.troubled, share.second); });
+    if (surveys_.size() == 0 && !shares.empty()) surveys_.spawn(survey(shares[shares.size() / 2].second));
   }
 
   Task<> survey(NodeId asking) {
@@ -231,6 +257,7 @@ class Day {
   std::vector<std::string> tokens_;  // By tablet.
   std::vector<Second> seconds_;
   std::vector<Duration> busy_{options_.nodes};
+  std::vector<uint64_t> copies_;  // That each node has taken.
   MessageTally tally_;
   Latencies whole_;
   Duration slowest_in_trouble_{};

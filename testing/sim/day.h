@@ -15,6 +15,7 @@ enum class Trouble : uint8_t {
   processor,  // It loses 60% of its speed.
   kill,
   freeze,
+  cut,      // From the other nodes, but not from clients.
   restart,  // A planned stop and a start, of one node after another.
   surge,    // Of the traffic, which is three times as much for 15 s.
 };
@@ -32,6 +33,8 @@ struct DayOptions {
   Trouble trouble = Trouble::none;
   std::vector<NodeId> troubled{5, 6};
   uint32_t trouble_at = 10;
+  uint32_t repair_after = 20;
+  std::optional<uint32_t> back_at;  // After a kill, a freeze or a cut.
 };
 
 // Of the operations that were due in some period.
@@ -43,6 +46,7 @@ struct Latencies {
 struct DayResult {
   Latencies whole;
   Duration slowest_in_trouble{};
+  uint32_t seconds_outside = 0;  // The gates, since the trouble began.
   double mean_busy = 0;
   uint64_t trace_hash = 0;
 };

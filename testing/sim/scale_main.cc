@@ -177,12 +177,17 @@ void add_options(CLI::App& app, DayOptions& day) {
   const std::map<std::string, Trouble> troubles{
       {"network", Trouble::network}, {"disk", Trouble::disk},     {"processor", Trouble::processor},
       {"kill", Trouble::kill},       {"freeze", Trouble::freeze}, {"restart", Trouble::restart},
-      {"surge", Trouble::surge}};
+      {"surge", Trouble::surge},     {"cut", Trouble::cut}};
   app.add_option("--trouble", day.trouble,
-                 "A slow network, disk or processor, or a kill, freeze, restart or surge")
+                 "A slow network, disk or processor, or a kill, freeze, cut, restart or surge")
       ->transform(CLI::CheckedTransformer(troubles).description(""));
   app.add_option("--troubled", day.troubled, "The nodes that have it")->delimiter(',');
   app.add_option("--trouble-at", day.trouble_at, "The second in which it begins");
+  app.add_option("--repair-after", day.repair_after, "The setting, in seconds")->check(CLI::PositiveNumber);
+  app.add_option("--back-at", day.back_at, "The second in which a kill, freeze or cut ends");
+  app.add_flag("--zone")
+      ->description("The trouble is of every node in one zone of three")
+      ->excludes("--troubled");
 }
 
 }  // namespace
@@ -210,6 +215,10 @@ int main(int argc, char** argv) {
     if (play->count("--rate") == 0) day.rate *= share;
     if (play->count("--features") == 0)
       day.features = std::llround(static_cast<double>(day.features) * share);
+    if (play->count("--zone") > 0) {
+      day.troubled.clear();
+      for (varde::NodeId node = 3; node <= day.nodes; node += 3) day.troubled.push_back(node);
+    }
     const auto played = play_day(day, [](const std::string& line) {
       fmt::print("{}\n", line);
       std::fflush(stdout);

@@ -57,6 +57,12 @@ uint64_t SimNode::replicas() const {
   return count;
 }
 
+uint64_t SimNode::copies_taken() const {
+  uint64_t count = 0;
+  for (const Lane& lane : lanes_) count += lane.host ? lane.host->stats().snapshots_installed : 0;
+  return count;
+}
+
 void SimNode::for_each_group(FunctionRef<void(const Group&)> visit) const {
   for (const Lane& lane : lanes_) {
     if (lane.host) lane.host->for_each_group(visit);

@@ -42,7 +42,8 @@ class SimNode {
   void pause(bool paused);
   [[nodiscard]] Image image() const;
   [[nodiscard]] uint64_t replicas() const;
-  [[nodiscard]] bool diverged();  // It has marked a disk as one that went on alone.
+  [[nodiscard]] uint64_t copies_taken() const;  // Since it started.
+  [[nodiscard]] bool diverged();                // It has marked a disk as one that went on alone.
 
   // Its machine has rebooted, and some replica has yet to be proved current since.
   [[nodiscard]] bool doubts_its_disk() const;
