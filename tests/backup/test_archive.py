@@ -264,6 +264,20 @@ def test_one_collection_comes_into_a_running_cluster(stopped, cluster, live, sha
     assert "no collection 'paths'" in refusal(*command[:-1], "paths", "--as", "x", "--url", cluster.url)
 
 
+def test_a_collection_from_just_before_its_rules_ended_has_them(own_map, tmp_path):
+    folder = tmp_path / "archive"
+    wells = own_map.collection(
+        enforce=True, schema={"required": ["depth"], "properties": {"depth": {"type": "integer"}}}
+    )
+    start(own_map, folder, stepSeconds=15)
+    before = own_map.commit(insert(wells, point(1, 1, depth=3)))["commit"]
+    own_map.call("PATCH", f"/collections/{wells}", 200, json={"enforce": False})
+    archived(own_map, before)
+    varde("restore", folder, "--at", before, "--collection", wells, "--as", "copy", "--url", own_map.url)
+    own_map.call("POST", "/collections/copy/items", 422, json=point(2, 2))
+    wait_until(lambda: own_map.get("/collections/copy").get("enforce"))
+
+
 def test_an_undeleted_collection_reaches_the_archive(make_cluster, tmp_path):
     live, folder = Service(make_cluster(nodes=1).url), tmp_path / "archive"
     roads = live.collection()

@@ -255,6 +255,29 @@ def test_a_restore_gets_back_the_edits_that_it_lost(make_cluster, tmp_path):
     tablet.assert_equals(new, bbox=BOX)
 
 
+def test_a_file_follows_its_map_through_restores_and_no_other_map(make_cluster, tmp_path):
+    def restored(source, name):
+        varde("backup", "--url", source.url, tmp_path / name)
+        target = Service(make_cluster(nodes=1, restore=True).url)
+        varde("restore", "--url", target.url, tmp_path / name)
+        return target
+
+    home, other = (Service(make_cluster(nodes=1).url) for _ in range(2))
+    roads = other.collection(id=home.collection())
+    other.add(roads, point(2, 2, name="theirs", lanes=1))
+    stranger = restored(other, "other")
+    home.add(roads, point(1, 1, name="a", lanes=1))  # The file has nothing as old as that backup.
+    tablet = Tablet(client.Client(home.url), tmp_path / "d.gpkg", roads).check_out((0, 0, 10, 10))
+    tablet.change(None, "POINT(6 6)", name="new")
+    with pytest.raises(client.HistoryGone, match="another cluster"):
+        client.Client(stranger.url).sync(tablet.path)
+    assert set(by_name(stranger, roads)) == {"theirs"}
+
+    grandchild = restored(restored(home, "first"), "second")
+    client.Client(grandchild.url).sync(tablet.path)
+    assert set(by_name(grandchild, roads)) == {"a", "new"}
+
+
 def test_edits_do_not_reach_a_collection_that_was_made_anew(live, roads, tablet):
     tablet.change(None, "LINESTRING(1 1,2 2)", name="new")
     live.call("DELETE", f"/collections/{roads}", 204)

@@ -320,15 +320,6 @@ class _Sync:
     def _follows_restore(self, reply: Reply) -> bool:
         if not (snapshot := reply.json.get("restoredTo")):
             return False
-        old = [
-            f"/collections/{quote(collection, safe='')}/items/{quote(name, safe='')}"
-            for collection, holding in self._download.holdings.items()
-            for name, etag in holding.etags.items()
-            if etag.strip('"') <= snapshot
-        ]
-        samples = old[:: len(old) // 20 + 1]
-        if samples and all(self._transport.send("GET", path).status != 200 for path in samples * 2):
-            raise VardeError("history-gone", "this cluster was restored from another map than the file's")
         with self._ledger.transaction():
             if lost := self._ledger.go_back_to(snapshot, reply.json["resume"]):
                 self._state["batch"] = None  # It came after those, so the backup lacks it too.

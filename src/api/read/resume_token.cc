@@ -9,18 +9,22 @@ namespace {
 constexpr Format kResumeTokenFormat = 4;
 constexpr char kTag = 'm';
 
+std::string origin_text(const Catalog& catalog) { return std::to_string(origin_of(catalog.view())); }
+
 }  // namespace
 
 JsonText resume_token(const Catalog& catalog, Timestamp at) {
   if (catalog.format() < kResumeTokenFormat) return {};
-  return format_timestamp(at) + '.' + sign_bytes(catalog.view().secret, kTag, encode(at));
+  return format_timestamp(at) + '.' + origin_text(catalog) + '.' +
+         sign_bytes(catalog.view().secret, kTag, encode(at));
 }
 
 std::optional<Resumed> read_resume_token(const Catalog& catalog, std::string_view text) {
   const std::optional<Timestamp> at = parse_timestamp(take_until(text, '.'));
+  const std::string_view origin = take_until(text, '.');
   if (!at || text.empty()) return std::nullopt;
   const Result<Bytes> signed_time = verify_bytes(catalog.view().secret, kTag, "resume token", text);
-  return Resumed{*at, signed_time && *signed_time == encode(*at)};
+  return Resumed{*at, signed_time && *signed_time == encode(*at), origin == origin_text(catalog)};
 }
 
 Result<std::optional<Timestamp>> time_in(const Call& call, std::string_view parameter) {

@@ -1,5 +1,6 @@
 // A timestamp with its cluster's signature. Two restores of one backup, and the cluster that it came from,
-// can give the same timestamp to different maps, but each signs with its own secret.
+// can give the same timestamp to different maps, but each signs with its own secret. The token also
+// names their common origin.
 #pragma once
 
 #include "api/http/call.h"
@@ -12,6 +13,7 @@ JsonText resume_token(const Catalog& catalog, Timestamp at);
 struct Resumed {
   Timestamp at{};
   bool is_ours = false;
+  bool shares_origin = false;
 };
 std::optional<Resumed> read_resume_token(const Catalog& catalog, std::string_view text);  // If it is one.
 

@@ -11,6 +11,8 @@ namespace {
 constexpr Format kSyncFormat = 4;
 constexpr size_t kMostHeld = 2'000'000;  // One request must read them all.
 
+constexpr const char* kOtherCluster = "this copy was taken from another cluster";
+
 Result<OfflineCopy> parse_copy(const Call& call) {
   OfflineCopy copy{.shapes = TRY(KnownShapes::parse(call.header("varde-shapes").value_or("")))};
   std::string_view names = call.parameter("collections").value_or(""),
@@ -28,6 +30,7 @@ Result<OfflineCopy> parse_copy(const Call& call) {
     const std::optional<uint32_t> count = parse_number<uint32_t>(take_until(part, ':'));
     const std::optional<Resumed> since = read_resume_token(call.catalog, part);
     if (!count || !since) return Error{Errc::invalid, "each part of have is COUNT:RESUME, or empty"};
+    if (!since->shares_origin) return Error{Errc::history_gone, kOtherCluster};
     if (!since->is_ours) copy.foreign = std::min(since->at, copy.foreign.value_or(kForever));
     if (dataset.succession && since->is_ours && since->at < dataset.succession->since)
       return fail(Errc::deleted, "'{}' has been deleted and made anew since this copy was taken", name);
@@ -42,7 +45,7 @@ Result<OfflineCopy> parse_copy(const Call& call) {
 
 HttpResponse refuse_foreign_copy(const Call& call, Timestamp time) {
   const std::optional<Restore>& restore = call.catalog.view().restore;
-  if (!restore) return problem({Errc::history_gone, "this copy was taken from another cluster"});
+  if (!restore) return problem({Errc::history_gone, kOtherCluster});
   for (const Gap& gap : restore->earlier) {
     if (gap.contains(time)) time = gap.at;
   }

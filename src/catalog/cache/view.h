@@ -241,4 +241,9 @@ inline uint64_t cluster_digest(const CatalogView& view) {
   return view.edition == 0 ? 0 : hash128(view.secret)[0];
 }
 
+// The same for a cluster and all that are restored from it.
+inline uint64_t origin_of(const CatalogView& view) {
+  return view.history.origin != 0 ? view.history.origin : cluster_digest(view);
+}
+
 }  // namespace varde

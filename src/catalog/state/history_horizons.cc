@@ -63,7 +63,8 @@ void restore_history(CatalogState& state, const LongHistory& backed_up) {
   CatalogView& view = state.view;
   view.history = {.undo_horizon = backed_up.undo_horizon,
                   .stamped_from = std::min(backed_up.stamped_from, view.restore->at),
-                  .eras = backed_up.eras};
+                  .eras = backed_up.eras,
+                  .origin = backed_up.origin};
   if (view.format >= kResiduesFormat)
     view.definitions.residues_from =
         std::min(view.definitions.residues_from.value_or(kForever), view.restore->at);

@@ -13,7 +13,7 @@
 
 namespace varde {
 
-inline constexpr Format kHistoryFormat = 2;
+inline constexpr Format kHistoryFormat = 2, kOriginFormat = 4;
 
 // From this timestamp on, cluster time was so far ahead of the wall clocks of a majority. One begins where
 // cluster time has leapt, as over a restore or a stop, and where those clocks were set back.
@@ -45,7 +45,8 @@ struct LongHistory {
   // Operators' overrides, which may have torn commits, and whether each is mended: see
   // coordinator/backup/mender.h.
   std::map<uint64_t, bool> overrides;
-  static constexpr std::tuple kAdded{Added{3, &LongHistory::overrides}};
+  uint64_t origin = 0;  // The cluster_digest() of the cluster that began the map, if that was another.
+  static constexpr std::tuple kAdded{Added{3, &LongHistory::overrides}, Added{4, &LongHistory::origin}};
 
   [[nodiscard]] std::set<uint64_t> unmended() const {
     std::set<uint64_t> names;

@@ -96,7 +96,12 @@ Task<Status> Archives::begin_arrival(Shelved copy, Timestamp whole_from, Instant
   // The lines may have changed since, or be another cluster's.
   Collection& collection = copy.collection;
   if (collection.rules) collection.rules->not_crossed_by.clear();
-  collection.proposal.reset();
+  if (std::optional<Proposal>& proposal = collection.proposal; proposal && proposal->pending()) {
+    proposal->rules.not_crossed_by.clear();
+    proposal->id = hash64(encode(copy.restore), proposal->id);  // The original's check may be running still.
+  } else {
+    proposal.reset();
+  }
   collection.ending = {};
   co_return co_await context_.catalog.safekeep({command::BeginArrival{std::move(copy), whole_from}},
                                                deadline);
