@@ -109,6 +109,20 @@ Task<Result<Answer>> read_page(Reader& reader, const Predicate& read, View view,
                                : reader.page(read, view, from, limit, room);
 }
 
+// Which replica is to answer, and in what form.
+void choose_source(const Context& context, const Search& search, const GridBox& area, View& view) {
+  const auto& [keys, shard] = context.router.map().at(first_key(area));
+  const HostId self = context.host_clocks.self();
+  const bool follows = shard.leader != self && std::ranges::count(shard.replicas, self) > 0;
+  if (search.workspace == kLiveMap) view.from = search.from;
+  // Either way it waits for the leader and is as fresh. But searches share a grant, and no rows travel.
+  if (follows && view.from == ReadFrom::any && view.time.mode == ReadTime::Mode::fresh &&
+      keys.contains(last_key(area)) && context.router.popularity().has(shard.id, context.env.turn_began()))
+    view.from = ReadFrom::here;
+  const bool nearby = context.router.is_led_on_this_node(first_key(area)) || (follows && view.from == ReadFrom::here);
+  view.compact = (search.compact || (search.compact_from_afar && !nearby)) && context.catalog.format() >= 2;
+}
+
 }  // namespace
 
 bool needs_pinning(const Context& context, Timestamp pinned, Duration lifetime) {
@@ -232,9 +246,7 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
       began = at ? std::nullopt : std::optional(beginning());
     }
     view.ordered = search.ordered;
-    if (search.workspace == kLiveMap) view.from = search.from;
-    const bool afar = search.compact_from_afar && !context.router.is_led_on_this_node(first_key(read.area()));
-    view.compact = (search.compact || afar) && context.catalog.format() >= 2;
+    choose_source(context, search, read.area(), view);
     PageRoom room(context, session);
     room.begin();
     Result<Answer> found = co_await read_page(reader, read, view, cursor.from, search.limit, room);
