@@ -156,9 +156,16 @@ Bytes with_properties(Feature feature, BytesView properties) {
 
 Bytes project(Feature feature, std::span<const std::string> properties) {
   charge(300ns + per_kilobyte(500ns, feature.bytes().size()));
+  const auto is_wanted = [&](std::string_view name) {
+    constexpr size_t kFew = 8;  // Most names differ in length, which is quicker to see than their order.
+    return properties.size() <= kFew ? std::ranges::find(properties, name) != properties.end()
+                                     : std::binary_search(properties.begin(), properties.end(), name);
+  };
   json::ObjectWriter out;
   for (json::Members walk(properties.empty() ? "" : feature.properties()); const auto member = walk.next();) {
-    if (std::ranges::binary_search(properties, json::unquote(member->key))) out.add(*member);
+    const BytesView name = member->key.substr(1, member->key.size() - 2);
+    if (std::ranges::count(name, '\\') == 0 ? is_wanted(name) : is_wanted(json::unquote(member->key)))
+      out.add(*member);
   }
   return with_properties(feature, out.finish());
 }
