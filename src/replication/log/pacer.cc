@@ -7,6 +7,9 @@ namespace {
 
 constexpr Duration kLongestGap = 12ms;
 constexpr size_t kFullRound = 32;  // Its share of a round's cost is then small beside a proposal's own.
+// With this many it leaves sooner, since the whole gap is half of what a fix may take.
+constexpr size_t kFairRound = 4;
+constexpr Duration kFairGap = 7ms;
 // The gap grows from nothing to the longest between these shares of the loop's time.
 constexpr double kCalm = 0.3, kBusy = 0.8;
 
@@ -30,12 +33,15 @@ bool Pacer::release_if_due(bool syncing) {
   const Instant now = hub_.env.now();
   // A round sets off those of its followers. If their own timers rang just before it came, they would sync
   // twice, so a host that joined the last round is slower to begin the next.
-  const Instant alone = released_at_ + gap() + (joined_ ? gap() / 6 : 0ns);
+  const size_t commits = waiting_.size() + callers_.size();
+  const Duration own_gap = commits < kFairRound ? gap() : std::min(gap(), kFairGap);
+  const Instant alone = released_at_ + own_gap + (joined_ ? own_gap / 6 : 0ns);
   const Instant due = syncing ? released_at_ + gap() / 2 : alone;
-  if (!calling_ && now < due && waiting_.size() + callers_.size() < kFullRound) {
-    if (std::exchange(timer_set_, true)) return true;
+  if (!calling_ && now < due && commits < kFullRound) {
+    if (timer_at_ && *timer_at_ <= alone) return true;
+    timer_at_ = alone;
     timer_.start(alone - now, [this] {
-      timer_set_ = false;
+      timer_at_.reset();
       hub_.schedule_flush();
     });
     return true;
@@ -45,7 +51,7 @@ bool Pacer::release_if_due(bool syncing) {
   if (calling_) return false;
   released_at_ = now;
   joined_ = syncing;
-  timer_set_ = false;
+  timer_at_.reset();
   timer_.cancel();
   for (const GroupId group : waiting_) {
     if (Replica* replica = hub_.find(group)) replica->hurry();

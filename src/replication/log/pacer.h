@@ -30,7 +30,7 @@ class Pacer {
   bool joined_ = false;   // The last round shared a sync that was due anyway.
   Instant released_at_;
   Timer timer_;
-  bool timer_set_ = false;
+  std::optional<Instant> timer_at_;
 };
 
 }  // namespace varde::replica
