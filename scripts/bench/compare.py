@@ -6,6 +6,7 @@ packages under [bench] in scripts/packages.txt; `make compare` sees to both.
 """
 
 import argparse
+import math
 import statistics
 from collections.abc import Callable, Sequence
 from dataclasses import replace
@@ -17,13 +18,13 @@ from servers import Database, Postgis, Report, Setup, Varde, postgis, varde
 CLIENTS_PER_CORE = 32  # Enough to saturate it.
 POOLS = (1, 2, 4, 8, 16)
 # Long edits as the mix has them at 20,000 operations a second. PostGIS is spared them.
-LONG_EDITS = ("--edits", 880)
+LONG_EDITS = ("--edits", 880, "--opening", 5)
 
 # The first open-loop trial offers each database this share of its own closed-loop peak.
 FIRST_SHARE, STEP = 0.6, 0.15
-# Long enough for the long edits to open, which in real use they do over an hour.
-# Their number grows with the rate, so above this rate the time does too.
-TRIAL_WARM_UP, WARM_UP_RATE = 15, 20_000
+# The long edits open before the warm-up, since in real use that work is spread over an hour.
+# Their number grows with the rate, so they get a second for each this many operations a second.
+OPENING_RATE = 4000
 # Short trials find the limit roughly. Only a long one counts, and each failure lowers the rate this much.
 STEP_DOWN = 0.07
 LATE_MS = 2  # A generator whose own p99 is above this takes too much of the gates.
@@ -141,8 +142,8 @@ class Comparison:
 
     def trial(self, database: Database, rate: float, seconds: int) -> Report:
         print(f"\n== {database.name}: {rate:.0f} a second for {seconds} s", flush=True)
-        warm_up = self.given.trial_warm_up or round(TRIAL_WARM_UP * max(1, rate / WARM_UP_RATE))
-        timing = ("--seconds", seconds, "--warm-up", warm_up)
+        opening = math.ceil(rate / OPENING_RATE)
+        timing = ("--seconds", seconds, "--opening", opening, "--warm-up", self.given.trial_warm_up)
         return database.bench(*timing, "--rate", round(rate, -2))[0]
 
     def highest_rate(self, database: Database, peak: float, curve: list[Report]) -> float:
@@ -210,7 +211,7 @@ def main() -> None:
     parser.add_argument("--plot", type=Path, help="write latency against throughput to this SVG file")
     parser.add_argument("--trials", type=int, default=5, help="short open loops of each [%(default)s]")
     parser.add_argument("--trial-seconds", type=int, default=15, help="of a short one [%(default)s]")
-    parser.add_argument("--trial-warm-up", type=int, help="in seconds [15 for each 20,000 a second]")
+    parser.add_argument("--trial-warm-up", type=int, default=10, help="in seconds [%(default)s]")
     parser.add_argument("--long-trials", type=int, default=5, help="of each, at most [%(default)s]")
     parser.add_argument("--long-seconds", type=int, default=120, help="of a long one [%(default)s]")
     parser.add_argument("--only", nargs="+", choices=PARTS, default=PARTS, help="just these parts")

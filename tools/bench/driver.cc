@@ -29,16 +29,22 @@ double to_seconds(Duration duration) { return std::chrono::duration<double>(dura
 struct Schedule {
   Instant start, measure_from, end;
   int64_t measure_from_unix = 0;
+  Instant opening_from, opening_end;  // Of the first long edits.
 };
 
 // Measuring starts on a whole second of the wall clock, so that timelines of several machines line up.
 Schedule plan_schedule(const LoadOptions& options) {
   const double unix_now = to_seconds(std::chrono::system_clock::now().time_since_epoch());
   const double start = options.start_at ? static_cast<double>(*options.start_at) : unix_now + 0.3;
-  const double measure_from = std::ceil(start + options.warm_up_seconds);
+  const double measure_from = std::ceil(start + options.opening_seconds + options.warm_up_seconds);
   const Instant from = now() + from_seconds(measure_from - unix_now);
-  return {from - from_seconds(options.warm_up_seconds), from, from + from_seconds(options.seconds),
-          static_cast<int64_t>(measure_from)};
+  const Instant warm_up = from - from_seconds(options.warm_up_seconds);
+  return {.start = warm_up,
+          .measure_from = from,
+          .end = from + from_seconds(options.seconds),
+          .measure_from_unix = static_cast<int64_t>(measure_from),
+          .opening_from = warm_up - from_seconds(options.opening_seconds),
+          .opening_end = options.opening_seconds > 0 ? warm_up : from};
 }
 
 // One thread's share of the load.
@@ -170,15 +176,14 @@ class Lane : Stopwatch {
     fixed ? succeeded(operation, due) : failed(due, fixed.error());
   }
 
-  // The first edits open during the warm-up, with only part of their lifetime left, so that they land at
-  // the steady rate from the start.
+  // The first edits have only part of their lifetime left, so that they land at the steady rate at once.
   Async<> keep_an_edit_open() {
     Random& random = edit_traffic_.random();
     const Duration lifetime = from_seconds(options_.traffic.edit_seconds);
-    Instant next = schedule_.start + random.between({}, schedule_.measure_from - schedule_.start);
+    Instant next = schedule_.opening_from + random.between({}, schedule_.opening_end - schedule_.opening_from);
     for (Duration left = random.between({}, lifetime); co_await wait_until(next); left = lifetime) {
       const Instant start = now();
-      edit_traffic_.set_time(start - schedule_.start);
+      edit_traffic_.set_time(std::max(start, schedule_.start) - schedule_.start);
       EditClock clock(*this, left);
       const Status done = co_await target_->edit(edit_traffic_.edit(), edit_traffic_, clock);
       if (!done)

@@ -74,6 +74,10 @@ void add_benchmark_options(CLI::App& command, BenchmarkOptions& options) {
   command.add_option("--seconds", load.seconds, "How long to measure")->check(CLI::Range(1.0, 1e7));
   command.add_option("--warm-up", load.warm_up_seconds, "Seconds of load before that")
       ->check(CLI::Range(0.0, 1e7));
+  command
+      .add_option("--opening", load.opening_seconds,
+                  "Seconds before the warm-up in which the long edits open; with 0 they open during it")
+      ->check(CLI::Range(0.0, 1e7));
   command.add_option("--threads", load.threads, "Of the load generator; the same for all parts")
       ->check(CLI::Range(1, 256));
   command.add_option("--seed", load.seed, "Of the operations; the same for all parts")->default_str("fresh");
