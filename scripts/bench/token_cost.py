@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""Runs the mix by turns with one token and with many, on three nodes with TLS."""
+"""Runs the mix by turns with one token and with many, on three nodes with TLS.
+
+It leaves out the long edits, which have one token either way and would only dilute the difference.
+"""
 
 import argparse
 import os
@@ -79,7 +82,7 @@ def main() -> None:
         def per_cpu(name: str, seconds: int) -> float:
             file = Path(cluster.folder / "tokens")
             file.write_text("\n".join(crowds[name]))
-            load = ["--clients", 96, "--edits", 880, "--warm-up", 1, "--seconds", seconds]
+            load = ["--clients", 96, "--edits", 0, "--warm-up", 1, "--seconds", seconds]
             [report] = cluster.bench(*load, "--accounts", file)
             if report["failed"]:
                 raise RuntimeError(f"{report['failed']} operations failed with {name}")

@@ -4,6 +4,7 @@
 
 #include "check/approval.h"
 #include "check/draw.h"
+#include "check/local_editor.h"
 
 namespace varde::check {
 namespace {
@@ -140,9 +141,11 @@ Task<bool> has_editors(User& user) {
 
 Task<> work_in_teams(User& owner) {
   const HttpRequest create = post("/collections", fmt::format(R"({{"id":"{}"}})", kCollection));
+  LocalEditor local(owner);
   for (bool ready = false; !owner.recorder().stopping; co_await owner.think(ready ? 10 : 100)) {
     ready = ready || (co_await has_editors(owner) && (co_await owner.ask(create, {201, 409})).status != 0);
     if (ready) co_await Team(owner).run();
+    if (ready && !owner.recorder().stopping) co_await local.step();
   }
 }
 

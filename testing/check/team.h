@@ -5,7 +5,8 @@
 
 namespace varde::check {
 
-// Until the run stops. It needs set_up_approval(), and waits for a cluster that has editors.
+// By turns with a LocalEditor, until the run stops. It needs set_up_approval(), and waits for a cluster that
+// has editors.
 Task<> work_in_teams(User& owner);
 
 }  // namespace varde::check
