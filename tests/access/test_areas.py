@@ -113,8 +113,10 @@ def test_an_import(staff, roads, local, tmp_path):
     for done in (load("new", THERE, check=False), load("far", HERE, "--upsert", check=False)):
         assert done.returncode != 0 and "lacks the role editor where it" in done.stderr
     load("newer", HERE, check=True)
+    local = staff.hire(f"local-{roads}", role="editor", collections=[roads])
+    load("new", THERE, check=True)
     exported = local.run("export", "--collection", roads).stdout
-    assert set(contents(staff, roads)) == {"far", "near", "newer"} and "newer" in exported
+    assert set(contents(staff, roads)) == {"far", "near", "new", "newer"} and "newer" in exported
 
 
 def test_a_sync(staff, roads, local, tmp_path, monkeypatch):
@@ -177,3 +179,27 @@ def test_a_revert(staff, roads, local):
     undo = revert(staff.root.commit(update(roads, "near", a=1))["commit"], 201)
     local.post(f"/workspaces/{undo['id']}/commit")
     assert contents(staff, roads)["near"]["properties"] == {"name": "near"}
+
+
+def test_a_repeat_after_a_loss_of_rights_is_not_taken_for_the_first_result(staff, roads):
+    def grant(*options):
+        staff.root.run("group", "set", "waning", *options)
+
+    grant("--role=editor")
+    member = staff.hire("waning-member", groups=["waning"])
+    key, new = {"Idempotency-Key": "once"}, point(*THERE) | {"id": "new"}
+    requests = {"/transactions": {"writes": [insert(roads, new)]}, f"/collections/{roads}/items": new | {"id": 2}}
+    first = {path: member.call("POST", path, None, json=body, headers=key) for path, body in requests.items()}
+    db = client.Client(member.url, token=lambda: member.secret, ca_file=member.authority)
+    for rights, gives_the_result in [
+        (["--role=editor", "--area=10,60,11,61"], True),
+        (["--role=editor", "--collections=another"], False),
+        (["--role=reader"], False),
+    ]:
+        grant(*rights)
+        for path, body in requests.items():
+            repeat = member.call("POST", path, None, json=body, headers=key)
+            assert first[path].ok and (repeat.text == first[path].text) == gives_the_result
+            if not gives_the_result:
+                with pytest.raises(client.OutcomeUnknown):
+                    db._transport.send("POST", path, body, tries=client.transport.Tries("once", in_doubt=True))

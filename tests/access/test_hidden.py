@@ -123,3 +123,20 @@ def test_anonymous_reading_begins_and_ends(staff, secret):
     staff.bearer("wrong").get(items, 401)
     secret.root.run("group", "remove", "anonymous")
     nobody.get(items, 401)
+
+
+@pytest.mark.parametrize("agent", ["Mozilla/5.0 QGIS/34400/Debian", "GDAL/3.6.2", "OWSLib"])
+def test_no_profile_shows_it(secret, agent):
+    secret.outsider.http.headers["User-Agent"] = agent
+    for path in ("", "/api", "/conformance", "/collections", f"/collections/{secret.roads}/items"):
+        secret.absent_from(secret.outsider.get(path))
+    for path in ("", "/items", "/items/1", "/schema", "/queryables"):
+        secret.outsider.get(f"/collections/{secret.name}{path}", 404)
+
+
+def test_its_name_says_nothing_of_a_predecessor(secret):
+    secret.root.call("DELETE", f"/collections/{secret.name}", 204)
+    key = {"Idempotency-Key": "first"}
+    for name in (secret.name, "nothing"):
+        refusal = secret.outsider.commit(insert(name, point(1, 1)), status=404, headers=key)
+        assert refusal["detail"].endswith(f"there is no collection '{name}'")

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, Literal
 from urllib.parse import quote
@@ -31,6 +31,7 @@ class Client(Definitions, History, Map):
     crs: of the coordinates that go in and come out, such as "EPSG:25833". By default longitude, latitude.
         East always comes first, as in Shapely and GeoPandas, whatever the system's official order.
     token, ca_file: an account's token and a certificate authority. By default VARDE_TOKEN and VARDE_CA.
+        For tokens that expire, pass a function that gives the current one. It is called for each request.
     session: another client's `session`, to see all that it saw.
     patience: for how many seconds to go on retrying a request.
     route: False keeps to the given addresses, as behind a proxy.
@@ -40,7 +41,7 @@ class Client(Definitions, History, Map):
         self,
         *urls: str,
         crs: str | None = None,
-        token: str | None = None,
+        token: str | Callable[[], str] | None = None,
         ca_file: str | None = None,
         session: str = "",
         patience: float = 30,
@@ -48,8 +49,7 @@ class Client(Definitions, History, Map):
     ) -> None:
         token = os.environ.get("VARDE_TOKEN") if token is None else token
         ca_file = os.environ.get("VARDE_CA") if ca_file is None else ca_file
-        headers = {"Authorization": f"Bearer {token}"} if token else {}
-        super().__init__(Transport(urls, headers, ca_file or None, patience, route), "", crs)
+        super().__init__(Transport(urls, {}, ca_file or None, patience, route, token or ""), "", crs)
         self._transport.session = session
 
     def __enter__(self) -> Client:

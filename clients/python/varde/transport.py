@@ -46,7 +46,8 @@ class Reply:
     @property
     def was_let_in(self) -> bool:
         """Otherwise it says nothing of an earlier try. A refusal without a code is a proxy's."""
-        return self.status < 300 or (self.status != 401 and "code" in self.json)
+        is_barred = self.status == 401 or "WWW-Authenticate" in self.headers
+        return self.status < 300 or (not is_barred and "code" in self.json)
 
     def checked(self) -> Json:
         if self.status >= 300:
@@ -115,6 +116,7 @@ class Transport:
         ca_file: str | None,
         patience: float,
         route: bool,
+        token: str | Callable[[], str] = "",
     ) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError(f"expected the http:// or https:// address of a node, not {urls!r}")
@@ -125,7 +127,7 @@ class Transport:
         self.session = ""
         self.routes = Routes(urls)
         self._cluster = ""  # As the given nodes name it. A learnt address may lead to another.
-        self._route = route
+        self._route, self._token = route, token
         self._nodes_due = 0.0
         self._headers = {"Content-Type": "application/json", **headers}
         self._tls = (
@@ -234,12 +236,13 @@ class Transport:
         """Raises Unavailable if the node did nothing, and OutcomeUnknown if it may have."""
         if self._connecting:
             self._connecting.join()
+        token = self._token() if callable(self._token) else self._token
         connection = self._connect(url)
         sent = self.session
         session = {"Varde-Session": sent} if sent else {}
         headers = {**self._headers, **session, **headers, "Content-Length": str(len(payload))}
-        if not url.startswith("https:"):
-            headers.pop("Authorization", None)  # Others could read it.
+        if token and url.startswith("https:"):  # Otherwise others could read it.
+            headers["Authorization"] = f"Bearer {token}"
         if self._cluster and not self.routes.is_seed(url):
             headers["Varde-Cluster"] = self._cluster
         try:

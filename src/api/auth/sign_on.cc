@@ -107,6 +107,7 @@ Task<> SignOn::keep_keys() {
     if (!keys) {
       spdlog::warn("the issuer's keys stay as they were: {}", keys.error().detail);
     } else if (*keys != issuer->keys) {
+      spdlog::info("the issuer's keys have changed");
       AccessChange change{AccessChange::SetKeys{issuer->url, *keys}};
       std::ignore = co_await services_.admin.change_access(std::move(change), env.now() + kCatalogPatience);
     }

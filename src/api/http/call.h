@@ -42,6 +42,7 @@ struct Call : Services {
   const Profile* profile = &plain_profile();
   RecentSteps* recent_steps = nullptr;  // This host's.
   Callers* callers = nullptr;           // Likewise, with `access`.
+  bool is_barred = false;               // By its rights, and before its retry key was looked up.
   std::string logged;                   // How the log of administrators' actions names it, if at all.
 
   // From the path, decoded.

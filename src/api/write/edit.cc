@@ -191,6 +191,8 @@ Task<Result<Edit>> Edit::refuse(Error why, Read read) {
 // An earlier try may have been committed before the deletion, also to other collections. To give its
 // result, the request must be read as it was then.
 Result<Dataset> Edit::deleted_dataset(std::string_view collection, Error missing) {
+  call_->is_barred = !call_->session.may_read(collection);
+  if (call_->is_barred) return missing;
   missing_ = {std::string(collection), missing};
   const Tombstone* tombstone = call_->catalog.view().last_tombstone(collection);
   if (tombstone == nullptr || transaction.retry_key.empty()) return missing;
