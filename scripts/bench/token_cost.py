@@ -88,7 +88,7 @@ def main() -> None:
                 raise RuntimeError(f"{report['failed']} operations failed with {name}")
             return float(report["perCpuSecond"])
 
-        first = [per_cpu("many JWTs", given.seconds) for _ in range(4)]
+        first = [per_cpu("many JWTs", 15) for _ in range(4)]  # Until each node has seen nearly all of them.
         rounds = [
             {name: per_cpu(name, given.seconds) for name in random.sample(list(crowds), len(crowds))}
             for _ in range(given.repeats)

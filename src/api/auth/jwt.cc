@@ -18,6 +18,9 @@ constexpr double kLastSecond = 9e9;   // Of those that a Timestamp holds.
 constexpr std::array<std::string_view, 9> kAlgorithms{"RS256", "RS384", "RS512", "PS256", "PS384",
                                                       "PS512", "ES256", "ES384", "ES512"};
 
+// Or TLS on this thread would take them for its own.
+constexpr auto kForgetErrors = [] { ERR_clear_error(); };
+
 Error refused(std::string_view why) { return fail(Errc::unauthenticated, "the token {}", why); }
 
 std::string_view text_of(simdjson::simdjson_result<JsonElement> member) {
@@ -43,7 +46,7 @@ std::optional<Timestamp> date_of(simdjson::simdjson_result<JsonElement> member) 
 }
 
 // Returns Claims::key. It neither trusts nor fetches a key that the token itself names.
-Result<uint64_t> check_signature(cjose_jws_t* jws, const Issuer& issuer) {
+Result<uint64_t> check_signature(cjose_jws_t* jws, const ReadyIssuer& issuer) {
   cjose_header_t* header = cjose_jws_get_protected(jws);
   const char* algorithm = cjose_header_get(header, CJOSE_HDR_ALG, nullptr);
   if (algorithm == nullptr || std::ranges::count(kAlgorithms, algorithm) == 0)
@@ -51,13 +54,11 @@ Result<uint64_t> check_signature(cjose_jws_t* jws, const Issuer& issuer) {
   const cjose_jwk_kty_t type = algorithm[0] == 'E' ? CJOSE_JWK_KTY_EC : CJOSE_JWK_KTY_RSA;
   const char* id = cjose_header_get(header, CJOSE_HDR_KID, nullptr);
   bool is_known = false;
-  for (const SigningKey& key : signing_keys_in(issuer.keys)) {
+  for (const SigningKey& key : issuer.signing_keys) {
     if (id != nullptr && key.id != id) continue;
     is_known = id != nullptr;
-    const std::unique_ptr<cjose_jwk_t, decltype(&cjose_jwk_release)> jwk(
-        cjose_jwk_import(key.jwk.data(), key.jwk.size(), nullptr), cjose_jwk_release);
-    if (jwk && cjose_jwk_get_kty(jwk.get(), nullptr) == type && cjose_jws_verify(jws, jwk.get(), nullptr))
-      return hash64(key.jwk);
+    if (cjose_jwk_get_kty(key.key.get(), nullptr) == type && cjose_jws_verify(jws, key.key.get(), nullptr))
+      return key.hash;
   }
   if (is_known) return refused("has a wrong signature");
   return Error{Errc::not_found, "the token is signed with none of the issuer's keys"};
@@ -90,21 +91,23 @@ Result<Claims> read_claims(const std::string& text, const Issuer& issuer, Timest
 }  // namespace
 
 std::vector<SigningKey> signing_keys_in(std::string_view key_set) {
+  const Finally cleanup(kForgetErrors);
   JsonParser parser;
   std::vector<SigningKey> keys;
   JsonArray all;
   if (parser.parse(key_set.data(), key_set.size())["keys"].get(all) != simdjson::SUCCESS) return keys;
   for (const JsonElement key : all) {
     const std::string_view type = text_of(key["kty"]);
-    if ((type == "RSA" || type == "EC") && text_of(key["use"]) != "enc")
-      keys.push_back({std::string(text_of(key["kid"])), simdjson::minify(key)});
+    if ((type != "RSA" && type != "EC") || text_of(key["use"]) == "enc") continue;
+    const std::string text = simdjson::minify(key);
+    if (cjose_jwk_t* imported = cjose_jwk_import(text.data(), text.size(), nullptr))
+      keys.push_back({std::string(text_of(key["kid"])), hash64(text), {imported, cjose_jwk_release}});
   }
   return keys;
 }
 
-Result<Claims> verify_jwt(const std::string& token, const Issuer& issuer, Timestamp now) {
-  const Finally forget_errors(
-      [] { ERR_clear_error(); });  // Or TLS on this thread would take them for its own.
+Result<Claims> verify_jwt(const std::string& token, const ReadyIssuer& issuer, Timestamp now) {
+  const Finally cleanup(kForgetErrors);
   const std::unique_ptr<cjose_jws_t, decltype(&cjose_jws_release)> jws(
       cjose_jws_import(token.data(), token.size(), nullptr), cjose_jws_release);
   uint8_t* text = nullptr;

@@ -43,16 +43,17 @@ void SignOn::follow_catalogue() {
   const CatalogView& view = services_.catalog.view();
   if (std::exchange(edition_, view.rights_edition) == view.rights_edition) return;
   const std::optional<Issuer>& issuer = view.access.issuer;
-  if (issuer_ && *issuer_ == issuer) return;
+  if (issuer_ && issuer && *issuer == *issuer_) return;
   const auto terms = [](const Issuer& of) {
     return std::tie(of.url, of.audience, of.user_claim, of.groups_claim);
   };
+  const auto ready = issuer ? std::make_shared<const ReadyIssuer>(*issuer) : nullptr;
   std::set<uint64_t> standing;
-  if (issuer && issuer_ && terms(*issuer) == terms(*issuer_)) {
-    for (const SigningKey& key : signing_keys_in(issuer->keys)) standing.insert(hash64(key.jwk));
+  if (ready && issuer_ && terms(*ready) == terms(*issuer_)) {
+    for (const SigningKey& key : ready->signing_keys) standing.insert(key.hash);
   }
   erase_if(verified_, [&](const auto& token) { return !standing.contains(token.second.key); });
-  issuer_ = issuer ? std::make_shared<const Issuer>(*issuer) : nullptr;
+  issuer_ = ready;
 }
 
 const Claims* SignOn::known(const TokenDigest& digest) {
@@ -63,7 +64,7 @@ const Claims* SignOn::known(const TokenDigest& digest) {
 
 Task<Status> SignOn::verify_by_cached_keys(const std::string& token) {
   for (follow_catalogue(); issuer_;) {
-    const std::shared_ptr<const Issuer> issuer = issuer_;
+    const std::shared_ptr<const ReadyIssuer> issuer = issuer_;
     auto check = [token, issuer, now = services_.env.wall_clock()] {
       return verify_jwt(token, *issuer, now);
     };
@@ -101,7 +102,7 @@ Task<> SignOn::keep_keys() {
     const bool is_wanted = co_await wanted_.wait_until(env.now() + kKeysInterval);
     erase_if(verified_, [now = env.wall_clock()](const auto& token) { return token.second.expires <= now; });
     follow_catalogue();
-    const std::shared_ptr<const Issuer> issuer = issuer_;
+    const std::shared_ptr<const ReadyIssuer> issuer = issuer_;
     if (!issuer || (!is_wanted && !services_.catalog.leading())) continue;
     const Result<std::string> keys = co_await fetch_keys(env, *services_.access, *issuer);
     if (!keys) {

@@ -31,8 +31,8 @@ class SignOn {
   Task<> keep_keys();
 
   Services services_;
-  uint64_t edition_ = 0;                  // The catalogue's rights_edition,
-  std::shared_ptr<const Issuer> issuer_;  // and its issuer then.
+  uint64_t edition_ = 0;                       // The catalogue's rights_edition,
+  std::shared_ptr<const ReadyIssuer> issuer_;  // and its issuer then.
   ByToken<Claims> verified_;
   size_t verifying_ = 0;
   bool resting_ = false;  // After a fetch, so that made-up key ids cannot flood the issuer.
