@@ -1,16 +1,16 @@
 #include "map/rules/shape.h"
 
-#define GEOS_USE_ONLY_R_API
-#include <geos_c.h>
-
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "base/allowance.h"
 #include "map/geo/edges.h"
 #include "map/geo/exact.h"
+#include "map/geo/geos.h"
 
 namespace varde::rules {
 namespace {
+
+using namespace geos;
 
 // Against a larger shape, an index of its edges first rules out the many that only lie in its box.
 constexpr size_t kVerticesWorthAnIndex = 64;
@@ -22,70 +22,6 @@ constexpr size_t kMostCrossings = kMostForGeometry / kCrossing;
 // An edge that crosses a polygon's has a part inside it, unless another ring touches at that very point.
 constexpr size_t kCrossingsThatTell = 16;
 constexpr size_t kVerticesInAStretch = 16;
-
-class Geos {
- public:
-  static GEOSContextHandle_t handle() { return of_this_thread().handle_; }
-  static const std::string& last_error() { return of_this_thread().error_; }
-
-  Geos(const Geos&) = delete;
-  Geos& operator=(const Geos&) = delete;
-
- private:
-  Geos() {
-    const auto note = [](const char* message, void* error) { *static_cast<std::string*>(error) = message; };
-    GEOSContext_setErrorMessageHandler_r(handle_, note, &error_);
-    // GEOS catches what this throws and reports a failure, so the next spend() has to throw it again.
-    [[maybe_unused]] static GEOSInterruptCallback* const earlier =
-        GEOS_interruptRegisterCallback([] { spend({}); });
-  }
-  ~Geos() { GEOS_finish_r(handle_); }
-  static Geos& of_this_thread() {
-    thread_local Geos geos;
-    return geos;
-  }
-
-  GEOSContextHandle_t handle_ = GEOS_init_r();
-  std::string error_;
-};
-
-struct Destroy {
-  void operator()(GEOSGeometry* geometry) const { GEOSGeom_destroy_r(Geos::handle(), geometry); }
-  void operator()(const GEOSPreparedGeometry* index) const {
-    GEOSPreparedGeom_destroy_r(Geos::handle(), index);
-  }
-  void operator()(char* text) const { GEOSFree_r(Geos::handle(), text); }
-};
-template <class T>
-using Owned = std::unique_ptr<T, Destroy>;
-
-// GEOS builds whatever check_shape() accepts. The caller owns the result.
-GEOSGeometry* build(const Geometry& geometry) {
-  GEOSContextHandle_t geos = Geos::handle();
-  const auto vertices = [&](const Path& path) {
-    return GEOSCoordSeq_copyFromBuffer_r(geos, &path.front().x, path.size(), /*hasZ=*/1, /*hasM=*/0);
-  };
-  std::vector<GEOSGeometry*> parts;
-  GEOSGeometry* built = nullptr;
-  if (geometry.type == GeometryType::point) {
-    built = GEOSGeom_createPoint_r(geos, vertices(geometry.paths.front()));
-  } else if (geometry.type == GeometryType::line_string) {
-    built = GEOSGeom_createLineString_r(geos, vertices(geometry.paths.front()));
-  } else if (geometry.type == GeometryType::polygon) {
-    for (const Path& ring : geometry.paths)
-      parts.push_back(GEOSGeom_createLinearRing_r(geos, vertices(ring)));
-    built = GEOSGeom_createPolygon_r(geos, parts.front(), parts.data() + 1, parts.size() - 1);
-  } else {
-    for (const Geometry& part : geometry.parts) {
-      if (envelope(part)) parts.push_back(build(part));
-    }
-    const int wkb_number = static_cast<int>(geometry.type);
-    static_assert(GEOS_MULTIPOLYGON == static_cast<int>(GeometryType::multi_polygon));
-    built = GEOSGeom_createCollection_r(geos, wkb_number, parts.data(), parts.size());
-  }
-  VARDE_CHECK(built != nullptr);
-  return built;
-}
 
 // Even a box without area can have a point in common with another's interior.
 bool reaches_into(const Box& box, const Box& interior) {

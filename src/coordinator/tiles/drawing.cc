@@ -1,0 +1,203 @@
+#include "coordinator/tiles/drawing.h"
+
+#include "coordinator/search/reader.h"
+#include "map/feature/json.h"
+#include "map/tile/canvas.h"
+#include "map/tile/tracing.h"
+
+namespace varde {
+namespace {
+
+using namespace tile;
+
+constexpr Weight kLeastWeight = 256;
+constexpr Weight kMostThatDivides = kLightTile / 12;  // A few huge features must not divide a tile without end.
+constexpr Weight kHeaviestDetail = 48 << 20;
+constexpr size_t kMostDetailBytes = 8 << 20;
+constexpr uint32_t kDeepestDivision = 20;
+constexpr uint32_t kPageRows = 4096;
+constexpr double kMargin = double(kBuffer) / kExtent, kDetailTolerance = 1;
+constexpr Duration kFinishing = 5ms, kKilobyteOfProperties = 5us;
+
+Weight weight_of(Feature feature) { return std::max<Weight>(feature.bytes().size(), kLeastWeight); }
+
+// The pages of a search. They come in the order of the map, so the same features give the same bytes.
+class Pages {
+ public:
+  Pages(Database& database, Session& session, WorkspaceId workspace, const Look& look, Query query)
+      : database_(database),
+        session_(session),
+        search_{.workspace = workspace, .query = std::move(query), .limit = kPageRows, .track = false, .ordered = true, .storage = look.storage} {}
+
+  [[nodiscard]] bool ended() const { return drawing.at != kNever && search_.cursor.empty(); }
+
+  Task<Status> read() {
+    Page page = CO_TRY(co_await database_.search(session_, search_));
+    search_.cursor = std::move(page.next);
+    drawing.at = page.snapshot;
+    for_each_row(page.rows, [&](Feature feature, Timestamp /*version*/) { drawing.weight += weight_of(feature); });
+    held.push_back(std::move(page.rows));
+    co_return Done{};
+  }
+
+  Drawing drawing;
+  std::vector<Bytes> held;
+
+ private:
+  Database& database_;
+  Session& session_;
+  Search search_;
+};
+
+// Takes features through the filter and into a tile's units.
+class Pen {
+ public:
+  using Draw = FunctionRef<void(Feature, Figure, BytesView properties)>;
+
+  static Task<Result<Pen>> of(const Context& context, const Look& look, TileId id, std::optional<uint32_t> canvas_extent) {
+    const Chart chart = CO_TRY(Chart::of(look.storage));
+    Pen pen(context.env, canvas_extent ? Tracing(id, chart, *canvas_extent, *canvas_extent, Canvas::kTolerance, Canvas::kSmallestShape)
+                                       : Tracing(id, chart, kExtent, kBuffer, kDetailTolerance));
+    if (!look.filter.empty()) pen.filter_ = CO_TRY(co_await context.compiler.compile(filter_of(look)));
+    if (look.fields || canvas_extent) pen.keys_.emplace();
+    for (const std::string& field : look.fields.value_or(std::vector<std::string>())) pen.keys_->push_back(json::quote(field));
+    co_return pen;
+  }
+
+  Task<> draw(const std::vector<Bytes>& pages, Draw draw) {
+    Meter meter(env_);
+    for (BytesView rows : pages) {
+      while (!rows.empty()) {
+        if (meter.spent()) co_await meter.refill();
+        const Feature feature = take_row(rows).first;
+        const Duration cost = tracing_.cost(feature) + (filter_ ? filter_->cost(feature) : 0ns), before = spent_so_far();
+        std::optional<std::vector<Figure>> figures;
+        if (!is_too_long(env_, cost)) {
+          figures = spending_at_most(allowance_on_the_loop(env_), [&] { return trace(feature); });
+          charge(cost + spent_so_far() - before);
+        }
+        if (!figures) {
+          auto job = [pen = *this, bytes = Bytes(feature.bytes())] { return pen.trace(Feature(bytes)); };
+          figures = co_await run_whole(env_, Duration::max(), std::move(job));
+        }
+        for (Figure& figure : *figures) draw(feature, std::move(figure), shown(feature.properties()));
+      }
+    }
+  }
+
+ private:
+  Pen(Env& env, Tracing tracing) : env_(env), tracing_(tracing) {}
+
+  [[nodiscard]] std::vector<Figure> trace(Feature feature) const {
+    return !filter_ || filter_->matches(feature) ? tracing_.trace(feature) : std::vector<Figure>();
+  }
+
+  BytesView shown(BytesView properties) {
+    if (keys_ && keys_->empty()) return {};
+    charge(per_kilobyte(kKilobyteOfProperties, properties.size()));
+    if (!keys_) return properties;
+    json::ObjectWriter chosen;
+    for (json::Members members(properties); const std::optional<json::Member> member = members.next();) {
+      if (std::ranges::count(*keys_, member->key) > 0) chosen.add(*member);
+    }
+    return shown_ = chosen.finish();
+  }
+
+  Env& env_;
+  Tracing tracing_;
+  std::optional<Predicate> filter_;
+  std::optional<std::vector<Bytes>> keys_;
+  Bytes shown_;
+};
+
+Task<> write(Pen& pen, const std::vector<Bytes>& pages, MvtWriter& writer) {
+  co_await pen.draw(pages, [&](Feature feature, const Figure& figure, BytesView properties) {
+    const BytesView chosen = feature.client_id();
+    writer.add(figure, properties, chosen.empty() ? format_id(feature.id()) : name_of_client_id(chosen));
+  });
+}
+
+Task<> paint(Pen& pen, const std::vector<Bytes>& pages, Canvas& canvas) {
+  co_await pen.draw(pages, [&](Feature feature, Figure figure, BytesView properties) {
+    canvas.add(feature.id(), std::move(figure), properties);
+  });
+}
+
+}  // namespace
+
+Query filter_of(const Look& look) {
+  return {.collection = look.collection, .filter = look.filter, .filter_frame = FilterFrame{.coordinates = {.storage = look.storage}}};
+}
+
+Result<Query> query_of(const Look& look, TileId id, double margin) {
+  constexpr uint32_t kCoversAreTightFrom = 8;
+  const FramedBox given{id.degrees(margin).clipped(kWorld), {.storage = look.storage}};
+  const Area area = TRY(Area::of(given.box, given.frame));
+  Query query{.collection = look.collection, .bbox = area.cover()};
+  if (!area.is_in_storage() && (id.zoom < kCoversAreTightFrom || query.bbox == kWholePlane)) query.foreign_bbox = given;
+  return query;
+}
+
+Task<Result<std::optional<Drawing>>> Draughtsman::light_tile(Session& session, WorkspaceId workspace, const Look& look, TileId id) {
+  Pages pages(database_, session, workspace, look, CO_TRY(query_of(look, id, kMargin)));
+  std::unique_ptr<Reservation> room;
+  while (!pages.ended()) {
+    if (pages.held.size() == 1) room = CO_TRY(co_await database_.reserve(kLightTile, context_.deadline()));
+    CO_TRY(co_await pages.read());
+    if (pages.drawing.weight > kLightTile) co_return std::nullopt;
+  }
+  MvtWriter writer;
+  Pen pen = CO_TRY(co_await Pen::of(context_, look, id, std::nullopt));
+  co_await write(pen, pages.held, writer);
+  pages.drawing.bytes = writer.finish(look.layer);
+  if (pages.drawing.bytes.size() <= kMostPictureBytes) co_return std::move(pages.drawing);
+
+  Canvas canvas(kExtent);
+  Pen coarse = CO_TRY(co_await Pen::of(context_, look, id, kExtent));
+  co_await paint(coarse, pages.held, canvas);
+  auto finish = [canvas = std::move(canvas), layer = look.layer]() mutable { return std::move(canvas).tile(layer); };
+  pages.drawing.bytes = co_await run_whole(context_.env, kFinishing, std::move(finish));
+  co_return std::move(pages.drawing);
+}
+
+Task<Result<std::optional<Drawing>>> Draughtsman::detailed_tile(Session& session, WorkspaceId workspace, const Look& look, TileId id) {
+  const Instant deadline = context_.deadline();
+  Pages pages(database_, session, workspace, look, CO_TRY(query_of(look, id, kMargin)));
+  Pen pen = CO_TRY(co_await Pen::of(context_, look, id, std::nullopt));
+  MvtWriter writer;
+  std::unique_ptr<Reservation> room;
+  while (!pages.ended()) {
+    if (context_.env.now() > deadline) co_return Error{Errc::unavailable, "the tile has more to read than it has time for"};
+    if (!room && writer.size() > kMostPictureBytes) room = CO_TRY(co_await database_.reserve(kMostDetailBytes, deadline));
+    CO_TRY(co_await pages.read());
+    co_await write(pen, std::exchange(pages.held, {}), writer);
+    if (pages.drawing.weight > kHeaviestDetail || writer.size() > kMostDetailBytes) co_return std::nullopt;
+  }
+  pages.drawing.bytes = writer.finish(look.layer);
+  co_return std::move(pages.drawing);
+}
+
+Task<Result<std::optional<Drawing>>> Draughtsman::sketch(const Look& look, TileId id, Timestamp at_least) {
+  const Query query = CO_TRY(query_of(look, id));
+  const GridBox area = Predicate::area_of(query);
+  Session session{.token = at_least};
+  Pages pages(database_, session, kLiveMap, look, query);
+  Pen pen = CO_TRY(co_await Pen::of(context_, look, id, Canvas::kSketchExtent));
+  Canvas canvas(Canvas::kSketchExtent);
+  for (Weight small = 0; !pages.ended();) {
+    CO_TRY(co_await pages.read());
+    for_each_row(pages.held.back(), [&](Feature feature, Timestamp /*version*/) {
+      const GridBox box = feature.box();
+      if (box.max_x - box.min_x <= area.max_x - area.min_x && box.max_y - box.min_y <= area.max_y - area.min_y)
+        small += std::min(weight_of(feature), kMostThatDivides);
+    });
+    if (small > kLightTile && id.zoom < kDeepestDivision) co_return std::nullopt;
+    if (pages.ended() || pages.drawing.weight > kLightTile) co_await paint(pen, std::exchange(pages.held, {}), canvas);
+  }
+  if (pages.drawing.weight == 0) co_return std::move(pages.drawing);
+  auto finish = [canvas = std::move(canvas)]() mutable { return std::move(canvas).sketch(); };
+  pages.drawing.bytes = co_await run_whole(context_.env, kFinishing, std::move(finish));
+  co_return std::move(pages.drawing);
+}
+
+}  // namespace varde

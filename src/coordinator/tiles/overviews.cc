@@ -1,0 +1,280 @@
+#include "coordinator/tiles/overviews.h"
+
+#include <ranges>
+
+#include "base/hash.h"
+#include "coordinator/search/canvass.h"
+#include "coordinator/search/changed_shards.h"
+#include "map/tile/canvas.h"
+
+namespace varde {
+namespace {
+
+using tile::Canvas;
+using tile::TileId;
+using Purpose = SheetRequest::Purpose;
+using State = SheetRequest::Reply::State;
+
+// From the start of one round to that of the next. It is this many times what the last one took, within bounds.
+constexpr int kRestPerWork = 50;
+constexpr Duration kShortestPeriod = 4s, kLongestPeriod = 35s, kPoll = 2s;
+// A sheet that no round has reached renews itself, and a client waits for that once it is old.
+constexpr Duration kOverdue = 45s, kOld = 1min;
+constexpr Duration kPatience = 1s;  // Then the asker comes again.
+constexpr Duration kKeptUp = 24h, kUnused = 10min, kTidying = 1s;
+constexpr Duration kRedrawnAfter = 6h;  // Features that an override has lost leave no trace in the feed.
+constexpr Duration kJoining = 10ms;
+constexpr size_t kMostSheets = 100'000;
+
+// Any key will do, but this one is near the features.
+Key keeper_of(const Look& look, TileId id) {
+  const Box corner = id.quarter(0).degrees();
+  const Result<Chart> chart = Chart::of(look.storage);
+  const Vertex middle = (chart ? chart->place({corner.max_x, corner.min_y}) : std::nullopt).value_or(Vertex{});
+  return key_of({to_grid(middle.x), to_grid(middle.y)});
+}
+
+SheetRequest::News within(SheetRequest::News news, const GridBox& area) {
+  charge(100ns * news.changed.size());
+  std::erase_if(news.changed, [&](KeyRange keys) { return !touches(area, keys); });
+  return news;
+}
+
+// Only a shard that cannot answer is an error. One that lacks the history may have changed.
+Task<Result<bool>> has_changed(const Context& context, const Query& query, Timestamp since, const SheetRequest::News& news) {
+  if (since >= news.until || (since >= news.since && news.changed.empty())) co_return false;
+  const ChangesRequest request{.queries = {query}, .since = since, .until = news.until, .net = true, .limit = 1};
+  const auto replies = co_await sweep_changes(context, {Predicate::area_of(query)}, request, context.deadline());
+  if (replies.is(Errc::history_gone)) co_return true;
+  co_return std::ranges::any_of(CO_TRY(replies), [](const ChangesRequest::Reply& reply) { return !reply.marks.empty(); });
+}
+
+}  // namespace
+
+struct Overviews::Quarter {
+  std::optional<Query> query;
+  bool is_divided = false;  // It has a sheet of its own,
+  uint64_t source = 0;      // which had this digest.
+  Timestamp as_of{};
+  Instant drawn;
+  Weight weight = 0;
+  uint64_t digest = 0;
+  std::optional<Bytes> sketch;  // It is dropped when memory is short.
+
+  void take(Bytes bytes) {
+    digest = hash64(bytes);
+    sketch = std::move(bytes);
+    sketch->shrink_to_fit();
+  }
+};
+
+struct Overviews::Sheet {
+  Look look;
+  TileId id;
+  Signal renewed;
+  std::array<Quarter, 4> quarters;
+  std::optional<std::pair<uint64_t, Bytes>> tile;  // With the digest that it was made at.
+  Instant used, shown;
+
+  bool is_renewing = false;
+  // Of the last renewal:
+  Timestamp until{};
+  Instant began;
+  Duration took{};
+  Status outcome = Done{};
+
+  [[nodiscard]] Timestamp as_of() const { return std::ranges::min(quarters | std::views::transform(&Quarter::as_of)); }
+  [[nodiscard]] uint64_t digest() const {
+    return hash64(encode(std::array{quarters[0].digest, quarters[1].digest, quarters[2].digest, quarters[3].digest}));
+  }
+  [[nodiscard]] Weight weight() const {
+    return quarters[0].weight + quarters[1].weight + quarters[2].weight + quarters[3].weight;
+  }
+  [[nodiscard]] bool is_whole() const {
+    return std::ranges::all_of(quarters, [](const Quarter& quarter) { return quarter.sketch.has_value(); });
+  }
+  [[nodiscard]] bool has_tile() const { return tile && tile->first == digest(); }
+  [[nodiscard]] size_t bytes() const {
+    size_t bytes = tile ? tile->second.size() : 0;
+    for (const Quarter& quarter : quarters) bytes += quarter.sketch ? quarter.sketch->size() : 0;
+    return bytes;
+  }
+};
+
+Overviews::Overviews(const Context& context, Draughtsman& draughtsman, size_t memory_bytes)
+    : context_(context), draughtsman_(draughtsman), memory_bytes_(memory_bytes) {
+  context.router.serve<SheetRequest>([this](const SheetRequest& request) { return serve(request); });
+}
+
+Task<Result<std::optional<Drawing>>> Overviews::tile(const Look& look, TileId id, bool makes, Instant deadline) {
+  const SheetRequest request{.purpose = makes ? Purpose::tile : Purpose::peek, .look = look, .id = id};
+  SheetRequest::Reply reply = CO_TRY(co_await ask(request, deadline));
+  if (reply.state == State::absent) co_return std::nullopt;
+  co_return Drawing{std::move(reply.bytes), reply.as_of, reply.weight};
+}
+
+void Overviews::keep_up(const Look& look) {
+  if (wanted_.insert_or_assign(look, context_.env.now()).second) chores_.spawn(drive(look));
+}
+
+Task<> Overviews::drive(Look look) {
+  while (context_.env.now() < wanted_.at(look) + kKeptUp && context_.catalog.view().collection_with(look.collection) != nullptr) {
+    std::ignore = co_await ask({.purpose = Purpose::upkeep, .look = look}, context_.deadline());
+    co_await sleep(context_.env, kPoll);
+  }
+  wanted_.erase(look);
+}
+
+Task<Result<SheetRequest::Reply>> Overviews::ask(SheetRequest request, Instant deadline) {
+  request.key = keeper_of(request.look, request.id);
+  while (context_.env.now() + kPatience < deadline) {
+    SheetRequest::Reply reply = CO_TRY(harmless(co_await context_.router.call(request, std::min(deadline, context_.deadline()))));
+    if (reply.state != State::being_drawn) co_return std::move(reply);
+  }
+  co_return Error{Errc::unavailable, "the overview of this tile is still being drawn; ask again"};
+}
+
+Task<Result<SheetRequest::Reply>> Overviews::serve(const SheetRequest& request) {
+  Env& env = context_.env;
+  const Purpose purpose = request.purpose;
+  auto found = sheets_.find({request.look, request.id});
+  if (found == sheets_.end()) {
+    if (purpose == Purpose::peek) co_return SheetRequest::Reply{State::absent};
+    if (sheets_.size() >= kMostSheets) co_return Error{Errc::overloaded, "this node keeps too many overviews"};
+    found = sheets_.emplace(std::pair(request.look, request.id), std::make_shared<Sheet>(request.look, request.id, Signal(env))).first;
+  }
+  const std::shared_ptr<Sheet> sheet = found->second;
+  sheet->used = env.now();
+  if (!std::exchange(is_tidying_, true)) chores_.spawn(tidy());
+  const auto begin = [&](bool fills) {
+    if (sheet->is_renewing) return;
+    chores_.spawn(renew(sheet, purpose == Purpose::sketch ? std::optional(request.news) : std::nullopt, fills));
+  };
+  const auto is_older_than = [&](Duration age) { return sheet->until == kNever || env.now() > sheet->began + age; };
+  if (purpose == Purpose::upkeep) {
+    if (is_older_than(std::clamp(kRestPerWork * sheet->took, kShortestPeriod, kLongestPeriod))) begin(false);
+    co_return SheetRequest::Reply{State::ready};
+  }
+
+  const bool for_a_client = purpose != Purpose::sketch;
+  if (for_a_client && is_older_than(kOverdue)) begin(true);
+  const Instant deadline = env.now() + kPatience;
+  for (bool has_waited = false;; has_waited = true) {
+    const bool is_drawn = sheet->as_of() != kNever;
+    if (purpose == Purpose::peek && is_drawn && sheet->weight() <= kLightTile) co_return SheetRequest::Reply{State::absent};
+    const bool is_current = for_a_client ? !is_older_than(kOld) || env.now() >= deadline : sheet->until >= request.news.until;
+    const bool has_enough = sheet->is_whole() || (for_a_client ? sheet->has_tile() : request.known == sheet->digest());
+    if (is_drawn && is_current && has_enough) co_return co_await reply_to(request, sheet);
+    if (has_waited && !sheet->is_renewing) CO_TRY(sheet->outcome);
+    if (env.now() >= deadline) co_return SheetRequest::Reply{State::being_drawn};
+    begin(for_a_client || is_current || !request.known);
+    if (sheet->is_renewing) co_await sheet->renewed.wait_until(deadline);
+  }
+}
+
+Task<SheetRequest::Reply> Overviews::reply_to(const SheetRequest& request, std::shared_ptr<Sheet> sheet) {
+  SheetRequest::Reply reply{State::ready, sheet->as_of(), sheet->weight(), sheet->digest()};
+  const bool wants_tile = request.purpose != Purpose::sketch;
+  if (wants_tile) sheet->shown = context_.env.now();
+  if (wants_tile && sheet->has_tile()) reply.bytes = sheet->tile->second;
+  if (wants_tile ? sheet->has_tile() : request.known == reply.digest) co_return reply;
+
+  std::array<Bytes, 4> sketches;
+  for (size_t i = 0; i < sketches.size(); ++i) sketches[i] = *sheet->quarters[i].sketch;
+  auto join = [sketches = std::move(sketches), wants_tile, layer = sheet->look.layer] {
+    Canvas canvas(wants_tile ? tile::kExtent : Canvas::kSketchExtent);
+    for (size_t i = 0; i < sketches.size(); ++i) canvas.add_sketch(i, sketches[i]);
+    return wants_tile ? std::move(canvas).tile(layer) : std::move(canvas).sketch();
+  };
+  reply.bytes = co_await run_whole(context_.env, kJoining, std::move(join));
+  if (wants_tile) sheet->tile.emplace(reply.digest, reply.bytes);
+  co_return reply;
+}
+
+// A quarter that cannot be renewed stays as it is, and does not hold the others back.
+Task<> Overviews::renew(std::shared_ptr<Sheet> sheet, std::optional<News> news, bool fills) {
+  sheet->is_renewing = true;
+  const Instant began = context_.env.now();
+  if (!news) {
+    news = News{sheet->until, context_.clock.now(), {KeyRange{}}};
+    if (const Result<Query> query = query_of(sheet->look, sheet->id); query && sheet->until != kNever)
+      news->changed = co_await keys_changed_under(context_, *query, news->since, news->until);
+  }
+  std::vector<Task<Status>> renewals;
+  for (uint32_t i = 0; i < sheet->quarters.size(); ++i)
+    renewals.push_back(renew_quarter(sheet->look, sheet->id.quarter(i), sheet->quarters[i], *news, fills));
+  const std::vector<Status> outcomes = co_await all(context_.env, std::move(renewals));
+  const auto failed = std::ranges::find_if(outcomes, std::logical_not());
+  sheet->outcome = failed == outcomes.end() ? Done{} : *failed;
+  sheet->until = std::max(sheet->until, news->until);
+  sheet->began = began;
+  sheet->took = context_.env.now() - began;
+  sheet->is_renewing = false;
+  sheet->renewed.notify();
+}
+
+Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quarter, const News& all_news, bool fills) {
+  if (!quarter.query) quarter.query = CO_TRY(query_of(look, id));
+  const News news = within(all_news, Predicate::area_of(*quarter.query));
+  const bool is_lacking = quarter.as_of == kNever || (fills && !quarter.sketch);
+  if (!quarter.is_divided) {
+    if (!is_lacking && context_.env.now() < quarter.drawn + kRedrawnAfter &&
+        !CO_TRY(co_await has_changed(context_, *quarter.query, quarter.as_of, news))) {
+      quarter.as_of = std::max(quarter.as_of, news.until);
+      co_return Done{};
+    }
+    if (std::optional<Drawing> drawing = CO_TRY(co_await draw_in_turn(look, id, news.until))) {
+      quarter.take(std::move(drawing->bytes));
+      quarter.as_of = drawing->at;
+      quarter.weight = drawing->weight;
+      quarter.drawn = context_.env.now() - context_.env.random().between(0s, kRedrawnAfter / 2);
+      co_return Done{};
+    }
+  }
+  SheetRequest request{.purpose = Purpose::sketch, .look = look, .id = id, .news = news};
+  if (quarter.is_divided && !is_lacking) request.known = quarter.source;
+  SheetRequest::Reply reply = CO_TRY(co_await ask(request, Instant::max()));
+  if (request.known != reply.digest) quarter.take(std::move(reply.bytes));
+  quarter.is_divided = reply.weight > kLightTile / 2;
+  quarter.source = reply.digest;
+  quarter.as_of = reply.as_of;
+  quarter.weight = reply.weight;
+  co_return Done{};
+}
+
+// One at a time, which bounds the memory that they take, and their share of the loop.
+Task<Result<std::optional<Drawing>>> Overviews::draw_in_turn(const Look& look, TileId id, Timestamp at_least) {
+  const Future<Done> turn = turns_.emplace_back(context_.env);
+  if (turns_.size() > 1) co_await turn;
+  Result<std::optional<Drawing>> drawing = co_await draughtsman_.sketch(look, id, at_least);
+  turns_.pop_front();
+  if (!turns_.empty()) turns_.front().set(Done{});
+  co_return std::move(drawing);
+}
+
+// Where memory is short, sheets lose their pictures: the deepest first, which are quickest to draw again, but
+// last those that clients are looking at. They still know whether they have changed.
+Task<> Overviews::tidy() {
+  for (Env& env = context_.env; !sheets_.empty();) {
+    co_await sleep(env, kTidying);
+    const Instant now = env.now();
+    std::erase_if(sheets_, [&](const auto& kept) { return kept.second.use_count() == 1 && now > kept.second->used + kUnused; });
+    size_t bytes = 0;
+    std::vector<Sheet*> idle;
+    for (const std::shared_ptr<Sheet>& sheet : std::views::values(sheets_)) {
+      bytes += sheet->bytes();
+      if (sheet.use_count() == 1) idle.push_back(sheet.get());
+    }
+    if (bytes <= memory_bytes_) continue;
+    std::ranges::stable_sort(idle, std::greater(), [&](const Sheet* sheet) { return std::pair(now > sheet->shown + kOld, sheet->id.zoom); });
+    for (Sheet* sheet : idle) {
+      if (bytes <= memory_bytes_) break;
+      bytes -= sheet->bytes();
+      sheet->tile.reset();
+      for (Quarter& quarter : sheet->quarters) quarter.sketch.reset();
+    }
+  }
+  is_tidying_ = false;
+}
+
+}  // namespace varde

@@ -1,0 +1,194 @@
+#include "map/tile/figure.h"
+
+#include <boost/geometry/algorithms/simplify.hpp>
+#include <boost/geometry/geometries/register/linestring.hpp>
+#include <boost/geometry/geometries/register/point.hpp>
+#include <boost/geometry/strategies/strategies.hpp>
+
+#include "map/geo/edges.h"
+#include "map/geo/exact.h"
+#include "map/geo/geos.h"
+
+BOOST_GEOMETRY_REGISTER_POINT_2D(varde::Vertex, double, boost::geometry::cs::cartesian, x, y)
+BOOST_GEOMETRY_REGISTER_LINESTRING(varde::Path)
+
+namespace varde::tile {
+namespace {
+
+using namespace geos;
+
+constexpr size_t kFewVertices = 12;     // Not worth simplifying.
+constexpr size_t kShortRing = 40;       // Quicker to check here than to hand to GEOS.
+constexpr size_t kMostCrossings = 5000;  // A worse tangle is drawn as its box.
+constexpr double kTiny = 4;             // So is a flawed polygon of this size.
+constexpr size_t kStretch = 1024;       // Simplifying can take the square of a path's length.
+constexpr Duration kCall = 2us, kVertex = 100ns, kOverlay = 50us, kOverlaidVertex = 2us, kCrossing = 25us;
+
+size_t vertices_in(const Figure& figure) {
+  size_t count = 0;
+  for (const Geometry& part : figure.parts) {
+    for (const Path& path : part.paths) count += path.size();
+  }
+  return count;
+}
+
+Owned<GEOSGeometry> built(const Figure& figure) {
+  spend(kCall + kVertex * vertices_in(figure));
+  std::vector<GEOSGeometry*> parts;
+  parts.reserve(figure.parts.size());
+  for (const Geometry& part : figure.parts) parts.push_back(build(part));
+  const int multiple = GEOS_MULTIPOINT - 1 + static_cast<int>(figure.kind());
+  return Owned<GEOSGeometry>(GEOSGeom_createCollection_r(Geos::handle(), multiple, parts.data(), parts.size()));
+}
+
+// Takes what GEOS returned in place of the figure. False, and no change, if that is a failure.
+bool replace(Figure& figure, GEOSGeometry* result) {
+  const Owned<GEOSGeometry> owned(result);
+  spend({});
+  if (!owned) return false;
+  const GeometryType type = figure.parts.front().type;
+  figure.parts.clear();
+  append_primitives(result, figure.parts);
+  std::erase_if(figure.parts, [&](const Geometry& part) { return part.type != type; });
+  return true;
+}
+
+bool is_valid(const Figure& polygons) {
+  if (const std::vector<Path>& rings = polygons.parts.front().paths;
+      polygons.parts.size() == 1 && rings.size() == 1 && rings.front().size() <= kShortRing) {
+    const Path& ring = rings.front();
+    const size_t edges = ring.size() - 1;
+    for (size_t i = 0; i + 2 < edges; ++i) {
+      const Box box = envelope(ring[i], ring[i + 1]);
+      for (size_t j = i + 2; j < (i == 0 ? edges - 1 : edges); ++j) {
+        if (box.touches(envelope(ring[j], ring[j + 1])) && segments_touch(ring[i], ring[i + 1], ring[j], ring[j + 1]))
+          return false;
+      }
+    }
+    return twice_the_area(ring) != 0;
+  }
+  return GEOSisValid_r(Geos::handle(), built(polygons).get()) == 1;
+}
+
+void become_box(Figure& polygons) {
+  Box box = polygons.bounds();
+  box.max_x = std::max(box.max_x, box.min_x + 1);
+  box.max_y = std::max(box.max_y, box.min_y + 1);
+  polygons.parts = {Geometry::rectangle(box)};
+}
+
+// The result may be empty, and have new vertices anywhere.
+bool make_valid(Figure& polygons) {
+  const Geometry all{GeometryType::multi_polygon, {}, polygons.parts};
+  const size_t crossings = Edges(all).contacts(kMostCrossings).crossings;
+  if (crossings >= kMostCrossings) return false;
+  spend(kOverlay + kOverlaidVertex * vertices_in(polygons) + kCrossing * crossings);
+  GEOSContextHandle_t geos = Geos::handle();
+  const Owned<GEOSMakeValidParams> method(GEOSMakeValidParams_create_r(geos));
+  GEOSMakeValidParams_setMethod_r(geos, method.get(), GEOS_MAKE_VALID_STRUCTURE);
+  GEOSMakeValidParams_setKeepCollapsed_r(geos, method.get(), 0);
+  return replace(polygons, GEOSMakeValidWithParams_r(geos, built(polygons).get(), method.get()));
+}
+
+void repair(Figure& polygons) {
+  if (side_of(polygons.bounds()) <= kTiny || !make_valid(polygons))
+    return become_box(polygons);
+  if (!polygons.empty() && !replace(polygons, GEOSGeom_setPrecision_r(Geos::handle(), built(polygons).get(), 1, 0)))
+    become_box(polygons);
+}
+
+void simplify(Path& path, double tolerance) {
+  Path simple, stretch, kept;
+  for (size_t first = 0; first + 1 < path.size(); first += kStretch) {
+    stretch.assign(path.begin() + std::ptrdiff_t(first), path.begin() + std::ptrdiff_t(std::min(first + kStretch + 1, path.size())));
+    spend(kVertex * stretch.size());
+    kept.clear();
+    boost::geometry::simplify(stretch, kept, tolerance);
+    simple.insert(simple.end(), kept.begin() + (first == 0 ? 0 : 1), kept.end());
+  }
+  path = std::move(simple);
+}
+
+Vertex rounded(const Vertex& vertex) { return {std::floor(vertex.x + 0.5), std::floor(vertex.y + 0.5)}; }
+
+void fit_path(Path& path, double tolerance) {
+  if (path.size() > kFewVertices) simplify(path, tolerance);
+  for (Vertex& vertex : path) vertex = rounded(vertex);
+  path.erase(std::unique(path.begin(), path.end(), [](const Vertex& a, const Vertex& b) { return a.x == b.x && a.y == b.y; }),
+             path.end());
+}
+
+Geometry smallest(Kind kind, const Vertex& at) {
+  return kind == Kind::line ? Geometry::line({at, {at.x + 1, at.y}})
+                            : Geometry::rectangle({at.x, at.y, at.x + 1, at.y + 1});
+}
+
+}  // namespace
+
+Box bounds_of(const Path& path) {
+  Box box = envelope(path.front(), path.front());
+  for (const Vertex& vertex : path) box = box.merged(envelope(vertex, vertex));
+  return box;
+}
+
+Box Figure::bounds() const {
+  const Vertex& first = parts.front().paths.front().front();
+  Box box = envelope(first, first);
+  for (const Geometry& part : parts) {
+    for (const Path& path : part.paths) box = box.merged(bounds_of(path));
+  }
+  return box;
+}
+
+double twice_the_area(const Path& ring) {
+  double sum = 0;
+  for (size_t i = 1; i < ring.size(); ++i) sum += ring[i - 1].x * ring[i].y - ring[i].x * ring[i - 1].y;
+  return sum;
+}
+
+std::vector<Figure> figures_of(Geometry geometry) {
+  std::vector<Figure> figures;
+  for_each_primitive(geometry, [&](Geometry& primitive) {
+    auto figure = std::ranges::find(figures, static_cast<Kind>(primitive.type), &Figure::kind);
+    if (figure == figures.end()) figure = figures.emplace(figure);
+    figure->parts.push_back({primitive.type, std::move(primitive.paths), {}});
+  });
+  return figures;
+}
+
+void clip(Figure& figure, const Box& box) {
+  std::erase_if(figure.parts, [&](const Geometry& part) { return !box.touches(bounds_of(part.paths.front())); });
+  if (figure.empty() || box.contains(figure.bounds())) return;
+  const auto cut = [&] {
+    return replace(figure, GEOSClipByRect_r(Geos::handle(), built(figure).get(), box.min_x, box.min_y, box.max_x,
+                                            box.max_y));
+  };
+  if (cut()) return;
+  // Only a flawed polygon fails.
+  if (figure.kind() != Kind::area || !make_valid(figure) || (!figure.empty() && !cut()))
+    figure.parts = {Geometry::rectangle(figure.bounds().clipped(box))};
+}
+
+void fit_to_units(Figure& figure, double tolerance) {
+  if (figure.empty()) return;
+  const Kind kind = figure.kind();
+  const Box box = figure.bounds();
+  const size_t fewest = kind == Kind::area ? 4 : static_cast<size_t>(kind);
+  for (Geometry& part : figure.parts) {
+    for (Path& path : part.paths) fit_path(path, tolerance);
+    const auto has_collapsed = [&](const Path& path) { return path.size() < fewest; };
+    if (has_collapsed(part.paths.front())) part.paths.clear();
+    std::erase_if(part.paths, has_collapsed);
+  }
+  std::erase_if(figure.parts, [](const Geometry& part) { return part.paths.empty(); });
+  if (kind == Kind::area && !figure.empty() && !is_valid(figure)) repair(figure);
+  if (figure.empty())
+    figure.parts = {smallest(kind, rounded(midpoint({box.min_x, box.min_y}, {box.max_x, box.max_y})))};
+}
+
+void unite(Figure& polygons) {
+  spend(kOverlay + kOverlaidVertex * vertices_in(polygons));
+  replace(polygons, GEOSUnaryUnionPrec_r(Geos::handle(), built(polygons).get(), 1));
+}
+
+}  // namespace varde::tile
