@@ -40,7 +40,9 @@ std::optional<Captures> match(std::string_view pattern, std::string_view path) {
     const std::string_view expected = take_until(pattern, '/');
     const std::string_view segment =
         expected == "{featureId}" ? take_id(path, /*last=*/pattern.empty()) : take_until(path, '/');
-    if (expected.starts_with('{') && !segment.empty()) {
+    if (expected == "{tileRow}" || expected == "{tileCol}") {
+      captures.id = {captures.id.begin(), segment.end()};  // A tile's id is three segments.
+    } else if (expected.starts_with('{') && !segment.empty()) {
       (expected == "{collectionId}" ? captures.collection : captures.id) = segment;
     } else if (expected != segment) {
       return std::nullopt;

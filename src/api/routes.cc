@@ -1,6 +1,7 @@
 #include "api/routes.h"
 
 #include "api/admin/archive.h"
+#include "api/tiles/tiles.h"
 
 namespace varde::api {
 
@@ -30,6 +31,8 @@ const std::vector<Route>& routes() {
       {"GET", "/collections/{collectionId}/count", both, count_items, "Count a search's features, and get a receipt",
        {"bbox", "limit", "filter", "properties", "snapshot", "track", "crs", "bbox-crs", "filter-crs", "filter-lang",
         "datetime", "near", "near-crs", "etags"}, "", 200, "Count"},
+      {"GET", "/collections/{collectionId}/tiles/WebMercatorQuad/{tileMatrix}/{tileRow}/{tileCol}", both, get_tile,
+       "A Mapbox vector tile; 204 if it is empty", {}, "", 200, "Tile"},
       {"GET", "/changes", live, list_changes, "Whole commits in an area since a timestamp, in order",
        {"collections", "since", "until", "net", "bbox", "filter", "limit", "cursor", "crs", "bbox-crs",
         "filter-crs"}, "", 200, "Changes"},
@@ -54,6 +57,10 @@ const std::vector<Route>& routes() {
       {"DELETE", kCollection, live, delete_collection, "Delete a collection and all its features", {}, "", 204},
       {"GET", "/collections/{collectionId}/schema", both, get_schema, "The JSON Schema of the features", {"profile"}},
       {"GET", "/collections/{collectionId}/queryables", both, get_queryables, "What a filter can name"},
+      {"GET", "/collections/{collectionId}/tiles", both, list_tilesets, "List the tilesets"},
+      {"GET", "/collections/{collectionId}/tiles/WebMercatorQuad", both, get_tileset, "Describe the tiles, also as TileJSON"},
+      {"GET", "/tileMatrixSets", both, list_tile_matrix_sets, "List the grids of tiles"},
+      {"GET", "/tileMatrixSets/WebMercatorQuad", both, get_tile_matrix_set, "Describe the grid of tiles"},
 
       {"GET", "/snapshots", live, list_snapshots, "List the pinned snapshots"},
       {"POST", "/snapshots", live, create_snapshot, "Pin the present", {"bbox-crs"}, "Pin", 201, "Snapshot"},

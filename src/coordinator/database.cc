@@ -24,6 +24,7 @@ Database::Database(Rpc& rpc, Router& router, Catalog& catalog, size_t reply_byte
                         {rpc, router, catalog},
                         HostClocks(rpc, router, catalog),
                         largest_commit}}) {
+  parts_->tiles = std::make_unique<Tiles>(parts_->context, *this, reply_bytes / 4);
   parts_->mender.spawn(mend_after_overrides(parts_->context, parts_->committer));
 }
 
@@ -32,6 +33,8 @@ Database::~Database() = default;
 Backups& Database::backups() { return parts_->backups; }
 
 Keys& Database::keys() { return parts_->keys; }
+
+Tiles& Database::tiles() { return *parts_->tiles; }
 
 Task<Status> Database::fence(Instant deadline) { return fence_shards(parts_->context, deadline); }
 

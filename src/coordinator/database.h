@@ -237,6 +237,7 @@ struct CollectionSummary {
 
 class Backups;
 class Keys;
+class Tiles;
 struct HistoryPage;  // These are in coordinator/history/past.h.
 struct Revert;
 struct Reverted;
@@ -317,6 +318,7 @@ class Database {
 
   [[nodiscard]] Backups& backups();
   [[nodiscard]] Keys& keys();
+  [[nodiscard]] Tiles& tiles();
 
  private:
   struct Parts;

@@ -4,6 +4,7 @@
 #include "coordinator/backup/backups.h"
 #include "coordinator/rules/proposals.h"
 #include "coordinator/search/summaries.h"
+#include "coordinator/tiles/tiles.h"
 #include "coordinator/workspace/keys.h"
 #include "coordinator/workspace/workspaces.h"
 
@@ -19,6 +20,7 @@ struct Database::Parts {
   Keys keys{context, committer, workspaces};
   Proposals proposals{context};
   Summaries summaries{context};
+  std::unique_ptr<Tiles> tiles;
   Scope mender;
 
   template <class T, class... Args>

@@ -10,6 +10,7 @@
 #include "api/names.h"
 #include "api/profile.h"
 #include "api/routes.h"
+#include "api/tiles/zoom_rules.h"
 #include "base/hash.h"
 #include "catalog/state/state.h"
 #include "coordinator/rules/fence.h"
@@ -47,14 +48,19 @@ Result<Bytes> checked_encoding(const Description& description) {
               kMaxDescriptionBytes);
 }
 
-Result<Description> retitled(Description description, const JsonObject& body) {
+// The result may point into `tiles`.
+Result<Description> retitled(const Call& call, Description description, const JsonObject& body,
+                             std::optional<Bytes>& tiles) {
+  tiles = TRY(zoom_rules_in(call, body, description.storage));
+  if (tiles) description.tiles = *tiles;
   description.title = TRY(body.find<std::string_view>("title")).value_or(description.title);
   description.about = TRY(body.find<std::string_view>("description")).value_or(description.about);
   return description;
 }
 
 Result<Bytes> amended(const Call& call, Description description, const JsonObject& body) {
-  description = TRY(retitled(description, body));
+  std::optional<Bytes> tiles;
+  description = TRY(retitled(call, description, body, tiles));
   std::string properties, keywords;
   if (const auto schema = TRY(body.find<JsonElement>("schema"))) {
     description.properties = properties = TRY(declared_properties(*schema));
@@ -122,6 +128,7 @@ JsonText describe(const Summarised& summarised) {
       // Relations ignore case, but some clients know only this spelling.
       link("describedBy", kSchemaJson, url + "/schema?profile=geojson"),
       link("http://www.opengis.net/def/rel/ogc/1.0/queryables", kSchemaJson, url + "/queryables"),
+      link("http://www.opengis.net/def/rel/ogc/1.0/tilesets-vector", kJson, url + "/tiles"),
   });
   std::vector<JsonText::Member> members{
       {"id", id},
@@ -131,6 +138,7 @@ JsonText describe(const Summarised& summarised) {
       {"ids", collection.client_ids ? "client" : "server"},
       {"historySeconds", collection.history > 0s ? seconds(collection.history) : JsonText()},
       {"requireApproval", collection.needs_approval},
+      {"tiles", JsonText::raw(Bytes(description.tiles))},
       {"extent", JsonText::object({{"spatial", spatial}})},
       {"approximateCount", summary ? summary->features : JsonText()},
       {"crs", JsonText::array_of(systems, [](Crs crs) { return crs.uri(); })},
@@ -181,7 +189,8 @@ Task<Result<Terms>> amended(Call& call, const JsonObject& body, Terms terms,
     co_return Error{Errc::forbidden, "only an admin may shorten a collection's history"};
   const std::optional<bool> approval =
       CO_TRY(co_await wanted_approval(call, body, terms.needs_approval, deadline));
-  Description description = CO_TRY(retitled(Description::of(terms.description.view()), body));
+  std::optional<Bytes> tiles;
+  Description description = CO_TRY(retitled(call, Description::of(terms.description.view()), body, tiles));
   if (schema)
     std::tie(description.properties, description.keywords) = std::pair(schema->properties, schema->keywords);
   co_return Terms{CO_TRY(checked_encoding(description)), history, approval.value_or(terms.needs_approval)};
@@ -270,7 +279,7 @@ Reply create_collection(Call& call) {
   const JsonObject body =
       CO_TRY(JsonObject::parse(parser, call.request.body,
                                {"id", "ids", "storageCrs", "title", "description", "schema", "enforce",
-                                "noOverlap", "notCrossedBy", "historySeconds", "requireApproval"}));
+                                "noOverlap", "notCrossedBy", "historySeconds", "requireApproval", "tiles"}));
   if (call.catalog.format() < kFenceFormat) co_await refresh_if_possible(call);
   Collection wanted = CO_TRY(parse_collection(call, body));
   if (const std::string key = CO_TRY(call.retry_key_with_body()); !key.empty())
@@ -296,9 +305,10 @@ Reply get_collection(Call& call) {
 Reply patch_collection(Call& call) {
   const Instant deadline = call.deadline();
   JsonParser parser;
-  const Result<JsonObject> body = JsonObject::parse(parser, call.request.body,
-                                                    {"title", "description", "schema", "enforce", "noOverlap",
-                                                     "notCrossedBy", "historySeconds", "requireApproval"});
+  const Result<JsonObject> body =
+      JsonObject::parse(parser, call.request.body,
+                        {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy",
+                         "historySeconds", "requireApproval", "tiles"});
   std::optional<CollectionId> id;
   if (call.earlier) id = static_cast<CollectionId>(parse_hex(call.earlier->note).value_or(0));
   for (;;) {

@@ -4,6 +4,7 @@
 #include "api/read/binary.h"
 #include "api/routes.h"
 #include "api/service/service.h"
+#include "api/tiles/tiles.h"
 
 namespace varde::api {
 namespace {
@@ -19,6 +20,7 @@ JsonText reference(std::string_view kind, std::string_view name) {
 JsonText content(std::string_view schema) {
   if (schema.empty()) return {};
   if (schema == Route::kBinary) return JsonText::object({{binary::kMediaType, JsonText::object({})}});
+  if (schema == "Tile") return JsonText::object({{kVectorTile, JsonText::object({})}});
   std::string_view type = kJson;
   if (schema == "Page" || schema == "Feature") type = kGeoJson;
   if (schema == "Patch") type = "application/merge-patch+json";
@@ -38,6 +40,7 @@ JsonText operation(const Route& route, std::string_view path) {
   names.insert(names.end(), route.parameters.begin(), route.parameters.end());
   names.emplace_back("Varde-Session");
   if (route.handler == search_items) names.emplace_back("Varde-Read");
+  if (route.handler == get_tile) names.emplace_back("If-None-Match");
   if (route.writes_features()) {
     names.insert(names.end(), {"Idempotency-Key", "Varde-Withdraw"});
     if (route.method != "DELETE") names.emplace_back("Content-Crs");

@@ -7,9 +7,10 @@ namespace varde::api {
 
 JsonText service_links(const Call& call) {
   const std::string url = call.service_url();
-  return JsonText::array({link("self", kJson, url + "/"), link("service-desc", kOpenApiJson, url + "/api"),
-                          link("conformance", kJson, url + "/conformance"),
-                          link("data", kJson, url + "/collections")});
+  return JsonText::array(
+      {link("self", kJson, url + "/"), link("service-desc", kOpenApiJson, url + "/api"),
+       link("conformance", kJson, url + "/conformance"), link("data", kJson, url + "/collections"),
+       link("http://www.opengis.net/def/rel/ogc/1.0/tiling-schemes", kJson, url + "/tileMatrixSets")});
 }
 
 Reply get_landing_page(Call& call) {
@@ -35,6 +36,11 @@ HttpResponse conformance(bool with_cql) {
       "ogcapi-features-4/1.0/conf/features",
       "ogcapi-features-4/1.0/conf/optimistic-locking-etags",
       "ogcapi-features-5/1.0/conf/schemas",
+      "ogcapi-tiles-1/1.0/conf/core",
+      "ogcapi-tiles-1/1.0/conf/tileset",
+      "ogcapi-tiles-1/1.0/conf/tilesets-list",
+      "ogcapi-tiles-1/1.0/conf/geodata-tilesets",
+      "ogcapi-tiles-1/1.0/conf/mvt",
       "cql2/1.0/conf/cql2-text",
       "cql2/1.0/conf/basic-cql2",
       "cql2/1.0/conf/advanced-comparison-operators",

@@ -11,7 +11,8 @@ namespace {
 using namespace tile;
 
 constexpr Weight kLeastWeight = 256;
-constexpr Weight kMostThatDivides = kLightTile / 12;  // A few huge features must not divide a tile without end.
+constexpr Weight kMostThatDivides =
+    kLightTile / 12;  // A few huge features must not divide a tile without end.
 constexpr Weight kHeaviestDetail = 48 << 20;
 constexpr size_t kMostDetailBytes = 8 << 20;
 constexpr uint32_t kDeepestDivision = 20;
@@ -27,7 +28,12 @@ class Pages {
   Pages(Database& database, Session& session, WorkspaceId workspace, const Look& look, Query query)
       : database_(database),
         session_(session),
-        search_{.workspace = workspace, .query = std::move(query), .limit = kPageRows, .track = false, .ordered = true, .storage = look.storage} {}
+        search_{.workspace = workspace,
+                .query = std::move(query),
+                .limit = kPageRows,
+                .track = false,
+                .ordered = true,
+                .storage = look.storage} {}
 
   [[nodiscard]] bool ended() const { return drawing.at != kNever && search_.cursor.empty(); }
 
@@ -35,7 +41,8 @@ class Pages {
     Page page = CO_TRY(co_await database_.search(session_, search_));
     search_.cursor = std::move(page.next);
     drawing.at = page.snapshot;
-    for_each_row(page.rows, [&](Feature feature, Timestamp /*version*/) { drawing.weight += weight_of(feature); });
+    for_each_row(page.rows,
+                 [&](Feature feature, Timestamp /*version*/) { drawing.weight += weight_of(feature); });
     held.push_back(std::move(page.rows));
     co_return Done{};
   }
@@ -54,13 +61,16 @@ class Pen {
  public:
   using Draw = FunctionRef<void(Feature, Figure, BytesView properties)>;
 
-  static Task<Result<Pen>> of(const Context& context, const Look& look, TileId id, std::optional<uint32_t> canvas_extent) {
+  static Task<Result<Pen>> of(const Context& context, const Look& look, TileId id,
+                              std::optional<uint32_t> canvas_extent) {
     const Chart chart = CO_TRY(Chart::of(look.storage));
-    Pen pen(context.env, canvas_extent ? Tracing(id, chart, *canvas_extent, *canvas_extent, Canvas::kTolerance, Canvas::kSmallestShape)
+    Pen pen(context.env, canvas_extent ? Tracing(id, chart, *canvas_extent, *canvas_extent,
+                                                 Canvas::kTolerance, Canvas::kSmallestShape)
                                        : Tracing(id, chart, kExtent, kBuffer, kDetailTolerance));
     if (!look.filter.empty()) pen.filter_ = CO_TRY(co_await context.compiler.compile(filter_of(look)));
     if (look.fields || canvas_extent) pen.keys_.emplace();
-    for (const std::string& field : look.fields.value_or(std::vector<std::string>())) pen.keys_->push_back(json::quote(field));
+    for (const std::string& field : look.fields.value_or(std::vector<std::string>()))
+      pen.keys_->push_back(json::quote(field));
     co_return pen;
   }
 
@@ -70,7 +80,8 @@ class Pen {
       while (!rows.empty()) {
         if (meter.spent()) co_await meter.refill();
         const Feature feature = take_row(rows).first;
-        const Duration cost = tracing_.cost(feature) + (filter_ ? filter_->cost(feature) : 0ns), before = spent_so_far();
+        const Duration cost = tracing_.cost(feature) + (filter_ ? filter_->cost(feature) : 0ns),
+                       before = spent_so_far();
         std::optional<std::vector<Figure>> figures;
         if (!is_too_long(env_, cost)) {
           figures = spending_at_most(allowance_on_the_loop(env_), [&] { return trace(feature); });
@@ -126,7 +137,9 @@ Task<> paint(Pen& pen, const std::vector<Bytes>& pages, Canvas& canvas) {
 }  // namespace
 
 Query filter_of(const Look& look) {
-  return {.collection = look.collection, .filter = look.filter, .filter_frame = FilterFrame{.coordinates = {.storage = look.storage}}};
+  return {.collection = look.collection,
+          .filter = look.filter,
+          .filter_frame = FilterFrame{.coordinates = {.storage = look.storage}}};
 }
 
 Result<Query> query_of(const Look& look, TileId id, double margin) {
@@ -134,11 +147,13 @@ Result<Query> query_of(const Look& look, TileId id, double margin) {
   const FramedBox given{id.degrees(margin).clipped(kWorld), {.storage = look.storage}};
   const Area area = TRY(Area::of(given.box, given.frame));
   Query query{.collection = look.collection, .bbox = area.cover()};
-  if (!area.is_in_storage() && (id.zoom < kCoversAreTightFrom || query.bbox == kWholePlane)) query.foreign_bbox = given;
+  if (!area.is_in_storage() && (id.zoom < kCoversAreTightFrom || query.bbox == kWholePlane))
+    query.foreign_bbox = given;
   return query;
 }
 
-Task<Result<std::optional<Drawing>>> Draughtsman::light_tile(Session& session, WorkspaceId workspace, const Look& look, TileId id) {
+Task<Result<std::optional<Drawing>>> Draughtsman::light_tile(Session& session, WorkspaceId workspace,
+                                                             const Look& look, TileId id) {
   Pages pages(database_, session, workspace, look, CO_TRY(query_of(look, id, kMargin)));
   std::unique_ptr<Reservation> room;
   while (!pages.ended()) {
@@ -155,25 +170,31 @@ Task<Result<std::optional<Drawing>>> Draughtsman::light_tile(Session& session, W
   Canvas canvas(kExtent);
   Pen coarse = CO_TRY(co_await Pen::of(context_, look, id, kExtent));
   co_await paint(coarse, pages.held, canvas);
-  auto finish = [canvas = std::move(canvas), layer = look.layer]() mutable { return std::move(canvas).tile(layer); };
+  auto finish = [canvas = std::move(canvas), layer = look.layer]() mutable {
+    return std::move(canvas).tile(layer);
+  };
   pages.drawing.bytes = co_await run_whole(context_.env, kFinishing, std::move(finish));
   co_return std::move(pages.drawing);
 }
 
-Task<Result<std::optional<Drawing>>> Draughtsman::detailed_tile(Session& session, WorkspaceId workspace, const Look& look, TileId id) {
+Task<Result<std::optional<Drawing>>> Draughtsman::detailed_tile(Session& session, WorkspaceId workspace,
+                                                                const Look& look, TileId id) {
   const Instant deadline = context_.deadline();
   Pages pages(database_, session, workspace, look, CO_TRY(query_of(look, id, kMargin)));
   Pen pen = CO_TRY(co_await Pen::of(context_, look, id, std::nullopt));
   MvtWriter writer;
   std::unique_ptr<Reservation> room;
   while (!pages.ended()) {
-    if (context_.env.now() > deadline) co_return Error{Errc::unavailable, "the tile has more to read than it has time for"};
-    if (!room && writer.size() > kMostPictureBytes) room = CO_TRY(co_await database_.reserve(kMostDetailBytes, deadline));
+    if (context_.env.now() > deadline)
+      co_return Error{Errc::unavailable, "the tile has more to read than it has time for"};
+    if (!room && writer.size() > kMostPictureBytes)
+      room = CO_TRY(co_await database_.reserve(kMostDetailBytes, deadline));
     CO_TRY(co_await pages.read());
     co_await write(pen, std::exchange(pages.held, {}), writer);
     if (pages.drawing.weight > kHeaviestDetail || writer.size() > kMostDetailBytes) co_return std::nullopt;
   }
   pages.drawing.bytes = writer.finish(look.layer);
+  if (room) session.reserved = std::move(room);
   co_return std::move(pages.drawing);
 }
 
@@ -188,11 +209,13 @@ Task<Result<std::optional<Drawing>>> Draughtsman::sketch(const Look& look, TileI
     CO_TRY(co_await pages.read());
     for_each_row(pages.held.back(), [&](Feature feature, Timestamp /*version*/) {
       const GridBox box = feature.box();
-      if (box.max_x - box.min_x <= area.max_x - area.min_x && box.max_y - box.min_y <= area.max_y - area.min_y)
+      if (box.max_x - box.min_x <= area.max_x - area.min_x &&
+          box.max_y - box.min_y <= area.max_y - area.min_y)
         small += std::min(weight_of(feature), kMostThatDivides);
     });
     if (small > kLightTile && id.zoom < kDeepestDivision) co_return std::nullopt;
-    if (pages.ended() || pages.drawing.weight > kLightTile) co_await paint(pen, std::exchange(pages.held, {}), canvas);
+    if (pages.ended() || pages.drawing.weight > kLightTile)
+      co_await paint(pen, std::exchange(pages.held, {}), canvas);
   }
   if (pages.drawing.weight == 0) co_return std::move(pages.drawing);
   auto finish = [canvas = std::move(canvas)]() mutable { return std::move(canvas).sketch(); };

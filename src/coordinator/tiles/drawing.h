@@ -22,10 +22,12 @@ class Draughtsman {
 
   // These give nothing if the features weigh too much. `workspace` may be the live map.
   // A tile within the limit of a picture, and in full detail if that fits.
-  Task<Result<std::optional<Drawing>>> light_tile(Session& session, WorkspaceId workspace, const Look& look, tile::TileId id);
-  Task<Result<std::optional<Drawing>>> detailed_tile(Session& session, WorkspaceId workspace, const Look& look, tile::TileId id);
-  // As in map/tile/canvas.h, at `at_least` or later. Only what is smaller than the tile counts as too much, since
-  // dividing it would not help with the rest.
+  Task<Result<std::optional<Drawing>>> light_tile(Session& session, WorkspaceId workspace, const Look& look,
+                                                  tile::TileId id);
+  Task<Result<std::optional<Drawing>>> detailed_tile(Session& session, WorkspaceId workspace,
+                                                     const Look& look, tile::TileId id);
+  // As in map/tile/canvas.h, at `at_least` or later. Only what is smaller than the tile counts as too much,
+  // since dividing it would not help with the rest.
   Task<Result<std::optional<Drawing>>> sketch(const Look& look, tile::TileId id, Timestamp at_least);
 
  private:

@@ -15,7 +15,8 @@ using tile::TileId;
 using Purpose = SheetRequest::Purpose;
 using State = SheetRequest::Reply::State;
 
-// From the start of one round to that of the next. It is this many times what the last one took, within bounds.
+// From the start of one round to that of the next. It is this many times what the last one took, within
+// bounds.
 constexpr int kRestPerWork = 50;
 constexpr Duration kShortestPeriod = 4s, kLongestPeriod = 35s, kPoll = 2s;
 // A sheet that no round has reached renews itself, and a client waits for that once it is old.
@@ -30,7 +31,8 @@ constexpr size_t kMostSheets = 100'000;
 Key keeper_of(const Look& look, TileId id) {
   const Box corner = id.quarter(0).degrees();
   const Result<Chart> chart = Chart::of(look.storage);
-  const Vertex middle = (chart ? chart->place({corner.max_x, corner.min_y}) : std::nullopt).value_or(Vertex{});
+  const Vertex middle =
+      (chart ? chart->place({corner.max_x, corner.min_y}) : std::nullopt).value_or(Vertex{});
   return key_of({to_grid(middle.x), to_grid(middle.y)});
 }
 
@@ -41,12 +43,16 @@ SheetRequest::News within(SheetRequest::News news, const GridBox& area) {
 }
 
 // Only a shard that cannot answer is an error. One that lacks the history may have changed.
-Task<Result<bool>> has_changed(const Context& context, const Query& query, Timestamp since, const SheetRequest::News& news) {
+Task<Result<bool>> has_changed(const Context& context, const Query& query, Timestamp since,
+                               const SheetRequest::News& news) {
   if (since >= news.until || (since >= news.since && news.changed.empty())) co_return false;
-  const ChangesRequest request{.queries = {query}, .since = since, .until = news.until, .net = true, .limit = 1};
-  const auto replies = co_await sweep_changes(context, {Predicate::area_of(query)}, request, context.deadline());
+  const ChangesRequest request{
+      .queries = {query}, .since = since, .until = news.until, .net = true, .limit = 1};
+  const auto replies =
+      co_await sweep_changes(context, {Predicate::area_of(query)}, request, context.deadline());
   if (replies.is(Errc::history_gone)) co_return true;
-  co_return std::ranges::any_of(CO_TRY(replies), [](const ChangesRequest::Reply& reply) { return !reply.marks.empty(); });
+  co_return std::ranges::any_of(CO_TRY(replies),
+                                [](const ChangesRequest::Reply& reply) { return !reply.marks.empty(); });
 }
 
 }  // namespace
@@ -83,9 +89,12 @@ struct Overviews::Sheet {
   Duration took{};
   Status outcome = Done{};
 
-  [[nodiscard]] Timestamp as_of() const { return std::ranges::min(quarters | std::views::transform(&Quarter::as_of)); }
+  [[nodiscard]] Timestamp as_of() const {
+    return std::ranges::min(quarters | std::views::transform(&Quarter::as_of));
+  }
   [[nodiscard]] uint64_t digest() const {
-    return hash64(encode(std::array{quarters[0].digest, quarters[1].digest, quarters[2].digest, quarters[3].digest}));
+    return hash64(
+        encode(std::array{quarters[0].digest, quarters[1].digest, quarters[2].digest, quarters[3].digest}));
   }
   [[nodiscard]] Weight weight() const {
     return quarters[0].weight + quarters[1].weight + quarters[2].weight + quarters[3].weight;
@@ -106,7 +115,8 @@ Overviews::Overviews(const Context& context, Draughtsman& draughtsman, size_t me
   context.router.serve<SheetRequest>([this](const SheetRequest& request) { return serve(request); });
 }
 
-Task<Result<std::optional<Drawing>>> Overviews::tile(const Look& look, TileId id, bool makes, Instant deadline) {
+Task<Result<std::optional<Drawing>>> Overviews::tile(const Look& look, TileId id, bool makes,
+                                                     Instant deadline) {
   const SheetRequest request{.purpose = makes ? Purpose::tile : Purpose::peek, .look = look, .id = id};
   SheetRequest::Reply reply = CO_TRY(co_await ask(request, deadline));
   if (reply.state == State::absent) co_return std::nullopt;
@@ -118,7 +128,8 @@ void Overviews::keep_up(const Look& look) {
 }
 
 Task<> Overviews::drive(Look look) {
-  while (context_.env.now() < wanted_.at(look) + kKeptUp && context_.catalog.view().collection_with(look.collection) != nullptr) {
+  while (context_.env.now() < wanted_.at(look) + kKeptUp &&
+         context_.catalog.view().collection_with(look.collection) != nullptr) {
     std::ignore = co_await ask({.purpose = Purpose::upkeep, .look = look}, context_.deadline());
     co_await sleep(context_.env, kPoll);
   }
@@ -128,7 +139,8 @@ Task<> Overviews::drive(Look look) {
 Task<Result<SheetRequest::Reply>> Overviews::ask(SheetRequest request, Instant deadline) {
   request.key = keeper_of(request.look, request.id);
   while (context_.env.now() + kPatience < deadline) {
-    SheetRequest::Reply reply = CO_TRY(harmless(co_await context_.router.call(request, std::min(deadline, context_.deadline()))));
+    SheetRequest::Reply reply =
+        CO_TRY(harmless(co_await context_.router.call(request, std::min(deadline, context_.deadline()))));
     if (reply.state != State::being_drawn) co_return std::move(reply);
   }
   co_return Error{Errc::unavailable, "the overview of this tile is still being drawn; ask again"};
@@ -140,17 +152,24 @@ Task<Result<SheetRequest::Reply>> Overviews::serve(const SheetRequest& request) 
   auto found = sheets_.find({request.look, request.id});
   if (found == sheets_.end()) {
     if (purpose == Purpose::peek) co_return SheetRequest::Reply{State::absent};
-    if (sheets_.size() >= kMostSheets) co_return Error{Errc::overloaded, "this node keeps too many overviews"};
-    found = sheets_.emplace(std::pair(request.look, request.id), std::make_shared<Sheet>(request.look, request.id, Signal(env))).first;
+    if (sheets_.size() >= kMostSheets)
+      co_return Error{Errc::overloaded, "this node keeps too many overviews"};
+    found = sheets_
+                .emplace(std::pair(request.look, request.id),
+                         std::make_shared<Sheet>(request.look, request.id, Signal(env)))
+                .first;
   }
   const std::shared_ptr<Sheet> sheet = found->second;
   sheet->used = env.now();
   if (!std::exchange(is_tidying_, true)) chores_.spawn(tidy());
   const auto begin = [&](bool fills) {
     if (sheet->is_renewing) return;
-    chores_.spawn(renew(sheet, purpose == Purpose::sketch ? std::optional(request.news) : std::nullopt, fills));
+    chores_.spawn(
+        renew(sheet, purpose == Purpose::sketch ? std::optional(request.news) : std::nullopt, fills));
   };
-  const auto is_older_than = [&](Duration age) { return sheet->until == kNever || env.now() > sheet->began + age; };
+  const auto is_older_than = [&](Duration age) {
+    return sheet->until == kNever || env.now() > sheet->began + age;
+  };
   if (purpose == Purpose::upkeep) {
     if (is_older_than(std::clamp(kRestPerWork * sheet->took, kShortestPeriod, kLongestPeriod))) begin(false);
     co_return SheetRequest::Reply{State::ready};
@@ -161,9 +180,12 @@ Task<Result<SheetRequest::Reply>> Overviews::serve(const SheetRequest& request) 
   const Instant deadline = env.now() + kPatience;
   for (bool has_waited = false;; has_waited = true) {
     const bool is_drawn = sheet->as_of() != kNever;
-    if (purpose == Purpose::peek && is_drawn && sheet->weight() <= kLightTile) co_return SheetRequest::Reply{State::absent};
-    const bool is_current = for_a_client ? !is_older_than(kOld) || env.now() >= deadline : sheet->until >= request.news.until;
-    const bool has_enough = sheet->is_whole() || (for_a_client ? sheet->has_tile() : request.known == sheet->digest());
+    if (purpose == Purpose::peek && is_drawn && sheet->weight() <= kLightTile)
+      co_return SheetRequest::Reply{State::absent};
+    const bool is_current =
+        for_a_client ? !is_older_than(kOld) || env.now() >= deadline : sheet->until >= request.news.until;
+    const bool has_enough =
+        sheet->is_whole() || (for_a_client ? sheet->has_tile() : request.known == sheet->digest());
     if (is_drawn && is_current && has_enough) co_return co_await reply_to(request, sheet);
     if (has_waited && !sheet->is_renewing) CO_TRY(sheet->outcome);
     if (env.now() >= deadline) co_return SheetRequest::Reply{State::being_drawn};
@@ -213,7 +235,8 @@ Task<> Overviews::renew(std::shared_ptr<Sheet> sheet, std::optional<News> news, 
   sheet->renewed.notify();
 }
 
-Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quarter, const News& all_news, bool fills) {
+Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quarter, const News& all_news,
+                                      bool fills) {
   if (!quarter.query) quarter.query = CO_TRY(query_of(look, id));
   const News news = within(all_news, Predicate::area_of(*quarter.query));
   const bool is_lacking = quarter.as_of == kNever || (fills && !quarter.sketch);
@@ -243,7 +266,8 @@ Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quar
 }
 
 // One at a time, which bounds the memory that they take, and their share of the loop.
-Task<Result<std::optional<Drawing>>> Overviews::draw_in_turn(const Look& look, TileId id, Timestamp at_least) {
+Task<Result<std::optional<Drawing>>> Overviews::draw_in_turn(const Look& look, TileId id,
+                                                             Timestamp at_least) {
   const Future<Done> turn = turns_.emplace_back(context_.env);
   if (turns_.size() > 1) co_await turn;
   Result<std::optional<Drawing>> drawing = co_await draughtsman_.sketch(look, id, at_least);
@@ -258,7 +282,9 @@ Task<> Overviews::tidy() {
   for (Env& env = context_.env; !sheets_.empty();) {
     co_await sleep(env, kTidying);
     const Instant now = env.now();
-    std::erase_if(sheets_, [&](const auto& kept) { return kept.second.use_count() == 1 && now > kept.second->used + kUnused; });
+    std::erase_if(sheets_, [&](const auto& kept) {
+      return kept.second.use_count() == 1 && now > kept.second->used + kUnused;
+    });
     size_t bytes = 0;
     std::vector<Sheet*> idle;
     for (const std::shared_ptr<Sheet>& sheet : std::views::values(sheets_)) {
@@ -266,7 +292,9 @@ Task<> Overviews::tidy() {
       if (sheet.use_count() == 1) idle.push_back(sheet.get());
     }
     if (bytes <= memory_bytes_) continue;
-    std::ranges::stable_sort(idle, std::greater(), [&](const Sheet* sheet) { return std::pair(now > sheet->shown + kOld, sheet->id.zoom); });
+    std::ranges::stable_sort(idle, std::greater(), [&](const Sheet* sheet) {
+      return std::pair(now > sheet->shown + kOld, sheet->id.zoom);
+    });
     for (Sheet* sheet : idle) {
       if (bytes <= memory_bytes_) break;
       bytes -= sheet->bytes();

@@ -1,11 +1,13 @@
-// Pictures of the tiles that have too many features to be drawn on request. They are only in memory, and nothing
-// else rests on them.
+// Pictures of the tiles that have too many features to be drawn on request. They are only in memory, and
+// nothing else rests on them.
 //
-// Such a tile is a sheet, kept by the host that leads the shard at its middle. A sheet has a sketch of each of its
-// quarters, which is drawn from the features or, if they too are many, from the sheet below. A round of renewal goes
-// down from the tile of the whole world, and carries one canvass's word on which shards have changed.
+// Such a tile is a sheet, kept by the host that leads the shard at its middle. A sheet has a sketch of each
+// of its quarters, which is drawn from the features or, if they too are many, from the sheet below. A round
+// of renewal goes down from the tile of the whole world, and carries one canvass's word on which shards have
+// changed.
 //
-// Invariant: a quarter's sketch shows every commit up to its `as_of`. So a sheet may be lost, or kept twice, at any time.
+// Invariant: a quarter's sketch shows every commit up to its `as_of`. So a sheet may be lost, or kept twice,
+// at any time.
 #pragma once
 
 #include <deque>
@@ -63,7 +65,8 @@ class Overviews {
   Task<Result<SheetRequest::Reply>> serve(const SheetRequest& request);
   Task<SheetRequest::Reply> reply_to(const SheetRequest& request, std::shared_ptr<Sheet> sheet);
   Task<> renew(std::shared_ptr<Sheet> sheet, std::optional<News> news, bool fills);
-  Task<Status> renew_quarter(const Look& look, tile::TileId id, Quarter& quarter, const News& news, bool fills);
+  Task<Status> renew_quarter(const Look& look, tile::TileId id, Quarter& quarter, const News& news,
+                             bool fills);
   Task<Result<std::optional<Drawing>>> draw_in_turn(const Look& look, tile::TileId id, Timestamp at_least);
   Task<> drive(Look look);
   Task<> tidy();

@@ -9,11 +9,13 @@ Task<Result<Tile>> Tiles::get(Session& session, WorkspaceId workspace, const Loo
   if (is_wide && context_.catalog.format() >= kTilesFormat)
     picture = CO_TRY(co_await overviews_.tile(look, id, /*makes=*/false, deadline));
   if (!picture) {
-    Result<std::optional<Drawing>> drawn = co_await (is_wide ? draughtsman_.light_tile(session, workspace, look, id)
-                                                             : draughtsman_.detailed_tile(session, workspace, look, id));
+    Result<std::optional<Drawing>> drawn =
+        co_await (is_wide ? draughtsman_.light_tile(session, workspace, look, id)
+                          : draughtsman_.detailed_tile(session, workspace, look, id));
     if (drawn && *drawn) co_return Tile{std::move((*drawn)->bytes), (*drawn)->at};
     // A workspace may keep its base only in a box.
-    if (!drawn && !(is_wide && workspace != kLiveMap && drawn.is(Errc::history_gone))) co_return drawn.error();
+    if (!drawn && !(is_wide && workspace != kLiveMap && drawn.is(Errc::history_gone)))
+      co_return drawn.error();
     CO_TRY(co_await await_format(context_, kTilesFormat, deadline));
   }
   if (workspace != kLiveMap) CO_TRY(co_await database_.workspace(session, workspace));

@@ -17,7 +17,10 @@ struct Tile {
 class Tiles {
  public:
   Tiles(const Context& context, Database& database, size_t memory_bytes)
-      : context_(context), database_(database), draughtsman_(context, database), overviews_(context, draughtsman_, memory_bytes) {}
+      : context_(context),
+        database_(database),
+        draughtsman_(context, database),
+        overviews_(context, draughtsman_, memory_bytes) {}
 
   // It adds no dependency to a workspace.
   Task<Result<Tile>> get(Session& session, WorkspaceId workspace, const Look& look, tile::TileId id);

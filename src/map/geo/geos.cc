@@ -8,7 +8,8 @@ Path path_of(const GEOSGeometry* line) {
   unsigned size = 0;
   GEOSCoordSeq_getSize_r(Geos::handle(), vertices, &size);
   Path path(size);
-  for (unsigned i = 0; i < size; ++i) GEOSCoordSeq_getXY_r(Geos::handle(), vertices, i, &path[i].x, &path[i].y);
+  for (unsigned i = 0; i < size; ++i)
+    GEOSCoordSeq_getXY_r(Geos::handle(), vertices, i, &path[i].x, &path[i].y);
   return path;
 }
 
@@ -54,7 +55,8 @@ void append_primitives(const GEOSGeometry* geometry, std::vector<Geometry>& prim
       rings.push_back(path_of(GEOSGetInteriorRingN_r(geos, geometry, i)));
     primitives.push_back(Geometry::polygon(std::move(rings)));
   } else {
-    primitives.push_back({type == GEOS_POINT ? GeometryType::point : GeometryType::line_string, {path_of(geometry)}});
+    primitives.push_back(
+        {type == GEOS_POINT ? GeometryType::point : GeometryType::line_string, {path_of(geometry)}});
   }
 }
 

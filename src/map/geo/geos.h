@@ -1,4 +1,5 @@
-// GEOS, with a context for each thread. A call into it fails once the step's allowance is spent: see allowance.h.
+// GEOS, with a context for each thread. A call into it fails once the step's allowance is spent: see
+// allowance.h.
 #pragma once
 
 #define GEOS_USE_ONLY_R_API
@@ -41,7 +42,9 @@ struct Destroy {
     GEOSPreparedGeom_destroy_r(Geos::handle(), index);
   }
   void operator()(char* text) const { GEOSFree_r(Geos::handle(), text); }
-  void operator()(GEOSMakeValidParams* method) const { GEOSMakeValidParams_destroy_r(Geos::handle(), method); }
+  void operator()(GEOSMakeValidParams* method) const {
+    GEOSMakeValidParams_destroy_r(Geos::handle(), method);
+  }
 };
 template <class T>
 using Owned = std::unique_ptr<T, Destroy>;

@@ -10,7 +10,8 @@ namespace {
 
 constexpr int kCell = 8;
 static_assert(Canvas::kSmallestShape == 2 * kCell);
-constexpr double kLargestFilled = 8 * kCell;  // Of an area that has to give way, only the outline is marked beyond this.
+constexpr double kLargestFilled =
+    8 * kCell;  // Of an area that has to give way, only the outline is marked beyond this.
 constexpr size_t kBudget = kMostPictureBytes - 20'000;
 constexpr size_t kMostTags = 60'000, kLongestTag = 1024;
 
@@ -112,7 +113,8 @@ void Canvas::add_sketch(uint32_t quarter, BytesView encoded) {
     Figure figure = unpacked(shape.packed);
     for (Geometry& part : figure.parts) {
       for_each_vertex(part, [&](Vertex& vertex) {
-        vertex = {std::ldexp(vertex.x, -halvings) + east * kCell, std::ldexp(vertex.y, -halvings) + south * kCell};
+        vertex = {std::ldexp(vertex.x, -halvings) + east * kCell,
+                  std::ldexp(vertex.y, -halvings) + south * kCell};
       });
     }
     // What will only mark cells need not be made valid.
@@ -125,9 +127,12 @@ void Canvas::add_sketch(uint32_t quarter, BytesView encoded) {
 // Several quarters may have a feature: whole, or in pieces.
 void Canvas::join_pieces() {
   std::vector<Shape> all = std::exchange(shapes_, {});
-  std::ranges::stable_sort(all, {}, [](const Shape& shape) { return std::tuple(shape.id, shape.kind, shape.is_cut); });
+  std::ranges::stable_sort(all, {},
+                           [](const Shape& shape) { return std::tuple(shape.id, shape.kind, shape.is_cut); });
   for (auto first = all.begin(); first != all.end();) {
-    const auto last = std::find_if(first, all.end(), [&](const Shape& next) { return next.id != first->id || next.kind != first->kind; });
+    const auto last = std::find_if(first, all.end(), [&](const Shape& next) {
+      return next.id != first->id || next.kind != first->kind;
+    });
     if (last - first == 1 || !first->is_cut) {
       shapes_.push_back(std::move(*first));
     } else {
@@ -149,7 +154,8 @@ size_t Canvas::keep_largest_shapes(size_t budget) {
   std::vector<bool> is_counted(tags_.size());
   std::erase_if(shapes_, [&](const Shape& shape) {
     const size_t properties = tags_[shape.tag].size();
-    const size_t bytes = shape.packed.size() + kShapeBytes + (is_counted[shape.tag] ? properties / 2 : 2 * properties);
+    const size_t bytes =
+        shape.packed.size() + kShapeBytes + (is_counted[shape.tag] ? properties / 2 : 2 * properties);
     if (shape_bytes_ + bytes <= budget) {
       shape_bytes_ += bytes;
       is_counted[shape.tag] = true;
@@ -169,8 +175,9 @@ std::vector<Canvas::Run> Canvas::runs(int grain, bool with_tags) const {
     if (marks.empty()) continue;
     spend(2ns * marks.size());
     const auto extend = [&](int row, int column, int length, Tag tag) {
-      if (Run* last = runs.empty() ? nullptr : &runs.back(); last != nullptr && last->kind == kind && last->tag == tag &&
-                                                             last->row == row && last->column + last->length == column) {
+      if (Run* last = runs.empty() ? nullptr : &runs.back(); last != nullptr && last->kind == kind &&
+                                                             last->tag == tag && last->row == row &&
+                                                             last->column + last->length == column) {
         last->length += length;
       } else {
         runs.push_back({kind, tag, uint16_t(row), uint16_t(column), uint16_t(length), uint8_t(length)});
@@ -198,8 +205,9 @@ Canvas::Sketch Canvas::within(size_t budget) {
     std::vector<bool> is_counted(tags_.size());
     size_t bytes = 0;
     for (const Run& run : all) {
-      bytes += run.kind == Kind::point ? kPointRunBytes + kPointBytes * run.length
-                                       : run.kind == Kind::line ? kLineRunBytes : kAreaRunBytes;
+      bytes += run.kind == Kind::point  ? kPointRunBytes + kPointBytes * run.length
+               : run.kind == Kind::line ? kLineRunBytes
+                                        : kAreaRunBytes;
       if (!is_counted[run.tag]) bytes += kTagBytes + 2 * tags_[run.tag].size();
       is_counted[run.tag] = true;
     }
@@ -244,18 +252,23 @@ void Canvas::write(Sketch sketch, MvtWriter& writer) {
     }
     if (!figure.empty()) writer.add(figure, sketch.tags[shape.tag]);
   }
-  std::ranges::stable_sort(sketch.runs, std::greater(), [](const Run& run) { return std::pair(run.kind, run.tag); });
+  std::ranges::stable_sort(sketch.runs, std::greater(),
+                           [](const Run& run) { return std::pair(run.kind, run.tag); });
   for (auto run = sketch.runs.begin(); run != sketch.runs.end(); ++run) {
     const double left = run->column * kCell + 1, right = left + run->length * kCell - 2;
-    const double top = run->row * kCell + 1, bottom = top + run->height * kCell - 2, middle = (top + bottom) / 2;
+    const double top = run->row * kCell + 1, bottom = top + run->height * kCell - 2,
+                 middle = (top + bottom) / 2;
     if (run->kind == Kind::area) {
-      writer.draw(Kind::area, std::array<Vertex, 5>{{{left, top}, {right, top}, {right, bottom}, {left, bottom}, {left, top}}});
+      writer.draw(Kind::area, std::array<Vertex, 5>{
+                                  {{left, top}, {right, top}, {right, bottom}, {left, bottom}, {left, top}}});
     } else if (run->kind == Kind::line) {
       writer.draw(Kind::line, std::array<Vertex, 2>{{{left, middle}, {right, middle}}});
     } else {
-      for (int i = 0; i < run->length; ++i) writer.draw(Kind::point, std::array{Vertex{left + (i + 0.5) * kCell - 1, middle}});
+      for (int i = 0; i < run->length; ++i)
+        writer.draw(Kind::point, std::array{Vertex{left + (i + 0.5) * kCell - 1, middle}});
     }
-    if (const auto next = run + 1; next == sketch.runs.end() || next->kind != run->kind || next->tag != run->tag)
+    if (const auto next = run + 1;
+        next == sketch.runs.end() || next->kind != run->kind || next->tag != run->tag)
       writer.add_drawn(run->kind, sketch.tags[run->tag]);
   }
 }

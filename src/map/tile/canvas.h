@@ -21,8 +21,8 @@ class Canvas {
 
   explicit Canvas(uint32_t extent) : extent_(extent) {}  // kSketchExtent or kExtent.
 
-  // The figure is fitted to units, unless it is below kSmallestShape, and reaches at most margin() beyond the edges. Of two that mark a cell, the
-  // first gives it its properties, which are stored JSON.
+  // The figure is fitted to units, unless it is below kSmallestShape, and reaches at most margin() beyond the
+  // edges. Of two that mark a cell, the first gives it its properties, which are stored JSON.
   void add(FeatureId id, Figure figure, BytesView properties);
   [[nodiscard]] uint32_t margin() const { return extent_; }
   // Adds the sketch of one quarter, numbered as in TileId.

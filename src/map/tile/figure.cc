@@ -17,11 +17,11 @@ namespace {
 
 using namespace geos;
 
-constexpr size_t kFewVertices = 12;     // Not worth simplifying.
-constexpr size_t kShortRing = 40;       // Quicker to check here than to hand to GEOS.
+constexpr size_t kFewVertices = 12;      // Not worth simplifying.
+constexpr size_t kShortRing = 40;        // Quicker to check here than to hand to GEOS.
 constexpr size_t kMostCrossings = 5000;  // A worse tangle is drawn as its box.
-constexpr double kTiny = 4;             // So is a flawed polygon of this size.
-constexpr size_t kStretch = 1024;       // Simplifying can take the square of a path's length.
+constexpr double kTiny = 4;              // So is a flawed polygon of this size.
+constexpr size_t kStretch = 1024;        // Simplifying can take the square of a path's length.
 constexpr Duration kCall = 2us, kVertex = 100ns, kOverlay = 50us, kOverlaidVertex = 2us, kCrossing = 25us;
 
 size_t vertices_in(const Figure& figure) {
@@ -38,7 +38,8 @@ Owned<GEOSGeometry> built(const Figure& figure) {
   parts.reserve(figure.parts.size());
   for (const Geometry& part : figure.parts) parts.push_back(build(part));
   const int multiple = GEOS_MULTIPOINT - 1 + static_cast<int>(figure.kind());
-  return Owned<GEOSGeometry>(GEOSGeom_createCollection_r(Geos::handle(), multiple, parts.data(), parts.size()));
+  return Owned<GEOSGeometry>(
+      GEOSGeom_createCollection_r(Geos::handle(), multiple, parts.data(), parts.size()));
 }
 
 // Takes what GEOS returned in place of the figure. False, and no change, if that is a failure.
@@ -61,7 +62,8 @@ bool is_valid(const Figure& polygons) {
     for (size_t i = 0; i + 2 < edges; ++i) {
       const Box box = envelope(ring[i], ring[i + 1]);
       for (size_t j = i + 2; j < (i == 0 ? edges - 1 : edges); ++j) {
-        if (box.touches(envelope(ring[j], ring[j + 1])) && segments_touch(ring[i], ring[i + 1], ring[j], ring[j + 1]))
+        if (box.touches(envelope(ring[j], ring[j + 1])) &&
+            segments_touch(ring[i], ring[i + 1], ring[j], ring[j + 1]))
           return false;
       }
     }
@@ -91,16 +93,17 @@ bool make_valid(Figure& polygons) {
 }
 
 void repair(Figure& polygons) {
-  if (side_of(polygons.bounds()) <= kTiny || !make_valid(polygons))
-    return become_box(polygons);
-  if (!polygons.empty() && !replace(polygons, GEOSGeom_setPrecision_r(Geos::handle(), built(polygons).get(), 1, 0)))
+  if (side_of(polygons.bounds()) <= kTiny || !make_valid(polygons)) return become_box(polygons);
+  if (!polygons.empty() &&
+      !replace(polygons, GEOSGeom_setPrecision_r(Geos::handle(), built(polygons).get(), 1, 0)))
     become_box(polygons);
 }
 
 void simplify(Path& path, double tolerance) {
   Path simple, stretch, kept;
   for (size_t first = 0; first + 1 < path.size(); first += kStretch) {
-    stretch.assign(path.begin() + std::ptrdiff_t(first), path.begin() + std::ptrdiff_t(std::min(first + kStretch + 1, path.size())));
+    stretch.assign(path.begin() + std::ptrdiff_t(first),
+                   path.begin() + std::ptrdiff_t(std::min(first + kStretch + 1, path.size())));
     spend(kVertex * stretch.size());
     kept.clear();
     boost::geometry::simplify(stretch, kept, tolerance);
@@ -114,7 +117,8 @@ Vertex rounded(const Vertex& vertex) { return {std::floor(vertex.x + 0.5), std::
 void fit_path(Path& path, double tolerance) {
   if (path.size() > kFewVertices) simplify(path, tolerance);
   for (Vertex& vertex : path) vertex = rounded(vertex);
-  path.erase(std::unique(path.begin(), path.end(), [](const Vertex& a, const Vertex& b) { return a.x == b.x && a.y == b.y; }),
+  path.erase(std::unique(path.begin(), path.end(),
+                         [](const Vertex& a, const Vertex& b) { return a.x == b.x && a.y == b.y; }),
              path.end());
 }
 
@@ -157,11 +161,12 @@ std::vector<Figure> figures_of(Geometry geometry) {
 }
 
 void clip(Figure& figure, const Box& box) {
-  std::erase_if(figure.parts, [&](const Geometry& part) { return !box.touches(bounds_of(part.paths.front())); });
+  std::erase_if(figure.parts,
+                [&](const Geometry& part) { return !box.touches(bounds_of(part.paths.front())); });
   if (figure.empty() || box.contains(figure.bounds())) return;
   const auto cut = [&] {
-    return replace(figure, GEOSClipByRect_r(Geos::handle(), built(figure).get(), box.min_x, box.min_y, box.max_x,
-                                            box.max_y));
+    return replace(figure, GEOSClipByRect_r(Geos::handle(), built(figure).get(), box.min_x, box.min_y,
+                                            box.max_x, box.max_y));
   };
   if (cut()) return;
   // Only a flawed polygon fails.

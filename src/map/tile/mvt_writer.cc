@@ -13,9 +13,22 @@ using protozero::pbf_builder;
 
 // The fields of vector_tile.proto.
 enum class InTile : protozero::pbf_tag_type { layers = 3 };  // NOLINT(performance-enum-size)
-enum class InLayer : protozero::pbf_tag_type { name = 1, features, keys, values, extent, version = 15 };  // NOLINT(performance-enum-size)
+enum class InLayer : protozero::pbf_tag_type {
+  name = 1,
+  features,
+  keys,
+  values,
+  extent,
+  version = 15
+};                                                                            // NOLINT(performance-enum-size)
 enum class InFeature : protozero::pbf_tag_type { tags = 2, type, geometry };  // NOLINT(performance-enum-size)
-enum class InValue : protozero::pbf_tag_type { text = 1, real = 3, natural = 5, integer, boolean };  // NOLINT(performance-enum-size)
+enum class InValue : protozero::pbf_tag_type {
+  text = 1,
+  real = 3,
+  natural = 5,
+  integer,
+  boolean
+};  // NOLINT(performance-enum-size)
 
 constexpr uint32_t kMoveTo = 1, kLineTo = 2, kClosePath = 7;
 constexpr uint32_t command(uint32_t id, size_t count) { return id | count << 3; }
@@ -23,7 +36,8 @@ constexpr BytesView kQuotedIdKey = R"("@id")";
 
 void write_value(pbf_builder<InValue>& value, BytesView json) {
   if (json.front() == '"') {
-    if (json.find('\\') == BytesView::npos) return value.add_string(InValue::text, json.data() + 1, json.size() - 2);
+    if (json.find('\\') == BytesView::npos)
+      return value.add_string(InValue::text, json.data() + 1, json.size() - 2);
     return value.add_string(InValue::text, json::unquote(json));
   }
   if (json == "true" || json == "false") return value.add_bool(InValue::boolean, json == "true");

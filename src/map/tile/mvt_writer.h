@@ -29,8 +29,8 @@ class Numbering {
 
 class MvtWriter {
  public:
-  // The figure is fitted to units. `properties` is stored JSON: nulls are left out, and lists and objects become
-  // text. An `id` that is not empty goes under kIdKey.
+  // The figure is fitted to units. `properties` is stored JSON: nulls are left out, and lists and objects
+  // become text. An `id` that is not empty goes under kIdKey.
   void add(const Figure& figure, BytesView properties, std::string_view id = {});
 
   // Or a feature is drawn path by path, and then added. The paths of an area are closed, and a shell comes

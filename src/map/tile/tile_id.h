@@ -7,7 +7,8 @@ namespace varde::tile {
 
 inline constexpr uint32_t kMaxZoom = 24;
 inline constexpr uint32_t kExtent = 4096;  // Units across a tile,
-inline constexpr uint32_t kBuffer = 64;    // and beyond its edges, so that strokes and symbols are not cut there.
+inline constexpr uint32_t kBuffer =
+    64;  // and beyond its edges, so that strokes and symbols are not cut there.
 
 struct TileId {
   uint32_t zoom = 0, row = 0, column = 0;

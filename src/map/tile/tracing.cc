@@ -6,13 +6,15 @@
 
 namespace varde::tile {
 
-Tracing::Tracing(TileId tile, Chart chart, uint32_t extent, uint32_t margin, double tolerance, double smallest)
+Tracing::Tracing(TileId tile, Chart chart, uint32_t extent, uint32_t margin, double tolerance,
+                 double smallest)
     : chart_(chart),
       degrees_(tile.degrees(double(margin) / extent)),
       units_(Box{0, 0, double(extent), double(extent)}.grown(margin)),
       world_(std::ldexp(extent, static_cast<int>(tile.zoom))),
       corner_{double(tile.column) * extent, double(tile.row) * extent},
-      tolerance_(tolerance), smallest_(smallest) {}
+      tolerance_(tolerance),
+      smallest_(smallest) {}
 
 Duration Tracing::cost(Feature feature) const {
   const size_t geometry = feature.bytes().size() - feature.properties().size();
@@ -41,7 +43,8 @@ std::vector<Figure> Tracing::trace(Feature feature) const {
     if (in_degrees) clip(figure, degrees_);
     if (!to_units(figure)) figure = {};
     if (!in_degrees) clip(figure, units_);
-    if (!figure.empty() && (smallest_ == 0 || side_of(figure.bounds()) >= smallest_)) fit_to_units(figure, tolerance_);
+    if (!figure.empty() && (smallest_ == 0 || side_of(figure.bounds()) >= smallest_))
+      fit_to_units(figure, tolerance_);
   }
   std::erase_if(figures, std::mem_fn(&Figure::empty));
   return figures;
