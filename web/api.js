@@ -3,6 +3,7 @@
 import { parseReply } from "./json.js";
 
 const PATIENCE_MILLISECONDS = 60000;
+const CLOCK_DOUBT_MILLISECONDS = 1000;
 // A browser opens six connections to a node. Slow reads must leave room for saves and the cluster's state.
 const MOST_READS = 4;
 
@@ -13,11 +14,11 @@ export const idText = (id) => id.rawJSON ?? String(id);
 let reading = 0;
 const waitingReads = [];
 
-async function read(path, options) {
+async function inTurn(read) {
   if (reading < MOST_READS) reading++;
   else await new Promise((resume) => waitingReads.push(resume));
   try {
-    return await send("GET", path, options);
+    return await read();
   } finally {
     if (waitingReads.length) waitingReads.shift()();
     else reading--;
@@ -30,7 +31,10 @@ let unsettled = null;
 // An error has a `status` and a `problem` only if Varde itself answered. A proxy's says nothing of what Varde did.
 // Whatever changes something has a retry key: the caller's, or the same as before if it repeats the last.
 export async function request(method, path, options = {}) {
-  if (method === "GET") return options.isUrgent ? send(method, path, options) : read(path, options);
+  if (method === "GET") {
+    const read = () => send(method, path, options);
+    return options.isUrgent ? read() : inTurn(read);
+  }
   const text = JSON.stringify([method, path, options.body]);
   const own = (unsettled = unsettled?.text === text ? unsettled : { text, key: newRetryKey() });
   const settle = () => own === unsettled && (unsettled = null);
@@ -45,17 +49,18 @@ export async function request(method, path, options = {}) {
   }
 }
 
-async function send(method, path, { body, headers, signal, patience = PATIENCE_MILLISECONDS }) {
+async function send(method, path, { body, headers, signal, patience = PATIENCE_MILLISECONDS, isTile }) {
   let response, json;
   try {
     // A relative URL would inherit a password from the page's address, which fetch refuses.
     response = await fetch(location.origin + path, {
       method,
       signal: AbortSignal.any([AbortSignal.timeout(patience), ...(signal ? [signal] : [])]),
-      cache: "no-store",
+      cache: isTile ? "no-cache" : "no-store",
       headers: { "Content-Type": "application/json", ...headers },
       body: JSON.stringify(body),
     });
+    if (isTile && response.ok) return { bytes: await response.arrayBuffer(), headers: response.headers };
     json = parseReply((await response.text()) || "{}");
   } catch {
     signal?.throwIfAborted();
@@ -70,6 +75,14 @@ async function send(method, path, { body, headers, signal, patience = PATIENCE_M
 export const isPassing = ({ status }) => !status || status >= 500 || status === 408 || status === 429;
 
 export const get = async (path, options) => (await request("GET", path, options)).json;
+
+// As {bytes, etag, asOf}. Only an overview has `asOf`: the time on the page's clock up to which it has every commit.
+export async function readTile(path, options) {
+  const asked = performance.now();
+  const { bytes, headers } = await request("GET", path, { ...options, isTile: true });
+  const asOf = headers.has("Varde-Lag") ? asked - 1000 * headers.get("Varde-Lag") - CLOCK_DOUBT_MILLISECONDS : undefined;
+  return { bytes, etag: headers.get("ETag"), asOf };
+}
 
 // The path of the page after this one, if there is one. Links may name another host than the page's.
 export function nextPath(path, page) {
@@ -98,6 +111,9 @@ export async function searchFor(least, path, options) {
 
 // `root` is "" for the live map, or a workspace's path.
 export const itemsPath = (root, collection) => `${root}/collections/${encodeURIComponent(collection)}/items`;
+
+export const tilesPath = (root, collection) =>
+  `${root}/collections/${encodeURIComponent(collection)}/tiles/WebMercatorQuad`;
 
 export const itemPath = (root, collection, id) =>
   `${itemsPath(root, collection)}/${encodeURIComponent(idText(id))}`;

@@ -142,7 +142,8 @@ export class Editor {
     if (this.#awaited) return say(WAIT, true);
     if (this.isUnsaved) return say(SAVE_FIRST);
     this.#open(null);
-    const [found, turn] = [this.layers.pick(pixel), this.#turn];
+    const turn = this.#turn;
+    const found = await this.layers.pick(pixel);
     if (!found) return;
     const draft = await Draft.read(this.layers.root, found.collection, found.id);
     const hint = this.#isReadOnly ? "" : "Drag a vertex or an edge, or change the properties, then save.";
@@ -162,12 +163,13 @@ export class Editor {
   async #delete() {
     const [{ collection, id }, root] = [this.#draft, this.layers.root];
     if (!root && !confirm("Delete this feature from the live map, for everyone?")) return;
-    await this.#write((draft) => draft.delete(), "Deleted.", "Not deleted");
+    await this.#write((draft) => draft.delete(), "Deleted.", "Not deleted", true);
     if (!root) await this.onHistory(collection, id);
   }
 
-  async #write(action, done, undone) {
+  async #write(action, done, undone, isDeleted = false) {
     const draft = this.#typed();
+    const { geometry } = draft;
     say("Sending…");
     const writing = action(draft);
     this.#show();
@@ -183,7 +185,7 @@ export class Editor {
     }
     const changedMeanwhile = draft === this.#draft && draft.isPlaced && this.isUnsaved;
     if (draft === this.#draft && !changedMeanwhile) this.#open(null);
-    await this.onWrite();
+    await this.onWrite([{ collection: draft.collection, geometry, isDeleted }]);
     say(changedMeanwhile ? "What you changed while it was being sent is not saved yet." : done);
   }
 }

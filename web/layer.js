@@ -1,12 +1,15 @@
-// One collection on the map and in the list of layers.
+// One collection on the map and in the list of layers. It is drawn from tiles, unless the view has so few features
+// that it can hold them all, exactly as they are stored.
 
 import { idText } from "./api.js";
 import { element, swatch } from "./dom.js";
 import { positions } from "./geometry.js";
 import { labelOf, readGeometry, styleOf } from "./map.js";
 import * as ol from "./ol.js";
+import { Tiles } from "./tiles.js";
 
 const NEAR = 4; // Metres a pixel, at the equator. From here in, names are shown.
+const WIDE = 12; // From here out, thin strokes keep a town from becoming a blot.
 
 const partsOf = (geometry) => geometry.getGeometriesArrayRecursive?.() ?? [geometry];
 const isArea = (geometry) => geometry.getType().endsWith("Polygon");
@@ -30,14 +33,41 @@ function drawable({ id, geometry, properties }) {
   return feature;
 }
 
+// The features within `reach` pixels of a click, as {id, distance, area}. The inside of an area is at `reach`.
+function near(drawables, map, pixel, reach) {
+  const position = map.toPosition(pixel);
+  const distanceTo = (part) => {
+    const [x, y] = map.toPixel(part.getClosestPoint(position));
+    const distance = Math.hypot(x - pixel[0], y - pixel[1]);
+    return isArea(part) && part.intersectsCoordinate(position) ? Math.min(distance, reach) : distance;
+  };
+  return drawables
+    .map((feature) => ({
+      id: feature.get("id"),
+      distance: Math.min(...partsOf(feature.getGeometry()).map(distanceTo)),
+      area: ol.getArea(feature.getGeometry().getExtent()),
+    }))
+    .filter(({ distance }) => distance <= reach);
+}
+
 export class Layer {
+  // While it is drawn from tiles: a view that had too many features.
+  crowded;
+
   #source = new ol.VectorSource({ wrapX: false });
   #box;
 
   constructor(id, colour, onToggle) {
     Object.assign(this, { id, colour });
     const [source, far, near] = [this.#source, styleOf({ colour }), styleOf({ colour, width: 1.5 })];
+    const wide = styleOf({ colour, width: 0.6, radius: 1.5, fill: `${colour}70` });
+    const styleInTile = (one, resolution) => {
+      if (resolution <= NEAR) return [near, nameOf(one, colour)].filter(Boolean);
+      return resolution > WIDE || !one.get("@id") ? wide : far;
+    };
+    this.tiles = new Tiles(id, styleInTile);
     this.drawings = [
+      this.tiles.drawing,
       new ol.VectorImageLayer({ source, style: (_, resolution) => (resolution > NEAR ? far : near) }),
       new ol.VectorLayer({
         source,
@@ -63,7 +93,15 @@ export class Layer {
     return this.#source.getFeatures().length;
   }
 
+  showTiles(root, bbox) {
+    this.crowded = bbox;
+    this.#source.clear();
+    this.tiles.show(root);
+  }
+
   show(features) {
+    this.crowded = undefined;
+    this.tiles.hide();
     this.#source.clear(true);
     this.#source.addFeatures(features.map(drawable));
   }
@@ -87,21 +125,9 @@ export class Layer {
       .filter((vertex) => ol.containsCoordinate(extent, vertex));
   }
 
-  // The features within `reach` pixels of a click, as {id, distance, area}. The inside of an area is at `reach`.
-  near(map, pixel, reach) {
-    const position = map.toPosition(pixel);
-    const distanceTo = (part) => {
-      const [x, y] = map.toPixel(part.getClosestPoint(position));
-      const distance = Math.hypot(x - pixel[0], y - pixel[1]);
-      return isArea(part) && part.intersectsCoordinate(position) ? Math.min(distance, reach) : distance;
-    };
-    return this.#source
-      .getFeaturesInExtent(map.around(pixel, reach))
-      .map((feature) => ({
-        id: feature.get("id"),
-        distance: Math.min(...partsOf(feature.getGeometry()).map(distanceTo)),
-        area: ol.getArea(feature.getGeometry().getExtent()),
-      }))
-      .filter(({ distance }) => distance <= reach);
+  // Of its own features, or else of those that are given.
+  near(map, pixel, reach, features) {
+    const around = features?.map(drawable) ?? this.#source.getFeaturesInExtent(map.around(pixel, reach));
+    return near(around, map, pixel, reach);
   }
 }

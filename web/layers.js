@@ -3,9 +3,14 @@
 import { get, hasMore, itemsPath, pages, request, searchFor } from "./api.js";
 import { byId, counted } from "./dom.js";
 import { Layer } from "./layer.js";
-import { persistent } from "./persistent.js";
+import * as ol from "./ol.js";
+import { OwnEdits } from "./own-edits.js";
+import { persistent, repeatedly } from "./persistent.js";
 
-export const LIMIT = 10000;
+export const LIMIT = 4000; // A layer with more in the view is drawn from tiles.
+const PAGE = 10000;
+const MOST_UNDER_A_CLICK = 500;
+const REVALIDATE_MILLISECONDS = 5000;
 const PICK_PIXELS = 9;
 const COLOURS = ["#8a63a8", "#4f8040", "#a57d1e", "#b0506a", "#2f8377", "#6670b8"];
 const USUAL_COLOURS = [
@@ -23,8 +28,8 @@ function colourFor(id, layers) {
 export class Layers {
   // As the server last described them.
   collections = [];
-  // Called with {root, collections, bbox, snapshot, isPartial} when features have been loaded, and with nothing
-  // when those are about to be replaced.
+  // Called with {root, collections, bbox, snapshot} when features have been loaded, and with nothing when those
+  // are about to be replaced. Collections that are drawn from tiles are left out.
   onView = () => {};
 
   #root = "";
@@ -32,6 +37,8 @@ export class Layers {
 
   constructor(map) {
     this.map = map;
+    this.ownEdits = new OwnEdits(map);
+    repeatedly(REVALIDATE_MILLISECONDS, this.#revalidate);
   }
 
   // "" for the live map, or a workspace's path.
@@ -47,6 +54,8 @@ export class Layers {
   enter(root) {
     this.#root = root;
     for (const layer of this.#layers) layer.show([]);
+    this.ownEdits.inWorkspace = [];
+    this.ownEdits.show([]);
     byId("shown").textContent = "";
     return this.load();
   }
@@ -67,6 +76,7 @@ export class Layers {
     for (const { id } of collections) {
       if (this.#layers.some((layer) => layer.id === id)) continue;
       const layer = new Layer(id, colourFor(id, this.#layers), () => this.load());
+      layer.tiles.onLoad = () => this.#describe();
       this.#layers.push(layer);
       this.map.addLayers(layer.drawings);
       byId("layers").append(layer.label);
@@ -79,28 +89,42 @@ export class Layers {
     this.onView();
     if (this.#layers.length === 0) return;
     const bbox = this.map.bbox;
-    const read = async (layer) => ({
-      layer,
-      page: await searchFor(1, `${this.#search(layer.id)}&properties=name&track=false`, { signal }),
-    });
+    const read = async (layer) => {
+      if (layer.crowded && ol.containsExtent(bbox, layer.crowded)) return { layer };
+      const search = `${this.#search(layer.id, LIMIT, bbox)}&properties=name&track=false`;
+      const page = await searchFor(LIMIT, search, { signal });
+      return { layer, page: hasMore(page) ? undefined : page };
+    };
     const answers = await Promise.all(this.shown.map(read)).catch(async (error) => {
       if (error.status !== 404) throw error;
       await this.list(signal); // A collection may have been deleted.
       return Promise.all(this.shown.map(read));
     });
     signal.throwIfAborted();
-    for (const { layer, page } of answers) layer.show(page.features);
-    const isPartial = answers.some(({ page }) => hasMore(page));
-    this.#showCount(isPartial);
-    const [snapshot] = answers.map(({ page }) => page.snapshot).sort();
-    const collections = answers.map(({ layer }) => layer.id);
-    if (snapshot) this.onView({ root: this.root, collections, bbox, snapshot, isPartial });
+    for (const { layer, page } of answers) page ? layer.show(page.features) : layer.showTiles(this.root, bbox);
+    this.#describe();
+    const whole = answers.filter(({ page }) => page);
+    const [snapshot] = whole.map(({ page }) => page.snapshot).sort();
+    const collections = whole.map(({ layer }) => layer.id);
+    if (snapshot) this.onView({ root: this.root, collections, bbox, snapshot });
+    if (this.root && this.#tiled.length) this.ownEdits.inWorkspace = await OwnEdits.of(this.root, signal);
+    this.#describe();
   });
+
+  // After the user's own write. Each edit is {collection, geometry, isDeleted}.
+  loadAfter(edits) {
+    if (!this.root) this.ownEdits.note(edits);
+    return Promise.all([this.load(), this.#revalidate()]);
+  }
+
+  #revalidate = persistent("The tiles are not up to date", (signal) =>
+    Promise.all(this.#tiled.map(({ tiles }) => tiles.revalidate(this.map, signal))),
+  );
 
   // Takes changes from the feed.
   apply(changes) {
     for (const { collection, id, feature } of changes) this.#named(collection)?.replace(id, feature);
-    this.#showCount(false);
+    this.#describe();
     if (this.shown.some((layer) => layer.count > LIMIT)) this.load();
   }
 
@@ -124,7 +148,7 @@ export class Layers {
   async watch() {
     let count = 0;
     const [root, reads] = [this.root, []];
-    for (const search of this.shown.map(({ id }) => this.#search(id))) {
+    for (const search of this.shown.map(({ id }) => this.#search(id, PAGE, this.map.bbox))) {
       let receipt;
       for await (const page of pages(`${search}&track=false`)) {
         count += page.features.length;
@@ -137,26 +161,35 @@ export class Layers {
   }
 
   // The nearest outline, or else the smallest area under the pixel, as {collection, id}.
-  pick(pixel) {
-    return this.shown
-      .flatMap((layer) =>
-        layer.near(this.map, pixel, PICK_PIXELS).map((one) => ({ ...one, collection: layer.id })),
-      )
-      .sort((a, b) => a.distance - b.distance || a.area - b.area)[0];
+  async pick(pixel) {
+    const near = async (layer) => {
+      const search = this.#search(layer.id, MOST_UNDER_A_CLICK, this.map.around(pixel, PICK_PIXELS));
+      const page = layer.crowded && (await searchFor(1, `${search}&properties=&track=false`));
+      return layer.near(this.map, pixel, PICK_PIXELS, page?.features).map((one) => ({ ...one, collection: layer.id }));
+    };
+    const found = await Promise.all(this.shown.map(near));
+    return found.flat().sort((a, b) => a.distance - b.distance || a.area - b.area)[0];
+  }
+
+  get #tiled() {
+    return this.shown.filter((layer) => layer.crowded);
   }
 
   #named(collection) {
     return this.#layers.find((layer) => layer.id === collection);
   }
 
-  #showCount(isPartial) {
+  #describe() {
+    const tiled = this.#tiled.map(({ id, colour, tiles }) => ({ id, colour, asOf: tiles.asOf(this.map) }));
+    const lacking = this.ownEdits.show(tiled);
+    const lag = Math.ceil((performance.now() - Math.min(...tiled.map(({ asOf }) => asOf))) / 1000);
     const count = this.shown.reduce((sum, layer) => sum + layer.count, 0);
-    byId("shown").textContent =
-      counted(count, "feature") + (isPartial ? " of more: zoom in to see them all" : "");
-    byId("shown").className = isPartial ? "partial" : "";
+    const overview = `Overview of the live map, ${lag} s old${lacking ? `, with ${counted(lacking, "edit")} of yours` : ""}`;
+    byId("shown").textContent = lag > 0 ? overview : tiled.length ? `Over ${counted(LIMIT, "feature")}` : counted(count, "feature");
+    byId("shown").className = lag > 0 ? "partial" : "";
   }
 
-  #search(collection) {
-    return `${itemsPath(this.root, collection)}?limit=${LIMIT}&bbox=${this.map.bbox}`;
+  #search(collection, limit, bbox) {
+    return `${itemsPath(this.root, collection)}?limit=${limit}&bbox=${bbox}`;
   }
 }

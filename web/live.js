@@ -30,7 +30,7 @@ export function followCommits(map, layers) {
 
   repeatedly(POLL_MILLISECONDS, async () => {
     const asked = view;
-    if (!asked || asked.isPartial) return;
+    if (!asked) return;
     const { collections, bbox, root } = asked;
     const query = new URLSearchParams({ collections, bbox, since, net: Boolean(root) });
     const page = await get(`/changes?${query}`).catch((error) => {

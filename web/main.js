@@ -89,7 +89,8 @@ workspaces.onDescribe = () => {
 const refreshReview = () =>
   Promise.all([changes.refresh(), workspaces.current?.approvedBy && workspaces.list()]);
 onClick("show-changes", () => Promise.all([changes.open(), workspaces.list()]));
-editor.onWrite = () => Promise.all([layers.load(), clashes.refresh(), refreshReview(), past.refresh()]);
+editor.onWrite = (edits) =>
+  Promise.all([layers.loadAfter(edits), clashes.refresh(), refreshReview(), past.refresh()]);
 editor.onHistory = finder.onHistory = (collection, id) => past.open(collection, id);
 clashes.onRebase = () => {
   if (!editor.isUnsaved) editor.askToClose(); // It shows the old base.

@@ -16,7 +16,7 @@ export function styleOf({ colour, width = 1, dash, fill = `${colour}40`, radius 
     stroke: new ol.Stroke({ color: colour, width, lineDash: dash, lineCap: dash ? "butt" : "round" }),
     fill: new ol.Fill({ color: fill }),
   };
-  return new ol.Style({ ...paint, image: new ol.Circle({ ...paint, radius }), zIndex });
+  return new ol.Style({ ...paint, image: new ol.Circle({ ...paint, radius, declutterMode: "none" }), zIndex });
 }
 
 export function labelOf(text, colour, placing) {
@@ -83,6 +83,14 @@ export class MapView {
   // The box that reaches that many pixels from one.
   around(pixel, reach) {
     return ol.boundingExtent([-reach, reach].map((step) => this.toPosition(pixel.map((at) => at + step))));
+  }
+
+  // Those that the view is drawn from, as [z, x, y].
+  tilesIn(grid) {
+    const [tiles, zoom] = [[], grid.getZForResolution(this.#view.getResolution())];
+    const extent = ol.fromUserExtent(this.bbox, this.#view.getProjection());
+    grid.forEachTileCoord(extent, zoom, (tile) => tiles.push([...tile]));
+    return tiles;
   }
 
   onClick(action) {

@@ -5,6 +5,7 @@
 import { account, learnAccount } from "./account.js";
 import { get, isPassing, newRetryKey, request } from "./api.js";
 import { byId, onClick, reporting, say } from "./dom.js";
+import { OwnEdits } from "./own-edits.js";
 import { persistent } from "./persistent.js";
 
 export class Workspaces {
@@ -146,8 +147,11 @@ export class Workspaces {
   async #commit() {
     if (this.editor.isOpen) throw new Error("Save or close the open feature first.");
     const id = this.#id;
+    const { root, ownEdits } = this.layers;
+    const edits = await OwnEdits.of(root).catch(() => []); // They are only to be drawn.
     try {
-      await this.refusals.of(request("POST", `${this.layers.root}/commit`), this, "Not committed");
+      await this.refusals.of(request("POST", `${root}/commit`), this, "Not committed");
+      ownEdits.note(edits);
     } catch (error) {
       this.list(); // An approval may have ended.
       const needsRebase = error.status === 409 || error.problem?.code === "collection-deleted";

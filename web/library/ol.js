@@ -9,6 +9,7 @@ export {
   boundingExtent,
   buffer,
   containsCoordinate,
+  containsExtent,
   extend,
   getArea,
   getCenter,
@@ -17,13 +18,16 @@ export {
 } from "ol/extent.js";
 export { default as Feature } from "ol/Feature.js";
 export { default as GeoJSON } from "ol/format/GeoJSON.js";
+export { default as MVT } from "ol/format/MVT.js";
 export { defaults as defaultInteractions } from "ol/interaction/defaults.js";
 export { default as Pointer } from "ol/interaction/Pointer.js";
 export { default as VectorLayer } from "ol/layer/Vector.js";
 export { default as VectorImageLayer } from "ol/layer/VectorImage.js";
+export { default as VectorTileLayer } from "ol/layer/VectorTile.js";
 export { default as OpenLayersMap } from "ol/Map.js";
-export { useGeographic } from "ol/proj.js";
+export { fromUserExtent, useGeographic } from "ol/proj.js";
 export { default as VectorSource } from "ol/source/Vector.js";
+export { default as VectorTileSource } from "ol/source/VectorTile.js";
 export { getDistance } from "ol/sphere.js";
 export { default as Circle } from "ol/style/Circle.js";
 export { default as Fill } from "ol/style/Fill.js";

@@ -1,0 +1,142 @@
+"""Wide tiles of more features than can be drawn on request."""
+
+import random
+
+import pytest
+from cluster import varde, wait_until
+from mvt import EXTENT, Tile, degrees, place_of, units
+from service import Service, delete, feature, insert, line, point
+from shapely.geometry import MultiPoint, Point, box
+from shapely.ops import transform, unary_union
+from shapely.prepared import prep
+
+TOWN = (10.75, 59.91)
+REGION = place_of(*TOWN, 8)
+CELL = 8
+QUIET = degrees(REGION, 4000, 100)  # No town reaches there.
+
+
+def spots(count, seed, spread=0.1):
+    draw = random.Random(seed)
+    return [(draw.triangular(TOWN[0] - spread, TOWN[0] + spread), draw.triangular(TOWN[1] - spread / 2, TOWN[1] + spread / 2)) for _ in range(count)]
+
+
+def load(service, collection, features):
+    return [made for at in range(0, len(features), 5000) for made in service.add(collection, *features[at : at + 5000])]
+
+
+def town(service, count=14000, **options):
+    collection = service.collection(**options)
+    load(service, collection, [point(*at, odd=n % 2) for n, at in enumerate(spots(count, 1))])
+    return collection
+
+
+def shows(tile, position):
+    return any(one.shape.distance(Point(units(tile.place, *position))) < 2 * CELL for one in tile.drawn)
+
+
+def caught_up(service, collection, commit, place=REGION):
+    return wait_until(lambda: (tile := Tile(service, collection, place)).at >= commit["commit"] and tile, 60)
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    return make_module_cluster(nodes=3, shard_features=3000)
+
+
+@pytest.mark.parametrize("storage", ["CRS84", "EPSG:25833"])
+def test_every_zoom_shows_everything_and_nothing_else(live, storage):
+    collection, places = live.collection(storageCrs=storage), spots(30000, 2)
+    lake = Point(10.9, 59.7).buffer(0.3).difference(Point(10.9, 59.7).buffer(0.1))
+    river = line(*((10 + n / 1000, 59.9 + (n % 50) / 20000) for n in range(1500)))
+    houses = [feature(box(x, y, x + 2e-4, y + 1e-4).__geo_interface__) for x, y in places]
+    load(live, collection, [*houses, feature(lake.__geo_interface__), river])
+    for zoom in (0, 4, 8, 10, 11):
+        tile = Tile(live, collection, place := place_of(*TOWN, zoom))
+        assert tile.is_overview or zoom == 11
+        assert len(tile.reply.content) <= 500_000
+        drawn = [one.shape for one in tile.drawn]
+        inside = box(0, 0, EXTENT, EXTENT)
+        sample = [Point(units(place, *at)) for at in places[::100] + river["geometry"]["coordinates"][::20]]
+        parts = [part for shape in drawn for part in shape.geoms]
+        assert all(min(shape.distance(at) for shape in drawn) < 2 * CELL for at in sample if inside.contains(at))
+        water = transform(lambda x, y, place=place: units(place, x, y), lake)
+        around = unary_union([box(10.64, 59.85, 10.86, 59.97), lake, box(10, 59.9, 11.5, 59.903)])
+        allowed = prep(transform(lambda x, y, place=place: units(place, x, y), around).buffer(3 * CELL))
+        assert all(allowed.contains(part) for part in parts)
+        if zoom in (8, 10):  # The lake lies in many of the tiles below, and must come out in one piece.
+            largest = max(parts, key=lambda part: part.area)
+            assert largest.intersection(inside).symmetric_difference(water.intersection(inside)).area < 0.02 * largest.area
+
+
+def test_an_overview_follows_commits_and_its_etag_only_the_picture(cluster, live):
+    collection = town(live)
+    first = Tile(live, collection, REGION)
+    assert first.is_overview and not shows(first, QUIET)
+    added = live.commit(insert(collection, point(*QUIET)), insert(collection, point(-70, -30)))
+    second = caught_up(live, collection, added)
+    assert shows(second, QUIET) and second.etag != first.etag and float(second.reply.headers["Varde-Lag"]) < 60
+    assert shows(caught_up(live, collection, added, (0, 0, 0)), (-70, -30))
+
+    caught_up(live, collection, live.commit(delete(collection, added["ids"][0])))
+    for node in cluster.nodes:
+        assert Tile(Service(node.url), collection, REGION, **{"If-None-Match": first.etag}).reply.status_code == 304
+
+
+def test_a_landing_arrives_and_a_workspace_is_not_shown_before(live):
+    collection = town(live)
+    edit = live.workspace()
+    edit.add(collection, point(*QUIET))
+    tile = Tile(edit, collection, REGION)
+    assert tile.is_overview and not shows(tile, QUIET) and edit.get("/dependencies")["dependencies"] == []
+    assert shows(Tile(edit, collection, place_of(*QUIET, 10)), QUIET)
+    assert shows(caught_up(live, collection, edit.post("/commit")), QUIET)
+    live.call("GET", f"/workspaces/00000000000000ab/collections/{collection}/tiles/WebMercatorQuad/0/0/0", 404)
+
+
+def test_a_tile_that_has_emptied_is_detailed_again(live):
+    collection = town(live)
+    assert Tile(live, collection, REGION).is_overview
+    kept, *others = live.ids(collection)
+    for at in range(0, len(others), 5000):
+        live.commit(*(delete(collection, one) for one in others[at : at + 5000]))
+    wait_until(lambda: not Tile(live, collection, REGION).is_overview, 60)
+    assert Tile(live, collection, REGION).ids == [kept]
+
+
+def test_unique_values_and_a_full_tile_stay_within_the_limit(live):
+    collection, draw = live.collection(tiles=[{"fields": ["name"]}]), random.Random(3)
+    places = [(draw.uniform(0, EXTENT), draw.uniform(0, EXTENT)) for _ in range(20000)]
+    load(live, collection, [point(*degrees(REGION, *at), name=draw.randbytes(30).hex()) for at in places])
+    tile = Tile(live, collection, REGION)
+    assert tile.is_overview and len(tile.reply.content) <= 500_000
+    drawn = MultiPoint([part for one in tile.drawn for part in one.shape.geoms])
+    assert all(drawn.distance(Point(at)) < 6 * CELL for at in places[::100])
+
+
+def test_a_heap_at_one_place_has_a_tile_at_every_zoom(live, roads):
+    load(live, roads, [point(*TOWN, text=f"{n:0700}") for n in range(13000)])
+    for zoom in (0, 13, 14, 24):
+        tile = Tile(live, roads, place_of(*TOWN, zoom))
+        assert tile.is_overview and shows(tile, TOWN)
+
+
+def test_overviews_outlive_a_node_and_come_back_after_a_restore(make_cluster, tmp_path):
+    source = make_cluster(nodes=3, shard_features=3000)
+    rules = [{"maxZoom": 10, "filter": "odd = 1", "fields": ["odd"]}]
+    collection = town(Service(source.url), 26000, tiles=rules)
+    assert [one.properties for one in Tile(Service(source.url), collection, REGION).drawn] == [{"odd": 1}]
+    for n, node in enumerate(source.nodes):
+        node.kill()
+        live, spot = Service(source.url), degrees(REGION, 4000, 100 + 200 * n)
+        added = live.commit(insert(collection, point(*spot, odd=1)), headers={"Idempotency-Key": str(n)})
+        assert shows(last := caught_up(live, collection, added), spot) and shows(last, TOWN)
+        source.up()
+    street = Tile(live, collection, place_of(*TOWN, 15))
+
+    varde("backup", "--url", source.url, tmp_path / "backup")
+    restored = Service(make_cluster(nodes=1).url)
+    varde("restore", "--url", restored.url, tmp_path / "backup")
+    assert restored.get(f"/collections/{collection}")["tiles"] == rules
+    assert Tile(restored, collection, street.place).etag == street.etag
+    assert Tile(restored, collection, REGION).drawn == last.drawn
