@@ -50,7 +50,7 @@ void append_primitives(const GEOSGeometry* geometry, std::vector<Geometry>& prim
     for (int i = 0; i < GEOSGetNumGeometries_r(geos, geometry); ++i)
       append_primitives(GEOSGetGeometryN_r(geos, geometry, i), primitives);
   } else if (type == GEOS_POLYGON) {
-    std::vector rings{path_of(GEOSGetExteriorRing_r(geos, geometry))};
+    std::vector<Path> rings{path_of(GEOSGetExteriorRing_r(geos, geometry))};
     for (int i = 0; i < GEOSGetNumInteriorRings_r(geos, geometry); ++i)
       rings.push_back(path_of(GEOSGetInteriorRingN_r(geos, geometry, i)));
     primitives.push_back(Geometry::polygon(std::move(rings)));
