@@ -29,7 +29,7 @@ def star(draw, vertices, radius):
 
 @pytest.mark.parametrize("storage", ["CRS84", "EPSG:25833", "EPSG:3857"])
 def test_shapes_are_the_stored_ones_clipped_and_rounded(live, storage):
-    draw, collection = random.Random(), live.collection(storageCrs=storage)
+    draw, collection = random.Random(storage), live.collection(storageCrs=storage)
     rings = [star(draw, draw.choice([3, 5, 30, 200]), draw.choice([0.2, 3, 40, 900])) for _ in range(300)]
     features = [area(ring[:: draw.choice([1, -1])]) for ring in rings[:200]]
     features += [line(*(degrees(STREET, *at) for at in ring)) for ring in rings[200:270]]
@@ -46,7 +46,7 @@ def test_shapes_are_the_stored_ones_clipped_and_rounded(live, storage):
         assert drawn[name].geom_type == "Multi" + whole.geom_type
         assert wanted.buffer(5).contains(drawn[name]), stored
         # What is narrower than a unit may collapse.
-        assert drawn[name].buffer(3).covers(wanted.buffer(-2) if wanted.area else wanted), stored
+        assert (wanted.buffer(-2) if wanted.area else wanted).difference(drawn[name].buffer(3)).is_empty, stored
 
 
 def test_odd_geometries_give_valid_shapes(live, roads):

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <span>
 
 #include "base/hash.h"
 #include "map/tile/figure.h"

@@ -1,6 +1,7 @@
 #include "map/tile/tracing.h"
 
 #include <cmath>
+#include <functional>
 
 #include "base/effort.h"
 

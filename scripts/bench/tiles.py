@@ -1,0 +1,196 @@
+#!/usr/bin/python3
+"""Vector tiles: their cost beside ST_AsMVT, the time and size of wide ones, and what overviews cost the mix.
+
+Tiles are chosen around random features, so towns get most. Each detailed tile must have the features that PostGIS has.
+"""
+
+import argparse
+import http.client
+import json
+import math
+import os
+import random
+import statistics
+import threading
+import time
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import psycopg2
+from osgeo import gdal
+from servers import Postgis, Setup, Varde, postgis, varde
+
+Place = tuple[int, int, int]  # Zoom, row and column.
+
+# The best case for PostGIS: projected and parsed beforehand, in the order of its index.
+PREPARE = [
+    "CREATE TABLE tiled AS SELECT n, properties::jsonb, ST_Transform(geom, 3857) AS geom FROM nordkart ORDER BY geom",
+    "CREATE INDEX ON tiled USING gist (geom)",
+    "VACUUM (FREEZE, ANALYZE) tiled",
+]
+AS_MVT = """
+SELECT ST_AsMVT(rows, 'nordkart') FROM (
+  SELECT n, properties, ST_AsMVTGeom(geom, ST_TileEnvelope(%(z)s, %(x)s, %(y)s), 4096, 64) AS geom FROM tiled
+  WHERE geom && ST_TileEnvelope(%(z)s, %(x)s, %(y)s, margin => 64.0 / 4096)) rows
+"""
+
+
+class Fetched(NamedTuple):
+    body: bytes
+    milliseconds: float
+    lag: float | None
+
+
+class Tiles:
+    def __init__(self, cluster: Varde) -> None:
+        self.nodes = [http.client.HTTPConnection(node["url"].split("/")[2]) for node in cluster.listing()]
+
+    def get(self, place: Place) -> Fetched:
+        """From any node. It waits for an overview that is being drawn."""
+        node, began = random.choice(self.nodes), time.perf_counter()
+        while True:
+            node.request("GET", f"/collections/nordkart/tiles/WebMercatorQuad/{'/'.join(map(str, place))}")
+            reply = node.getresponse()
+            body, lag = reply.read(), reply.getheader("Varde-Lag")
+            if reply.status < 300:
+                return Fetched(body, 1000 * (time.perf_counter() - began), lag if lag is None else float(lag))
+            if b"still being drawn" not in body:
+                raise RuntimeError(body.decode())
+
+
+def place_of(position: list[float], zoom: int) -> Place:
+    north = math.asinh(math.tan(math.radians(position[1]))) / math.pi
+    return zoom, int((1 - north) / 2 * 2**zoom), int((position[0] + 180) / 360 * 2**zoom)
+
+
+def cpu_seconds(pid: int) -> float:
+    return sum(int(stat.read_text().split()[0]) for stat in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
+
+
+def cluster_seconds(cluster: Varde) -> float:
+    return sum(cpu_seconds(node["pid"]) for node in cluster.listing())
+
+
+def count_features(tile: bytes) -> int:
+    gdal.FileFromMemBuffer(name := f"/vsimem/{os.getpid()}.mvt", tile)
+    source = gdal.OpenEx(name) if tile else None
+    return int(source.GetLayer(0).GetFeatureCount()) if source else 0
+
+
+class Rival:
+    def __init__(self, database: Postgis) -> None:
+        database.sql(*PREPARE)
+        self.cursor: Any = psycopg2.connect(database.address).cursor()
+        self.cursor.execute("SET max_parallel_workers_per_gather = 0; SET jit = off; SELECT pg_backend_pid()")
+        self.pid: int = self.cursor.fetchone()[0]
+
+    def positions(self, count: int) -> list[list[float]]:
+        self.cursor.execute("SELECT ST_AsGeoJSON(ST_PointOnSurface(geom)) FROM nordkart ORDER BY random() LIMIT %s", [count])
+        return [json.loads(text)["coordinates"] for [text] in self.cursor.fetchall()]
+
+    def get(self, place: Place) -> Fetched:
+        began = time.perf_counter()
+        self.cursor.execute(AS_MVT, dict(zip("zyx", place, strict=True)))
+        return Fetched(bytes(self.cursor.fetchone()[0]), 1000 * (time.perf_counter() - began), None)
+
+
+def compare_detail(cluster: Varde, rival: Rival, count: int) -> None:
+    print("zoom  features  Varde KB  PostGIS KB  Varde CPU ms  PostGIS CPU ms  ratio")
+    tiles = Tiles(cluster)
+    for zoom in (14, 16, 18) * 3:
+        places = [place_of(position, zoom) for position in rival.positions(count * (zoom - 13))]
+        counts = []
+        for place in places:  # This also warms both caches.
+            counts.append(ours := count_features(tiles.get(place).body))
+            # PostGIS drops what rounds to nothing, and its search goes by boxes.
+            if abs(ours - (theirs := count_features(rival.get(place).body))) > 2 + ours / 100:
+                raise RuntimeError(f"tile {place} has {ours} features, and {theirs} in PostGIS")
+        began = cluster_seconds(cluster)
+        our_bytes = statistics.mean(len(tiles.get(place).body) for place in places)
+        our_time, began = cluster_seconds(cluster) - began, cpu_seconds(rival.pid)
+        their_bytes = statistics.mean(len(rival.get(place).body) for place in places)
+        their_time = cpu_seconds(rival.pid) - began
+        print(
+            f"{zoom:4}{statistics.mean(counts):10.0f}{our_bytes / 1000:10.0f}{their_bytes / 1000:12.0f}"
+            f"{1000 * our_time / len(places):14.2f}{1000 * their_time / len(places):16.2f}{our_time / their_time:7.3f}"
+        )
+
+
+def time_wide(cluster: Varde, rival: Rival, count: int) -> None:
+    tiles, began, positions = Tiles(cluster), cluster_seconds(cluster), rival.positions(count)
+    first = tiles.get((0, 0, 0))
+    print(f"All overviews took {first.milliseconds / 1000:.1f} s and {cluster_seconds(cluster) - began:.1f} CPU-seconds.")
+    print("zoom  tiles  overviews  most KB  first ms: median  most  again: median  most  one in PostGIS: ms      KB")
+    for zoom in range(14):
+        places = list(dict.fromkeys(place_of(position, zoom) for position in positions))
+        firsts, agains = ([tiles.get(place) for place in places] for _ in "12")
+        times = [[one.milliseconds for one in some] for some in (firsts, agains)]
+        theirs = rival.get(places[0]) if zoom in (7, 10, 13) else None
+        print(
+            f"{zoom:4}{len(places):7}{sum(one.lag is not None for one in firsts):11}"
+            f"{max(len(one.body) for one in firsts) / 1000:9.0f}"
+            + "".join(f"{statistics.median(some):16.1f}{max(some):7.1f}" for some in times)
+            + (f"{theirs.milliseconds:18.0f}{len(theirs.body) / 1000:8.0f}" if theirs else "")
+        )
+
+
+def watch(cluster: Varde, positions: list[list[float]], stop: threading.Event, seen: list[Fetched]) -> None:
+    tiles = Tiles(cluster)
+    while not stop.wait(0.5):
+        seen.append(tiles.get(place_of(random.choice(positions), random.randrange(14))))
+
+
+def beside_the_mix(cluster: Varde, rate: int, seconds: int) -> None:
+    """Overviews end only with their nodes, so each run has a restart before it."""
+    rows = []
+    for with_overviews in (False, True) * 3:
+        cluster.stop()
+        cluster.start()
+        places = [random.choice(cluster.call("GET", "/collections/nordkart/items?limit=10&bbox=" + ",".join(map(str, shard["bbox"])))["features"] or [None])
+                  for shard in cluster.status()["shards"] if shard.get("bbox") and shard["features"]]
+        positions = [first_position(feature["geometry"]["coordinates"]) for feature in places if feature]
+        cluster.call("GET", "/collections/nordkart/count?filter=true")  # Both kinds of run begin with warm caches.
+        stop, seen = threading.Event(), list[Fetched]()
+        watcher = threading.Thread(target=watch, args=(cluster, positions, stop, seen))
+        if with_overviews:
+            Tiles(cluster).get((0, 0, 0))
+            watcher.start()
+        try:
+            [report] = cluster.bench("--rate", rate, "--seconds", seconds)
+        finally:
+            stop.set()
+        row = f"{with_overviews!s:9}{report['perCpuSecond']:16.0f}{report['search']['p99']:12.1f}{report['fix']['p99']:9.1f}"
+        if with_overviews:
+            watcher.join()
+            times = [one.milliseconds for one in seen]
+            row += f"{max(one.lag or 0 for one in seen):10.1f}{statistics.median(times):17.1f}{max(times):7.1f}"
+        rows.append(row)
+    print("overviews  per CPU-second  search p99  fix p99  most lag  tile ms: median   most", *rows, sep="\n")
+
+
+def first_position(coordinates: Any) -> list[float]:
+    return first_position(coordinates[0]) if isinstance(coordinates[0], list) else list(coordinates)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    Setup.add_arguments(parser, features="3M")
+    parser.add_argument("--tiles", type=int, default=40, help="in each sample [%(default)s]")
+    parser.add_argument("--mix", type=int, metavar="RATE", help="measure the cost to the mix at this rate instead")
+    parser.add_argument("--seconds", type=int, default=70, help="of each run of the mix [%(default)s]")
+    given = parser.parse_args()
+    setup = Setup.of(given)
+    with varde(setup) as cluster:
+        cluster.load()
+        cluster.wait_for(lambda _: True)
+        if given.mix:
+            return beside_the_mix(cluster, given.mix, given.seconds)
+        with postgis(setup.beside()) as database:
+            database.load()
+            rival = Rival(database)
+            compare_detail(cluster, rival, given.tiles)
+            time_wide(cluster, rival, given.tiles)
+
+
+if __name__ == "__main__":
+    main()
