@@ -28,16 +28,13 @@ def test_the_first_view_ignores_empty_collections_and_strays(own_map, page):
     wait_until(lambda: page.view() == first)
 
 
-def test_the_first_view_of_a_large_map_is_a_crowded_part_shown_whole(own_map, page):
+def test_the_first_view_of_a_large_map_is_all_of_it(own_map, page):
     own_map.add("roads", *scatter(3000, 15, 62, 5))
     for count in (9000, 9001):
         own_map.add("roads", *scatter(count, 18, 59, 0.05))
     page.browser.get(f"{own_map.url}/map")
-    there = len(own_map.features("roads", bbox=",".join(map(str, page.view()))))
-    assert 100 < there <= 10000 and page.width() < 0.2
-    wait_until(lambda: page.texts("#shown") == [f"{there:,} features"])
-    page.visit(own_map.url, view="5,55,25,70")
-    page.wait_for("#shown", "zoom in to see them all")
+    page.wait_for("#shown", "Overview of the live map")
+    assert len(own_map.features("roads", bbox=",".join(map(str, page.view())))) == 21001 and page.width() < 40
 
 
 @pytest.mark.parametrize("address", ["", "#bbox=3,3,1,1", "#bbox=x"])

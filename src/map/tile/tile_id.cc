@@ -20,8 +20,6 @@ Box TileId::degrees(double margin) const {
           latitude(row - margin)};
 }
 
-double column_at(double longitude) { return (longitude + 180) / 360; }
-
 double row_at(double latitude) {
   const double sine = std::sin(std::clamp(latitude, -kNearThePole, kNearThePole) * (pi / 180));
   return 0.5 - std::log((1 + sine) / (1 - sine)) / (4 * pi);

@@ -24,7 +24,7 @@ struct TileId {
 };
 
 // From 0 in the west and north of the world to 1 in its east and south.
-double column_at(double longitude);
+inline double column_at(double longitude) { return (longitude + 180) * (1.0 / 360); }
 double row_at(double latitude);
 
 }  // namespace varde::tile

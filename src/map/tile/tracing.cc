@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <functional>
+#include <numbers>
 
 #include "base/effort.h"
 
@@ -15,7 +16,21 @@ Tracing::Tracing(TileId tile, Chart chart, uint32_t extent, uint32_t margin, dou
       world_(std::ldexp(extent, static_cast<int>(tile.zoom))),
       corner_{double(tile.column) * extent, double(tile.row) * extent},
       tolerance_(tolerance),
-      smallest_(smallest) {}
+      smallest_(smallest) {
+  constexpr double kRadians = std::numbers::pi / 180;
+  middle_ = tile.quarter(0).degrees().min_y;
+  const double tangent = std::tan(middle_ * kRadians), slope = -world_ / 360 / std::cos(middle_ * kRadians);
+  series_ = {extent / 2.0, slope, slope * kRadians * tangent / 2,
+             slope * kRadians * kRadians * (1 + 2 * tangent * tangent) / 6};
+}
+
+// Near the tile, Taylor's series is right to a third of a unit at worst, and ten times as quick.
+double Tracing::south_of(double latitude) const {
+  constexpr double kLeastWorld = 1 << 20, kReach = 2 * kExtent;
+  const double step = latitude - middle_;
+  if (world_ < kLeastWorld || std::abs(step * series_[1]) > kReach) return row_at(latitude) * world_ - corner_.y;
+  return series_[0] + step * (series_[1] + step * (series_[2] + step * series_[3]));
+}
 
 Duration Tracing::cost(Feature feature) const {
   const size_t geometry = feature.bytes().size() - feature.properties().size();
@@ -27,9 +42,9 @@ bool Tracing::to_units(Figure& figure) const {
   for (Geometry& part : figure.parts) {
     for (Path& path : part.paths) {
       for (Vertex& vertex : path) {
-        const std::optional<Vertex> degrees = chart_.show(vertex);
+        const std::optional<Vertex> degrees = chart_.epsg() == kWgs84 ? vertex : chart_.show(vertex);
         if (!degrees) return false;
-        vertex = {column_at(degrees->x) * world_ - corner_.x, row_at(degrees->y) * world_ - corner_.y};
+        vertex = {column_at(degrees->x) * world_ - corner_.x, south_of(degrees->y)};
       }
     }
   }

@@ -1,6 +1,8 @@
 // From a feature's stored coordinates to a tile's units.
 #pragma once
 
+#include <array>
+
 #include "map/feature/feature.h"
 #include "map/geo/chart.h"
 #include "map/tile/figure.h"
@@ -20,12 +22,15 @@ class Tracing {
 
  private:
   [[nodiscard]] bool to_units(Figure& figure) const;
+  [[nodiscard]] double south_of(double latitude) const;
 
   Chart chart_;
   Box degrees_, units_;  // With the margin.
   double world_;         // Its width in units.
   Vertex corner_;
   double tolerance_, smallest_;
+  double middle_ = 0;               // The tile's latitude,
+  std::array<double, 4> series_{};  // and how y goes with the distance from it.
 };
 
 }  // namespace varde::tile

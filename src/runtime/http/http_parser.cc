@@ -154,13 +154,12 @@ std::string_view reason_for(int status) {
   return {reason.data(), reason.size()};
 }
 
-// The status line, and the headers that every reply begins with.
+// The status line, and the header that every reply begins with.
 BytesView start_of_head(int status) {
   thread_local std::pair<int, std::time_t> made_for;
   thread_local Bytes text;
   if (const std::pair wanted(status, std::time(nullptr)); wanted != std::exchange(made_for, wanted)) {
-    // A cache would show a client a map without its own commits, or show it to someone without a token.
-    text = fmt::format("HTTP/1.1 {} {}\r\nDate: {:%a, %d %b %Y %H:%M:%S} GMT\r\nCache-Control: no-store",
+    text = fmt::format("HTTP/1.1 {} {}\r\nDate: {:%a, %d %b %Y %H:%M:%S} GMT",
                        status, reason_for(status), fmt::gmtime(wanted.second));
   }
   return text;
@@ -177,7 +176,7 @@ HttpResponse HttpRefusal::response() const {
 }
 
 Bytes format_head(const HttpResponse& response, bool keep_alive, bool chunked) {
-  constexpr size_t kMostForTheRest = 96;
+  constexpr size_t kMostForTheRest = 128;
   const BytesView start = start_of_head(response.status);
   size_t room = start.size() + kMostForTheRest;
   for (const auto& [name, value] : response.headers) room += name.size() + value.size() + 4;
@@ -185,8 +184,12 @@ Bytes format_head(const HttpResponse& response, bool keep_alive, bool chunked) {
   char* end = head.data();
   const auto add = [&end](auto... texts) { ((end = write_bytes(end, texts)), ...); };
   add(start);
-  // A proxy that compresses a reply makes its ETag weak, and so useless for If-Match.
-  if (!find_header(response.headers, "ETag").empty()) add(", no-transform");
+  if (find_header(response.headers, "Cache-Control").empty()) {
+    // A cache would show a client a map without its own commits, or show it to someone without a token.
+    add("\r\nCache-Control: no-store");
+    // A proxy that compresses a reply makes its ETag weak, and so useless for If-Match.
+    if (!find_header(response.headers, "ETag").empty()) add(", no-transform");
+  }
   for (const auto& [name, value] : response.headers) {
     add("\r\n", BytesView(name), ": ");
     // A value may repeat a client's text, which must not be able to start a header of its own.
