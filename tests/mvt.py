@@ -70,7 +70,9 @@ def value_of(data: bytes) -> Json:
     [(kind, [value])] = fields(data).items()
     if kind == 3:
         return struct.unpack("<d", value)[0]
-    return value.decode() if kind == 1 else signed(value) if kind == 6 else bool(value) if kind == 7 else value
+    return (
+        value.decode() if kind == 1 else signed(value) if kind == 6 else bool(value) if kind == 7 else value
+    )
 
 
 def shape_of(kind: int, commands: list[int]) -> Any:

@@ -63,7 +63,7 @@ export class Layer {
     const wide = styleOf({ colour, width: 0.6, radius: 1.5, fill: `${colour}70` });
     const styleInTile = (one, resolution) => {
       if (resolution <= NEAR) return [near, nameOf(one, colour)].filter(Boolean);
-      return resolution > WIDE || !one.get("@id") ? wide : far;
+      return resolution > WIDE ? wide : far;
     };
     this.tiles = new Tiles(id, styleInTile);
     this.drawings = [

@@ -64,7 +64,9 @@ def place_of(position: list[float], zoom: int) -> Place:
 
 
 def cpu_seconds(pid: int) -> float:
-    return sum(int(stat.read_text().split()[0]) for stat in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
+    return (
+        sum(int(stat.read_text().split()[0]) for stat in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
+    )
 
 
 def cluster_seconds(cluster: Varde) -> float:
@@ -85,7 +87,9 @@ class Rival:
         self.pid: int = self.cursor.fetchone()[0]
 
     def positions(self, count: int) -> list[list[float]]:
-        self.cursor.execute("SELECT ST_AsGeoJSON(ST_PointOnSurface(geom)) FROM nordkart ORDER BY random() LIMIT %s", [count])
+        self.cursor.execute(
+            "SELECT ST_AsGeoJSON(ST_PointOnSurface(geom)) FROM nordkart ORDER BY random() LIMIT %s", [count]
+        )
         return [json.loads(text)["coordinates"] for [text] in self.cursor.fetchall()]
 
     def get(self, place: Place) -> Fetched:
@@ -119,8 +123,12 @@ def compare_detail(cluster: Varde, rival: Rival, count: int) -> None:
 def time_wide(cluster: Varde, rival: Rival, count: int) -> None:
     tiles, began, positions = Tiles(cluster), cluster_seconds(cluster), rival.positions(count)
     first = tiles.get((0, 0, 0))
-    print(f"All overviews took {first.milliseconds / 1000:.1f} s and {cluster_seconds(cluster) - began:.1f} CPU-seconds.")
-    print("zoom  tiles  overviews  most KB  first ms: median  most  again: median  most  one in PostGIS: ms      KB")
+    print(
+        f"All overviews took {first.milliseconds / 1000:.1f} s and {cluster_seconds(cluster) - began:.1f} CPU-seconds."
+    )
+    print(
+        "zoom  tiles  overviews  most KB  first ms: median  most  again: median  most  one in PostGIS: ms      KB"
+    )
     for zoom in range(14):
         places = list(dict.fromkeys(place_of(position, zoom) for position in positions))
         firsts, agains = ([tiles.get(place) for place in places] for _ in "12")
@@ -146,10 +154,20 @@ def beside_the_mix(cluster: Varde, rate: int, seconds: int) -> None:
     for with_overviews in (False, True) * 3:
         cluster.stop()
         cluster.start()
-        places = [random.choice(cluster.call("GET", "/collections/nordkart/items?limit=10&bbox=" + ",".join(map(str, shard["bbox"])))["features"] or [None])
-                  for shard in cluster.status()["shards"] if shard.get("bbox") and shard["features"]]
+        places = [
+            random.choice(
+                cluster.call(
+                    "GET", "/collections/nordkart/items?limit=10&bbox=" + ",".join(map(str, shard["bbox"]))
+                )["features"]
+                or [None]
+            )
+            for shard in cluster.status()["shards"]
+            if shard.get("bbox") and shard["features"]
+        ]
         positions = [first_position(feature["geometry"]["coordinates"]) for feature in places if feature]
-        cluster.call("GET", "/collections/nordkart/count?filter=true")  # Both kinds of run begin with warm caches.
+        cluster.call(
+            "GET", "/collections/nordkart/count?filter=true"
+        )  # Both kinds of run begin with warm caches.
         stop, seen = threading.Event(), list[Fetched]()
         watcher = threading.Thread(target=watch, args=(cluster, positions, stop, seen))
         if with_overviews:
@@ -163,7 +181,9 @@ def beside_the_mix(cluster: Varde, rate: int, seconds: int) -> None:
         if with_overviews:
             watcher.join()
             times = [one.milliseconds for one in seen]
-            row += f"{max(one.lag or 0 for one in seen):10.1f}{statistics.median(times):17.1f}{max(times):7.1f}"
+            row += (
+                f"{max(one.lag or 0 for one in seen):10.1f}{statistics.median(times):17.1f}{max(times):7.1f}"
+            )
         rows.append(row)
     print("overviews  per CPU-second  search p99  fix p99  most lag  tile ms: median   most", *rows, sep="\n")
 
@@ -176,7 +196,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     Setup.add_arguments(parser, features="3M")
     parser.add_argument("--tiles", type=int, default=40, help="in each sample [%(default)s]")
-    parser.add_argument("--mix", type=int, metavar="RATE", help="measure the cost to the mix at this rate instead")
+    parser.add_argument(
+        "--mix", type=int, metavar="RATE", help="measure the cost to the mix at this rate instead"
+    )
     parser.add_argument("--seconds", type=int, default=70, help="of each run of the mix [%(default)s]")
     given = parser.parse_args()
     setup = Setup.of(given)

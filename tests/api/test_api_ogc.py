@@ -69,6 +69,37 @@ def test_links_lead_from_the_landing_page_to_features(live, service):
     assert links(service.item(roads, made))["collection"]["href"] == f"{service.url}/collections/{roads}"
 
 
+@covers(
+    *(f"ogcapi-tiles-1:{name}" for name in ("core", "tileset", "tilesets-list", "geodata-tilesets", "mvt"))
+)
+def test_links_lead_to_tiles_and_gdal_follows_them(live, roads, service):
+    service.add(roads, point(*OSLO, name="Oslo", lanes=2, lit=True))
+    ogc = "http://www.opengis.net/def/rel/ogc/1.0/"
+    [listed] = service.get(links(service.get(f"/collections/{roads}"))[ogc + "tilesets-vector"]["href"])[
+        "tilesets"
+    ]
+    tileset = service.get(links(listed)["self"]["href"])
+    grid = service.get(links(tileset)[ogc + "tiling-scheme"]["href"])
+    [known] = service.get(links(service.get("/"))[ogc + "tiling-schemes"]["href"])["tileMatrixSets"]
+    assert known["uri"] == grid["uri"] == tileset["tileMatrixSetURI"] and tileset["dataType"] == "vector"
+    assert grid["tileMatrices"][1]["scaleDenominator"] == pytest.approx(279541132.014358)
+    [layer] = tileset["vector_layers"]
+    assert layer["fields"] == {"@id": "String", "name": "String", "lanes": "Number", "lit": "Boolean"}
+    url = links(tileset)["item"]["href"].format(tileMatrix=14, tileRow=4766, tileCol=8681)
+    assert url == tileset["tiles"][0].format(z=14, y=4766, x=8681) and layer["id"] == roads
+    assert service.call("GET", url, 200).headers["Content-Type"] == links(tileset)["item"]["type"]
+
+    x, y = projected(3857, *OSLO)
+    edges = {"MINX": x - 3000, "MINY": y - 3000, "MAXX": x + 3000, "MAXY": y + 3000}
+    options = [part for name, edge in edges.items() for part in ("-oo", f"{name}={edge}")]
+    source = f"OGCAPI:{service.url}/collections/{roads}"
+    [read] = json.loads(gdal("ogr2ogr", "-f", "GeoJSON", "/vsistdout/", source, *options, "Zoom level 14"))[
+        "features"
+    ]
+    assert read["properties"]["name"] == "Oslo"
+    assert read["geometry"]["coordinates"] == pytest.approx([x, y], abs=0.6)
+
+
 @covers("ogcapi-features-1:oas30")
 def test_openapi_describes_the_routes(service):
     described = links(service.get("/"))["service-desc"]

@@ -401,3 +401,33 @@ layer.startEditing()
     edit_in_qgis(tmp_path, live.url, roads, changes)
     [road] = live.features(roads)
     assert (road["geometry"]["coordinates"], road["properties"]) == ([3, 1], {"lanes": 9, "id": "R7"})
+
+
+def test_draws_detailed_tiles_and_overviews(live, roads, tmp_path):
+    for part in range(3):
+        live.add(roads, *(point(10 + n % 100 / 400, 60 + (n // 100 + 50 * part) / 1200) for n in range(5000)))
+    script = f"""
+from qgis.core import *
+from qgis.PyQt.QtCore import QSize
+application = QgsApplication([], False)
+application.initQgis()
+url = "{live.url}/collections/{roads}/tiles/WebMercatorQuad/{{z}}/{{y}}/{{x}}"
+layer = QgsVectorTileLayer(f"type=xyz&url={{url}}&zmax=22", "tiles")
+settings = QgsMapSettings()
+settings.setLayers([layer])
+settings.setDestinationCrs(layer.crs())
+settings.setOutputSize(QSize(400, 400))
+corner = QgsCoordinateTransform(QgsCoordinateReferenceSystem("OGC:CRS84"), layer.crs(), QgsProject.instance()).transform(10, 60)
+for reach in (100_000, 700):
+    settings.setExtent(QgsRectangle(corner.x() - reach, corner.y() - reach, corner.x() + reach, corner.y() + reach))
+    job = QgsMapRendererSequentialJob(settings)
+    job.start()
+    job.waitForFinished()
+    image = job.renderedImage()
+    inked = [(x, y) for x in range(400) for y in range(400) if image.pixelColor(x, y).name() != "#ffffff"]
+    print(min(x for x, _ in inked), max(y for _, y in inked), max(x for x, _ in inked))
+del layer, settings, job
+application.exitQgis()
+"""
+    edges = [int(edge) for edge in python(tmp_path, "-c", script).split()]
+    assert edges == pytest.approx([200, 200, 255, 200, 200, 359], abs=7)

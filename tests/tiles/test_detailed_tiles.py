@@ -46,7 +46,9 @@ def test_shapes_are_the_stored_ones_clipped_and_rounded(live, storage):
         assert drawn[name].geom_type == "Multi" + whole.geom_type
         assert wanted.buffer(5).contains(drawn[name]), stored
         # What is narrower than a unit may collapse.
-        assert (wanted.buffer(-2) if wanted.area else wanted).difference(drawn[name].buffer(3)).is_empty, stored
+        assert (wanted.buffer(-2) if wanted.area else wanted).difference(drawn[name].buffer(3)).is_empty, (
+            stored
+        )
 
 
 def test_odd_geometries_give_valid_shapes(live, roads):
@@ -127,19 +129,32 @@ def test_a_workspace_shows_its_base_and_its_edits_and_depends_on_nothing(live, r
 
 
 def test_rules_choose_features_and_fields_for_each_zoom(live):
-    rules = [{"maxZoom": 9, "filter": "class = 'motorway'", "fields": ["class"]}, {"minZoom": 16, "fields": []}]
+    rules = [
+        {"maxZoom": 9, "filter": "class = 'motorway'", "fields": ["class"]},
+        {"minZoom": 16, "fields": []},
+    ]
     roads = live.collection(tiles=rules)
     large, small = live.add(roads, point(*HERE, **{"class": "motorway"}, n=1), point(*HERE, n=2))
 
     def shown(zoom):
-        return {one.properties.pop("@id"): one.properties for one in Tile(live, roads, place_of(*HERE, zoom)).drawn}
+        return {
+            one.properties.pop("@id"): one.properties
+            for one in Tile(live, roads, place_of(*HERE, zoom)).drawn
+        }
 
     assert shown(9) == {large: {"class": "motorway"}}
     assert shown(10) == {large: {"class": "motorway", "n": 1}, small: {"n": 2}}
     assert shown(16) == {large: {}, small: {}}
     path = f"/collections/{roads}"
     assert live.call("PATCH", path, 200, json={"title": "Roads"}).json()["tiles"] == rules
-    for wrong in ([{"maxZoom": 25}], [{"minZoom": 3, "maxZoom": 2}], [{}, {}], [{"filter": "a ="}], [{"zoom": 1}], {}):
+    for wrong in (
+        [{"maxZoom": 25}],
+        [{"minZoom": 3, "maxZoom": 2}],
+        [{}, {}],
+        [{"filter": "a ="}],
+        [{"zoom": 1}],
+        {},
+    ):
         live.call("PATCH", path, 400, json={"tiles": wrong})
     live.call("PATCH", path, 413, json={"tiles": [{"fields": ["x" * 5000]}]})
     assert live.get(path)["tiles"] == rules

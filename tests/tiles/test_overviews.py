@@ -18,11 +18,21 @@ QUIET = degrees(REGION, 4000, 100)  # No town reaches there.
 
 def spots(count, seed, spread=0.1):
     draw = random.Random(seed)
-    return [(draw.triangular(TOWN[0] - spread, TOWN[0] + spread), draw.triangular(TOWN[1] - spread / 2, TOWN[1] + spread / 2)) for _ in range(count)]
+    return [
+        (
+            draw.triangular(TOWN[0] - spread, TOWN[0] + spread),
+            draw.triangular(TOWN[1] - spread / 2, TOWN[1] + spread / 2),
+        )
+        for _ in range(count)
+    ]
 
 
 def load(service, collection, features):
-    return [made for at in range(0, len(features), 5000) for made in service.add(collection, *features[at : at + 5000])]
+    return [
+        made
+        for at in range(0, len(features), 5000)
+        for made in service.add(collection, *features[at : at + 5000])
+    ]
 
 
 def town(service, count=14000, **options):
@@ -59,14 +69,19 @@ def test_every_zoom_shows_everything_and_nothing_else(live, storage):
         inside = box(0, 0, EXTENT, EXTENT)
         sample = [Point(units(place, *at)) for at in places[::100] + river["geometry"]["coordinates"][::20]]
         parts = [part for shape in drawn for part in shape.geoms]
-        assert all(min(shape.distance(at) for shape in drawn) < 2 * CELL for at in sample if inside.contains(at))
+        assert all(
+            min(shape.distance(at) for shape in drawn) < 2 * CELL for at in sample if inside.contains(at)
+        )
         water = transform(lambda x, y, place=place: units(place, x, y), lake)
         around = unary_union([box(10.64, 59.85, 10.86, 59.97), lake, box(10, 59.9, 11.5, 59.903)])
         allowed = prep(transform(lambda x, y, place=place: units(place, x, y), around).buffer(3 * CELL))
         assert all(allowed.contains(part) for part in parts)
         if zoom in (8, 10):  # The lake lies in many of the tiles below, and must come out in one piece.
             largest = max(parts, key=lambda part: part.area)
-            assert largest.intersection(inside).symmetric_difference(water.intersection(inside)).area < 0.02 * largest.area
+            assert (
+                largest.intersection(inside).symmetric_difference(water.intersection(inside)).area
+                < 0.02 * largest.area
+            )
 
 
 def test_an_overview_follows_commits_and_its_etag_only_the_picture(cluster, live):
@@ -75,12 +90,17 @@ def test_an_overview_follows_commits_and_its_etag_only_the_picture(cluster, live
     assert first.is_overview and not shows(first, QUIET)
     added = live.commit(insert(collection, point(*QUIET)), insert(collection, point(-70, -30)))
     second = caught_up(live, collection, added)
-    assert shows(second, QUIET) and second.etag != first.etag and float(second.reply.headers["Varde-Lag"]) < 60
+    assert (
+        shows(second, QUIET) and second.etag != first.etag and float(second.reply.headers["Varde-Lag"]) < 60
+    )
     assert shows(caught_up(live, collection, added, (0, 0, 0)), (-70, -30))
 
     caught_up(live, collection, live.commit(delete(collection, added["ids"][0])))
     for node in cluster.nodes:
-        assert Tile(Service(node.url), collection, REGION, **{"If-None-Match": first.etag}).reply.status_code == 304
+        assert (
+            Tile(Service(node.url), collection, REGION, **{"If-None-Match": first.etag}).reply.status_code
+            == 304
+        )
 
 
 def test_a_landing_arrives_and_a_workspace_is_not_shown_before(live):
@@ -91,7 +111,9 @@ def test_a_landing_arrives_and_a_workspace_is_not_shown_before(live):
     assert tile.is_overview and not shows(tile, QUIET) and edit.get("/dependencies")["dependencies"] == []
     assert shows(Tile(edit, collection, place_of(*QUIET, 10)), QUIET)
     assert shows(caught_up(live, collection, edit.post("/commit")), QUIET)
-    live.call("GET", f"/workspaces/00000000000000ab/collections/{collection}/tiles/WebMercatorQuad/0/0/0", 404)
+    live.call(
+        "GET", f"/workspaces/00000000000000ab/collections/{collection}/tiles/WebMercatorQuad/0/0/0", 404
+    )
 
 
 def test_a_tile_that_has_emptied_is_detailed_again(live):

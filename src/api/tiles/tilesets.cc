@@ -31,7 +31,6 @@ std::string tileset_url(const Call& call) {
 }
 auto zooms() { return boost::irange(kMaxZoom + 1); }
 
-// GDAL 3.6 follows a draft of the standard, with "tileMatrixSetDefinition" and the relation "tileset".
 std::vector<JsonText::Member> tileset(const Call& call) {
   const std::string url = tileset_url(call);
   const JsonText item = JsonText::object({{"rel", "item"},
@@ -42,8 +41,7 @@ std::vector<JsonText::Member> tileset(const Call& call) {
           {"dataType", "vector"},
           {"crs", kCrsUri},
           {"tileMatrixSetURI", kSetUri},
-          {"tileMatrixSetDefinition", set_url(call)},
-          {"links", JsonText::array({link("self", kJson, url), link(relation("tileset"), kJson, url),
+          {"links", JsonText::array({link("self", kJson, url),
                                      link(relation("tiling-scheme"), kJson, set_url(call)), item})}};
 }
 
@@ -121,8 +119,10 @@ Reply list_tile_matrix_sets(Call& call) {
   co_return respond(200, JsonText::object({{"tileMatrixSets", JsonText::array({set})}}));
 }
 
-// Each matrix also has the members of version 1 of the standard, which is all that GDAL before 3.8 reads.
+// It also has the members of version 1 of the standard, which is all that GDAL 3.6 reads.
 Reply get_tile_matrix_set(Call& /*call*/) {
+  const JsonText low = JsonText::array({-kHalfWorld, -kHalfWorld}),
+                 high = JsonText::array({kHalfWorld, kHalfWorld});
   const JsonText matrices = JsonText::array_of(zooms(), [](uint32_t zoom) {
     const uint32_t tiles = 1U << zoom;
     const double cell = 2 * kHalfWorld / kTilePixels / tiles;
@@ -145,6 +145,11 @@ Reply get_tile_matrix_set(Call& /*call*/) {
                         {"uri", kSetUri},
                         {"crs", kCrsUri},
                         {"supportedCRS", kCrsUri},
+                        {"boundingBox", JsonText::object({{"crs", kCrsUri},
+                                                          {"lowerLeft", low},
+                                                          {"upperRight", high},
+                                                          {"lowerCorner", low},
+                                                          {"upperCorner", high}})},
                         {"orderedAxes", JsonText::array({"X", "Y"})},
                         {"wellKnownScaleSet", "http://www.opengis.net/def/wkss/OGC/1.0/GoogleMapsCompatible"},
                         {"tileMatrices", matrices},

@@ -20,7 +20,7 @@ enum class InLayer : protozero::pbf_tag_type {
   values,
   extent,
   version = 15
-};                                                                            // NOLINT(performance-enum-size)
+};  // NOLINT(performance-enum-size)
 enum class InFeature : protozero::pbf_tag_type { tags = 2, type, geometry };  // NOLINT(performance-enum-size)
 enum class InValue : protozero::pbf_tag_type {
   text = 1,

@@ -28,7 +28,8 @@ Tracing::Tracing(TileId tile, Chart chart, uint32_t extent, uint32_t margin, dou
 double Tracing::south_of(double latitude) const {
   constexpr double kLeastWorld = 1 << 20, kReach = 2 * kExtent;
   const double step = latitude - middle_;
-  if (world_ < kLeastWorld || std::abs(step * series_[1]) > kReach) return row_at(latitude) * world_ - corner_.y;
+  if (world_ < kLeastWorld || std::abs(step * series_[1]) > kReach)
+    return row_at(latitude) * world_ - corner_.y;
   return series_[0] + step * (series_[1] + step * (series_[2] + step * series_[3]));
 }
 
