@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Vector tiles: their cost beside ST_AsMVT, the time and size of wide ones, and what overviews cost the mix.
 
-Tiles are chosen around random features, so towns get most. Each detailed tile must have the features that PostGIS has.
+Tiles are chosen around random features, so towns get most. Each must have as many features as PostGIS gives.
 """
 
 import argparse
@@ -24,7 +24,8 @@ Place = tuple[int, int, int]  # Zoom, row and column.
 
 # The best case for PostGIS: projected and parsed beforehand, in the order of its index.
 PREPARE = [
-    "CREATE TABLE tiled AS SELECT n, properties::jsonb, ST_Transform(geom, 3857) AS geom FROM nordkart ORDER BY geom",
+    "CREATE TABLE tiled AS SELECT n, properties::jsonb, ST_Transform(geom, 3857) AS geom"
+    " FROM nordkart ORDER BY geom",
     "CREATE INDEX ON tiled USING gist (geom)",
     "VACUUM (FREEZE, ANALYZE) tiled",
 ]
@@ -116,7 +117,8 @@ def compare_detail(cluster: Varde, rival: Rival, count: int) -> None:
         their_time = cpu_seconds(rival.pid) - began
         print(
             f"{zoom:4}{statistics.mean(counts):10.0f}{our_bytes / 1000:10.0f}{their_bytes / 1000:12.0f}"
-            f"{1000 * our_time / len(places):14.2f}{1000 * their_time / len(places):16.2f}{our_time / their_time:7.3f}"
+            f"{1000 * our_time / len(places):14.2f}{1000 * their_time / len(places):16.2f}"
+            f"{our_time / their_time:7.3f}"
         )
 
 
@@ -124,10 +126,12 @@ def time_wide(cluster: Varde, rival: Rival, count: int) -> None:
     tiles, began, positions = Tiles(cluster), cluster_seconds(cluster), rival.positions(count)
     first = tiles.get((0, 0, 0))
     print(
-        f"All overviews took {first.milliseconds / 1000:.1f} s and {cluster_seconds(cluster) - began:.1f} CPU-seconds."
+        f"All overviews took {first.milliseconds / 1000:.1f} s"
+        f" and {cluster_seconds(cluster) - began:.1f} CPU-seconds."
     )
     print(
-        "zoom  tiles  overviews  most KB  first ms: median  most  again: median  most  one in PostGIS: ms      KB"
+        "zoom  tiles  overviews  most KB  first ms: median  most  again: median  most"
+        "  one in PostGIS: ms      KB"
     )
     for zoom in range(14):
         places = list(dict.fromkeys(place_of(position, zoom) for position in positions))
@@ -177,7 +181,8 @@ def beside_the_mix(cluster: Varde, rate: int, seconds: int) -> None:
             [report] = cluster.bench("--rate", rate, "--seconds", seconds)
         finally:
             stop.set()
-        row = f"{with_overviews!s:9}{report['perCpuSecond']:16.0f}{report['search']['p99']:12.1f}{report['fix']['p99']:9.1f}"
+        row = f"{with_overviews!s:9}{report['perCpuSecond']:16.0f}"
+        row += f"{report['search']['p99']:12.1f}{report['fix']['p99']:9.1f}"
         if with_overviews:
             watcher.join()
             times = [one.milliseconds for one in seen]
@@ -206,7 +211,8 @@ def main() -> None:
         cluster.load()
         cluster.wait_for(lambda _: True)
         if given.mix:
-            return beside_the_mix(cluster, given.mix, given.seconds)
+            beside_the_mix(cluster, given.mix, given.seconds)
+            return
         with postgis(setup.beside()) as database:
             database.load()
             rival = Rival(database)

@@ -72,7 +72,7 @@ def test_links_lead_from_the_landing_page_to_features(live, service):
 @covers(
     *(f"ogcapi-tiles-1:{name}" for name in ("core", "tileset", "tilesets-list", "geodata-tilesets", "mvt"))
 )
-def test_links_lead_to_tiles_and_gdal_follows_them(live, roads, service):
+def test_links_lead_to_tiles_that_gdal_reads(roads, service, tmp_path):
     service.add(roads, point(*OSLO, name="Oslo", lanes=2, lit=True))
     ogc = "http://www.opengis.net/def/rel/ogc/1.0/"
     [listed] = service.get(links(service.get(f"/collections/{roads}"))[ogc + "tilesets-vector"]["href"])[
@@ -87,17 +87,13 @@ def test_links_lead_to_tiles_and_gdal_follows_them(live, roads, service):
     assert layer["fields"] == {"@id": "String", "name": "String", "lanes": "Number", "lit": "Boolean"}
     url = links(tileset)["item"]["href"].format(tileMatrix=14, tileRow=4766, tileCol=8681)
     assert url == tileset["tiles"][0].format(z=14, y=4766, x=8681) and layer["id"] == roads
-    assert service.call("GET", url, 200).headers["Content-Type"] == links(tileset)["item"]["type"]
+    tile = service.call("GET", url, 200)
+    assert tile.headers["Content-Type"] == links(tileset)["item"]["type"]
 
-    x, y = projected(3857, *OSLO)
-    edges = {"MINX": x - 3000, "MINY": y - 3000, "MAXX": x + 3000, "MAXY": y + 3000}
-    options = [part for name, edge in edges.items() for part in ("-oo", f"{name}={edge}")]
-    source = f"OGCAPI:{service.url}/collections/{roads}"
-    [read] = json.loads(gdal("ogr2ogr", "-f", "GeoJSON", "/vsistdout/", source, *options, "Zoom level 14"))[
-        "features"
-    ]
+    (saved := tmp_path / "14-8681-4766.mvt").write_bytes(tile.content)
+    [read] = json.loads(gdal("ogr2ogr", "-f", "GeoJSON", "/vsistdout/", saved))["features"]
     assert read["properties"]["name"] == "Oslo"
-    assert read["geometry"]["coordinates"] == pytest.approx([x, y], abs=0.6)
+    assert read["geometry"]["coordinates"] == pytest.approx(projected(3857, *OSLO), abs=0.6)
 
 
 @covers("ogcapi-features-1:oas30")

@@ -431,3 +431,15 @@ application.exitQgis()
 """
     edges = [int(edge) for edge in python(tmp_path, "-c", script).split()]
     assert edges == pytest.approx([200, 200, 255, 200, 200, 359], abs=7)
+
+
+def test_its_gdal_follows_the_links_to_tiles(live, roads, tmp_path):
+    live.add(roads, point(10.75, 59.91, name="Oslo"))
+    script = f"""
+from osgeo import gdal
+edges = ["MINX=1193000", "MINY=8376000", "MAXX=1199000", "MAXY=8382000"]
+source = gdal.OpenEx("OGCAPI:{live.url}/collections/{roads}", gdal.OF_VECTOR, open_options=edges)
+for one in source.GetLayerByName("Zoom level 14"):
+    print(one["name"], *map(round, one.geometry().GetPoint_2D()))
+"""
+    assert python(tmp_path, "-c", script).split() == ["Oslo", "1196684", "8379728"]

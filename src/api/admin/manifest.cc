@@ -30,10 +30,12 @@ bool is_convertible(const Collection& collection, const Crs& storage) {
 bool is_described(const Collection& collection) {
   if (collection.description.size() > catalog::kMaxDescriptionBytes || !Description::readable(collection))
     return false;
-  const auto [storage, title, about, properties, keywords, tiles] = Description::of(collection.description.view());
+  const auto [storage, title, about, properties, keywords, tiles] =
+      Description::of(collection.description.view());
   if (!is_minified_object(keywords)) return false;
   simdjson::dom::parser parser;
-  if (const auto rules = parse_json(parser, tiles.empty() ? "[]" : tiles); !rules || !rules->is_array()) return false;
+  if (const auto rules = parse_json(parser, tiles.empty() ? "[]" : tiles); !rules || !rules->is_array())
+    return false;
   const auto schema = parse_json(parser, properties.empty() ? "{}" : properties);
   return is_convertible(collection, storage) && simdjson::validate_utf8(title) &&
          simdjson::validate_utf8(about) && schema && describes_properties(*schema) &&

@@ -119,20 +119,14 @@ Reply list_tile_matrix_sets(Call& call) {
   co_return respond(200, JsonText::object({{"tileMatrixSets", JsonText::array({set})}}));
 }
 
-// It also has the members of version 1 of the standard, which is all that GDAL 3.6 reads.
 Reply get_tile_matrix_set(Call& /*call*/) {
-  const JsonText low = JsonText::array({-kHalfWorld, -kHalfWorld}),
-                 high = JsonText::array({kHalfWorld, kHalfWorld});
   const JsonText matrices = JsonText::array_of(zooms(), [](uint32_t zoom) {
     const uint32_t tiles = 1U << zoom;
     const double cell = 2 * kHalfWorld / kTilePixels / tiles;
-    const JsonText origin = JsonText::array({-kHalfWorld, kHalfWorld});
     return JsonText::object({{"id", std::to_string(zoom)},
-                             {"identifier", std::to_string(zoom)},
                              {"scaleDenominator", cell / kPixel},
                              {"cellSize", cell},
-                             {"pointOfOrigin", origin},
-                             {"topLeftCorner", origin},
+                             {"pointOfOrigin", JsonText::array({-kHalfWorld, kHalfWorld})},
                              {"tileWidth", kTilePixels},
                              {"tileHeight", kTilePixels},
                              {"matrixWidth", tiles},
@@ -141,19 +135,11 @@ Reply get_tile_matrix_set(Call& /*call*/) {
   co_return respond(
       200,
       JsonText::object({{"id", kSet},
-                        {"type", "TileMatrixSetType"},
                         {"uri", kSetUri},
                         {"crs", kCrsUri},
-                        {"supportedCRS", kCrsUri},
-                        {"boundingBox", JsonText::object({{"crs", kCrsUri},
-                                                          {"lowerLeft", low},
-                                                          {"upperRight", high},
-                                                          {"lowerCorner", low},
-                                                          {"upperCorner", high}})},
                         {"orderedAxes", JsonText::array({"X", "Y"})},
                         {"wellKnownScaleSet", "http://www.opengis.net/def/wkss/OGC/1.0/GoogleMapsCompatible"},
-                        {"tileMatrices", matrices},
-                        {"tileMatrix", matrices}}));
+                        {"tileMatrices", matrices}}));
 }
 
 }  // namespace varde::api

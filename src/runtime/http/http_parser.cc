@@ -159,8 +159,8 @@ BytesView start_of_head(int status) {
   thread_local std::pair<int, std::time_t> made_for;
   thread_local Bytes text;
   if (const std::pair wanted(status, std::time(nullptr)); wanted != std::exchange(made_for, wanted)) {
-    text = fmt::format("HTTP/1.1 {} {}\r\nDate: {:%a, %d %b %Y %H:%M:%S} GMT",
-                       status, reason_for(status), fmt::gmtime(wanted.second));
+    text = fmt::format("HTTP/1.1 {} {}\r\nDate: {:%a, %d %b %Y %H:%M:%S} GMT", status, reason_for(status),
+                       fmt::gmtime(wanted.second));
   }
   return text;
 }
