@@ -417,9 +417,9 @@ settings = QgsMapSettings()
 settings.setLayers([layer])
 settings.setDestinationCrs(layer.crs())
 settings.setOutputSize(QSize(400, 400))
-corner = QgsCoordinateTransform(QgsCoordinateReferenceSystem("OGC:CRS84"), layer.crs(), QgsProject.instance()).transform(10, 60)
+east, north = 1113195, 8399738
 for reach in (100_000, 700):
-    settings.setExtent(QgsRectangle(corner.x() - reach, corner.y() - reach, corner.x() + reach, corner.y() + reach))
+    settings.setExtent(QgsRectangle(east - reach, north - reach, east + reach, north + reach))
     job = QgsMapRendererSequentialJob(settings)
     job.start()
     job.waitForFinished()

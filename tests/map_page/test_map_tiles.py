@@ -1,6 +1,7 @@
 """The map page on a map that is too large to hold."""
 
 import random
+from functools import partial
 
 import pytest
 from cluster import wait_until
@@ -51,7 +52,7 @@ def test_every_zoom_from_the_country_to_a_street_has_the_whole_picture(town, pag
     for reach in (16, 4, 1, 0.25, 0.06, 0.03, 0.015, 0.004):
         page.visit(town.url, view=f"{10 - reach},{60 - reach / 2},{10 + reach},{60 + reach / 2}")
         for position in [TOWN, *(corner for corner in corners if reach > 0.02)]:
-            wait_until(lambda position=position: is_inked(page, position, 6 if reach > 0.02 else 60))
+            wait_until(partial(is_inked, page, position, 6 if reach > 0.02 else 60))
         assert reach < 0.06 or not is_inked(page, (10 + reach * 0.6, 60))
     page.wait_for("#shown", "features")
     assert page.texts("#trouble") == [""]
