@@ -245,6 +245,7 @@ struct CollectionSummary {
 
 class Backups;
 class Keys;
+class Tiles;
 struct HistoryPage;  // These are in coordinator/history/past.h.
 struct Revert;
 struct Reverted;
@@ -325,6 +326,7 @@ class Database {
 
   [[nodiscard]] Backups& backups();
   [[nodiscard]] Keys& keys();
+  [[nodiscard]] Tiles& tiles();
 
  private:
   struct Parts;
