@@ -218,6 +218,7 @@ Reply dispatch(Call& call) {
     if (call.access) {
       const Status allowed = co_await authorize(call, route);
       log_if_administration(call, route);
+      call.is_barred = !allowed;
       CO_TRY(allowed);
     }
     if (!captures->id.empty()) call.id = CO_TRY(percent_decode(captures->id, false));
@@ -301,6 +302,8 @@ Task<HttpResponse> Api::handle(const HttpRequest& request) {
   if (!call.profile->is_plain()) co_await call.profile->conclude(call, result);
   if (!result) result = problem(result.error());
   HttpResponse& response = *result;
+  if (call.is_barred && (response.status == 403 || response.status == 404))
+    response.headers.emplace_back("WWW-Authenticate", R"(Bearer error="insufficient_scope")");
   if (!call.logged.empty()) log_outcome(call, response.status);
   // A refusal may rest on the newest commits, so no follower may show the client a map without them.
   if (response.status >= 400 && response.status < 429) services_.database.catch_up(call.session);
