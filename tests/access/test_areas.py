@@ -188,7 +188,10 @@ def test_a_repeat_after_a_loss_of_rights_is_not_taken_for_the_first_result(staff
     grant("--role=editor")
     member = staff.hire("waning-member", groups=["waning"])
     key, new = {"Idempotency-Key": "once"}, point(*THERE) | {"id": "new"}
-    requests = {"/transactions": {"writes": [insert(roads, new)]}, f"/collections/{roads}/items": new | {"id": 2}}
+    requests = {
+        "/transactions": {"writes": [insert(roads, new)]},
+        f"/collections/{roads}/items": new | {"id": 2},
+    }
     first = {path: member.call("POST", path, None, json=body, headers=key) for path, body in requests.items()}
     db = client.Client(member.url, token=lambda: member.secret, ca_file=member.authority)
     for rights, gives_the_result in [
@@ -202,4 +205,6 @@ def test_a_repeat_after_a_loss_of_rights_is_not_taken_for_the_first_result(staff
             assert first[path].ok and (repeat.text == first[path].text) == gives_the_result
             if not gives_the_result:
                 with pytest.raises(client.OutcomeUnknown):
-                    db._transport.send("POST", path, body, tries=client.transport.Tries("once", in_doubt=True))
+                    db._transport.send(
+                        "POST", path, body, tries=client.transport.Tries("once", in_doubt=True)
+                    )
