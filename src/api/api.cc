@@ -41,7 +41,9 @@ std::optional<Captures> match(std::string_view pattern, std::string_view path) {
     const std::string_view expected = take_until(pattern, '/');
     const std::string_view segment =
         expected == "{featureId}" ? take_id(path, /*last=*/pattern.empty()) : take_until(path, '/');
-    if (expected.starts_with('{') && !segment.empty()) {
+    if (expected == "{tileRow}" || expected == "{tileCol}") {
+      captures.id = {captures.id.begin(), segment.end()};  // A tile's id is three segments.
+    } else if (expected.starts_with('{') && !segment.empty()) {
       (expected == "{collectionId}" ? captures.collection : captures.id) = segment;
     } else if (expected != segment) {
       return std::nullopt;
@@ -216,6 +218,7 @@ Reply dispatch(Call& call) {
     if (call.access) {
       const Status allowed = co_await authorize(call, route);
       log_if_administration(call, route);
+      call.is_barred = !allowed;
       CO_TRY(allowed);
     }
     if (!captures->id.empty()) call.id = CO_TRY(percent_decode(captures->id, false));
@@ -299,6 +302,8 @@ Task<HttpResponse> Api::handle(const HttpRequest& request) {
   if (!call.profile->is_plain()) co_await call.profile->conclude(call, result);
   if (!result) result = problem(result.error());
   HttpResponse& response = *result;
+  if (call.is_barred && (response.status == 403 || response.status == 404))
+    response.headers.emplace_back("WWW-Authenticate", R"(Bearer error="insufficient_scope")");
   if (!call.logged.empty()) log_outcome(call, response.status);
   // A refusal may rest on the newest commits, so no follower may show the client a map without them.
   if (response.status >= 400 && response.status < 429) services_.database.catch_up(call.session);

@@ -401,3 +401,45 @@ layer.startEditing()
     edit_in_qgis(tmp_path, live.url, roads, changes)
     [road] = live.features(roads)
     assert (road["geometry"]["coordinates"], road["properties"]) == ([3, 1], {"lanes": 9, "id": "R7"})
+
+
+def test_draws_detailed_tiles_and_overviews(live, roads, tmp_path):
+    for part in range(3):
+        live.add(roads, *(point(10 + n % 100 / 400, 60 + (n // 100 + 50 * part) / 1200) for n in range(5000)))
+    script = f"""
+from qgis.core import *
+from qgis.PyQt.QtCore import QSize
+application = QgsApplication([], False)
+application.initQgis()
+url = "{live.url}/collections/{roads}/tiles/WebMercatorQuad/{{z}}/{{y}}/{{x}}"
+layer = QgsVectorTileLayer(f"type=xyz&url={{url}}&zmax=22", "tiles")
+settings = QgsMapSettings()
+settings.setLayers([layer])
+settings.setDestinationCrs(layer.crs())
+settings.setOutputSize(QSize(400, 400))
+east, north = 1113195, 8399738
+for reach in (100_000, 700):
+    settings.setExtent(QgsRectangle(east - reach, north - reach, east + reach, north + reach))
+    job = QgsMapRendererSequentialJob(settings)
+    job.start()
+    job.waitForFinished()
+    image = job.renderedImage()
+    inked = [(x, y) for x in range(400) for y in range(400) if image.pixelColor(x, y).name() != "#ffffff"]
+    print(min(x for x, _ in inked), max(y for _, y in inked), max(x for x, _ in inked))
+del layer, settings, job
+application.exitQgis()
+"""
+    edges = [int(edge) for edge in python(tmp_path, "-c", script).split()]
+    assert edges == pytest.approx([200, 200, 255, 200, 200, 359], abs=7)
+
+
+def test_its_gdal_follows_the_links_to_tiles(live, roads, tmp_path):
+    live.add(roads, point(10.75, 59.91, name="Oslo"))
+    script = f"""
+from osgeo import gdal
+edges = ["MINX=1193000", "MINY=8376000", "MAXX=1199000", "MAXY=8382000"]
+source = gdal.OpenEx("OGCAPI:{live.url}/collections/{roads}", gdal.OF_VECTOR, open_options=edges)
+for one in source.GetLayerByName("Zoom level 14"):
+    print(one["name"], *map(round, one.geometry().GetPoint_2D()))
+"""
+    assert python(tmp_path, "-c", script).split() == ["Oslo", "1196684", "8379728"]
