@@ -65,6 +65,10 @@ TEST(Patch, ProjectsTopLevelProperties) {
   const Bytes bytes = at(1, R"({"a":{"b":1},"c":2})");
   EXPECT_EQ(project(Feature(bytes), std::vector<std::string>{"b", "c"}), at(1, R"({"c":2})"));
   EXPECT_EQ(project(Feature(bytes), {}), at(1, "{}"));
+  const Bytes odd = at(1, R"({"\"":1,"\\\"":2,"e":3})");
+  std::vector<std::string> names{"\"", "e"};
+  for (; names.size() < 12; names.emplace_back(names.size(), 'z'))
+    EXPECT_EQ(project(Feature(odd), names), at(1, R"({"\"":1,"e":3})"));
 }
 
 }  // namespace
